@@ -1,0 +1,1 @@
+//! Wait-free cells in shared memory.

@@ -1,0 +1,1 @@
+//! Which node runs where, and the files that it starts from.

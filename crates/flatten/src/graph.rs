@@ -1,0 +1,76 @@
+//! The flattened model: every call inlined, every composite split into scalars.
+
+use machine::{Op, Value};
+use trace::Column;
+
+pub type SignalId = u32;
+
+#[derive(Clone, Debug, Default)]
+pub struct Graph {
+    /// In same-tick order: only a `Pre` may name a later signal.
+    pub signals: Vec<Signal>,
+    /// Each input variable of the main node, then each of its equations.
+    pub blocks: Vec<Block>,
+    pub inputs: Vec<Input>,
+    pub outputs: Vec<Output>,
+    /// `Value::fault` n stands for `sites[n - 1]`.
+    pub sites: Vec<Site>,
+}
+
+/// What one row of a placement puts on a controller.
+#[derive(Clone, Debug)]
+pub struct Block {
+    /// The input's name, or the variables that the equation defines.
+    pub names: Vec<String>,
+    pub is_input: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Signal {
+    pub def: Def,
+    /// The block that computes it. `Const` and `First` are free to copy into any block.
+    pub block: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Def {
+    Const(Value),
+    /// True at tick 0 only.
+    First,
+    /// A position in `Graph::inputs`.
+    Input(u32),
+    /// Another block's signal, given a name by this block, so that `a = b` is a hop like any other.
+    Copy(SignalId),
+    Pre {
+        of: SignalId,
+        initial: Value,
+    },
+    /// Arguments past the operation's arity repeat the first.
+    Apply {
+        op: Op,
+        args: [SignalId; 3],
+        site: u32,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct Input {
+    pub column: Column,
+    pub signal: SignalId,
+}
+
+#[derive(Clone, Debug)]
+pub struct Output {
+    pub column: Column,
+    pub signal: SignalId,
+    /// The equation that defines the output, whose controller saves it.
+    pub block: u32,
+}
+
+/// A place in the source where a value can become undefined, and why.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Site {
+    pub file: String,
+    pub line: u32,
+    pub cause: String,
+}

@@ -1,0 +1,1 @@
+//! Lustre text to a checked, typed model.

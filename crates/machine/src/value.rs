@@ -1,0 +1,26 @@
+//! One scalar at one tick.
+
+use serde::{Deserialize, Serialize};
+
+/// 64 bits whose meaning the model's types give, or the reason why there are none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Value {
+    /// Zero when the value is undefined.
+    pub bits: u64,
+    /// Zero when the value is defined, else the number of the site where it became undefined.
+    pub fault: u32,
+}
+
+impl Value {
+    pub const fn defined(bits: u64) -> Self {
+        Self { bits, fault: 0 }
+    }
+
+    pub const fn undefined(site: u32) -> Self {
+        Self { bits: 0, fault: site }
+    }
+
+    pub const fn is_defined(self) -> bool {
+        self.fault == 0
+    }
+}

@@ -1,0 +1,1 @@
+//! Authenticated HTTP between clients and nodes.

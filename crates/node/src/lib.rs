@@ -1,0 +1,1 @@
+//! The controller, medium and feeder processes.

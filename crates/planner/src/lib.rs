@@ -1,0 +1,1 @@
+//! A signal graph and a placement to one program per controller.

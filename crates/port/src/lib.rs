@@ -1,0 +1,37 @@
+//! What a state machine sees of its cells, and the bytes in them.
+
+pub mod bytes;
+mod layout;
+mod sealed;
+
+pub use layout::{Cell, Layout, NodeId};
+pub use sealed::{SEAL_BYTES, Sealed};
+
+/// The most that a state machine may write in one cell. With its seal, the cell's number and a
+/// datagram's header and tag, it fits 1,200 bytes.
+pub const MAX_PAYLOAD: usize = 1_120;
+
+/// Raw cells, numbered as in a [`Layout`]. No call waits or allocates.
+pub trait Cells {
+    /// Whether incoming `cell` may have been written since it was last read.
+    fn changed(&self, cell: usize) -> bool;
+    /// Copies the latest contents of incoming `cell` and returns their length; 0 if there are none.
+    fn read(&mut self, cell: usize, into: &mut [u8]) -> usize;
+    fn write(&mut self, cell: usize, bytes: &[u8]);
+}
+
+/// Cells whose samples are known to come whole from their writer in this run. A sample may still
+/// be of any age, also older than the one before, and from any boot of the writer.
+pub trait Port {
+    /// Whether incoming `cell` may have been written since it was last sampled.
+    fn changed(&self, cell: usize) -> bool;
+    /// The latest sample of incoming `cell`, unless it is empty, torn, damaged or foreign.
+    fn sample(&mut self, cell: usize) -> Option<&[u8]>;
+    /// Shows `payload` in outgoing `cell`. Showing what is already there costs no write.
+    fn show(&mut self, cell: usize, payload: &[u8]);
+
+    /// The latest sample, if the cell has changed.
+    fn news(&mut self, cell: usize) -> Option<&[u8]> {
+        if self.changed(cell) { self.sample(cell) } else { None }
+    }
+}

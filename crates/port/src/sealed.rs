@@ -1,0 +1,73 @@
+//! The end-to-end check on every cell: a 64-bit hash of the run, the cell and the payload.
+
+use crate::{Cells, Layout, MAX_PAYLOAD, Port};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+pub const SEAL_BYTES: usize = 8;
+
+/// Turns raw [`Cells`] into a [`Port`].
+#[derive(Clone, Debug)]
+pub struct Sealed<C> {
+    cells: C,
+    incoming_keys: Vec<u64>,
+    outgoing: Vec<Shown>,
+    scratch: Vec<u8>,
+    rejected: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Shown {
+    key: u64,
+    seal: Option<u64>,
+}
+
+impl<C: Cells> Sealed<C> {
+    pub fn new(cells: C, layout: &Layout, run: u64) -> Self {
+        let key = |cell: &crate::Cell| xxh3_64_with_seed(&cell.id.to_le_bytes(), run);
+        let shown = |cell| Shown { key: key(cell), seal: None };
+        Self {
+            cells,
+            incoming_keys: layout.incoming.iter().map(key).collect(),
+            outgoing: layout.outgoing.iter().map(shown).collect(),
+            scratch: vec![0; SEAL_BYTES + MAX_PAYLOAD],
+            rejected: 0,
+        }
+    }
+
+    pub fn cells(&mut self) -> &mut C {
+        &mut self.cells
+    }
+
+    /// How many samples failed the check.
+    pub fn rejected(&self) -> u64 {
+        self.rejected
+    }
+}
+
+impl<C: Cells> Port for Sealed<C> {
+    fn changed(&self, cell: usize) -> bool {
+        self.cells.changed(cell)
+    }
+
+    fn sample(&mut self, cell: usize) -> Option<&[u8]> {
+        let length = self.cells.read(cell, &mut self.scratch);
+        let key = self.incoming_keys[cell];
+        let payload = self.scratch[..length]
+            .split_first_chunk()
+            .filter(|(seal, payload)| u64::from_le_bytes(**seal) == xxh3_64(payload) ^ key)
+            .map(|(_, payload)| payload);
+        self.rejected += u64::from(length > 0 && payload.is_none());
+        payload
+    }
+
+    fn show(&mut self, cell: usize, payload: &[u8]) {
+        let shown = &mut self.outgoing[cell];
+        let seal = xxh3_64(payload) ^ shown.key;
+        if shown.seal.replace(seal) != Some(seal) {
+            let sealed = &mut self.scratch[..SEAL_BYTES + payload.len()];
+            sealed[..SEAL_BYTES].copy_from_slice(&seal.to_le_bytes());
+            sealed[SEAL_BYTES..].copy_from_slice(payload);
+            self.cells.write(cell, sealed);
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! The controller and the feeder, as pure state machines.

@@ -1,0 +1,1 @@
+//! A single-writer log on three recorders, as pure state machines.

@@ -1,0 +1,1 @@
+//! The recorder process: disk, peers and history.

@@ -1,0 +1,1 @@
+//! The plain lockstep interpreter that judges every run.

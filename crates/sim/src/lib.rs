@@ -1,0 +1,1 @@
+//! A seeded virtual-time cluster that drives the real protocol.
