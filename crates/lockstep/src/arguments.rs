@@ -1,0 +1,59 @@
+//! Arguments that several commands share.
+
+use std::path::PathBuf;
+
+#[derive(clap::Args, Clone, Debug)]
+pub struct ModelArgs {
+    /// The Lustre model.
+    pub model: PathBuf,
+    /// The main node [default: the one marked --%MAIN, else the last].
+    #[arg(long, value_name = "NAME")]
+    pub main: Option<String>,
+}
+
+/// Exactly one of the two is given.
+#[derive(clap::Args, Clone, Debug)]
+#[group(required = true, multiple = false)]
+pub struct PlacementArgs {
+    /// A CSV file with the header `signal,controller`.
+    #[arg(long, value_name = "CSV")]
+    pub placement: Option<PathBuf>,
+    /// Let the planner place the model on this many controllers.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub controllers: Option<u32>,
+}
+
+/// The clocks and the plan's options. The defaults are the standard conditions.
+#[derive(clap::Args, Clone, Debug)]
+pub struct TimingArgs {
+    /// Plan no shadows.
+    #[arg(long)]
+    pub no_shadows: bool,
+    /// Each clock gets a fixed drift within plus or minus this.
+    #[arg(long, value_name = "PPM", default_value_t = 300.0, value_parser = within(0.0, 900_000.0))]
+    pub drift_ppm: f64,
+    /// Each trigger is displaced by up to plus or minus this.
+    #[arg(long, value_name = "MS", default_value_t = 3.0, value_parser = within(0.0, 10_000.0))]
+    pub jitter_ms: f64,
+    /// The period at which a medium refreshes its cells.
+    #[arg(long, value_name = "MS", default_value_t = 2.0, value_parser = within(0.1, 10_000.0))]
+    pub medium_ms: f64,
+    /// How often a controller wakes in each tick of 20 ms.
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=20))]
+    pub triggers_per_tick: u32,
+}
+
+#[derive(clap::Args, Clone, Debug)]
+pub struct DirArgs {
+    /// A run's directory, or a client bundle.
+    #[arg(long, value_name = "DIR")]
+    pub dir: PathBuf,
+}
+
+/// A parser for a number from `least` to `most`.
+pub fn within(least: f64, most: f64) -> impl Fn(&str) -> Result<f64, String> + Clone {
+    move |text| {
+        let number = text.parse().ok().filter(|number| (least..=most).contains(number));
+        number.ok_or_else(|| format!("expected a number from {least} to {most}"))
+    }
+}

@@ -1,0 +1,37 @@
+//! One file per subcommand, each with a clap `Args` and `run(Args) -> anyhow::Result<()>`.
+//! The comment on `Args` is the subcommand's help.
+
+macro_rules! commands {
+    ($($variant:ident => $module:ident,)*) => {
+        #[derive(clap::Subcommand)]
+        pub enum Command {
+            $($variant($module::Args),)*
+        }
+
+        impl Command {
+            pub fn run(self) -> anyhow::Result<()> {
+                match self {
+                    $(Self::$variant(args) => $module::run(args),)*
+                }
+            }
+        }
+    };
+}
+
+// Models.
+
+// Running.
+
+// Clients.
+
+// Several hosts.
+
+commands! {
+    // Models.
+
+    // Running.
+
+    // Clients.
+
+    // Several hosts.
+}

@@ -1,0 +1,48 @@
+//! Exit codes: 0 on success, 1 for a wrong value or a failed run, 2 for bad input or usage.
+//!
+//! A command returns `anyhow::Result<()>`. An error exits 1, unless it was marked with
+//! [`BadInput::bad_input`] or made by [`refuse!`].
+
+use std::{fmt, io, process::ExitCode};
+
+/// An error that the user's input or usage caused.
+#[derive(Debug)]
+pub struct Refusal(pub anyhow::Error);
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:#}", self.0)
+    }
+}
+
+impl std::error::Error for Refusal {}
+
+pub trait BadInput<T> {
+    /// Blames the error on the user's input, so that it exits 2.
+    fn bad_input(self) -> anyhow::Result<T>;
+}
+
+impl<T, E: Into<anyhow::Error>> BadInput<T> for Result<T, E> {
+    fn bad_input(self) -> anyhow::Result<T> {
+        self.map_err(|error| Refusal(error.into()).into())
+    }
+}
+
+/// Like `anyhow::bail!`, for bad input.
+macro_rules! refuse {
+    ($($message:tt)*) => {
+        return Err($crate::exit::Refusal(anyhow::anyhow!($($message)*)).into())
+    };
+}
+pub(crate) use refuse;
+
+/// Reports a command's outcome. A reader that closed our stdout, such as `head`, is no failure.
+pub fn code(outcome: anyhow::Result<()>) -> ExitCode {
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
+    if kind == Some(io::ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    eprintln!("error: {error:#}");
+    ExitCode::from(if error.is::<Refusal>() { 2 } else { 1 })
+}
