@@ -1,1 +1,3 @@
 //! The recorder process: disk, peers and history.
+
+pub mod api;

@@ -1,0 +1,147 @@
+//! What clients ask a recorder, and what it answers.
+//!
+//! Every value in an answer is committed, so any recorder of the zone would give the same one.
+//! Requests and [`Status`] are JSON. A [`Batch`] is postcard, and a follow stream is a sequence of
+//! [`frame`]s that each hold one batch.
+
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// `GET`: answers with a [`Status`], in every phase.
+pub const STATUS: &str = "/v1/status";
+/// `POST` a [`Read`]: answers with one [`Batch`], or 503 while the recorder starts.
+pub const READ: &str = "/v1/read";
+/// `POST` a [`Read`]: answers with frames until every span is done, or 503 while the recorder starts.
+pub const FOLLOW: &str = "/v1/follow";
+
+/// A follow stream sends a frame at least this often, empty if need be.
+pub const HEARTBEAT: Duration = Duration::from_millis(15);
+/// The most values in one batch. They are shared evenly among the spans, so ask again for the rest.
+pub const MAX_VALUES: usize = 1 << 21;
+/// The most spans in one request.
+pub const MAX_SPANS: usize = 1 << 16;
+/// The largest request body.
+pub const MAX_REQUEST_BYTES: usize = 8 << 20;
+
+/// An input or output, by its position among the model's flattened columns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Column {
+    Input(u32),
+    Output(u32),
+}
+
+/// The ticks `from..to` of one column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub column: Column,
+    pub from: u64,
+    /// None for no end.
+    #[serde(default)]
+    pub to: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read {
+    /// Columns of this recorder's zone. One column may be in several spans.
+    pub spans: Vec<Span>,
+    /// Whether to fill [`Series::times_ms`].
+    #[serde(default)]
+    pub times: bool,
+}
+
+/// A read has one series for each span, in their order. A follow frame has only those with news.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    pub series: Vec<Series>,
+}
+
+/// Consecutive committed values of one column.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Series {
+    pub column: Column,
+    /// The tick of the first value: the one asked for, or a later one if that has been pruned.
+    pub first: u64,
+    pub values: Vec<u64>,
+    /// When this recorder stored each value, in Unix milliseconds. A recorder that was down stores
+    /// late, so the earliest time among a zone's three is the best one.
+    pub times_ms: Vec<u64>,
+    /// How many ticks of the column are committed, as in [`Progress::next`].
+    pub next: Option<u64>,
+    pub stop: Option<Stop>,
+}
+
+/// The end of a stream whose value at `tick` is undefined, or differed when it was made again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stop {
+    pub tick: u64,
+    /// As the controller logged it.
+    pub cause: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub zone: u32,
+    pub seat: u8,
+    pub phase: Phase,
+    /// Every input and output of the zone.
+    pub columns: Vec<Progress>,
+    pub disk: Disk,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// It gives no receipt and no value yet. `why` is a sentence for the operator.
+    Starting {
+        why: String,
+    },
+    Serving,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub column: Column,
+    /// The first tick that has not been pruned.
+    pub first: u64,
+    /// How many ticks are committed (for an output: saved). None while the recorder cannot vouch.
+    pub next: Option<u64>,
+    /// When this recorder stored tick `next - 1`, in Unix milliseconds.
+    pub last_ms: Option<u64>,
+    pub stop: Option<Stop>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disk {
+    pub used_bytes: u64,
+    pub free_bytes: u64,
+    /// How fast history grows. None until some has been compacted since this start.
+    pub bytes_per_day: Option<u64>,
+    /// Whether it is time to free space.
+    pub low: bool,
+}
+
+/// A zone's history: a running recorder over HTTP, or a stopped zone's disks.
+pub trait History {
+    type Error: std::error::Error + Send + Sync + 'static;
+
+    fn status(&self) -> Result<Status, Self::Error>;
+    fn read(&self, request: &Read) -> Result<Batch, Self::Error>;
+}
+
+/// One frame of a follow stream: the batch's length in four little-endian bytes, then the batch.
+pub fn frame(batch: &Batch) -> Vec<u8> {
+    let mut bytes = postcard::to_extend(batch, vec![0; 4]).expect("a vector has room");
+    let length = u32::try_from(bytes.len() - 4).expect("batches are limited");
+    bytes[..4].copy_from_slice(&length.to_le_bytes());
+    bytes
+}
+
+/// Takes the first frame from `received`, if all of it is there.
+pub fn take_frame(received: &mut Vec<u8>) -> Result<Option<Batch>, postcard::Error> {
+    let Some((length, rest)) = received.split_first_chunk() else { return Ok(None) };
+    let Some(body) = rest.get(..u32::from_le_bytes(*length) as usize) else { return Ok(None) };
+    let (batch, used) = (postcard::from_bytes(body)?, 4 + body.len());
+    received.drain(..used);
+    Ok(Some(batch))
+}
