@@ -1,0 +1,77 @@
+//! What the user and the site tell the planner.
+
+use serde::{Deserialize, Serialize};
+
+/// The model's nominal tick.
+pub const TICK_MS: f64 = 20.0;
+/// The model's nominal rate.
+pub const TICK_HZ: f64 = 1000.0 / TICK_MS;
+
+/// The timing that a plan is sized for. A plan computes the right streams under any other.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Conditions {
+    /// The most that a clock runs fast or slow.
+    pub drift_ppm: f64,
+    /// The most that a trigger comes early or late.
+    pub jitter_ms: f64,
+    /// The medium's period.
+    pub medium_ms: f64,
+    /// The one-way delay between two media.
+    pub network_ms: f64,
+    pub triggers_per_tick: u32,
+}
+
+impl Default for Conditions {
+    fn default() -> Self {
+        Self {
+            drift_ppm: 300.0,
+            jitter_ms: 3.0,
+            medium_ms: 2.0,
+            network_ms: 0.0,
+            triggers_per_tick: 1,
+        }
+    }
+}
+
+/// How far a producer may run ahead of a reader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Windows {
+    /// The read's delay plus this many rows. `Uniform(1)` is the textbook design.
+    Uniform(u32),
+    /// Each as small as lets the model run at its full rate.
+    Sized,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Options {
+    pub conditions: Conditions,
+    /// Whether stages may be copied to other controllers.
+    pub shadows: bool,
+    pub windows: Windows,
+    /// The most ticks that a stage may have earned and not used.
+    pub bank: u32,
+    /// The most ticks that a stage runs on past a stalled consumer.
+    pub ride: u32,
+    /// Triggers between snapshots.
+    pub snapshot_interval: u32,
+}
+
+impl Options {
+    /// Windows of delays + 1, one firing a trigger, no ride-through and no shadows.
+    pub fn textbook() -> Self {
+        Self {
+            conditions: Conditions::default(),
+            shadows: false,
+            windows: Windows::Uniform(1),
+            bank: 1,
+            ride: 0,
+            snapshot_interval: 50,
+        }
+    }
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self::textbook()
+    }
+}
