@@ -1,0 +1,99 @@
+//! Streams an input trace, in memory that does not grow with its length.
+//!
+//! A row is handed out only once all of it has been checked.
+
+use crate::table::{self, Table};
+use crate::{Column, FileError, Kind, Problem, TICK};
+use std::fs::File;
+use std::io::Read;
+use std::iter::once;
+use std::path::Path;
+
+const TICK_KIND: Kind = Kind::Int { min: 0, max: i64::MAX as i128 };
+
+pub struct InputReader<R = File> {
+    table: Table<R>,
+    tick_position: usize,
+    /// Each input, and its position in the file.
+    columns: Vec<(Column, usize)>,
+    row: Vec<u64>,
+    ticks: u64,
+    /// The first decimal mark seen, which the whole file must then use.
+    decimal_mark: Option<char>,
+}
+
+impl InputReader {
+    /// Opens a file, and finds `columns` in its header. The file's other columns are not read.
+    pub fn open(path: &Path, columns: &[Column]) -> Result<Self, FileError> {
+        Self::new(table::open(path)?, path, columns)
+    }
+}
+
+impl<R: Read> InputReader<R> {
+    /// As [`InputReader::open`], on any bytes. `path` only names them in messages.
+    pub fn new(source: R, path: &Path, columns: &[Column]) -> Result<Self, FileError> {
+        let table = Table::new(source, path, &[TICK])?;
+        let names: Vec<_> = once(TICK).chain(columns.iter().map(|c| c.name.as_str())).collect();
+        let positions = table.columns(&names).map_err(|problem| table.error(problem))?;
+        Ok(Self {
+            table,
+            tick_position: positions[0],
+            columns: columns.iter().cloned().zip(positions[1..].iter().copied()).collect(),
+            row: vec![0; columns.len()],
+            ticks: 0,
+            decimal_mark: None,
+        })
+    }
+
+    /// The next tick's values, in the order of the columns asked for.
+    pub fn next_row(&mut self) -> Result<Option<&[u64]>, FileError> {
+        match self.read_row() {
+            Ok(more) => Ok(more.then_some(&self.row)),
+            Err(problem) => Err(self.table.error(problem)),
+        }
+    }
+
+    /// How many rows have been handed out, which is the tick of the next.
+    pub fn ticks(&self) -> u64 {
+        self.ticks
+    }
+
+    /// Checks every remaining row, and gives the length of the whole trace in ticks.
+    pub fn check_to_end(mut self) -> Result<u64, FileError> {
+        while self.next_row()?.is_some() {}
+        Ok(self.ticks)
+    }
+
+    fn read_row(&mut self) -> Result<bool, Problem> {
+        if !self.table.advance()? {
+            return Ok(false);
+        }
+        let found = parse(TICK, &TICK_KIND, self.table.cell(self.tick_position)?)?;
+        let expected = self.ticks;
+        if found > expected {
+            return Err(Problem::MissingTick { expected, found });
+        } else if found < expected {
+            return Err(Problem::RepeatedTick { expected, found });
+        }
+        // A spreadsheet separates with semicolons where its language writes 1.5 as 1,5.
+        let decimal_commas = self.table.separator() == b';';
+        for ((column, position), bits) in self.columns.iter().zip(&mut self.row) {
+            let text = self.table.cell(*position)?;
+            *bits = if decimal_commas && column.kind == Kind::Real {
+                let mut marks = text.chars().filter(|c| matches!(c, '.' | ','));
+                if marks.any(|mark| *self.decimal_mark.get_or_insert(mark) != mark) {
+                    return Err(Problem::MixedDecimalMarks(column.name.clone()));
+                }
+                parse(&column.name, &column.kind, &text.replace(',', "."))?
+            } else {
+                parse(&column.name, &column.kind, text)?
+            };
+        }
+        self.ticks += 1;
+        Ok(true)
+    }
+}
+
+fn parse(column: &str, kind: &Kind, text: &str) -> Result<u64, Problem> {
+    kind.parse(text).map_err(|error| Problem::Value { column: column.into(), error: error.into() })
+}
