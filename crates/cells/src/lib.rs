@@ -1,1 +1,19 @@
 //! Wait-free cells in shared memory.
+//!
+//! A *port* is a mapped file with one node's cells. The node writes the outgoing ones and samples
+//! the incoming ones; its medium does the opposite. Whoever comes first creates the file, since
+//! all zeros is a port with empty cells. Keep ports on a memory file system such as `/dev/shm`:
+//! on a disk, write-back can hold up a store.
+
+mod bank;
+mod cell;
+mod file;
+mod sides;
+
+pub use file::Error;
+pub use sides::{MediumSide, NodeSide, Observer};
+
+/// The atomics under [`cell`]. The loom test supplies its own.
+mod sync {
+    pub use std::sync::atomic::{AtomicU64, fence};
+}

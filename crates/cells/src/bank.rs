@@ -1,0 +1,102 @@
+//! Where each cell lies in a port file, in words.
+//!
+//! ```text
+//! | fingerprint, dirty bits | states out | states in | heads out | heads in | tails ... |
+//! ```
+//!
+//! Everything that an ordinary trigger touches is at the front, so it takes few pages and cache
+//! lines. A tail is touched only by a value longer than the head, and until then the sparse file
+//! has no memory behind it.
+
+use crate::cell::{Cell, WORD_BYTES};
+use port::Layout;
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+
+const LINE_WORDS: usize = 8;
+const HEAD_WORDS: usize = 2 * LINE_WORDS;
+
+pub const FINGERPRINT: usize = 0;
+pub const BITS: usize = u64::BITS as usize;
+
+/// The first of a cell's two heads and of its two tails. The second follows at once.
+#[derive(Clone, Copy)]
+struct Place {
+    head: u32,
+    tail: u32,
+    head_words: u16,
+    tail_words: u16,
+}
+
+/// The cells of one direction.
+pub struct Bank {
+    states: usize,
+    places: Vec<Place>,
+}
+
+impl Bank {
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    #[inline]
+    pub fn state<'a>(&self, words: &'a [AtomicU64], cell: usize) -> &'a AtomicU64 {
+        &words[self.states..][..self.len()][cell]
+    }
+
+    #[inline]
+    pub fn cell<'a>(&self, words: &'a [AtomicU64], cell: usize) -> Cell<'a> {
+        let place = self.places[cell];
+        let pair = |start: u32, length: u16| {
+            words[start as usize..][..2 * usize::from(length)].split_at(length.into())
+        };
+        let (heads, tails) =
+            (pair(place.head, place.head_words), pair(place.tail, place.tail_words));
+        Cell { state: self.state(words, cell), slots: [[heads.0, tails.0], [heads.1, tails.1]] }
+    }
+}
+
+/// The map of a whole file.
+pub struct Banks {
+    /// One bit for each outgoing cell, set by the node and cleared by the medium.
+    pub dirty: Range<usize>,
+    pub outgoing: Bank,
+    pub incoming: Bank,
+    pub words: usize,
+}
+
+impl Banks {
+    pub fn of(layout: &Layout) -> Self {
+        let mut end = FINGERPRINT + 1;
+        let dirty = end..end + layout.outgoing.len().div_ceil(BITS);
+        end = dirty.end;
+        // The two sides write different banks, so each bank starts on a cache line of its own.
+        let mut banks = [&layout.outgoing, &layout.incoming].map(|cells| {
+            let states = end.next_multiple_of(LINE_WORDS);
+            end = states + cells.len();
+            let place = |cell: &port::Cell| {
+                let words = usize::from(cell.bytes).div_ceil(WORD_BYTES);
+                let head_words = words.min(HEAD_WORDS) as u16;
+                Place { head: 0, tail: 0, head_words, tail_words: words as u16 - head_words }
+            };
+            Bank { states, places: cells.iter().map(place).collect() }
+        });
+        for bank in &mut banks {
+            end = end.next_multiple_of(LINE_WORDS);
+            for place in &mut bank.places {
+                place.head = reserve(&mut end, place.head_words);
+            }
+        }
+        for place in banks.iter_mut().flat_map(|bank| &mut bank.places) {
+            place.tail = reserve(&mut end, place.tail_words);
+        }
+        let [outgoing, incoming] = banks;
+        Self { dirty, outgoing, incoming, words: end }
+    }
+}
+
+fn reserve(end: &mut usize, slot_words: u16) -> u32 {
+    let start = u32::try_from(*end).expect("a port is smaller than 32 GiB");
+    *end += 2 * usize::from(slot_words);
+    start
+}

@@ -1,0 +1,103 @@
+//! Free-running clocks: a random phase, a fixed drift, and a displacement for each trigger.
+//!
+//! Trigger k is due at `phase + k * period + displacement(k)`, so neither jitter nor a late
+//! wake-up adds up. [`Schedule`] is that sequence with time as an argument; [`Timer`] sleeps on it.
+
+use rustix::thread::clock_nanosleep_absolute;
+use rustix::time::{ClockId, Timespec, clock_gettime};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The largest drift, at which a clock runs at a tenth of its rate or nearly twice as fast.
+pub const MAX_DRIFT_PPM: f64 = 900_000.0;
+
+/// One node's crystal.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Clock {
+    pub period: Duration,
+    /// The rate is off by a fixed amount within plus or minus this, up to [`MAX_DRIFT_PPM`].
+    pub drift_ppm: f64,
+    /// Each trigger is displaced by up to this much either way. It may exceed the period.
+    pub jitter: Duration,
+    /// Fixes the phase, the drift and the displacements. Each node has its own.
+    pub seed: u64,
+}
+
+impl Clock {
+    /// Triggers a second, drift included.
+    pub fn rate_hz(&self) -> f64 {
+        let drift = self.drift_ppm.min(MAX_DRIFT_PPM) * 1e-6 * self.draw(DRIFT_DRAW);
+        (1.0 + drift) / self.period.as_secs_f64()
+    }
+
+    /// The seed's draw number `index`, uniform from -1 to 1.
+    fn draw(&self, index: u64) -> f64 {
+        xxh3_64_with_seed(&index.to_le_bytes(), self.seed) as i64 as f64 / i64::MAX as f64
+    }
+}
+
+/// Draws below these are the displacements.
+const DRIFT_DRAW: u64 = u64::MAX;
+const PHASE_DRAW: u64 = u64::MAX - 1;
+
+/// The times of a clock's triggers, in nanoseconds of true time.
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    clock: Clock,
+    origin_ns: u64,
+    period_ns: f64,
+    phase_ns: f64,
+    trigger: u64,
+}
+
+impl Schedule {
+    /// The phase counts from a whole number of nominal periods, so that the seed fixes it however
+    /// long the node took to start.
+    pub fn new(clock: Clock, now_ns: u64) -> Self {
+        let nominal_ns = (clock.period.as_nanos() as u64).max(1);
+        let period_ns = (1e9 / clock.rate_hz()).max(1.0);
+        let phase_ns = period_ns * (clock.draw(PHASE_DRAW) + 1.0) / 2.0;
+        Self { clock, origin_ns: now_ns - now_ns % nominal_ns, period_ns, phase_ns, trigger: 0 }
+    }
+
+    /// When the next trigger is due: `now_ns` or later. Triggers that no displacement could have
+    /// put after `now_ns` are dropped, so a pause is not followed by a burst.
+    pub fn next_ns(&mut self, now_ns: u64) -> u64 {
+        let jitter_ns = self.clock.jitter.as_nanos() as f64;
+        let elapsed_ns = now_ns.saturating_sub(self.origin_ns) as f64;
+        let first_open = ((elapsed_ns - self.phase_ns - jitter_ns) / self.period_ns).ceil();
+        let trigger = self.trigger.max(first_open as u64);
+        self.trigger = trigger + 1;
+        let centre_ns = self.phase_ns + trigger as f64 * self.period_ns;
+        let due_ns = centre_ns + jitter_ns * self.clock.draw(trigger);
+        self.origin_ns.saturating_add(due_ns as u64).max(now_ns)
+    }
+}
+
+/// Nanoseconds on the monotonic clock, which setting the date does not move.
+pub fn now_ns() -> u64 {
+    let now = clock_gettime(ClockId::Monotonic);
+    now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64
+}
+
+pub(crate) fn timespec(ns: u64) -> Timespec {
+    Timespec { tv_sec: (ns / 1_000_000_000) as _, tv_nsec: (ns % 1_000_000_000) as _ }
+}
+
+/// A [`Schedule`] in real time.
+#[derive(Debug)]
+pub struct Timer(Schedule);
+
+impl Timer {
+    pub fn new(clock: Clock) -> Self {
+        Self(Schedule::new(clock, now_ns()))
+    }
+
+    /// Sleeps until the next trigger.
+    pub fn wait(&mut self) {
+        let deadline = timespec(self.0.next_ns(now_ns()));
+        rustix::io::retry_on_intr(|| clock_nanosleep_absolute(ClockId::Monotonic, &deadline))
+            .expect("the monotonic clock takes any deadline");
+    }
+}

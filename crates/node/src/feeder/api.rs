@@ -1,0 +1,24 @@
+//! The feeder's HTTP interface: `POST /set`, with JSON both ways.
+//!
+//! | Status | Meaning |
+//! |---|---|
+//! | 200 | committed; the body is a [`SetReply`] |
+//! | 400 | not an input of this feeder, or a value outside its type; nothing was queued |
+//! | 429 | the queue is full; nothing was queued |
+
+use serde::{Deserialize, Serialize};
+
+pub const SET_PATH: &str = "/set";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetRequest {
+    /// The input's position among the model's input columns.
+    pub input: u32,
+    pub bits: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetReply {
+    /// The tick at which the value was latched.
+    pub tick: u64,
+}

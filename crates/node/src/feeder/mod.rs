@@ -1,0 +1,3 @@
+//! The feeder.
+
+pub mod api;

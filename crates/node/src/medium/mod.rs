@@ -1,0 +1,5 @@
+//! The medium.
+
+mod config;
+
+pub use config::{Attached, Config, Peer, Station};
