@@ -1,1 +1,116 @@
-//! Generated railway models.
+//! Generated railway models: Lustre text, its placement, and sensor inputs with moving trains.
+//!
+//! Controller `i` runs track section `i`. It has the sensors `track_i` and `speed_i`, and at least
+//! the streams `occupied_i`, `aspect_i` and `check_i`. Invariants:
+//!
+//! - There are exactly [`BLOCKS_PER_CONTROLLER`] blocks a controller on average.
+//! - `occupied_i` equals `track_i` in the same tick, and depends on nothing else.
+//! - Every value that one block reads from another is sealed into a `check` stream in that tick.
+//! - No value is ever undefined, whatever the inputs.
+//! - The same kind, size and seed give the same files.
+
+mod model;
+mod topology;
+mod trains;
+
+pub use topology::Kind;
+
+use model::Model;
+use rand::{SeedableRng, rngs::StdRng};
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+pub const BLOCKS_PER_CONTROLLER: usize = 5;
+/// The sizes that can be generated.
+pub const CONTROLLERS: RangeInclusive<usize> = 2..=10_000;
+/// How a generated model begins, which marks it as safe to replace.
+const BANNER: &str = "-- A generated railway";
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("a railway has from {min} to {max} controllers, not {0}", min = CONTROLLERS.start(), max = CONTROLLERS.end())]
+    Size(usize),
+    #[error("{} exists and was not generated; choose another directory", .0.display())]
+    Occupied(PathBuf),
+    #[error("cannot write {}", path.display())]
+    Write { path: PathBuf, source: io::Error },
+}
+
+/// One generated railway.
+pub struct Railway {
+    model: Model,
+    controllers: usize,
+    seed: u64,
+}
+
+/// Where [`Railway::write`] put the files.
+pub struct Files {
+    pub model: PathBuf,
+    pub placement: PathBuf,
+    pub inputs: PathBuf,
+}
+
+impl Railway {
+    pub fn new(kind: Kind, controllers: usize, seed: u64) -> Result<Self, Error> {
+        if !CONTROLLERS.contains(&controllers) {
+            return Err(Error::Size(controllers));
+        }
+        let mut rng = StdRng::seed_from_u64(seed);
+        let links = kind.links(controllers, &mut rng);
+        let title = format!("{BANNER}: {kind}, {controllers} controllers, seed {seed}.");
+        Ok(Self { model: Model::new(title, &links, &mut rng), controllers, seed })
+    }
+
+    /// The Lustre text.
+    pub fn model(&self) -> String {
+        self.model.to_string()
+    }
+
+    /// The placement, as CSV.
+    pub fn placement(&self) -> String {
+        self.model.placement()
+    }
+
+    /// Writes a trace of sensor inputs. A longer trace begins with every shorter one.
+    pub fn write_inputs(&self, ticks: u64, out: &mut impl Write) -> io::Result<()> {
+        trains::write_trace(self.controllers, ticks, &mut StdRng::seed_from_u64(!self.seed), out)
+    }
+
+    /// Writes `model.lus`, `placement.csv` and `inputs.csv` into `dir`, creating it if need be.
+    /// It replaces an earlier generated railway, and nothing else.
+    pub fn write(&self, dir: &Path, ticks: u64) -> Result<Files, Error> {
+        let paths = ["model.lus", "placement.csv", "inputs.csv"].map(|name| dir.join(name));
+        let generated = fs::read(&paths[0]).is_ok_and(|text| text.starts_with(BANNER.as_bytes()));
+        if let Some(path) = paths.iter().find(|path| !generated && path.exists()) {
+            return Err(Error::Occupied(path.clone()));
+        }
+        let [model, placement, inputs] = paths;
+        fs::create_dir_all(dir).map_err(|source| Error::Write { path: dir.into(), source })?;
+        Ok(Files {
+            model: write_file(model, |out| write!(out, "{}", self.model))?,
+            placement: write_file(placement, |out| out.write_all(self.placement().as_bytes()))?,
+            inputs: write_file(inputs, |out| self.write_inputs(ticks, out))?,
+        })
+    }
+}
+
+/// The names of a section's track sensor and of the stream that shows it in the same tick.
+pub fn reaction_pair(section: usize) -> (String, String) {
+    (format!("track_{section}"), format!("occupied_{section}"))
+}
+
+fn write_file(
+    path: PathBuf,
+    fill: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,
+) -> Result<PathBuf, Error> {
+    let written = File::create(&path).map(BufWriter::new).and_then(|mut out| {
+        fill(&mut out)?;
+        out.flush()
+    });
+    match written {
+        Ok(()) => Ok(path),
+        Err(source) => Err(Error::Write { path, source }),
+    }
+}

@@ -19,6 +19,7 @@ macro_rules! commands {
 }
 
 // Models.
+mod generate;
 
 // Running.
 
@@ -28,6 +29,7 @@ macro_rules! commands {
 
 commands! {
     // Models.
+    Generate => generate,
 
     // Running.
 

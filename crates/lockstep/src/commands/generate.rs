@@ -1,0 +1,36 @@
+use crate::exit::BadInput;
+use railway::{BLOCKS_PER_CONTROLLER, Kind, Railway};
+use std::path::PathBuf;
+
+/// Write a railway model, its placement, and inputs with moving trains.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  lockstep generate junctions --controllers 640 --out rail")]
+pub struct Args {
+    /// The shape of the railway.
+    kind: Kind,
+    /// From 2 to 10,000. The model has five times as many blocks.
+    #[arg(long, value_name = "N")]
+    controllers: usize,
+    /// Where model.lus, placement.csv and inputs.csv go.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// The same seed gives the same files.
+    #[arg(long, value_name = "S", default_value_t = 1)]
+    seed: u64,
+    /// Rows of inputs; 50 make a second.
+    #[arg(long, value_name = "N", default_value_t = 1500)]
+    ticks: u64,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let Args { kind, controllers, out, seed, ticks } = args;
+    Railway::new(kind, controllers, seed)
+        .and_then(|railway| railway.write(&out, ticks))
+        .bad_input()?;
+    let blocks = controllers * BLOCKS_PER_CONTROLLER;
+    eprintln!(
+        "{}: {kind}, {blocks} blocks on {controllers} controllers, {ticks} ticks of inputs",
+        out.display()
+    );
+    Ok(())
+}
