@@ -1,1 +1,69 @@
-//! Authenticated HTTP between clients and nodes.
+//! All request and reply traffic: HTTP/1.1, plain on loopback and TLS elsewhere.
+//!
+//! A [`Server`] guards every route by its shape, so that no route can forget to:
+//!
+//! | Request | Needs |
+//! |---|---|
+//! | any under `/peer/` | the hosts' token, from a host that has not been replaced |
+//! | any other that is not `GET` or `HEAD` | a token |
+//! | `GET` or `HEAD` | a token, unless it comes from loopback and names a loopback host |
+//!
+//! A wrong token is always refused, so a client never reads another run by mistake.
+
+mod client;
+mod credentials;
+mod directory;
+pub mod files;
+mod guard;
+mod server;
+
+pub use bytes::Bytes;
+pub use client::{Client, Reply};
+pub use credentials::{Credentials, Member};
+pub use directory::{Directory, Endpoint, Host};
+pub use server::Server;
+
+use serde::{Deserialize, Serialize};
+
+/// What a process needs in order to serve and to call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Network {
+    pub credentials: Credentials,
+    pub directory: Directory,
+}
+
+impl Network {
+    /// A network of one host, number 0, on 127.0.0.1 with a base port of 0, and with fresh tokens.
+    pub fn loopback() -> Self {
+        let host = Host { name: "local".into(), address: "127.0.0.1".into(), base_port: 0, generation: 0 };
+        let directory = Directory { hosts: [(0, host)].into(), moves: None };
+        Self { credentials: Credentials::for_loopback(), directory }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The request was never sent.
+    #[error("cannot connect to {address}: {cause}")]
+    Unreachable { address: String, cause: String },
+    /// The request may have taken effect.
+    #[error("the connection broke: {0}")]
+    Broken(String),
+    /// The request may have taken effect.
+    #[error("no answer in time")]
+    TimedOut,
+    /// The server answered with an error status.
+    #[error("{message} (HTTP {status})")]
+    Refused { status: u16, message: String },
+    #[error("malformed message: {0}")]
+    Malformed(String),
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: std::net::SocketAddr, cause: std::io::Error },
+    #[error("unusable credentials: {0}")]
+    Credentials(String),
+}
+
+/// A runtime for the calling thread alone.
+pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()
+}

@@ -1,0 +1,42 @@
+//! The files in run directories and bundles. Each is private and is replaced in one durable step.
+//!
+//! A binary file is the format's number, a checksum, and a postcard value.
+
+use crate::error::{At, Error};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{fs, path::Path};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub(crate) const FORMAT: u32 = 1;
+
+pub(crate) fn write(path: &Path, value: &impl Serialize) -> Result<(), Error> {
+    let body = postcard::to_stdvec(value).expect("stored types serialize");
+    let bytes = [&FORMAT.to_le_bytes()[..], &xxh3_64(&body).to_le_bytes(), &body].concat();
+    net::files::write_private(path, &bytes).at(path)
+}
+
+pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    let bytes = fs::read(path).at(path)?;
+    let parts = bytes.split_first_chunk().and_then(|(format, rest)| Some((format, rest.split_first_chunk()?)));
+    let (format, (checksum, body)) = parts.ok_or_else(|| damaged(path, "it is cut short"))?;
+    match u32::from_le_bytes(*format) {
+        FORMAT if u64::from_le_bytes(*checksum) == xxh3_64(body) => {
+            postcard::from_bytes(body).map_err(|cause| damaged(path, cause))
+        }
+        FORMAT => Err(damaged(path, "its checksum is wrong")),
+        found => Err(Error::Format { path: path.into(), found }),
+    }
+}
+
+pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<(), Error> {
+    let text = serde_json::to_string_pretty(value).expect("stored types serialize") + "\n";
+    net::files::write_private(path, text.as_bytes()).at(path)
+}
+
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    serde_json::from_slice(&fs::read(path).at(path)?).map_err(|cause| damaged(path, cause))
+}
+
+fn damaged(path: &Path, cause: impl ToString) -> Error {
+    Error::Damaged { path: path.into(), cause: cause.to_string() }
+}

@@ -1,0 +1,192 @@
+//! A client that keeps its connections alive, and looks a host up anew for every request.
+
+use crate::{
+    Endpoint, Error, Network,
+    credentials::SERVER_NAME,
+    guard::{HOST_HEADER, is_loopback_authority},
+    server::PATIENCE,
+};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::{Method, Request, body::Incoming, header};
+use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::{
+    client::legacy::{self, connect::HttpConnector},
+    rt::{TokioExecutor, TokioTimer},
+};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{sync::Arc, time::Duration};
+
+/// The longest reply that is read whole. Longer ones are read with [`Reply::chunk`].
+const MAX_REPLY: usize = 256 << 20;
+
+/// Cheap to clone; clones share their connections. Calls need a tokio runtime.
+#[derive(Clone)]
+pub struct Client {
+    network: Arc<Network>,
+    pool: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+}
+
+/// The body of a successful reply, still to be read.
+pub struct Reply(Incoming);
+
+impl Client {
+    pub fn new(network: &Network) -> Result<Self, Error> {
+        let mut tcp = HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(Duration::from_secs(3)));
+        tcp.set_keepalive(Some(PATIENCE));
+        tcp.set_keepalive_interval(Some(Duration::from_secs(1)));
+        let name = SERVER_NAME.try_into().expect("the name is a valid DNS name");
+        let connector = HttpsConnectorBuilder::new()
+            .with_tls_config(network.credentials.client_tls()?)
+            .https_or_http()
+            .with_server_name_resolver(FixedServerNameResolver::new(name))
+            .enable_http1()
+            .wrap_connector(tcp);
+        // Dropping idle connections before the server does keeps a request from racing its close.
+        let pool = legacy::Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(PATIENCE / 2)
+            .build(connector);
+        Ok(Self { network: Arc::new(network.clone()), pool })
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// Starts a reply that may go on for ever. `limit` covers only its head.
+    pub async fn stream(&self, to: Endpoint, path: &str, limit: Duration) -> Result<Reply, Error> {
+        within(limit, self.send(Method::GET, to, path, None)).await
+    }
+
+    /// Like [`Self::stream`], for a question too long for a path.
+    pub async fn post_stream(
+        &self,
+        to: Endpoint,
+        path: &str,
+        body: impl Into<Bytes>,
+        limit: Duration,
+    ) -> Result<Reply, Error> {
+        within(
+            limit,
+            self.send(Method::POST, to, path, Some(("application/octet-stream", body.into()))),
+        )
+        .await
+    }
+
+    /// `limit` covers the whole exchange, here and below.
+    pub async fn get(&self, to: Endpoint, path: &str, limit: Duration) -> Result<Bytes, Error> {
+        within(limit, async { self.stream(to, path, limit).await?.bytes().await }).await
+    }
+
+    pub async fn post(
+        &self,
+        to: Endpoint,
+        path: &str,
+        body: impl Into<Bytes>,
+        limit: Duration,
+    ) -> Result<Bytes, Error> {
+        within(limit, async { self.post_stream(to, path, body, limit).await?.bytes().await }).await
+    }
+
+    pub async fn get_json<T: DeserializeOwned>(
+        &self,
+        to: Endpoint,
+        path: &str,
+        limit: Duration,
+    ) -> Result<T, Error> {
+        serde_json::from_slice(&self.get(to, path, limit).await?).map_err(malformed)
+    }
+
+    pub async fn post_json<T: DeserializeOwned>(
+        &self,
+        to: Endpoint,
+        path: &str,
+        body: &impl Serialize,
+        limit: Duration,
+    ) -> Result<T, Error> {
+        let body = ("application/json", serde_json::to_vec(body).map_err(malformed)?.into());
+        let reply = async { self.send(Method::POST, to, path, Some(body)).await?.bytes().await };
+        serde_json::from_slice(&within(limit, reply).await?).map_err(malformed)
+    }
+
+    async fn send(
+        &self,
+        method: Method,
+        to: Endpoint,
+        path: &str,
+        body: Option<(&str, Bytes)>,
+    ) -> Result<Reply, Error> {
+        let Network { credentials, directory } = &*self.network;
+        let host =
+            directory.find(to.host).ok_or_else(|| malformed(format!("no host {}", to.host)))?;
+        let address = host.authority(to.port);
+        let scheme = match credentials.certificate {
+            Some(_) => "https",
+            None if is_loopback_authority(&address) => "http",
+            None => {
+                return Err(Error::Credentials(format!("calling {address} needs a certificate")));
+            }
+        };
+        let token = credentials.member.as_ref().map_or(&credentials.token, |member| &member.token);
+        let mut request = Request::builder()
+            .method(method)
+            .uri(format!("{scheme}://{address}{path}"))
+            .header(header::AUTHORIZATION, format!("Bearer {token}"));
+        if let Some(member) = &credentials.member {
+            request = request.header(HOST_HEADER, format!("{}.{}", member.host, member.generation));
+        }
+        if let Some((content_type, _)) = body {
+            request = request.header(header::CONTENT_TYPE, content_type);
+        }
+        let body = Full::new(body.unwrap_or_default().1);
+        let response = self.pool.request(request.body(body).map_err(malformed)?).await;
+        let response = response.map_err(|error| match root_cause(&error) {
+            cause if error.is_connect() => Error::Unreachable { address, cause },
+            cause => Error::Broken(cause),
+        })?;
+        let status = response.status();
+        let reply = Reply(response.into_body());
+        if status.is_success() {
+            return Ok(reply);
+        }
+        let message = String::from_utf8_lossy(&reply.bytes().await?).into_owned();
+        Err(Error::Refused { status: status.as_u16(), message })
+    }
+}
+
+impl Reply {
+    /// The next bytes to arrive, cut anywhere; `None` at a clean end. Cancelling loses nothing.
+    pub async fn chunk(&mut self) -> Result<Option<Bytes>, Error> {
+        while let Some(frame) = self.0.frame().await {
+            if let Ok(data) = frame.map_err(|error| Error::Broken(root_cause(&error)))?.into_data()
+            {
+                return Ok(Some(data));
+            }
+        }
+        Ok(None)
+    }
+
+    pub async fn bytes(self) -> Result<Bytes, Error> {
+        let body = Limited::new(self.0, MAX_REPLY).collect().await;
+        Ok(body.map_err(|error| Error::Broken(root_cause(&*error)))?.to_bytes())
+    }
+}
+
+async fn within<T>(
+    limit: Duration,
+    work: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    tokio::time::timeout(limit, work).await.unwrap_or(Err(Error::TimedOut))
+}
+
+fn root_cause(error: &dyn std::error::Error) -> String {
+    error.source().map_or_else(|| error.to_string(), root_cause)
+}
+
+fn malformed(cause: impl ToString) -> Error {
+    Error::Malformed(cause.to_string())
+}

@@ -1,0 +1,82 @@
+//! Where the hosts are. A host keeps its number for ever; its replacement has a higher generation.
+
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, fs, io, path::PathBuf};
+
+/// One server: a port on a numbered host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Endpoint {
+    pub host: u32,
+    /// Counted from the host's `base_port`.
+    pub port: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Host {
+    pub name: String,
+    /// An IP address or a DNS name.
+    pub address: String,
+    pub base_port: u16,
+    pub generation: u32,
+}
+
+impl Host {
+    /// The address and the true number of an [`Endpoint`]'s port, as a URL has them.
+    pub fn authority(&self, port: u16) -> String {
+let port = self.base_port.saturating_add(port);
+        if self.address.contains(':') {
+            format!("[{}]:{port}", self.address)
+        } else {
+            format!("{}:{port}", self.address)
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Directory {
+    /// The hosts that this process may talk to, as they were when its bundle was made.
+    pub hosts: BTreeMap<u32, Host>,
+    /// A file of the replacements heard of since. It is read at every look-up, which is how one
+    /// process's news reaches the others on its machine.
+    pub moves: Option<PathBuf>,
+}
+
+impl Directory {
+    /// The latest that is known of a host.
+    pub fn find(&self, host: u32) -> Option<Host> {
+        self.latest(host, &self.moved())
+    }
+
+    /// The latest that is known of every host.
+    pub fn all(&self) -> BTreeMap<u32, Host> {
+        let moved = self.moved();
+        self.hosts.keys().filter_map(|&host| Some((host, self.latest(host, &moved)?))).collect()
+    }
+
+    /// Durably records a replacement, and says whether it was news.
+    pub fn learn(&self, number: u32, host: &Host) -> io::Result<bool> {
+        let mut moved = self.moved();
+        let known = self.latest(number, &moved);
+        let is_news = known.is_some_and(|known| known.generation < host.generation);
+        let Some(path) = self.moves.as_ref().filter(|_| is_news) else { return Ok(false) };
+        moved.insert(number, host.clone());
+        crate::files::write_private(path, &serde_json::to_vec_pretty(&moved)?)?;
+        Ok(true)
+    }
+
+    fn latest(&self, host: u32, moved: &BTreeMap<u32, Host>) -> Option<Host> {
+        let first = self.hosts.get(&host)?;
+        Some(
+            moved
+                .get(&host)
+                .filter(|later| later.generation > first.generation)
+                .unwrap_or(first)
+                .clone(),
+        )
+    }
+
+    fn moved(&self) -> BTreeMap<u32, Host> {
+        let text = self.moves.as_ref().and_then(|path| fs::read(path).ok());
+        text.and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default()
+    }
+}

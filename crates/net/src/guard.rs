@@ -1,0 +1,69 @@
+//! Who may make which request. The table is in the crate's comment.
+
+use crate::Network;
+use axum::{
+    extract::{Request, State},
+    http::{Method, StatusCode, header, uri::Authority},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use std::{net::IpAddr, sync::Arc};
+use subtle::ConstantTimeEq;
+
+/// A host's requests carry `number.generation` in this header.
+pub(crate) const HOST_HEADER: &str = "lockstep-host";
+
+/// The address that a request's connection came from.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller(pub IpAddr);
+
+pub(crate) async fn guard(
+    State(network): State<Arc<Network>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    match admit(&network, &request) {
+        Ok(()) => next.run(request).await,
+        Err(refusal) => refusal.into_response(),
+    }
+}
+
+fn admit(network: &Network, request: &Request) -> Result<(), (StatusCode, &'static str)> {
+    let text = |name| request.headers().get(name).map(|value| value.to_str().unwrap_or_default());
+    let for_peers = request.uri().path().starts_with("/peer/");
+    let Some(shown) = text(header::AUTHORIZATION.as_str()) else {
+        let reads = [Method::GET, Method::HEAD].contains(request.method());
+        let nearby = request.extensions().get().is_some_and(|Caller(ip)| ip.is_loopback());
+        // A page whose DNS name was rebound to 127.0.0.1 still sends that name.
+        let named_loopback = text(header::HOST.as_str()).is_some_and(is_loopback_authority);
+        let open = reads && nearby && named_loopback && !for_peers;
+        return open.then_some(()).ok_or((StatusCode::UNAUTHORIZED, "this request needs a token"));
+    };
+    let shown = shown.strip_prefix("Bearer ").unwrap_or_default();
+    let shows = |token: &str| bool::from(shown.as_bytes().ct_eq(token.as_bytes()));
+    let is_host = network.credentials.member.as_ref().is_some_and(|member| shows(&member.token));
+    if !is_host && !shows(&network.credentials.token) {
+        return Err((StatusCode::UNAUTHORIZED, "the token is not this run's"));
+    }
+    if !for_peers {
+        return Ok(());
+    }
+    let sender = text(HOST_HEADER).filter(|_| is_host).and_then(|sender| {
+        let (host, generation) = sender.split_once('.')?;
+        Some((network.directory.find(host.parse().ok()?)?, generation.parse::<u32>().ok()?))
+    });
+    match sender {
+        None => Err((StatusCode::FORBIDDEN, "only neighbouring hosts may make this request")),
+        Some((known, generation)) if generation < known.generation => {
+            Err((StatusCode::GONE, "the calling host has been replaced"))
+        }
+        Some(_) => Ok(()),
+    }
+}
+
+pub(crate) fn is_loopback_authority(authority: &str) -> bool {
+    authority.parse::<Authority>().is_ok_and(|authority| {
+        let host = authority.host().trim_matches(['[', ']']);
+        host == "localhost" || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())
+    })
+}
