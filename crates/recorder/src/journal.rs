@@ -1,0 +1,166 @@
+//! The write-ahead journal: one numbered record, and one fsync, for each group commit.
+//!
+//! Two files are filled in turn and then overwritten, so a commit changes no file's size and the
+//! file system has no metadata to flush. Records start on page boundaries, so a torn write cannot
+//! harm an earlier record. Only the last record can be torn: opening looks at every page of both
+//! files, and a missing record with a later one behind it is damage.
+
+use crate::error::{At, Error, Result};
+use std::fs::File;
+use std::io::{ErrorKind, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const PAGE: usize = 4096;
+/// A checksum of all that follows, the record's number, and its length.
+const HEADER: usize = 24;
+/// A file grows by this many zeros at a time.
+const GROWTH: usize = 64 * PAGE;
+const NAMES: [&str; 2] = ["journal-0", "journal-1"];
+
+pub struct Journal {
+    /// The file that is being filled, then the other.
+    halves: [Half; 2],
+    /// Seeds the checksums, so that another store's records never count.
+    seed: u64,
+    next: u64,
+    written: u64,
+    buffer: Vec<u8>,
+}
+
+struct Half {
+    file: File,
+    path: PathBuf,
+    size: usize,
+    /// Where the next record goes.
+    offset: usize,
+    /// One more than the number of the last record in this file that is still needed, or 0.
+    end: u64,
+}
+
+impl Journal {
+    /// A journal whose only record is an empty one, numbered 0. The caller syncs `dir`.
+    pub fn create(dir: &Path, seed: u64) -> Result<Self> {
+        let half = |name| {
+            let path = dir.join(name);
+            let file = File::create(&path).at(&path)?;
+            file.sync_all().at(&path)?;
+            Ok(Half { file, path, size: 0, offset: 0, end: 0 })
+        };
+        let halves = [half(NAMES[0])?, half(NAMES[1])?];
+        let mut journal = Self { halves, seed, next: 0, written: 0, buffer: Vec::new() };
+        journal.append(&[])?;
+        Ok(journal)
+    }
+
+    /// Replays the records from `first`, which must exist, and makes sure that they are on disk.
+    pub fn open(
+        dir: &Path,
+        seed: u64,
+        first: u64,
+        mut replay: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<Self> {
+        let (mut a, a_bytes) = Half::open(dir.join(NAMES[0]))?;
+        let (mut b, b_bytes) = Half::open(dir.join(NAMES[1]))?;
+        let mut records = a.scan(&a_bytes, seed, first);
+        records.extend(b.scan(&b_bytes, seed, first));
+        records.sort_by_key(|&(number, _)| number);
+        let missing = |number| Error::Damaged(format!("journal record {number} is unreadable"));
+        if records.is_empty() {
+            return Err(missing(first));
+        }
+        let mut written = 0;
+        for (expected, &(number, record)) in (first..).zip(&records) {
+            if number != expected {
+                return Err(missing(expected));
+            }
+            written += padded(record.len()) as u64;
+            replay(record)?;
+        }
+        let halves = if a.end > b.end { [a, b] } else { [b, a] };
+        Ok(Self { next: halves[0].end, halves, seed, written, buffer: Vec::new() })
+    }
+
+    /// Returns once `record` is durable. After an error the journal must not be used again.
+    pub fn append(&mut self, record: &[u8]) -> Result<()> {
+        let (buffer, half) = (&mut self.buffer, &mut self.halves[0]);
+        buffer.clear();
+        for word in [0, self.next, record.len() as u64] {
+            buffer.extend_from_slice(&word.to_le_bytes());
+        }
+        buffer.extend_from_slice(record);
+        let checksum = xxh3_64_with_seed(&buffer[8..], self.seed);
+        buffer[..8].copy_from_slice(&checksum.to_le_bytes());
+        let end = half.offset + padded(record.len());
+        let reach = if end > half.size { end.next_multiple_of(GROWTH) } else { end };
+        buffer.resize(reach - half.offset, 0);
+        half.file.write_all_at(buffer, half.offset as u64).at(&half.path)?;
+        half.file.sync_data().at(&half.path)?;
+        self.written += (end - half.offset) as u64;
+        self.next += 1;
+        (half.offset, half.size, half.end) = (end, half.size.max(reach), self.next);
+        Ok(())
+    }
+
+    /// Bytes written since the last mark.
+    pub fn written(&self) -> u64 {
+        self.written
+    }
+
+    /// Appends an empty record for a checkpoint to start from, and returns its number. Records
+    /// below `covered` are in a durable checkpoint, and may be overwritten.
+    pub fn mark(&mut self, covered: u64) -> Result<u64> {
+        if self.halves[1].end <= covered {
+            self.halves.swap(0, 1);
+            self.halves[0].offset = 0;
+        }
+        self.written = 0;
+        self.append(&[])?;
+        Ok(self.next - 1)
+    }
+}
+
+impl Half {
+    fn open(path: PathBuf) -> Result<(Self, Vec<u8>)> {
+        let mut file = match File::options().read(true).write(true).open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return Err(Error::Damaged(format!("{} is missing", path.display())));
+            }
+            opened => opened.at(&path)?,
+        };
+        // A killed process may have written its last record without syncing it.
+        file.sync_data().at(&path)?;
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes).at(&path)?;
+        Ok((Self { file, path, size: bytes.len(), offset: 0, end: 0 }, bytes))
+    }
+
+    /// Finds every whole record numbered `first` or more, and moves behind the last.
+    fn scan<'a>(&mut self, bytes: &'a [u8], seed: u64, first: u64) -> Vec<(u64, &'a [u8])> {
+        let mut records = Vec::new();
+        let mut offset = 0;
+        while offset < bytes.len() {
+            let Some((number, record)) = record_at(&bytes[offset..], seed, first) else {
+                offset += PAGE;
+                continue;
+            };
+            records.push((number, record));
+            offset += padded(record.len());
+            (self.offset, self.end) = (offset, number + 1);
+        }
+        records
+    }
+}
+
+fn record_at(bytes: &[u8], seed: u64, first: u64) -> Option<(u64, &[u8])> {
+    let word = |index: usize| Some(u64::from_le_bytes(*bytes.get(8 * index..)?.first_chunk()?));
+    let (checksum, number, length) = (word(0)?, word(1)?, word(2)?);
+    let checked = bytes.get(8..HEADER.checked_add(length.try_into().ok()?)?)?;
+    (number >= first && xxh3_64_with_seed(checked, seed) == checksum)
+        .then(|| (number, &checked[HEADER - 8..]))
+}
+
+fn padded(length: usize) -> usize {
+    (HEADER + length).next_multiple_of(PAGE)
+}
