@@ -77,6 +77,9 @@ pub enum Action {
     Pause,
     Resume,
     /// The medium stops carrying what the node writes, what it samples, or both.
-    Cut { outgoing: bool, incoming: bool },
+    Cut {
+        outgoing: bool,
+        incoming: bool,
+    },
     Heal,
 }

@@ -6,4 +6,6 @@ mod manifest;
 mod stored;
 
 pub use error::Error;
-pub use manifest::{Cluster, InputMode, Input, Manifest, ModelText, Node, Role, Service, Site, Stream};
+pub use manifest::{
+    Cluster, Input, InputMode, Manifest, ModelText, Node, Role, Service, Site, Stream,
+};

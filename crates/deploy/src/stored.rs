@@ -17,7 +17,9 @@ pub(crate) fn write(path: &Path, value: &impl Serialize) -> Result<(), Error> {
 
 pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     let bytes = fs::read(path).at(path)?;
-    let parts = bytes.split_first_chunk().and_then(|(format, rest)| Some((format, rest.split_first_chunk()?)));
+    let parts = bytes
+        .split_first_chunk()
+        .and_then(|(format, rest)| Some((format, rest.split_first_chunk()?)));
     let (format, (checksum, body)) = parts.ok_or_else(|| damaged(path, "it is cut short"))?;
     match u32::from_le_bytes(*format) {
         FORMAT if u64::from_le_bytes(*checksum) == xxh3_64(body) => {

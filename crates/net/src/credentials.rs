@@ -66,8 +66,8 @@ impl Credentials {
             roots.add(certificate).map_err(unusable)?;
         }
         let builder = ClientConfig::builder_with_provider(default_provider().into());
-let builder = builder.with_safe_default_protocol_versions().map_err(unusable)?;
-Ok(builder.with_root_certificates(roots).with_no_client_auth())
+        let builder = builder.with_safe_default_protocol_versions().map_err(unusable)?;
+        Ok(builder.with_root_certificates(roots).with_no_client_auth())
     }
 
     pub(crate) fn server_tls(&self) -> Result<Option<ServerConfig>, Error> {
@@ -76,7 +76,8 @@ Ok(builder.with_root_certificates(roots).with_no_client_auth())
         let key = key.ok_or_else(|| unusable("a server needs the certificate's key"))?;
         let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(unusable)?;
         let builder = ServerConfig::builder_with_provider(default_provider().into());
-let builder = builder.with_safe_default_protocol_versions().map_err(unusable)?.with_no_client_auth();
+        let builder =
+            builder.with_safe_default_protocol_versions().map_err(unusable)?.with_no_client_auth();
         builder.with_single_cert(vec![certificate], key).map(Some).map_err(unusable)
     }
 

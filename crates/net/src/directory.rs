@@ -23,7 +23,7 @@ pub struct Host {
 impl Host {
     /// The address and the true number of an [`Endpoint`]'s port, as a URL has them.
     pub fn authority(&self, port: u16) -> String {
-let port = self.base_port.saturating_add(port);
+        let port = self.base_port.saturating_add(port);
         if self.address.contains(':') {
             format!("[{}]:{port}", self.address)
         } else {

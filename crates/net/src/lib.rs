@@ -35,7 +35,8 @@ pub struct Network {
 impl Network {
     /// A network of one host, number 0, on 127.0.0.1 with a base port of 0, and with fresh tokens.
     pub fn loopback() -> Self {
-        let host = Host { name: "local".into(), address: "127.0.0.1".into(), base_port: 0, generation: 0 };
+        let host =
+            Host { name: "local".into(), address: "127.0.0.1".into(), base_port: 0, generation: 0 };
         let directory = Directory { hosts: [(0, host)].into(), moves: None };
         Self { credentials: Credentials::for_loopback(), directory }
     }
