@@ -2,7 +2,6 @@
 
 use crate::Role;
 use net::Endpoint;
-use protocol::health::Health;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 
@@ -55,8 +54,6 @@ pub struct NodeStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ControllerHealth {
     pub controller: u32,
-    /// What it last wrote, which stays there while it is down.
-    pub health: Option<Health>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
