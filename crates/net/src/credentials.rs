@@ -4,11 +4,11 @@ use crate::Error;
 use rand::distr::{Alphanumeric, SampleString};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
-    crypto::ring::default_provider,
+    crypto::CryptoProvider,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
 use serde::{Deserialize, Serialize};
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 /// The name in the certificate. It names no address, so that hosts can move.
 pub(crate) const SERVER_NAME: &str = "lockstep";
@@ -65,7 +65,7 @@ impl Credentials {
         if let Some(certificate) = self.certificate_der()? {
             roots.add(certificate).map_err(unusable)?;
         }
-        let builder = ClientConfig::builder_with_provider(default_provider().into());
+        let builder = ClientConfig::builder_with_provider(provider());
         let builder = builder.with_safe_default_protocol_versions().map_err(unusable)?;
         Ok(builder.with_root_certificates(roots).with_no_client_auth())
     }
@@ -75,7 +75,7 @@ impl Credentials {
         let key = self.member.as_ref().and_then(|member| member.private_key.as_ref());
         let key = key.ok_or_else(|| unusable("a server needs the certificate's key"))?;
         let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(unusable)?;
-        let builder = ServerConfig::builder_with_provider(default_provider().into());
+        let builder = ServerConfig::builder_with_provider(provider());
         let builder =
             builder.with_safe_default_protocol_versions().map_err(unusable)?.with_no_client_auth();
         builder.with_single_cert(vec![certificate], key).map(Some).map_err(unusable)
@@ -92,6 +92,14 @@ impl fmt::Debug for Credentials {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.debug_struct("Credentials").finish_non_exhaustive()
     }
+}
+
+#[allow(
+    deprecated,
+    reason = "ring lacks post-quantum key exchange, but is small and quick to build"
+)]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
 }
 
 /// 238 bits from a cryptographic generator.
