@@ -1,0 +1,226 @@
+//! What a controller's log entries say.
+//!
+//! An entry is a list of records. Through one log, the ticks of a column's `Input` or `Output`
+//! records rise by one from 0. A `Piece` has an entry to itself, and the empty entry is valid, so a
+//! store reclaims an old snapshot by emptying its entries.
+
+use port::bytes::{MAX_VARINT, Put, Take};
+use serde::{Deserialize, Serialize};
+
+/// The most bytes that a record other than a piece takes.
+pub const MAX_RECORD: usize = 5 * MAX_VARINT;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Record<'a> {
+    /// A latched input, with the request that changed it, if one did.
+    Input {
+        input: u32,
+        tick: u64,
+        bits: u64,
+        set: Option<SetId>,
+    },
+    Output {
+        output: u32,
+        tick: u64,
+        bits: u64,
+    },
+    /// The stream has no further records.
+    Stop {
+        output: u32,
+        tick: u64,
+        cause: StopCause,
+    },
+    /// Part of a snapshot. A snapshot that has no last piece was cut short by a crash.
+    Piece {
+        first: bool,
+        last: bool,
+        bytes: &'a [u8],
+    },
+}
+
+/// Names one `set` request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SetId {
+    /// Counts the requests that one input has latched, from 1.
+    pub number: u64,
+    /// Chosen at random by whoever asked.
+    pub id: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StopCause {
+    /// The value at this tick is undefined, with this `Value::fault`.
+    Undefined(u32),
+    /// A replay gave another value for this tick than the log holds.
+    Differs,
+}
+
+const INPUT: i64 = 0;
+const SET: i64 = 1;
+const OUTPUT: i64 = 2;
+const STOP: i64 = 3;
+const PIECE: i64 = 4;
+const KIND_BITS: u32 = 3;
+
+/// Columns and ticks are written as differences from the record before.
+#[derive(Clone, Copy, Debug, Default)]
+struct Previous {
+    input: u32,
+    output: u32,
+    tick: u64,
+}
+
+/// Builds one entry.
+#[derive(Clone, Debug, Default)]
+pub struct Encoder {
+    bytes: Vec<u8>,
+    previous: Previous,
+}
+
+impl Encoder {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), previous: Previous::default() }
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.previous = Previous::default();
+    }
+
+    pub fn push(&mut self, record: Record) {
+        match record {
+            Record::Input { input, tick, bits, set } => {
+                self.head(if set.is_some() { SET } else { INPUT }, input, tick);
+                self.bytes.put(bits as i64);
+                if let Some(set) = set {
+                    self.bytes.put(set.number);
+                    self.bytes.put(set.id);
+                }
+            }
+            Record::Output { output, tick, bits } => {
+                self.head(OUTPUT, output, tick);
+                self.bytes.put(bits as i64);
+            }
+            Record::Stop { output, tick, cause } => {
+                self.head(STOP, output, tick);
+                self.bytes.put(match cause {
+                    StopCause::Undefined(fault) => fault,
+                    StopCause::Differs => 0,
+                });
+            }
+            Record::Piece { first, last, bytes } => {
+                self.bytes.put((i64::from(first) | i64::from(last) << 1) << KIND_BITS | PIECE);
+                self.bytes.extend_from_slice(bytes);
+            }
+        }
+    }
+
+    fn head(&mut self, kind: i64, column: u32, tick: u64) {
+        let previous = std::mem::replace(self.previous.column(kind), column);
+        self.bytes.put((i64::from(column) - i64::from(previous)) << KIND_BITS | kind);
+        self.bytes.put(tick.wrapping_sub(self.previous.tick) as i64);
+        self.previous.tick = tick;
+    }
+}
+
+impl Previous {
+    fn column(&mut self, kind: i64) -> &mut u32 {
+        if kind < OUTPUT { &mut self.input } else { &mut self.output }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed log entry")]
+pub struct Malformed;
+
+/// The records of one entry. Nothing follows an error.
+pub fn decode(mut entry: &[u8]) -> impl Iterator<Item = Result<Record<'_>, Malformed>> {
+    let mut previous = Previous::default();
+    std::iter::from_fn(move || {
+        if entry.is_empty() {
+            return None;
+        }
+        let record = take_record(&mut entry, &mut previous);
+        if record.is_none() {
+            entry = &[];
+        }
+        Some(record.ok_or(Malformed))
+    })
+}
+
+fn take_record<'a>(bytes: &mut &'a [u8], previous: &mut Previous) -> Option<Record<'a>> {
+    let head: i64 = bytes.number()?;
+    let (kind, rest) = (head & ((1 << KIND_BITS) - 1), head >> KIND_BITS);
+    if kind == PIECE {
+        let bytes = std::mem::take(bytes);
+        return Some(Record::Piece { first: rest & 1 != 0, last: rest & 2 != 0, bytes });
+    }
+    let column = u32::try_from(i64::from(*previous.column(kind)) + rest).ok()?;
+    let tick = previous.tick.wrapping_add_signed(bytes.number()?);
+    *previous.column(kind) = column;
+    previous.tick = tick;
+    Some(match kind {
+        INPUT | SET => {
+            let bits = bytes.number::<i64>()? as u64;
+            let set = match kind {
+                SET => Some(SetId { number: bytes.number()?, id: bytes.number()? }),
+                _ => None,
+            };
+            Record::Input { input: column, tick, bits, set }
+        }
+        OUTPUT => Record::Output { output: column, tick, bits: bytes.number::<i64>()? as u64 },
+        STOP => {
+            let cause = match bytes.number()? {
+                0 => StopCause::Differs,
+                fault => StopCause::Undefined(fault),
+            };
+            Record::Stop { output: column, tick, cause }
+        }
+        _ => return None,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    fn record() -> impl Strategy<Value = Record<'static>> {
+        any::<(u8, u32, u64, u64, u64)>().prop_map(|(kind, column, tick, bits, id)| {
+            match kind % 4 {
+                0 => Record::Input { input: column, tick, bits, set: None },
+                1 => Record::Input {
+                    input: column,
+                    tick,
+                    bits,
+                    set: Some(SetId { number: !id, id }),
+                },
+                2 => Record::Output { output: column, tick, bits },
+                _ => Record::Stop { output: column, tick, cause: StopCause::Undefined(column | 1) },
+            }
+        })
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn records_come_back(records in prop::collection::vec(record(), 0..20)) {
+            let mut encoder = Encoder::default();
+            records.iter().for_each(|&record| encoder.push(record));
+            prop_assert!(encoder.bytes().len() <= records.len() * MAX_RECORD);
+            prop_assert_eq!(decode(encoder.bytes()).collect::<Result<Vec<_>, _>>(), Ok(records));
+        }
+
+        #[test]
+        fn noise_ends_at_its_first_error(noise in prop::collection::vec(any::<u8>(), 0..200)) {
+            let after_error = decode(&noise).skip_while(Result::is_ok).skip(1);
+            prop_assert_eq!(after_error.count(), 0);
+        }
+    }
+}

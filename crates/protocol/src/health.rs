@@ -1,0 +1,120 @@
+//! What a controller says about itself, in cells that observers read in place.
+//!
+//! Each buffer names the one thing that it waits for, so following `Wait`s from a stream's buffer
+//! leads to the root cause of a stall.
+
+use crate::entry::StopCause;
+use machine::program::BufferRef;
+use port::{MAX_PAYLOAD, Port};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// A controller rewrites its health once in this many triggers.
+pub const HEALTH_INTERVAL: u64 = 5;
+
+const MAX_ITEM: usize = 40;
+const ITEMS_PER_CELL: usize = MAX_PAYLOAD / MAX_ITEM;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    pub summary: Summary,
+    /// Empty until the controller has restored its state.
+    pub buffers: Vec<BufferHealth>,
+    pub streams: Vec<StreamHealth>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// Since this boot. It stands still while the controller is paused or down.
+    pub triggers: u64,
+    /// False while the controller is getting its log back from the recorders.
+    pub running: bool,
+    /// Triggers for which it has had no answer that it needs from two recorders.
+    pub log_silence: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BufferHealth {
+    pub buffer: u32,
+    /// The next row: a stage's tick, a sensor's next latch, or what a mirror has received.
+    pub tick: u64,
+    /// Triggers since `tick` moved.
+    pub idle: u32,
+    pub wait: Wait,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamHealth {
+    pub output: u32,
+    pub buffer: u32,
+    pub stopped: Option<StopCause>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wait {
+    /// Only for its next trigger.
+    Pace,
+    /// For this row of a sensor or stage, here or on another controller. If that buffer's tick is
+    /// past the row, the medium between the two is not delivering.
+    Row { from: BufferRef, row: u64 },
+    /// Back-pressure from a local stage or a remote mirror. A mirror always names its slowest
+    /// reader.
+    Room(BufferRef),
+    /// Full, until this mirror's controller commits a snapshot.
+    Release(BufferRef),
+    /// For the feeder to offer a value of this input.
+    Sensor(u32),
+    /// For the zone's recorders.
+    Log,
+    /// It has reached the run's last tick.
+    Done,
+    /// An alarm: this shadow computed something other than its home did, and has stopped.
+    Differs(BufferRef),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Item {
+    Summary(Summary),
+    Buffer(BufferHealth),
+    Stream(StreamHealth),
+}
+
+pub(crate) fn cells_for(buffers: usize, streams: usize) -> usize {
+    (1 + buffers + streams).div_ceil(ITEMS_PER_CELL)
+}
+
+pub(crate) fn show(
+    port: &mut impl Port,
+    cells: Range<usize>,
+    mut items: impl Iterator<Item = Item>,
+) {
+    let mut payload = [0; MAX_PAYLOAD];
+    for cell in cells {
+        let mut length = 0;
+        for item in items.by_ref().take(ITEMS_PER_CELL) {
+            let written = postcard::to_slice(&item, &mut payload[length..]);
+            length += written.expect("a cell has room for its items").len();
+        }
+        port.show(cell, &payload[..length]);
+    }
+}
+
+impl Health {
+    /// Reads the cells of `port`, which are a controller's outgoing cells that have no peer.
+    /// `None` if the controller has not written them yet.
+    pub fn sample(port: &mut impl Port, cells: impl IntoIterator<Item = usize>) -> Option<Self> {
+        let (mut summary, mut buffers, mut streams) = (None, Vec::new(), Vec::new());
+        for cell in cells {
+            let mut bytes = port.sample(cell).unwrap_or_default();
+            while let Ok((item, rest)) = postcard::take_from_bytes(bytes) {
+                bytes = rest;
+                match item {
+                    Item::Summary(item) => summary = Some(item),
+                    Item::Buffer(item) => buffers.push(item),
+                    Item::Stream(item) => streams.push(item),
+                }
+            }
+        }
+        Some(Self { summary: summary?, buffers, streams })
+    }
+}
