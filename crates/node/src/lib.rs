@@ -1,5 +1,29 @@
-//! The controller, medium and feeder processes.
+//! The controller, medium and feeder processes. Each module has a `Config` and a `run`.
 
 pub mod clock;
 pub mod feeder;
 pub mod medium;
+
+use std::io;
+use std::net::SocketAddr;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Port(#[from] cells::Error),
+    #[error("cannot use the UDP address {address}: {cause}")]
+    Socket { address: SocketAddr, cause: io::Error },
+    #[error("{0:?} shares a cell with this segment, but is on no known segment")]
+    NoSegment(port::NodeId),
+    #[error("this host has been replaced by generation {} at {}", .0.generation, .0.address.ip())]
+    Replaced(medium::Station),
+    #[error("too many nodes of one segment are cut off at once; cut the segment instead")]
+    TooManyCuts,
+}
+
+/// The same `cases` at every run of a property test.
+#[cfg(test)]
+fn seeded(cases: u32) -> proptest::test_runner::Config {
+    use proptest::test_runner::{Config, RngSeed};
+    Config { cases, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() }
+}

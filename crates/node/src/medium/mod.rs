@@ -1,5 +1,34 @@
-//! The medium.
+//! The medium: it copies each written cell of a segment to its reader, and knows nothing of what
+//! cells mean.
+//!
+//! ```text
+//! ports -- fabric --+-- ports of this segment
+//!                   +-- link (session, outbox, window) -- datagram -- UDP -- another medium
+//! ```
+//!
+//! [`Medium`] has no socket and takes the time as an argument; [`run`] gives it both. It holds
+//! nothing worth saving: a new one shakes hands with its peers, and both sides send everything.
 
 mod config;
+mod datagram;
+mod fabric;
+mod link;
+mod outbox;
+mod panel;
+mod process;
+mod segment;
+mod session;
+mod window;
 
 pub use config::{Attached, Config, Peer, Station};
+pub use datagram::MAX_DATAGRAM;
+pub use panel::{Counts, Cut, Cuts, LinkReport, Panel, Report};
+pub use process::run;
+pub use segment::Medium;
+
+/// Where datagrams go. They may be lost.
+pub trait Wire: FnMut(std::net::SocketAddr, &[u8]) {}
+
+impl<F: FnMut(std::net::SocketAddr, &[u8])> Wire for F {}
+
+const MILLISECOND_NS: u64 = 1_000_000;

@@ -1,0 +1,171 @@
+//! A segment's ports, and where each of their cells goes.
+
+use super::{Config, Cut, Cuts};
+use crate::Error;
+use cells::MediumSide;
+use port::NodeId;
+use std::collections::{BTreeMap, HashMap};
+
+/// A cell of one of the segment's ports.
+#[derive(Clone, Copy)]
+pub struct End {
+    port: u32,
+    cell: u32,
+}
+
+#[derive(Clone, Copy)]
+enum Route {
+    /// Observers read it in place.
+    Nowhere,
+    Local(End),
+    Remote {
+        link: u32,
+        slot: u32,
+    },
+}
+
+/// The cells shared with one peer, by slot.
+#[derive(Default)]
+pub struct Shared {
+    pub outgoing: Vec<End>,
+    pub incoming: Vec<End>,
+}
+
+struct Attachment {
+    side: MediumSide,
+    node: NodeId,
+    cut: Cut,
+    routes: Vec<Route>,
+}
+
+pub struct Fabric {
+    ports: Vec<Attachment>,
+    written: Vec<End>,
+    /// The next cell for [`Self::sweep`].
+    swept: End,
+    /// Where the next collection starts, so that no port is always the last in a burst.
+    first_port: usize,
+    sample: Vec<u8>,
+}
+
+impl Fabric {
+    /// Also gives, by position in `config.peers`, those that share cells. A *link* is a position
+    /// in that map.
+    pub fn open(config: &Config) -> Result<(Self, BTreeMap<usize, Shared>), Error> {
+        let peers = config.peers.iter().enumerate();
+        let peer_of: HashMap<NodeId, usize> =
+            peers.flat_map(|(at, peer)| peer.nodes.iter().map(move |&node| (node, at))).collect();
+        let (outgoing, incoming) = (ends(config, |l| &l.outgoing), ends(config, |l| &l.incoming));
+        let mut ports = Vec::new();
+        for port in &config.ports {
+            let side = MediumSide::open(&port.path, &port.layout)?;
+            let routes = vec![Route::Nowhere; port.layout.outgoing.len()];
+            ports.push(Attachment { side, node: port.node, cut: Cut::default(), routes });
+        }
+        let mut shared = BTreeMap::<usize, Shared>::new();
+        let peer = |node| peer_of.get(node).copied().ok_or(Error::NoSegment(*node));
+        for (id, (reader, from)) in &outgoing {
+            match incoming.get(id) {
+                Some(&(_, to)) => {
+                    ports[from.port as usize].routes[from.cell as usize] = Route::Local(to)
+                }
+                None => shared.entry(peer(reader)?).or_default().outgoing.push(*from),
+            }
+        }
+        for (_, (writer, to)) in incoming.iter().filter(|(id, _)| !outgoing.contains_key(id)) {
+            shared.entry(peer(writer)?).or_default().incoming.push(*to);
+        }
+        for (link, cells) in (0..).zip(shared.values()) {
+            for (slot, from) in (0..).zip(&cells.outgoing) {
+                ports[from.port as usize].routes[from.cell as usize] = Route::Remote { link, slot };
+            }
+        }
+        let sample = vec![0; port::SEAL_BYTES + port::MAX_PAYLOAD];
+        let swept = End { port: 0, cell: 0 };
+        Ok((Self { ports, written: Vec::new(), swept, first_port: 0, sample }, shared))
+    }
+
+    pub fn outgoing_cells(&self) -> usize {
+        self.ports.iter().map(|port| port.routes.len()).sum()
+    }
+
+    /// Treats the next `cells` outgoing cells, in rotation, as written.
+    pub fn sweep(&mut self, cells: usize) {
+        for _ in 0..cells {
+            while self.swept.cell as usize == self.ports[self.swept.port as usize].routes.len() {
+                self.swept = End { port: (self.swept.port + 1) % self.ports.len() as u32, cell: 0 };
+            }
+            self.written.push(self.swept);
+            self.swept.cell += 1;
+        }
+    }
+
+    /// Copies each written cell whose reader is here, and hands the others' (link, slot) on.
+    pub fn collect(&mut self, mut remote: impl FnMut(usize, u32)) {
+        let mut written = std::mem::take(&mut self.written);
+        self.first_port = (self.first_port + 1) % self.ports.len().max(1);
+        for port in (self.first_port..self.ports.len()).chain(0..self.first_port) {
+            let end = |cell| End { port: port as u32, cell: cell as u32 };
+            self.ports[port].side.take_written(|cell| written.push(end(cell)));
+        }
+        for from in written.drain(..) {
+            match self.ports[from.port as usize].routes[from.cell as usize] {
+                Route::Nowhere => {}
+                Route::Remote { link, slot } => remote(link as usize, slot),
+                Route::Local(to) => {
+                    let length = self.read(from).len();
+                    self.ports[to.port as usize].deliver(to, &self.sample[..length]);
+                }
+            }
+        }
+        self.written = written;
+    }
+
+    /// The contents of an outgoing cell. Empty if there is nothing to carry.
+    #[inline]
+    pub fn read(&mut self, from: End) -> &[u8] {
+        let port = &self.ports[from.port as usize];
+        let cell = from.cell as usize;
+        let length = if port.cut.outbound { 0 } else { port.side.read(cell, &mut self.sample) };
+        &self.sample[..length]
+    }
+
+    /// Returns false if the sample is too long for the cell.
+    #[inline]
+    pub fn deliver(&mut self, to: End, sample: &[u8]) -> bool {
+        self.ports[to.port as usize].deliver(to, sample)
+    }
+
+    /// Returns true if some node is cut off less than before, and so has cells to catch up on.
+    pub fn cut(&mut self, cuts: &Cuts) -> bool {
+        let mut lifted = false;
+        for port in &mut self.ports {
+            let cut = cuts.nodes.get(&port.node).copied().unwrap_or_default();
+            lifted |= port.cut.inbound && !cut.inbound || port.cut.outbound && !cut.outbound;
+            port.cut = cut;
+        }
+        lifted
+    }
+}
+
+impl Attachment {
+    #[inline]
+    fn deliver(&mut self, to: End, sample: &[u8]) -> bool {
+        self.cut.inbound || sample.is_empty() || self.side.deliver(to.cell as usize, sample)
+    }
+}
+
+/// The segment's carried cells of one direction, by id, each with the node at its other end.
+fn ends(
+    config: &Config,
+    direction: fn(&port::Layout) -> &[port::Cell],
+) -> BTreeMap<u32, (NodeId, End)> {
+    let ports = (0..).zip(&config.ports);
+    let of_port = |(port, attached): (u32, &super::Attached)| {
+        let cells = (0..).zip(direction(&attached.layout));
+        cells
+            .filter_map(|(cell, end)| Some((end.id, (end.peer?, End { port, cell }))))
+            .collect::<Vec<_>>()
+    };
+    ports.flat_map(of_port).collect()
+}

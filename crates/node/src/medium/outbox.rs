@@ -1,0 +1,68 @@
+//! Which cells a peer still needs. It holds slots, never values: whatever is sent is read from the
+//! port at that moment, so it is always the latest.
+//!
+//! Every written cell is queued, or its last carrier is in flight, or that carrier has arrived.
+//! The queue is first in, first out and holds a cell once, so no cell starves.
+
+use super::window::Receipt;
+use std::collections::VecDeque;
+
+/// In place of a datagram's number, which starts at 1.
+const NO_CARRIER: u64 = 0;
+const QUEUED: u64 = u64::MAX;
+
+pub struct Outbox {
+    /// For each slot: `QUEUED`, or the last datagram that carried it.
+    carriers: Vec<u64>,
+    queue: VecDeque<u32>,
+    /// (datagram, slot), oldest first. An entry counts only while it matches `carriers`.
+    in_flight: VecDeque<(u64, u32)>,
+}
+
+impl Outbox {
+    pub fn new(slots: usize) -> Self {
+        let carriers = vec![NO_CARRIER; slots];
+        Self { carriers, queue: VecDeque::new(), in_flight: VecDeque::new() }
+    }
+
+    #[inline]
+    pub fn enqueue(&mut self, slot: u32) {
+        if std::mem::replace(&mut self.carriers[slot as usize], QUEUED) != QUEUED {
+            self.queue.push_back(slot);
+        }
+    }
+
+    pub fn enqueue_all(&mut self) {
+        (0..self.carriers.len() as u32).for_each(|slot| self.enqueue(slot));
+    }
+
+    #[inline]
+    pub fn front(&self) -> Option<u32> {
+        self.queue.front().copied()
+    }
+
+    /// Takes the front off the queue: sent in datagram `carrier`, or with nothing to send.
+    #[inline]
+    pub fn pop(&mut self, carrier: Option<u64>) {
+        let Some(slot) = self.queue.pop_front() else { return };
+        self.carriers[slot as usize] = carrier.unwrap_or(NO_CARRIER);
+        self.in_flight.extend(carrier.map(|number| (number, slot)));
+        // No receipts come during a partition.
+        if self.in_flight.len() > 2 * self.carriers.len() {
+            self.in_flight.retain(|&(number, slot)| self.carriers[slot as usize] == number);
+        }
+    }
+
+    /// Queues again each cell whose last carrier the receipt passes over, and counts them.
+    pub fn settle(&mut self, receipt: &Receipt) -> u64 {
+        let mut lost = 0;
+        while let Some((number, slot)) = self.in_flight.pop_front_if(|(n, _)| *n <= receipt.highest)
+        {
+            if !receipt.covers(number) && self.carriers[slot as usize] == number {
+                self.enqueue(slot);
+                lost += 1;
+            }
+        }
+        lost
+    }
+}

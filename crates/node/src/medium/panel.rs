@@ -1,0 +1,143 @@
+//! How a supervisor watches a medium and cuts its traffic: one more port, with the medium as its
+//! node. The file outlives the medium, so counts and cuts survive a restart.
+
+use super::{Config, Station};
+use crate::Error;
+use cells::{MediumSide, NodeSide, Observer};
+use port::{Cell, Cells, Layout, MAX_PAYLOAD, NodeId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+/// Outgoing cell 0 has the summary, and one for each configured peer follows.
+const SUMMARY: usize = 0;
+const FIRST_LINK: usize = 1;
+/// The only incoming cell.
+const CUTS: usize = 0;
+
+/// Datagrams, unless the name says otherwise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    pub sent: u64,
+    pub bytes_sent: u64,
+    /// All arrivals, the refused ones included.
+    pub received: u64,
+    /// Queued again because their datagram was reported missing.
+    pub cells_resent: u64,
+    /// Parts of handshakes. A few at each start, and 25 a second from a peer that hears nothing.
+    pub greetings: u64,
+    /// Refused: damaged, forged, or from another deployment or run.
+    pub forged: u64,
+    /// Refused: authentic, but not meant for this medium.
+    pub foreign: u64,
+    /// Refused: seen before, very late, or from or for another boot.
+    pub replayed: u64,
+    /// Refused: from a host that has been replaced.
+    pub fenced: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkReport {
+    /// The latest generation heard of, and its address.
+    pub peer: Station,
+    /// When its cells or heartbeat were last accepted, by [`crate::clock::now_ns`].
+    pub heard_ns: Option<u64>,
+}
+
+/// At most 50 ms, or one refresh, old while the medium runs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    pub counts: Counts,
+    /// Set when a peer has said that this host is replaced. The medium then exits.
+    pub replaced_by: Option<Station>,
+    pub links: Vec<LinkReport>,
+}
+
+/// Which of its traffic something loses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    pub inbound: bool,
+    pub outbound: bool,
+}
+
+/// The default cuts nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cuts {
+    /// Between this segment and all others.
+    pub segment: Cut,
+    /// Between a node of this segment and all others. About 200 fit.
+    pub nodes: BTreeMap<NodeId, Cut>,
+}
+
+type Summary = (Counts, Option<Station>);
+
+/// The supervisor's end. It works whether or not the medium is running.
+pub struct Panel {
+    path: PathBuf,
+    layout: Layout,
+    observer: Observer,
+}
+
+impl Panel {
+    pub fn open(config: &Config) -> Result<Self, Error> {
+        let cell = |id| Cell { id, peer: None, bytes: MAX_PAYLOAD as u16 };
+        let outgoing = (0..(FIRST_LINK + config.peers.len()) as u32).map(cell).collect();
+        let layout = Layout { outgoing, incoming: vec![cell(0)] };
+        let observer = Observer::open(&config.panel, &layout)?;
+        Ok(Self { path: config.panel.clone(), layout, observer })
+    }
+
+    pub fn report(&self) -> Report {
+        let summary = decode::<Summary>(|into| self.observer.read(SUMMARY, into));
+        let (counts, replaced_by) = summary.unwrap_or_default();
+        let cells = FIRST_LINK..self.layout.outgoing.len();
+        let links = cells.filter_map(|cell| decode(|into| self.observer.read(cell, into)));
+        Report { counts, replaced_by, links: links.collect() }
+    }
+
+    /// Replaces all cuts, from the medium's next refresh on.
+    pub fn cut(&self, cuts: &Cuts) -> Result<(), Error> {
+        let mut buffer = [0; MAX_PAYLOAD];
+        let bytes = postcard::to_slice(cuts, &mut buffer).map_err(|_| Error::TooManyCuts)?;
+        MediumSide::open(&self.path, &self.layout)?.deliver(CUTS, bytes);
+        Ok(())
+    }
+}
+
+/// The medium's end.
+pub struct Display(NodeSide);
+
+impl Display {
+    /// Also gives the counts that the last medium left.
+    pub fn open(config: &Config) -> Result<(Self, Counts), Error> {
+        let panel = Panel::open(config)?;
+        Ok((Self(NodeSide::open(&panel.path, &panel.layout)?), panel.report().counts))
+    }
+
+    /// Each link comes with its peer's position in the configuration.
+    pub fn show(
+        &mut self,
+        counts: Counts,
+        replaced_by: Option<Station>,
+        links: impl Iterator<Item = (usize, LinkReport)>,
+    ) {
+        self.write::<Summary>(SUMMARY, &(counts, replaced_by));
+        links.for_each(|(position, link)| self.write(FIRST_LINK + position, &link));
+    }
+
+    pub fn new_cuts(&mut self) -> Option<Cuts> {
+        self.0.changed(CUTS).then(|| decode(|into| self.0.read(CUTS, into)))?
+    }
+
+    fn write<T: Serialize>(&mut self, cell: usize, value: &T) {
+        let mut buffer = [0; MAX_PAYLOAD];
+        self.0.write(cell, postcard::to_slice(value, &mut buffer).expect("a report fits a cell"));
+    }
+}
+
+fn decode<T: DeserializeOwned>(read: impl FnOnce(&mut [u8]) -> usize) -> Option<T> {
+    let mut buffer = [0; MAX_PAYLOAD];
+    let length = read(&mut buffer);
+    postcard::from_bytes(&buffer[..length]).ok()
+}

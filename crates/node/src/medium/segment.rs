@@ -1,0 +1,125 @@
+//! One segment's medium, as a state machine over its ports.
+
+use super::datagram::{Body, Codec};
+use super::fabric::Fabric;
+use super::link::{Context, Link};
+use super::panel::Display;
+use super::{Config, Cut, MILLISECOND_NS, Station, Wire};
+use crate::Error;
+use std::collections::HashMap;
+use std::time::Duration;
+
+/// Every cell is carried again this often, a few at each refresh, which heals a damaged port.
+const SWEEP: Duration = Duration::from_secs(10);
+const REPORT_NS: u64 = 50 * MILLISECOND_NS;
+
+pub struct Medium {
+    context: Context,
+    links: Vec<Link>,
+    link_of_segment: HashMap<u32, usize>,
+    display: Display,
+    cut: Cut,
+    replaced_by: Option<Station>,
+    /// In cells.
+    sweep_per_refresh: f64,
+    sweep_owed: f64,
+    report_at_ns: u64,
+}
+
+impl Medium {
+    /// Takes the medium's side of every port. `nonce` must be random, and new at each start.
+    pub fn open(config: &Config, nonce: u64) -> Result<Self, Error> {
+        let (display, counts) = Display::open(config)?;
+        let (mut fabric, shared) = Fabric::open(config)?;
+        let cells = fabric.outgoing_cells();
+        fabric.sweep(cells);
+        let link = |(at, cells)| Link::new(at, config.peers[at].station, cells, nonce);
+        let links: Vec<Link> = shared.into_iter().map(link).collect();
+        let codec = Codec::new(&config.key, config.run);
+        Ok(Self {
+            context: Context { station: config.station, boot: nonce, codec, fabric, counts },
+            link_of_segment: links.iter().map(|link| link.peer().segment).zip(0..).collect(),
+            links,
+            display,
+            cut: Cut::default(),
+            replaced_by: None,
+            sweep_per_refresh: cells as f64 * config.clock.period.div_duration_f64(SWEEP).min(1.0),
+            sweep_owed: 0.0,
+            report_at_ns: 0,
+        })
+    }
+
+    /// Carries what has been written. Fails, having done nothing, once this host is replaced.
+    pub fn refresh(&mut self, now_ns: u64, wire: &mut impl Wire) -> Result<(), Error> {
+        if now_ns >= self.report_at_ns || self.replaced_by.is_some() {
+            self.report_at_ns = now_ns + REPORT_NS;
+            let links = self.links.iter().map(|link| (link.position, link.report()));
+            self.display.show(self.context.counts, self.replaced_by, links);
+        }
+        if let Some(successor) = self.replaced_by {
+            return Err(Error::Replaced(successor));
+        }
+        if let Some(cuts) = self.display.new_cuts() {
+            self.cut = cuts.segment;
+            if self.context.fabric.cut(&cuts) {
+                self.rejoin();
+            }
+        }
+        self.sweep_owed += self.sweep_per_refresh;
+        self.context.fabric.sweep(self.sweep_owed as usize);
+        self.sweep_owed = self.sweep_owed.fract();
+        self.context.fabric.collect(|link, slot| self.links[link].outbox.enqueue(slot));
+        self.with_links(wire, |links, context, mut wire| {
+            links.iter_mut().for_each(|link| link.refresh(now_ns, context, &mut wire));
+        });
+        Ok(())
+    }
+
+    /// Applies a datagram at once, or counts why not.
+    pub fn receive(&mut self, now_ns: u64, datagram: &[u8], wire: &mut impl Wire) {
+        if self.cut.inbound || self.replaced_by.is_some() {
+            return;
+        }
+        let Context { counts, codec, station, .. } = &mut self.context;
+        counts.received += 1;
+        let Some((header, samples)) = codec.open(datagram) else {
+            counts.forged += 1;
+            return;
+        };
+        let link = self.link_of_segment.get(&header.from_segment);
+        match (link.filter(|_| header.to_segment == station.segment), header.body) {
+            (None, _) => counts.foreign += 1,
+            (Some(_), Body::Replaced(by)) if by.generation > station.generation => {
+                self.replaced_by = Some(by);
+            }
+            (Some(&link), _) => self.with_links(wire, |links, context, mut wire| {
+                links[link].receive(now_ns, (header, samples), context, &mut wire);
+            }),
+        }
+    }
+
+    /// Runs `work` with a wire that counts, and that obeys the cut.
+    fn with_links(
+        &mut self,
+        wire: &mut impl Wire,
+        work: impl FnOnce(&mut [Link], &mut Context, &mut dyn Wire),
+    ) {
+        let (mut sent, mut bytes) = (0, 0);
+        work(&mut self.links, &mut self.context, &mut |to, datagram: &[u8]| {
+            if !self.cut.outbound {
+                (sent, bytes) = (sent + 1, bytes + datagram.len() as u64);
+                wire(to, datagram);
+            }
+        });
+        self.context.counts.sent += sent;
+        self.context.counts.bytes_sent += bytes;
+    }
+
+    /// Acts as if restarted, so that this medium and its peers carry everything again.
+    fn rejoin(&mut self) {
+        let Context { boot, fabric, .. } = &mut self.context;
+        *boot = xxhash_rust::xxh3::xxh3_64(&boot.to_le_bytes());
+        fabric.sweep(fabric.outgoing_cells());
+        self.links = self.links.drain(..).map(|link| link.renewed(*boot)).collect();
+    }
+}
