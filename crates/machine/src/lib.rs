@@ -4,5 +4,5 @@ mod op;
 pub mod program;
 mod value;
 
-pub use op::{Instruction, Op, execute};
+pub use op::{Instruction, Op, Test, Word, execute};
 pub use value::Value;
