@@ -1,6 +1,7 @@
 //! The flattened model: every call inlined, every composite split into scalars.
 
 use machine::{Op, Value};
+use std::collections::HashMap;
 use trace::Column;
 
 pub type SignalId = u32;
@@ -15,6 +16,8 @@ pub struct Graph {
     pub outputs: Vec<Output>,
     /// `Value::fault` n stands for `sites[n - 1]`.
     pub sites: Vec<Site>,
+    /// The leaves of the main node's variables, such as `a[1].f`. No other signal crosses blocks.
+    pub names: HashMap<SignalId, String>,
 }
 
 /// What one row of a placement puts on a controller.
@@ -51,6 +54,25 @@ pub enum Def {
         args: [SignalId; 3],
         site: u32,
     },
+}
+
+impl Def {
+    /// The signals that this one reads within a tick, which leaves out the operand of a `Pre`.
+    pub fn same_tick_operands(&self) -> &[SignalId] {
+        match self {
+            Def::Pre { .. } => &[],
+            _ => self.operands(),
+        }
+    }
+
+    /// Every signal that this one reads.
+    pub fn operands(&self) -> &[SignalId] {
+        match self {
+            Def::Const(_) | Def::First | Def::Input(_) => &[],
+            Def::Copy(of) | Def::Pre { of, .. } => std::slice::from_ref(of),
+            Def::Apply { op, args, .. } => &args[..op.arity()],
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

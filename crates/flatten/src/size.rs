@@ -1,0 +1,43 @@
+//! Bounds the inlined model before any of it is built.
+
+use lustre::{Diagnostic, Expr, Form, Model};
+
+/// The most scalar variables and operations that a model may have once it is inlined.
+pub const MAX_SCALARS: u64 = 20_000_000;
+
+pub fn check(model: &Model) -> Result<(), Diagnostic> {
+    let mut sizes: Vec<u64> = Vec::with_capacity(model.nodes.len());
+    for node in &model.nodes {
+        let vars = node.vars.iter().map(|var| (u64::from(var.ty.width()), var.span));
+        let exprs = node.exprs.iter().map(|expr| (scalars(expr, &sizes), expr.span));
+        let mut size = 0u64;
+        for (scalars, span) in vars.chain(exprs) {
+            size = size.saturating_add(scalars);
+            if size > MAX_SCALARS {
+                let message = format!(
+                    "node `{}` has more than {MAX_SCALARS} scalar operations once its calls are \
+                     inlined",
+                    node.name
+                );
+                return Err(Diagnostic::error(message)
+                    .label(span, "the limit is passed here")
+                    .help("an index that is not constant costs as much as the whole array"));
+            }
+        }
+        sizes.push(size);
+    }
+    Ok(())
+}
+
+/// About how many signals inlining makes for an expression, given the size of each callee.
+fn scalars(expr: &Expr, sizes: &[u64]) -> u64 {
+    let width = u64::from(expr.width);
+    match expr.form {
+        Form::Var(_) | Form::Part { .. } => 1,
+        Form::Pre { .. } => 4 * width,
+        Form::Index { length, .. } => u64::from(length).saturating_mul(width + 2),
+        Form::Update { length, .. } => width + 2 * u64::from(length),
+        Form::Call { node, .. } => 1 + sizes[node as usize],
+        _ => width.max(1),
+    }
+}
