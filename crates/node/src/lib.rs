@@ -15,10 +15,20 @@ pub enum Error {
     Socket { address: SocketAddr, cause: io::Error },
     #[error("{0:?} shares a cell with this segment, but is on no known segment")]
     NoSegment(port::NodeId),
-    #[error("this host has been replaced by generation {} at {}", .0.generation, .0.address.ip())]
+    #[error("this host has been replaced by generation {}", .0.generation)]
     Replaced(medium::Station),
     #[error("too many nodes of one segment are cut off at once; cut the segment instead")]
     TooManyCuts,
+    #[error("host number {0} is not in the directory")]
+    NoHost(u32),
+    #[error("input number {0} has no column")]
+    NoColumn(u32),
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
+    #[error(transparent)]
+    Spool(#[from] feeder::spool::Error),
+    #[error(transparent)]
+    Net(#[from] net::Error),
 }
 
 /// The same `cases` at every run of a property test.

@@ -7,6 +7,7 @@
 //! | 429 | the queue is full; nothing was queued |
 
 use serde::{Deserialize, Serialize};
+use std::num::NonZeroU64;
 
 pub const SET_PATH: &str = "/set";
 
@@ -15,6 +16,9 @@ pub struct SetRequest {
     /// The input's position among the model's input columns.
     pub input: u32,
     pub bits: u64,
+    /// A random number. A request repeated with the same one, before any other `set` of that input
+    /// is accepted, is latched once and gets the same tick, also from a restarted feeder.
+    pub id: Option<NonZeroU64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

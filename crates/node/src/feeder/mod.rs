@@ -1,3 +1,83 @@
-//! The feeder.
+//! The feeder process, which stands in for the track: it writes sensor cells from a file, from
+//! random changes or from `set`. It keeps nothing, so it may crash like any other node.
 
 pub mod api;
+mod random;
+mod sets;
+pub mod spool;
+
+use crate::Error;
+use crate::clock::{Clock, Timer};
+use cells::NodeSide;
+use port::Sealed;
+use protocol::{Feeder, FeederImage, Supply};
+use random::Sensors;
+use serde::{Deserialize, Serialize};
+use spool::Spool;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use trace::Column;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Config {
+    pub image: FeederImage,
+    pub run: u64,
+    pub port: PathBuf,
+    pub clock: Clock,
+    /// At least the image's inputs, by their position among the model's.
+    pub columns: BTreeMap<u32, Column>,
+    pub source: Source,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Source {
+    /// A file made by [`spool::Writer`].
+    Spool(PathBuf),
+    /// Sensors that change now and then, differently after every start.
+    Random,
+    /// Requests, as in [`api`].
+    Set { network: net::Network, listen: SocketAddr },
+}
+
+/// Feeds until the process is ended.
+pub fn run(config: Config) -> Result<(), Error> {
+    let Config { image, run, port, clock, columns, source } = config;
+    let column = |input| Ok((input, columns.get(&input).ok_or(Error::NoColumn(input))?.clone()));
+    let columns = image.inputs().map(column).collect::<Result<BTreeMap<_, _>, Error>>()?;
+    let mut port = Sealed::new(NodeSide::open(&port, &image.layout)?, &image.layout, run);
+    let mut feeder = Feeder::new(&image);
+    let mut timer = Timer::new(clock);
+    match source {
+        Source::Spool(path) => {
+            let mut spool = Spool::open(&path)?;
+            let mut failure = None;
+            loop {
+                let mut value = |input, tick| {
+                    spool.value(input, tick).map_err(|error| failure = Some(error)).ok()?
+                };
+                feeder.trigger(&mut port, Supply::Rows(&mut value));
+                if let Some(error) = failure {
+                    return Err(error.into());
+                }
+                timer.wait();
+            }
+        }
+        Source::Random => {
+            let mut sensors = Sensors::new(columns, clock.period, rand::rng());
+            loop {
+                feeder.trigger(&mut port, Supply::Levels(&mut |input| sensors.read(input)));
+                sensors.advance();
+                timer.wait();
+            }
+        }
+        Source::Set { network, listen } => {
+            let desk = sets::Desk::new(feeder, port, columns);
+            net::Server::bind(&network, listen)?.spawn(desk.routes()).map_err(Error::Thread)?;
+            loop {
+                desk.trigger();
+                timer.wait();
+            }
+        }
+    }
+}

@@ -1,6 +1,8 @@
 //! What a medium is told at its start.
 
+use crate::Error;
 use crate::clock::Clock;
+use net::{Directory, Endpoint};
 use port::{Layout, NodeId};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -12,25 +14,19 @@ pub struct Config {
     pub run: u64,
     pub key: [u8; 32],
     pub clock: Clock,
+    /// Unique in the run.
+    pub segment: u32,
     /// This medium, as its peers reach it.
-    pub station: Station,
+    pub endpoint: Endpoint,
     /// Where the socket is bound.
     pub listen: SocketAddr,
+    /// The hosts' addresses and generations. This host's own generation is the one in `hosts`.
+    pub directory: Directory,
     /// The file through which a supervisor reads counts and sets cuts. It belongs with the ports.
     pub panel: PathBuf,
     pub ports: Vec<Attached>,
     /// Other segments. Those that share no cell with this one are ignored.
     pub peers: Vec<Peer>,
-}
-
-/// Who serves a segment, and where.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Station {
-    /// Unique in the run.
-    pub segment: u32,
-    /// The generation of the segment's host. A higher one replaces a lower one for good.
-    pub generation: u32,
-    pub address: SocketAddr,
 }
 
 /// A port on this segment.
@@ -44,7 +40,27 @@ pub struct Attached {
 /// Another segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Peer {
-    pub station: Station,
+    pub segment: u32,
+    pub endpoint: Endpoint,
     /// Its nodes, or at least those that share a cell with this segment.
     pub nodes: Vec<NodeId>,
+}
+
+/// Who serves a segment, and where.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Station {
+    pub segment: u32,
+    /// The generation of the segment's host. A higher one replaces a lower one for good.
+    pub generation: u32,
+    /// None while the host's name does not resolve.
+    pub address: Option<SocketAddr>,
+}
+
+impl Config {
+    /// A segment's station as far as the configuration gives it, with no look-up.
+    pub(super) fn station(&self, segment: u32, endpoint: Endpoint) -> Result<Station, Error> {
+        let host = self.directory.hosts.get(&endpoint.host).ok_or(Error::NoHost(endpoint.host))?;
+        let address = host.authority(endpoint.port).parse().ok();
+        Ok(Station { segment, generation: host.generation, address })
+    }
 }

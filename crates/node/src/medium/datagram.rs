@@ -13,6 +13,7 @@ use super::{Station, Wire};
 use port::bytes::{Put, Take};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
+use subtle::ConstantTimeEq;
 
 /// Fits an MTU of 1,500 with IPv6 and a tunnel's headers.
 pub const MAX_DATAGRAM: usize = 1_350;
@@ -47,8 +48,9 @@ pub enum Body {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Greeting {
-    /// The sender's. A packet's source address is not authenticated, so it is never used.
-    pub address: SocketAddr,
+    /// The sender's, for a peer that knows another generation of it. A packet's source address is
+    /// not authenticated, so it is never used.
+    pub address: Option<SocketAddr>,
     /// Asks the receiver to echo this.
     pub challenge: Option<u64>,
     pub echo: Option<u64>,
@@ -98,7 +100,8 @@ impl Codec {
         fits
     }
 
-    pub fn send(&mut self, to: SocketAddr, wire: &mut impl Wire) {
+    pub fn send(&mut self, to: Option<SocketAddr>, wire: &mut impl Wire) {
+        let Some(to) = to else { return };
         let tag = self.tag(&self.bytes);
         self.bytes.extend_from_slice(&tag);
         wire(to, &self.bytes);
@@ -106,8 +109,8 @@ impl Codec {
 
     /// Gives `None` unless a medium of this run made exactly these bytes.
     pub fn open<'a>(&self, datagram: &'a [u8]) -> Option<(Header, Samples<'a>)> {
-        let (contents, tag) = datagram.split_last_chunk()?;
-        if !constant_time_eq::constant_time_eq_16(tag, &self.tag(contents)) {
+        let (contents, tag) = datagram.split_last_chunk::<TAG_BYTES>()?;
+        if u128::from_le_bytes(*tag).ct_ne(&u128::from_le_bytes(self.tag(contents))).into() {
             return None;
         }
         let (header, cells) = postcard::take_from_bytes(contents).ok()?;

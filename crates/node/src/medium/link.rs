@@ -83,6 +83,13 @@ impl Link {
         self.session.peer
     }
 
+    pub fn locate(&mut self, peer: Station) {
+        self.session.locate(peer);
+        if self.session.adopted.is_none() {
+            self.greet_at_ns = 0;
+        }
+    }
+
     pub fn report(&self) -> LinkReport {
         LinkReport { peer: self.session.peer, heard_ns: self.heard_ns }
     }
@@ -219,11 +226,17 @@ impl Link {
         }
         if let Some(challenge) = greeting.challenge {
             let answer = self.session.answer(context.station.address, boot, challenge);
-            self.send_bare(Body::Greeting(answer), greeting.address, context, wire);
+            self.send_bare(Body::Greeting(answer), self.session.peer.address, context, wire);
         }
     }
 
-    fn send_bare(&self, body: Body, to: SocketAddr, context: &mut Context, wire: &mut impl Wire) {
+    fn send_bare(
+        &self,
+        body: Body,
+        to: Option<SocketAddr>,
+        context: &mut Context,
+        wire: &mut impl Wire,
+    ) {
         context.codec.begin(&self.header(body, context));
         context.codec.send(to, wire);
     }

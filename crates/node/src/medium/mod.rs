@@ -13,6 +13,7 @@ mod config;
 mod datagram;
 mod fabric;
 mod link;
+mod locator;
 mod outbox;
 mod panel;
 mod process;

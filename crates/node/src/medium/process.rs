@@ -1,5 +1,6 @@
 //! The medium's process: one thread, a timer and a socket.
 
+use super::locator;
 use super::{Config, MAX_DATAGRAM, Medium};
 use crate::Error;
 use crate::clock::{Schedule, now_ns, timespec};
@@ -19,6 +20,7 @@ pub fn run(config: Config) -> Result<(), Error> {
     let failed = |cause| Error::Socket { address, cause };
     let socket = bind(address).map_err(failed)?;
     let mut schedule = Schedule::new(config.clock, now_ns());
+    let located = locator::spawn(&config).map_err(Error::Thread)?;
     drop(config);
     // A datagram that cannot be sent is lost like any other.
     let mut wire = |to, datagram: &[u8]| drop(socket.send_to(datagram, to));
@@ -34,6 +36,7 @@ pub fn run(config: Config) -> Result<(), Error> {
             }
             now = now_ns();
         }
+        located.try_iter().for_each(|station| medium.locate(station));
         medium.refresh(now, &mut wire)?;
     }
 }

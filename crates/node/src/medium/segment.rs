@@ -4,7 +4,7 @@ use super::datagram::{Body, Codec};
 use super::fabric::Fabric;
 use super::link::{Context, Link};
 use super::panel::Display;
-use super::{Config, Cut, MILLISECOND_NS, Station, Wire};
+use super::{Config, Cut, MILLISECOND_NS, Peer, Station, Wire};
 use crate::Error;
 use std::collections::HashMap;
 use std::time::Duration;
@@ -33,11 +33,15 @@ impl Medium {
         let (mut fabric, shared) = Fabric::open(config)?;
         let cells = fabric.outgoing_cells();
         fabric.sweep(cells);
-        let link = |(at, cells)| Link::new(at, config.peers[at].station, cells, nonce);
-        let links: Vec<Link> = shared.into_iter().map(link).collect();
+        let link = |(at, cells): (usize, _)| {
+            let Peer { segment, endpoint, .. } = config.peers[at];
+            Ok(Link::new(at, config.station(segment, endpoint)?, cells, nonce))
+        };
+        let links = shared.into_iter().map(link).collect::<Result<Vec<_>, Error>>()?;
+        let station = config.station(config.segment, config.endpoint)?;
         let codec = Codec::new(&config.key, config.run);
         Ok(Self {
-            context: Context { station: config.station, boot: nonce, codec, fabric, counts },
+            context: Context { station, boot: nonce, codec, fabric, counts },
             link_of_segment: links.iter().map(|link| link.peer().segment).zip(0..).collect(),
             links,
             display,
@@ -47,6 +51,18 @@ impl Medium {
             sweep_owed: 0.0,
             report_at_ns: 0,
         })
+    }
+
+    /// Takes in where a segment, this one included, is now served.
+    pub fn locate(&mut self, station: Station) {
+        let own = &mut self.context.station;
+        if let Some(&link) = self.link_of_segment.get(&station.segment) {
+            self.links[link].locate(station);
+        } else if station.segment == own.segment && station.generation > own.generation {
+            self.replaced_by = Some(station);
+        } else if station.segment == own.segment && station.generation == own.generation {
+            own.address = station.address.or(own.address);
+        }
     }
 
     /// Carries what has been written. Fails, having done nothing, once this host is replaced.
@@ -89,9 +105,7 @@ impl Medium {
         let link = self.link_of_segment.get(&header.from_segment);
         match (link.filter(|_| header.to_segment == station.segment), header.body) {
             (None, _) => counts.foreign += 1,
-            (Some(_), Body::Replaced(by)) if by.generation > station.generation => {
-                self.replaced_by = Some(by);
-            }
+            (Some(_), Body::Replaced(by)) if by.generation > station.generation => self.locate(by),
             (Some(&link), _) => self.with_links(wire, |links, context, mut wire| {
                 links[link].receive(now_ns, (header, samples), context, &mut wire);
             }),

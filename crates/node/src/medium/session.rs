@@ -29,28 +29,36 @@ impl Session {
         Self { peer, adopted: None, challenge: own_boot }
     }
 
+    /// Takes in news of where the peer is, unless it is about a replaced generation.
+    pub fn locate(&mut self, peer: Station) {
+        if peer.generation > self.peer.generation {
+            self.peer = peer;
+            self.adopted = None;
+        } else if peer.generation == self.peer.generation {
+            self.peer.address = peer.address.or(self.peer.address);
+        }
+    }
+
     /// Takes in a greeting from `boot` of `from`, which has not been replaced. Returns true if
     /// that boot is newly adopted.
     pub fn greeted(&mut self, from: Station, boot: Boot, greeting: &Greeting) -> bool {
         if from.generation > self.peer.generation {
-            self.peer = from;
-            self.adopted = None;
+            self.locate(from);
         }
         let adopt = self.adopted != Some(boot) && greeting.echo == Some(self.challenge);
         if adopt {
-            self.peer = from;
             self.adopted = Some(boot);
             self.challenge = self.challenge.wrapping_add(1);
         }
         adopt
     }
 
-    pub fn hello(&self, own_address: SocketAddr) -> Greeting {
+    pub fn hello(&self, own_address: Option<SocketAddr>) -> Greeting {
         Greeting { address: own_address, challenge: Some(self.challenge), echo: None }
     }
 
     /// The answer to `boot`'s challenge, with one of ours if that boot is still unproven.
-    pub fn answer(&self, own_address: SocketAddr, boot: Boot, challenge: u64) -> Greeting {
+    pub fn answer(&self, own_address: Option<SocketAddr>, boot: Boot, challenge: u64) -> Greeting {
         let ours = (self.adopted != Some(boot)).then_some(self.challenge);
         Greeting { address: own_address, challenge: ours, echo: Some(challenge) }
     }
