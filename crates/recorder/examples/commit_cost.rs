@@ -171,12 +171,9 @@ fn write(
     Ok(waits)
 }
 
-/// CPU time of the whole machine, since the kernel's own threads do part of every fsync.
-fn machine_cpu() -> Result<Duration> {
-    let stat = std::fs::read_to_string("/proc/stat")?;
-    let fields: Vec<&str> = stat.split_whitespace().collect();
-    let busy = [1, 2, 3, 6, 7].map(|field| fields[field].parse::<u64>().unwrap_or(0));
-    Ok(Duration::from_millis(10 * busy.iter().sum::<u64>()))
+/// This process's, so the part of an fsync that the kernel's own threads do is left out.
+fn cpu_time() -> Result<Duration> {
+    Ok(rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into()?)
 }
 
 fn measure(args: &Args, case: &Case, noise: &[u8]) -> Result<()> {
@@ -196,9 +193,9 @@ fn measure(args: &Args, case: &Case, noise: &[u8]) -> Result<()> {
         };
         let writers: Vec<_> = disks.into_iter().enumerate().map(spawn).collect();
         std::thread::sleep(WARM_UP.saturating_sub(start.elapsed()));
-        let before = machine_cpu()?;
+        let before = cpu_time()?;
         std::thread::sleep(measured);
-        let cpu = machine_cpu()? - before;
+        let cpu = cpu_time()? - before;
         let waits = writers.into_iter().map(|writer| writer.join().expect("a writer panicked"));
         Ok((cpu, waits.collect::<Result<Vec<_>>>()?))
     })?;

@@ -4,6 +4,7 @@
 //! Requests and [`Status`] are JSON. A [`Batch`] is postcard, and a follow stream is a sequence of
 //! [`frame`]s that each hold one batch.
 
+use protocol::entry::StopCause;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -75,8 +76,7 @@ pub struct Series {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stop {
     pub tick: u64,
-    /// As the controller logged it.
-    pub cause: u32,
+    pub cause: StopCause,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
