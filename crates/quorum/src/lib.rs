@@ -1,1 +1,37 @@
-//! A single-writer log on three recorders, as pure state machines.
+//! A single-writer log on three recorders, as pure state machines: no clock, socket or file.
+//!
+//! A controller holds a [`Writer`], and each of its zone's recorders a [`Recorder`] and a
+//! [`Store`]. Writers and recorders talk through cells, and recorders also exchange [`Request`]s
+//! and [`Reply`]s. Any sample or message may be lost, repeated or of any age. Comments cite the
+//! rules by the numbers that they have in `docs/log.md`.
+
+#[macro_use]
+mod rules;
+
+mod entry;
+mod epoch;
+mod frames;
+mod memory;
+mod message;
+mod recorder;
+mod recover;
+mod store;
+mod tail;
+mod wiring;
+mod writer;
+
+pub use entry::{Entry, MAX_ENTRY};
+pub use epoch::Epoch;
+pub use memory::{DiskFault, MemoryStore};
+pub use message::{MAX_MESSAGE, Reply, Request};
+pub use recorder::{Recorder, RecorderPhase, Tuning};
+pub use recover::{RecoverError, recover};
+pub use store::{Batch, Change, DiskMeta, LogMeta, Store, create};
+pub use wiring::{
+    CONTROL_BYTES, Limits, Link, PeerLink, RECEIPTS_BYTES, RUN_BYTES, RecorderWiring, STATUS_BYTES,
+    WriterWiring, receipt_cells,
+};
+pub use writer::{Event, Writer, WriterPhase};
+
+/// How many recorders a zone has. Each is named by its seat: 0, 1 or 2.
+pub const SEATS: usize = 3;

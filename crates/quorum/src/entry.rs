@@ -1,0 +1,56 @@
+//! A log entry, and its bytes in a cell.
+
+use port::bytes::{MAX_VARINT, Put, Take};
+use serde::{Deserialize, Serialize};
+
+/// The longest payload. Any entry fits one cell.
+pub const MAX_ENTRY: usize = 1_024;
+
+/// The longest entry with its framing.
+pub(crate) const MAX_FRAMED: usize = MAX_VARINT + 2 + MAX_ENTRY;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry<Payload = Vec<u8>> {
+    /// The first entry that a restart must read if the log ends with this one. It never falls.
+    pub replay_from: u64,
+    pub payload: Payload,
+}
+
+impl Entry {
+    pub fn borrowed(&self) -> Entry<&[u8]> {
+        Entry { replay_from: self.replay_from, payload: &self.payload }
+    }
+}
+
+impl<'a> Entry<&'a [u8]> {
+    pub fn owned(&self) -> Entry {
+        Entry { replay_from: self.replay_from, payload: self.payload.to_vec() }
+    }
+
+    pub(crate) fn frame(&self, into: &mut Vec<u8>) {
+        into.put(self.replay_from);
+        into.put(self.payload.len());
+        into.extend_from_slice(self.payload);
+    }
+
+    /// The entries framed in `bytes`, up to the first that is malformed.
+    pub(crate) fn unframe(mut bytes: &'a [u8]) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || {
+            let replay_from = bytes.number()?;
+            let length = bytes.number().filter(|length| *length <= MAX_ENTRY)?;
+            Some(Entry { replay_from, payload: bytes.run(length)? })
+        })
+        .fuse()
+    }
+}
+
+/// What is left of `entries`, which begin at index `first`, for a log that needs `next`.
+/// Nothing is left across a gap (rule 3).
+pub(crate) fn from_index<'a>(
+    next: u64,
+    first: u64,
+    entries: impl Iterator<Item = Entry<&'a [u8]>>,
+) -> impl Iterator<Item = Entry<&'a [u8]>> {
+    let gap = if without!(NoGaps) { 0 } else { usize::MAX };
+    entries.skip(next.checked_sub(first).map_or(gap, |known| known as usize))
+}

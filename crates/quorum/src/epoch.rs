@@ -1,0 +1,69 @@
+//! Epochs, the order of logs, and when two recorders' words count together.
+
+use crate::SEATS;
+use serde::{Deserialize, Serialize};
+
+/// One writer's turn at a log. No two boots share one (rule 1). The default precedes them all.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize,
+)]
+pub struct Epoch {
+    pub counter: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub nonce: u64,
+}
+
+impl Epoch {
+    /// A higher epoch, for the boot that drew `nonce`.
+    pub(crate) fn next(self, nonce: u64) -> Self {
+        let nonce = if without!(BootNonce) { 0 } else { nonce };
+        Self { counter: self.counter.saturating_add(1), nonce }
+    }
+}
+
+/// Names a log's contents: of two logs of one epoch, the shorter is a prefix of the longer.
+/// The greater rank is the better log (rule 4).
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize,
+)]
+pub(crate) struct Rank {
+    pub epoch: Epoch,
+    pub length: u64,
+}
+
+impl Rank {
+    /// How many entries the two logs are known, from their ranks alone, to have in common.
+    pub fn shared_with(self, other: Self) -> u64 {
+        if self.epoch == other.epoch { self.length.min(other.length) } else { 0 }
+    }
+}
+
+/// Each seat's latest start number, as one recorder knows them.
+pub(crate) type Starts = [u64; SEATS];
+
+/// A promise or a receipt: a recorder's log, and the starts that it knew of when it said so.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Vote {
+    pub starts: Starts,
+    pub rank: Rank,
+}
+
+/// The pairs of votes that count together: neither knows a later start of the other (rule 8).
+pub(crate) fn quorums(votes: [Option<Vote>; SEATS]) -> impl Iterator<Item = [(usize, Rank); 2]> {
+    [(0, 1), (0, 2), (1, 2)].into_iter().filter_map(move |(a, b)| {
+        let (one, other) = (votes[a]?, votes[b]?);
+        let current = one.starts[b] <= other.starts[b] && other.starts[a] <= one.starts[a];
+        (current || without!(StartNumbers)).then_some([(a, one.rank), (b, other.rank)])
+    })
+}
+
+/// What the receipts commit: all that two of one epoch cover (rule 3).
+pub(crate) fn mark(receipts: [Option<Vote>; SEATS]) -> Option<Rank> {
+    quorums(receipts)
+        .filter(|[(_, one), (_, other)]| one.epoch == other.epoch || without!(OneEpoch))
+        .map(|[(_, one), (_, other)]| Rank {
+            epoch: one.epoch.max(other.epoch),
+            length: one.length.min(other.length),
+        })
+        .max()
+}

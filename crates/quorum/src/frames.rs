@@ -1,0 +1,159 @@
+//! What the log's cells hold. Each sample stands alone, and stays true however old it is.
+
+use crate::entry::{Entry, MAX_FRAMED};
+use crate::epoch::{Epoch, Rank, Starts, Vote};
+use crate::tail::Tail;
+use crate::wiring::RUN_BYTES;
+use port::Port;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// From a writer to a recorder. Either demand also asks for a promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Control {
+    pub epoch: Epoch,
+    pub demand: Demand,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Demand {
+    /// Read the log back from this index, or else from where a replay of it begins.
+    Read { from: Option<u64> },
+    /// This epoch's log begins with `adopted`, of which `settled` entries were committed before.
+    Write { adopted: Rank, settled: u64 },
+}
+
+/// From a recorder to a writer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Status {
+    pub starts: Starts,
+    pub rank: Rank,
+    /// None makes this a receipt: the recorder has promised its log's epoch and no higher one.
+    pub promise: Option<Promise>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Promise {
+    pub epoch: Epoch,
+    /// Where a replay of the recorder's log begins.
+    pub replay_from: u64,
+    /// How many entries it knows to be committed.
+    pub settled: u64,
+    /// How much of the promised epoch's log it has gathered.
+    pub gathered: u64,
+}
+
+impl Status {
+    pub fn promised(&self) -> Epoch {
+        self.promise.map_or(self.rank.epoch, |promise| promise.epoch)
+    }
+
+    pub fn vote(&self) -> Vote {
+        Vote { starts: self.starts, rank: self.rank }
+    }
+}
+
+/// What a recorder tells its peers of one log. A cell holds the [`Starts`], then a row of these.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Holding {
+    pub rank: Rank,
+    pub is_receipt: bool,
+}
+
+/// Heads some consecutive entries of one epoch's log, in an entry cell or a read-back cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub epoch: Epoch,
+    pub first: u64,
+    /// At least this many entries are committed.
+    pub settled: u64,
+    pub rest: Rest,
+}
+
+/// Where the entries after a run are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Rest {
+    NotShown,
+    NextCell,
+    /// They have left the writer's tail.
+    WithPeers,
+}
+
+/// The longest [`Run`].
+const RUN_HEAD: usize = 39;
+const _: () = assert!(RUN_HEAD + MAX_FRAMED <= RUN_BYTES);
+
+pub(crate) fn decode<'a, T: Deserialize<'a>>(sample: &'a [u8]) -> Option<T> {
+    postcard::from_bytes(sample).ok()
+}
+
+/// Encodes cells, in a buffer that is allocated once.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Scribe(Vec<u8>);
+
+impl Scribe {
+    pub fn new() -> Self {
+        Self(Vec::with_capacity(RUN_BYTES))
+    }
+
+    pub fn put(&mut self, value: &impl Serialize) -> &mut Self {
+        postcard::to_io(value, &mut self.0).expect("a frame encodes into memory");
+        self
+    }
+
+    /// Shows all that was put since the last call.
+    pub fn show(&mut self, port: &mut impl Port, cell: usize) {
+        port.show(cell, &self.0);
+        self.0.clear();
+    }
+}
+
+impl Run {
+    pub fn decode(sample: &[u8]) -> Option<(Self, impl Iterator<Item = Entry<&[u8]>>)> {
+        let (run, entries) = postcard::take_from_bytes(sample).ok()?;
+        Some((run, Entry::unframe(entries)))
+    }
+}
+
+/// A range of cells that show runs, and how many of them are in use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct RunCells {
+    used: usize,
+}
+
+impl RunCells {
+    /// Shows as much of `tail` as fits, from `first` on. The cells of a reader that has stopped
+    /// fill up and then stay as they are.
+    pub fn show(
+        &mut self,
+        port: &mut impl Port,
+        cells: &Range<usize>,
+        scribe: &mut Scribe,
+        tail: &Tail,
+        mut first: u64,
+    ) {
+        for cell in cells.clone() {
+            let (end, framed) = tail.fit(first, RUN_BYTES - RUN_HEAD);
+            let rest = if first < tail.first() {
+                Rest::WithPeers
+            } else if end < tail.end() && cell + 1 < cells.end {
+                Rest::NextCell
+            } else {
+                Rest::NotShown
+            };
+            scribe.put(&Run { epoch: tail.epoch, first, settled: tail.settled.min(end), rest });
+            scribe.0.extend_from_slice(framed);
+            scribe.show(port, cell);
+            first = end;
+            if rest != Rest::NextCell {
+                return self.keep(port, cells, cell + 1 - cells.start);
+            }
+        }
+    }
+
+    /// Empties all but the first `used` cells, so that a medium has less to send again.
+    pub fn keep(&mut self, port: &mut impl Port, cells: &Range<usize>, used: usize) {
+        (used..self.used).for_each(|stale| port.show(cells.start + stale, &[]));
+        self.used = used;
+    }
+}

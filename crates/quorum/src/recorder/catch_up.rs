@@ -1,0 +1,209 @@
+//! Copying entries from peers: in a merge, and for a log that its writer cannot bring up to date.
+//!
+//! Each peer has at most one request to answer, and its reply is bounded, so a long copy takes
+//! bounded memory here and a bounded share of each of the peer's steps.
+
+use super::replica::{Offer, Replica};
+use super::{Ledger, Tuning};
+use crate::epoch::Rank;
+use crate::message::{Question, Suffix, Want};
+use crate::store::Store;
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+/// What an entry is taken to cost a reply, beyond its payload.
+const ENTRY_OVERHEAD: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct CatchUp {
+    logs: Vec<Standing>,
+    peers: [Supplier; 2],
+    review_at: Duration,
+    /// There may be something to ask before the next review.
+    urgent: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Standing {
+    /// What each peer was last seen to hold.
+    peers: [Rank; 2],
+    need: Need,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Need {
+    #[default]
+    None,
+    /// At the last review the log had this rank, and a peer's was better.
+    Behind(Rank),
+    /// Fetch for as long as a peer's log is better.
+    Any,
+    /// Fetch until the log has this rank.
+    Reach(Rank),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Supplier {
+    /// When the open request was sent, and its logs in rising order.
+    asked: Option<(Duration, Vec<usize>)>,
+    /// Its last request went unanswered, so the other peer is asked as well.
+    silent: bool,
+}
+
+impl Supplier {
+    fn is_fetching(&self, log: usize) -> bool {
+        !self.silent && self.asked.iter().any(|(_, logs)| logs.binary_search(&log).is_ok())
+    }
+}
+
+impl Standing {
+    fn is_better(&self, peer: usize, replica: &Replica) -> bool {
+        let theirs = self.peers[peer];
+        theirs > replica.meta().rank() && theirs.epoch >= replica.gathered().epoch
+    }
+
+    fn review(&mut self, replica: &Replica) {
+        let rank = replica.meta().rank();
+        self.need = match self.need {
+            Need::Reach(_) => return,
+            _ if !(0..2).any(|peer| self.is_better(peer, replica)) => Need::None,
+            Need::Any => Need::Any,
+            Need::Behind(before) if before == rank => Need::Any,
+            _ => Need::Behind(rank),
+        };
+    }
+
+    fn wants(&self, peer: usize, replica: &Replica) -> bool {
+        match self.need {
+            Need::None | Need::Behind(_) => false,
+            Need::Any => self.is_better(peer, replica),
+            Need::Reach(goal) => replica.meta().rank() < goal && self.peers[peer] >= goal,
+        }
+    }
+}
+
+impl CatchUp {
+    pub fn new(logs: usize) -> Self {
+        Self {
+            logs: vec![Standing::default(); logs],
+            peers: Default::default(),
+            review_at: Duration::ZERO,
+            urgent: false,
+        }
+    }
+
+    pub fn note(&mut self, peer: usize, log: usize, rank: Rank) {
+        let standing = &mut self.logs[log];
+        self.urgent |= standing.need == Need::Any;
+        standing.peers[peer] = rank;
+    }
+
+    pub fn require(&mut self, log: usize, goal: Rank) {
+        (self.logs[log].need, self.urgent) = (Need::Reach(goal), true);
+    }
+
+    /// The log's writer no longer has what it needs.
+    pub fn left_behind(&mut self, log: usize) {
+        (self.logs[log].need, self.urgent) = (Need::Any, true);
+    }
+
+    /// The log's writer is supplying it.
+    pub fn supplied(&mut self, log: usize) {
+        self.logs[log].need = Need::None;
+    }
+
+    /// Takes in a reply, and returns the logs that it speaks of.
+    pub fn take(
+        &mut self,
+        peer: usize,
+        sent: Duration,
+        suffixes: &[Suffix],
+        ledger: &mut Ledger,
+    ) -> Vec<usize> {
+        let supplier = &mut self.peers[peer];
+        supplier.asked.take_if(|(asked, _)| *asked == sent);
+        (supplier.silent, self.urgent) = (false, true);
+        let mut logs = Vec::new();
+        for Suffix { log, meta, first, entries } in suffixes {
+            let Some(standing) = self.logs.get_mut(*log) else { continue };
+            standing.peers[peer] = meta.rank();
+            if standing.is_better(peer, &ledger.replicas[*log]) {
+                let offer = Offer { epoch: meta.epoch, covers: meta.rank(), settled: meta.settled };
+                let entries = entries.iter().map(|entry| entry.borrowed());
+                ledger.touch(*log).accept(offer, *first, entries);
+                logs.push(*log);
+            }
+        }
+        logs
+    }
+
+    pub fn questions(
+        &mut self,
+        ledger: &Ledger,
+        tuning: &Tuning,
+        now: Duration,
+    ) -> Vec<(usize, Question)> {
+        if now >= self.review_at {
+            (self.review_at, self.urgent) = (now + tuning.lag, true);
+            let logs = self.logs.iter_mut().zip(&ledger.replicas);
+            logs.for_each(|(standing, replica)| standing.review(replica));
+            for peer in &mut self.peers {
+                let overdue = peer.asked.take_if(|(sent, _)| now >= *sent + tuning.fetch_retry);
+                peer.silent |= overdue.is_some();
+            }
+        }
+        if !std::mem::take(&mut self.urgent) {
+            return Vec::new();
+        }
+        (0..2).filter_map(|peer| Some((peer, self.ask(peer, ledger, now)?))).collect()
+    }
+
+    fn ask(&mut self, peer: usize, ledger: &Ledger, now: Duration) -> Option<Question> {
+        if self.peers[peer].asked.is_some() {
+            return None;
+        }
+        let wanted = |&log: &usize| {
+            self.logs[log].wants(peer, &ledger.replicas[log])
+                && !self.peers[1 - peer].is_fetching(log)
+        };
+        let logs: Vec<usize> = (0..self.logs.len()).filter(wanted).collect();
+        if logs.is_empty() {
+            return None;
+        }
+        let want = |&log: &usize| {
+            let replica = &ledger.replicas[log];
+            let Rank { epoch, length } = replica.gathered();
+            Want { log, epoch, gathered: length, settled: replica.meta().settled }
+        };
+        let wants = logs.iter().map(want).collect();
+        self.peers[peer].asked = Some((now, logs));
+        Some(Question::Fetch(wants))
+    }
+}
+
+/// Reads what a peer lacks, until about `budget` bytes are spent.
+pub(super) fn supply<S: Store>(
+    ledger: &Ledger,
+    store: &mut S,
+    wants: &[Want],
+    mut budget: usize,
+) -> Result<Vec<Suffix>, S::Error> {
+    let mut suffixes = Vec::new();
+    for want in wants.iter().take(ledger.replicas.len()) {
+        let Some(&meta) = ledger.replicas.get(want.log).map(Replica::meta) else { continue };
+        let first = if meta.epoch == want.epoch { want.gathered } else { want.settled };
+        let mut entries = Vec::new();
+        if meta.epoch >= want.epoch && first < meta.rank().length {
+            store.read(want.log, first..meta.length, |entry| {
+                budget = budget.saturating_sub(ENTRY_OVERHEAD + entry.payload.len());
+                entries.push(entry.owned());
+                if budget == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            })?;
+        }
+        suffixes.push(Suffix { log: want.log, meta, first, entries });
+        if budget == 0 {
+            break;
+        }
+    }
+    Ok(suffixes)
+}

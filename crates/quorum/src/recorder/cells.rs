@@ -1,0 +1,272 @@
+//! A serving recorder's cells: writers' entries in, promises and receipts out, and marks from the
+//! peers' receipts. An idle log costs a look at whether two cells have changed.
+
+use super::Ledger;
+use super::catch_up::CatchUp;
+use super::replica::{Offer, Replica};
+use crate::SEATS;
+use crate::epoch::{Rank, Starts, Vote, mark};
+use crate::frames::{
+    Control, Demand, Holding, Promise, Rest, Run, RunCells, Scribe, Status, decode,
+};
+use crate::store::Store;
+use crate::tail::Tail;
+use crate::wiring::{LOGS_PER_CELL, Link, PeerLink, RUN_BYTES, RecorderWiring};
+use port::Port;
+use std::ops::{ControlFlow, Range};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Cells {
+    logs: Vec<LogCells>,
+    peers: [PeerLink; 2],
+    /// The start numbers that every status carries. None until all cells have been shown once.
+    shown_starts: Option<Starts>,
+    sample_all_peers: bool,
+    scribe: Scribe,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct LogCells {
+    link: Link,
+    /// How many entry cells the writer was last seen to use.
+    watched: usize,
+    /// Sample the writer's cells even if they have not changed.
+    revisit: bool,
+    /// The starting writer's demand, until it is met: where to read back from.
+    read_from: Option<Option<u64>>,
+    read_back: RunCells,
+    /// Each peer's latest word on the log.
+    heard: [(Starts, Holding); 2],
+}
+
+impl Cells {
+    pub fn new(wiring: &RecorderWiring) -> Self {
+        let log = |link: &Link| LogCells {
+            link: link.clone(),
+            watched: 1,
+            revisit: false,
+            read_from: None,
+            read_back: RunCells::default(),
+            heard: Default::default(),
+        };
+        Self {
+            logs: wiring.logs.iter().map(log).collect(),
+            peers: wiring.peers.clone(),
+            shown_starts: None,
+            sample_all_peers: false,
+            scribe: Scribe::new(),
+        }
+    }
+
+    /// The log has changed, so what its writer shows may now fit.
+    pub fn revisit(&mut self, log: usize) {
+        self.logs[log].revisit = true;
+    }
+
+    pub fn revisit_all(&mut self) {
+        for cells in &mut self.logs {
+            (cells.revisit, cells.heard) = (true, Default::default());
+        }
+        (self.shown_starts, self.sample_all_peers) = (None, true);
+    }
+
+    pub fn sample_writers(
+        &mut self,
+        port: &mut impl Port,
+        ledger: &mut Ledger,
+        catch_up: &mut CatchUp,
+    ) {
+        for (log, cells) in self.logs.iter_mut().enumerate() {
+            let mut watched = cells.link.entries.clone().take(cells.watched);
+            if std::mem::take(&mut cells.revisit)
+                || port.changed(cells.link.control)
+                || watched.any(|cell| port.changed(cell))
+            {
+                let replica = ledger.touch(log);
+                let before = replica.gathered();
+                if cells.sample_writer(port, replica) {
+                    catch_up.left_behind(log);
+                } else if replica.gathered() != before {
+                    catch_up.supplied(log);
+                }
+            }
+        }
+        if self.shown_starts != Some(ledger.disk.starts) {
+            self.shown_starts = Some(ledger.disk.starts);
+            ledger.touched.extend(0..self.logs.len());
+        }
+    }
+
+    /// Shows the touched logs, which must be on disk.
+    pub fn show<S: Store>(
+        &mut self,
+        port: &mut impl Port,
+        store: &mut S,
+        ledger: &Ledger,
+    ) -> Result<(), S::Error> {
+        let mut shown_row = None;
+        for &log in &ledger.touched {
+            self.logs[log].show(port, store, &mut self.scribe, log, ledger)?;
+            let row = log / LOGS_PER_CELL;
+            if shown_row.replace(row) == Some(row) {
+                continue;
+            }
+            for peer in &self.peers {
+                self.scribe.put(&ledger.disk.starts);
+                for replica in &ledger.replicas[logs_in(row, self.logs.len())] {
+                    self.scribe.put(&holding(replica));
+                }
+                self.scribe.show(port, peer.outgoing.start + row);
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies rule 6. Returns false if a peer knows of a later start of this recorder, as it may
+    /// after a late request from a boot whose disk was lost.
+    pub fn sample_peers(
+        &mut self,
+        port: &mut impl Port,
+        ledger: &mut Ledger,
+        catch_up: &mut CatchUp,
+    ) -> bool {
+        let mut changed = Vec::from_iter(std::mem::take(&mut ledger.touched));
+        let all = std::mem::take(&mut self.sample_all_peers);
+        let mut current = true;
+        for (peer, link) in self.peers.iter().enumerate() {
+            for (row, cell) in link.incoming.clone().enumerate() {
+                let sample = if all { port.sample(cell) } else { port.news(cell) };
+                let Some(Ok((starts, mut rest))) = sample.map(postcard::take_from_bytes::<Starts>)
+                else {
+                    continue;
+                };
+                current &= starts[ledger.seat] <= ledger.disk.starts[ledger.seat];
+                for log in logs_in(row, self.logs.len()) {
+                    let Ok((holding, after)) = postcard::take_from_bytes(rest) else { break };
+                    rest = after;
+                    let heard = &mut self.logs[log].heard[peer];
+                    if std::mem::replace(heard, (starts, holding)) != (starts, holding) {
+                        catch_up.note(peer, log, holding.rank);
+                        changed.push(log);
+                    }
+                }
+            }
+        }
+        for log in changed {
+            let replica = &mut ledger.replicas[log];
+            let mut words = [(ledger.disk.starts, holding(replica)); SEATS];
+            (0..2).for_each(|peer| words[ledger.peers[peer]] = self.logs[log].heard[peer]);
+            let receipts = words.map(|(starts, Holding { rank, is_receipt })| {
+                is_receipt.then_some(Vote { starts, rank })
+            });
+            if let Some(mark) = mark(receipts) {
+                replica.settle(mark);
+            }
+            if replica.is_unsaved() {
+                ledger.touched.insert(log);
+            }
+        }
+        current
+    }
+}
+
+/// The logs that share the cell `row` between recorders.
+fn logs_in(row: usize, logs: usize) -> Range<usize> {
+    row * LOGS_PER_CELL..logs.min((row + 1) * LOGS_PER_CELL)
+}
+
+fn holding(replica: &Replica) -> Holding {
+    Holding { rank: replica.meta().rank(), is_receipt: replica.meta().is_receipt() }
+}
+
+impl LogCells {
+    /// Returns whether the writer has dropped entries that the replica needs.
+    fn sample_writer(&mut self, port: &mut impl Port, replica: &mut Replica) -> bool {
+        let control = port.sample(self.link.control).and_then(decode::<Control>);
+        // Rule 2.
+        let control = control
+            .filter(|control| control.epoch >= replica.meta().promised || without!(KeepPromise));
+        let mut offer = None;
+        self.read_from = None;
+        if let Some(Control { epoch, demand }) = control {
+            replica.promise(epoch);
+            match demand {
+                Demand::Read { from } => self.read_from = Some(from),
+                Demand::Write { adopted, settled } => {
+                    let adoption = *offer.insert(Offer { epoch, covers: adopted, settled });
+                    replica.accept(adoption, 0, std::iter::empty());
+                }
+            }
+        }
+        self.watched = 0;
+        for cell in self.link.entries.clone() {
+            self.watched += 1;
+            let Some((run, entries)) = port.sample(cell).and_then(Run::decode) else { break };
+            let Some(offer) = offer.filter(|offer| offer.epoch == run.epoch) else { break };
+            replica.accept(Offer { settled: run.settled, ..offer }, run.first, entries);
+            if run.rest != Rest::NextCell {
+                return run.rest == Rest::WithPeers && replica.gathered().length <= run.first;
+            }
+        }
+        false
+    }
+
+    fn show<S: Store>(
+        &mut self,
+        port: &mut impl Port,
+        store: &mut S,
+        scribe: &mut Scribe,
+        log: usize,
+        ledger: &Ledger,
+    ) -> Result<(), S::Error> {
+        let replica = &ledger.replicas[log];
+        let (meta, rank) = (replica.meta(), replica.meta().rank());
+        let mut promise = None;
+        if meta.partial || meta.promised != meta.epoch {
+            let mut replay_from = 0;
+            if let Some(last) = rank.length.checked_sub(1) {
+                store.read(log, last..rank.length, |entry| {
+                    replay_from = entry.replay_from;
+                    ControlFlow::Break(())
+                })?;
+            }
+            let gathered = replica.gathered();
+            let gathered = if gathered.epoch == meta.promised { gathered.length } else { 0 };
+            let (epoch, settled) = (meta.promised, meta.settled);
+            promise = Some(Promise { epoch, replay_from, settled, gathered });
+        }
+        let cells = &self.link.read_back;
+        match (promise, self.read_from.take()) {
+            (Some(promise), Some(from)) => {
+                let first = from.unwrap_or(promise.replay_from).min(rank.length);
+                let tail = read_tail(store, log, rank, first, cells.len() * RUN_BYTES)?;
+                self.read_back.show(port, cells, scribe, &tail, first);
+            }
+            (Some(_), None) => {}
+            (None, _) => self.read_back.keep(port, cells, 0),
+        }
+        let status = Status { starts: ledger.disk.starts, rank, promise };
+        scribe.put(&status).show(port, self.link.status);
+        Ok(())
+    }
+}
+
+/// At least `bytes` of the log from index `first`, if it has as many.
+fn read_tail<S: Store>(
+    store: &mut S,
+    log: usize,
+    rank: Rank,
+    first: u64,
+    bytes: usize,
+) -> Result<Tail, S::Error> {
+    let mut tail = Tail::default();
+    tail.reset(rank.epoch, first, 0);
+    if first < rank.length {
+        store.read(log, first..rank.length, |entry| {
+            tail.push(entry);
+            let full = tail.bytes_from(first) >= bytes;
+            if full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+    }
+    Ok(tail)
+}

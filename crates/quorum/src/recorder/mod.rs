@@ -1,0 +1,306 @@
+//! One recorder of a zone: its copies of the zone's logs, and the group commit.
+//!
+//! Nothing leaves a recorder, in a cell, a message or a served length, before it is on disk.
+
+mod catch_up;
+mod cells;
+mod replica;
+mod start;
+
+use crate::epoch::Epoch;
+use crate::message::{Answer, Question, Reply, Request, Route};
+use crate::store::{Batch, DiskMeta, Store};
+use crate::wiring::RecorderWiring;
+use catch_up::CatchUp;
+use cells::Cells;
+use port::Port;
+use replica::Replica;
+use serde::{Deserialize, Serialize};
+use start::Start;
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::Duration;
+
+/// Speeds and sizes. No value makes a recorder unsafe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Tuning {
+    /// How long a starting recorder waits for a reply before it asks again.
+    pub start_retry: Duration,
+    /// The same for entries.
+    pub fetch_retry: Duration,
+    /// How long a log may stand still behind a peer's before it is fetched.
+    pub lag: Duration,
+    /// A reply ends with the entry that brings it to this size.
+    pub reply_bytes: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            start_retry: Duration::from_millis(50),
+            fetch_retry: Duration::from_millis(500),
+            lag: Duration::from_millis(40),
+            reply_bytes: 256 << 10,
+        }
+    }
+}
+
+/// What a recorder is doing. Its `Display` is a line for a status report.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecorderPhase {
+    /// It cannot start until the peers in these seats answer (rule 7).
+    Waiting {
+        seats: Vec<u8>,
+    },
+    /// Only the disks in these seats are whole, and it takes two (rule 9).
+    Refused {
+        whole: Vec<u8>,
+    },
+    /// It has about this many entries still to copy.
+    Merging {
+        entries: u64,
+    },
+    Serving,
+    /// Its store failed.
+    Stopped,
+}
+
+impl fmt::Display for RecorderPhase {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Waiting { seats } => {
+                let who = match seats[..] {
+                    [seat] => format!("the recorder in seat {seat}"),
+                    _ => "both other recorders".into(),
+                };
+                write!(f, "waiting for {who} of its zone, on an empty disk if need be")
+            }
+            Self::Refused { whole } => {
+                write!(f, "refusing to start: {} of its zone's 3 disks are lost", 3 - whole.len())
+            }
+            Self::Merging { entries } => write!(f, "copying {entries} entries from its peers"),
+            Self::Serving => f.write_str("serving"),
+            Self::Stopped => f.write_str("stopped by a disk error"),
+        }
+    }
+}
+
+/// What the parts of a recorder share: the state that goes to disk.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Ledger {
+    seat: usize,
+    /// The peers' seats. Elsewhere a peer is its position here.
+    peers: [usize; 2],
+    disk: DiskMeta,
+    stored_disk: DiskMeta,
+    replicas: Vec<Replica>,
+    /// The logs that may have changed since their cells were last shown.
+    touched: BTreeSet<usize>,
+}
+
+impl Ledger {
+    fn touch(&mut self, log: usize) -> &mut Replica {
+        self.touched.insert(log);
+        &mut self.replicas[log]
+    }
+
+    fn commit<S: Store>(&mut self, store: &mut S) -> Result<(), S::Error> {
+        let changes = self.touched.iter().filter_map(|&log| self.replicas[log].take_change(log));
+        let disk = (self.disk != self.stored_disk).then_some(self.disk);
+        let batch = Batch { disk, changes: changes.collect() };
+        if batch.disk.is_some() || !batch.changes.is_empty() {
+            store.commit(&batch)?;
+        }
+        self.stored_disk = self.disk;
+        Ok(())
+    }
+}
+
+/// Drive it from one thread: [`step`](Self::step) every few milliseconds, and between steps
+/// [`answer`](Self::answer) the peers' requests and [`receive`](Self::receive) their replies.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Recorder {
+    tuning: Tuning,
+    ledger: Ledger,
+    attempt: Epoch,
+    /// None once the merge has ended.
+    start: Option<Start>,
+    catch_up: CatchUp,
+    cells: Cells,
+    replies: Vec<Reply>,
+    stopped: bool,
+}
+
+impl Recorder {
+    /// Reads the metadata, and no entries. `nonce` must differ at every boot.
+    pub fn new<S: Store>(
+        wiring: &RecorderWiring,
+        tuning: Tuning,
+        nonce: u64,
+        store: &mut S,
+    ) -> Result<Self, S::Error> {
+        let logs = wiring.logs.len();
+        let disk = store.disk()?;
+        let replicas = (0..logs).map(|log| store.meta(log).map(Replica::new));
+        let ledger = Ledger {
+            seat: wiring.seat.into(),
+            peers: wiring.peers.each_ref().map(|peer| peer.seat.into()),
+            disk,
+            stored_disk: disk,
+            replicas: replicas.collect::<Result<_, _>>()?,
+            touched: BTreeSet::new(),
+        };
+        Ok(Self {
+            tuning,
+            ledger,
+            attempt: Epoch { counter: 0, nonce },
+            start: Some(Start::default()),
+            catch_up: CatchUp::new(logs),
+            cells: Cells::new(wiring),
+            replies: Vec::new(),
+            stopped: false,
+        })
+    }
+
+    pub fn phase(&self) -> RecorderPhase {
+        match &self.start {
+            _ if self.stopped => RecorderPhase::Stopped,
+            Some(start) => start.phase(&self.ledger),
+            None => RecorderPhase::Serving,
+        }
+    }
+
+    /// How many entries of `log` clients may be shown: they are committed, and in this store.
+    /// None unless the recorder is serving. It never falls within one boot.
+    pub fn servable(&self, log: usize) -> Option<u64> {
+        (self.start.is_none() && !self.stopped).then(|| self.ledger.replicas[log].meta().settled)
+    }
+
+    /// Whether [`servable`](Self::servable) covers all that any recorder served before this one
+    /// started. Until then it is a safe length to read to, but no count of what is saved.
+    pub fn vouches(&self, log: usize) -> bool {
+        self.servable(log).is_some() && self.ledger.replicas[log].vouches()
+    }
+
+    /// Samples, commits at most one batch, and then shows. Returns the requests to carry to
+    /// peers. `now` is on any steady clock. After an error the recorder does nothing more.
+    pub fn step<S: Store>(
+        &mut self,
+        port: &mut impl Port,
+        store: &mut S,
+        now: Duration,
+    ) -> Result<Vec<Request>, S::Error> {
+        self.unless_stopped(|this| {
+            this.take_replies();
+            if this.start.is_none() {
+                this.cells.sample_writers(port, &mut this.ledger, &mut this.catch_up);
+            }
+            this.ledger.commit(store)?;
+            if this.start.is_none() {
+                this.cells.show(port, store, &this.ledger)?;
+                if !this.cells.sample_peers(port, &mut this.ledger, &mut this.catch_up) {
+                    this.start_again();
+                }
+            }
+            Ok(this.requests(now))
+        })
+    }
+
+    /// Answers a peer, in any phase. None if the request is not one for this recorder.
+    pub fn answer<S: Store>(
+        &mut self,
+        store: &mut S,
+        request: &Request,
+    ) -> Result<Option<Reply>, S::Error> {
+        let route = request.route;
+        let asker = usize::from(route.from);
+        if usize::from(route.to) != self.ledger.seat || !self.ledger.peers.contains(&asker) {
+            return Ok(None);
+        }
+        self.unless_stopped(|Self { ledger, tuning, .. }| {
+            let answer = match &request.question {
+                Question::Starts => Answer::Starts(ledger.disk),
+                Question::Survey { start } => {
+                    // Rule 8: from here on, no word of ours counts with one of an earlier start.
+                    ledger.disk.starts[asker] = ledger.disk.starts[asker].max(*start);
+                    if !without!(StoreStartFirst) {
+                        ledger.commit(store)?;
+                    } else {
+                        ledger.stored_disk = ledger.disk;
+                    }
+                    let logs = ledger.replicas.iter().map(|replica| *replica.meta());
+                    Answer::Survey(ledger.disk, logs.collect())
+                }
+                Question::Fetch(wants) => {
+                    Answer::Fetch(catch_up::supply(ledger, store, wants, tuning.reply_bytes)?)
+                }
+            };
+            Ok(Some(Reply { route, answer }))
+        })
+    }
+
+    /// Keeps a peer's reply for the next step.
+    pub fn receive(&mut self, reply: Reply) {
+        if !self.stopped {
+            self.replies.push(reply);
+        }
+    }
+
+    fn unless_stopped<T: Default, E>(
+        &mut self,
+        work: impl FnOnce(&mut Self) -> Result<T, E>,
+    ) -> Result<T, E> {
+        if self.stopped {
+            return Ok(T::default());
+        }
+        work(self).inspect_err(|_| self.stopped = true)
+    }
+
+    fn take_replies(&mut self) {
+        for Reply { route, answer } in std::mem::take(&mut self.replies) {
+            let peer = self.ledger.peers.iter().position(|&seat| seat == route.to.into());
+            let ours = usize::from(route.from) == self.ledger.seat
+                && (route.attempt == self.attempt || without!(FreshNonce));
+            let Some(peer) = peer.filter(|_| ours) else { continue };
+            let (ledger, catch_up) = (&mut self.ledger, &mut self.catch_up);
+            let sound = self.start.as_mut().is_none_or(|start| start.hear(peer, &answer, ledger));
+            if !sound {
+                self.start_again();
+            } else if let Answer::Fetch(suffixes) = answer {
+                for log in catch_up.take(peer, route.sent, &suffixes, ledger) {
+                    self.cells.revisit(log);
+                }
+            }
+        }
+        let Some(start) = &mut self.start else { return };
+        match start.advance(&mut self.ledger, &mut self.catch_up) {
+            start::Progress::Going => {}
+            start::Progress::Again => self.start_again(),
+            start::Progress::Merged => {
+                self.start = None;
+                self.catch_up = CatchUp::new(self.ledger.replicas.len());
+                self.cells.revisit_all();
+            }
+        }
+    }
+
+    /// Begins a new start, to which no earlier reply applies.
+    fn start_again(&mut self) {
+        self.attempt.counter += 1;
+        self.start = Some(Start::default());
+        self.catch_up = CatchUp::new(self.ledger.replicas.len());
+    }
+
+    fn requests(&mut self, now: Duration) -> Vec<Request> {
+        let mut questions = self.catch_up.questions(&self.ledger, &self.tuning, now);
+        if let Some(start) = &mut self.start {
+            questions.extend(start.questions(&self.ledger, &self.tuning, now));
+        }
+        let (from, attempt) = (self.ledger.seat as u8, self.attempt);
+        let request = |(peer, question): (usize, Question)| {
+            let to = self.ledger.peers[peer] as u8;
+            Request { route: Route { from, to, attempt, sent: now }, question }
+        };
+        questions.into_iter().map(request).collect()
+    }
+}

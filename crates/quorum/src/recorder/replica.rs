@@ -1,0 +1,166 @@
+//! One recorder's copy of one log, and the only code that changes it.
+//!
+//! The stored entries are always a prefix of the log of `meta.epoch`, and the settled ones are
+//! never dropped. A later epoch's entries wait in memory until they can replace the rest.
+
+use crate::entry::{Entry, from_index};
+use crate::epoch::{Epoch, Rank};
+use crate::store::{Change, LogMeta};
+
+/// A log that a writer or a peer offers.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Offer {
+    pub epoch: Epoch,
+    /// A prefix of it with all that the epoch adopted, under a rank that this prefix has had.
+    pub covers: Rank,
+    /// This many of its entries were committed in `epoch` or before.
+    pub settled: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Replica {
+    meta: LogMeta,
+    /// What the next group commit must write. With no entries, it writes just the metadata.
+    unsaved: Option<Splice>,
+    /// A later epoch's log, while it is gathered.
+    gathering: Option<(Epoch, Splice)>,
+    /// The length when the merge ended. Any of it may have been served before the restart.
+    owed: u64,
+}
+
+/// A log made of the first `keep` stored entries, and then these.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Splice {
+    keep: u64,
+    entries: Vec<Entry>,
+}
+
+impl Splice {
+    fn at(keep: u64) -> Self {
+        Self { keep, entries: Vec::new() }
+    }
+
+    fn end(&self) -> u64 {
+        self.keep + self.entries.len() as u64
+    }
+
+    fn extend<'a>(&mut self, first: u64, entries: impl Iterator<Item = Entry<&'a [u8]>>) {
+        let new = from_index(self.end(), first, entries);
+        self.entries.extend(new.map(|entry| entry.owned()));
+    }
+}
+
+impl Replica {
+    pub fn new(meta: LogMeta) -> Self {
+        Self { meta, ..Self::default() }
+    }
+
+    pub fn meta(&self) -> &LogMeta {
+        &self.meta
+    }
+
+    /// The latest epoch whose log this has begun to copy, and how much of that log it has.
+    pub fn gathered(&self) -> Rank {
+        match &self.gathering {
+            Some((epoch, splice)) => Rank { epoch: *epoch, length: splice.end() },
+            None => Rank { epoch: self.meta.epoch, length: self.meta.length },
+        }
+    }
+
+    pub fn promise(&mut self, epoch: Epoch) {
+        if epoch > self.meta.promised {
+            self.meta.promised = epoch;
+            self.unsaved();
+        }
+    }
+
+    /// Takes what is new among `entries`, which begin at index `first` of the offered log.
+    pub fn accept<'a>(
+        &mut self,
+        offer: Offer,
+        first: u64,
+        entries: impl Iterator<Item = Entry<&'a [u8]>>,
+    ) {
+        let latest = self.gathered().epoch;
+        if offer.epoch < latest && !without!(RefuseLowerEpochs) {
+            return;
+        }
+        self.promise(offer.epoch);
+        let mut splice = match self.gathering.take() {
+            Some((epoch, splice)) if epoch == offer.epoch => splice,
+            _ if offer.epoch == self.meta.epoch => Splice::at(self.meta.length),
+            _ => Splice::at(self.meta.rank().shared_with(offer.covers).max(self.meta.settled)),
+        };
+        splice.extend(first, entries);
+
+        let same_epoch = offer.epoch == self.meta.epoch;
+        let complete = splice.end() >= offer.covers.length
+            || (same_epoch && !self.meta.partial)
+            || without!(SwitchWhenComplete);
+        // An entry beyond this log was committed without it, so both peers hold a better log,
+        // and this one can make way. That bounds what waits in memory.
+        let outrun = splice.end().min(offer.settled) > self.meta.length || without!(Outrun);
+        if !(complete || outrun || self.meta.partial) {
+            self.gathering = Some((offer.epoch, splice));
+            return;
+        }
+        let meta =
+            LogMeta { epoch: offer.epoch, length: splice.end(), partial: !complete, ..self.meta };
+        if meta != self.meta {
+            self.replace(splice);
+            self.meta = meta;
+        }
+        if complete {
+            self.owed = self.owed.min(meta.length);
+        }
+        self.settle(Rank { epoch: offer.epoch, length: offer.settled });
+    }
+
+    fn replace(&mut self, mut splice: Splice) {
+        // More may have been settled while the splice was gathered.
+        let settled = self.meta.settled.clamp(splice.keep, splice.end());
+        splice.entries.drain(..(settled - splice.keep) as usize);
+        splice.keep = settled;
+        let unsaved = self.unsaved();
+        unsaved.keep = unsaved.keep.min(splice.keep);
+        unsaved.entries.truncate((splice.keep - unsaved.keep) as usize);
+        unsaved.entries.append(&mut splice.entries);
+    }
+
+    /// Takes note of a mark (rule 6). It reaches the disk with the log's next change, unless no
+    /// receipt could bring it back after a restart.
+    pub fn settle(&mut self, mark: Rank) {
+        let length = mark.length.min(self.meta.length);
+        if length > self.meta.settled && (self.meta.epoch >= mark.epoch || without!(MarkEpoch)) {
+            self.meta.settled = length;
+            if !self.meta.is_receipt() {
+                self.unsaved();
+            }
+        }
+    }
+
+    pub fn begin_merge(&mut self) {
+        self.gathering = None;
+    }
+
+    pub fn end_merge(&mut self) {
+        self.owed = self.meta.length;
+    }
+
+    pub fn vouches(&self) -> bool {
+        !self.meta.partial && self.meta.settled >= self.owed
+    }
+
+    fn unsaved(&mut self) -> &mut Splice {
+        self.unsaved.get_or_insert(Splice::at(self.meta.length))
+    }
+
+    pub fn is_unsaved(&self) -> bool {
+        self.unsaved.is_some()
+    }
+
+    pub fn take_change(&mut self, log: usize) -> Option<Change> {
+        let Splice { keep, entries } = self.unsaved.take()?;
+        Some(Change { log, keep, entries, meta: self.meta })
+    }
+}

@@ -1,0 +1,8 @@
+//! Lets this crate's tests take out one rule at a time, to show that each is needed.
+
+/// Whether the running test has taken out a rule. Outside this crate's tests it is `false`.
+macro_rules! without {
+    ($rule:ident) => {
+        false
+    };
+}

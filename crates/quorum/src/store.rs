@@ -1,0 +1,94 @@
+//! What a recorder needs of its disk.
+
+use crate::SEATS;
+use crate::entry::Entry;
+use crate::epoch::{Epoch, Rank};
+use serde::{Deserialize, Serialize};
+use std::ops::{ControlFlow, Range};
+
+/// One recorder's disk. After any error the recorder stops, and its process should exit.
+///
+/// Below the `replay_from` of an entry that may be served (see [`crate::Recorder::servable`]), a
+/// store may replace payloads with shorter ones. Indices and `replay_from`s never change.
+pub trait Store {
+    type Error;
+
+    /// An empty disk has the default.
+    fn disk(&mut self) -> Result<DiskMeta, Self::Error>;
+
+    /// A log that was never written has the default.
+    fn meta(&mut self, log: usize) -> Result<LogMeta, Self::Error>;
+
+    /// Visits the entries of `range`, which is within the log, in order until `visit` breaks.
+    /// A missing or damaged entry is an error.
+    fn read(
+        &mut self,
+        log: usize,
+        range: Range<u64>,
+        visit: impl FnMut(Entry<&[u8]>) -> ControlFlow<()>,
+    ) -> Result<(), Self::Error>;
+
+    /// Applies all of `batch` or none of it. It is durable when this returns `Ok`.
+    fn commit(&mut self, batch: &Batch) -> Result<(), Self::Error>;
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DiskMeta {
+    /// Set when the run is created and after a merge, so an empty disk lacks it (rule 9).
+    pub whole: bool,
+    /// The latest known start number of each seat (rule 8).
+    pub starts: [u64; SEATS],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LogMeta {
+    /// The highest epoch promised (rule 2).
+    pub promised: Epoch,
+    /// The entries are a prefix of this epoch's log.
+    pub epoch: Epoch,
+    pub length: u64,
+    /// This many entries were committed in `epoch` or before. They are never dropped.
+    pub settled: u64,
+    /// The log is being copied, and may still lack entries that `epoch` adopted (rule 5).
+    pub partial: bool,
+}
+
+impl LogMeta {
+    /// A partial log counts as no log at all.
+    pub(crate) fn rank(&self) -> Rank {
+        if self.partial && !without!(PartialHasNoRank) {
+            return Rank::default();
+        }
+        Rank { epoch: self.epoch, length: self.length }
+    }
+
+    /// Whether the recorder may give a receipt for the log (rule 3).
+    pub(crate) fn is_receipt(&self) -> bool {
+        !self.partial && (self.promised == self.epoch || without!(ReceiptOnlyIfPromised))
+    }
+}
+
+/// One group commit.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Batch {
+    pub disk: Option<DiskMeta>,
+    /// At most one for each log, in rising order of log.
+    pub changes: Vec<Change>,
+}
+
+/// Drop the log's entries from index `keep` on, append `entries`, and store `meta`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Change {
+    pub log: usize,
+    /// Nearly always the log's old length, and never below what could be served.
+    pub keep: u64,
+    pub entries: Vec<Entry>,
+    /// Its length is `keep + entries.len()`.
+    pub meta: LogMeta,
+}
+
+/// Marks an empty disk as whole. Call it when the run is created, and never for a replacement.
+pub fn create<S: Store>(store: &mut S) -> Result<(), S::Error> {
+    let disk = DiskMeta { whole: true, ..store.disk()? };
+    store.commit(&Batch { disk: Some(disk), changes: Vec::new() })
+}

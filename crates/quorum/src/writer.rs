@@ -1,0 +1,267 @@
+//! The controller's side of its log. It never waits, and once running it never allocates.
+//!
+//! A start takes three triggers when each round trip fits in one: ask for promises, which bring
+//! the read-back with them; adopt the best log and offer it; see it committed.
+
+use crate::SEATS;
+use crate::entry::{Entry, MAX_ENTRY, MAX_FRAMED, from_index};
+use crate::epoch::{Epoch, Rank, Vote, mark, quorums};
+use crate::frames::{Control, Demand, Run, RunCells, Scribe, Status, decode};
+use crate::tail::Tail;
+use crate::wiring::WriterWiring;
+use port::Port;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum WriterPhase {
+    /// Waits for promises from two recorders.
+    Electing,
+    /// Reads back the end of the best of their logs.
+    Reading,
+    /// Waits for two recorders to hold that log under its own epoch.
+    Committing,
+    Running,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The adopted log is committed. Read [`Writer::replay`], and then append.
+    Started,
+    /// Another epoch has taken over, and uncommitted entries may be lost. The controller must
+    /// forget its state. The same writer starts again by itself, and gives `Started` once more.
+    Superseded,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Writer {
+    wiring: WriterWiring,
+    epoch: Epoch,
+    phase: WriterPhase,
+    /// The latest sample from each recorder.
+    statuses: [Option<Status>; SEATS],
+    adopted: Rank,
+    /// How much of the adopted log was known to be committed when it was adopted.
+    adopted_settled: u64,
+    tail: Tail,
+    replay_from: u64,
+    /// Triggers since the start last made progress, and how many it may take.
+    waited: u32,
+    patience: Option<u32>,
+    entry_cells: [RunCells; SEATS],
+    scribe: Scribe,
+}
+
+impl Writer {
+    /// `nonce` must differ from that of every other writer of this log, past ones included.
+    pub fn new(wiring: &WriterWiring, nonce: u64) -> Self {
+        Self {
+            wiring: wiring.clone(),
+            epoch: Epoch { counter: 0, nonce },
+            phase: WriterPhase::Electing,
+            statuses: [None; SEATS],
+            adopted: Rank::default(),
+            adopted_settled: 0,
+            tail: Tail::with_room(&wiring.limits),
+            replay_from: 0,
+            waited: 0,
+            patience: wiring.limits.patience,
+            entry_cells: Default::default(),
+            scribe: Scribe::new(),
+        }
+    }
+
+    pub fn phase(&self) -> WriterPhase {
+        self.phase
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// The index of the next entry. It has a meaning only while running.
+    #[expect(clippy::len_without_is_empty, reason = "this is an index")]
+    pub fn len(&self) -> u64 {
+        self.tail.end()
+    }
+
+    /// Every entry below this index is committed. It is 0 unless running.
+    pub fn committed(&self) -> u64 {
+        if self.phase == WriterPhase::Running { self.tail.settled } else { 0 }
+    }
+
+    /// The entries from the last one's `replay_from` to the end, with their indices. They are all
+    /// there from [`Event::Started`] until the next [`append`](Self::append).
+    pub fn replay(&self) -> impl Iterator<Item = (u64, Entry<&[u8]>)> {
+        (self.tail.first()..).zip(self.tail.entries())
+    }
+
+    /// How many more entries, of any size, may be appended now. It is 0 unless running.
+    pub fn room(&self) -> usize {
+        if self.phase != WriterPhase::Running {
+            return 0;
+        }
+        self.room_after(self.tail.settled)
+    }
+
+    /// The room that there would be if the tail began at `first`.
+    fn room_after(&self, first: u64) -> usize {
+        let limits = &self.wiring.limits;
+        let entries = limits.tail_entries.saturating_sub((self.len() - first) as usize);
+        entries.min(limits.tail_bytes.saturating_sub(self.tail.bytes_from(first)) / MAX_FRAMED)
+    }
+
+    /// Adds an entry, and returns its index.
+    ///
+    /// # Panics
+    /// If there is no [`room`](Self::room), the payload is longer than [`MAX_ENTRY`], or
+    /// `replay_from` is below the last entry's or beyond the new end of the log.
+    pub fn append(&mut self, payload: &[u8], replay_from: u64) -> u64 {
+        let index = self.len();
+        assert!(self.room() > 0, "the log has no room");
+        assert!(payload.len() <= MAX_ENTRY, "an entry of {} bytes is too long", payload.len());
+        assert!(
+            (self.replay_from..=index + 1).contains(&replay_from),
+            "entry {index} replays from {replay_from}, and the one before from {}",
+            self.replay_from
+        );
+        let needed = (0..SEATS).map(|seat| self.needed_by(seat).unwrap_or(0));
+        let unwanted = needed.fold(self.tail.settled, u64::min);
+        while self.tail.first() < unwanted || self.room_after(self.tail.first()) == 0 {
+            self.tail.drop_first();
+        }
+        self.tail.push(Entry { replay_from, payload });
+        self.replay_from = replay_from;
+        index
+    }
+
+    /// Call at the start of every trigger.
+    pub fn sample(&mut self, port: &mut impl Port) -> Option<Event> {
+        for (status, link) in self.statuses.iter_mut().zip(&self.wiring.links) {
+            if status.is_none() || port.changed(link.status) {
+                *status = port.sample(link.status).and_then(decode).or(*status);
+            }
+        }
+        let was_running = self.phase == WriterPhase::Running;
+        let promised = self.statuses.iter().flatten().map(Status::promised);
+        let highest = promised.fold(self.epoch, Epoch::max);
+        if highest > self.epoch || self.epoch.counter == 0 || self.out_of_patience() {
+            self.epoch = highest.next(self.epoch.nonce);
+            self.enter(WriterPhase::Electing);
+            return was_running.then_some(Event::Superseded);
+        }
+        if self.phase == WriterPhase::Electing {
+            self.adopt();
+        }
+        if self.phase == WriterPhase::Reading {
+            self.read_back(port);
+        }
+        if !matches!(self.phase, WriterPhase::Committing | WriterPhase::Running) {
+            return None;
+        }
+        let committed = self.count_receipts()?;
+        self.tail.settled = self.tail.settled.max(committed).min(self.len());
+        if was_running || committed < self.adopted.length {
+            return None;
+        }
+        self.enter(WriterPhase::Running);
+        self.patience = self.wiring.limits.patience;
+        Some(Event::Started)
+    }
+
+    /// Call at the end of every trigger.
+    pub fn show(&mut self, port: &mut impl Port) {
+        let demand = match self.phase {
+            WriterPhase::Electing => Demand::Read { from: None },
+            WriterPhase::Reading => Demand::Read { from: Some(self.len()) },
+            _ => Demand::Write { adopted: self.adopted, settled: self.adopted_settled },
+        };
+        for (seat, link) in self.wiring.links.iter().enumerate() {
+            self.scribe.put(&Control { epoch: self.epoch, demand }).show(port, link.control);
+            if let (Demand::Write { .. }, Some(first)) = (demand, self.needed_by(seat)) {
+                let cells = &mut self.entry_cells[seat];
+                cells.show(port, &link.entries, &mut self.scribe, &self.tail, first);
+            }
+        }
+    }
+
+    fn enter(&mut self, phase: WriterPhase) {
+        (self.phase, self.waited) = (phase, 0);
+    }
+
+    /// The only recorder that holds the adopted log may have stopped. The other two can elect a
+    /// new epoch without it.
+    fn out_of_patience(&mut self) -> bool {
+        let (WriterPhase::Reading | WriterPhase::Committing, Some(patience)) =
+            (self.phase, &mut self.patience)
+        else {
+            return false;
+        };
+        self.waited += 1;
+        let spent = self.waited >= *patience;
+        if spent {
+            *patience = patience.saturating_mul(2);
+        }
+        spent
+    }
+
+    /// The recorders' promises or receipts for this epoch.
+    fn votes(&self, receipts: bool) -> [Option<Vote>; SEATS] {
+        self.statuses.map(|status| {
+            let status = status.filter(|status| status.promised() == self.epoch)?;
+            (status.promise.is_none() == receipts).then(|| status.vote())
+        })
+    }
+
+    /// Rule 4.
+    fn adopt(&mut self) {
+        let promisers = quorums(self.votes(false)).flatten();
+        let best =
+            promisers.max_by_key(|(_, rank)| (without!(BestByEpoch).then_some(rank.length), *rank));
+        let Some(Status { rank, promise: Some(promise), .. }) =
+            best.and_then(|(seat, _)| self.statuses[seat])
+        else {
+            return;
+        };
+        (self.adopted, self.adopted_settled) = (rank, promise.settled.min(rank.length));
+        self.replay_from = promise.replay_from.min(rank.length);
+        self.tail.reset(rank.epoch, self.replay_from, self.adopted_settled);
+        self.enter(WriterPhase::Reading);
+    }
+
+    /// Any recorder whose log has the adopted epoch may supply the entries.
+    fn read_back(&mut self, port: &mut impl Port) {
+        for cell in self.wiring.links.iter().flat_map(|link| link.read_back.clone()) {
+            let missing = (self.adopted.length - self.tail.end()) as usize;
+            if missing == 0 {
+                break;
+            }
+            let Some((run, entries)) = port.sample(cell).and_then(Run::decode) else { continue };
+            if run.epoch == self.adopted.epoch {
+                for entry in from_index(self.tail.end(), run.first, entries).take(missing) {
+                    self.tail.push(entry);
+                    self.waited = 0;
+                }
+            }
+        }
+        if self.len() == self.adopted.length {
+            self.tail.epoch = self.epoch;
+            self.enter(WriterPhase::Committing);
+        }
+    }
+
+    fn count_receipts(&self) -> Option<u64> {
+        if without!(CommitAdopted) && self.phase == WriterPhase::Committing {
+            return Some(self.adopted.length);
+        }
+        mark(self.votes(true)).map(|mark| mark.length)
+    }
+
+    /// The first entry that a recorder lacks, if it has promised this epoch.
+    fn needed_by(&self, seat: usize) -> Option<u64> {
+        let status = self.statuses[seat].filter(|status| status.promised() == self.epoch)?;
+        let held = status.promise.map_or(status.rank.length, |promise| {
+            status.rank.shared_with(self.adopted).max(promise.settled).max(promise.gathered)
+        });
+        Some(held.min(self.len()))
+    }
+}
