@@ -1,8 +1,48 @@
-//! What each node loads at its start.
+//! What each node loads at its start. No image grows with the size of the whole cluster.
 
 use crate::feed::FeedCells;
+use crate::link;
+use machine::program::Program;
 use port::Layout;
+use quorum::{RecorderWiring, WriterWiring};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControllerImage {
+    pub controller: u32,
+    pub program: Program,
+    pub layout: Layout,
+    /// The outgoing cells for [`crate::health::Health::sample`].
+    pub health: Range<usize>,
+    pub(crate) links: link::Links,
+    pub(crate) feed: Vec<FeedCells>,
+    pub(crate) log: LogWiring,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LogWiring {
+    pub writer: WriterWiring,
+    pub longest_snapshot: usize,
+    pub pieces_per_trigger: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecorderImage {
+    pub zone: u32,
+    pub layout: Layout,
+    pub wiring: RecorderWiring,
+    /// In the order of `wiring.logs`.
+    pub logs: Vec<LogColumns>,
+}
+
+/// Whose a log is, and which of the model's columns it holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogColumns {
+    pub controller: u32,
+    pub inputs: Vec<u32>,
+    pub outputs: Vec<u32>,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeederImage {

@@ -1,11 +1,24 @@
 //! The controller and the feeder, as pure state machines: no clock, socket or file.
+//!
+//! A value's way through a controller: `feed` offers it, `engine` latches it, `entries` has the
+//! log commit it, `engine` fires the stages that read it, and then `link` shows their rows to
+//! other controllers while `entries` saves their outputs.
 
 pub mod entry;
 pub mod health;
+pub mod wiring;
 
+pub use controller::Controller;
 pub use feeder::{Feeder, MAX_QUEUED_SETS, Refused, Supply};
-pub use image::FeederImage;
+pub use image::{ControllerImage, FeederImage, LogColumns, RecorderImage};
 
+mod controller;
+mod engine;
+mod entries;
 mod feed;
 mod feeder;
 mod image;
+mod link;
+mod ring;
+mod scalar;
+mod snapshots;

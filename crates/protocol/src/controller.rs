@@ -1,0 +1,134 @@
+//! One controller: at each trigger it samples, fires what can fire, and shows. It never waits.
+//!
+//! A boot knows nothing. It writes no cell for another controller or for the feeder until the
+//! recorders have given it back its log, and once running it allocates nothing.
+
+use crate::engine::Engine;
+use crate::entries::Entries;
+use crate::feed::Offer;
+use crate::health::{self, HEALTH_INTERVAL, Item, Summary};
+use crate::image::ControllerImage;
+use crate::snapshots::{self, Snapshots};
+use port::{MAX_PAYLOAD, Port};
+use quorum::{Event, Writer};
+
+#[derive(Clone, Debug)]
+pub struct Controller {
+    image: ControllerImage,
+    nonce: u64,
+    tick_limit: Option<u64>,
+    log: Entries,
+    running: Option<Running>,
+    summary: Summary,
+}
+
+/// What a controller has once its log is back.
+#[derive(Clone, Debug)]
+struct Running {
+    engine: Engine,
+    snapshots: Snapshots,
+    /// For each incoming link cell: whether to sample it even if it has not changed.
+    unread: Vec<bool>,
+    /// Whether the feeder's cells have been sampled once.
+    fed: bool,
+    scratch: Vec<u8>,
+}
+
+impl Controller {
+    /// `nonce` is random, so that no two boots share one. Nothing fires at or past `tick_limit`.
+    pub fn new(image: &ControllerImage, nonce: u64, tick_limit: Option<u64>) -> Self {
+        let log = Entries::new(Writer::new(&image.log.writer, nonce));
+        let summary = Summary::default();
+        Self { image: image.clone(), nonce, tick_limit, log, running: None, summary }
+    }
+
+    /// # Panics
+    /// If the log was not written by this image.
+    pub fn trigger(&mut self, port: &mut impl Port) {
+        let committed = self.log.committed();
+        match self.log.writer.sample(port) {
+            Some(Event::Started) => self.running = Some(self.recover()),
+            Some(Event::Superseded) => self.running = None,
+            None => {}
+        }
+        let settled = self.running.is_some() && self.log.committed() == self.log.next_index();
+        let answered = settled || self.log.committed() > committed;
+        self.summary.log_silence =
+            if answered { 0 } else { self.summary.log_silence.saturating_add(1) };
+
+        if let Some(running) = &mut self.running {
+            running.sample(&self.image, port);
+            self.log.count_room();
+            running.engine.advance(&mut self.log);
+            self.log.flush();
+            running.snapshots.step(&mut running.engine, &mut self.log);
+            running.show(&self.image, port);
+        }
+        self.log.writer.show(port);
+        self.report(port);
+    }
+
+    fn recover(&mut self) -> Running {
+        let image = &self.image;
+        let mut engine = Engine::new(image.controller, &image.program, self.tick_limit);
+        snapshots::recover(&mut engine, self.log.writer.replay().map(|(_, entry)| entry.payload))
+            .expect("the log belongs to this controller's program");
+        self.log.resume();
+        Running {
+            engine,
+            snapshots: Snapshots::new(image, self.nonce),
+            unread: vec![true; image.links.incoming.len()],
+            fed: false,
+            scratch: Vec::with_capacity(MAX_PAYLOAD),
+        }
+    }
+
+    fn report(&mut self, port: &mut impl Port) {
+        if self.summary.triggers.is_multiple_of(HEALTH_INTERVAL) {
+            self.summary.running = self.running.is_some();
+            let engine = self.running.as_mut().map(|running| running.engine.health(&self.log));
+            let items =
+                [Item::Summary(self.summary)].into_iter().chain(engine.into_iter().flatten());
+            health::show(port, self.image.health.clone(), items);
+        }
+        self.summary.triggers += 1;
+    }
+}
+
+impl Running {
+    fn sample(&mut self, image: &ControllerImage, port: &mut impl Port) {
+        for (link, unread) in image.links.incoming.iter().zip(&mut self.unread) {
+            if (*unread || port.changed(link.cell))
+                && let Some(payload) = port.sample(link.cell)
+            {
+                *unread = link.apply(&mut self.engine, payload).expect("a sealed cell is whole");
+            }
+        }
+        for cells in &image.feed {
+            if (!self.fed || port.changed(cells.incoming))
+                && let Some(mut offers) = port.sample(cells.incoming)
+            {
+                for &buffer in &cells.sensors {
+                    self.engine.sensor(buffer as usize).0.offer = Offer::take(&mut offers);
+                }
+            }
+        }
+        self.fed = true;
+    }
+
+    fn show(&mut self, image: &ControllerImage, port: &mut impl Port) {
+        for link in &image.links.outgoing {
+            self.scratch.clear();
+            link.encode(&self.engine, &mut self.scratch);
+            port.show(link.cell, &self.scratch);
+        }
+        for cells in &image.feed {
+            self.scratch.clear();
+            for &buffer in &cells.sensors {
+                let (sensor, ring) = self.engine.sensor(buffer as usize);
+                sensor.need(ring).put(&mut self.scratch);
+            }
+            port.show(cells.outgoing, &self.scratch);
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! When a buffer may grow, and when it may forget: pace, windows, ride-through and capacity.
+//!
+//! ```text
+//!   released ....... got ..... head ..... limit ........ due + allowance
+//!   may forget   consumer has            window ends     ride-through ends
+//! ```
+
+use super::{Engine, Source};
+use crate::health::Wait;
+use crate::ring::Tick;
+use machine::program::{self, BufferRef, Pacing, Program};
+
+/// A lead taken during a stall shrinks by one tick for this many that the consumer advances.
+const TICKS_PER_SHRINK: Tick = 10;
+
+/// What a mirror shows the buffer that it copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Ack {
+    /// The first row that it lacks. It moves back after a restart.
+    pub got: Tick,
+    /// The first row outside one of its readers' windows. It moves back too.
+    pub limit: Tick,
+    /// What `limit` would be if nothing downstream rode through a stall.
+    pub due: Tick,
+    /// A committed snapshot covers every row below. It never moves back.
+    pub released: Tick,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Flow {
+    readers: Vec<Reader>,
+    exports: Vec<Export>,
+    /// Positions in `Engine::streams`.
+    pub streams: Vec<usize>,
+    /// Rows that a shadow keeps, to compare with its home's.
+    tether: Tick,
+    /// Triggers earned and not spent.
+    credit: u32,
+    /// Rows below were made before a restart, and are made again unpaced.
+    replay_to: Tick,
+    /// The least `due` that the consumers showed at this trigger.
+    due: Tick,
+    ride: Ride,
+    /// The head at the last health report, and the triggers for which it has been there.
+    pub idle: (Tick, u32),
+}
+
+/// A local stage that reads the buffer.
+#[derive(Clone, Copy, Debug)]
+struct Reader {
+    stage: usize,
+    delay: Tick,
+    window: Tick,
+}
+
+#[derive(Clone, Debug)]
+struct Export {
+    mirror: BufferRef,
+    ack: Ack,
+}
+
+/// How far a producer may run past a consumer that has stalled.
+#[derive(Clone, Copy, Debug, Default)]
+struct Ride {
+    most: Tick,
+    /// The highest `due` seen, since a consumer's restart takes its `due` back for a moment.
+    due: Option<Tick>,
+    /// How far `due` has advanced in this boot. A consumer that is still starting is no stall.
+    advanced: Tick,
+    /// Triggers for which the producer has been held back while `due` stood still.
+    held: u32,
+    /// In units of 1 / `TICKS_PER_SHRINK` ticks.
+    allowance: Tick,
+}
+
+impl Ride {
+    fn observe(&mut self, due: Tick, head: Tick, held_back: bool, patience: u32) {
+        let advance = due - *self.due.get_or_insert(due);
+        if advance > 0 {
+            (self.due, self.held) = (Some(due), 0);
+            self.advanced += advance;
+            // Only the lead that was really taken needs to drain.
+            let taken = (head + 1 - (due - advance)) * TICKS_PER_SHRINK;
+            self.allowance = (self.allowance.min(taken) - advance).max(0);
+        } else if held_back {
+            self.held = self.held.saturating_add(1);
+            if self.held >= patience {
+                self.allowance = self.most.min(self.advanced) * TICKS_PER_SHRINK;
+            }
+        }
+    }
+
+    fn allows(&self, row: Tick) -> bool {
+        self.allowance > 0
+            && self.due.is_some_and(|due| row < due + self.allowance / TICKS_PER_SHRINK)
+    }
+}
+
+impl Flow {
+    pub fn for_each_buffer(program: &Program) -> Vec<Self> {
+        let mut flows = vec![Flow::default(); program.buffers.len()];
+        for (index, buffer) in program.buffers.iter().enumerate() {
+            flows[index].ride.most = buffer.ride.into();
+            for export in &buffer.exports {
+                flows[index].exports.push(Export { mirror: export.mirror, ack: Ack::default() });
+            }
+            let program::Source::Stage(stage) = &buffer.source else { continue };
+            for read in &stage.reads {
+                let (delay, window) = (read.delay.into(), read.window.into());
+                flows[read.buffer as usize].readers.push(Reader { stage: index, delay, window });
+                if !read.compares.is_empty() {
+                    flows[index].tether = flows[index].tether.max(delay);
+                }
+            }
+        }
+        for (index, stream) in program.streams.iter().enumerate() {
+            flows[stream.buffer as usize].streams.push(index);
+        }
+        flows
+    }
+
+    pub fn earn(&mut self, pacing: &Pacing) {
+        self.credit = (self.credit + 1).min(pacing.bank * pacing.triggers_per_tick);
+    }
+
+    pub fn may_fire(&self, tick: Tick, pacing: &Pacing) -> bool {
+        tick < self.replay_to || self.credit >= pacing.triggers_per_tick
+    }
+
+    pub fn spend(&mut self, tick: Tick, pacing: &Pacing) {
+        if tick >= self.replay_to {
+            self.credit -= pacing.triggers_per_tick;
+        }
+    }
+
+    /// Notes that the rows below `tick` have been made once already.
+    pub fn replay_up_to(&mut self, tick: Tick) {
+        self.replay_to = self.replay_to.max(tick);
+    }
+}
+
+impl Engine {
+    /// Takes the latest sample of a mirror's acknowledgement.
+    pub fn acknowledged(&mut self, buffer: usize, export: usize, ack: Ack) {
+        let flow = &mut self.flows[buffer];
+        let known = &mut flow.exports[export].ack;
+        *known = Ack { released: known.released.max(ack.released), ..ack };
+        flow.replay_up_to(ack.got);
+    }
+
+    /// The first row to show a mirror.
+    pub fn wanted(&self, buffer: usize, export: usize) -> Tick {
+        self.flows[buffer].exports[export].ack.got.max(self.rings[buffer].tail())
+    }
+
+    /// What a mirror has to tell its producer.
+    pub fn ack(&self, buffer: usize) -> Ack {
+        let Source::Mirror(mirror) = &self.sources[buffer] else {
+            panic!("buffer {buffer} is not a mirror");
+        };
+        let got = self.rings[buffer].head();
+        Ack {
+            got,
+            limit: self.limit(buffer).map_or(got + 1, |(limit, _)| limit),
+            due: self.due(buffer).unwrap_or(got + 1),
+            released: mirror.released,
+        }
+    }
+
+    /// Passes `due`, and the extent of a replay, from readers to what they read. Returns whether a
+    /// replay grew, which calls for another pass.
+    pub(super) fn pass_demand_upstream(&mut self) -> bool {
+        let mut replay_grew = false;
+        for buffer in (0..self.flows.len()).rev() {
+            let flow = &self.flows[buffer];
+            let needed = |reader: &Reader| self.flows[reader.stage].replay_to - reader.delay;
+            let replay_to = flow.readers.iter().map(needed).fold(flow.replay_to, Tick::max);
+            replay_grew |= replay_to > flow.replay_to.max(self.rings[buffer].head());
+            self.flows[buffer].due = self.due(buffer).unwrap_or(Tick::MAX);
+            self.flows[buffer].replay_to = replay_to;
+        }
+        replay_grew
+    }
+
+    /// Grants and shrinks the ride-through allowances, once a trigger.
+    pub(super) fn watch_for_stalls(&mut self) {
+        for buffer in 0..self.flows.len() {
+            let Flow { due, ride, .. } = self.flows[buffer];
+            if ride.most > 0 && due < Tick::MAX {
+                let head = self.rings[buffer].head();
+                let held_back = ride.due >= Some(due)
+                    && self.limit(buffer).is_some_and(|(limit, _)| head >= limit);
+                self.flows[buffer].ride.observe(due, head, held_back, self.pacing.patience);
+            }
+        }
+    }
+
+    fn due(&self, buffer: usize) -> Option<Tick> {
+        let flow = &self.flows[buffer];
+        let local = flow.readers.iter().map(|reader| {
+            let due = self.rings[reader.stage].head().min(self.flows[reader.stage].due);
+            due - reader.delay + reader.window
+        });
+        local.chain(flow.exports.iter().map(|export| export.ack.due)).min()
+    }
+
+    /// The first row outside some consumer's window, and that consumer.
+    pub(super) fn limit(&self, buffer: usize) -> Option<(Tick, BufferRef)> {
+        let flow = &self.flows[buffer];
+        let local = flow
+            .readers
+            .iter()
+            .map(|reader| (self.next_row(reader) + reader.window, self.local(reader.stage)));
+        let remote = flow.exports.iter().map(|export| (export.ack.limit, export.mirror));
+        local.chain(remote).min_by_key(|&(limit, _)| limit)
+    }
+
+    fn next_row(&self, reader: &Reader) -> Tick {
+        self.rings[reader.stage].head() - reader.delay
+    }
+
+    /// The first row that something may still need, and the wait for that to change.
+    pub(super) fn oldest_needed(&self, buffer: usize) -> (Tick, Wait) {
+        let flow = &self.flows[buffer];
+        let readers = flow.readers.iter();
+        let readers = readers.map(|it| (self.next_row(it), Wait::Room(self.local(it.stage))));
+        let exports = flow.exports.iter().map(|it| (it.ack.released, Wait::Release(it.mirror)));
+        let streams = flow.streams.iter().filter_map(|&stream| self.streams[stream].next_row());
+        let own = (self.usable(buffer) - flow.tether, Wait::Log);
+        let needs = readers.chain(exports).chain(streams.map(|row| (row, Wait::Log)));
+        needs.fold(own, |oldest, need| if need.0 < oldest.0 { need } else { oldest })
+    }
+
+    pub(super) fn forget_unneeded(&mut self, buffer: usize) {
+        let (oldest, _) = self.oldest_needed(buffer);
+        self.rings[buffer].forget_below(oldest);
+    }
+
+    /// What keeps a buffer from taking one more row.
+    pub(super) fn lack_of_room(&self, buffer: usize) -> Option<Wait> {
+        let (ring, flow) = (&self.rings[buffer], &self.flows[buffer]);
+        let row = ring.head();
+        if let Some((limit, consumer)) = self.limit(buffer)
+            && row >= limit.max(flow.replay_to)
+            && !flow.ride.allows(row)
+        {
+            return Some(Wait::Room(consumer));
+        }
+        let (oldest, wait) = ring.is_full().then(|| self.oldest_needed(buffer))?;
+        (oldest <= ring.tail()).then_some(wait)
+    }
+}

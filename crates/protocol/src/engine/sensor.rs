@@ -1,0 +1,107 @@
+//! Latching one input. A sensor read twice gives two answers, so each tick is latched once, and a
+//! restart takes it from the log.
+
+use crate::entries::Entries;
+use crate::entry::{Record, SetId};
+use crate::feed::{Latched, Need, Offer, ROWS_STEP};
+use crate::health::Wait;
+use crate::ring::{Ring, Tick};
+use machine::Value;
+use std::collections::VecDeque;
+
+#[derive(Clone, Debug)]
+pub struct Sensor {
+    pub(super) input: u32,
+    /// The last value latched.
+    pub(super) held: u64,
+    /// The last request latched.
+    pub(super) last_set: Latched,
+    /// The last request latched and committed.
+    pub(super) committed_set: Latched,
+    /// Committed values from before a restart, for the rows from the ring's head.
+    pub(super) backlog: VecDeque<u64>,
+    /// The log entry of each row at the ring's head that is not committed yet.
+    pending: VecDeque<u64>,
+    /// The entry that holds `last_set`.
+    set_entry: u64,
+    /// The latest sample of the feeder's cell.
+    pub offer: Option<Offer>,
+}
+
+impl Sensor {
+    pub fn new(input: u32, zero: u64, capacity: u32) -> Self {
+        Self {
+            input,
+            held: zero,
+            last_set: Latched::default(),
+            committed_set: Latched::default(),
+            backlog: VecDeque::new(),
+            pending: VecDeque::with_capacity(capacity as usize),
+            set_entry: 0,
+            offer: None,
+        }
+    }
+
+    pub fn uncommitted(&self) -> Tick {
+        self.pending.len() as Tick
+    }
+
+    pub(super) fn commit(&mut self, committed: u64) {
+        while self.pending.pop_front_if(|entry| *entry < committed).is_some() {}
+        if self.set_entry < committed {
+            self.committed_set = self.last_set;
+        }
+    }
+
+    /// The value for a new row, and the request that it comes from.
+    fn reading(&self, tick: Tick) -> Option<(u64, Option<SetId>)> {
+        Some(match self.offer.as_ref()? {
+            Offer::Rows(rows) => (rows.get(tick as u64)?, None),
+            &Offer::Level(bits) => (bits, None),
+            &Offer::Set(set, bits) if set.number == self.last_set.set.number + 1 => {
+                (bits, Some(set))
+            }
+            Offer::Set(..) | Offer::Hold => (self.held, None),
+        })
+    }
+
+    pub(super) fn obstacle(&self, tick: Tick, log: &Entries) -> Option<Wait> {
+        if !self.backlog.is_empty() {
+            None
+        } else if self.reading(tick).is_none() {
+            Some(Wait::Sensor(self.input))
+        } else {
+            (!log.has_room()).then_some(Wait::Log)
+        }
+    }
+
+    pub(super) fn latch(&mut self, ring: &mut Ring, log: &mut Entries) {
+        let bits = self.backlog.pop_front().unwrap_or_else(|| {
+            let (bits, set) = self.reading(ring.head()).expect("there is no obstacle");
+            let tick = ring.head() as u64;
+            let entry = log.record(Record::Input { input: self.input, tick, bits, set });
+            self.pending.push_back(entry);
+            self.held = bits;
+            if let Some(set) = set {
+                (self.last_set, self.set_entry) = (Latched { set, tick }, entry);
+            }
+            bits
+        });
+        ring.push()[0] = Value::defined(bits);
+    }
+
+    /// How many of its values the log holds.
+    pub(super) fn logged(&self, ring: &Ring) -> Tick {
+        ring.head() + self.backlog.len() as Tick
+    }
+
+    /// What to tell the feeder. It changes seldom, so that the cell is mostly idle.
+    pub fn need(&self, ring: &Ring) -> Need {
+        let from_file = matches!(self.offer, None | Some(Offer::Rows(_)));
+        let next = self.logged(ring) as u64;
+        Need {
+            rows_from: if from_file { next - next % ROWS_STEP } else { 0 },
+            latched: self.committed_set,
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! The engine's state as bytes, and the way back from a snapshot and the records after it.
+//!
+//! A mirror's rows are not saved: its producer keeps them until the snapshot has committed.
+
+use super::{Engine, Source};
+use crate::entry::{Record, StopCause};
+use crate::feed::Latched;
+use crate::ring::{Ring, Tick};
+use crate::scalar::{put_value, take_value};
+use port::bytes::{Put, Take};
+use std::collections::VecDeque;
+
+impl Engine {
+    /// Whether a snapshot now would differ from the last.
+    pub fn has_moved(&self) -> bool {
+        self.moved
+    }
+
+    /// The most rows that any mirror has consumed since the last snapshot.
+    pub fn consumed_since_snapshot(&self) -> Tick {
+        let consumed = self.sources.iter().zip(&self.rings).map(|pair| match pair {
+            (Source::Mirror(mirror), ring) => ring.tail() - mirror.in_snapshot,
+            _ => 0,
+        });
+        consumed.max().unwrap_or(0)
+    }
+
+    pub fn take_snapshot(&mut self, out: &mut Vec<u8>) {
+        self.moved = false;
+        for buffer in 0..self.rings.len() {
+            self.forget_unneeded(buffer);
+            let ring = &self.rings[buffer];
+            out.put(ring.tail());
+            match &mut self.sources[buffer] {
+                Source::Mirror(mirror) => mirror.in_snapshot = ring.tail(),
+                Source::Stage(stage) => {
+                    put_rows(out, ring);
+                    stage.state().for_each(|value| put_value(out, value));
+                }
+                Source::Sensor(sensor) => {
+                    put_rows(out, ring);
+                    put_queue(out, &sensor.backlog);
+                    out.put(sensor.held);
+                    sensor.last_set.put(out);
+                }
+            }
+        }
+        for stream in &self.streams {
+            out.put(stream.next);
+            put_queue(out, &stream.expected);
+            out.put(match stream.stopped {
+                None => 0,
+                Some(StopCause::Differs) => -1,
+                Some(StopCause::Undefined(fault)) => i64::from(fault),
+            });
+        }
+    }
+
+    /// Lets producers forget what the last snapshot taken no longer needs.
+    pub fn snapshot_committed(&mut self) {
+        for source in &mut self.sources {
+            if let Source::Mirror(mirror) = source {
+                mirror.released = mirror.in_snapshot;
+            }
+        }
+    }
+
+    /// Loads a committed snapshot into a new engine. `None` if it is not one of this program.
+    pub fn restore(&mut self, mut snapshot: &[u8]) -> Option<()> {
+        let bytes = &mut snapshot;
+        for (source, ring) in self.sources.iter_mut().zip(&mut self.rings) {
+            ring.restart_at(bytes.number::<Tick>().filter(|&tail| tail >= 0)?);
+            match source {
+                Source::Mirror(mirror) => mirror.in_snapshot = ring.tail(),
+                Source::Stage(stage) => {
+                    take_rows(bytes, ring)?;
+                    stage.restore_state(|| take_value(bytes))?;
+                }
+                Source::Sensor(sensor) => {
+                    take_rows(bytes, ring)?;
+                    sensor.backlog = take_queue(bytes)?;
+                    sensor.held = bytes.number()?;
+                    sensor.last_set = Latched::take(bytes)?;
+                }
+            }
+        }
+        for stream in &mut self.streams {
+            stream.next = bytes.number()?;
+            stream.expected = take_queue(bytes)?;
+            stream.stopped = match bytes.number::<i64>()? {
+                0 => None,
+                -1 => Some(StopCause::Differs),
+                fault => Some(StopCause::Undefined(fault.try_into().ok()?)),
+            };
+        }
+        self.snapshot_committed();
+        bytes.is_empty().then_some(())
+    }
+
+    /// Takes the committed records that follow the restored snapshot, in order. `None` if one is
+    /// not the next of a column of this program.
+    pub fn replay<'a>(&mut self, records: impl Iterator<Item = Record<'a>>) -> Option<()> {
+        let mut sensors = std::collections::BTreeMap::new();
+        for (source, ring) in self.sources.iter_mut().zip(&self.rings) {
+            if let Source::Sensor(sensor) = source {
+                sensors.insert(sensor.input, (sensor, ring));
+            }
+        }
+        let streams = self.streams.iter_mut().map(|stream| (stream.program.output, stream));
+        let mut streams: std::collections::BTreeMap<_, _> = streams.collect();
+        for record in records {
+            match record {
+                Record::Input { input, tick, bits, set } => {
+                    let (sensor, ring) = sensors.get_mut(&input)?;
+                    (sensor.logged(ring) as u64 == tick).then_some(())?;
+                    sensor.backlog.push_back(bits);
+                    sensor.held = bits;
+                    sensor.last_set = set.map_or(sensor.last_set, |set| Latched { set, tick });
+                }
+                Record::Output { output, tick, bits } => {
+                    let stream = streams.get_mut(&output)?;
+                    (stream.logged() as u64 == tick).then_some(())?;
+                    stream.expected.push_back(bits);
+                }
+                Record::Stop { output, cause, .. } => {
+                    streams.get_mut(&output)?.stopped = Some(cause)
+                }
+                Record::Piece { .. } => {}
+            }
+        }
+        for (buffer, flow) in self.flows.iter_mut().enumerate() {
+            if let Source::Sensor(sensor) = &mut self.sources[buffer] {
+                sensor.committed_set = sensor.last_set;
+                flow.replay_up_to(sensor.logged(&self.rings[buffer]));
+            }
+        }
+        for stream in &self.streams {
+            self.flows[stream.program.buffer as usize].replay_up_to(stream.logged());
+        }
+        Some(())
+    }
+}
+
+fn put_rows(out: &mut Vec<u8>, ring: &Ring) {
+    out.put(ring.head() - ring.tail());
+    for tick in ring.tail()..ring.head() {
+        ring.row(tick).iter().for_each(|&value| put_value(out, value));
+    }
+}
+
+fn take_rows(bytes: &mut &[u8], ring: &mut Ring) -> Option<()> {
+    for _ in 0..bytes.number::<Tick>()? {
+        if ring.is_full() {
+            return None;
+        }
+        for value in ring.push() {
+            *value = take_value(bytes)?;
+        }
+    }
+    Some(())
+}
+
+fn put_queue(out: &mut Vec<u8>, queue: &VecDeque<u64>) {
+    out.put(queue.len());
+    queue.iter().for_each(|&bits| out.put(bits as i64));
+}
+
+fn take_queue(bytes: &mut &[u8]) -> Option<VecDeque<u64>> {
+    (0..bytes.number::<usize>()?).map(|_| Some(bytes.number::<i64>()? as u64)).collect()
+}

@@ -1,0 +1,73 @@
+//! Packs records into log entries, and gives each entry the place that a restart reads from.
+
+use crate::entry::{Encoder, MAX_RECORD, Record};
+use quorum::{MAX_ENTRY, Writer};
+
+#[derive(Clone, Debug)]
+pub struct Entries {
+    pub writer: Writer,
+    /// The entry being filled. The writer always has room for it.
+    open: Encoder,
+    /// The first piece of the newest whole snapshot, or 0.
+    replay_from: u64,
+    room: usize,
+}
+
+impl Entries {
+    pub const MAX_PIECE: usize = MAX_ENTRY - 1;
+
+    pub fn new(writer: Writer) -> Self {
+        Self { writer, open: Encoder::with_capacity(MAX_ENTRY), replay_from: 0, room: 0 }
+    }
+
+    /// Call it once the writer has started, and before the first record.
+    pub fn resume(&mut self) {
+        self.replay_from = self.writer.replay().last().map_or(0, |(_, entry)| entry.replay_from);
+    }
+
+    /// Call it at each trigger, once the writer has sampled its receipts.
+    pub fn count_room(&mut self) {
+        self.room = self.writer.room();
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.writer.committed()
+    }
+
+    /// The index of the entry that the next record goes into.
+    pub fn next_index(&self) -> u64 {
+        self.writer.len()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.room > 0
+    }
+
+    /// Adds a record, and returns the index of its entry.
+    pub fn record(&mut self, record: Record) -> u64 {
+        let index = self.next_index();
+        self.open.push(record);
+        if self.open.bytes().len() + MAX_RECORD > MAX_ENTRY {
+            self.flush();
+        }
+        index
+    }
+
+    /// Adds a piece as an entry of its own. The last piece gives the index of the first.
+    pub fn piece(&mut self, piece: Record, completes: Option<u64>) -> u64 {
+        assert!(self.open.bytes().is_empty(), "a snapshot follows every record that it covers");
+        let index = self.next_index();
+        self.replay_from = completes.unwrap_or(self.replay_from);
+        self.open.push(piece);
+        self.flush();
+        index
+    }
+
+    pub fn flush(&mut self) {
+        if !self.open.bytes().is_empty() {
+            self.writer.append(self.open.bytes(), self.replay_from);
+            self.open.clear();
+            self.count_room();
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! When a snapshot is taken, how it gets into the log, and how it comes back.
+//!
+//! A snapshot is copied within one trigger. Its pieces then follow each trigger's inputs and
+//! outputs into the log, a few at a time, so that they hold neither back.
+
+use crate::engine::Engine;
+use crate::entries::Entries;
+use crate::entry::{Record, decode};
+use crate::image::ControllerImage;
+use crate::ring::Tick;
+
+#[derive(Clone, Debug)]
+pub struct Snapshots {
+    bytes: Vec<u8>,
+    state: State,
+    triggers_since: u32,
+    interval_triggers: u32,
+    interval_rows: Tick,
+    pieces_per_trigger: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum State {
+    Idle,
+    Sending { first_entry: u64, sent: usize },
+    Committing { last_entry: u64 },
+}
+
+impl Snapshots {
+    /// `stagger` is random, so that controllers that start together do not snapshot together.
+    pub fn new(image: &ControllerImage, stagger: u64) -> Self {
+        let pacing = image.program.pacing;
+        Self {
+            bytes: Vec::with_capacity(image.log.longest_snapshot),
+            state: State::Idle,
+            triggers_since: (stagger % u64::from(pacing.snapshot_interval.max(1))) as u32,
+            interval_triggers: pacing.snapshot_interval,
+            interval_rows: (pacing.snapshot_interval / pacing.triggers_per_tick).into(),
+            pieces_per_trigger: image.log.pieces_per_trigger,
+        }
+    }
+
+    /// Call it once a trigger, when every record so far is in the log.
+    pub fn step(&mut self, engine: &mut Engine, log: &mut Entries) {
+        self.triggers_since = self.triggers_since.saturating_add(1);
+        if matches!(self.state, State::Committing { last_entry } if last_entry < log.committed()) {
+            engine.snapshot_committed();
+            self.state = State::Idle;
+        }
+        // A controller that is stalled or replaying takes snapshots too: its producers may be
+        // waiting for one.
+        if matches!(self.state, State::Idle)
+            && engine.has_moved()
+            && log.has_room()
+            && (self.triggers_since >= self.interval_triggers
+                || engine.consumed_since_snapshot() >= self.interval_rows)
+        {
+            self.bytes.clear();
+            engine.take_snapshot(&mut self.bytes);
+            self.triggers_since = 0;
+            self.state = State::Sending { first_entry: log.next_index(), sent: 0 };
+        }
+        for _ in 0..self.pieces_per_trigger {
+            let State::Sending { first_entry, sent } = self.state else { return };
+            if !log.has_room() {
+                return;
+            }
+            let end = self.bytes.len().min(sent + Entries::MAX_PIECE);
+            let last = end == self.bytes.len();
+            let piece = Record::Piece { first: sent == 0, last, bytes: &self.bytes[sent..end] };
+            let entry = log.piece(piece, last.then_some(first_entry));
+            self.state = match last {
+                true => State::Committing { last_entry: entry },
+                false => State::Sending { first_entry, sent: end },
+            };
+        }
+    }
+}
+
+/// Brings a new engine to the end of a log, given the entries from the log's `replay_from`. They
+/// begin with the newest whole snapshot, if there is one. `None` if they are not this program's.
+pub fn recover<'a>(engine: &mut Engine, entries: impl Iterator<Item = &'a [u8]>) -> Option<()> {
+    let records: Vec<_> = entries.flat_map(decode).collect::<Result<_, _>>().ok()?;
+    let mut snapshot = Vec::new();
+    for record in &records {
+        if let &Record::Piece { last, bytes, .. } = record {
+            snapshot.extend_from_slice(bytes);
+            if last {
+                engine.restore(&snapshot)?;
+                break;
+            }
+        }
+    }
+    engine.replay(records.into_iter())
+}

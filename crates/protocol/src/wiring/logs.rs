@@ -1,0 +1,116 @@
+//! The cells of the logs, sized from what each controller will write.
+
+use super::{Board, sensors};
+use crate::image::{LogColumns, LogWiring, RecorderImage};
+use crate::scalar::MAX_VALUE;
+use machine::program::{Program, Source};
+use port::{Layout, NodeId};
+use quorum::{
+    CONTROL_BYTES, Limits, Link, MAX_ENTRY, PeerLink, RECEIPTS_BYTES, RUN_BYTES, RecorderWiring,
+    SEATS, STATUS_BYTES, WriterWiring, receipt_cells,
+};
+
+// These sizes set speed only: whatever does not fit one round trip takes another.
+const USUAL_VALUE_BYTES: usize = 3;
+const USUAL_RECORD_BYTES: usize = 8;
+/// A snapshot of the usual size is in the log within this many triggers.
+const SNAPSHOT_TRIGGERS: usize = 4;
+/// The entry cells hold this many ticks of records.
+const TICKS_IN_FLIGHT: usize = 4;
+/// More would be a burst that overflows a socket's buffer.
+const MAX_CELLS: usize = 48;
+
+/// The recorders of all zones, with no logs and no cells yet.
+pub fn recorders(zones: usize) -> Vec<RecorderImage> {
+    let recorder = |index: usize| {
+        let (zone, seat) = ((index / SEATS) as u32, (index % SEATS) as u8);
+        let peer =
+            |step| PeerLink { seat: (seat + step) % SEATS as u8, outgoing: 0..0, incoming: 0..0 };
+        let wiring = RecorderWiring { seat, logs: Vec::new(), peers: [1, 2].map(peer) };
+        RecorderImage { zone, layout: Layout::default(), wiring, logs: Vec::new() }
+    };
+    (0..zones * SEATS).map(recorder).collect()
+}
+
+fn node(image: &RecorderImage) -> NodeId {
+    NodeId::Recorder { zone: image.zone, seat: image.wiring.seat }
+}
+
+/// Adds one controller's log to the three recorders of its zone.
+pub fn wire_log(
+    board: &mut Board,
+    controller: u32,
+    program: &Program,
+    zone: &mut [RecorderImage],
+) -> LogWiring {
+    let columns = LogColumns {
+        controller,
+        inputs: sensors(program).into_iter().map(|(_, input)| input).collect(),
+        outputs: program.streams.iter().map(|stream| stream.output).collect(),
+    };
+    let values = snapshot_values(program);
+    let snapshot_cells = (values * USUAL_VALUE_BYTES).div_ceil(MAX_ENTRY).max(1);
+    let pieces_per_trigger = snapshot_cells.div_ceil(SNAPSHOT_TRIGGERS).clamp(2, MAX_CELLS / 3);
+    let cells_for_ticks = |ticks: usize| {
+        let records = 1 + columns.inputs.len() + columns.outputs.len();
+        (ticks * records * USUAL_RECORD_BYTES).div_ceil(MAX_ENTRY)
+    };
+    let entry_cells = (cells_for_ticks(TICKS_IN_FLIGHT) + 2 * pieces_per_trigger).min(MAX_CELLS);
+    let interval = program.pacing.snapshot_interval as usize;
+    let read_back_cells = (1 + snapshot_cells + cells_for_ticks(interval)).min(MAX_CELLS);
+
+    let writer = NodeId::Controller(controller);
+    let links = std::array::from_fn(|seat| {
+        let recorder = node(&zone[seat]);
+        let control = board.connect_one(writer, recorder, CONTROL_BYTES);
+        let entries = board.connect(writer, recorder, entry_cells, RUN_BYTES);
+        let status = board.connect_one(recorder, writer, STATUS_BYTES);
+        let read_back = board.connect(recorder, writer, read_back_cells, RUN_BYTES);
+        // `up` picks an end of the cells to the recorder; the cells back have the other.
+        let link = |up: usize| Link {
+            control: control[up],
+            entries: entries[up].clone(),
+            status: status[1 - up],
+            read_back: read_back[1 - up].clone(),
+        };
+        zone[seat].wiring.logs.push(link(1));
+        zone[seat].logs.push(columns.clone());
+        link(0)
+    });
+    LogWiring {
+        writer: WriterWiring { links, limits: Limits::default() },
+        longest_snapshot: values * MAX_VALUE,
+        pieces_per_trigger,
+    }
+}
+
+/// The most values and counters in a snapshot, outside a replay.
+fn snapshot_values(program: &Program) -> usize {
+    const COUNTERS: usize = 8;
+    let buffers = program.buffers.iter().map(|buffer| {
+        let rows = buffer.width as usize * buffer.capacity as usize;
+        match &buffer.source {
+            Source::Mirror(_) => 1,
+            Source::Sensor { .. } => COUNTERS + rows,
+            Source::Stage(stage) => COUNTERS + rows + stage.updates.len(),
+        }
+    });
+    buffers.sum::<usize>() + COUNTERS * program.streams.len()
+}
+
+/// Joins a zone's recorders to each other, once they have all their logs.
+pub fn wire_peers(board: &mut Board, zone: &mut [RecorderImage]) {
+    let cells = receipt_cells(zone[0].logs.len());
+    for seat in 0..SEATS {
+        for peer in 0..SEATS - 1 {
+            let other = usize::from(zone[seat].wiring.peers[peer].seat);
+            let [outgoing, incoming] =
+                board.connect(node(&zone[seat]), node(&zone[other]), cells, RECEIPTS_BYTES);
+            zone[seat].wiring.peers[peer].outgoing = outgoing;
+            zone[other].wiring.peers[1 - peer].incoming = incoming;
+        }
+    }
+    for image in zone {
+        image.layout = board.take(node(image));
+    }
+}

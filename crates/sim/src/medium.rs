@@ -1,0 +1,151 @@
+//! The simulated medium: it carries samples late, twice, out of order, damaged or not at all.
+
+use port::{Cells, Layout, NodeId};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+pub type Sample = Rc<[u8]>;
+
+/// How the medium mistreats samples, each as a share of them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Noise {
+    pub lost: f64,
+    pub damaged: f64,
+    /// Delivered once more, up to `echo_ns` later and so after newer ones.
+    pub echoed: f64,
+    pub echo_ns: u64,
+}
+
+/// A cell's two ends.
+#[derive(Clone, Debug)]
+struct Wire {
+    from: NodeId,
+    to: NodeId,
+    written: Option<Sample>,
+    delivered: Option<Sample>,
+    deliveries: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Medium {
+    /// By cell id; `None` for a cell with no reader.
+    wires: Vec<Option<Wire>>,
+    /// Cells written since `take_written`.
+    written: Vec<u32>,
+    pub noise: Noise,
+    /// Nothing passes from the first node of a pair to the second.
+    pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// What a node wrote in its cells that have no reader.
+    pub unrouted: BTreeMap<u32, Sample>,
+}
+
+impl Medium {
+    pub fn add_port(&mut self, node: NodeId, layout: &Layout) {
+        for cell in &layout.outgoing {
+            let id = cell.id as usize;
+            self.wires.resize(self.wires.len().max(id + 1), None);
+            let wire = |to| Wire { from: node, to, written: None, delivered: None, deliveries: 0 };
+            self.wires[id] = cell.peer.map(wire);
+        }
+    }
+
+    /// The cells written since the last call, each with its writer and its new sample.
+    pub fn take_written(&mut self) -> Vec<(u32, NodeId, NodeId, Sample)> {
+        let written = self.written.drain(..).filter_map(|id| {
+            let wire = self.wires[id as usize].as_ref()?;
+            Some((id, wire.from, wire.to, wire.written.clone()?))
+        });
+        written.collect()
+    }
+
+    /// Marks as written each cell whose reader has something else, as a medium's periodic
+    /// resend does.
+    pub fn resend(&mut self) {
+        for (id, wire) in (0..).zip(&self.wires) {
+            if wire.as_ref().is_some_and(|wire| wire.written != wire.delivered) {
+                self.written.push(id);
+            }
+        }
+    }
+
+    pub fn deliver(&mut self, id: u32, mut sample: Sample, random: &mut SmallRng) {
+        let wire = self.wires[id as usize].as_mut().expect("the cell has a reader");
+        if self.cuts.contains(&(wire.from, wire.to)) || random.random_bool(self.noise.lost) {
+            return;
+        }
+        if random.random_bool(self.noise.damaged) {
+            let mut bytes = sample.to_vec();
+            let at = random.random_range(0..bytes.len());
+            match random.random() {
+                true => bytes[at] ^= 1 << random.random_range(0..8),
+                false => bytes.truncate(at),
+            }
+            sample = bytes.into();
+        }
+        wire.delivered = Some(sample);
+        wire.deliveries += 1;
+    }
+
+    /// Empties a node's port, as the restart of its whole host does.
+    pub fn wipe_port(&mut self, node: NodeId) {
+        for wire in self.wires.iter_mut().flatten() {
+            if wire.to == node {
+                wire.delivered = None;
+            }
+            if wire.from == node {
+                wire.written = None;
+            }
+        }
+    }
+}
+
+/// One boot's view of its port.
+#[derive(Debug)]
+pub struct SimCells {
+    medium: Rc<std::cell::RefCell<Medium>>,
+    layout: Layout,
+    /// The count of deliveries at which each incoming cell was last read.
+    read_at: Vec<u64>,
+}
+
+impl SimCells {
+    pub fn new(medium: Rc<std::cell::RefCell<Medium>>, layout: &Layout) -> Self {
+        Self { medium, layout: layout.clone(), read_at: vec![0; layout.incoming.len()] }
+    }
+
+    fn with_wire<T>(&self, cell: usize, look: impl FnOnce(&Wire) -> T) -> T {
+        let id = self.layout.incoming[cell].id as usize;
+        look(self.medium.borrow().wires[id].as_ref().expect("an incoming cell has a wire"))
+    }
+}
+
+impl Cells for SimCells {
+    fn changed(&self, cell: usize) -> bool {
+        self.with_wire(cell, |wire| wire.deliveries) != self.read_at[cell]
+    }
+
+    fn read(&mut self, cell: usize, into: &mut [u8]) -> usize {
+        let (deliveries, length) = self.with_wire(cell, |wire| {
+            let bytes = wire.delivered.as_deref().unwrap_or_default();
+            into[..bytes.len()].copy_from_slice(bytes);
+            (wire.deliveries, bytes.len())
+        });
+        self.read_at[cell] = deliveries;
+        length
+    }
+
+    fn write(&mut self, cell: usize, bytes: &[u8]) {
+        let cell = self.layout.outgoing[cell];
+        assert!(bytes.len() <= cell.bytes.into(), "{} bytes overflow {cell:?}", bytes.len());
+        let medium = &mut *self.medium.borrow_mut();
+        match &mut medium.wires[cell.id as usize] {
+            Some(wire) => {
+                wire.written = Some(bytes.into());
+                medium.written.push(cell.id);
+            }
+            None => drop(medium.unrouted.insert(cell.id, bytes.into())),
+        }
+    }
+}

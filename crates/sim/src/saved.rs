@@ -1,0 +1,91 @@
+//! Everything that any recorder has ever shown a client, checked as it is shown.
+
+use crate::Violation;
+use protocol::entry::{Record, StopCause, decode};
+
+#[derive(Clone, Debug, Default)]
+pub struct Saved {
+    /// Each input's committed values.
+    pub inputs: Vec<Column>,
+    /// Each stream's saved values.
+    pub outputs: Vec<Column>,
+    /// Each controller's log.
+    logs: Vec<Vec<Box<[u8]>>>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Column {
+    pub values: Vec<u64>,
+    /// When each value was first shown.
+    pub times_ns: Vec<u64>,
+    /// Why a stream has ended.
+    pub stop: Option<StopCause>,
+}
+
+impl Saved {
+    pub fn new(controllers: usize, inputs: usize, outputs: usize) -> Self {
+        Self {
+            inputs: vec![Column::default(); inputs],
+            outputs: vec![Column::default(); outputs],
+            logs: vec![Vec::new(); controllers],
+        }
+    }
+
+    /// How many entries of a controller's log have been shown.
+    pub fn entries(&self, controller: u32) -> u64 {
+        self.logs[controller as usize].len() as u64
+    }
+
+    /// Notes an entry that a recorder vouches for. A saved entry never changes, and no column has
+    /// a gap or a repeat.
+    pub fn see(&mut self, controller: u32, index: u64, entry: &[u8], now_ns: u64) -> Result<(), Violation> {
+        let log = &mut self.logs[controller as usize];
+        if let Some(known) = log.get(index as usize) {
+            return (**known == *entry).then_some(()).ok_or(Violation::Changed { controller, index });
+        }
+        log.push(entry.into());
+        let out_of_order = Violation::OutOfOrder { controller, index };
+        for record in decode(entry) {
+            let (column, tick, outcome) = match record.map_err(|_| out_of_order.clone())? {
+                Record::Input { input, tick, bits, .. } => (&mut self.inputs[input as usize], tick, Ok(bits)),
+                Record::Output { output, tick, bits } => (&mut self.outputs[output as usize], tick, Ok(bits)),
+                Record::Stop { output, tick, cause: StopCause::Differs } => {
+                    return Err(Violation::WrongValue { output, tick });
+                }
+                Record::Stop { output, tick, cause } => (&mut self.outputs[output as usize], tick, Err(cause)),
+                Record::Piece { .. } => continue,
+            };
+            if tick != column.values.len() as u64 || column.stop.is_some() {
+                return Err(out_of_order);
+            }
+            match outcome {
+                Ok(bits) => {
+                    column.values.push(bits);
+                    column.times_ns.push(now_ns);
+                }
+                Err(cause) => column.stop = Some(cause),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Column {
+    /// Values a second, from the first one shown at or after `from_ns` to the last.
+    pub fn rate_hz(&self, from_ns: u64) -> f64 {
+        match self.since(from_ns) {
+            times @ [first, .., last] if last > first => (times.len() - 1) as f64 * 1e9 / (last - first) as f64,
+            _ => 0.0,
+        }
+    }
+
+    /// The longest wait for a value that was shown at or after `from_ns`.
+    pub fn longest_gap_ns(&self, from_ns: u64) -> u64 {
+        let gaps = self.times_ns.windows(2).filter(|pair| pair[1] >= from_ns);
+        gaps.map(|pair| pair[1] - pair[0]).max().unwrap_or(0)
+    }
+
+    fn since(&self, from_ns: u64) -> &[u64] {
+        &self.times_ns[self.times_ns.partition_point(|&time| time < from_ns)..]
+    }
+}
