@@ -1,13 +1,26 @@
 //! A signal graph and a placement to one program per controller.
 
+mod bound;
+mod check;
+pub mod cycles;
+mod emit;
+mod grouping;
+pub mod netlist;
 mod options;
 mod placement;
+mod ride;
+pub mod stages;
+mod windows;
 
+pub use bound::SignalCycle;
+pub use check::{PlanError, check};
 pub use options::{Conditions, Options, TICK_HZ, TICK_MS, Windows};
 pub use placement::{MAX_CONTROLLERS, Placement, PlacementError};
 
 use flatten::Graph;
 use machine::program::Program;
+use netlist::Netlist;
+use stages::{StageGraph, StageId};
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -19,14 +32,42 @@ pub struct Plan {
     pub cycle_ratio: f64,
     /// The cycle ratio times the slowest clock that the conditions allow.
     pub bound_hz: f64,
+    /// The worst cycle of each knot of the placed model, worst first.
+    pub cycles: Vec<SignalCycle>,
+    pub stages: StageGraph,
+    /// For each controller, the stage whose rows each buffer holds.
+    pub contents: Vec<Vec<StageId>>,
+    /// A name for each of `stages.bodies`.
+    pub names: Vec<String>,
 }
 
-#[derive(Debug, thiserror::Error)]
-pub enum PlanError {
-    #[error("the planner has no passes yet")]
-    Unbuilt,
+pub fn plan(graph: &Graph, placement: &Placement, options: &Options) -> Result<Plan, PlanError> {
+    let cycles = bound::worst_cycles(graph, placement);
+    let netlist = Netlist::new(graph, placement);
+    let groups = grouping::group(&netlist);
+    let mut stages = StageGraph::new(&netlist, groups, placement.controllers.len() as u32);
+    let tempos = windows::size(&mut stages, options);
+    ride::allow(&mut stages, options.ride);
+    let pacing = ride::pacing(&stages, &tempos, options);
+    let emit::Emitted { programs, contents } = emit::emit(graph, &netlist, &stages, &pacing);
+    check(graph, placement, &programs)?;
+
+    let names = names(graph, &netlist, &stages);
+    let label = |&stage: &StageId| names[stages.stage(stage).home as usize].clone();
+    let labels = contents.iter().map(|buffers| buffers.iter().map(label).collect()).collect();
+    let cycle_ratio = bound::ratio(cycles.first());
+    let bound_hz = bound::hertz(cycle_ratio, &options.conditions);
+    Ok(Plan { programs, labels, cycle_ratio, bound_hz, cycles, stages, contents, names })
 }
 
-pub fn plan(_: &Graph, _: &Placement, _: &Options) -> Result<Plan, PlanError> {
-    Err(PlanError::Unbuilt)
+/// Names a body after its input, else its first stream, else the block of its last node.
+fn names(graph: &Graph, netlist: &Netlist, stages: &StageGraph) -> Vec<String> {
+    let name = |body: &stages::Body| {
+        let input = body.sensor.map(|input| &graph.inputs[input as usize].column.name);
+        let stream = body.streams.first().map(|&out| &graph.outputs[out as usize].column.name);
+        let block = body.nodes.last().map(|&node| netlist.nodes[node as usize].block);
+        let variable = block.and_then(|block| graph.blocks[block as usize].names.first());
+        input.or(stream).or(variable).cloned().unwrap_or_default()
+    };
+    stages.bodies.iter().map(name).collect()
 }

@@ -33,13 +33,25 @@ impl Default for Conditions {
     }
 }
 
+impl Conditions {
+    /// A controller's nominal period.
+    pub fn trigger_ms(&self) -> f64 {
+        TICK_MS / f64::from(self.triggers_per_tick)
+    }
+}
+
 /// How far a producer may run ahead of a reader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Windows {
     /// The read's delay plus this many rows. `Uniform(1)` is the textbook design.
     Uniform(u32),
-    /// Each as small as lets the model run at its full rate.
-    Sized,
+    /// What the steady schedule needs, and a margin.
+    Sized {
+        /// Ticks of margin on most reads, which absorb jitter and late wake-ups.
+        spare: u32,
+        /// Ticks of margin on reads of a controller's own sensors. Each adds to reaction time.
+        sensor_spare: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,6 +79,14 @@ impl Options {
             ride: 0,
             snapshot_interval: 50,
         }
+    }
+}
+
+impl Options {
+    /// Sized windows, a bank, ride-through and shadows.
+    pub fn tuned() -> Self {
+        let windows = Windows::Sized { spare: 2, sensor_spare: 1 };
+        Self { shadows: true, windows, bank: 4, ride: 64, ..Self::textbook() }
     }
 }
 

@@ -20,6 +20,7 @@ macro_rules! commands {
 
 // Models.
 mod generate;
+pub mod plan;
 
 // Running.
 
@@ -30,6 +31,7 @@ mod generate;
 commands! {
     // Models.
     Generate => generate,
+    Plan => plan,
 
     // Running.
 

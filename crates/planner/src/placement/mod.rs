@@ -1,12 +1,12 @@
 //! Which controller runs each block.
 
-mod file;
-
-use flatten::Graph;
+use flatten::placement::PlacementErrors;
+use flatten::{Graph, SignalId};
 use serde::{Deserialize, Serialize};
+use trace::PlacementRow;
 
 /// The most controllers that a plan may have.
-pub const MAX_CONTROLLERS: u32 = 100_000;
+pub const MAX_CONTROLLERS: u32 = 20_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
@@ -18,32 +18,22 @@ pub struct Placement {
 
 #[derive(Debug, thiserror::Error)]
 pub enum PlacementError {
-    #[error("{0}")]
-    Csv(#[from] csv::Error),
-    #[error("line 1: the header must be `signal,controller`")]
-    Header,
-    #[error("line {line}: the main node has no input or equation named `{signal}`")]
-    UnknownSignal { line: u64, signal: String },
-    #[error(
-        "line {line}: `{name}` cannot name a controller: start with a letter or a digit, go on \
-         with those, spaces, `_`, `-` or `.`, and use at most 64 bytes"
-    )]
-    BadName { line: u64, name: String },
-    #[error(
-        "line {line}: `{signal}` is put on `{controller}`, but line {earlier_line} put the same \
-         block on `{earlier}`"
-    )]
-    Conflict { line: u64, signal: String, controller: String, earlier_line: u64, earlier: String },
-    #[error("no controller is given for {count} of the inputs and blocks, such as {examples}")]
-    Unplaced { count: usize, examples: String },
+    #[error(transparent)]
+    Rows(#[from] PlacementErrors),
     #[error("the number of controllers must be from 1 to {MAX_CONTROLLERS}, not {0}")]
     Count(usize),
 }
 
 impl Placement {
-    /// Reads a `signal,controller` file. Controllers are numbered in the order of their names.
-    pub fn from_csv(graph: &Graph, csv: &[u8]) -> Result<Self, PlacementError> {
-        file::parse(graph, csv)
+    /// The placement that a file's rows give. Controllers are numbered in the order of their names.
+    pub fn from_rows(graph: &Graph, rows: &[PlacementRow]) -> Result<Self, PlacementError> {
+        let resolved = flatten::placement::resolve(graph, rows)?;
+        check_count(resolved.controllers.len())?;
+        Ok(Self { controllers: resolved.controllers, of_block: resolved.of_block })
+    }
+
+    pub fn of_signal(&self, graph: &Graph, signal: SignalId) -> u32 {
+        self.of_block[graph.signals[signal as usize].block as usize]
     }
 
     /// Spreads the model over `count` controllers, named `c000`, `c001` and so on.

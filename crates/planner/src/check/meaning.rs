@@ -1,0 +1,196 @@
+//! The programs compute the model.
+//!
+//! Each stream starts a *claim* that a place in the programs holds a signal at every tick. A claim
+//! holds if both sides are the same constant, input, operation or `pre`, and the claims about
+//! their operands hold. A claim met again may be assumed: no cycle is free of delays, so that is
+//! induction over ticks. A shadow is proved like any stage, and its tether passes each claim on
+//! to its home.
+
+use super::{Cluster, PlanError, reads_of, require};
+use crate::Placement;
+use flatten::{Def, Graph, SignalId};
+use machine::Value;
+use machine::program::{BufferRef, Source, Stage};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Slot {
+    Column(u32),
+    Register(u32),
+    /// What a load gives, with its first `skipped` initial values left out.
+    Load {
+        read: u32,
+        load: u32,
+        skipped: u32,
+    },
+}
+
+/// What writes a register. One that nothing writes is a constant.
+#[derive(Clone, Copy)]
+enum Writer {
+    Load { read: u32, load: u32 },
+    Step(u32),
+    Update { from: u32 },
+}
+
+/// None stands for the constant `false`, which is what `First` is after tick 0.
+type Claim = (BufferRef, Slot, Option<SignalId>);
+
+struct Prover<'a> {
+    graph: &'a Graph,
+    placement: &'a Placement,
+    cluster: Cluster<'a>,
+    writers: FxHashMap<BufferRef, Vec<Option<Writer>>>,
+    open: Vec<Claim>,
+    /// For each signal that some output needs, whether its own controller was seen to produce it.
+    at_home: Vec<Option<bool>>,
+}
+
+pub(super) fn check(graph: &Graph, placed: &Placement, cluster: Cluster) -> Result<(), PlanError> {
+    let stages = cluster.buffers().filter_map(|(at, buffer)| match &buffer.source {
+        Source::Stage(stage) => Some((at, writers(stage))),
+        _ => None,
+    });
+    let (writers, at_home) = (stages.collect(), vec![None; graph.signals.len()]);
+    let mut prover = Prover { graph, placement: placed, cluster, writers, open: vec![], at_home };
+    for (program, controller) in cluster.0.iter().zip(0..) {
+        prover.open.extend(program.streams.iter().map(|stream| {
+            let (at, column) = (BufferRef { controller, buffer: stream.buffer }, stream.column);
+            (at, Slot::Column(column), Some(graph.outputs[stream.output as usize].signal))
+        }));
+    }
+    let mut assumed = FxHashSet::default();
+    while let Some(claim) = prover.open.pop() {
+        if assumed.insert(claim) {
+            require(prover.unfold(claim), claim.0, "it does not compute what the model does")?;
+        }
+    }
+    match (0..).zip(&prover.at_home).find(|&(id, &seen)| seen == Some(false) && prover.is_work(id))
+    {
+        Some((id, _)) => {
+            let block = &graph.blocks[graph.signals[id as usize].block as usize];
+            Err(PlanError::Misplaced(block.names.join(", ")))
+        }
+        None => Ok(()),
+    }
+}
+
+fn writers(stage: &Stage) -> Vec<Option<Writer>> {
+    let mut writers = vec![None; stage.registers.len()];
+    for (loads, read) in stage.reads.iter().map(|read| &read.loads).zip(0..) {
+        for (&(_, register), load) in loads.iter().zip(0..) {
+            writers[register as usize] = Some(Writer::Load { read, load });
+        }
+    }
+    for (instruction, step) in stage.code.iter().zip(0..) {
+        writers[instruction.result as usize] = Some(Writer::Step(step));
+    }
+    for &(state, from) in &stage.updates {
+        writers[state as usize] = Some(Writer::Update { from });
+    }
+    writers
+}
+
+impl Prover<'_> {
+    /// Replaces a claim by those that it rests on. False if it cannot hold.
+    fn unfold(&mut self, (at, slot, signal): Claim) -> bool {
+        let (def, id) = self.definition(signal, at.controller);
+        let buffer = self.cluster.buffer(at);
+        let stage = match (&buffer.source, slot) {
+            (Source::Stage(stage), _) => stage,
+            (&Source::Sensor { input, .. }, _) => return def == Def::Input(input),
+            (&Source::Mirror(producer), Slot::Column(column)) => {
+                let mut exports = self.cluster.buffer(producer).exports.iter();
+                let export = exports.find(|export| export.mirror == at).expect("shape checked");
+                self.open.push((producer, Slot::Column(export.columns[column as usize]), signal));
+                return true;
+            }
+            (Source::Mirror(_), _) => unreachable!("a mirror has only columns"),
+        };
+        let beside = |buffer| BufferRef { buffer, ..at };
+        match slot {
+            Slot::Column(own) => {
+                for read in &stage.reads {
+                    let compared = read.compares.iter().filter(|compare| compare.1 == own);
+                    let claim =
+                        |&(column, _): &_| (beside(read.buffer), Slot::Column(column), signal);
+                    self.open.extend(compared.map(claim));
+                }
+                self.open.push((at, Slot::Register(stage.row[own as usize]), signal));
+            }
+            Slot::Load { read: index, load, skipped } => {
+                let read = &stage.reads[index as usize];
+                if skipped < read.delay {
+                    let first = read.initial[skipped as usize * read.loads.len() + load as usize];
+                    let rest = Slot::Load { read: index, load, skipped: skipped + 1 };
+                    return self.is_pre(def, first, at, rest);
+                }
+                let column = Slot::Column(read.loads[load as usize].0);
+                self.open.push((beside(read.buffer), column, signal));
+            }
+            Slot::Register(register) => match self.writers[&at][register as usize] {
+                None => return def == Def::Const(stage.registers[register as usize]),
+                Some(Writer::Load { read, load }) => {
+                    self.open.push((at, Slot::Load { read, load, skipped: 0 }, signal));
+                }
+                Some(Writer::Update { from }) => {
+                    let first = stage.registers[register as usize];
+                    return self.is_pre(def, first, at, Slot::Register(from));
+                }
+                Some(Writer::Step(step)) => {
+                    let step = stage.code[step as usize];
+                    let (Def::Apply { op, site, .. }, Some(id)) = (def, id) else { return false };
+                    let claim = |(&arg, &of)| (at, Slot::Register(arg), Some(of));
+                    self.open.extend(step.args.iter().zip(def.operands()).map(claim));
+                    let is_home = self.placement.of_signal(self.graph, id) == at.controller;
+                    self.note(id, is_home);
+                    let is_tethered = || reads_of(buffer).iter().any(|r| !r.compares.is_empty());
+                    return (op, site) == (step.op, step.site) && (is_home || is_tethered());
+                }
+            },
+        }
+        true
+    }
+
+    fn is_pre(&mut self, def: Def, first: Value, at: BufferRef, rest: Slot) -> bool {
+        let (initial, of) = match def {
+            Def::Pre { of, initial } => (initial, Some(of)),
+            Def::First => (Value::defined(1), None),
+            _ => return false,
+        };
+        self.open.push((at, rest, of));
+        initial == first
+    }
+
+    /// Looks through renamings, and notes that `controller` holds their value.
+    fn definition(&mut self, signal: Option<SignalId>, controller: u32) -> (Def, Option<SignalId>) {
+        let Some(mut id) = signal else { return (Def::Const(Value::defined(0)), None) };
+        loop {
+            let def = self.graph.signals[id as usize].def;
+            let is_held = self.placement.of_signal(self.graph, id) == controller;
+            self.note(id, is_held && !matches!(def, Def::Apply { .. }));
+            match def {
+                Def::Copy(of) => id = of,
+                _ => return (def, Some(id)),
+            }
+        }
+    }
+
+    fn note(&mut self, id: SignalId, is_at_home: bool) {
+        *self.at_home[id as usize].get_or_insert(false) |= is_at_home;
+    }
+
+    /// Whether a signal is an operation, or brings a value from another controller to its own.
+    fn is_work(&self, id: SignalId) -> bool {
+        let controller = |id| self.placement.of_signal(self.graph, id);
+        match self.graph.signals[id as usize].def {
+            Def::Apply { .. } => true,
+            Def::Copy(of) | Def::Pre { of, .. } => {
+                let is_free =
+                    matches!(self.graph.signals[of as usize].def, Def::Const(_) | Def::First);
+                !is_free && controller(of) != controller(id)
+            }
+            Def::Const(_) | Def::First | Def::Input(_) => false,
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Every index is in range, every register has one meaning, and every sensor, stream, export and
+//! mirror exists exactly once.
+
+use super::{Cluster, PlanError, require};
+use crate::Placement;
+use flatten::Graph;
+use machine::program::{Buffer, BufferRef, Export, MAX_EXPORT_WIDTH, Source, Stage};
+use rustc_hash::FxHashSet;
+
+pub(super) fn check(graph: &Graph, placed: &Placement, cluster: Cluster) -> Result<(), PlanError> {
+    if cluster.0.len() != placed.controllers.len() {
+        return Err(PlanError::Cluster("there is not one program for each controller"));
+    }
+    let (mut sensors, mut streams) = (Vec::new(), Vec::new());
+    let (mut mirrors, mut exported) = (0, FxHashSet::default());
+    for (at, buffer) in cluster.buffers() {
+        require(buffer.capacity > 0, at, "it holds no row")?;
+        match &buffer.source {
+            &Source::Sensor { input, zero } => {
+                let column = graph.inputs.get(input as usize).map(|input| &input.column);
+                let is_right = column.is_some_and(|column| column.kind.zero() == zero);
+                require(is_right && buffer.width == 1, at, "it is no input of the model")?;
+                sensors.push((input, at.controller));
+            }
+            Source::Stage(stage) => {
+                require(reads_fit(cluster, at, stage), at, "a read does not fit its buffer")?;
+                require(registers_fit(stage, buffer), at, "a register is missing or misused")?;
+            }
+            Source::Mirror(_) => {
+                require(buffer.exports.is_empty() && buffer.ride == 0, at, "a mirror produces")?;
+                mirrors += 1;
+            }
+        }
+        for export in &buffer.exports {
+            let fits = export_fits(cluster, at, export) && exported.insert(export.mirror);
+            require(fits, at, "an export does not match its mirror")?;
+        }
+    }
+    for (program, controller) in cluster.0.iter().zip(0..) {
+        for stream in &program.streams {
+            let at = BufferRef { controller, buffer: stream.buffer };
+            let fits = cluster.get(at).is_some_and(|buffer| {
+                stream.column < buffer.width && !matches!(buffer.source, Source::Mirror(_))
+            });
+            require(fits, at, "a stream cannot be saved from it")?;
+            streams.push((stream.output, controller));
+        }
+    }
+    sensors.sort_unstable();
+    streams.sort_unstable();
+    let inputs = graph.inputs.iter().map(|input| placed.of_signal(graph, input.signal));
+    let outputs = graph.outputs.iter().map(|output| placed.of_block[output.block as usize]);
+    if mirrors != exported.len() {
+        Err(PlanError::Cluster("a mirror has no export"))
+    } else if !sensors.into_iter().eq((0..).zip(inputs)) {
+        Err(PlanError::Cluster("an input is not latched once, where it was placed"))
+    } else if !streams.into_iter().eq((0..).zip(outputs)) {
+        Err(PlanError::Cluster("an output is not saved once, where it was placed"))
+    } else {
+        Ok(())
+    }
+}
+
+fn export_fits(cluster: Cluster, at: BufferRef, export: &Export) -> bool {
+    export.mirror.controller != at.controller
+        && export.columns.len() <= MAX_EXPORT_WIDTH
+        && export.columns.iter().all(|&column| column < cluster.buffer(at).width)
+        && cluster.get(export.mirror).is_some_and(|mirror| {
+            mirror.source == Source::Mirror(at) && mirror.width as usize == export.columns.len()
+        })
+}
+
+fn reads_fit(cluster: Cluster, at: BufferRef, stage: &Stage) -> bool {
+    stage.reads.iter().all(|read| {
+        let Some(source) = cluster.get(BufferRef { buffer: read.buffer, ..at }) else {
+            return false;
+        };
+        let must_come_first = read.delay == 0 && matches!(source.source, Source::Stage(_));
+        read.buffer != at.buffer
+            && (read.buffer < at.buffer || !must_come_first)
+            && read.loads.iter().chain(&read.compares).all(|&(column, _)| column < source.width)
+            && read.compares.iter().all(|&(_, own)| (own as usize) < stage.row.len())
+            && read.initial.len() == read.loads.len() * read.delay as usize
+    })
+}
+
+/// No register is written in two places, and no instruction reads a result still to come.
+fn registers_fit(stage: &Stage, buffer: &Buffer) -> bool {
+    let exists = |register: u32| (register as usize) < stage.registers.len();
+    let mut to_come: FxHashSet<u32> = stage.code.iter().map(|step| step.result).collect();
+    let mut written = FxHashSet::default();
+    let loaded = stage.reads.iter().flat_map(|read| &read.loads).map(|load| load.1);
+    let states = stage.updates.iter().map(|update| update.0);
+    let mut targets = loaded.chain(states).chain(stage.code.iter().map(|step| step.result));
+    targets.all(|register| exists(register) && written.insert(register))
+        && stage.code.iter().all(|step| {
+            step.args.iter().all(|&arg| exists(arg) && !to_come.contains(&arg))
+                && to_come.remove(&step.result)
+        })
+        && stage.updates.iter().all(|update| exists(update.1))
+        && stage.row.iter().all(|&register| exists(register))
+        && stage.row.len() == buffer.width as usize
+}

@@ -1,0 +1,73 @@
+//! Which stages may run on past a stalled reader, and how soon.
+//!
+//! Running on makes values old, so a stage gets a ride only if some controller's outage stops one
+//! of its readers and yet leaves it a stream to feed. Stages further up follow it within their
+//! ordinary windows.
+
+use crate::Options;
+use crate::cycles::{component_of, components};
+use crate::stages::StageGraph;
+use crate::windows::{Latencies, Tempo};
+use fixedbitset::FixedBitSet;
+use machine::program::Pacing;
+
+/// Ticks, and then hops, for which a reader may stand still by mere bad luck.
+const PATIENT_TICKS: i64 = 3;
+const PATIENT_HOPS: i64 = 2;
+
+pub fn allow(stages: &mut StageGraph, ride: u32) {
+    let knots = components(stages.stages.len(), stages.pairs());
+    let knot_of = component_of(&knots, stages.stages.len());
+    let mut readers = vec![Vec::new(); knots.len()];
+    for (from, to) in stages.pairs() {
+        let (from, to) = (knot_of[from as usize], knot_of[to as usize]);
+        if from != to {
+            readers[from].push(to);
+        }
+    }
+
+    // First the controllers upstream of each knot. Readers come before what they read.
+    let mut fatal = vec![FixedBitSet::with_capacity(stages.controllers as usize); knots.len()];
+    for (stage, &knot) in stages.stages.iter().zip(&knot_of) {
+        fatal[knot].insert(stage.controller as usize);
+    }
+    for knot in (0..knots.len()).rev() {
+        let (earlier, rest) = fatal.split_at_mut(knot);
+        readers[knot].iter().for_each(|&reader| earlier[reader].union_with(&rest[0]));
+    }
+    // Then those whose outage stops every stream that the knot feeds.
+    for (knot, members) in knots.iter().enumerate() {
+        if members.iter().all(|member| stages.streams(member.index() as u32).is_empty()) {
+            let (earlier, rest) = fatal.split_at_mut(knot);
+            rest[0].insert_range(..);
+            readers[knot].iter().for_each(|&reader| rest[0].intersect_with(&earlier[reader]));
+        }
+    }
+
+    let pairs: Vec<_> = stages.pairs().collect();
+    for (from, to) in pairs {
+        if fatal[knot_of[from as usize]] != fatal[knot_of[to as usize]] {
+            stages.stages[from as usize].ride = ride;
+        }
+    }
+}
+
+/// Each controller's pacing. Its patience outlasts the gaps that are normal in its regions.
+pub fn pacing(stages: &StageGraph, tempos: &[Tempo], options: &Options) -> Vec<Pacing> {
+    let hop = Latencies::new(&options.conditions).hop;
+    let mut pacing = vec![
+        Pacing {
+            triggers_per_tick: options.conditions.triggers_per_tick,
+            bank: options.bank,
+            snapshot_interval: options.snapshot_interval,
+            patience: 1,
+        };
+        stages.controllers as usize
+    ];
+    for (stage, tempo) in stages.stages.iter().zip(tempos) {
+        let gap_ms = (PATIENT_TICKS * tempo.period + PATIENT_HOPS * hop + tempo.lap) as f64 / 1e3;
+        let patience = &mut pacing[stage.controller as usize].patience;
+        *patience = (*patience).max((gap_ms / options.conditions.trigger_ms()).ceil() as u32);
+    }
+    pacing
+}

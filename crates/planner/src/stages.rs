@@ -1,0 +1,198 @@
+//! The marked graph of stages: the form that every pass between grouping and emitting works on.
+//!
+//! A *body* is a sensor, or a group of nodes. Each body has one *home* stage, with the same
+//! number, on the controller where its blocks were placed. Later stages are *shadows*, which run
+//! a body elsewhere. A stage has exactly one data channel for each other body that its own reads,
+//! from that body's home or from any of its shadows.
+
+use crate::cycles::{TimedArc, digraph};
+use crate::netlist::{Netlist, NodeId, NodeKind};
+use petgraph::unionfind::UnionFind;
+
+pub type StageId = u32;
+
+#[derive(Clone, Debug)]
+pub struct StageGraph {
+    pub controllers: u32,
+    pub stages: Vec<Stage>,
+    pub bodies: Vec<Body>,
+    pub body_of_node: Vec<StageId>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Body {
+    /// The input column, for a sensor.
+    pub sensor: Option<u32>,
+    /// In same-tick order.
+    pub nodes: Vec<NodeId>,
+    /// The output columns that the home saves.
+    pub streams: Vec<u32>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Stage {
+    pub controller: u32,
+    /// Its body and that body's home stage.
+    pub home: StageId,
+    pub inputs: Vec<Channel>,
+    /// Ticks that it may run past a stalled reader.
+    pub ride: u32,
+}
+
+/// At tick `k` the reader needs row `k - delay` of `from`, which may run `window` rows past that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Channel {
+    pub from: StageId,
+    pub role: Role,
+    pub delay: u32,
+    pub window: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Data,
+    /// From a home to its shadow. The windows pass chooses its delay.
+    Tether,
+    /// From a sensor to an output's stage. It carries nothing: its window keeps the two close.
+    Leash,
+}
+
+impl Channel {
+    pub fn new(from: StageId, role: Role, delay: u32) -> Self {
+        Self { from, role, delay, window: delay + 1 }
+    }
+}
+
+impl StageGraph {
+    pub fn new(netlist: &Netlist, body_of_node: Vec<StageId>, controllers: u32) -> Self {
+        let count = body_of_node.iter().max().map_or(0, |last| last + 1);
+        let mut bodies = vec![Body::default(); count as usize];
+        let mut stages: Vec<Stage> =
+            (0..count).map(|home| Stage { controller: 0, home, inputs: vec![], ride: 0 }).collect();
+        for ((node, id), &home) in netlist.nodes.iter().zip(0..).zip(&body_of_node) {
+            let (body, stage) = (&mut bodies[home as usize], &mut stages[home as usize]);
+            body.nodes.push(id);
+            if let NodeKind::Input(input) = node.kind {
+                body.sensor = Some(input);
+            }
+            stage.controller = node.controller;
+            for wire in &node.wires {
+                let from = wire.node().map(|node| body_of_node[node as usize]);
+                let channel = |from| Channel::new(from, Role::Data, wire.delay());
+                stage.inputs.extend(from.filter(|&from| from != home).map(channel));
+            }
+        }
+        for stage in &mut stages {
+            stage.inputs.sort_unstable_by_key(|channel| (channel.from, channel.delay));
+            stage.inputs.dedup_by_key(|channel| channel.from);
+        }
+        for (&node, output) in netlist.outputs.iter().zip(0..) {
+            bodies[body_of_node[node as usize] as usize].streams.push(output);
+        }
+        Self { controllers, stages, bodies, body_of_node }
+    }
+
+    pub fn stage(&self, id: StageId) -> &Stage {
+        &self.stages[id as usize]
+    }
+
+    pub fn body(&self, id: StageId) -> &Body {
+        &self.bodies[self.stage(id).home as usize]
+    }
+
+    pub fn ids(&self) -> std::ops::Range<StageId> {
+        0..self.stages.len() as StageId
+    }
+
+    pub fn is_shadow(&self, id: StageId) -> bool {
+        self.stage(id).home != id
+    }
+
+    pub fn is_sensor(&self, id: StageId) -> bool {
+        self.body(id).sensor.is_some()
+    }
+
+    /// The output columns that this stage saves.
+    pub fn streams(&self, id: StageId) -> &[u32] {
+        if self.is_shadow(id) { &[] } else { &self.body(id).streams }
+    }
+
+    /// Whether a channel between the two crosses the medium.
+    pub fn is_hop(&self, from: StageId, to: StageId) -> bool {
+        self.stage(from).controller != self.stage(to).controller
+    }
+
+    /// Every channel, with its reader.
+    pub fn channels(&self) -> impl Iterator<Item = (&Channel, StageId)> + Clone {
+        (self.stages.iter().zip(0..))
+            .flat_map(|(stage, to)| stage.inputs.iter().map(move |channel| (channel, to)))
+    }
+
+    /// Every channel, as `(from, to)`.
+    pub fn pairs(&self) -> impl Iterator<Item = (StageId, StageId)> {
+        self.channels().map(|(channel, to)| (channel.from, to))
+    }
+
+    /// The data channels, each costing its hops.
+    pub fn hop_arcs(&self) -> Vec<TimedArc> {
+        let data = self.channels().filter(|(channel, _)| channel.role == Role::Data);
+        data.map(|(&Channel { from, delay, .. }, to)| TimedArc {
+            from,
+            to,
+            cost: u32::from(self.is_hop(from, to)),
+            delay,
+        })
+        .collect()
+    }
+
+    /// Copies a home stage that is no sensor to `controller`. The shadow reads what the home reads
+    /// now, and nothing reads it until [`Self::redirect`].
+    pub fn add_shadow(&mut self, home: StageId, controller: u32) -> StageId {
+        assert!(!self.is_shadow(home) && !self.is_sensor(home));
+        let mut inputs = self.stage(home).inputs.clone();
+        inputs.push(Channel::new(home, Role::Tether, 1));
+        self.stages.push(Stage { controller, home, inputs, ride: 0 });
+        self.stages.len() as StageId - 1
+    }
+
+    /// Makes `reader` take from `copy` what it reads of that body, if anything.
+    pub fn redirect(&mut self, reader: StageId, copy: StageId) {
+        let body = self.stage(copy).home;
+        let reads_body = |at: &Channel| at.role == Role::Data && self.stage(at.from).home == body;
+        if let Some(position) = self.stage(reader).inputs.iter().position(reads_body) {
+            self.stages[reader as usize].inputs[position].from = copy;
+        }
+    }
+
+    /// Every stage after those that it reads undelayed.
+    pub fn same_tick_order(&self) -> Vec<StageId> {
+        let undelayed = self.channels().filter(|(channel, _)| channel.delay == 0);
+        let graph = digraph(self.stages.len(), undelayed.map(|(channel, to)| (channel.from, to)));
+        let order = petgraph::algo::toposort(&graph, None).expect("stages invent no cycle");
+        order.iter().map(|stage| stage.index() as StageId).collect()
+    }
+
+    /// Regions are joined by no channel, so each has a rate of its own.
+    pub fn regions(&self) -> Regions {
+        let mut sets = UnionFind::new(self.stages.len());
+        for (from, to) in self.pairs() {
+            sets.union(from, to);
+        }
+        let mut number = vec![None; self.stages.len()];
+        let mut count = 0;
+        let region = |leader: u32| {
+            *number[leader as usize].get_or_insert_with(|| {
+                count += 1;
+                count - 1
+            })
+        };
+        Regions { of_stage: sets.into_labeling().into_iter().map(region).collect(), count }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Regions {
+    pub of_stage: Vec<usize>,
+    pub count: usize,
+}

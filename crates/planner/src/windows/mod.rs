@@ -1,0 +1,133 @@
+//! How far each producer may run ahead of each reader, and each shadow ahead of its home.
+//!
+//! In a steady schedule stage `v` fires tick `k` at `offset[v] + k * period`. A window is wide
+//! enough when the reader's acknowledgement gets back before that schedule needs the room, so no
+//! acknowledgement is on a critical cycle. Any more than that only makes values older.
+
+mod leashes;
+mod offsets;
+
+use crate::cycles::critical_cycles;
+use crate::stages::{Role, StageGraph, StageId};
+use crate::{Conditions, Options, TICK_MS, Windows};
+pub use leashes::prompt_stages;
+use offsets::Constraint;
+
+const TICK_US: i64 = (TICK_MS * 1000.0) as i64;
+/// What the log adds to a sensor's two trips through the medium, nearly always.
+const RECORDER_MS: f64 = 4.0;
+/// How much more a row of lead matters between a sensor and its own controller's output.
+const PROMPT_WEIGHT: i64 = 64;
+
+/// Times to plan with, in microseconds.
+#[derive(Clone, Copy, Debug)]
+pub struct Latencies {
+    /// From a firing to the firing that it allows on another controller, with room for bad luck.
+    pub hop: i64,
+    /// The same on average, which is what sets the rate of a long cycle.
+    pub mean_hop: i64,
+    /// From latching a sensor to the trigger that sees the row committed.
+    pub commit: i64,
+}
+
+impl Latencies {
+    pub fn new(conditions: &Conditions) -> Self {
+        let &Conditions { jitter_ms, medium_ms, network_ms, .. } = conditions;
+        let trigger_ms = conditions.trigger_ms();
+        let mean_hop_ms = (trigger_ms + medium_ms) / 2.0 + network_ms;
+        let hop_ms = trigger_ms.max(trigger_ms / 2.0 + medium_ms + network_ms + jitter_ms / 2.0);
+        let round_trip_ms = 2.0 * (medium_ms + network_ms + jitter_ms) + RECORDER_MS;
+        let commit_ms = (round_trip_ms / trigger_ms).ceil() * trigger_ms;
+        let [hop, mean_hop, commit] = [hop_ms, mean_hop_ms, commit_ms].map(|ms| (ms * 1e3) as i64);
+        Self { hop, mean_hop, commit }
+    }
+}
+
+/// The steady schedule of one region, in microseconds.
+#[derive(Clone, Copy, Debug)]
+pub struct Tempo {
+    /// The time of a tick when every hop is slow. The offsets are solved for this.
+    pub period: i64,
+    /// The time of a tick when hops take their mean. Windows must keep up with this.
+    pub quick_period: i64,
+    /// The longest that a value takes round a cycle that is slower than the clocks. When its
+    /// delays have bunched up, that is also the longest gap between two ticks.
+    pub lap: i64,
+}
+
+/// The tempo of each stage's region.
+pub fn tempos(stages: &StageGraph, latencies: &Latencies) -> Vec<Tempo> {
+    let regions = stages.regions();
+    let mut tempos = vec![Tempo { period: TICK_US, quick_period: TICK_US, lap: 0 }; regions.count];
+    let arcs = stages.hop_arcs();
+    for critical in critical_cycles(stages.stages.len(), &arcs) {
+        let cycle = critical.cycle;
+        let tempo = &mut tempos[regions.of_stage[arcs[cycle.arcs[0]].from as usize]];
+        let per_delay = |hop: i64| (cycle.cost * hop as u64).div_ceil(cycle.delays) as i64;
+        tempo.period = tempo.period.max(per_delay(latencies.hop));
+        tempo.quick_period = tempo.quick_period.max(per_delay(latencies.mean_hop));
+        if per_delay(latencies.hop) > TICK_US {
+            tempo.lap = tempo.lap.max(cycle.cost as i64 * latencies.hop);
+        }
+    }
+    regions.of_stage.iter().map(|&region| tempos[region]).collect()
+}
+
+/// Sets every window and every tether's delay, and returns the tempo of each stage.
+pub fn size(stages: &mut StageGraph, options: &Options) -> Vec<Tempo> {
+    let latencies = Latencies::new(&options.conditions);
+    let prompt = prompt_stages(stages);
+    if matches!(options.windows, Windows::Sized { .. }) {
+        leashes::add(stages, &prompt);
+    }
+    let tempos = tempos(stages, &latencies);
+    let offsets = solve_offsets(stages, &latencies, &tempos, &prompt);
+
+    for to in stages.ids() {
+        let mut inputs = std::mem::take(&mut stages.stages[to as usize].inputs);
+        let ticks =
+            |time: i64| (time.max(1) as u64).div_ceil(tempos[to as usize].quick_period as u64);
+        for channel in &mut inputs {
+            let from = channel.from;
+            let hop = if stages.is_hop(from, to) { latencies.hop } else { 0 };
+            let behind = offsets[to as usize] - offsets[from as usize];
+            let spare = match options.windows {
+                Windows::Sized { sensor_spare, .. } if hop == 0 && stages.is_sensor(from) => {
+                    sensor_spare
+                }
+                Windows::Sized { spare, .. } => spare,
+                Windows::Uniform(_) => 0,
+            };
+            let margin = hop + i64::from(spare) * TICK_US;
+            if channel.role == Role::Tether {
+                channel.delay = ticks(margin - behind) as u32;
+            }
+            let rows = match options.windows {
+                Windows::Uniform(rows) => rows.max(1),
+                Windows::Sized { .. } => ticks(margin + behind) as u32,
+            };
+            channel.window = channel.delay + rows;
+        }
+        stages.stages[to as usize].inputs = inputs;
+    }
+    tempos
+}
+
+fn solve_offsets(
+    stages: &StageGraph,
+    latencies: &Latencies,
+    tempos: &[Tempo],
+    prompt: &[bool],
+) -> Vec<i64> {
+    let constraint = |from: StageId, to: StageId, delay: u32| {
+        let hop = if stages.is_hop(from, to) { latencies.hop } else { 0 };
+        let commit = if stages.is_sensor(from) { latencies.commit } else { 0 };
+        let is_prompt = commit > 0 && hop == 0 && prompt[to as usize];
+        let gap = commit + hop - i64::from(delay) * tempos[to as usize].period;
+        Constraint { from, to, gap, weight: if is_prompt { PROMPT_WEIGHT } else { 1 } }
+    };
+    let binding = stages.channels().filter(|(channel, _)| channel.role != Role::Tether);
+    let constraints: Vec<Constraint> =
+        binding.map(|(channel, to)| constraint(channel.from, to, channel.delay)).collect();
+    offsets::solve(&stages.same_tick_order(), &constraints)
+}
