@@ -1,6 +1,7 @@
 //! The controller, medium and feeder processes. Each module has a `Config` and a `run`.
 
 pub mod clock;
+pub mod controller;
 pub mod feeder;
 pub mod medium;
 

@@ -1,0 +1,33 @@
+//! The controller process: a timer and a port. It has no socket, thread, lock or file beyond those,
+//! and its loop allocates nothing and makes one system call, to sleep.
+
+use crate::Error;
+use crate::clock::{Clock, Timer};
+use cells::NodeSide;
+use port::Sealed;
+use protocol::{Controller, ControllerImage};
+use serde::{Deserialize, Serialize};
+use std::path::PathBuf;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Config {
+    pub image: ControllerImage,
+    pub run: u64,
+    pub port: PathBuf,
+    pub clock: Clock,
+    /// No stage fires this tick or a later one.
+    pub tick_limit: Option<u64>,
+}
+
+/// Fires at every trigger until the process is ended.
+pub fn run(config: Config) -> Result<(), Error> {
+    let Config { image, run, port, clock, tick_limit } = config;
+    let mut port = Sealed::new(NodeSide::open(&port, &image.layout)?, &image.layout, run);
+    let mut controller = Controller::new(&image, rand::random(), tick_limit);
+    drop(image);
+    let mut timer = Timer::new(clock);
+    loop {
+        timer.wait();
+        controller.trigger(&mut port);
+    }
+}
