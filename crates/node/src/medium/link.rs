@@ -1,8 +1,8 @@
 //! The traffic with one peer.
 //!
 //! Loss heals in two ways. Every datagram carries a receipt, and a link is never quiet for long,
-//! so a lost one is noticed and its cells are sent again. And while receipts show loss, each cell
-//! is repeated at the next refresh, which costs one period instead of a round trip.
+//! so a lost one is noticed and its cells are sent again. And while receipts show loss, each
+//! datagram is followed at once by a *twin* with the same cells, so a single loss costs no time.
 
 use super::datagram::{Body, Boot, Codec, Greeting, Header, Samples};
 use super::fabric::{Fabric, Shared};
@@ -14,9 +14,9 @@ use std::net::SocketAddr;
 
 /// The most datagrams to one peer at one refresh. A default socket buffer holds about 90.
 const BURST: usize = 64;
-/// Repeats may start no more than this many datagrams at one refresh, lest they feed congestion.
-const REPEAT_BURST: usize = 4;
-/// How long repeating goes on after the last sign of loss.
+/// Only so many of them get a twin, lest twins feed congestion.
+const TWINS: usize = 8;
+/// How long twins are sent after the last sign of loss.
 const LOSSY_NS: u64 = 10_000 * MILLISECOND_NS;
 /// The longest that a link is quiet. At twice the tick period, a busy link never needs it.
 const HEARTBEAT_NS: u64 = 40 * MILLISECOND_NS;
@@ -32,6 +32,8 @@ pub struct Context {
     pub codec: Codec,
     pub fabric: Fabric,
     pub counts: Counts,
+    /// Links share a network, so loss on one is a warning for all.
+    pub lossy_until_ns: u64,
 }
 
 pub struct Link {
@@ -45,9 +47,6 @@ pub struct Link {
     received: Receipt,
     /// For each incoming slot, the datagram that last wrote it, so a late one undoes nothing.
     written_by: Vec<u64>,
-    /// The slots that the last refresh sent, if the link is lossy.
-    repeats: Vec<u32>,
-    lossy_until_ns: u64,
     /// A receipt is due once `received` has reached this number.
     receipt_at: u64,
     heartbeat_at_ns: u64,
@@ -65,8 +64,6 @@ impl Link {
             received: Receipt::default(),
             written_by: vec![0; cells.incoming.len()],
             cells,
-            repeats: Vec::new(),
-            lossy_until_ns: 0,
             receipt_at: 0,
             heartbeat_at_ns: 0,
             greet_at_ns: 0,
@@ -98,18 +95,18 @@ impl Link {
         if now_ns >= self.greet_at_ns {
             self.greet_at_ns = now_ns + HEARTBEAT_NS;
             let hello = Body::Greeting(self.session.hello(context.station.address));
-            self.send_bare(hello, self.session.peer.address, context, wire);
+            self.send(hello, self.session.peer.address, context, wire);
         }
         let due = now_ns >= self.heartbeat_at_ns || self.received.highest >= self.receipt_at;
-        let busy = self.outbox.front().is_some() || !self.repeats.is_empty();
+        let busy = self.outbox.front().is_some();
         if let Some(to_boot) = self.session.adopted.filter(|_| due || busy) {
-            self.send_cells(to_boot, now_ns < self.lossy_until_ns, context, wire);
+            self.send_cells(to_boot, now_ns < context.lossy_until_ns, context, wire);
             self.heartbeat_at_ns = now_ns + HEARTBEAT_NS;
             self.receipt_at = self.received.highest.saturating_add(RECEIPT_EVERY);
         }
     }
 
-    /// Sends at least one datagram: queued cells first, then the last refresh's if there is room.
+    /// Sends at least one datagram.
     fn send_cells(
         &mut self,
         to_boot: Boot,
@@ -117,40 +114,29 @@ impl Link {
         context: &mut Context,
         wire: &mut impl Wire,
     ) {
-        let last_refresh = self.repeats.len();
-        let mut repeated = 0;
-        for datagram in 1..=BURST {
-            self.number += 1;
-            let body = Body::Cells { to_boot, number: self.number, receipt: self.received };
-            context.codec.begin(&self.header(body, context));
+        for datagram in 0..BURST {
+            let mut twins = false;
             while let Some(slot) = self.outbox.front() {
-                let Some(carried) = self.pack(slot, context) else { break };
-                self.outbox.pop(carried.then_some(self.number));
-                self.repeats.extend((carried && lossy).then_some(slot));
+                let sample = context.fabric.read(self.cells.outgoing[slot as usize]);
+                if sample.is_empty() {
+                    self.outbox.pop(None);
+                } else if context.codec.add(slot, sample) {
+                    self.outbox.pop(Some(self.number + 1));
+                    twins = lossy && datagram < TWINS;
+                } else {
+                    break;
+                }
             }
-            let drained = self.outbox.front().is_none();
-            while drained
-                && repeated < last_refresh
-                && self.pack(self.repeats[repeated], context).is_some()
-            {
-                repeated += 1;
+            // A twin has a number of its own, so that receipts go on showing the loss.
+            for _ in 0..=u8::from(twins) {
+                self.number += 1;
+                let body = Body::Cells { to_boot, number: self.number, receipt: self.received };
+                self.send(body, self.session.peer.address, context, wire);
             }
-            context.codec.send(self.session.peer.address, wire);
-            if drained && (repeated == last_refresh || datagram >= REPEAT_BURST) {
+            context.codec.clear();
+            if self.outbox.front().is_none() {
                 break;
             }
-        }
-        self.repeats.drain(..last_refresh);
-    }
-
-    /// Adds a cell to the datagram and says if it had contents. Gives `None` if there is no room.
-    #[inline]
-    fn pack(&self, slot: u32, context: &mut Context) -> Option<bool> {
-        let sample = context.fabric.read(self.cells.outgoing[slot as usize]);
-        if sample.is_empty() {
-            Some(false)
-        } else {
-            context.codec.add(slot, sample).then_some(true)
         }
     }
 
@@ -165,7 +151,7 @@ impl Link {
         if header.generation < self.session.peer.generation {
             context.counts.fenced += 1;
             if let Body::Greeting(greeting) = header.body {
-                self.send_bare(Body::Replaced(self.session.peer), greeting.address, context, wire);
+                self.send(Body::Replaced(self.session.peer), greeting.address, context, wire);
             }
             return;
         }
@@ -184,7 +170,7 @@ impl Link {
                     self.receipt_at = 0;
                 }
                 if receipt.shows_loss() {
-                    self.lossy_until_ns = now_ns + LOSSY_NS;
+                    context.lossy_until_ns = now_ns + LOSSY_NS;
                 }
                 context.counts.cells_resent += self.outbox.settle(&receipt);
                 self.apply(number, samples, context);
@@ -226,28 +212,22 @@ impl Link {
         }
         if let Some(challenge) = greeting.challenge {
             let answer = self.session.answer(context.station.address, boot, challenge);
-            self.send_bare(Body::Greeting(answer), self.session.peer.address, context, wire);
+            self.send(Body::Greeting(answer), self.session.peer.address, context, wire);
         }
     }
 
-    fn send_bare(
+    fn send(
         &self,
         body: Body,
         to: Option<SocketAddr>,
         context: &mut Context,
         wire: &mut impl Wire,
     ) {
-        context.codec.begin(&self.header(body, context));
-        context.codec.send(to, wire);
-    }
-
-    fn header(&self, body: Body, context: &Context) -> Header {
-        Header {
-            from_segment: context.station.segment,
-            to_segment: self.session.peer.segment,
-            generation: context.station.generation,
-            boot: context.boot,
-            body,
+        let Station { segment: from_segment, generation, .. } = context.station;
+        let to_segment = self.session.peer.segment;
+        let header = Header { from_segment, to_segment, generation, boot: context.boot, body };
+        if let Some(to) = to {
+            wire(to, context.codec.finish(&header));
         }
     }
 }

@@ -45,7 +45,7 @@ pub struct LinkReport {
     pub heard_ns: Option<u64>,
 }
 
-/// At most 50 ms, or one refresh, old while the medium runs.
+/// While the medium runs, `links` is at most 50 ms old and the rest one refresh.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
     pub counts: Counts,
@@ -115,15 +115,13 @@ impl Display {
         Ok((Self(NodeSide::open(&panel.path, &panel.layout)?), panel.report().counts))
     }
 
-    /// Each link comes with its peer's position in the configuration.
-    pub fn show(
-        &mut self,
-        counts: Counts,
-        replaced_by: Option<Station>,
-        links: impl Iterator<Item = (usize, LinkReport)>,
-    ) {
+    pub fn show_summary(&mut self, counts: Counts, replaced_by: Option<Station>) {
         self.write::<Summary>(SUMMARY, &(counts, replaced_by));
-        links.for_each(|(position, link)| self.write(FIRST_LINK + position, &link));
+    }
+
+    /// `position` is the peer's in the configuration.
+    pub fn show_link(&mut self, position: usize, link: LinkReport) {
+        self.write(FIRST_LINK + position, &link);
     }
 
     pub fn new_cuts(&mut self) -> Option<Cuts> {

@@ -41,7 +41,7 @@ impl Medium {
         let station = config.station(config.segment, config.endpoint)?;
         let codec = Codec::new(&config.key, config.run);
         Ok(Self {
-            context: Context { station, boot: nonce, codec, fabric, counts },
+            context: Context { station, boot: nonce, codec, fabric, counts, lossy_until_ns: 0 },
             link_of_segment: links.iter().map(|link| link.peer().segment).zip(0..).collect(),
             links,
             display,
@@ -67,10 +67,10 @@ impl Medium {
 
     /// Carries what has been written. Fails, having done nothing, once this host is replaced.
     pub fn refresh(&mut self, now_ns: u64, wire: &mut impl Wire) -> Result<(), Error> {
-        if now_ns >= self.report_at_ns || self.replaced_by.is_some() {
+        self.display.show_summary(self.context.counts, self.replaced_by);
+        if now_ns >= self.report_at_ns {
             self.report_at_ns = now_ns + REPORT_NS;
-            let links = self.links.iter().map(|link| (link.position, link.report()));
-            self.display.show(self.context.counts, self.replaced_by, links);
+            self.links.iter().for_each(|link| self.display.show_link(link.position, link.report()));
         }
         if let Some(successor) = self.replaced_by {
             return Err(Error::Replaced(successor));
