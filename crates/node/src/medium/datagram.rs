@@ -8,8 +8,8 @@
 //! The key is derived from the deployment's key, the run and the format's version. A cell's *slot*
 //! is its rank, by id, among the cells that go the same way between the same two segments.
 
-use super::Station;
 use super::window::Receipt;
+use super::{Station, Wire};
 use port::bytes::{Put, Take};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -20,10 +20,6 @@ pub const MAX_DATAGRAM: usize = 1_350;
 const TAG_BYTES: usize = 16;
 /// A slot and a length, as varints.
 const MAX_FRAMING: usize = 5 + 2;
-/// The header of a datagram of cells, with every varint at its longest.
-const MAX_HEADER: usize = 3 * 5 + 1 + 4 * 10 + 19;
-const MAX_CELLS: usize = MAX_DATAGRAM - MAX_HEADER - TAG_BYTES;
-const _: () = assert!(MAX_FRAMING + port::SEAL_BYTES + port::MAX_PAYLOAD <= MAX_CELLS);
 
 /// A random number that names one start of one medium.
 pub type Boot = u64;
@@ -77,7 +73,6 @@ impl<'a> Iterator for Samples<'a> {
 /// Builds one datagram at a time, and opens others.
 pub struct Codec {
     key: [u8; 32],
-    cells: Vec<u8>,
     bytes: Vec<u8>,
 }
 
@@ -85,33 +80,31 @@ impl Codec {
     pub fn new(deployment_key: &[u8; 32], run: u64) -> Self {
         let material = [&deployment_key[..], &run.to_le_bytes()].concat();
         let key = blake3::derive_key("lockstep medium datagrams, format 1", &material);
-        Self { key, cells: Vec::new(), bytes: Vec::new() }
+        Self { key, bytes: Vec::with_capacity(MAX_DATAGRAM) }
     }
 
-    /// Adds a cell to the next datagrams, if there is room. There is room for any one cell.
+    pub fn begin(&mut self, header: &Header) {
+        self.bytes.clear();
+        postcard::to_io(header, &mut self.bytes).expect("a vector takes any header");
+    }
+
+    /// Adds a cell, if there is room. A datagram with no cell has room for any.
     #[inline]
     pub fn add(&mut self, slot: u32, sample: &[u8]) -> bool {
-        let fits = self.cells.len() + MAX_FRAMING + sample.len() <= MAX_CELLS;
+        let fits = self.bytes.len() + MAX_FRAMING + sample.len() + TAG_BYTES <= MAX_DATAGRAM;
         if fits {
-            self.cells.put(slot);
-            self.cells.put(sample.len());
-            self.cells.extend_from_slice(sample);
+            self.bytes.put(slot);
+            self.bytes.put(sample.len());
+            self.bytes.extend_from_slice(sample);
         }
         fits
     }
 
-    pub fn clear(&mut self) {
-        self.cells.clear();
-    }
-
-    /// A datagram with the cells added since the last [`Self::clear`].
-    pub fn finish(&mut self, header: &Header) -> &[u8] {
-        self.bytes.clear();
-        postcard::to_io(header, &mut self.bytes).expect("a vector takes any header");
-        self.bytes.extend_from_slice(&self.cells);
+    pub fn send(&mut self, to: Option<SocketAddr>, wire: &mut impl Wire) {
+        let Some(to) = to else { return };
         let tag = self.tag(&self.bytes);
         self.bytes.extend_from_slice(&tag);
-        &self.bytes
+        wire(to, &self.bytes);
     }
 
     /// Gives `None` unless a medium of this run made exactly these bytes.

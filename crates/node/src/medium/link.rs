@@ -1,8 +1,8 @@
 //! The traffic with one peer.
 //!
 //! Loss heals in two ways. Every datagram carries a receipt, and a link is never quiet for long,
-//! so a lost one is noticed and its cells are sent again. And while receipts show loss, each
-//! datagram is followed at once by a *twin* with the same cells, so a single loss costs no time.
+//! so a lost one is noticed and its cells are sent again. And while receipts show loss, each cell
+//! is repeated at the next refresh, which costs one period instead of a round trip.
 
 use super::datagram::{Body, Boot, Codec, Greeting, Header, Samples};
 use super::fabric::{Fabric, Shared};
@@ -14,9 +14,9 @@ use std::net::SocketAddr;
 
 /// The most datagrams to one peer at one refresh. A default socket buffer holds about 90.
 const BURST: usize = 64;
-/// Only so many of them get a twin, lest twins feed congestion.
-const TWINS: usize = 8;
-/// How long twins are sent after the last sign of loss.
+/// Repeats may start no more than this many datagrams at one refresh, lest they feed congestion.
+const REPEAT_BURST: usize = 4;
+/// How long repeating goes on after the last sign of loss.
 const LOSSY_NS: u64 = 10_000 * MILLISECOND_NS;
 /// The longest that a link is quiet. At twice the tick period, a busy link never needs it.
 const HEARTBEAT_NS: u64 = 40 * MILLISECOND_NS;
@@ -47,6 +47,8 @@ pub struct Link {
     received: Receipt,
     /// For each incoming slot, the datagram that last wrote it, so a late one undoes nothing.
     written_by: Vec<u64>,
+    /// The slots that the last refresh sent, if the link is lossy.
+    repeats: Vec<u32>,
     /// A receipt is due once `received` has reached this number.
     receipt_at: u64,
     heartbeat_at_ns: u64,
@@ -64,6 +66,7 @@ impl Link {
             received: Receipt::default(),
             written_by: vec![0; cells.incoming.len()],
             cells,
+            repeats: Vec::new(),
             receipt_at: 0,
             heartbeat_at_ns: 0,
             greet_at_ns: 0,
@@ -95,10 +98,10 @@ impl Link {
         if now_ns >= self.greet_at_ns {
             self.greet_at_ns = now_ns + HEARTBEAT_NS;
             let hello = Body::Greeting(self.session.hello(context.station.address));
-            self.send(hello, self.session.peer.address, context, wire);
+            self.send_bare(hello, self.session.peer.address, context, wire);
         }
         let due = now_ns >= self.heartbeat_at_ns || self.received.highest >= self.receipt_at;
-        let busy = self.outbox.front().is_some();
+        let busy = self.outbox.front().is_some() || !self.repeats.is_empty();
         if let Some(to_boot) = self.session.adopted.filter(|_| due || busy) {
             self.send_cells(to_boot, now_ns < context.lossy_until_ns, context, wire);
             self.heartbeat_at_ns = now_ns + HEARTBEAT_NS;
@@ -106,7 +109,7 @@ impl Link {
         }
     }
 
-    /// Sends at least one datagram.
+    /// Sends at least one datagram: queued cells first, then the last refresh's if there is room.
     fn send_cells(
         &mut self,
         to_boot: Boot,
@@ -114,29 +117,40 @@ impl Link {
         context: &mut Context,
         wire: &mut impl Wire,
     ) {
-        for datagram in 0..BURST {
-            let mut twins = false;
+        let last_refresh = self.repeats.len();
+        let mut repeated = 0;
+        for datagram in 1..=BURST {
+            self.number += 1;
+            let body = Body::Cells { to_boot, number: self.number, receipt: self.received };
+            context.codec.begin(&self.header(body, context));
             while let Some(slot) = self.outbox.front() {
-                let sample = context.fabric.read(self.cells.outgoing[slot as usize]);
-                if sample.is_empty() {
-                    self.outbox.pop(None);
-                } else if context.codec.add(slot, sample) {
-                    self.outbox.pop(Some(self.number + 1));
-                    twins = lossy && datagram < TWINS;
-                } else {
-                    break;
-                }
+                let Some(carried) = self.pack(slot, context) else { break };
+                self.outbox.pop(carried.then_some(self.number));
+                self.repeats.extend((carried && lossy).then_some(slot));
             }
-            // A twin has a number of its own, so that receipts go on showing the loss.
-            for _ in 0..=u8::from(twins) {
-                self.number += 1;
-                let body = Body::Cells { to_boot, number: self.number, receipt: self.received };
-                self.send(body, self.session.peer.address, context, wire);
+            let drained = self.outbox.front().is_none();
+            while drained
+                && repeated < last_refresh
+                && self.pack(self.repeats[repeated], context).is_some()
+            {
+                repeated += 1;
             }
-            context.codec.clear();
-            if self.outbox.front().is_none() {
+            context.codec.send(self.session.peer.address, wire);
+            if drained && (repeated == last_refresh || datagram >= REPEAT_BURST) {
                 break;
             }
+        }
+        self.repeats.drain(..last_refresh);
+    }
+
+    /// Adds a cell to the datagram and says if it had contents. Gives `None` if there is no room.
+    #[inline]
+    fn pack(&self, slot: u32, context: &mut Context) -> Option<bool> {
+        let sample = context.fabric.read(self.cells.outgoing[slot as usize]);
+        if sample.is_empty() {
+            Some(false)
+        } else {
+            context.codec.add(slot, sample).then_some(true)
         }
     }
 
@@ -151,7 +165,7 @@ impl Link {
         if header.generation < self.session.peer.generation {
             context.counts.fenced += 1;
             if let Body::Greeting(greeting) = header.body {
-                self.send(Body::Replaced(self.session.peer), greeting.address, context, wire);
+                self.send_bare(Body::Replaced(self.session.peer), greeting.address, context, wire);
             }
             return;
         }
@@ -212,22 +226,28 @@ impl Link {
         }
         if let Some(challenge) = greeting.challenge {
             let answer = self.session.answer(context.station.address, boot, challenge);
-            self.send(Body::Greeting(answer), self.session.peer.address, context, wire);
+            self.send_bare(Body::Greeting(answer), self.session.peer.address, context, wire);
         }
     }
 
-    fn send(
+    fn send_bare(
         &self,
         body: Body,
         to: Option<SocketAddr>,
         context: &mut Context,
         wire: &mut impl Wire,
     ) {
-        let Station { segment: from_segment, generation, .. } = context.station;
-        let to_segment = self.session.peer.segment;
-        let header = Header { from_segment, to_segment, generation, boot: context.boot, body };
-        if let Some(to) = to {
-            wire(to, context.codec.finish(&header));
+        context.codec.begin(&self.header(body, context));
+        context.codec.send(to, wire);
+    }
+
+    fn header(&self, body: Body, context: &Context) -> Header {
+        Header {
+            from_segment: context.station.segment,
+            to_segment: self.session.peer.segment,
+            generation: context.station.generation,
+            boot: context.boot,
+            body,
         }
     }
 }

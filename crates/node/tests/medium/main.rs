@@ -1,0 +1,6 @@
+//! Real media over real port files, joined by a seeded network in virtual time.
+
+mod healing;
+mod trust;
+mod udp;
+mod world;

@@ -1,0 +1,251 @@
+//! Segments of controllers in which every controller has a cell for every other.
+
+use cells::NodeSide;
+use net::{Directory, Endpoint, Host};
+use node::clock::{Clock, Schedule};
+use node::medium::{Attached, Config, Counts, MAX_DATAGRAM, Medium, Panel, Peer, Report};
+use port::{Cell, Cells, Layout, NodeId};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+use tempfile::TempDir;
+
+pub const MS: u64 = 1_000_000;
+
+/// Each way.
+#[derive(Clone, Copy, Default)]
+pub struct Conditions {
+    pub delay_ns: u64,
+    pub jitter_ns: u64,
+    pub loss: f64,
+    /// Whether what one refresh sends to one peer is lost all together.
+    pub bursts: bool,
+    pub duplication: f64,
+    /// Of one refresh's datagrams, those after this many overflow a buffer.
+    pub buffer: Option<usize>,
+}
+
+/// A machine with one segment.
+pub struct Site {
+    pub config: Config,
+    pub nodes: Vec<NodeSide>,
+    pub medium: Option<Medium>,
+    schedule: Schedule,
+    refresh_ns: u64,
+}
+
+impl Site {
+    pub fn report(&self) -> Report {
+        Panel::open(&self.config).unwrap().report()
+    }
+}
+
+pub struct World {
+    pub sites: Vec<Site>,
+    pub conditions: Conditions,
+    pub now_ns: u64,
+    pub rng: StdRng,
+    /// Every datagram sent, lost or not, once this is `Some`.
+    pub recording: Option<Vec<(SocketAddr, Vec<u8>)>>,
+    pub segments: usize,
+    per_segment: usize,
+    in_flight: BTreeMap<(u64, u64), (SocketAddr, Vec<u8>)>,
+    dir: TempDir,
+}
+
+impl World {
+    /// No medium runs yet.
+    pub fn stopped(segments: usize, per_segment: usize, seed: u64) -> Self {
+        let mut world = Self {
+            sites: Vec::new(),
+            conditions: Conditions { delay_ns: MS / 10, ..Conditions::default() },
+            now_ns: 0,
+            rng: StdRng::seed_from_u64(seed),
+            recording: None,
+            segments,
+            per_segment,
+            in_flight: BTreeMap::new(),
+            dir: TempDir::new_in("/dev/shm").unwrap(),
+        };
+        (0..segments).for_each(|segment| world.add_site(segment, 0));
+        world
+    }
+
+    pub fn running(segments: usize, per_segment: usize, seed: u64) -> Self {
+        let mut world = Self::stopped(segments, per_segment, seed);
+        (0..segments).for_each(|site| world.restart(site));
+        world
+    }
+
+    /// A blank machine at a new address, which no other is told of.
+    pub fn add_site(&mut self, segment: usize, generation: u32) {
+        let site = self.sites.len();
+        let host = |site: usize, generation| Host {
+            name: format!("h{site}"),
+            address: format!("127.0.0.{}", site + 1),
+            generation,
+            base_port: 0,
+        };
+        let mut hosts: BTreeMap<_, _> =
+            (0..self.segments).map(|it| (it as u32, host(it, 0))).collect();
+        hosts.insert(segment as u32, host(site, generation));
+        let endpoint = |segment: usize| Endpoint { host: segment as u32, port: 7_000 };
+        let members = |segment: usize| segment * self.per_segment..(segment + 1) * self.per_segment;
+        let attached = |node| Attached {
+            node: id(node),
+            path: self.dir.path().join(format!("{site}-{node}")),
+            layout: self.layout(node),
+        };
+        let peer = |it| Peer {
+            segment: it as u32,
+            endpoint: endpoint(it),
+            nodes: members(it).map(id).collect(),
+        };
+        let period = Duration::from_millis(2);
+        let seed = site as u64 + 1;
+        let config = Config {
+            run: 1,
+            key: [7; 32],
+            clock: Clock { period, drift_ppm: 300.0, jitter: Duration::ZERO, seed },
+            segment: segment as u32,
+            endpoint: endpoint(segment),
+            listen: host(site, 0).authority(7_000).parse().unwrap(),
+            directory: Directory { hosts, moves: None },
+            panel: self.dir.path().join(format!("{site}-panel")),
+            ports: members(segment).map(attached).collect(),
+            peers: (0..self.segments).filter(|&it| it != segment).map(peer).collect(),
+        };
+        let open = |port: &Attached| NodeSide::open(&port.path, &port.layout).unwrap();
+        let nodes = config.ports.iter().map(open).collect();
+        let schedule = Schedule::new(config.clock, self.now_ns);
+        self.sites.push(Site { config, nodes, medium: None, schedule, refresh_ns: self.now_ns });
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.segments * self.per_segment
+    }
+
+    /// Cell k of either direction is shared with node k.
+    fn layout(&self, node: usize) -> Layout {
+        let cell = |from: usize, to: usize, other| Cell {
+            id: (from * self.nodes() + to) as u32,
+            peer: Some(id(other)),
+            bytes: 1_128,
+        };
+        Layout {
+            outgoing: (0..self.nodes()).map(|to| cell(node, to, to)).collect(),
+            incoming: (0..self.nodes()).map(|from| cell(from, node, from)).collect(),
+        }
+    }
+
+    /// A node on its segment's first machine.
+    pub fn node(&mut self, node: usize) -> &mut NodeSide {
+        &mut self.sites[node / self.per_segment].nodes[node % self.per_segment]
+    }
+
+    pub fn restart(&mut self, site: usize) {
+        let site = &mut self.sites[site];
+        site.medium = None;
+        site.medium = Some(Medium::open(&site.config, self.rng.random()).unwrap());
+    }
+
+    pub fn counts(&mut self, site: usize) -> Counts {
+        self.run(60 * MS);
+        self.sites[site].report().counts
+    }
+
+    /// Every node shows every node `length` bytes of `value`.
+    pub fn write_all(&mut self, value: u8, length: usize) {
+        for (from, to) in self.pairs() {
+            self.node(from).write(to, &vec![value; length]);
+        }
+    }
+
+    pub fn pairs(&self) -> impl Iterator<Item = (usize, usize)> + use<> {
+        let nodes = self.nodes();
+        (0..nodes * nodes).map(move |pair| (pair / nodes, pair % nodes))
+    }
+
+    /// The first byte that `to` samples of `from`; 0 if none.
+    pub fn seen(&mut self, from: usize, to: usize) -> u8 {
+        first_byte(self.node(to), from)
+    }
+
+    pub fn all_see(&mut self, value: u8) -> bool {
+        self.pairs().all(|(from, to)| self.seen(from, to) == value)
+    }
+
+    /// Runs until everyone samples `value` from everyone, and fails if that takes too long.
+    #[track_caller]
+    pub fn expect_all(&mut self, value: u8, within_ms: u64) {
+        let arrived = (0..within_ms).any(|_| {
+            self.run(MS);
+            self.all_see(value)
+        });
+        assert!(arrived, "{value} did not arrive everywhere within {within_ms} ms");
+    }
+
+    pub fn run(&mut self, duration_ns: u64) {
+        let end_ns = self.now_ns + duration_ns;
+        loop {
+            let sites = self.sites.iter().map(|site| site.refresh_ns).zip(0..);
+            let (refresh_ns, site) = sites.min().unwrap();
+            let arrival_ns = self.in_flight.first_key_value().map_or(u64::MAX, |(key, _)| key.0);
+            self.now_ns = refresh_ns.min(arrival_ns).min(end_ns);
+            if self.now_ns == arrival_ns {
+                let (_, (to, datagram)) = self.in_flight.pop_first().unwrap();
+                self.inject(to, &datagram);
+            } else if self.now_ns == refresh_ns {
+                self.refresh(site);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn refresh(&mut self, site: usize) {
+        let (site, mut sent) = (&mut self.sites[site], Vec::new());
+        site.refresh_ns = site.schedule.next_ns(self.now_ns);
+        let mut wire = |to, datagram: &[u8]| sent.push((to, datagram.to_vec()));
+        site.medium.take_if(|medium| medium.refresh(self.now_ns, &mut wire).is_err());
+        self.send(sent);
+    }
+
+    /// Hands a datagram to whoever listens at `to`, at once.
+    pub fn inject(&mut self, to: SocketAddr, datagram: &[u8]) {
+        let mut sent = Vec::new();
+        let site = self.sites.iter_mut().find(|site| site.config.listen == to);
+        if let Some(medium) = site.and_then(|site| site.medium.as_mut()) {
+            medium
+                .receive(self.now_ns, datagram, &mut |to, it: &[u8]| sent.push((to, it.to_vec())));
+        }
+        self.send(sent);
+    }
+
+    fn send(&mut self, sent: Vec<(SocketAddr, Vec<u8>)>) {
+        let Conditions { delay_ns, jitter_ns, loss, bursts, duplication, buffer } = self.conditions;
+        self.recording.iter_mut().for_each(|all| all.extend(sent.iter().cloned()));
+        let mut fates = BTreeMap::new();
+        for (order, packet) in (0..).zip(sent).take(buffer.unwrap_or(usize::MAX)) {
+            assert!(packet.1.len() <= MAX_DATAGRAM);
+            for _ in 0..=u8::from(self.rng.random_bool(duplication)) {
+                let at_ns = self.now_ns + delay_ns + order + self.rng.random_range(0..=jitter_ns);
+                let lost = self.rng.random_bool(loss);
+                if !if bursts { *fates.entry(packet.0).or_insert(lost) } else { lost } {
+                    self.in_flight.insert((at_ns, self.rng.random()), packet.clone());
+                }
+            }
+        }
+    }
+}
+
+fn id(node: usize) -> NodeId {
+    NodeId::Controller(node as u32)
+}
+
+pub fn first_byte(node: &mut NodeSide, cell: usize) -> u8 {
+    let mut byte = [0];
+    node.read(cell, &mut byte);
+    byte[0]
+}
