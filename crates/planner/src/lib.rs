@@ -8,6 +8,7 @@ mod grouping;
 pub mod netlist;
 mod options;
 mod placement;
+pub mod predict;
 mod ride;
 pub mod stages;
 mod windows;

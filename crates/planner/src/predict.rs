@@ -1,0 +1,248 @@
+//! The rate of each region, from a seeded simulation of firing times. No value is computed.
+//!
+//! A marked graph needs no event queue: tick `k` of a stage fires at its controller's first
+//! trigger after the rows that it reads, the acknowledgements that give it room, and its pace. So
+//! the cost is ticks times channels, however slowly the model runs.
+
+use crate::stages::{StageGraph, StageId};
+use crate::{Conditions, Options};
+use std::ops::RangeInclusive;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Steps for a report, where a step is one stage or one end of a channel at one tick.
+pub const THOROUGH: usize = 120_000_000;
+
+const TICKS: RangeInclusive<usize> = 300..=2_000;
+const DRAWS: RangeInclusive<usize> = 1..=16;
+/// From a trigger, or a medium's refresh, until what it writes can be read.
+const HANDLING_MS: f64 = 0.15;
+/// A recorder's wait for its own clock and its fsync: mostly the least, now and then the most.
+const RECORDER_MS: RangeInclusive<f64> = 2.0..=10.0;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Prediction {
+    /// The slowest stream's rate, as a mean over draws of the clocks.
+    pub hertz: f64,
+    /// The lowest and highest of the draws. They differ where a few phases decide the rate.
+    pub range: (f64, f64),
+    /// The mean rate of each region's slowest stage, numbered as in [`StageGraph::regions`].
+    pub regions: Vec<f64>,
+}
+
+/// Simulates about `steps` steps of a graph whose windows are set.
+pub fn rates(stages: &StageGraph, options: &Options, steps: usize) -> Prediction {
+    let network = Network::new(stages);
+    let per_tick = network.firers.len() + network.waits.len() + 1;
+    let ticks = (steps / per_tick).clamp(*TICKS.start(), *TICKS.end());
+    let draws = (steps / per_tick / ticks).clamp(*DRAWS.start(), *DRAWS.end());
+
+    let regions = stages.regions();
+    let mut prediction =
+        Prediction { hertz: 0.0, range: (f64::MAX, 0.0), regions: vec![0.0; regions.count] };
+    for seed in 0..draws as u64 {
+        let mut in_region = vec![f64::MAX; regions.count];
+        let mut slowest = None::<f64>;
+        for (firer, hertz) in network.firers.iter().zip(network.run(options, ticks, seed)) {
+            let region = &mut in_region[regions.of_stage[firer.stage as usize]];
+            *region = region.min(hertz);
+            if !stages.streams(firer.stage).is_empty() {
+                slowest = Some(slowest.map_or(hertz, |slowest| slowest.min(hertz)));
+            }
+        }
+        let slowest = slowest.unwrap_or(crate::TICK_HZ);
+        prediction.hertz += slowest / draws as f64;
+        prediction.range = (prediction.range.0.min(slowest), prediction.range.1.max(slowest));
+        for (mean, hertz) in prediction.regions.iter_mut().zip(in_region) {
+            *mean += hertz / draws as f64;
+        }
+    }
+    prediction
+}
+
+/// A stage's latest firings, in a part of one long array.
+#[derive(Clone, Copy, Default)]
+struct Ring {
+    first: u32,
+    mask: u32,
+}
+
+impl Ring {
+    /// Ticks before 0 wrap round to slots that are still unwritten, and so hold nothing back.
+    fn slot(self, tick: u32) -> usize {
+        (self.first + (tick & self.mask)) as usize
+    }
+}
+
+/// Tick `k` waits for tick `k - back` of the stage with this ring.
+#[derive(Clone, Copy)]
+struct Wait {
+    ring: Ring,
+    back: u32,
+}
+
+struct Firer {
+    stage: StageId,
+    controller: u32,
+    is_sensor: bool,
+    ring: Ring,
+    /// How many of `Network::waits` are its own: those on its controller, then the others.
+    waits: [usize; 2],
+}
+
+struct Network {
+    /// In same-tick order.
+    firers: Vec<Firer>,
+    waits: Vec<Wait>,
+    slots: usize,
+    controllers: u32,
+}
+
+impl Network {
+    fn new(stages: &StageGraph) -> Self {
+        let mut awaited = vec![Vec::new(); stages.stages.len()];
+        let mut furthest_back = vec![0; stages.stages.len()];
+        for (channel, to) in stages.channels() {
+            let room = channel.window - channel.delay;
+            for (waiter, other, back) in
+                [(to, channel.from, channel.delay), (channel.from, to, room)]
+            {
+                awaited[waiter as usize].push((other, back));
+                furthest_back[other as usize] = back.max(furthest_back[other as usize]);
+            }
+        }
+        let mut slots = 0;
+        let ring = |back: u32| {
+            let ring = Ring { first: slots, mask: (back + 1).next_power_of_two() - 1 };
+            slots += ring.mask + 1;
+            ring
+        };
+        let rings: Vec<Ring> = furthest_back.into_iter().map(ring).collect();
+        let mut waits = Vec::new();
+        let firer = |stage: StageId| Firer {
+            stage,
+            controller: stages.stage(stage).controller,
+            is_sensor: stages.is_sensor(stage),
+            ring: rings[stage as usize],
+            waits: [false, true].map(|remote| {
+                let before = waits.len();
+                let own = awaited[stage as usize].iter();
+                let own = own.filter(|&&(other, _)| stages.is_hop(stage, other) == remote);
+                waits.extend(own.map(|&(other, back)| Wait { ring: rings[other as usize], back }));
+                waits.len() - before
+            }),
+        };
+        let firers = stages.same_tick_order().into_iter().map(firer).collect();
+        Self { firers, waits, slots: slots as usize, controllers: stages.controllers }
+    }
+
+    /// Each firer's rate. It compares the mean times of two long runs of ticks, which evens out
+    /// the bursts of a ring whose delays have bunched up.
+    fn run(&self, options: &Options, ticks: usize, seed: u64) -> Vec<f64> {
+        let conditions = &options.conditions;
+        let clock = |controller| Clock::new(conditions, seed << 32 | u64::from(controller));
+        let mut clocks: Vec<Clock> = (0..self.controllers).map(clock).collect();
+        let per_tick = f64::from(conditions.triggers_per_tick);
+        let banked = f64::from(options.bank.saturating_sub(1)) * per_tick;
+        // For each firing, its trigger's number and the time when other controllers can see it.
+        let mut history = [vec![0.0; self.slots], vec![0.0; self.slots]];
+        let mut earned_at = vec![0.0; self.firers.len()];
+        let mut elapsed = vec![0.0; self.firers.len()];
+        let (warm_up, half) = (ticks as u32 / 5, ticks as u32 * 2 / 5);
+        for tick in 0..warm_up + 2 * half {
+            let sign = tick.checked_sub(warm_up).map_or(0.0, |t| if t < half { -1.0 } else { 1.0 });
+            let mut waits = self.waits.as_slice();
+            for ((firer, earned_at), elapsed) in
+                self.firers.iter().zip(&mut earned_at).zip(&mut elapsed)
+            {
+                let [trigger, time] = [0, 1].map(|side| {
+                    let own = waits.split_off(..firer.waits[side]).expect("counted with the waits");
+                    let at =
+                        |wait: &Wait| history[side][wait.ring.slot(tick.wrapping_sub(wait.back))];
+                    own.iter().map(at).fold(0.0, later)
+                });
+                let clock = &mut clocks[firer.controller as usize];
+                let mut fired = clock.first_after(later(trigger, *earned_at), time);
+                *earned_at = later(*earned_at, fired.number - banked) + per_tick;
+                if firer.is_sensor {
+                    fired = clock.first_after(fired.number + 1.0, fired.committed);
+                }
+                let slot = firer.ring.slot(tick);
+                (history[0][slot], history[1][slot]) = (fired.number, fired.seen);
+                *elapsed += sign * fired.time;
+            }
+        }
+        elapsed.iter().map(|elapsed| 1e3 * f64::from(half).powi(2) / elapsed).collect()
+    }
+}
+
+/// `f64::max` without its care for NaN.
+fn later(a: f64, b: f64) -> f64 {
+    if a > b { a } else { b }
+}
+
+/// One trigger, with times in milliseconds.
+#[derive(Clone, Copy)]
+struct Trigger {
+    number: f64,
+    time: f64,
+    /// When other controllers can see what it wrote.
+    seen: f64,
+    /// When the receipts for what it latched are back.
+    committed: f64,
+}
+
+/// A controller's crystal, and that of its medium.
+struct Clock<'a> {
+    conditions: &'a Conditions,
+    seed: u64,
+    period: f64,
+    phase: f64,
+    medium_period: f64,
+    medium_phase: f64,
+    /// The stages of a controller mostly ask for the same few triggers.
+    recent: [Option<Trigger>; 8],
+}
+
+impl<'a> Clock<'a> {
+    fn new(conditions: &'a Conditions, seed: u64) -> Self {
+        let [drift, phase, medium_drift, medium_phase] = draws(seed, u64::MAX);
+        let drifted =
+            |ms: f64, draw: f64| ms / (1.0 + conditions.drift_ppm * 1e-6 * (2.0 * draw - 1.0));
+        let period = drifted(conditions.trigger_ms(), drift);
+        let medium_period = drifted(conditions.medium_ms, medium_drift);
+        let (phase, medium_phase) = (phase * period, medium_phase * medium_period);
+        Self { conditions, seed, period, phase, medium_period, medium_phase, recent: [None; 8] }
+    }
+
+    /// The first trigger from number `least` on that is not before `time`.
+    fn first_after(&mut self, least: f64, time: f64) -> Trigger {
+        let mut trigger = self.trigger(least);
+        while trigger.time < time {
+            let earliest = (time - self.phase - self.conditions.jitter_ms) / self.period;
+            trigger = self.trigger(later(trigger.number, f64::from(earliest as i32)) + 1.0);
+        }
+        trigger
+    }
+
+    fn trigger(&mut self, number: f64) -> Trigger {
+        let slot = &mut self.recent[number as usize % 8];
+        if let Some(trigger) = slot.filter(|trigger| trigger.number == number) {
+            return trigger;
+        }
+        let &Conditions { jitter_ms, medium_ms, network_ms, .. } = self.conditions;
+        let [jitter, disk, way_back, _] = draws(self.seed, number as u64);
+        let time = self.phase + number * self.period + jitter_ms * (2.0 * jitter - 1.0);
+        let refreshes = ((time + HANDLING_MS - self.medium_phase) / self.medium_period).ceil();
+        let seen = self.medium_phase + refreshes * self.medium_period + HANDLING_MS + network_ms;
+        let recorder =
+            RECORDER_MS.start() + (RECORDER_MS.end() - RECORDER_MS.start()) * disk.powi(8);
+        let committed = seen + recorder + way_back * medium_ms + network_ms;
+        *slot.insert(Trigger { number, time, seen, committed })
+    }
+}
+
+/// Four numbers from 0 to 1, always the same for a seed and an index.
+fn draws(seed: u64, index: u64) -> [f64; 4] {
+    let bits = xxh3_64_with_seed(&index.to_le_bytes(), seed);
+    [0, 16, 32, 48].map(|shift| f64::from((bits >> shift) as u16) / 65_536.0)
+}
