@@ -126,7 +126,9 @@ fn a_writer_killed_at_any_moment_leaves_a_whole_value_and_a_free_lock() {
     let layout = layout(&[1_128]);
     if let Some(path) = std::env::var_os(WRITER_PORT) {
         let mut node = NodeSide::open(Path::new(&path), &layout).unwrap();
-        (1..=u8::MAX).cycle().for_each(|value| node.write(0, &[value; 1_128]));
+        loop {
+            (1..=u8::MAX).for_each(|value| node.write(0, &[value; 1_128]));
+        }
     }
     let (_dir, path) = place();
     let mut medium = MediumSide::open(&path, &layout).unwrap();
