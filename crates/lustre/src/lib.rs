@@ -1,9 +1,20 @@
 //! Lustre text to a checked, typed model.
+//!
+//! ```text
+//! files --syntax--> declarations --check--> Model
+//! ```
+//!
+//! Both passes keep a failure with the declaration or equation that it is in, and it refuses the
+//! model only if the main node turns out to need that part.
 
+mod arithmetic;
+mod check;
 mod diagnostic;
+pub mod limits;
 mod model;
 mod ops;
 mod source;
+mod syntax;
 mod types;
 
 pub use diagnostic::{Diagnostic, Error};
@@ -13,13 +24,31 @@ pub use source::{File, Sources, Span};
 pub use types::Type;
 
 use std::path::Path;
+use syntax::files::{Disk, Origin, Saved};
 
 /// Reads the model at `path`. The main node is `main`, else the one marked `--%MAIN`, else the last.
-pub fn load(path: &Path, _main: Option<&str>) -> Result<Model, Error> {
-    Err(Error(format!("error: cannot parse {} yet", path.display())))
+pub fn load(path: &Path, main: Option<&str>) -> Result<Model, Error> {
+    load_from(path, &mut Disk::default(), main)
 }
 
-/// Like [`load`], for a file named `name` that holds `text`.
-pub fn load_text(name: &str, _text: &str, main: Option<&str>) -> Result<Model, Error> {
-    load(Path::new(name), main)
+/// Like [`load`], for a file named `name` that holds `text` and includes no other.
+pub fn load_text(name: &str, text: &str, main: Option<&str>) -> Result<Model, Error> {
+    load_files(&[(name.to_owned(), text.to_owned())], main)
+}
+
+/// Reads a model again from the name and text of each of its [`Sources::files`], in that order.
+pub fn load_files(files: &[(String, String)], main: Option<&str>) -> Result<Model, Error> {
+    load_from(Path::new(files.first().map_or("", |(name, _)| name)), &mut Saved::new(files), main)
+}
+
+fn load_from(path: &Path, origin: &mut dyn Origin, main: Option<&str>) -> Result<Model, Error> {
+    let mut sources = Sources::default();
+    let checked = syntax::files::read(path, origin, &mut sources)
+        .and_then(|tokens| syntax::parse(tokens, &sources))
+        .map_err(|failure| vec![failure.into_diagnostic()])
+        .and_then(|program| check::check(&program, &sources, main));
+    match checked {
+        Ok((nodes, warnings)) => Ok(Model { nodes, sources, warnings }),
+        Err(errors) => Err(Error::new(&errors, &sources)),
+    }
 }

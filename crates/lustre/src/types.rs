@@ -1,7 +1,7 @@
 //! The types of variables, and how each is laid out as leaves.
 
-use crate::Word;
-use std::sync::Arc;
+use crate::{Num, Word};
+use std::{fmt, sync::Arc};
 use trace::{Column, Kind};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -30,6 +30,8 @@ pub enum Type {
 }
 
 impl Type {
+    pub(crate) const INT: Type = Type::Int { min: i64::MIN, max: i64::MAX };
+
     /// How many leaves a value has.
     pub fn width(&self) -> u32 {
         match self {
@@ -68,6 +70,128 @@ impl Type {
                 .enumerate()
                 .flat_map(|(i, ty)| ty.columns(&format!("{name}.{i}")))
                 .collect(),
+        }
+    }
+
+    /// The types of a record's fields or a tuple's members.
+    pub(crate) fn members(&self) -> impl Iterator<Item = &Type> {
+        let (fields, members): (&[(String, Type)], &[Type]) = match self {
+            Type::Record { fields, .. } => (fields, &[]),
+            Type::Tuple(members) => (&[], members),
+            _ => (&[], &[]),
+        };
+        fields.iter().map(|(_, ty)| ty).chain(members)
+    }
+
+    /// The width if nothing were empty, and the levels of nesting: what it costs to walk the type.
+    pub(crate) fn extent(&self) -> (u64, u32) {
+        let (leaves, levels) = match self {
+            Type::Array { element, length } => {
+                let (leaves, levels) = element.extent();
+                (leaves.saturating_mul((*length).into()).max(leaves), levels)
+            }
+            _ => self
+                .members()
+                .map(Type::extent)
+                .fold((0, 0), |sum, next| (sum.0 + next.0, sum.1.max(next.1))),
+        };
+        (leaves.max(1), levels + 1)
+    }
+
+    /// How arithmetic reads a value of this type, if it is a number.
+    pub(crate) fn num(&self) -> Option<Num> {
+        match self {
+            Type::Int { .. } => Some(Num::Int),
+            Type::Real => Some(Num::Real),
+            Type::Word(word) => Some(Num::Word(*word)),
+            _ => None,
+        }
+    }
+
+    /// Visits the scalar type of each leaf.
+    pub(crate) fn each_leaf(&self, visit: &mut impl FnMut(&Type)) {
+        match self {
+            Type::Array { element, length } => (0..*length).for_each(|_| element.each_leaf(visit)),
+            Type::Record { .. } | Type::Tuple(_) => {
+                self.members().for_each(|member| member.each_leaf(visit))
+            }
+            scalar => visit(scalar),
+        }
+    }
+
+    /// False, 0, the first constructor, or a subrange's bound that is nearest to 0, in each leaf.
+    pub(crate) fn zero(&self) -> Vec<u64> {
+        let mut leaves = Vec::new();
+        self.each_leaf(&mut |leaf| {
+            leaves.push(if let Type::Int { min, max } = *leaf {
+                0.clamp(min, max) as u64
+            } else {
+                0
+            });
+        });
+        leaves
+    }
+
+    /// The narrowest type that has the values of both, if they differ only in their subranges.
+    pub(crate) fn join(&self, other: &Type) -> Option<Type> {
+        match (self, other) {
+            _ if self == other => Some(self.clone()),
+            (Type::Int { min, max }, Type::Int { min: low, max: high }) => {
+                Some(Type::Int { min: *min.min(low), max: *max.max(high) })
+            }
+            (Type::Array { element, length }, Type::Array { element: other, length: same })
+                if length == same =>
+            {
+                Some(Type::Array { element: Arc::new(element.join(other)?), length: *length })
+            }
+            (Type::Record { name, fields }, Type::Record { fields: others, .. })
+                if fields.len() == others.len() =>
+            {
+                let joined = fields.iter().zip(others.iter()).map(|((field, a), (same, b))| {
+                    a.join(b).filter(|_| field == same).map(|ty| (field.clone(), ty))
+                });
+                Some(Type::Record { name: name.clone(), fields: joined.collect::<Option<_>>()? })
+            }
+            (Type::Tuple(members), Type::Tuple(others)) if members.len() == others.len() => members
+                .iter()
+                .zip(others.iter())
+                .map(|(a, b)| a.join(b))
+                .collect::<Option<_>>()
+                .map(Type::Tuple),
+            _ => None,
+        }
+    }
+}
+
+impl From<Num> for Type {
+    fn from(num: Num) -> Type {
+        match num {
+            Num::Int => Type::INT,
+            Num::Real => Type::Real,
+            Num::Word(word) => Type::Word(word),
+        }
+    }
+}
+
+impl fmt::Display for Type {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Type::Bool => f.write_str("bool"),
+            Type::Int { min: i64::MIN, max: i64::MAX } => f.write_str("int"),
+            Type::Int { min: i64::MIN, max } => write!(f, "subrange [*, {max}] of int"),
+            Type::Int { min, max: i64::MAX } => write!(f, "subrange [{min}, *] of int"),
+            Type::Int { min, max } => write!(f, "subrange [{min}, {max}] of int"),
+            Type::Word(Word { signed, bits }) => {
+                write!(f, "{}int<{bits}>", if *signed { 's' } else { 'u' })
+            }
+            Type::Real => f.write_str("real"),
+            Type::Enum { name, .. } | Type::Record { name, .. } => f.write_str(name),
+            Type::Array { element, length } => write!(f, "{element}^{length}"),
+            Type::Tuple(members) => write!(
+                f,
+                "[{}]",
+                members.iter().map(Type::to_string).collect::<Vec<_>>().join(", ")
+            ),
         }
     }
 }

@@ -1,0 +1,180 @@
+//! Builds a node's expressions from typed values, and folds what is constant.
+
+use crate::{Binary, Cause, Expr, ExprId, Form, Span, Type, Unary};
+use std::rc::Rc;
+
+#[derive(Clone)]
+pub struct Value {
+    pub ty: Type,
+    pub leaves: Leaves,
+}
+
+#[derive(Clone)]
+pub enum Leaves {
+    /// A constant. It becomes expressions only when something that is not constant uses it.
+    Known(Rc<[u64]>),
+    Expr(ExprId),
+}
+
+impl Value {
+    pub fn scalar(ty: Type, bits: u64) -> Value {
+        Value { ty, leaves: Leaves::Known([bits].into()) }
+    }
+
+    pub fn known(&self) -> Option<&Rc<[u64]>> {
+        match &self.leaves {
+            Leaves::Known(leaves) => Some(leaves),
+            Leaves::Expr(_) => None,
+        }
+    }
+
+    /// The bits of a constant scalar.
+    pub fn bits(&self) -> Option<u64> {
+        self.known().and_then(|leaves| leaves.first().copied())
+    }
+}
+
+#[derive(Default)]
+pub struct Body {
+    pub exprs: Vec<Expr>,
+    /// Leaves of everything so far, with calls inlined.
+    pub size: u64,
+    /// The longest chain of calls so far.
+    pub call_depth: u32,
+    /// How many memories, `->`s and calls of nodes with either there have been.
+    pub stateful: u32,
+}
+
+impl Body {
+    pub fn next_id(&self) -> ExprId {
+        self.exprs.len() as ExprId
+    }
+
+    fn push(&mut self, form: Form, width: u32, span: Span) -> ExprId {
+        self.size += u64::from(width.max(1));
+        self.stateful += u32::from(matches!(form, Form::Pre { .. } | Form::First));
+        self.exprs.push(Expr { form, width, span });
+        self.next_id() - 1
+    }
+
+    pub fn add(&mut self, form: Form, ty: Type, span: Span) -> Value {
+        Value { leaves: Leaves::Expr(self.push(form, ty.width(), span)), ty }
+    }
+
+    /// The expression that has this value.
+    pub fn id(&mut self, value: &Value, span: Span) -> ExprId {
+        match &value.leaves {
+            Leaves::Expr(id) => *id,
+            Leaves::Known(leaves) if leaves.len() == 1 => {
+                self.push(Form::Const(leaves[0]), 1, span)
+            }
+            Leaves::Known(leaves) => {
+                let members =
+                    leaves.iter().map(|&bits| self.push(Form::Const(bits), 1, span)).collect();
+                self.push(Form::Concat(members), leaves.len() as u32, span)
+            }
+        }
+    }
+
+    /// The expression that has the leaves of these values, one after another.
+    pub fn id_of_all(&mut self, values: &[Value], span: Span) -> ExprId {
+        if let [only] = values {
+            return self.id(only, span);
+        }
+        let members: Vec<_> = values.iter().map(|value| self.id(value, span)).collect();
+        let width =
+            members.iter().map(|&id| self.exprs[id as usize].width).fold(0, u32::saturating_add);
+        self.push(Form::Concat(members), width, span)
+    }
+
+    fn folded(&mut self, result: Result<u64, Cause>, ty: Type, span: Span) -> Value {
+        match result {
+            Ok(bits) => Value::scalar(ty, bits),
+            Err(cause) => self.add(Form::Undefined(cause), ty, span),
+        }
+    }
+
+    pub fn unary(&mut self, op: Unary, a: &Value, ty: Type, span: Span) -> Value {
+        if let Some(a) = a.bits() {
+            return self.folded(op.apply(a), ty, span);
+        }
+        let form = Form::Unary(op, self.id(a, span));
+        self.add(form, ty, span)
+    }
+
+    pub fn binary(&mut self, op: Binary, a: &Value, b: &Value, ty: Type, span: Span) -> Value {
+        if let (Some(a), Some(b)) = (a.bits(), b.bits()) {
+            return self.folded(op.apply(a, b), ty, span);
+        }
+        let form = Form::Binary(op, self.id(a, span), self.id(b, span));
+        self.add(form, ty, span)
+    }
+
+    pub fn choose(
+        &mut self,
+        condition: &Value,
+        then: &Value,
+        otherwise: &Value,
+        ty: Type,
+        span: Span,
+    ) -> Value {
+        if let Some(bits) = condition.bits() {
+            return Value { ty, leaves: if bits == 1 { then } else { otherwise }.leaves.clone() };
+        }
+        let [condition, then, otherwise] =
+            [condition, then, otherwise].map(|value| self.id(value, span));
+        self.add(Form::If { condition, then, otherwise }, ty, span)
+    }
+
+    pub fn pre(&mut self, value: &Value, span: Span) -> Value {
+        let form = Form::Pre { of: self.id(value, span), initial: value.ty.zero() };
+        self.add(form, value.ty.clone(), span)
+    }
+
+    pub fn first(&mut self, span: Span) -> Value {
+        self.add(Form::First, Type::Bool, span)
+    }
+
+    /// `held = if clock then value else (default -> pre held)`.
+    pub fn hold(&mut self, clock: &Value, value: &Value, default: &Value, span: Span) -> Value {
+        let ty = &value.ty;
+        let memory = self.next_id();
+        let previous = self.add(Form::Pre { of: memory, initial: ty.zero() }, ty.clone(), span);
+        let first = self.first(span);
+        let idle = self.choose(&first, default, &previous, ty.clone(), span);
+        let held = self.choose(clock, value, &idle, ty.clone(), span);
+        self.exprs[memory as usize].form =
+            Form::Pre { of: self.id(&held, span), initial: ty.zero() };
+        held
+    }
+
+    /// A value of type `ty` with the leaves of `members`.
+    pub fn concat(&mut self, members: &[Value], ty: Type, span: Span) -> Value {
+        if members.iter().all(|member| member.known().is_some()) {
+            let leaves =
+                members.iter().filter_map(Value::known).flat_map(|leaves| leaves.iter().copied());
+            return Value { ty, leaves: Leaves::Known(leaves.collect()) };
+        }
+        Value { ty, leaves: Leaves::Expr(self.id_of_all(members, span)) }
+    }
+
+    /// The value of type `ty` that starts at leaf `offset` of `of`.
+    pub fn part(&mut self, of: &Value, offset: u32, ty: Type, span: Span) -> Value {
+        match &of.leaves {
+            Leaves::Known(leaves) => Value {
+                leaves: Leaves::Known(leaves[offset as usize..][..ty.width() as usize].into()),
+                ty,
+            },
+            Leaves::Expr(of) => self.add(Form::Part { of: *of, offset }, ty, span),
+        }
+    }
+
+    /// `of`, with the leaves from `offset` replaced by those of `value`.
+    pub fn splice(&mut self, of: &Value, offset: u32, value: Value, ty: Type, span: Span) -> Value {
+        let end = offset + value.ty.width();
+        let row = |length| Type::Array { element: Type::Bool.into(), length };
+        let before = self.part(of, 0, row(offset), span);
+        let after = self.part(of, end, row(ty.width() - end), span);
+        self.concat(&[before, value, after], ty, span)
+    }
+}

@@ -1,0 +1,207 @@
+//! Arrays, records and tuples: making them, reading a part, and replacing one.
+
+use super::Checker;
+use super::body::Value;
+use super::names::unknown;
+use super::types::{agree, bounded, distinct};
+use crate::diagnostic::{Failure, Result};
+use crate::syntax::tree::{Id, Kind, Name, Selector};
+use crate::{Cause, Form, Num, Span, Type};
+use rustc_hash::FxHashMap;
+
+/// A part of a composite value.
+pub struct Place {
+    ty: Type,
+    at: Position,
+}
+
+enum Position {
+    Offset(u32),
+    Computed { index: Value, length: u32 },
+    OutOfBounds,
+}
+
+impl<'a> Checker<'a> {
+    /// A composite value, whose leaves count as work even if they are all constant.
+    pub(super) fn compose(&mut self, members: &[Value], ty: Type, span: Span) -> Result<Value> {
+        self.spend(ty.width().into(), span)?;
+        let ty = bounded(ty, span)?;
+        Ok(self.body.concat(members, ty, span))
+    }
+
+    pub(super) fn tuple(&mut self, members: &[Id], span: Span) -> Result<Value> {
+        let members = self.all_values(members)?;
+        self.compose(
+            &members,
+            Type::Tuple(members.iter().map(|member| member.ty.clone()).collect()),
+            span,
+        )
+    }
+
+    pub(super) fn array(&mut self, ids: &[Id], span: Span) -> Result<Value> {
+        let mut elements = Vec::with_capacity(ids.len());
+        let mut common: Option<Type> = None;
+        for &id in ids {
+            for element in self.values(id)? {
+                common = Some(agree(
+                    common.as_ref().unwrap_or(&element.ty),
+                    &element.ty,
+                    self.tree(id).span,
+                )?);
+                elements.push(element);
+            }
+        }
+        let element =
+            common.ok_or_else(|| Failure::invalid(span, "an array needs at least one element"))?;
+        self.compose(
+            &elements,
+            Type::Array { element: element.into(), length: elements.len() as u32 },
+            span,
+        )
+    }
+
+    pub(super) fn repeat(&mut self, element: Id, length: Id, span: Span) -> Result<Value> {
+        let element = self.value(element)?;
+        let ty = self.array_of(element.ty.clone(), length)?;
+        let copies = ty.width().checked_div(element.ty.width()).unwrap_or_default();
+        self.compose(&vec![element; copies as usize], ty, span)
+    }
+
+    pub(super) fn record(
+        &mut self,
+        name: Name<'a>,
+        given: &'a [(Name<'a>, Id)],
+        span: Span,
+    ) -> Result<Value> {
+        let ty = self.named_type(name)?;
+        let Type::Record { fields, .. } = &ty else {
+            return Err(Failure::invalid(
+                name.span,
+                format!("`{}` is not a record type", name.text),
+            ));
+        };
+        distinct(given.iter().map(|(field, _)| field))?;
+        let mut unused: FxHashMap<_, _> =
+            given.iter().map(|(field, value)| (field.text, *value)).collect();
+        let ids: Vec<_> = fields.iter().map(|(field, _)| unused.remove(field.as_str())).collect();
+        if let Some((stray, _)) = given.iter().find(|(field, _)| unused.contains_key(field.text)) {
+            return Err(unknown("field", *stray, fields.iter().map(|(field, _)| field.as_str())));
+        }
+        let members = fields.iter().zip(ids).map(|((field, ty), id)| {
+            self.value_of(
+                id.ok_or_else(|| Failure::invalid(span, format!("field `{field}` has no value")))?,
+                ty,
+            )
+        });
+        let members = members.collect::<Result<Vec<_>>>()?;
+        self.compose(&members, ty, span)
+    }
+
+    /// The part of `of` that a selector names. Only an update may name a field as `r[f := v]`.
+    pub(super) fn place(
+        &mut self,
+        of: &Value,
+        selector: Selector<'a>,
+        is_update: bool,
+        span: Span,
+    ) -> Result<Place> {
+        let field = match selector {
+            Selector::Field(name) => Some(name),
+            Selector::Index(id) => match self.tree(id).kind {
+                Kind::Name(text) if is_update && matches!(of.ty, Type::Record { .. }) => {
+                    Some(Name { text, span: self.tree(id).span })
+                }
+                _ => None,
+            },
+        };
+        let position = match (&of.ty, field, selector) {
+            (Type::Record { fields, .. }, Some(name), _) => {
+                let names = fields.iter().map(|(field, _)| field.as_str());
+                names
+                    .clone()
+                    .position(|field| field == name.text)
+                    .ok_or_else(|| unknown("field", name, names))?
+            }
+            (Type::Tuple(members), None, Selector::Index(index)) => {
+                let position = self.known_int(index, "a tuple's index")?;
+                let within =
+                    usize::try_from(position).ok().filter(|&position| position < members.len());
+                within.ok_or_else(|| {
+                    Failure::invalid(span, format!("`{}` has no member {position}", of.ty))
+                })?
+            }
+            (Type::Array { element, length }, None, Selector::Index(index)) => {
+                let index = self.value(index).and_then(|value| match value.ty {
+                    Type::Word(_) => self.cast(&value, Num::Int, span),
+                    _ => agree(&Type::INT, &value.ty, self.tree(index).span).map(|_| value),
+                })?;
+                self.spend(element.width().into(), span)?;
+                let at = match index.bits() {
+                    Some(bits) if bits < u64::from(*length) => {
+                        Position::Offset(bits as u32 * element.width())
+                    }
+                    None if *length > 0 => Position::Computed { index, length: *length },
+                    _ => Position::OutOfBounds,
+                };
+                return Ok(Place { ty: Type::clone(element), at });
+            }
+            (ty, Some(name), _) => {
+                return Err(Failure::invalid(
+                    name.span,
+                    format!("`{ty}` has no field `{}`", name.text),
+                ));
+            }
+            (ty, ..) => return Err(Failure::invalid(span, format!("`{ty}` is not an array"))),
+        };
+        let offset = of.ty.members().take(position).map(Type::width).sum();
+        let ty = of.ty.members().nth(position).cloned().expect("the position is a member's");
+        self.spend(ty.width().into(), span)?;
+        Ok(Place { ty, at: Position::Offset(offset) })
+    }
+
+    pub(super) fn select(&mut self, of: &Value, place: &Place, span: Span) -> Value {
+        let form = match &place.at {
+            Position::Offset(offset) => return self.body.part(of, *offset, place.ty.clone(), span),
+            Position::OutOfBounds => Form::Undefined(Cause::BadIndex),
+            Position::Computed { index, length } => {
+                self.body.size += u64::from(of.ty.width());
+                Form::Index {
+                    array: self.body.id(of, span),
+                    length: *length,
+                    index: self.body.id(index, span),
+                }
+            }
+        };
+        self.body.add(form, place.ty.clone(), span)
+    }
+
+    /// `of`, with the part at the end of `path` replaced.
+    pub(super) fn update(
+        &mut self,
+        of: &Value,
+        path: &[Selector<'a>],
+        new: Id,
+        span: Span,
+    ) -> Result<Value> {
+        let place = self.place(of, path[0], true, span)?;
+        let value = if path.len() == 1 {
+            self.value_of(new, &place.ty)?
+        } else {
+            let part = self.select(of, &place, span);
+            self.deeper(span, |checker| checker.update(&part, &path[1..], new, span))?
+        };
+        self.spend(of.ty.width().into(), span)?;
+        let form = match &place.at {
+            Position::Offset(offset) => {
+                return Ok(self.body.splice(of, *offset, value, of.ty.clone(), span));
+            }
+            Position::OutOfBounds => Form::Undefined(Cause::BadIndex),
+            Position::Computed { index, length } => {
+                let [array, index, value] =
+                    [of, index, &value].map(|value| self.body.id(value, span));
+                Form::Update { array, length: *length, index, value }
+            }
+        };
+        Ok(self.body.add(form, of.ty.clone(), span))
+    }
+}

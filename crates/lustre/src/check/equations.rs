@@ -1,0 +1,375 @@
+//! A node's equations, `if` blocks and assertions.
+//!
+//! An equation that fails leaves its targets undefined, and checking goes on. A mistake refuses
+//! the model in the end; something unsupported does so only if an output depends on the equation.
+
+use super::Checker;
+use super::body::Value;
+use super::expressions::count;
+use super::names::{Local, unknown};
+use super::types::agree;
+use crate::diagnostic::{Failure, Result};
+use crate::syntax::tree::{self, Id, Item, Name};
+use crate::{Assert, Cause, Diagnostic, Equation, Expr, Form, Span, Type, Var, VarId};
+use rustc_hash::FxHashMap;
+use std::ops::Range;
+
+/// What becomes one equation of the model.
+pub enum Definition<'a> {
+    Equation(&'a tree::Equation<'a>),
+    /// One variable of an `if` block.
+    Branching(Name<'a>, Branch<'a>),
+}
+
+/// How some items of an `if` block define one variable.
+pub enum Branch<'a> {
+    /// As the target at this position.
+    Equation(&'a tree::Equation<'a>, usize),
+    /// By each arm of a block, where an arm with no condition is the `else`.
+    Block { arms: Vec<(Option<Id>, Branch<'a>)>, is_complete: bool, span: Span },
+}
+
+impl<'a> Definition<'a> {
+    pub fn targets(&self) -> Vec<Name<'a>> {
+        match self {
+            Definition::Equation(equation) => {
+                equation.targets.iter().map(|target| target.name).collect()
+            }
+            Definition::Branching(name, _) => vec![*name],
+        }
+    }
+}
+
+/// A node's parts so far.
+#[derive(Default)]
+pub struct Draft<'a> {
+    pub vars: Vec<Var>,
+    pub equations: Vec<Equation>,
+    pub asserts: Vec<Assert>,
+    written_asserts: Vec<(Id, Span)>,
+    pub input_count: usize,
+    /// For each variable, its equation and its name there.
+    defined: FxHashMap<VarId, (usize, Name<'a>)>,
+    /// Why an equation has no value.
+    failures: FxHashMap<usize, Failure>,
+}
+
+impl Draft<'_> {
+    /// The failure of an equation that one of these variables depends on, at any tick.
+    pub fn needed_failure(&self, vars: Range<usize>, exprs: &[Expr]) -> Option<Failure> {
+        if self.failures.is_empty() {
+            return None;
+        }
+        let mut is_seen = vec![false; self.equations.len()];
+        let mut pending: Vec<_> = vars.rev().map(|var| var as VarId).collect();
+        while let Some(var) = pending.pop() {
+            let Some(&(equation, _)) = self.defined.get(&var) else { continue };
+            if let Some(failure) = self.failures.get(&equation) {
+                return Some(failure.clone());
+            }
+            if !std::mem::replace(&mut is_seen[equation], true) {
+                let forms =
+                    self.equations[equation].exprs.clone().map(|id| &exprs[id as usize].form);
+                pending.extend(
+                    forms.filter_map(
+                        |form| if let Form::Var(var) = form { Some(*var) } else { None },
+                    ),
+                );
+            }
+        }
+        None
+    }
+}
+
+fn defined_twice(name: Name, first: Name) -> Diagnostic {
+    Diagnostic::at(name.span, format!("`{}` is defined twice", name.text))
+        .label(first.span, "also defined here")
+}
+
+impl<'a> Checker<'a> {
+    /// Lets checking go on after a failure, if it can, and gives what later uses should fail with.
+    pub(super) fn survive(&mut self, failure: Failure) -> Result<Failure> {
+        match failure {
+            Failure::TooLarge(_) => Err(failure),
+            Failure::Unsupported(_) => Ok(failure),
+            Failure::Invalid(error) => {
+                self.report(Diagnostic::clone(&error)).map(|()| Failure::Unsupported(error))
+            }
+        }
+    }
+
+    /// Sorts a body into definitions and assertions.
+    pub(super) fn definitions(
+        &mut self,
+        body: &'a [Item<'a>],
+        draft: &mut Draft<'a>,
+    ) -> Result<Vec<Definition<'a>>> {
+        let mut definitions = Vec::new();
+        for item in body {
+            match item {
+                Item::Equation(equation) => definitions.push(Definition::Equation(equation)),
+                Item::Assert(holds, span) => draft.written_asserts.push((*holds, *span)),
+                Item::If { span, .. } => {
+                    let branches = self.branches(std::slice::from_ref(item), *span)?;
+                    definitions.extend(
+                        branches
+                            .into_iter()
+                            .map(|(name, branch)| Definition::Branching(name, branch)),
+                    );
+                }
+            }
+        }
+        Ok(definitions)
+    }
+
+    /// How these items of an `if` block define each variable, in the order of first mention.
+    fn branches(
+        &mut self,
+        items: &'a [Item<'a>],
+        span: Span,
+    ) -> Result<Vec<(Name<'a>, Branch<'a>)>> {
+        let mut found = Vec::new();
+        for item in items {
+            match item {
+                Item::Assert(_, span) => {
+                    return Err(Failure::unsupported(*span, "`assert` in an `if` block"));
+                }
+                Item::Equation(equation) => {
+                    let targets = equation
+                        .targets
+                        .iter()
+                        .enumerate()
+                        .filter(|(_, target)| target.name.text != "_");
+                    found.extend(targets.map(|(position, target)| {
+                        (target.name, Branch::Equation(equation, position))
+                    }));
+                }
+                Item::If { arms, otherwise, span } => {
+                    let mut positions = FxHashMap::default();
+                    let mut variables: Vec<(Name<'a>, Vec<_>)> = Vec::new();
+                    for (condition, items) in arms
+                        .iter()
+                        .map(|(condition, items)| (Some(*condition), items))
+                        .chain([(None, otherwise)])
+                    {
+                        for (name, branch) in
+                            self.deeper(*span, |checker| checker.branches(items, *span))?
+                        {
+                            let position = *positions.entry(name.text).or_insert(variables.len());
+                            if position == variables.len() {
+                                variables.push((name, Vec::new()));
+                            }
+                            variables[position].1.push((condition, branch));
+                        }
+                    }
+                    let block = |own: Vec<_>| Branch::Block {
+                        is_complete: own.len() == arms.len() + 1,
+                        arms: own,
+                        span: *span,
+                    };
+                    found.extend(variables.into_iter().map(|(name, own)| (name, block(own))));
+                }
+            }
+        }
+        self.spend(found.len() as u64, span)?;
+        let mut seen = FxHashMap::default();
+        for (name, _) in &found {
+            if let Some(first) = seen.insert(name.text, *name) {
+                return Err(defined_twice(*name, first).into());
+            }
+        }
+        Ok(found)
+    }
+
+    pub(super) fn define(
+        &mut self,
+        definition: &Definition<'a>,
+        draft: &mut Draft<'a>,
+    ) -> Result<()> {
+        let names = definition.targets();
+        let mut targets = Vec::new();
+        let mut is_kept = Vec::new();
+        for name in &names {
+            let var =
+                self.target(*name, draft).or_else(|failure| self.survive(failure).map(|_| None))?;
+            is_kept.push(var.is_some());
+            targets.extend(var);
+        }
+        let start = self.body.next_id();
+        let (values, span) = match definition {
+            Definition::Equation(equation) => (self.equation(equation), equation.span),
+            Definition::Branching(name, branch) => {
+                (self.branching(*name, branch).map(|value| vec![value]), name.span)
+            }
+        };
+        let values: Vec<_> = match values {
+            Ok(values) => values
+                .into_iter()
+                .zip(is_kept)
+                .filter_map(|(value, is_kept)| is_kept.then_some(value))
+                .collect(),
+            Err(failure) => {
+                let failure = self.survive(failure)?;
+                self.body.exprs.truncate(start as usize);
+                if !targets.is_empty() {
+                    draft.failures.insert(draft.equations.len(), failure);
+                }
+                let types = targets.iter().map(|&var| draft.vars[var as usize].ty.clone());
+                types
+                    .map(|ty| self.body.add(Form::Undefined(Cause::Unsupported), ty, span))
+                    .collect()
+            }
+        };
+        // With no targets it is no block, but the assertions of its calls still count.
+        if !targets.is_empty() {
+            let value = self.body.id_of_all(&values, span);
+            draft.equations.push(Equation {
+                targets,
+                value,
+                exprs: start..self.body.next_id(),
+                span,
+            });
+        }
+        self.spend(0, span)
+    }
+
+    /// Claims a variable for the next equation. There is none for `_`, or for one that cannot be used.
+    fn target(&mut self, name: Name<'a>, draft: &mut Draft<'a>) -> Result<Option<VarId>> {
+        match self.scope.locals.get(name.text) {
+            Some(&Local::Var(var, _)) if var as usize >= draft.input_count => {
+                match draft.defined.get(&var) {
+                    Some((_, first)) => Err(defined_twice(name, *first).into()),
+                    None => {
+                        draft.defined.insert(var, (draft.equations.len(), name));
+                        Ok(Some(var))
+                    }
+                }
+            }
+            Some(Local::Unusable(_)) => Ok(None),
+            Some(_) => Err(Failure::invalid(
+                name.span,
+                format!("`{}` is an input or a constant, so it cannot have an equation", name.text),
+            )),
+            None if name.text == "_" => Ok(None),
+            None => Err(unknown("variable", name, self.scope.locals.keys().copied())),
+        }
+    }
+
+    /// The value of each target.
+    fn equation(&mut self, equation: &'a tree::Equation<'a>) -> Result<Vec<Value>> {
+        let types =
+            equation.targets.iter().map(|target| match self.scope.locals.get(target.name.text) {
+                Some(Local::Var(_, ty)) => Ok(Some(ty.clone())),
+                Some(Local::Unusable(failure)) => Err(failure.clone()),
+                _ => Ok(None),
+            });
+        let types = types.collect::<Result<Vec<_>>>()?;
+        let values = self.elements(equation, &types, 0);
+        self.scope.indices.clear();
+        self.scope.invariant = FxHashMap::default();
+        values
+    }
+
+    /// The value of each target's part at the indices fixed so far, which has the type in `types`.
+    fn elements(
+        &mut self,
+        equation: &'a tree::Equation<'a>,
+        types: &[Option<Type>],
+        dimension: usize,
+    ) -> Result<Vec<Value>> {
+        let tree::Equation { targets, value, span } = equation;
+        if targets.iter().all(|target| target.indices.len() == dimension) {
+            let (values, span) = (self.values(*value)?, self.tree(*value).span);
+            count(targets.len(), values.len(), "value", span)?;
+            let typed = values.into_iter().zip(types).map(|(value, ty)| match ty {
+                Some(ty) => agree(ty, &value.ty, span).map(|_| Value { ty: ty.clone(), ..value }),
+                None => Ok(value),
+            });
+            return typed.collect();
+        }
+        let uneven = || {
+            Failure::unsupported(*span, "an element-wise equation whose targets differ in shape")
+        };
+        let (mut inner, mut common) = (Vec::new(), None);
+        for (target, ty) in targets.iter().zip(types) {
+            match (target.indices.get(dimension), ty) {
+                (Some(_), Some(Type::Array { element, length }))
+                    if common.replace(*length).is_none_or(|other| other == *length) =>
+                {
+                    inner.push(Some(Type::clone(element)));
+                }
+                (None, _) | (_, None | Some(Type::Array { .. })) => return Err(uneven()),
+                (Some(index), Some(ty)) => {
+                    return Err(Failure::invalid(index.span, format!("`{ty}` is not an array")));
+                }
+            }
+        }
+        let mut columns = vec![Vec::new(); targets.len()];
+        let outer = self.scope.indices.len();
+        for position in 0..common.unwrap_or_default() {
+            self.scope
+                .indices
+                .extend(targets.iter().map(|target| (target.indices[dimension].text, position)));
+            let row =
+                self.deeper(*span, |checker| checker.elements(equation, &inner, dimension + 1))?;
+            columns.iter_mut().zip(row).for_each(|(column, value)| column.push(value));
+            self.scope.indices.truncate(outer);
+        }
+        columns
+            .iter()
+            .zip(types.iter().flatten())
+            .map(|(column, ty)| self.compose(column, ty.clone(), *span))
+            .collect()
+    }
+
+    /// One variable of an `if` block, as an `if` expression with its own copy of each condition.
+    fn branching(&mut self, name: Name<'a>, branch: &Branch<'a>) -> Result<Value> {
+        match branch {
+            Branch::Equation(equation, position) => {
+                Ok(self.equation(equation)?.swap_remove(*position))
+            }
+            Branch::Block { is_complete: false, span, .. } => {
+                let error = Diagnostic::at(
+                    *span,
+                    format!("not every branch of this `if` block defines `{}`", name.text),
+                );
+                Err(Failure::Unsupported(Box::new(error.label(name.span, "defined here"))))
+            }
+            Branch::Block { arms, span, .. } => {
+                let mut later = Vec::new();
+                for (condition, branch) in arms.iter().rev() {
+                    let value =
+                        vec![self.deeper(*span, |checker| checker.branching(name, branch))?];
+                    later = match condition
+                        .map(|condition| self.value_of(condition, &Type::Bool))
+                        .transpose()?
+                    {
+                        Some(condition) => {
+                            self.choose_each(&condition, &value, &later, *span, *span)?
+                        }
+                        None => value,
+                    };
+                }
+                Ok(later.swap_remove(0))
+            }
+        }
+    }
+
+    pub(super) fn assertions(&mut self, draft: &mut Draft<'a>) -> Result<()> {
+        for (holds, span) in std::mem::take(&mut draft.written_asserts) {
+            let start = self.body.next_id();
+            match self.value_of(holds, &Type::Bool) {
+                Ok(holds) => draft.asserts.push(Assert { holds: self.body.id(&holds, span), span }),
+                Err(failure) => {
+                    self.body.exprs.truncate(start as usize);
+                    let cause = self.survive(failure)?.into_diagnostic();
+                    let (file, line) = self.sources.locate(span);
+                    self.warn(cause.into_warning(format!(
+                        "the assertion at {file}:{line} will not be checked"
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+}

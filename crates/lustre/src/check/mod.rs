@@ -1,0 +1,183 @@
+//! Declarations to a typed model, in one pass that starts at the main node.
+//!
+//! A declaration is checked when it is first used, so order in the file does not matter and what
+//! the main node never reaches is not looked at. Constants are folded on the way, because array
+//! lengths, and with them types, depend on their values.
+
+mod body;
+mod calls;
+mod composites;
+mod equations;
+mod expressions;
+mod names;
+mod nodes;
+mod operators;
+mod types;
+
+use crate::diagnostic::{Failure, Result};
+use crate::syntax::tree::{self, Id, Name, Program};
+use crate::{Diagnostic, Node, Sources, Span, limits};
+use body::Body;
+use names::{Globals, Scope};
+use nodes::{Checked, Variant};
+use rustc_hash::FxHashMap;
+
+/// The nodes with the main one last and the warnings, or else the errors.
+pub fn check<'a>(
+    program: &'a Program<'a>,
+    sources: &'a Sources,
+    main: Option<&str>,
+) -> Result<(Vec<Node>, Vec<Diagnostic>), Vec<Diagnostic>> {
+    let mut checker = Checker {
+        program,
+        sources,
+        globals: Globals::new(program),
+        scope: Scope::default(),
+        body: Body::default(),
+        variants: FxHashMap::default(),
+        callers: Vec::new(),
+        nodes: Vec::new(),
+        errors: Vec::new(),
+        warnings: Vec::new(),
+        nesting: 0,
+        work: 0,
+    };
+    if let Err(failure) = main_name(program, sources, main).and_then(|name| checker.main(name)) {
+        // What is unsupported may only follow from an earlier mistake.
+        if checker.errors.is_empty() || !matches!(failure, Failure::Unsupported(_)) {
+            checker.errors.push(failure.into_diagnostic());
+        }
+    }
+    if !checker.errors.is_empty() {
+        return Err(checker.errors);
+    }
+    checker.warn_of_unread_declarations();
+    Ok((checker.nodes, checker.warnings))
+}
+
+fn main_name<'a>(
+    program: &Program<'a>,
+    sources: &Sources,
+    chosen: Option<&str>,
+) -> Result<Name<'a>> {
+    let file = &sources.files[0].name;
+    let mut names = program.nodes.iter().map(|node| node.name);
+    let found = match (chosen, &program.marked[..]) {
+        (Some(chosen), _) => names.clone().find(|name| name.text == chosen).ok_or_else(|| {
+            let some: Vec<_> = names.clone().rev().take(8).map(|name| name.text).collect();
+            let more = if names.len() > some.len() { ", ..." } else { "" };
+            Diagnostic::error(format!("{file} has no node `{chosen}`"))
+                .help(format!("its nodes are: {}{more}", some.join(", ")))
+                .suggest(chosen, names.map(|name| name.text))
+        }),
+        (None, [only]) => Ok(*only),
+        (None, []) => program
+            .last
+            .or(names.next_back())
+            .ok_or_else(|| Diagnostic::error(format!("{file} has no node"))),
+        (None, several) => {
+            let error = Diagnostic::error("more than one node is marked as the main one")
+                .help("choose one with --main");
+            Err(several
+                .iter()
+                .take(limits::ERRORS)
+                .fold(error, |error, name| error.label(name.span, "")))
+        }
+    };
+    Ok(found?)
+}
+
+struct Checker<'a> {
+    program: &'a Program<'a>,
+    sources: &'a Sources,
+    globals: Globals<'a>,
+    /// The names of the node that is being checked.
+    scope: Scope<'a>,
+    /// Its expressions so far.
+    body: Body,
+    variants: FxHashMap<Variant<'a>, Result<Checked>>,
+    /// The nodes that are being checked, the main one first.
+    callers: Vec<Name<'a>>,
+    nodes: Vec<Node>,
+    errors: Vec<Diagnostic>,
+    warnings: Vec<Diagnostic>,
+    nesting: u32,
+    /// Leaves handled so far. It bounds the time that folding and unrolling can take.
+    work: u64,
+}
+
+impl<'a> Checker<'a> {
+    fn tree(&self, id: Id) -> &'a tree::Expr<'a> {
+        &self.program.exprs[id as usize]
+    }
+
+    /// Runs one more level of any recursion that a model can drive.
+    fn deeper<V>(&mut self, span: Span, level: impl FnOnce(&mut Self) -> Result<V>) -> Result<V> {
+        if self.nesting == limits::NESTING {
+            return Err(Failure::too_large(
+                span,
+                "expressions or definitions are nested too deeply",
+                limits::NESTING,
+            ));
+        }
+        self.nesting += 1;
+        let result = limits::with_stack(|| level(self));
+        self.nesting -= 1;
+        result
+    }
+
+    /// Counts work on `leaves` leaves, and stops once the model is known to be too large.
+    fn spend(&mut self, leaves: u64, span: Span) -> Result<()> {
+        self.work += leaves;
+        if self.work.max(self.body.size) > limits::INLINED_SIZE {
+            let what = "the model has too many values once calls are inlined and arrays unrolled";
+            return Err(Failure::too_large(span, what, limits::INLINED_SIZE));
+        }
+        Ok(())
+    }
+
+    /// Runs `inner` with no local names and a body of its own.
+    fn apart<V>(&mut self, inner: impl FnOnce(&mut Self) -> V) -> V {
+        let outer = (std::mem::take(&mut self.scope), std::mem::take(&mut self.body));
+        let result = inner(self);
+        (self.scope, self.body) = outer;
+        result
+    }
+
+    /// Notes a mistake so that checking can go on, unless there have been too many.
+    fn report(&mut self, error: Diagnostic) -> Result<()> {
+        if self.errors.len() == limits::ERRORS {
+            let stop = Diagnostic::error(format!("stopped after {} errors", limits::ERRORS));
+            return Err(Failure::TooLarge(Box::new(stop)));
+        }
+        if !self.errors.contains(&error) {
+            self.errors.push(error);
+        }
+        Ok(())
+    }
+
+    fn warn(&mut self, warning: Diagnostic) {
+        if self.warnings.len() < limits::ERRORS && !self.warnings.contains(&warning) {
+            self.warnings.push(warning);
+        }
+    }
+
+    fn warn_of_unread_declarations(&mut self) {
+        let program = self.program;
+        let types = program.types.iter().map(|ty| (ty.name, ty.definition.as_ref().err()));
+        let constants = program
+            .constants
+            .iter()
+            .map(|constant| (constant.name, constant.definition.as_ref().err()));
+        let nodes = program.nodes.iter().map(|node| (node.name, node.definition.as_ref().err()));
+        for (name, failure) in types.chain(constants).chain(nodes) {
+            if let Some(Failure::Invalid(error)) = failure {
+                self.warn(
+                    error
+                        .clone()
+                        .into_warning(format!("the main node does not use `{}`", name.text)),
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! What names stand for. Types, values and nodes have separate names, and a local hides a global.
+
+use super::Checker;
+use super::body::{Leaves, Value};
+use crate::diagnostic::{Failure, Result};
+use crate::syntax::tree::{self, Constant, Declared, Id, Name, Program};
+use crate::{Diagnostic, Form, Span, Type, VarId};
+use rustc_hash::FxHashMap;
+
+/// Definitions by name. A name declared twice stands for that mistake.
+pub struct Table<'a, V> {
+    noun: &'static str,
+    entries: FxHashMap<&'a str, (Span, Result<V>)>,
+}
+
+impl<'a, V: Clone> Table<'a, V> {
+    fn new(noun: &'static str) -> Self {
+        Table { noun, entries: FxHashMap::default() }
+    }
+
+    fn declare(&mut self, name: Name<'a>, definition: Result<V>) {
+        self.entries
+            .entry(name.text)
+            .and_modify(|(first, entry)| *entry = Err(declared_twice(name, *first)))
+            .or_insert((name.span, definition));
+    }
+
+    pub fn contains(&self, name: &str) -> bool {
+        self.entries.contains_key(name)
+    }
+
+    pub fn get(&self, name: Name) -> Result<V> {
+        match self.entries.get(name.text) {
+            Some((_, Err(Failure::Unsupported(cause)))) => {
+                Err(Failure::Unsupported(Box::new(cause.clone().label(name.span, "needed here"))))
+            }
+            Some((_, entry)) => entry.clone(),
+            None => Err(unknown(self.noun, name, self.entries.keys().copied())),
+        }
+    }
+}
+
+pub fn declared_twice(name: Name, first: Span) -> Failure {
+    Diagnostic::at(name.span, format!("`{}` is declared twice", name.text))
+        .label(first, "also declared here")
+        .into()
+}
+
+pub fn unknown<'a>(noun: &str, name: Name, known: impl IntoIterator<Item = &'a str>) -> Failure {
+    Diagnostic::at(name.span, format!("cannot find {noun} `{}`", name.text))
+        .suggest(name.text, known)
+        .into()
+}
+
+fn defined_by_itself(name: Name) -> Failure {
+    Failure::invalid(name.span, format!("`{}` is defined in terms of itself", name.text))
+}
+
+#[derive(Clone, Copy)]
+enum Global<'a> {
+    Constant(&'a Constant<'a>),
+    Constructor { of: Name<'a>, position: usize },
+}
+
+pub struct Globals<'a> {
+    pub nodes: Table<'a, &'a tree::Node<'a>>,
+    types: Table<'a, &'a tree::Type<'a>>,
+    values: Table<'a, Global<'a>>,
+    /// `None` while the definition is being checked.
+    checked_types: FxHashMap<&'a str, Option<Result<Type>>>,
+    checked_values: FxHashMap<&'a str, Option<Result<Value>>>,
+}
+
+impl<'a> Globals<'a> {
+    pub fn new(program: &'a Program<'a>) -> Self {
+        let (mut nodes, mut types, mut values) =
+            (Table::new("node"), Table::new("type"), Table::new("value"));
+        for Declared { name, definition } in &program.nodes {
+            nodes.declare(*name, definition.as_ref().map_err(Failure::clone));
+        }
+        for Declared { name, definition } in &program.constants {
+            values
+                .declare(*name, definition.as_ref().map(Global::Constant).map_err(Failure::clone));
+        }
+        for Declared { name, definition } in &program.types {
+            types.declare(*name, definition.as_ref().map_err(Failure::clone));
+            if let Ok(tree::Type::Enum(of, constructors)) = definition {
+                for (position, constructor) in constructors.iter().enumerate() {
+                    values.declare(*constructor, Ok(Global::Constructor { of: *of, position }));
+                }
+            }
+        }
+        Globals {
+            nodes,
+            types,
+            values,
+            checked_types: FxHashMap::default(),
+            checked_values: FxHashMap::default(),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub enum Local<'a> {
+    Var(VarId, Type),
+    /// A `const` parameter whose value is known.
+    Parameter(Value),
+    Constant(&'a Constant<'a>),
+    CheckedConstant(Value),
+    /// Declared, but any use fails like this.
+    Unusable(Failure),
+}
+
+#[derive(Default)]
+pub struct Scope<'a> {
+    pub locals: FxHashMap<&'a str, Local<'a>>,
+    /// The running indices of an element-wise definition.
+    pub indices: Vec<(&'a str, u32)>,
+    /// How often an index has been read. An expression that left this alone is the same for every element.
+    pub index_reads: u64,
+    /// Such expressions, so that they are built once.
+    pub invariant: FxHashMap<Id, Vec<Value>>,
+}
+
+impl<'a> Checker<'a> {
+    pub(super) fn named_type(&mut self, name: Name<'a>) -> Result<Type> {
+        if let Some(checked) = self.globals.checked_types.get(name.text) {
+            return checked.clone().unwrap_or_else(|| Err(defined_by_itself(name)));
+        }
+        if !self.globals.types.contains(name.text) {
+            let known = self.globals.types.entries.keys().copied();
+            return Err(unknown("type", name, known.chain(["bool", "int", "real"])));
+        }
+        let definition = self.globals.types.get(name)?;
+        self.globals.checked_types.insert(name.text, None);
+        let checked =
+            self.apart(|checker| checker.deeper(name.span, |checker| checker.ty(definition)));
+        self.globals.checked_types.insert(name.text, Some(checked.clone()));
+        checked
+    }
+
+    pub(super) fn named_value(&mut self, name: Name<'a>) -> Result<Value> {
+        if let Some(&(_, index)) =
+            self.scope.indices.iter().rev().find(|(index, _)| *index == name.text)
+        {
+            self.scope.index_reads += 1;
+            return Ok(Value::scalar(Type::INT, index.into()));
+        }
+        match self.scope.locals.get(name.text).cloned() {
+            Some(Local::Var(var, ty)) => Ok(self.body.add(Form::Var(var), ty, name.span)),
+            Some(Local::Parameter(value) | Local::CheckedConstant(value)) => Ok(value),
+            Some(Local::Unusable(failure)) => Err(failure),
+            Some(Local::Constant(constant)) => self.local_constant(name, constant),
+            None => self.global_value(name),
+        }
+    }
+
+    /// Whether a name is a declared constant, not a variable, a parameter or an index.
+    pub(super) fn is_declared_constant(&self, name: &str) -> bool {
+        !self.scope.indices.iter().any(|(index, _)| *index == name)
+            && matches!(self.scope.locals.get(name), None | Some(Local::CheckedConstant(_)))
+    }
+
+    /// One that depends on a `const` input with no known value is built again at each use.
+    fn local_constant(&mut self, name: Name<'a>, constant: &'a Constant<'a>) -> Result<Value> {
+        self.scope.locals.insert(name.text, Local::Unusable(defined_by_itself(name)));
+        let indices = std::mem::take(&mut self.scope.indices);
+        let checked = self.constant(constant);
+        self.scope.indices = indices;
+        let local = match &checked {
+            Ok(value @ Value { leaves: Leaves::Known(_), .. }) => {
+                Local::CheckedConstant(value.clone())
+            }
+            _ => Local::Constant(constant),
+        };
+        self.scope.locals.insert(name.text, local);
+        checked
+    }
+
+    fn global_value(&mut self, name: Name<'a>) -> Result<Value> {
+        if let Some(checked) = self.globals.checked_values.get(name.text) {
+            return checked.clone().unwrap_or_else(|| Err(defined_by_itself(name)));
+        }
+        if !self.globals.values.contains(name.text) {
+            let known = self.scope.locals.keys().chain(self.globals.values.entries.keys()).copied();
+            return Err(unknown("variable or constant", name, known.chain(["true", "false"])));
+        }
+        let definition = self.globals.values.get(name)?;
+        self.globals.checked_values.insert(name.text, None);
+        let checked = self.apart(|checker| match definition {
+            Global::Constructor { of, position } => {
+                Ok(Value::scalar(checker.named_type(of)?, position as u64))
+            }
+            Global::Constant(constant) => {
+                let value = checker.constant(constant)?;
+                checker.require_known(&value, checker.tree(constant.value).span, "a constant")?;
+                Ok(value)
+            }
+        });
+        self.globals.checked_values.insert(name.text, Some(checked.clone()));
+        checked
+    }
+
+    fn constant(&mut self, constant: &'a Constant<'a>) -> Result<Value> {
+        let Some(ty) = &constant.ty else { return self.value(constant.value) };
+        let ty = self.ty(ty)?;
+        Ok(Value { leaves: self.value_of(constant.value, &ty)?.leaves, ty })
+    }
+
+    /// Fails unless `value`, which serves as `role`, is known before the model runs.
+    pub(super) fn require_known(&self, value: &Value, span: Span, role: &str) -> Result<()> {
+        let Leaves::Expr(id) = value.leaves else { return Ok(()) };
+        Err(match self.body.exprs[id as usize].form {
+            Form::Undefined(cause) => {
+                Failure::unsupported(span, &format!("{role} that is undefined ({cause})"))
+            }
+            _ => Failure::unsupported(
+                span,
+                &format!("{role} whose value is not known before the model runs"),
+            ),
+        })
+    }
+}

@@ -1,0 +1,224 @@
+//! One node: its variables, its body, and whether its outputs need anything unsupported.
+
+use super::Checker;
+use super::body::{Leaves, Value};
+use super::equations::{Definition, Draft};
+use super::names::Local;
+use super::types::{agree, distinct};
+use crate::diagnostic::{Failure, Result};
+use crate::syntax::tree::{self, Group, Name};
+use crate::{Assert, Binary, Diagnostic, Node, NodeId, Type, Var, VarId, limits};
+use rustc_hash::FxHashSet;
+use std::rc::Rc;
+use std::sync::Arc;
+
+/// A node with the value of each input that is `const` and known at the call.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Variant<'a> {
+    pub node: &'a str,
+    pub known: Vec<Option<(Type, Rc<[u64]>)>>,
+}
+
+/// What a caller needs to know of a checked node.
+#[derive(Clone)]
+pub struct Checked {
+    pub node: NodeId,
+    /// Those with known values too.
+    pub inputs: Arc<[Type]>,
+    pub outputs: Arc<[Type]>,
+    pub size: u64,
+    pub call_depth: u32,
+    pub is_stateful: bool,
+}
+
+fn each<'a>(groups: &'a [Group<'a>]) -> impl Iterator<Item = (Name<'a>, &'a Group<'a>)> {
+    groups.iter().flat_map(|group| group.names.iter().map(move |name| (*name, group)))
+}
+
+impl<'a> Checker<'a> {
+    pub(super) fn main(&mut self, name: Name<'a>) -> Result<Checked> {
+        let declaration = self.globals.nodes.get(name).map_err(|failure| match failure {
+            Failure::Unsupported(mut cause) => {
+                cause.labels.pop();
+                Failure::Unsupported(cause)
+            }
+            other => other,
+        })?;
+        self.variant(
+            name,
+            declaration,
+            Variant { node: name.text, known: vec![None; each(&declaration.inputs).count()] },
+        )
+    }
+
+    /// Checks a variant of the node that is called at `name`, unless that has been done.
+    pub(super) fn variant(
+        &mut self,
+        name: Name<'a>,
+        declaration: &'a tree::Node<'a>,
+        variant: Variant<'a>,
+    ) -> Result<Checked> {
+        if let Some(start) = self.callers.iter().position(|caller| caller.text == name.text) {
+            let path: Vec<_> =
+                self.callers[start..].iter().chain([&name]).map(|caller| caller.text).collect();
+            let error = Diagnostic::at(name.span, format!("node `{}` calls itself", name.text));
+            return Err(error.help(format!("the calls are {}", path.join(" -> "))).into());
+        }
+        let too_deep =
+            || Failure::too_large(name.span, "nodes call one another too deeply", limits::LEVELS);
+        if self.callers.len() > limits::LEVELS as usize {
+            return Err(too_deep());
+        }
+        let checked = match self.variants.get(&variant) {
+            Some(checked) => checked.clone()?,
+            None => {
+                self.callers.push(name);
+                let checked = self.apart(|checker| checker.node(name, declaration, &variant));
+                self.callers.pop();
+                self.variants.insert(variant, checked.clone());
+                checked?
+            }
+        };
+        if checked.call_depth > limits::LEVELS { Err(too_deep()) } else { Ok(checked) }
+    }
+
+    fn node(
+        &mut self,
+        name: Name<'a>,
+        node: &'a tree::Node<'a>,
+        variant: &Variant<'a>,
+    ) -> Result<Checked> {
+        let declared = [&node.inputs, &node.outputs, &node.locals]
+            .into_iter()
+            .flatten()
+            .flat_map(|group| &group.names);
+        distinct(declared.chain(node.constants.iter().map(|constant| &constant.name)))?;
+        for constant in &node.constants {
+            let local = constant
+                .definition
+                .as_ref()
+                .map_or_else(|failure| Local::Unusable(failure.clone()), Local::Constant);
+            self.scope.locals.insert(constant.name.text, local);
+        }
+        let mut draft = Draft::default();
+        let inputs = self.inputs(node, variant, &mut draft.vars)?;
+        let input_count = draft.vars.len();
+        draft.input_count = input_count;
+
+        let definitions = self.definitions(&node.body, &mut draft)?;
+        let defined: FxHashSet<_> =
+            definitions.iter().flat_map(Definition::targets).map(|name| name.text).collect();
+        let undefined = |name: Name| {
+            let error = Diagnostic::at(name.span, format!("`{}` has no equation", name.text));
+            Failure::Unsupported(Box::new(error))
+        };
+        for (name, group) in each(&node.outputs) {
+            let ty = self.ty(&group.ty)?;
+            self.declare(name, ty, &mut draft.vars)?;
+        }
+        let outputs: Arc<[Type]> =
+            draft.vars[input_count..].iter().map(|var| var.ty.clone()).collect();
+        for (name, group) in each(&node.locals) {
+            match self.ty(&group.ty).and_then(|ty| {
+                if defined.contains(name.text) { Ok(ty) } else { Err(undefined(name)) }
+            }) {
+                Ok(ty) => self.declare(name, ty, &mut draft.vars)?,
+                Err(failure) => {
+                    let failure = self.survive(failure)?;
+                    self.scope.locals.insert(name.text, Local::Unusable(failure));
+                }
+            }
+        }
+        for definition in &definitions {
+            self.define(definition, &mut draft)?;
+        }
+        self.assertions(&mut draft)?;
+        if self.callers.len() == 1 {
+            self.assume_constant_inputs(node, &mut draft)?;
+        }
+        if let Some((name, _)) = each(&node.outputs).find(|(name, _)| !defined.contains(name.text))
+        {
+            return Err(undefined(name));
+        }
+        if let Some(failure) =
+            draft.needed_failure(input_count..input_count + outputs.len(), &self.body.exprs)
+        {
+            return Err(failure);
+        }
+        self.nodes.push(Node {
+            name: name.text.to_owned(),
+            vars: draft.vars,
+            input_count: input_count as u32,
+            output_count: outputs.len() as u32,
+            exprs: std::mem::take(&mut self.body.exprs),
+            equations: draft.equations,
+            asserts: draft.asserts,
+        });
+        Ok(Checked {
+            node: self.nodes.len() as NodeId - 1,
+            inputs,
+            outputs,
+            size: self.body.size + 1,
+            call_depth: self.body.call_depth,
+            is_stateful: self.body.stateful > 0,
+        })
+    }
+
+    /// Declares the inputs and gives their types. Known ones go first, since any type may use them.
+    fn inputs(
+        &mut self,
+        node: &'a tree::Node<'a>,
+        variant: &Variant<'a>,
+        vars: &mut Vec<Var>,
+    ) -> Result<Arc<[Type]>> {
+        for ((name, group), known) in each(&node.inputs).zip(&variant.known) {
+            let local = match known {
+                Some((given, leaves)) => {
+                    let ty = self.ty(&group.ty)?;
+                    agree(&ty, given, self.callers.last().map_or(name.span, |call| call.span))?;
+                    Local::Parameter(Value { ty, leaves: Leaves::Known(leaves.clone()) })
+                }
+                None => {
+                    let construct = format!("a type that depends on the input `{}`", name.text);
+                    Local::Unusable(Failure::unsupported(name.span, &construct))
+                }
+            };
+            self.scope.locals.insert(name.text, local);
+        }
+        let types = each(&node.inputs).zip(&variant.known).map(|((name, group), known)| {
+            let ty = self.ty(&group.ty)?;
+            if known.is_none() {
+                self.declare(name, ty.clone(), vars)?;
+            }
+            Ok(ty)
+        });
+        types.collect()
+    }
+
+    fn declare(&mut self, name: Name<'a>, ty: Type, vars: &mut Vec<Var>) -> Result<()> {
+        let leaves = ty.extent().0;
+        self.body.size += leaves;
+        self.spend(leaves, name.span)?;
+        self.scope.locals.insert(name.text, Local::Var(vars.len() as VarId, ty.clone()));
+        vars.push(Var { name: name.text.to_owned(), ty, span: name.span });
+        Ok(())
+    }
+
+    /// A proof takes a `const` input of the main node never to change, so that is an assertion.
+    fn assume_constant_inputs(
+        &mut self,
+        node: &'a tree::Node<'a>,
+        draft: &mut Draft<'a>,
+    ) -> Result<()> {
+        for (name, _) in each(&node.inputs).filter(|(_, group)| group.is_const) {
+            let span = name.span;
+            let now = self.named_value(name)?;
+            let before = self.body.pre(&now, span);
+            let is_same = self.compare(true, &[now], &[before], span, span)?;
+            let is_first = self.body.first(span);
+            let holds = self.body.binary(Binary::Or, &is_first, &is_same, Type::Bool, span);
+            draft.asserts.push(Assert { holds: self.body.id(&holds, span), span });
+        }
+        Ok(())
+    }
+}

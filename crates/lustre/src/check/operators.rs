@@ -1,0 +1,270 @@
+//! Operators on scalars, equality on anything, and the spellings on which the provers disagree.
+
+use super::Checker;
+use super::body::Value;
+use super::expressions::{count, inapplicable};
+use super::types::agree;
+use crate::diagnostic::{Failure, Result};
+use crate::syntax::tree::{Id, Infix, Kind, Prefix};
+use crate::{Binary, Diagnostic, Num, Span, Type, Unary, Word};
+
+fn disputed(span: Span, message: &str, rewrite: String) -> Failure {
+    Failure::Unsupported(Box::new(
+        Diagnostic::at(span, format!("Kind 2 and JKind disagree on {message}")).help(rewrite),
+    ))
+}
+
+impl<'a> Checker<'a> {
+    pub(super) fn prefix(&mut self, op: Prefix, operand: Id, span: Span) -> Result<Value> {
+        if let (Prefix::Cast(Num::Word(word)), Some(literal)) = (op, self.literal(operand)) {
+            return Ok(Value::scalar(Type::Word(word), word.wrap(literal)));
+        }
+        let value = self.value(operand)?;
+        let (unary, ty) = match (op, value.ty.num()) {
+            (Prefix::Not, _) => {
+                (Unary::Not, agree(&Type::Bool, &value.ty, self.tree(operand).span)?)
+            }
+            (Prefix::Neg, Some(num)) => {
+                if num == Num::Int {
+                    self.refuse_negated_division(operand, span)?;
+                }
+                (Unary::Neg(num), num.into())
+            }
+            (Prefix::BitNot, Some(Num::Word(word))) => (Unary::BitNot(word), Type::Word(word)),
+            (Prefix::Cast(to), _) => return self.cast(&value, to, span),
+            _ => return Err(inapplicable(&self.sources.text(span)[..1], &value.ty, span).into()),
+        };
+        Ok(self.body.unary(unary, &value, ty, span))
+    }
+
+    pub(super) fn cast(&mut self, value: &Value, to: Num, span: Span) -> Result<Value> {
+        match (value.ty.num(), to) {
+            (Some(from), _) if from == to => {
+                Ok(Value { ty: to.into(), leaves: value.leaves.clone() })
+            }
+            (None, _) | (Some(Num::Real), Num::Word(_)) | (Some(Num::Word(_)), Num::Real) => {
+                Err(Failure::invalid(
+                    span,
+                    format!("cannot convert `{}` to `{}`", value.ty, Type::from(to)),
+                ))
+            }
+            (Some(from), _) => {
+                Ok(self.body.unary(Unary::Cast { from, to }, value, to.into(), span))
+            }
+        }
+    }
+
+    /// The operators down the left side of `id`, the outermost first, and the operand below them.
+    fn left_side(
+        &self,
+        mut id: Id,
+        is_link: impl Fn(Infix) -> bool,
+    ) -> (Vec<(Infix, Span, Id, Id)>, Id) {
+        let mut links = Vec::new();
+        while let Kind::Infix(op, span, left, right) = self.tree(id).kind
+            && is_link(op)
+        {
+            links.push((op, span, left, right));
+            id = left;
+        }
+        (links, id)
+    }
+
+    /// `a + b + c ...` in a loop, since generated models make such chains very long.
+    pub(super) fn chain(&mut self, id: Id) -> Result<Value> {
+        let (links, first) = self.left_side(id, |op| op != Infix::Arrow);
+        let mut result = self.values(first)?;
+        for (op, span, left, right) in links.into_iter().rev() {
+            let value = if let Infix::Eq | Infix::Ne = op {
+                let others = self.values(right)?;
+                self.compare(op == Infix::Eq, &result, &others, self.tree(right).span, span)?
+            } else {
+                count(1, result.len(), "value", self.tree(left).span)?;
+                self.infix(op, span, (left, &result[0]), right)?
+            };
+            result = vec![value];
+        }
+        Ok(result.swap_remove(0))
+    }
+
+    /// `=` or `<>`, leaf by leaf. A mismatch is shown at `blamed`.
+    pub(super) fn compare(
+        &mut self,
+        is_equal: bool,
+        left: &[Value],
+        right: &[Value],
+        blamed: Span,
+        span: Span,
+    ) -> Result<Value> {
+        count(left.len(), right.len(), "value", blamed)?;
+        let combine = if is_equal { Binary::And } else { Binary::Or };
+        let mut all: Option<Value> = None;
+        for (a, b) in left.iter().zip(right) {
+            let ty = agree(&a.ty, &b.ty, blamed)?;
+            self.spend(ty.width().into(), span)?;
+            let mut offset = 0;
+            ty.each_leaf(&mut |leaf| {
+                let [a, b] = [a, b].map(|of| {
+                    if *leaf == ty {
+                        of.clone()
+                    } else {
+                        self.body.part(of, offset, leaf.clone(), span)
+                    }
+                });
+                let num = leaf.num().unwrap_or(Num::Int);
+                let op = if is_equal { Binary::Eq(num) } else { Binary::Ne(num) };
+                let this = self.body.binary(op, &a, &b, Type::Bool, span);
+                all = Some(match &all {
+                    Some(earlier) => self.body.binary(combine, earlier, &this, Type::Bool, span),
+                    None => this,
+                });
+                offset += 1;
+            });
+        }
+        Ok(all.unwrap_or_else(|| Value::scalar(Type::Bool, is_equal.into())))
+    }
+
+    fn infix(
+        &mut self,
+        op: Infix,
+        span: Span,
+        (left, a): (Id, &Value),
+        right: Id,
+    ) -> Result<Value> {
+        let b = match op {
+            Infix::LazyAnd | Infix::LazyOr | Infix::LazyImplies => {
+                self.stateless(span, |checker| checker.value(right))?
+            }
+            _ => self.value(right)?,
+        };
+        let (left_span, right_span) = (self.tree(left).span, self.tree(right).span);
+        let logic = match op {
+            Infix::And | Infix::LazyAnd => Some(Binary::And),
+            Infix::Or | Infix::LazyOr | Infix::Implies | Infix::LazyImplies => Some(Binary::Or),
+            Infix::Xor => Some(Binary::Ne(Num::Int)),
+            _ => None,
+        };
+        if let Some(binary) = logic {
+            agree(&Type::Bool, &a.ty, left_span)?;
+            agree(&Type::Bool, &b.ty, right_span)?;
+            let is_implication = matches!(op, Infix::Implies | Infix::LazyImplies);
+            let a = if is_implication {
+                self.body.unary(Unary::Not, a, Type::Bool, span)
+            } else {
+                a.clone()
+            };
+            return Ok(self.body.binary(binary, &a, &b, Type::Bool, span));
+        }
+
+        let refuse = || Failure::from(inapplicable(self.sources.text(span), &a.ty, span));
+        let is_order = matches!(op, Infix::Lt | Infix::Le | Infix::Gt | Infix::Ge);
+        let num =
+            a.ty.num()
+                .or((is_order && matches!(a.ty, Type::Enum { .. })).then_some(Num::Int))
+                .ok_or_else(refuse)?;
+        let binary = match (op, num) {
+            (Infix::Lt, _) => Binary::Lt(num),
+            (Infix::Le, _) => Binary::Le(num),
+            (Infix::Gt, _) => Binary::Gt(num),
+            (Infix::Ge, _) => Binary::Ge(num),
+            (Infix::Add, _) => Binary::Add(num),
+            (Infix::Sub, _) => Binary::Sub(num),
+            (Infix::Mul, _) => Binary::Mul(num),
+            (Infix::Slash, _) | (Infix::Div, Num::Int | Num::Word(_)) => Binary::Div(num),
+            (Infix::Mod, Num::Int | Num::Word(_)) => Binary::Mod(num),
+            (Infix::BitAnd, Num::Word(word)) => Binary::BitAnd(word),
+            (Infix::BitOr, Num::Word(word)) => Binary::BitOr(word),
+            (Infix::Shl, Num::Word(word)) => Binary::Shl(word),
+            (Infix::Shr, Num::Word(word)) => Binary::Shr(word),
+            _ => return Err(refuse()),
+        };
+        match binary {
+            Binary::Shl(word) | Binary::Shr(word) => {
+                agree(&Type::Word(Word { signed: false, ..word }), &b.ty, right_span)?
+            }
+            _ => agree(&a.ty, &b.ty, right_span)?,
+        };
+        if let Binary::Div(Num::Int | Num::Real) | Binary::Mod(Num::Int) = binary {
+            self.refuse_open_negation(right, left_span.to(right_span))?;
+        }
+        if binary == Binary::Div(Num::Int) {
+            self.refuse_negative_dividend(left, a, right)?;
+        }
+        Ok(self.body.binary(binary, a, &b, if is_order { Type::Bool } else { num.into() }, span))
+    }
+
+    /// The text of `whole` with `part` in brackets.
+    fn bracket(&self, whole: Span, part: Span) -> String {
+        let text = |start: u32, end: u32| self.sources.text(Span { start, end: end.max(start) });
+        let rewritten = format!(
+            "{}({}){}",
+            text(whole.start, part.start),
+            text(part.start, part.end),
+            text(part.end, whole.end)
+        );
+        format!("{:.200}", rewritten.split_whitespace().collect::<Vec<_>>().join(" "))
+    }
+
+    fn product(&self, id: Id) -> (Vec<(Infix, Span, Id, Id)>, Id) {
+        self.left_side(id, |op| matches!(op, Infix::Mul | Infix::Slash | Infix::Div | Infix::Mod))
+    }
+
+    /// The refusal of a minus sign at `sign` before `product`, which Kind 2 negates as a whole.
+    fn disputed_sign(&self, whole: Span, sign: Span, product: Id) -> Failure {
+        let kind2 = self.bracket(whole, self.tree(product).span);
+        let jkind = self.bracket(
+            whole,
+            Span { start: sign.start, end: self.tree(self.product(product).1).span.end },
+        );
+        disputed(
+            whole,
+            "how far this minus sign reaches",
+            format!("write `{kind2}` as Kind 2 reads it, or `{jkind}` as JKind does"),
+        )
+    }
+
+    /// `-x div y`, `-x mod y` and `-x * y div z`.
+    fn refuse_negated_division(&self, operand: Id, span: Span) -> Result<()> {
+        let divides =
+            self.product(operand).0.iter().any(|(op, ..)| matches!(op, Infix::Div | Infix::Mod));
+        if divides { Err(self.disputed_sign(span, span, operand)) } else { Ok(()) }
+    }
+
+    /// `a / -x * y` and `pre -x * y`, where `operand` is the part from the minus sign on.
+    pub(super) fn refuse_open_negation(&self, operand: Id, whole: Span) -> Result<()> {
+        match self.tree(operand).kind {
+            Kind::Prefix(Prefix::Neg, negated) if !self.product(negated).0.is_empty() => {
+                Err(self.disputed_sign(whole, self.tree(operand).span, negated))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// `(-7) div 2`: a prover that folds it rounds otherwise than one that hands it to its solver.
+    fn refuse_negative_dividend(&self, left: Id, dividend: &Value, right: Id) -> Result<()> {
+        let Some(negative) = dividend.bits().map(|bits| bits as i64).filter(|&value| value < 0)
+        else {
+            return Ok(());
+        };
+        let mut pending = vec![left];
+        while let Some(id) = pending.pop() {
+            match &self.tree(id).kind {
+                Kind::Name(name) if !self.is_declared_constant(name) => return Ok(()),
+                Kind::List(members) => pending.extend(members),
+                Kind::Prefix(_, operand) | Kind::Select(operand, _) => pending.push(*operand),
+                Kind::Infix(_, _, a, b) => pending.extend([a, b]),
+                _ => {}
+            }
+        }
+        let divisor = self.sources.text(self.tree(right).span);
+        let rewrite = format!(
+            "write `-({} div {divisor:.80})` to round towards zero, or give a variable the value {negative} and divide that, which is Euclidean",
+            negative.unsigned_abs()
+        );
+        Err(disputed(
+            self.tree(left).span.to(self.tree(right).span),
+            "`div` of a negative constant",
+            rewrite,
+        ))
+    }
+}

@@ -1,0 +1,22 @@
+//! The largest model that is accepted. Each limit is checked before the memory is spent.
+
+/// Bytes in the model's file and its includes together.
+pub const SOURCE_BYTES: usize = 32 << 20;
+/// Files in one model.
+pub const FILES: usize = 1_000;
+/// Expressions inside one another, and constants defined from one another. A chain of operators
+/// that associate to the left, such as `a + b + c`, counts as one.
+pub const NESTING: u32 = 20_000;
+/// Types inside one another, `if` blocks inside one another, and nodes that call one another.
+pub const LEVELS: u32 = 200;
+/// Leaves in one value.
+pub const LEAVES: u64 = 1_000_000;
+/// Leaves of all variables and expressions, once calls are inlined and arrays unrolled.
+pub const INLINED_SIZE: u64 = 16_000_000;
+/// Errors shown at once.
+pub const ERRORS: usize = 20;
+
+/// Runs one level of a recursion, on a new stack segment if this one is nearly full.
+pub(crate) fn with_stack<T>(level: impl FnOnce() -> T) -> T {
+    stacker::maybe_grow(256 << 10, 4 << 20, level)
+}

@@ -1,0 +1,239 @@
+//! Types, constants and nodes. One that cannot be read is kept under its name with the reason.
+
+use super::tree::{Constant, Declared, Group, Name, Node, Type};
+use super::{Parser, T};
+use crate::Diagnostic;
+use crate::diagnostic::{Failure, Result};
+
+impl<'a> Parser<'a> {
+    pub(super) fn declaration(&mut self) -> Result<()> {
+        match self.peek() {
+            T::Type => self.type_declaration(),
+            T::Datatype => self.datatype(),
+            T::Const | T::Param => {
+                self.constants().map(|constants| self.program.constants.extend(constants))
+            }
+            T::Node | T::Function => self.node_declaration(),
+            T::Contract => self.skip_past(T::Tel, "tel"),
+            T::Opaque | T::Transparent | T::Semicolon | T::Dot => {
+                self.take();
+                Ok(())
+            }
+            T::Main => Err(Failure::invalid(self.span(), "this mark is outside any node")
+                .help("put it between the main node's `let` and `tel`")),
+            _ => Err(self
+                .expected("`node`, `function`, `const` or `type`")
+                .into_diagnostic()
+                .suggest(
+                    self.sources.text(self.span()),
+                    ["node", "function", "const", "type", "include"],
+                )
+                .into()),
+        }
+    }
+
+    /// Parses a definition up to its `;`. If that fails, skips it and gives the failure as its value.
+    fn definition<V>(&mut self, parse: impl FnOnce(&mut Self) -> Result<V>) -> Result<Result<V>> {
+        let start = self.at;
+        let definition =
+            parse(self).and_then(|value| self.expect(T::Semicolon, ";").map(|()| value));
+        if let Err(failure) = &definition {
+            self.at = start;
+            self.skip_phrase();
+            let swallowed = self.tokens[start..self.at]
+                .iter()
+                .any(|token| matches!(token.kind, T::Const | T::Type | T::Function));
+            if matches!(failure, Failure::TooLarge(_)) || swallowed || !self.eat(T::Semicolon) {
+                return Err(failure.clone());
+            }
+        }
+        Ok(definition)
+    }
+
+    fn type_declaration(&mut self) -> Result<()> {
+        self.take();
+        loop {
+            let names = self.commas(Self::name)?;
+            let name = names[0];
+            let definition = self.definition(|parser| match parser.peek() {
+                T::Semicolon => Err(Failure::unsupported(
+                    name.span,
+                    &format!("the abstract type `{}`", name.text),
+                )),
+                T::Lt => Err(Failure::unsupported(
+                    name.span,
+                    &format!("the generic type `{}`", name.text),
+                )),
+                _ => parser.expect(T::Eq, "=").and_then(|()| parser.type_definition(name)),
+            })?;
+            self.program.types.push(Declared { name, definition });
+            let aliases = names[1..]
+                .iter()
+                .map(|&alias| Declared { name: alias, definition: Ok(Type::Named(name)) });
+            self.program.types.extend(aliases);
+            if !(self.is(T::Name) && self.ahead(1) == T::Eq) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The type and its constructors are all unsupported.
+    fn datatype(&mut self) -> Result<()> {
+        self.take();
+        let name = self.name()?;
+        let failure =
+            Failure::unsupported(name.span, &format!("the algebraic datatype `{}`", name.text));
+        while !matches!(self.peek(), T::Semicolon | T::End) {
+            if matches!(self.take().kind, T::Eq | T::Bar) && self.is(T::Name) {
+                let name = self.name()?;
+                self.program.constants.push(Declared { name, definition: Err(failure.clone()) });
+                self.program.nodes.push(Declared { name, definition: Err(failure.clone()) });
+            }
+        }
+        self.program.types.push(Declared { name, definition: Err(failure) });
+        Ok(())
+    }
+
+    fn constants(&mut self) -> Result<Vec<Declared<'a, Constant<'a>>>> {
+        self.take();
+        let mut constants = Vec::new();
+        loop {
+            let names = self.commas(Self::name)?;
+            let free = |name: Name| {
+                Failure::unsupported(name.span, &format!("the free constant `{}`", name.text))
+                    .help("it has no value to run with")
+            };
+            let definition = self.definition(|parser| {
+                let ty = if parser.eat(T::Colon) { Some(parser.ty()?) } else { None };
+                if ty.is_some() && parser.is(T::Semicolon) {
+                    return Err(free(names[0]));
+                }
+                parser.expect(T::Eq, "=")?;
+                Ok(Constant { ty, value: parser.expr()? })
+            })?;
+            constants.push(Declared { name: names[0], definition });
+            constants.extend(
+                names[1..].iter().map(|&name| Declared { name, definition: Err(free(name)) }),
+            );
+            if !(self.is(T::Name) && matches!(self.ahead(1), T::Eq | T::Colon | T::Comma)) {
+                return Ok(constants);
+            }
+        }
+    }
+
+    fn node_declaration(&mut self) -> Result<()> {
+        self.take();
+        let is_imported = self.eat(T::Imported);
+        let name = self.name()?;
+        let start = self.at;
+        let has_body = !is_imported && self.body_follows();
+        let definition =
+            if has_body { self.node(name) } else { Err(self.without_body(name, is_imported)?) };
+        match &definition {
+            Err(failure @ Failure::TooLarge(_)) => return Err(failure.clone()),
+            Err(_) if has_body => {
+                self.at = start;
+                self.skip_body();
+            }
+            _ => {}
+        }
+        if self.tokens[start..self.at].iter().any(|token| token.kind == T::Main) {
+            self.program.marked.push(name);
+        }
+        if has_body {
+            self.program.last = Some(name);
+        }
+        self.program.nodes.push(Declared { name, definition });
+        Ok(())
+    }
+
+    /// Whether any part of a body comes before the next declaration that cannot be a local one.
+    fn body_follows(&self) -> bool {
+        let mut ahead = self.tokens[self.at..].iter().map(|token| token.kind);
+        let next = ahead
+            .find(|kind| matches!(kind, T::Let | T::Tel | T::Node | T::Function | T::Contract));
+        matches!(next, Some(T::Let | T::Tel))
+    }
+
+    /// Skips a node that has only a signature, and gives the reason that it cannot be called.
+    fn without_body(&mut self, name: Name, is_imported: bool) -> Result<Failure> {
+        let is_function = self.tokens[self.at - 2].kind == T::Function;
+        if self.eat(T::Eq) {
+            self.skip_phrase();
+            return Ok(Failure::unsupported(
+                name.span,
+                &format!("`{}`, an instance of a generic node", name.text),
+            ));
+        }
+        if !is_imported && !is_function {
+            let message = format!("node `{}` has no `let` ... `tel`", name.text);
+            return Err(self
+                .node(name)
+                .err()
+                .unwrap_or_else(|| Diagnostic::at(name.span, message).into()));
+        }
+        self.skip_past(T::Returns, "returns")?;
+        self.expect(T::Open, "(")?;
+        self.semicolons(T::Close, ")", |parser| {
+            parser.skip_phrase();
+            Ok(())
+        })?;
+        self.after_signature()?;
+        let kind = if is_imported { "imported node" } else { "uninterpreted function" };
+        Ok(Failure::unsupported(name.span, &format!("the {kind} `{}`", name.text))
+            .help("it has no body to run"))
+    }
+
+    fn after_signature(&mut self) -> Result<()> {
+        self.eat(T::Semicolon);
+        if self.eat(T::Con) { self.skip_past(T::Noc, "noc") } else { Ok(()) }
+    }
+
+    fn node(&mut self, name: Name) -> Result<Node<'a>> {
+        if self.is(T::Lt) {
+            return Err(Failure::unsupported(
+                name.span,
+                &format!("the generic node `{}`", name.text),
+            ));
+        }
+        let mut node = Node { inputs: self.parameters()?, ..Node::default() };
+        self.expect(T::Returns, "returns")?;
+        node.outputs = self.parameters()?;
+        self.after_signature()?;
+        while !self.eat(T::Let) {
+            match self.peek() {
+                T::Const | T::Param => node.constants.extend(self.constants()?),
+                T::Var => {
+                    self.take();
+                    while matches!(self.peek(), T::Name | T::Open) {
+                        node.locals.push(self.group()?);
+                        self.expect(T::Semicolon, ";")?;
+                    }
+                }
+                T::Main | T::Semicolon => _ = self.take(),
+                _ => return Err(self.expected("`var` or `let`")),
+            }
+        }
+        node.body = self.items()?;
+        self.expect(T::Tel, "tel")?;
+        Ok(node)
+    }
+
+    fn parameters(&mut self) -> Result<Vec<Group<'a>>> {
+        self.expect(T::Open, "(")?;
+        self.semicolons(T::Close, ")", Self::group)
+    }
+
+    /// Skips past the `tel` that matches the next `let`, or else to the next declaration.
+    pub(super) fn skip_body(&mut self) {
+        let mut open = 0;
+        while !matches!(self.peek(), T::End | T::Node | T::Function) {
+            match self.take().kind {
+                T::Let => open += 1,
+                T::Tel if open <= 1 => return,
+                T::Tel => open -= 1,
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! A model's file and its includes, as one run of tokens. Each file is read once.
+
+use super::token::{self, T, Token};
+use crate::diagnostic::{Failure, Result};
+use crate::{Diagnostic, Sources, Span, limits};
+use rustc_hash::FxHashSet;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+/// Where files come from.
+pub trait Origin {
+    /// The text, or `None` if this file has been read already, under whatever name.
+    fn read_once(&mut self, path: &Path) -> io::Result<Option<String>>;
+}
+
+#[derive(Default)]
+pub struct Disk {
+    read: FxHashSet<PathBuf>,
+}
+
+impl Origin for Disk {
+    fn read_once(&mut self, path: &Path) -> io::Result<Option<String>> {
+        let file = std::fs::File::open(path)?;
+        // A pipe has no canonical path.
+        if !self.read.insert(path.canonicalize().unwrap_or_else(|_| path.to_owned())) {
+            return Ok(None);
+        }
+        let mut bytes = Vec::new();
+        file.take(limits::SOURCE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+        // Only comments may hold more than ASCII, so their encoding does not matter.
+        Ok(Some(String::from_utf8_lossy(&bytes).into_owned()))
+    }
+}
+
+/// The files of a model that was read before, in the order that they were read.
+pub struct Saved<'a> {
+    unread: &'a [(String, String)],
+    has_includes: bool,
+}
+
+impl<'a> Saved<'a> {
+    pub fn new(files: &'a [(String, String)]) -> Self {
+        Saved { unread: files, has_includes: files.len() > 1 }
+    }
+}
+
+impl Origin for Saved<'_> {
+    fn read_once(&mut self, path: &Path) -> io::Result<Option<String>> {
+        match self.unread {
+            [(name, text), rest @ ..] if *name == path.to_string_lossy() => {
+                self.unread = rest;
+                Ok(Some(text.clone()))
+            }
+            _ if self.has_includes => Ok(None),
+            _ => Err(io::ErrorKind::NotFound.into()),
+        }
+    }
+}
+
+/// Reads the file at `path` into `sources`, with each `include` replaced by that file's tokens.
+pub fn read(path: &Path, origin: &mut dyn Origin, sources: &mut Sources) -> Result<Vec<Token>> {
+    let mut tokens = Vec::new();
+    splice(path, None, origin, sources, &mut tokens)?;
+    let end = sources.files.first().map_or(0, |file| file.text.trim_end().len() as u32);
+    tokens.push(Token { kind: T::End, span: Span { start: end, end } });
+    token::free_declared_keywords(&mut tokens);
+    Ok(tokens)
+}
+
+fn splice(
+    path: &Path,
+    included_at: Option<Span>,
+    origin: &mut dyn Origin,
+    sources: &mut Sources,
+    tokens: &mut Vec<Token>,
+) -> Result<()> {
+    let refuse = |cause: String| {
+        let labels = included_at.map(|span| (span, String::new())).into_iter().collect();
+        Failure::from(Diagnostic {
+            labels,
+            ..Diagnostic::error(format!("cannot read {}: {cause}", path.display()))
+        })
+    };
+    let Some(text) = origin.read_once(path).map_err(|error| refuse(error.to_string()))? else {
+        return Ok(());
+    };
+    if sources.end() as usize + text.len() > limits::SOURCE_BYTES {
+        return Err(refuse(format!(
+            "the model is too large (the limit is {} MiB)",
+            limits::SOURCE_BYTES >> 20
+        )));
+    }
+    if sources.files.len() == limits::FILES {
+        return Err(refuse(format!(
+            "the model has too many files (the limit is {})",
+            limits::FILES
+        )));
+    }
+    if text.contains('\0') {
+        return Err(refuse(
+            "it is not UTF-8 or ASCII text; if it is UTF-16, save it as UTF-8".to_owned(),
+        ));
+    }
+    let file = sources.add(path.to_string_lossy().into_owned(), text);
+    let mut own = token::tokenize(&file.text, file.base)?.into_iter().peekable();
+    while let Some(token) = own.next() {
+        match own.next_if(|next| token.kind == T::Include && next.kind == T::String) {
+            Some(name) => {
+                let included =
+                    path.parent().unwrap_or(path).join(sources.text(name.span).trim_matches('"'));
+                limits::with_stack(|| splice(&included, Some(name.span), origin, sources, tokens))?;
+            }
+            None => tokens.push(token),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,183 @@
+//! Files to declarations, by recursive descent over the union of Kind 2's and JKind's grammars.
+
+mod declarations;
+mod expressions;
+pub mod files;
+mod operands;
+mod statements;
+mod token;
+pub mod tree;
+mod types;
+
+use crate::diagnostic::{Failure, Result};
+use crate::{Sources, Span, limits};
+use token::{T, Token};
+use tree::{Expr, Id, Kind, Name, Program};
+
+/// Parses tokens that end with [`T::End`].
+pub fn parse(tokens: Vec<Token>, sources: &Sources) -> Result<Program<'_>> {
+    let mut parser =
+        Parser { tokens, at: 0, sources, program: Program::default(), nesting: 0, levels: 0 };
+    while !parser.is(T::End) {
+        parser.declaration()?;
+    }
+    Ok(parser.program)
+}
+
+struct Parser<'a> {
+    tokens: Vec<Token>,
+    at: usize,
+    sources: &'a Sources,
+    program: Program<'a>,
+    /// Expressions that are open.
+    nesting: u32,
+    /// Types and `if` blocks that are open.
+    levels: u32,
+}
+
+impl<'a> Parser<'a> {
+    fn ahead(&self, distance: usize) -> T {
+        self.tokens.get(self.at + distance).map_or(T::End, |token| token.kind)
+    }
+
+    fn peek(&self) -> T {
+        self.ahead(0)
+    }
+
+    fn is(&self, kind: T) -> bool {
+        self.peek() == kind
+    }
+
+    fn span(&self) -> Span {
+        self.tokens[self.at].span
+    }
+
+    /// From `start` to the last token taken.
+    fn since(&self, start: Span) -> Span {
+        start.to(self.tokens[self.at.saturating_sub(1)].span)
+    }
+
+    /// Takes the next token, and stays on the last.
+    fn take(&mut self) -> Token {
+        let token = self.tokens[self.at];
+        self.at += usize::from(token.kind != T::End);
+        token
+    }
+
+    fn eat(&mut self, kind: T) -> bool {
+        let found = self.is(kind);
+        self.at += usize::from(found);
+        found
+    }
+
+    fn expect(&mut self, kind: T, shown: &str) -> Result<()> {
+        if self.eat(kind) { Ok(()) } else { Err(self.expected(&format!("`{shown}`"))) }
+    }
+
+    fn expected(&self, wanted: &str) -> Failure {
+        let found = match self.peek() {
+            T::End => "the end of the file".to_owned(),
+            _ => format!("`{:.40}`", self.sources.text(self.span())),
+        };
+        // A missing `;` belongs on the line that it should end.
+        let end = self.tokens[self.at.saturating_sub(1)].span.end;
+        let span = if wanted == "`;`" { Span { start: end, end } } else { self.span() };
+        Failure::invalid(span, format!("expected {wanted}, found {found}"))
+    }
+
+    fn unsupported<V>(&self, construct: &str) -> Result<V> {
+        Err(Failure::unsupported(self.span(), construct))
+    }
+
+    fn name(&mut self) -> Result<Name<'a>> {
+        if !self.is(T::Name) {
+            return Err(self.expected("a name"));
+        }
+        let span = self.take().span;
+        Ok(Name { text: self.sources.text(span), span })
+    }
+
+    /// One or more, with commas between.
+    fn commas<V>(&mut self, mut item: impl FnMut(&mut Self) -> Result<V>) -> Result<Vec<V>> {
+        let mut items = vec![item(self)?];
+        while self.eat(T::Comma) {
+            items.push(item(self)?);
+        }
+        Ok(items)
+    }
+
+    /// Any number up to and including `close`, with `;` between them and perhaps after the last.
+    fn semicolons<V>(
+        &mut self,
+        close: T,
+        shown: &str,
+        mut item: impl FnMut(&mut Self) -> Result<V>,
+    ) -> Result<Vec<V>> {
+        let mut items = Vec::new();
+        while !self.eat(close) {
+            items.push(item(self)?);
+            if !self.eat(T::Semicolon) && !self.is(close) {
+                return Err(self.expected(&format!("`;` or `{shown}`")));
+            }
+        }
+        Ok(items)
+    }
+
+    /// Skips to the next `;` or closing bracket that is outside any bracket opened on the way.
+    fn skip_phrase(&mut self) {
+        let mut open = 0;
+        while !matches!(self.peek(), T::End | T::Tel | T::Let | T::Node) {
+            open += self.peek().nesting();
+            if open < 0 || (open == 0 && self.is(T::Semicolon)) {
+                break;
+            }
+            self.take();
+        }
+    }
+
+    /// Skips past the next token of this kind.
+    fn skip_past(&mut self, kind: T, shown: &str) -> Result<()> {
+        while !matches!(self.peek(), T::End | T::Node) && !self.is(kind) {
+            self.take();
+        }
+        self.expect(kind, shown)
+    }
+
+    /// Parses a phrase. If it holds an unsupported construct, skips it and gives `otherwise` of that.
+    fn tolerate<V>(
+        &mut self,
+        phrase: impl FnOnce(&mut Self) -> Result<V>,
+        otherwise: impl FnOnce(&mut Self, Failure) -> V,
+    ) -> Result<V> {
+        let start = self.at;
+        match phrase(self) {
+            Err(failure @ Failure::Unsupported(_)) => {
+                self.at = start;
+                self.skip_phrase();
+                Ok(otherwise(self, failure))
+            }
+            other => other,
+        }
+    }
+
+    /// Parses a type or an `if` block, one level further in.
+    fn level<V>(&mut self, inner: impl FnOnce(&mut Self) -> Result<V>) -> Result<V> {
+        if self.levels == limits::LEVELS {
+            return Err(Failure::too_large(
+                self.span(),
+                "types or `if` blocks are nested too deeply",
+                limits::LEVELS,
+            ));
+        }
+        self.levels += 1;
+        let result = limits::with_stack(|| inner(self));
+        self.levels -= 1;
+        result
+    }
+
+    /// Adds an expression that runs from `start` to the last token taken.
+    fn add(&mut self, start: Span, kind: Kind<'a>) -> Id {
+        self.program.exprs.push(Expr { kind, span: self.since(start) });
+        self.program.exprs.len() as Id - 1
+    }
+}

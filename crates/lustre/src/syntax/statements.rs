@@ -1,0 +1,95 @@
+//! What stands between `let` and `tel`.
+
+use super::tree::{Equation, Id, Item, Kind, Target};
+use super::{Parser, T};
+use crate::diagnostic::{Failure, Result};
+
+impl<'a> Parser<'a> {
+    /// Items, up to the first token that starts none.
+    pub(super) fn items(&mut self) -> Result<Vec<Item<'a>>> {
+        let mut items = Vec::new();
+        loop {
+            let start = self.span();
+            match self.peek() {
+                T::Main | T::Semicolon => _ = self.take(),
+                T::Check => self.skip_phrase(),
+                T::Assert => {
+                    self.take();
+                    let holds = self.right_side()?;
+                    items.push(Item::Assert(holds, self.since(start)));
+                }
+                T::If => items.push(self.level(Self::if_block)?),
+                T::Frame => items.push(Item::Equation(self.frame()?)),
+                T::When | T::Cond => return self.unsupported("`when` and `cond` blocks"),
+                T::Name | T::Open => items.push(Item::Equation(self.equation()?)),
+                _ => return Ok(items),
+            }
+        }
+    }
+
+    /// An expression and its `;`.
+    fn right_side(&mut self) -> Result<Id> {
+        let start = self.span();
+        let value = self.tolerate(Self::expr, |parser, failure| {
+            parser.add(start, Kind::Unsupported(failure))
+        })?;
+        self.expect(T::Semicolon, ";")?;
+        Ok(value)
+    }
+
+    fn equation(&mut self) -> Result<Equation<'a>> {
+        let start = self.span();
+        let mut targets = Vec::new();
+        // A call with no outputs may stand alone.
+        if !(self.is(T::Name) && self.ahead(1) == T::Open) {
+            let is_bracketed = self.eat(T::Open);
+            if !self.is(T::Close) {
+                targets = self.commas(Self::target)?;
+            }
+            if is_bracketed {
+                self.expect(T::Close, ")")?;
+            }
+            self.expect(T::Eq, "=")?;
+        }
+        let value = self.right_side()?;
+        Ok(Equation { targets, value, span: self.since(start) })
+    }
+
+    fn target(&mut self) -> Result<Target<'a>> {
+        let mut target = Target { name: self.name()?, indices: Vec::new() };
+        while self.is(T::OpenSquare) && self.ahead(1) == T::Name {
+            self.take();
+            target.indices.push(self.name()?);
+            self.expect(T::CloseSquare, "]")?;
+        }
+        if matches!(self.peek(), T::OpenSquare | T::Dot) {
+            return self.unsupported("an equation for one element or field");
+        }
+        Ok(target)
+    }
+
+    fn if_block(&mut self) -> Result<Item<'a>> {
+        let span = self.take().span;
+        let mut arms = Vec::new();
+        while arms.is_empty() || self.eat(T::Elsif) {
+            let condition = self.expr()?;
+            self.expect(T::Then, "then")?;
+            arms.push((condition, self.items()?));
+        }
+        let otherwise = if self.eat(T::Else) { self.items()? } else { Vec::new() };
+        self.expect(T::Fi, "fi")?;
+        Ok(Item::If { arms, otherwise, span })
+    }
+
+    /// A frame block, as an unsupported equation for the variables that it lists.
+    fn frame(&mut self) -> Result<Equation<'a>> {
+        let span = self.take().span;
+        self.expect(T::Open, "(")?;
+        let targets = self.commas(Self::target)?;
+        self.expect(T::Close, ")")?;
+        self.skip_body();
+        let failure = Failure::unsupported(span, "frame blocks")
+            .help("write each variable's `initial -> pre x` in the branches that leave it out");
+        Ok(Equation { targets, value: self.add(span, Kind::Unsupported(failure)), span })
+    }
+}

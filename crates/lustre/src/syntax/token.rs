@@ -1,0 +1,185 @@
+//! Text to tokens. Comments, properties and contracts in comments go no further.
+
+use crate::Span;
+use crate::diagnostic::{Failure, Result};
+use logos::{FilterResult, Lexer, Logos};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Token {
+    pub kind: T,
+    pub span: Span,
+}
+
+/// The kinds of token. Those from `Activate` to `With` are keywords to only some tools or versions.
+#[rustfmt::skip]
+#[derive(Logos, Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[logos(skip r"[ \t\r\n\f\u{a0}\u{feff}]+")]
+pub enum T {
+    #[regex(r"[A-Za-z_~][A-Za-z0-9_~]*")] Name,
+    #[regex(r"[0-9]+|0x[0-9a-fA-F]+")] Integer,
+    #[regex(r"[0-9]*\.[0-9]+([eE][+-]?[0-9]+)?|[0-9]+\.?[eE][+-]?[0-9]+")] Decimal,
+    #[regex(r"0x([0-9a-fA-F]*\.[0-9a-fA-F]*(p[+-]?[0-9]+)?|[0-9a-fA-F]+p[+-]?[0-9]+)")] HexDecimal,
+    #[regex(r#""([^"\\]|\\[^\n])*""#)] String,
+
+    #[token("and")] And, #[token("assert")] Assert, #[token("bool")] Bool, #[token("const")] Const,
+    #[token("div")] Div, #[token("else")] Else, #[token("false")] False, #[token("if")] If,
+    #[token("int")] Int, #[token("let")] Let, #[token("mod")] Mod, #[token("node")] Node,
+    #[token("not")] Not, #[token("or")] Or, #[token("pre")] Pre, #[token("real")] Real,
+    #[token("returns")] Returns, #[token("tel")] Tel, #[token("then")] Then, #[token("true")] True,
+    #[token("type")] Type, #[token("var")] Var, #[token("xor")] Xor, #[token("enum")] Enum,
+
+    #[token("activate")] Activate, #[token("any")] Any, #[token("check")] Check, #[token("choose")] Choose,
+    #[token("con")] Con, #[token("cond")] Cond, #[token("condact")] Condact, #[token("contract")] Contract,
+    #[token("current")] Current, #[token("datatype")] Datatype, #[token("default")] Default,
+    #[token("elsif")] Elsif, #[token("every")] Every, #[token("exists")] Exists, #[token("fby")] Fby,
+    #[token("fi")] Fi, #[token("forall")] Forall, #[token("frame")] Frame, #[token("function")] Function,
+    #[token("imported")] Imported, #[token("in")] In, #[token("include")] Include, #[token("initial")] Initial,
+    #[token("lsh")] Lsh, #[token("map")] Map, #[token("match")] Match, #[token("merge")] Merge,
+    #[token("noc")] Noc, #[token("of")] Of, #[token("opaque")] Opaque, #[token("param")] Param,
+    #[token("restart")] Restart, #[token("rsh")] Rsh, #[token("set")] Set, #[token("sint")] Sint,
+    #[token("struct")] Struct, #[token("subrange")] Subrange, #[token("subtype")] Subtype,
+    #[token("transparent")] Transparent, #[token("uint")] Uint, #[token("when")] When,
+    #[token("int8")] Int8, #[token("int16")] Int16, #[token("int32")] Int32, #[token("int64")] Int64,
+    #[token("uint8")] Uint8, #[token("uint16")] Uint16, #[token("uint32")] Uint32, #[token("uint64")] Uint64,
+    #[token("with")] With,
+
+    #[token("(")] Open, #[token(")")] Close, #[token("[")] OpenSquare, #[token("]")] CloseSquare,
+    #[token("{")] OpenCurly, #[token("}")] CloseCurly, #[token(",")] Comma, #[token(";")] Semicolon,
+    #[token(":")] Colon, #[token("::")] Colons, #[token(":=")] Assign, #[token(".")] Dot,
+    #[token("..")] Dots, #[token(".%")] DotPercent, #[token("^")] Caret, #[token("@")] At,
+    #[token("'")] Tick, #[token("#")] Hash, #[token("|")] Bar, #[token("->")] Arrow,
+    #[token("=>")] Implies, #[token("==>")] LazyImplies, #[token("=")] Eq, #[token("<>")] Ne,
+    #[token("<")] Lt, #[token("<=")] Le, #[token(">")] Gt, #[token(">=")] Ge,
+    #[token("+")] Plus, #[token("-")] Minus, #[token("*")] Star, #[token("/")] Slash,
+    #[token("&&")] BitAnd, #[token("||")] BitOr, #[token("!")] BitNot, #[token("++")] BitConcat,
+
+    #[regex(r"--[%!]MAIN[ \t]*(:[ \t]*true)?", line_mark)]
+    #[regex(r"\(\*[%!]MAIN[ \t]*(:[ \t]*true)?[ \t]*;?[ \t]*\*\)")]
+    #[regex(r"/\*[%!]MAIN[ \t]*(:[ \t]*true)?[ \t]*;?[ \t]*\*/")]
+    Main,
+    /// Runs to the next `;`, on whatever line.
+    #[regex(r"--[%!](PROPERTY|REALIZABLE|IVC)", line_mark)]
+    Annotation,
+    /// Holds tokens, and so comments, up to its `BlockEnd`.
+    #[token("(*@contract")] #[token("/*@contract")]
+    BlockAnnotation,
+    #[token("*)")] #[token("*/")]
+    BlockEnd,
+    #[token("--", rest_of_line)] #[token("//", rest_of_line)]
+    #[token("(*", |lexer| comment(lexer, "*)"))] #[token("/*", |lexer| comment(lexer, "*/"))]
+    Comment,
+
+    /// A character that starts no token.
+    Unknown,
+    End,
+}
+
+fn rest_of_line(lexer: &mut Lexer<T>) -> FilterResult<(), ()> {
+    lexer.bump(lexer.remainder().find('\n').unwrap_or(lexer.remainder().len()));
+    FilterResult::Skip
+}
+
+/// `--%MAINTAINER` and `--!MAIN: false` are comments.
+fn line_mark(lexer: &mut Lexer<T>) -> FilterResult<(), ()> {
+    let word_goes_on = lexer.slice().ends_with(char::is_alphabetic)
+        && lexer.remainder().starts_with(char::is_alphabetic);
+    if word_goes_on || lexer.remainder().starts_with(':') {
+        rest_of_line(lexer)
+    } else {
+        FilterResult::Emit(())
+    }
+}
+
+/// Skips a comment, or gives its opening if it has no end.
+fn comment(lexer: &mut Lexer<T>, end: &str) -> FilterResult<(), ()> {
+    let Some(length) = lexer.remainder().find(end) else { return FilterResult::Emit(()) };
+    lexer.bump(length + end.len());
+    FilterResult::Skip
+}
+
+impl T {
+    /// What the token does to the count of open brackets.
+    pub fn nesting(self) -> i32 {
+        match self {
+            T::Open | T::OpenSquare | T::OpenCurly => 1,
+            T::Close | T::CloseSquare | T::CloseCurly => -1,
+            _ => 0,
+        }
+    }
+
+    fn is_soft_keyword(self) -> bool {
+        (T::Activate..=T::With).contains(&self)
+    }
+}
+
+/// The tokens of a file whose first byte has the offset `base`.
+pub fn tokenize(text: &str, base: u32) -> Result<Vec<Token>> {
+    let mut all = T::lexer(text).spanned().map(|(kind, bytes)| Token {
+        kind: kind.unwrap_or(T::Unknown),
+        span: Span { start: base + bytes.start as u32, end: base + bytes.end as u32 },
+    });
+    let mut tokens = Vec::new();
+    while let Some(token) = all.next() {
+        let (closed, what) = match token.kind {
+            T::Comment => (false, "comment"),
+            T::BlockAnnotation => (ends(&mut all, |kind| kind == T::BlockEnd), "contract"),
+            T::Annotation => {
+                let mut open = 0;
+                let is_end = |kind: T| {
+                    open += kind.nesting();
+                    kind == T::Semicolon && open <= 0
+                };
+                (ends(&mut all, is_end), "annotation")
+            }
+            _ => {
+                tokens.push(token);
+                continue;
+            }
+        };
+        if !closed {
+            return Err(Failure::invalid(token.span, format!("this {what} has no end")));
+        }
+    }
+    Ok(tokens)
+}
+
+/// Skips to the end of an annotation, unless the end of the node or the file comes first.
+fn ends(tokens: &mut impl Iterator<Item = Token>, mut is_end: impl FnMut(T) -> bool) -> bool {
+    tokens
+        .map(|token| token.kind)
+        .take_while(|kind| !matches!(kind, T::Tel | T::Comment))
+        .any(&mut is_end)
+}
+
+/// Turns a soft keyword into a name throughout a model that declares it: `restart` is an operator
+/// to Kind 2 and an ordinary variable to JKind, and no model that a tool accepts uses it as both.
+pub fn free_declared_keywords(tokens: &mut [Token]) {
+    let kind = |at: usize| tokens.get(at).map_or(T::End, |token| token.kind);
+    let mut declared = Vec::new();
+    for at in 0..tokens.len() {
+        match kind(at) {
+            T::Node | T::Function | T::Const | T::Type if kind(at + 1) != T::Imported => {
+                declared.push(kind(at + 1))
+            }
+            T::Enum => declared.extend(
+                (at + 2..)
+                    .step_by(2)
+                    .take_while(|&at| matches!(kind(at - 1), T::OpenCurly | T::Comma))
+                    .map(kind),
+            ),
+            // Back along `a, b, c:`, but not into the type of `x: int8, y:`.
+            T::Colon => {
+                let names = (1..at).rev().step_by(2).take_while(|&name| {
+                    (name + 1 == at || kind(name + 1) == T::Comma) && kind(name - 1) != T::Colon
+                });
+                declared.extend(names.map(kind));
+            }
+            _ => {}
+        }
+    }
+    let declared: rustc_hash::FxHashSet<T> =
+        declared.into_iter().filter(|kind| kind.is_soft_keyword()).collect();
+    for token in tokens.iter_mut().filter(|token| declared.contains(&token.kind)) {
+        token.kind = T::Name;
+    }
+}
