@@ -1,5 +1,6 @@
 //! Arguments that several commands share.
 
+use crate::exit::BadInput;
 use std::path::PathBuf;
 
 #[derive(clap::Args, Clone, Debug)]
@@ -9,6 +10,17 @@ pub struct ModelArgs {
     /// The main node [default: the one marked --%MAIN, else the last].
     #[arg(long, value_name = "NAME")]
     pub main: Option<String>,
+}
+
+impl ModelArgs {
+    /// Reads and checks the model, and shows its warnings.
+    pub fn load(&self) -> anyhow::Result<lustre::Model> {
+        let model = lustre::load(&self.model, self.main.as_deref()).bad_input()?;
+        for warning in &model.warnings {
+            eprintln!("{}\n", warning.render(&model.sources));
+        }
+        Ok(model)
+    }
 }
 
 /// Exactly one of the two is given.

@@ -21,7 +21,7 @@
 //! A leaf depends on every leaf that its form's description reads, taken or not, except that `Pre`
 //! reads only `reset` within a tick. Nothing here rules out a cycle of such dependences.
 
-use crate::{Binary, Cause, Diagnostic, Sources, Span, Type, Unary};
+use crate::{Binary, Cause, Diagnostic, Num, Sources, Span, Type, Unary};
 use std::ops::Range;
 use trace::Column;
 
@@ -45,6 +45,23 @@ pub struct Model {
 impl Model {
     pub fn main(&self) -> &Node {
         self.nodes.last().expect("a model has a main node")
+    }
+
+    /// Whether any variable or operation is of type `real`.
+    pub fn has_reals(&self) -> bool {
+        let operates = |expr: &Expr| match expr.form {
+            Form::Unary(Unary::Cast { to, .. }, _) => to == Num::Real,
+            Form::Binary(
+                Binary::Add(num) | Binary::Sub(num) | Binary::Mul(num) | Binary::Div(num),
+                ..,
+            ) => num == Num::Real,
+            _ => false,
+        };
+        let mut found = self.nodes.iter().flat_map(|node| &node.exprs).any(operates);
+        for var in self.nodes.iter().flat_map(|node| &node.vars) {
+            var.ty.each_leaf(&mut |leaf| found |= *leaf == Type::Real);
+        }
+        found
     }
 
     /// One column for each leaf of the main node's inputs.

@@ -77,7 +77,10 @@ impl Interpreter {
         outputs.clear();
         outputs.extend(schedule.outputs.iter().map(|&slot| at(slot)));
         broken_asserts.clear();
-        let broken = schedule.asserts.iter().filter(|assert| at(assert.active) == Ok(1) && at(assert.holds) == Ok(0));
+        let broken = schedule
+            .asserts
+            .iter()
+            .filter(|assert| at(assert.active) == Ok(1) && at(assert.holds) == Ok(0));
         broken_asserts.extend(broken.map(|assert| assert.span));
         broken_asserts.sort_unstable();
         broken_asserts.dedup();

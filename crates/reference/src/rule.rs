@@ -22,7 +22,11 @@ pub enum Rule {
     /// The index, then this leaf of each element.
     Index(Box<[Leaf]>),
     /// A leaf of element `position` of an updated array: the index, the new leaf and the old one.
-    Update { operands: [Leaf; 3], position: u32, length: u32 },
+    Update {
+        operands: [Leaf; 3],
+        position: u32,
+        length: u32,
+    },
 }
 
 impl Rule {
@@ -42,7 +46,9 @@ impl Rule {
     pub fn evaluate(&self, span: &Span, at: impl Fn(Leaf) -> Value) -> Value {
         let fault = |cause| Undefined::Fault { span: *span, cause };
         match *self {
-            Rule::Input(_) | Rule::Memory(_) => unreachable!("the interpreter holds inputs and memories"),
+            Rule::Input(_) | Rule::Memory(_) => {
+                unreachable!("the interpreter holds inputs and memories")
+            }
             Rule::Const(bits) => Ok(bits),
             Rule::Copy(leaf) => at(leaf),
             Rule::Undefined(cause) => Err(fault(cause)),
@@ -55,9 +61,13 @@ impl Rule {
                 (Binary::And | Binary::Or, _, Err(Undefined::Unknown)) => Err(Undefined::Unknown),
                 (_, Err(undefined), _) | (_, _, Err(undefined)) => Err(undefined),
             },
-            Rule::If([condition, then, otherwise]) => at(if at(condition)? == 1 { then } else { otherwise }),
+            Rule::If([condition, then, otherwise]) => {
+                at(if at(condition)? == 1 { then } else { otherwise })
+            }
             Rule::Index(ref operands) => {
-                let element = usize::try_from(at(operands[0])?).ok().and_then(|index| operands[1..].get(index));
+                let element = usize::try_from(at(operands[0])?)
+                    .ok()
+                    .and_then(|index| operands[1..].get(index));
                 at(*element.ok_or(fault(Cause::BadIndex))?)
             }
             Rule::Update { operands: [index, new, old], position, length } => match at(index)? {

@@ -49,7 +49,13 @@ pub fn schedule(model: &Model, mut all: Unfolded) -> Result<Schedule, Error> {
                 *visited += 1;
                 match slots[operand as usize] {
                     UNSEEN => stack.push((operand, 0)),
-                    OPEN => return Err(cycle(model, &all, stack.iter().map(|open| open.0).skip_while(|&open| open != operand))),
+                    OPEN => {
+                        return Err(cycle(
+                            model,
+                            &all,
+                            stack.iter().map(|open| open.0).skip_while(|&open| open != operand),
+                        ));
+                    }
                     _ => {}
                 }
                 continue;
@@ -72,8 +78,20 @@ pub fn schedule(model: &Model, mut all: Unfolded) -> Result<Schedule, Error> {
         constants,
         rules,
         spans,
-        memories: all.memories.iter().map(|memory| Memory { next: slot(memory.next), ..*memory }).collect(),
-        asserts: all.asserts.iter().map(|assert| Assert { holds: slot(assert.holds), active: slot(assert.active), ..*assert }).collect(),
+        memories: all
+            .memories
+            .iter()
+            .map(|memory| Memory { next: slot(memory.next), ..*memory })
+            .collect(),
+        asserts: all
+            .asserts
+            .iter()
+            .map(|assert| Assert {
+                holds: slot(assert.holds),
+                active: slot(assert.active),
+                ..*assert
+            })
+            .collect(),
         outputs: all.outputs.iter().map(|&leaf| slot(leaf)).collect(),
         input_count: all.input_count,
     })
@@ -83,9 +101,11 @@ pub fn schedule(model: &Model, mut all: Unfolded) -> Result<Schedule, Error> {
 fn cycle(model: &Model, all: &Unfolded, leaves: impl Iterator<Item = Leaf>) -> Error {
     const SHOWN: usize = 20;
     let vars = leaves.filter_map(|leaf| {
-        let (first, node, var) = *all.vars[..all.vars.partition_point(|var| var.0 <= leaf)].last()?;
+        let (first, node, var) =
+            *all.vars[..all.vars.partition_point(|var| var.0 <= leaf)].last()?;
         let var = &model.nodes[node as usize].vars[var as usize];
-        (leaf - first < var.ty.width()).then(|| (var.columns().swap_remove((leaf - first) as usize).name, var.span))
+        (leaf - first < var.ty.width())
+            .then(|| (var.columns().swap_remove((leaf - first) as usize).name, var.span))
     });
     let (mut names, spans): (Vec<_>, Vec<_>) = vars.take(SHOWN).unzip();
     if names.len() == SHOWN {

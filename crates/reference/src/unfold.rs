@@ -52,7 +52,8 @@ pub fn unfold(model: &Model) -> Unfolded {
         all.add(Rule::Input(column as u32), Span::default());
     }
     let outputs = all.instance(model, model.nodes.len() as NodeId - 1, inputs, Clocks::default());
-    all.outputs = (outputs..).take(main.outputs().iter().map(|var| var.ty.width() as usize).sum()).collect();
+    all.outputs =
+        (outputs..).take(main.outputs().iter().map(|var| var.ty.width() as usize).sum()).collect();
     all
 }
 
@@ -83,7 +84,8 @@ impl Unfolded {
     fn instance(&mut self, model: &Model, id: NodeId, args: Leaf, clocks: Clocks) -> Leaf {
         let node = &model.nodes[id as usize];
         let first = self.rules.len() as Leaf;
-        let vars: Vec<_> = node.vars.iter().map(|var| self.reserve(var.ty.width(), var.span)).collect();
+        let vars: Vec<_> =
+            node.vars.iter().map(|var| self.reserve(var.ty.width(), var.span)).collect();
         self.vars.extend((0..).zip(&vars).map(|(var, &leaf)| (leaf, id, var)));
         let exprs = node.exprs.iter().map(|expr| self.reserve(expr.width, expr.span)).collect();
         let instance = Instance { vars, exprs, clocks };
@@ -103,7 +105,11 @@ impl Unfolded {
         }
         for assert in &node.asserts {
             let active = clocks.active.unwrap_or_else(|| self.add(Rule::Const(1), assert.span));
-            self.asserts.push(Assert { holds: instance.exprs[assert.holds as usize], active, span: assert.span });
+            self.asserts.push(Assert {
+                holds: instance.exprs[assert.holds as usize],
+                active,
+                span: assert.span,
+            });
         }
         first + input_width
     }
@@ -117,12 +123,18 @@ impl Unfolded {
             Form::Undefined(cause) => self.fill(first, width, |_| Rule::Undefined(cause)),
             Form::Var(var) => self.copy(first, width, instance.vars[var as usize]),
             Form::Unary(op, a) => self.fill(first, width, |_| Rule::Unary(op, leaf(a))),
-            Form::Binary(op, a, b) => self.fill(first, width, |_| Rule::Binary(op, [leaf(a), leaf(b)])),
+            Form::Binary(op, a, b) => {
+                self.fill(first, width, |_| Rule::Binary(op, [leaf(a), leaf(b)]))
+            }
             Form::If { condition, then, otherwise } => {
-                self.fill(first, width, |k| Rule::If([leaf(condition), leaf(then) + k, leaf(otherwise) + k]));
+                self.fill(first, width, |k| {
+                    Rule::If([leaf(condition), leaf(then) + k, leaf(otherwise) + k])
+                });
             }
             Form::Pre { of, ref initial } => {
-                (0..width).for_each(|k| self.pre(first + k, leaf(of) + k, initial[k as usize], instance.clocks, span));
+                (0..width).for_each(|k| {
+                    self.pre(first + k, leaf(of) + k, initial[k as usize], instance.clocks, span)
+                });
             }
             Form::First => {
                 let later = self.add(Rule::Const(0), span);
@@ -147,8 +159,11 @@ impl Unfolded {
                 Rule::Update { operands, position: k / stride, length }
             }),
             Form::Call { node: callee, args, clock, restart } => {
-                let active = self.combine(Binary::And, instance.clocks.active, clock.map(leaf), span);
-                let restart = restart.and_then(|restart| self.combine(Binary::And, active, Some(leaf(restart)), span));
+                let active =
+                    self.combine(Binary::And, instance.clocks.active, clock.map(leaf), span);
+                let restart = restart.and_then(|restart| {
+                    self.combine(Binary::And, active, Some(leaf(restart)), span)
+                });
                 let reset = self.combine(Binary::Or, instance.clocks.reset, restart, span);
                 let outputs = self.instance(model, callee, leaf(args), Clocks { active, reset });
                 self.copy(first, width, outputs);
@@ -157,7 +172,13 @@ impl Unfolded {
     }
 
     /// `a op b`, where `None` is the operation's neutral value.
-    fn combine(&mut self, op: Binary, a: Option<Leaf>, b: Option<Leaf>, span: Span) -> Option<Leaf> {
+    fn combine(
+        &mut self,
+        op: Binary,
+        a: Option<Leaf>,
+        b: Option<Leaf>,
+        span: Span,
+    ) -> Option<Leaf> {
         match (a, b) {
             (Some(a), Some(b)) => Some(self.add(Rule::Binary(op, [a, b]), span)),
             _ => a.or(b),
@@ -168,7 +189,9 @@ impl Unfolded {
     fn pre(&mut self, value: Leaf, of: Leaf, initial: u64, clocks: Clocks, span: Span) {
         let memory = Rule::Memory(self.memories.len() as u32);
         self.rules[value as usize] = match clocks.reset {
-            Some(reset) => Rule::If([reset, self.add(Rule::Const(initial), span), self.add(memory, span)]),
+            Some(reset) => {
+                Rule::If([reset, self.add(Rule::Const(initial), span), self.add(memory, span)])
+            }
             None => memory,
         };
         let next = clocks.active.map_or(of, |active| self.add(Rule::If([active, of, value]), span));

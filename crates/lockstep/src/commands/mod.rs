@@ -19,8 +19,10 @@ macro_rules! commands {
 }
 
 // Models.
+mod check;
 mod generate;
 pub mod plan;
+mod reference;
 
 // Running.
 
@@ -31,6 +33,8 @@ pub mod plan;
 commands! {
     // Models.
     Generate => generate,
+    Check => check,
+    Reference => reference,
     Plan => plan,
 
     // Running.

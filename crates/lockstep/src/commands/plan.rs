@@ -26,7 +26,7 @@ pub struct Planned {
 }
 
 pub fn load(model: &ModelArgs, placement: &PlacementArgs, timing: &TimingArgs) -> Result<Planned> {
-    let model = lustre::load(&model.model, model.main.as_deref()).bad_input()?;
+    let model = model.load()?;
     let graph = flatten::flatten(&model).bad_input()?;
     let placement = place(&graph, placement).bad_input()?;
     let options = options(timing);

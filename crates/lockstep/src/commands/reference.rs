@@ -1,0 +1,78 @@
+//! `lockstep reference`: the lockstep outputs for an input file, a row at a time.
+
+use crate::arguments::ModelArgs;
+use crate::exit::BadInput;
+use anyhow::{Result, ensure};
+use reference::{Interpreter, Undefined};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use trace::{InputReader, TraceWriter};
+
+/// Print the model's lockstep outputs for a file of inputs, as a trace.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    model: ModelArgs,
+    /// A trace with a column for each input of the main node.
+    #[arg(long, value_name = "CSV")]
+    inputs: PathBuf,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let model = args.model.load()?;
+    let mut interpreter = Interpreter::new(&model).bad_input()?;
+    let mut reader = InputReader::open(&args.inputs, &model.inputs()).bad_input()?;
+    let columns = model.outputs();
+    let mut writer = TraceWriter::new(std::io::stdout().lock(), &columns)?;
+
+    let mut is_running = vec![true; columns.len()];
+    let mut stopped = 0;
+    let mut times_broken = BTreeMap::new();
+    let mut inputs = Vec::new();
+    for tick in 0u64.. {
+        let Some(row) = reader.next_row().bad_input()? else { break };
+        inputs.clear();
+        inputs.extend(row.iter().copied().map(Some));
+        let step = interpreter.step(&inputs);
+        for &span in step.broken_asserts {
+            let times = times_broken.entry(span).or_insert(0u64);
+            if *times == 0 {
+                let (file, line) = model.sources.locate(span);
+                eprintln!(
+                    "warning: {file}:{line}: assert is broken at tick {tick}, which voids the proof"
+                );
+            }
+            *times += 1;
+        }
+        for ((value, is_running), column) in step.outputs.iter().zip(&mut is_running).zip(&columns)
+        {
+            if let (Err(Undefined::Fault { span, cause }), true) = (value, *is_running) {
+                let (file, line) = model.sources.locate(*span);
+                eprintln!(
+                    "error: {file}:{line}: {cause}, so `{}` stops before tick {tick}",
+                    column.name
+                );
+                *is_running = false;
+                stopped += 1;
+            }
+        }
+        if stopped == 0 || stopped < columns.len() {
+            writer.write_row(
+                step.outputs
+                    .iter()
+                    .zip(&is_running)
+                    .map(|(value, &is_running)| value.ok().filter(|_| is_running)),
+            )?;
+        }
+    }
+    writer.finish()?;
+    for (span, times) in times_broken.into_iter().filter(|&(_, times)| times > 1) {
+        let (file, line) = model.sources.locate(span);
+        eprintln!(
+            "warning: {file}:{line}: assert is broken at {times} of {} ticks",
+            reader.ticks()
+        );
+    }
+    ensure!(stopped == 0, "{stopped} of {} streams stopped at an undefined value", columns.len());
+    Ok(())
+}
