@@ -47,7 +47,7 @@ pub struct SetId {
     pub id: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum StopCause {
     /// The value at this tick is undefined, with this `Value::fault`.
     Undefined(u32),

@@ -8,7 +8,7 @@
 
 use clap::{Parser, ValueEnum};
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
-use recorder::journal::Journal;
+use recorder::store::Journal;
 use redb::{Database, TableDefinition};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};

@@ -14,6 +14,26 @@ pub enum Error {
     /// What is on disk is not what was written. The store must be set aside, never read as far as it goes.
     #[error("the store is damaged: {0}")]
     Damaged(String),
+    #[error("{} is in use by another process", .0.display())]
+    InUse(PathBuf),
+    #[error("{} {what}; it was left as it is", path.display())]
+    Foreign { path: PathBuf, what: String },
+    #[error("the history's index: {0}")]
+    Index(Box<redb::Error>),
+    #[error(
+        "zone {zone} has {whole} usable disks of 3 and needs 2, so what it saved cannot be known"
+    )]
+    TooFewDisks { zone: u32, whole: usize },
+    #[error("{0}")]
+    BadRequest(String),
+    #[error("the recorder is {0}")]
+    Starting(String),
+    #[error(transparent)]
+    Port(#[from] cells::Error),
+    #[error(transparent)]
+    Net(#[from] net::Error),
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
 }
 
 /// Names the file in an I/O error.

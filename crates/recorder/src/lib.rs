@@ -1,7 +1,64 @@
 //! The recorder process: disk, peers and history.
+//!
+//! `quorum` decides what is stored and what may be served. This crate gives it a disk ([`store`]),
+//! a clock and its peers ([`run`]), and turns its logs into columns for clients ([`api`]).
 
 pub mod api;
 mod error;
-pub mod journal;
+mod http;
+mod peers;
+mod process;
+mod stopped;
+pub mod store;
 
 pub use error::Error;
+pub use process::run;
+pub use stopped::Stopped;
+
+use api::Column;
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// The period to give a recorder's clock, with no jitter.
+pub const STEP: Duration = Duration::from_millis(4);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Config {
+    pub image: protocol::RecorderImage,
+    pub run: u64,
+    pub port: PathBuf,
+    /// All that the recorder stores. If it is missing, the disk is empty.
+    pub data_dir: PathBuf,
+    pub clock: node::clock::Clock,
+    pub network: net::Network,
+    pub listen: SocketAddr,
+    /// The zone's recorders by seat, this one included.
+    pub peers: [net::Endpoint; quorum::SEATS],
+}
+
+impl Config {
+    fn settings(&self) -> store::Settings {
+        let columns = self.image.logs.iter().map(|log| {
+            let inputs = log.inputs.iter().copied().map(Column::Input);
+            inputs.chain(log.outputs.iter().copied().map(Column::Output)).collect()
+        });
+        store::Settings {
+            dir: self.data_dir.clone(),
+            identity: store::Identity {
+                run: self.run,
+                zone: self.image.zone,
+                seat: self.image.wiring.seat,
+            },
+            columns: columns.collect(),
+            checkpoint_bytes: store::CHECKPOINT_BYTES,
+        }
+    }
+}
+
+/// Makes a recorder's disk and marks it whole. Call it when the run is created, and never for a
+/// disk that replaces a lost one.
+pub fn create(config: &Config) -> Result<(), Error> {
+    store::Store::create(&config.settings())
+}

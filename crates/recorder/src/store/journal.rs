@@ -42,7 +42,7 @@ struct Half {
 impl Journal {
     /// A journal whose only record is an empty one, numbered 0. The caller syncs `dir`.
     pub fn create(dir: &Path, seed: u64) -> Result<Self> {
-        let half = |name| {
+        let half = |name| -> Result<Half> {
             let path = dir.join(name);
             let file = File::create(&path).at(&path)?;
             file.sync_all().at(&path)?;
@@ -54,7 +54,7 @@ impl Journal {
         Ok(journal)
     }
 
-    /// Replays the records from `first`, which must exist, and makes sure that they are on disk.
+    /// Replays the records after `first`, which must exist too, and makes sure that they are on disk.
     pub fn open(
         dir: &Path,
         seed: u64,
@@ -76,9 +76,17 @@ impl Journal {
                 return Err(missing(expected));
             }
             written += padded(record.len()) as u64;
-            replay(record)?;
+            if number > first {
+                replay(record)?;
+            }
         }
-        let halves = if a.end > b.end { [a, b] } else { [b, a] };
+        let (halves, bytes) = if a.end > b.end { ([a, b], &a_bytes) } else { ([b, a], &b_bytes) };
+        // After a kill or a failed fsync, the last record may be only in the kernel's cache.
+        let Half { file, path, offset, .. } = &halves[0];
+        let length = records[records.len() - 1].1.len();
+        let start = offset - padded(length);
+        file.write_all_at(&bytes[start..][..HEADER + length], start as u64).at(path)?;
+        file.sync_data().at(path)?;
         Ok(Self { next: halves[0].end, halves, seed, written, buffer: Vec::new() })
     }
 
@@ -108,16 +116,15 @@ impl Journal {
         self.written
     }
 
-    /// Appends an empty record for a checkpoint to start from, and returns its number. Records
-    /// below `covered` are in a durable checkpoint, and may be overwritten.
-    pub fn mark(&mut self, covered: u64) -> Result<u64> {
+    /// Appends an empty record, in the other file if that holds none from `covered` on. A checkpoint
+    /// that includes this record then frees the file that was being filled.
+    pub fn mark(&mut self, covered: u64) -> Result<()> {
         if self.halves[1].end <= covered {
             self.halves.swap(0, 1);
             self.halves[0].offset = 0;
         }
         self.written = 0;
-        self.append(&[])?;
-        Ok(self.next - 1)
+        self.append(&[])
     }
 }
 
@@ -129,8 +136,6 @@ impl Half {
             }
             opened => opened.at(&path)?,
         };
-        // A killed process may have written its last record without syncing it.
-        file.sync_data().at(&path)?;
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes).at(&path)?;
         Ok((Self { file, path, size: bytes.len(), offset: 0, end: 0 }, bytes))

@@ -1,0 +1,153 @@
+//! The routes for clients. [`crate::api`] says what they mean.
+//!
+//! A follow stream makes its next frame only when the last has been sent, so a slow client costs
+//! one frame of memory and delays nobody.
+
+use crate::api::{self, Batch, History, Read, Series};
+use crate::error::{Error, Result};
+use crate::store::Reader;
+use axum::body::{Body, Bytes};
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, sleep, timeout};
+
+/// How often a follow stream that is up to date looks for news.
+const POLL: Duration = Duration::from_millis(5);
+const FRAME_VALUES: usize = 1 << 19;
+/// How many large answers are made at once. The others wait, and hold no memory meanwhile.
+const DISK_READERS: usize = 2;
+
+#[derive(Clone)]
+struct Shared {
+    reader: Arc<Reader>,
+    turns: Arc<Semaphore>,
+}
+
+pub fn routes(reader: Arc<Reader>) -> Router {
+    Router::new()
+        .route(api::STATUS, get(status))
+        .route(api::READ, post(read))
+        .route(api::FOLLOW, post(follow))
+        .layer(DefaultBodyLimit::max(api::MAX_REQUEST_BYTES))
+        .with_state(Shared { reader, turns: Arc::new(Semaphore::new(DISK_READERS)) })
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let status = match self {
+            Self::BadRequest(_) => StatusCode::BAD_REQUEST,
+            Self::Starting(_) => StatusCode::SERVICE_UNAVAILABLE,
+            _ => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        (status, self.to_string()).into_response()
+    }
+}
+
+impl Shared {
+    /// Does slow work off the thread that serves every connection.
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Reader) -> T + Send + 'static,
+    ) -> T {
+        let (reader, turn) = (self.reader.clone(), self.turns.clone().acquire_owned().await);
+        let work = tokio::task::spawn_blocking(move || (work(&reader), drop(turn)).0);
+        work.await.expect("a read does not panic")
+    }
+}
+
+fn parse(body: &[u8]) -> Result<Read> {
+    serde_json::from_slice(body)
+        .map_err(|error| Error::BadRequest(format!("malformed request: {error}")))
+}
+
+async fn status(State(shared): State<Shared>) -> Result<Json<api::Status>> {
+    shared.reader.status().map(Json)
+}
+
+async fn read(
+    State(shared): State<Shared>,
+    headers: header::HeaderMap,
+    body: Bytes,
+) -> Result<Response> {
+    let wants_json = headers.get(header::ACCEPT).is_some_and(|accept| accept == "application/json");
+    let answer = shared.in_turn(move |reader| {
+        let batch = reader.read(&parse(&body)?)?;
+        Ok(match wants_json {
+            true => Json(batch).into_response(),
+            false => postcard::to_stdvec(&batch).expect("a vector has room").into_response(),
+        })
+    });
+    answer.await
+}
+
+async fn follow(State(shared): State<Shared>, body: Bytes) -> Result<Body> {
+    let request = parse(&body)?;
+    shared.reader.draft(&request, 0)?;
+    let (frames, mut queue) = mpsc::channel(1);
+    tokio::spawn(async move {
+        if let Err(error) = send_frames(&shared, request, &frames).await {
+            // This breaks the connection, so that the client does not take it for the end.
+            let _ = frames.send(Err(error)).await;
+        }
+    });
+    Ok(Body::from_stream(futures_util::stream::poll_fn(move |context| queue.poll_recv(context))))
+}
+
+/// Returns when every span is done or the client has gone.
+async fn send_frames(
+    shared: &Shared,
+    mut request: Read,
+    frames: &mpsc::Sender<Result<Vec<u8>>>,
+) -> Result<()> {
+    let send = async |batch: &Batch| frames.send(Ok(api::frame(batch))).await.is_ok();
+    // What the client has been told of each span, besides its values.
+    let mut told = vec![None; request.spans.len()];
+    let mut sent = Instant::now();
+    loop {
+        let draft = shared.reader.draft(&request, FRAME_VALUES)?;
+        let behind = draft.needs_disk();
+        let mut batch = if behind {
+            drop(draft);
+            let request = request.clone();
+            let mut slow = std::pin::pin!(
+                shared.in_turn(move |reader| reader.finish(reader.draft(&request, FRAME_VALUES)?))
+            );
+            loop {
+                match timeout(api::HEARTBEAT - POLL, &mut slow).await {
+                    Ok(batch) => break batch?,
+                    // Waiting for this client here would hold a turn that others need.
+                    Err(_) => drop(frames.try_send(Ok(api::frame(&Batch::default())))),
+                }
+            }
+        } else {
+            shared.reader.finish(draft)?
+        };
+        let mut spans = request.spans.iter_mut().zip(&mut told);
+        batch.series.retain(|Series { first, values, next, stop, .. }| {
+            let (span, told) = spans.next().expect("a series answers a span");
+            span.from = first + values.len() as u64;
+            told.replace((next.is_some(), *stop)) != Some((next.is_some(), *stop))
+                || !values.is_empty()
+        });
+        if !batch.series.is_empty() || sent.elapsed() >= api::HEARTBEAT - POLL {
+            if !send(&batch).await {
+                return Ok(());
+            }
+            sent = Instant::now();
+        }
+        if request.spans.iter().all(|span| span.to.is_some_and(|to| span.from >= to))
+            && !request.spans.is_empty()
+        {
+            return Ok(());
+        }
+        if !behind {
+            sleep(POLL).await;
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! The recorder process. One thread samples, commits and shows on its own clock; one serves HTTP;
+//! one compacts. The first never waits for a client.
+
+use crate::api::Phase;
+use crate::error::{Error, Result};
+use crate::peers::{Message, Peers};
+use crate::store::{Standing, Store};
+use crate::{Config, http};
+use node::clock::Timer;
+use quorum::{Recorder, RecorderPhase, Tuning};
+use std::time::Instant;
+
+/// Runs until the process is killed or its disk fails. There is nothing to tidy at the end.
+pub fn run(config: Config) -> Result<()> {
+    let layout = &config.image.layout;
+    let mut port =
+        port::Sealed::new(cells::NodeSide::open(&config.port, layout)?, layout, config.run);
+    let mut store = Store::open(&config.settings())?;
+    let mut core =
+        Recorder::new(&config.image.wiring, Tuning::default(), rand::random(), &mut store)?;
+
+    let runtime = net::runtime().map_err(Error::Thread)?;
+    let peers = Peers::new(&config.network, config.peers, runtime.handle().clone())?;
+    let routes = http::routes(store.reader().clone()).merge(peers.routes());
+    let server = net::Server::bind(&config.network, config.listen)?;
+    let serve = move || runtime.block_on(server.serve(routes));
+    std::thread::Builder::new().name("http".into()).spawn(serve).map_err(Error::Thread)?;
+
+    let (mut timer, start) = (Timer::new(config.clock), Instant::now());
+    let mut announced = None;
+    loop {
+        let mut questions = Vec::new();
+        for message in peers.inbox.try_iter() {
+            match message {
+                Message::Reply(reply) => core.receive(reply),
+                Message::Request(request, asker) => questions.push((request, asker)),
+            }
+        }
+        core.step(&mut port, &mut store, start.elapsed())?
+            .into_iter()
+            .for_each(|request| peers.send(request));
+        let standing = standing(&core, config.image.logs.len());
+        if announced.as_ref() != Some(&standing) {
+            store.announce(announced.insert(standing).clone());
+        }
+        // After the step, so that a peer's catch-up holds up no receipt.
+        for (request, asker) in questions.into_iter().filter(|(_, asker)| !asker.is_closed()) {
+            if let Some(reply) = core.answer(&mut store, &request)? {
+                let _ = asker.send(reply);
+            }
+        }
+        store.tend()?;
+        timer.wait();
+    }
+}
+
+fn standing(core: &Recorder, logs: usize) -> Standing {
+    let phase = match core.phase() {
+        RecorderPhase::Serving => Phase::Serving,
+        other => Phase::Starting { why: other.to_string() },
+    };
+    Standing { phase, vouches: (0..logs).map(|log| core.vouches(log)).collect() }
+}

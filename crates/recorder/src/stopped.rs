@@ -1,0 +1,95 @@
+//! A zone whose recorders are not running, read straight from their disks (rule 10).
+
+use crate::Config;
+use crate::api::{Batch, History, Phase, Read, Status};
+use crate::error::{Error, Result};
+use crate::store::{Settings, Standing, Store};
+use quorum::{RecoverError, SEATS};
+
+/// It holds the three disks, so no recorder of the zone can start until it is dropped.
+pub struct Stopped {
+    settings: [Settings; SEATS],
+    stores: Vec<Store>,
+}
+
+impl Stopped {
+    /// Brings the disks to agree on what was saved. One may be missing, old or damaged.
+    /// Fails with [`Error::InUse`] while a recorder or another reader has one of them.
+    pub fn open(configs: &[Config; SEATS]) -> Result<Self> {
+        Self::with(configs.each_ref().map(Config::settings))
+    }
+
+    pub fn with(settings: [Settings; SEATS]) -> Result<Self> {
+        // Damage that the first attempt meets has that store set aside in the second.
+        let stores = match recover(&settings) {
+            Err(Error::Damaged(_)) => recover(&settings),
+            first => first,
+        };
+        Ok(Self { stores: stores?, settings })
+    }
+
+    /// Deletes the outputs of ticks below `before` from all three disks, except those since each
+    /// controller's last snapshot. Inputs stay, so every remaining output can still be verified.
+    pub fn prune(self, before: u64) -> Result<Self> {
+        let prune = |(store, settings): (Store, _)| store.prune(settings, before).map(serving);
+        let stores =
+            self.stores.into_iter().zip(&self.settings).map(prune).collect::<Result<_>>()?;
+        Ok(Self { stores, settings: self.settings })
+    }
+
+    /// The space that the three stores take together.
+    pub fn used_bytes(&self) -> Result<u64> {
+        self.stores.iter().map(|store| Ok(store.reader().status()?.disk.used_bytes)).sum()
+    }
+}
+
+fn recover(settings: &[Settings; SEATS]) -> Result<Vec<Store>> {
+    let [a, b, c] = settings;
+    let mut stores = [Store::open(a)?, Store::open(b)?, Store::open(c)?];
+    match quorum::recover(stores.each_mut(), a.columns.len(), rand::random()) {
+        Ok(_) => Ok(stores.map(serving).into()),
+        Err(RecoverError::Store { error, .. }) => Err(error),
+        Err(RecoverError::TooFewDisks { whole }) => {
+            Err(Error::TooFewDisks { zone: a.identity.zone, whole: whole.len() })
+        }
+    }
+}
+
+fn serving(store: Store) -> Store {
+    store.announce(Standing { phase: Phase::Serving, vouches: vec![true; store.logs()] });
+    store
+}
+
+impl History for Stopped {
+    type Error = Error;
+
+    /// Each time is the earliest of the three, since a disk may just have been filled from the others.
+    fn status(&self) -> Result<Status> {
+        let mut status = self.stores[0].reader().status()?;
+        for store in &self.stores[1..] {
+            for (ours, theirs) in status.columns.iter_mut().zip(store.reader().status()?.columns) {
+                ours.last_ms = ours.last_ms.min(theirs.last_ms);
+                ours.first = ours.first.max(theirs.first);
+            }
+        }
+        Ok(status)
+    }
+
+    fn read(&self, request: &Read) -> Result<Batch> {
+        let mut answers = self.stores.iter().map(|store| store.reader().read(request));
+        let first = answers.next().expect("a zone has recorders");
+        let mut batch = first.or_else(|error| answers.find(Result::is_ok).unwrap_or(Err(error)))?;
+        if request.times {
+            for other in answers.flatten() {
+                let pairs = batch.series.iter_mut().zip(other.series);
+                for (ours, theirs) in pairs.filter(|(ours, theirs)| ours.first == theirs.first) {
+                    ours.times_ms
+                        .iter_mut()
+                        .zip(theirs.times_ms)
+                        .for_each(|(ours, theirs)| *ours = theirs.min(*ours));
+                }
+            }
+        }
+        Ok(batch)
+    }
+}

@@ -1,0 +1,284 @@
+//! Compacted history: blocks in an append-only file, and a redb index with the latest checkpoint.
+//!
+//! Blocks are synced before the transaction that names them, so a crash leaves only unnamed bytes
+//! at the file's end, which the next checkpoint overwrites. redb does not check what it reads, so
+//! every row and block carries a checksum that also covers its key.
+
+use super::block::Block;
+use super::state::State;
+use super::tally::Tally;
+use super::{checked, directory};
+use crate::error::{At, Error, Result};
+use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
+use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
+use std::fs::{self, File};
+use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Once;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A log, and the index after a block's last entry.
+pub type Key = (u32, u64);
+
+const BLOCKS: TableDefinition<Key, &[u8]> = TableDefinition::new("blocks");
+const CHECKPOINT: TableDefinition<(), &[u8]> = TableDefinition::new("checkpoint");
+const INDEX: &str = "index.redb";
+const CACHE_BYTES: usize = 4 << 20;
+/// An index up to this size is checked whole when it is opened, and a larger one as it is read.
+const CHECKED_INDEX_BYTES: u64 = 32 << 20;
+
+/// All that a start needs besides the journal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub state: State,
+    /// For each log, of its entries that are in blocks.
+    pub tallies: Vec<Tally>,
+    /// Names the file of blocks. A prune writes the next one.
+    pub generation: u32,
+    pub block_bytes: u64,
+    /// The block that was last read back to check it.
+    pub scrubbed: Key,
+}
+
+/// A row of the index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Place {
+    pub key: Key,
+    /// The index of the block's first entry.
+    pub first: u64,
+    offset: u64,
+    bytes: usize,
+    /// By slot, the tick that follows the block.
+    pub next: Vec<u64>,
+}
+
+pub struct Archive {
+    dir: PathBuf,
+    seed: u64,
+    index: Database,
+    pub blocks: BlockFile,
+}
+
+pub struct BlockFile {
+    file: File,
+    path: PathBuf,
+    seed: u64,
+}
+
+/// The index as it was at one moment.
+pub struct Index<'a> {
+    archive: &'a Archive,
+    table: ReadOnlyTable<Key, &'static [u8]>,
+}
+
+pub struct Transaction<'a> {
+    archive: &'a Archive,
+    write: redb::WriteTransaction,
+}
+
+impl Archive {
+    pub fn create(dir: &Path, seed: u64, checkpoint: &Checkpoint) -> Result<()> {
+        let index = in_index(dir, || Ok(Database::create(dir.join(INDEX))?))?;
+        let blocks = BlockFile::create(dir, seed, checkpoint.generation)?;
+        Self { dir: dir.into(), seed, index, blocks }.begin()?.commit(checkpoint)
+    }
+
+    pub fn open(dir: &Path, seed: u64) -> Result<(Self, Checkpoint)> {
+        let (index, bytes) = in_index(dir, || {
+            let path = dir.join(INDEX);
+            let index = Database::builder()
+                .set_cache_size(CACHE_BYTES)
+                .set_check_integrity_on_open(fs::metadata(&path)?.len() <= CHECKED_INDEX_BYTES)
+                .open(path)?;
+            let table = index.begin_read()?.open_table(CHECKPOINT)?;
+            let bytes = table.get(())?.map(|bytes| bytes.value().to_vec());
+            Ok((index, bytes.unwrap_or_default()))
+        })?;
+        let checkpoint: Checkpoint = checked::decode(&bytes, seed, "its checkpoint")?;
+        let path = BlockFile::path(dir, checkpoint.generation);
+        if !path.try_exists().at(&path)?
+            || fs::metadata(&path).at(&path)?.len() < checkpoint.block_bytes
+        {
+            return Err(Error::Damaged(format!("{} is missing or cut short", path.display())));
+        }
+        let file = File::options().read(true).write(true).open(&path).at(&path)?;
+        // A prune that was cut short leaves the file before or the one after.
+        for other in [checkpoint.generation.wrapping_sub(1), checkpoint.generation + 1] {
+            let _ = fs::remove_file(BlockFile::path(dir, other));
+        }
+        let blocks = BlockFile { file, path, seed };
+        Ok((Self { dir: dir.into(), seed, index, blocks }, checkpoint))
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn begin(&self) -> Result<Transaction<'_>> {
+        let mut write = in_index(&self.dir, || Ok(self.index.begin_write()?))?;
+        // Without this, opening after a crash walks the whole index.
+        write.set_quick_repair(true);
+        Ok(Transaction { archive: self, write })
+    }
+
+    pub fn index(&self) -> Result<Index<'_>> {
+        let table = in_index(&self.dir, || Ok(self.index.begin_read()?.open_table(BLOCKS)?))?;
+        Ok(Index { archive: self, table })
+    }
+
+    /// An empty file for the blocks of another generation.
+    pub fn new_blocks(&self, generation: u32) -> Result<BlockFile> {
+        BlockFile::create(&self.dir, self.seed, generation)
+    }
+}
+
+impl Transaction<'_> {
+    pub fn name(&self, place: &Place) -> Result<()> {
+        let row = checked::wrap(&checked::encode(place), self.archive.seed);
+        in_index(&self.archive.dir, || {
+            Ok(self.write.open_table(BLOCKS)?.insert(place.key, &*row).map(drop)?)
+        })
+    }
+
+    /// The named blocks must have been synced.
+    pub fn commit(self, checkpoint: &Checkpoint) -> Result<()> {
+        let row = checked::wrap(&checked::encode(checkpoint), self.archive.seed);
+        in_index(&self.archive.dir, || {
+            self.write.open_table(BLOCKS)?;
+            self.write.open_table(CHECKPOINT)?.insert((), &*row)?;
+            Ok(self.write.commit()?)
+        })
+    }
+}
+
+impl Index<'_> {
+    /// The first block, of any log, whose key is above `key`.
+    pub fn after(&self, key: Key) -> Result<Option<Place>> {
+        let row = in_index(&self.archive.dir, || {
+            let row = self.table.range((key.0, key.1 + 1)..)?.next().transpose()?;
+            Ok(row.map(|(_, row)| row.value().to_vec()))
+        })?;
+        let Some(row) = row else { return Ok(None) };
+        let place: Place = checked::decode(&row, self.archive.seed, "a row of its index")?;
+        if place.key <= key {
+            return Err(Error::Damaged("its index is out of order".into()));
+        }
+        Ok(Some(place))
+    }
+
+    /// The block with a sealed entry.
+    pub fn holding(&self, log: u32, entry: u64) -> Result<Place> {
+        let place =
+            self.after((log, entry))?.filter(|place| place.key.0 == log && place.first <= entry);
+        place.ok_or_else(|| Error::Damaged(format!("its index lacks entry {entry} of log {log}")))
+    }
+
+    /// The block with a tick that is among a log's first `sealed` entries.
+    pub fn find(&self, log: u32, sealed: u64, slot: usize, tick: u64) -> Result<Place> {
+        let (mut low, mut high) = (0, sealed);
+        while low < high {
+            let place = self.holding(log, low.midpoint(high))?;
+            if place.next[slot] > tick { high = place.first } else { low = place.key.1 }
+        }
+        self.holding(log, low)
+    }
+}
+
+impl BlockFile {
+    fn path(dir: &Path, generation: u32) -> PathBuf {
+        dir.join(format!("blocks-{generation}"))
+    }
+
+    fn create(dir: &Path, seed: u64, generation: u32) -> Result<Self> {
+        let path = Self::path(dir, generation);
+        let file = File::create(&path).at(&path)?;
+        directory::sync(dir)?;
+        Ok(Self { file, path, seed })
+    }
+
+    /// Writes a block at `*end`, and moves that on.
+    pub fn append(
+        &self,
+        end: &mut u64,
+        key: Key,
+        first: u64,
+        next: Vec<u64>,
+        block: &[u8],
+    ) -> Result<Place> {
+        let bytes = checked::wrap(block, self.seed_of(key));
+        self.file.write_all_at(&bytes, *end).at(&self.path)?;
+        let offset = std::mem::replace(end, *end + bytes.len() as u64);
+        Ok(Place { key, first, offset, bytes: bytes.len(), next })
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.file.sync_data().at(&self.path)
+    }
+
+    /// A block's bytes, once they have passed their check.
+    pub fn bytes(&self, place: &Place) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; place.bytes];
+        match self.file.read_exact_at(&mut bytes, place.offset) {
+            Err(error) if error.kind() == UnexpectedEof => return Err(place.damaged()),
+            read => read.at(&self.path)?,
+        }
+        checked::unwrap(&bytes, self.seed_of(place.key))
+            .map(<[u8]>::to_vec)
+            .ok_or_else(|| place.damaged())
+    }
+
+    pub fn read(&self, place: &Place) -> Result<Block> {
+        Block::decode(&self.bytes(place)?).ok_or_else(|| place.damaged())
+    }
+
+    fn seed_of(&self, key: Key) -> u64 {
+        xxh3_64_with_seed(&checked::encode(&key), self.seed)
+    }
+}
+
+impl Place {
+    pub fn damaged(&self) -> Error {
+        let (log, end) = self.key;
+        Error::Damaged(format!(
+            "the block with entries {}..{end} of log {log} is unreadable",
+            self.first
+        ))
+    }
+}
+
+thread_local! {
+    /// The store whose index this thread is in.
+    static INSIDE: RefCell<Option<PathBuf>> = const { RefCell::new(None) };
+}
+
+/// Runs a call of redb, and tells damage from other failures. redb may panic on a damaged page, and
+/// a panic ends the process, so the store is condemned first: else every start would end likewise.
+fn in_index<T>(dir: &Path, call: impl FnOnce() -> Result<T, redb::Error>) -> Result<T> {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            if let Ok(Some(dir)) = INSIDE.try_with(RefCell::take) {
+                directory::condemn(&dir, "its index is unreadable");
+            }
+            report(panic);
+        }));
+    });
+    INSIDE.set(Some(dir.into()));
+    let result = call();
+    INSIDE.set(None);
+    match result {
+        Ok(value) => Ok(value),
+        Err(redb::Error::Io(error))
+            if !matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) =>
+        {
+            Err(error).at(&dir.join(INDEX))
+        }
+        Err(error @ (redb::Error::PreviousIo | redb::Error::DatabaseAlreadyOpen)) => {
+            Err(Error::Index(error.into()))
+        }
+        Err(error) => Err(Error::Damaged(format!("its index is unreadable: {error}"))),
+    }
+}

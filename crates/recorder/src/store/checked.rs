@@ -1,0 +1,24 @@
+//! A checksum in front of stored bytes.
+
+use crate::error::{Error, Result};
+use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub fn wrap(bytes: &[u8], seed: u64) -> Vec<u8> {
+    [&xxh3_64_with_seed(bytes, seed).to_le_bytes(), bytes].concat()
+}
+
+pub fn unwrap(bytes: &[u8], seed: u64) -> Option<&[u8]> {
+    let (checksum, rest) = bytes.split_first_chunk()?;
+    (u64::from_le_bytes(*checksum) == xxh3_64_with_seed(rest, seed)).then_some(rest)
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a vector has room")
+}
+
+/// `what` names the bytes in the error.
+pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8], seed: u64, what: &str) -> Result<T> {
+    let value = unwrap(bytes, seed).and_then(|bytes| postcard::from_bytes(bytes).ok());
+    value.ok_or_else(|| Error::Damaged(format!("{what} is unreadable")))
+}

@@ -1,0 +1,102 @@
+//! Checkpoints and prunes: the two things that write the archive.
+//!
+//! Each ends in one transaction, and changes nothing that the last checkpoint names before it.
+
+use super::archive::{Archive, Checkpoint};
+use super::block::{self, Builder};
+use super::state::State;
+use crate::api::Column;
+use crate::error::Result;
+use std::ops::ControlFlow;
+
+/// How many old blocks a checkpoint reads back for each log, to find damage while peers can mend it.
+const SCRUBS_PER_LOG: usize = 4;
+
+/// Moves into blocks what no restart needs, and stores the rest of `state` as it is. Only each
+/// log's first `sound` entries are known to be sound.
+pub fn checkpoint(
+    archive: &Archive,
+    last: &mut Checkpoint,
+    state: State,
+    sound: &[u64],
+) -> Result<()> {
+    scrub(archive, last)?;
+    last.state = state;
+    let transaction = archive.begin()?;
+    for (number, (log, tally)) in (0..).zip(last.state.logs.iter_mut().zip(&mut last.tallies)) {
+        let goal = log.sealable().min(sound[number as usize]);
+        for first in (log.sealed..goal).step_by(block::MAX_ENTRIES as usize) {
+            let end = goal.min(first + block::MAX_ENTRIES);
+            let mut builder = Builder::default();
+            for stored in log.entries(first..end) {
+                tally.add(stored, |_, _| {}).expect("the entry is sound");
+                builder.push(stored, |_, _| true);
+            }
+            let next = tally.counts.iter().map(|count| count.next).collect();
+            let (key, block) = ((number, end), builder.finish());
+            transaction.name(&archive.blocks.append(
+                &mut last.block_bytes,
+                key,
+                first,
+                next,
+                &block,
+            )?)?;
+        }
+        log.trim(goal);
+    }
+    archive.blocks.sync()?;
+    transaction.commit(last)
+}
+
+fn scrub(archive: &Archive, checkpoint: &mut Checkpoint) -> Result<()> {
+    let index = archive.index()?;
+    for _ in 0..SCRUBS_PER_LOG * checkpoint.tallies.len() {
+        let Some(place) = index.after(checkpoint.scrubbed)? else {
+            checkpoint.scrubbed = (0, 0);
+            break;
+        };
+        archive.blocks.bytes(&place)?;
+        checkpoint.scrubbed = place.key;
+    }
+    Ok(())
+}
+
+/// Writes the next generation of blocks, without the outputs of ticks below `before`. Each output
+/// keeps its last sealed value, from which a peer that copies the log learns how far it had come.
+/// The archive must be opened again afterwards.
+pub fn prune(archive: &Archive, mut checkpoint: Checkpoint, before: u64) -> Result<()> {
+    for count in checkpoint.tallies.iter_mut().flat_map(|tally| &mut tally.counts) {
+        if let Column::Output(_) = count.column {
+            count.first = count.first.max(before.min(count.next.saturating_sub(1)));
+        }
+    }
+    checkpoint.generation += 1;
+    let pruned = archive.new_blocks(checkpoint.generation)?;
+    let index = archive.index()?;
+    let mut end = 0;
+    let transaction = archive.begin()?;
+    for (number, (log, tally)) in (0..).zip(checkpoint.state.logs.iter().zip(&checkpoint.tallies)) {
+        let mut entry = 0;
+        while entry < log.sealed {
+            let place = index.holding(number, entry)?;
+            let mut builder = Builder::default();
+            let rewritten = archive.blocks.read(&place)?.visit(|stored| {
+                builder.push(stored, |column, tick| tally.keeps(column, tick));
+                ControlFlow::Continue(())
+            });
+            rewritten.ok_or_else(|| place.damaged())?;
+            entry = place.key.1;
+            let block = builder.finish();
+            transaction.name(&pruned.append(
+                &mut end,
+                place.key,
+                place.first,
+                place.next,
+                &block,
+            )?)?;
+        }
+    }
+    pruned.sync()?;
+    checkpoint.block_bytes = end;
+    transaction.commit(&checkpoint)
+}

@@ -1,0 +1,120 @@
+//! A recorder's data directory: its lock, whose it is, and setting a damaged store aside.
+//!
+//! A store appears and disappears by renaming its directory, so it is there whole or not at all.
+
+use super::checked;
+use crate::error::{At, Error, Result};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Covers every file of a store.
+const FORMAT: u32 = 1;
+const STORE: &str = "store";
+const IDENTITY: &str = "identity";
+/// Left by a process that found damage while it was using the store. It holds the cause.
+const VERDICT: &str = "damaged";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub run: u64,
+    pub zone: u32,
+    pub seat: u8,
+}
+
+impl Identity {
+    /// For checksums, so that a file from another store never passes.
+    pub(super) fn seed(&self) -> u64 {
+        xxh3_64(&checked::encode(self))
+    }
+}
+
+pub struct Directory {
+    root: PathBuf,
+    _lock: File,
+}
+
+impl Directory {
+    pub fn lock(root: &Path) -> Result<Self> {
+        net::files::create_private_dir(root).at(root)?;
+        let path = root.join("lock");
+        let lock = File::create(&path).at(&path)?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self { root: root.into(), _lock: lock }),
+            Err(TryLockError::WouldBlock) => Err(Error::InUse(root.into())),
+            Err(TryLockError::Error(error)) => Err(error).at(&path),
+        }
+    }
+
+    pub fn store(&self) -> PathBuf {
+        self.root.join(STORE)
+    }
+
+    pub fn has_store(&self) -> Result<bool> {
+        self.store().try_exists().at(&self.root)
+    }
+
+    /// Makes a store whose other files `fill` writes and syncs.
+    pub fn create(&self, identity: Identity, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+        let new = self.root.join("store.new");
+        match fs::remove_dir_all(&new) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            removed => removed.at(&new)?,
+        }
+        fs::create_dir(&new).at(&new)?;
+        fill(&new)?;
+        let bytes = checked::wrap(&checked::encode(&(FORMAT, identity)), 0);
+        net::files::write_private(&new.join(IDENTITY), &bytes).at(&new)?;
+        fs::rename(&new, self.store()).at(&new)?;
+        sync(&self.root)?;
+        sync(&self.root.join(".."))
+    }
+
+    /// Refuses a store that is another recorder's, or that was found damaged.
+    pub fn check(&self, expected: Identity) -> Result<()> {
+        let path = self.store().join(IDENTITY);
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            read => read.at(&path)?,
+        };
+        let foreign = |what| Err(Error::Foreign { path: self.root.clone(), what });
+        let format: u32 = checked::decode(&bytes, 0, "its identity")?;
+        if format != FORMAT {
+            return foreign(format!(
+                "has storage format {format}, and this version reads {FORMAT}"
+            ));
+        }
+        let (_, found): (u32, Identity) = checked::decode(&bytes, 0, "its identity")?;
+        if found.run != expected.run {
+            return foreign("holds another run's data".into());
+        }
+        if found != expected {
+            return foreign(format!("belongs to seat {} of zone {}", found.seat, found.zone));
+        }
+        match fs::read(self.store().join(VERDICT)) {
+            Ok(cause) => Err(Error::Damaged(String::from_utf8_lossy(&cause).into())),
+            Err(_) => Ok(()),
+        }
+    }
+
+    /// Keeps the store's files under another name, and returns it.
+    pub fn set_aside(&self) -> Result<PathBuf> {
+        let mut names = (1..).map(|number| self.root.join(format!("damaged-{number}")));
+        let aside = names.find(|name| !name.exists()).expect("the numbers do not end");
+        fs::rename(self.store(), &aside).at(&aside)?;
+        sync(&self.root)?;
+        Ok(aside)
+    }
+}
+
+/// Has the store in `dir` set aside when it is next opened.
+pub fn condemn(dir: &Path, cause: &str) {
+    // If this fails, the damage is found again.
+    let _ = net::files::write_private(&dir.join(VERDICT), cause.as_bytes());
+}
+
+pub fn sync(dir: &Path) -> Result<()> {
+    File::open(dir).and_then(|dir| dir.sync_all()).at(dir)
+}

@@ -1,0 +1,98 @@
+//! The readers' copy of the state, with the recent committed values laid out by column.
+//!
+//! The committing thread only sends to a queue, and whoever needs the mirror brings it up to date.
+//! So no reader holds anything that a commit needs. Only settled entries are counted (rule 6).
+
+use super::archive::Checkpoint;
+use super::state::State;
+use super::tally::Tally;
+use crate::api::Phase;
+use std::collections::VecDeque;
+use std::sync::mpsc::Receiver;
+
+pub enum Update {
+    /// A durable journal record.
+    Record(Vec<u8>),
+    Standing(Standing),
+}
+
+/// What the replication rules let this recorder say.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Standing {
+    pub phase: Phase,
+    /// By log: whether its settled entries include all that has ever been served.
+    pub vouches: Vec<bool>,
+}
+
+pub struct Mirror {
+    updates: Receiver<Update>,
+    pub state: State,
+    pub standing: Standing,
+    pub views: Vec<View>,
+    pub bytes_per_day: Option<u64>,
+}
+
+pub struct View {
+    /// How many entries have been counted.
+    pub counted: u64,
+    /// The next entry is unsound, so the log's columns go no further.
+    stuck: bool,
+    pub tally: Tally,
+    /// By slot, the bits and times of the latest ticks: at least all that are in no block.
+    pub recent: Vec<VecDeque<(u64, u64)>>,
+}
+
+impl Mirror {
+    /// `state` is the checkpoint's after the journal has been replayed.
+    pub fn new(checkpoint: &Checkpoint, state: State, updates: Receiver<Update>) -> Self {
+        let view = |(tally, log): (&Tally, &super::state::Log)| View {
+            counted: log.sealed,
+            stuck: false,
+            tally: tally.clone(),
+            recent: vec![VecDeque::new(); tally.counts.len()],
+        };
+        let views: Vec<_> = checkpoint.tallies.iter().zip(&state.logs).map(view).collect();
+        let phase = Phase::Starting { why: "opening its store".into() };
+        let standing = Standing { phase, vouches: vec![false; views.len()] };
+        Self { updates, state, standing, views, bytes_per_day: None }
+    }
+
+    pub fn refresh(&mut self) {
+        for update in self.updates.try_iter() {
+            match update {
+                Update::Record(record) => self.state.apply(&record).expect("the store applied it"),
+                Update::Standing(standing) => self.standing = standing,
+            }
+        }
+        for (number, (view, log)) in self.views.iter_mut().zip(&self.state.logs).enumerate() {
+            let end = if view.stuck { view.counted } else { log.meta.settled };
+            for stored in log.entries(view.counted..end) {
+                let keep = |slot: usize, bits| view.recent[slot].push_back((bits, stored.time_ms));
+                if let Err(unsound) = view.tally.add(stored, keep) {
+                    eprintln!(
+                        "log {number} is served no further than entry {}: {unsound}",
+                        view.counted
+                    );
+                    view.stuck = true;
+                    break;
+                }
+                view.counted += 1;
+            }
+        }
+    }
+
+    /// Forgets what a durable checkpoint has put in blocks.
+    pub fn trim(&mut self, checkpoint: &Checkpoint) {
+        for (log, sealed) in self.state.logs.iter_mut().zip(&checkpoint.state.logs) {
+            log.trim(sealed.sealed);
+        }
+        for (view, sealed) in self.views.iter_mut().zip(&checkpoint.tallies) {
+            let counts = view.tally.counts.iter().zip(&sealed.counts);
+            for (recent, (count, sealed)) in view.recent.iter_mut().zip(counts) {
+                let most = recent.len();
+                recent.drain(..most.saturating_sub((count.next - sealed.next) as usize));
+                recent.shrink_to(2 * most);
+            }
+        }
+    }
+}

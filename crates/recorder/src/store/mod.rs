@@ -1,0 +1,277 @@
+//! A recorder's disk: a journal for group commits, and an archive that it is compacted into.
+//!
+//! A commit is one journal record and one fsync. Every few megabytes another thread writes a
+//! checkpoint, which frees half of the journal, so a start reads a bounded amount however long the
+//! run has been. Damage is never read past: the store is set aside whole, and an empty one takes
+//! its place, which the peers then fill.
+
+mod archive;
+mod block;
+mod checked;
+mod compact;
+mod compactor;
+mod directory;
+mod journal;
+mod mirror;
+mod reader;
+mod state;
+mod tally;
+
+pub use directory::Identity;
+pub use journal::Journal;
+pub use mirror::Standing;
+pub use reader::Reader;
+
+use crate::api::Column;
+use crate::error::{Error, Result};
+use archive::{Archive, Checkpoint};
+use compactor::{Compactor, Covered};
+use directory::Directory;
+use mirror::{Mirror, Update};
+use quorum::{Batch, DiskMeta, Entry, LogMeta};
+use state::{Log, State};
+use std::ops::{ControlFlow, Range};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::SystemTime;
+use tally::Tally;
+
+/// Journal bytes between checkpoints. More gives larger blocks, and takes more memory.
+pub const CHECKPOINT_BYTES: u64 = 16 << 20;
+/// Commits wait when they are this many intervals ahead of a checkpoint, as a catch-up can be.
+const MOST_INTERVALS_AHEAD: u64 = 2;
+
+/// The end of a checkpoint, or a failure that another thread met.
+type Report = Result<Covered>;
+
+/// Where a store is, and what it is for.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub dir: PathBuf,
+    pub identity: Identity,
+    /// By log.
+    pub columns: Vec<Vec<Column>>,
+    pub checkpoint_bytes: u64,
+}
+
+pub struct Store {
+    compactor: Compactor,
+    reader: Arc<Reader>,
+    journal: Journal,
+    state: State,
+    updates: Sender<Update>,
+    reports: Receiver<Report>,
+    checkpoint_bytes: u64,
+    /// The last journal record that is in a durable checkpoint.
+    covered: u64,
+    compacting: bool,
+    /// Last, so that its lock outlives the open files.
+    directory: Arc<Directory>,
+}
+
+impl Store {
+    /// Makes the whole, empty store of a new run.
+    pub fn create(settings: &Settings) -> Result<()> {
+        let directory = Directory::lock(&settings.dir)?;
+        if directory.has_store()? {
+            return Err(Error::Foreign {
+                path: settings.dir.clone(),
+                what: "already holds a store".into(),
+            });
+        }
+        quorum::create(&mut Self::load(settings, Arc::new(directory))?)
+    }
+
+    /// A missing store opens as an empty disk, and so does a damaged one, once it is set aside.
+    pub fn open(settings: &Settings) -> Result<Self> {
+        let directory = Arc::new(Directory::lock(&settings.dir)?);
+        match Self::load(settings, directory.clone()) {
+            Err(error @ Error::Damaged(_)) => {
+                let aside = directory.set_aside()?;
+                eprintln!(
+                    "{error}; it is kept in {}, and will be copied again from the peers",
+                    aside.display()
+                );
+                Self::load(settings, directory)
+            }
+            loaded => loaded,
+        }
+    }
+
+    fn load(settings: &Settings, directory: Arc<Directory>) -> Result<Self> {
+        let (identity, seed) = (settings.identity, settings.identity.seed());
+        if !directory.has_store()? {
+            directory.create(identity, |dir| fill(dir, settings))?;
+        }
+        directory.check(identity)?;
+        let (archive, checkpoint) = Archive::open(&directory.store(), seed)?;
+        let mut state = checkpoint.state.clone();
+        let covered = state.record;
+        let journal = Journal::open(archive.dir(), seed, covered, |record| state.apply(record))?;
+        let ((updates, queue), (reporter, reports)) = (mpsc::channel(), mpsc::channel());
+        let mirror = Mirror::new(&checkpoint, state.clone(), queue);
+        let reader = Arc::new(Reader::new(identity, archive, mirror, reporter.clone()));
+        Ok(Self {
+            compactor: Compactor::spawn(reader.clone(), checkpoint, reporter)?,
+            reader,
+            journal,
+            state,
+            updates,
+            reports,
+            // The three recorders of a zone then seldom compact at the same moment.
+            checkpoint_bytes: settings.checkpoint_bytes / 16 * (16 + u64::from(identity.seat)),
+            covered,
+            compacting: false,
+            directory,
+        })
+    }
+
+    pub fn logs(&self) -> usize {
+        self.state.logs.len()
+    }
+
+    pub fn reader(&self) -> &Arc<Reader> {
+        &self.reader
+    }
+
+    /// Tells readers what they may say, from the latest commit on.
+    pub fn announce(&self, standing: Standing) {
+        self.send(Update::Standing(standing));
+    }
+
+    /// Takes in what the other threads have done or failed to do, and starts a checkpoint if one is due.
+    pub fn tend(&mut self) -> Result<()> {
+        while let Ok(report) = self.reports.try_recv() {
+            self.take(report)?;
+        }
+        if self.journal.written() > MOST_INTERVALS_AHEAD * self.checkpoint_bytes {
+            self.await_checkpoint()?;
+        }
+        if !self.compacting && self.journal.written() >= self.checkpoint_bytes {
+            self.start_checkpoint()?;
+        }
+        Ok(())
+    }
+
+    /// Writes a checkpoint of all that has been committed, and waits for it.
+    pub fn checkpoint(&mut self) -> Result<()> {
+        self.await_checkpoint()?;
+        self.start_checkpoint()?;
+        self.await_checkpoint()
+    }
+
+    /// Deletes the outputs of ticks below `before`, except those since the last snapshot.
+    /// Nobody else may hold the reader.
+    pub fn prune(mut self, settings: &Settings, before: u64) -> Result<Self> {
+        self.checkpoint()?;
+        let directory = self.directory.clone();
+        drop(self);
+        let (archive, checkpoint) = Archive::open(&directory.store(), settings.identity.seed())?;
+        condemning(archive.dir(), compact::prune(&archive, checkpoint, before))?;
+        drop(archive);
+        Self::load(settings, directory)
+    }
+
+    fn start_checkpoint(&mut self) -> Result<()> {
+        self.journal.mark(self.covered)?;
+        self.state.apply(&[])?;
+        self.send(Update::Record(Vec::new()));
+        self.compactor.request();
+        self.compacting = true;
+        Ok(())
+    }
+
+    fn await_checkpoint(&mut self) -> Result<()> {
+        while self.compacting {
+            self.take(self.reports.recv().expect("the reader has a sender"))?;
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, report: Report) -> Result<()> {
+        let Covered { record, sealed } = condemning(self.reader.archive.dir(), report)?;
+        self.state.logs.iter_mut().zip(sealed).for_each(|(log, sealed)| log.trim(sealed));
+        (self.covered, self.compacting) = (record, false);
+        Ok(())
+    }
+
+    fn send(&self, update: Update) {
+        self.updates.send(update).expect("the reader has the receiver");
+    }
+
+    /// Visits entries from `range.start` to the end of their block, and moves the range on.
+    fn read_block(
+        &self,
+        log: usize,
+        range: &mut Range<u64>,
+        visit: &mut impl FnMut(Entry<&[u8]>) -> ControlFlow<()>,
+    ) -> Result<()> {
+        let archive = &self.reader.archive;
+        let place = archive.index()?.holding(log as u32, range.start)?;
+        let mut earlier = place.first..range.start;
+        let visited = archive.blocks.read(&place)?.visit(|stored| {
+            if earlier.next().is_none() {
+                range.start =
+                    if visit(stored.entry).is_break() { range.end } else { range.start + 1 };
+            }
+            if range.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        visited
+            .filter(|()| range.is_empty() || range.start == place.key.1)
+            .ok_or_else(|| place.damaged())
+    }
+}
+
+impl quorum::Store for Store {
+    type Error = Error;
+
+    fn disk(&mut self) -> Result<DiskMeta> {
+        Ok(self.state.disk)
+    }
+
+    fn meta(&mut self, log: usize) -> Result<LogMeta> {
+        Ok(self.state.logs[log].meta)
+    }
+
+    fn read(
+        &mut self,
+        log: usize,
+        mut range: Range<u64>,
+        mut visit: impl FnMut(Entry<&[u8]>) -> ControlFlow<()>,
+    ) -> Result<()> {
+        while range.start < range.end.min(self.state.logs[log].sealed) {
+            condemning(self.reader.archive.dir(), self.read_block(log, &mut range, &mut visit))?;
+        }
+        let _ = self.state.logs[log].entries(range).try_for_each(|stored| visit(stored.entry));
+        Ok(())
+    }
+
+    fn commit(&mut self, batch: &Batch) -> Result<()> {
+        self.tend()?;
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+        let record = state::record(batch, now_ms as u64);
+        // A record that could not be replayed must not reach the disk.
+        self.state.apply(&record).expect("a batch keeps every settled entry and leaves no gap");
+        self.journal.append(&record)?;
+        self.send(Update::Record(record));
+        Ok(())
+    }
+}
+
+/// Writes the files of an empty store.
+fn fill(dir: &Path, settings: &Settings) -> Result<()> {
+    let state = State { logs: vec![Log::default(); settings.columns.len()], ..State::default() };
+    let tallies = settings.columns.iter().map(|columns| Tally::new(columns)).collect();
+    let checkpoint = Checkpoint { state, tallies, generation: 0, block_bytes: 0, scrubbed: (0, 0) };
+    Journal::create(dir, settings.identity.seed())?;
+    Archive::create(dir, settings.identity.seed(), &checkpoint)
+}
+
+/// Passes a result on, and has the store set aside at its next start if that shows damage.
+fn condemning<T>(dir: &Path, result: Result<T>) -> Result<T> {
+    if let Err(Error::Damaged(cause)) = &result {
+        directory::condemn(dir, cause);
+    }
+    result
+}

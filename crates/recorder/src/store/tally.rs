@@ -1,0 +1,103 @@
+//! How far each column of a log has come, after some of its entries.
+//!
+//! Ticks must rise by one. The only gap allowed is the one that a prune leaves in an output, and
+//! each entry that a prune has changed says so, so that peers which copy it know as well.
+
+use super::state::Stored;
+use crate::api::{Column, Stop};
+use protocol::entry::{Record, decode};
+use serde::{Deserialize, Serialize};
+
+/// Ends an entry that has lost outputs to a prune. No snapshot has such a piece.
+pub const PRUNED: Record = Record::Piece { first: false, last: false, bytes: &[] };
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tally {
+    /// In order of column. A column's position here is its *slot*.
+    pub counts: Vec<Count>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Count {
+    pub column: Column,
+    /// The ticks `first..next` are stored.
+    pub first: u64,
+    pub next: u64,
+    pub last_ms: Option<u64>,
+    pub stop: Option<Stop>,
+    may_skip: bool,
+}
+
+/// An entry that no controller should have written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unsound {
+    #[error("it is malformed")]
+    Malformed,
+    #[error("{0:?} is another controller's")]
+    Foreign(Column),
+    #[error("it has tick {tick} of {column:?}, where {next} is due")]
+    OutOfOrder { column: Column, tick: u64, next: u64 },
+}
+
+/// The column, tick and bits of an input or output.
+pub fn value_of(record: Record) -> Option<(Column, u64, u64)> {
+    match record {
+        Record::Input { input, tick, bits, .. } => Some((Column::Input(input), tick, bits)),
+        Record::Output { output, tick, bits } => Some((Column::Output(output), tick, bits)),
+        Record::Stop { .. } | Record::Piece { .. } => None,
+    }
+}
+
+impl Tally {
+    pub fn new(columns: &[Column]) -> Self {
+        let count = |&column| Count {
+            column,
+            first: 0,
+            next: 0,
+            last_ms: None,
+            stop: None,
+            may_skip: false,
+        };
+        let mut counts: Vec<_> = columns.iter().map(count).collect();
+        counts.sort_by_key(|count| count.column);
+        Self { counts }
+    }
+
+    /// Counts the next entry, and hands `keep` the slot and bits of each value.
+    pub fn add(&mut self, stored: Stored, mut keep: impl FnMut(usize, u64)) -> Result<(), Unsound> {
+        for record in decode(stored.entry.payload) {
+            let record = record.map_err(|_| Unsound::Malformed)?;
+            if let Some((column, tick, bits)) = value_of(record) {
+                let slot = self.slot(column)?;
+                let count = &mut self.counts[slot];
+                if std::mem::take(&mut count.may_skip)
+                    && (count.next + 1..u64::MAX / 2).contains(&tick)
+                {
+                    count.first = tick;
+                } else if tick != count.next {
+                    return Err(Unsound::OutOfOrder { column, tick, next: count.next });
+                }
+                (count.next, count.last_ms) = (tick + 1, Some(stored.time_ms));
+                keep(slot, bits);
+            } else if let Record::Stop { output, tick, cause } = record {
+                let slot = self.slot(Column::Output(output))?;
+                self.counts[slot].stop.get_or_insert(Stop { tick, cause });
+            } else if record == PRUNED {
+                for count in &mut self.counts {
+                    count.may_skip = matches!(count.column, Column::Output(_));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a tick has been spared by every prune.
+    pub fn keeps(&self, column: Column, tick: u64) -> bool {
+        self.slot(column).is_ok_and(|slot| tick >= self.counts[slot].first)
+    }
+
+    fn slot(&self, column: Column) -> Result<usize, Unsound> {
+        let slot = self.counts.binary_search_by_key(&column, |count| count.column);
+        slot.map_err(|_| Unsound::Foreign(column))
+    }
+}
