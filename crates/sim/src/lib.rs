@@ -1,1 +1,43 @@
-//! A seeded virtual-time cluster that drives the real protocol.
+//! A seeded virtual-time cluster that drives the real protocol code.
+//!
+//! [`Cluster`] runs the controllers, recorders and feeders of any plan, and takes faults.
+//! [`scenario::run`] makes a model, a fault phase and a healed phase from one seed, and checks each
+//! promise.
+
+pub mod check;
+pub mod scenario;
+
+pub use cluster::{Cluster, Setup};
+pub use faults::Disk;
+pub use medium::Noise;
+pub use saved::{Column, Saved};
+pub use track::{Inputs, SetRequest};
+
+mod boot;
+mod cluster;
+mod faults;
+mod medium;
+mod saved;
+mod track;
+
+pub const MILLISECOND: u64 = 1_000_000;
+pub const SECOND: u64 = 1_000 * MILLISECOND;
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("output {output} differs from the reference at tick {tick}")]
+    WrongValue { output: u32, tick: u64 },
+    #[error("entry {index} of controller {controller}'s log has a gap or a repeat")]
+    OutOfOrder { controller: u32, index: u64 },
+    #[error("saved entry {index} of controller {controller}'s log has changed")]
+    Changed { controller: u32, index: u64 },
+    #[error("a recorder vouches for controller {controller}'s log without saved entry {index}")]
+    Lost { controller: u32, index: u64 },
+    #[error("input {input} has a value at tick {tick} that it was not given for that tick")]
+    WrongInput { input: u32, tick: u64 },
+    #[error("output {output} reached tick {tick} sooner than its clock allows")]
+    TooFast { output: u32, tick: u64 },
+    #[error("{0} does not move although every node is up")]
+    Stuck(String),
+}

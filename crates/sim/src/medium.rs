@@ -52,10 +52,10 @@ impl Medium {
     }
 
     /// The cells written since the last call, each with its writer and its new sample.
-    pub fn take_written(&mut self) -> Vec<(u32, NodeId, NodeId, Sample)> {
+    pub fn take_written(&mut self) -> Vec<(u32, NodeId, Sample)> {
         let written = self.written.drain(..).filter_map(|id| {
             let wire = self.wires[id as usize].as_ref()?;
-            Some((id, wire.from, wire.to, wire.written.clone()?))
+            Some((id, wire.from, wire.written.clone()?))
         });
         written.collect()
     }

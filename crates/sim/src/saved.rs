@@ -1,6 +1,8 @@
 //! Everything that any recorder has ever shown a client, checked as it is shown.
 
 use crate::Violation;
+use crate::boot::RecorderBoot;
+use protocol::RecorderImage;
 use protocol::entry::{Record, StopCause, decode};
 
 #[derive(Clone, Debug, Default)]
@@ -18,6 +20,8 @@ pub struct Column {
     pub values: Vec<u64>,
     /// When each value was first shown.
     pub times_ns: Vec<u64>,
+    /// The id of each `set` that an input latched, by tick.
+    pub sets: std::collections::BTreeMap<u64, u64>,
     /// Why a stream has ended.
     pub stop: Option<StopCause>,
 }
@@ -36,23 +40,65 @@ impl Saved {
         self.logs[controller as usize].len() as u64
     }
 
-    /// Notes an entry that a recorder vouches for. A saved entry never changes, and no column has
-    /// a gap or a repeat.
-    pub fn see(&mut self, controller: u32, index: u64, entry: &[u8], now_ns: u64) -> Result<(), Violation> {
+    /// Reads all that a recorder newly serves. One that vouches for a log must have everything
+    /// that was saved before it started.
+    pub(crate) fn read(
+        &mut self,
+        boot: &mut RecorderBoot,
+        image: &RecorderImage,
+        now_ns: u64,
+    ) -> Result<(), Violation> {
+        for (log, shown) in boot.shown.iter_mut().enumerate() {
+            let Some(servable) = boot.recorder.servable(log) else { return Ok(()) };
+            let controller = image.logs[log].controller;
+            if servable < *shown || boot.recorder.vouches(log) && servable < boot.saved_before[log]
+            {
+                return Err(Violation::Lost { controller, index: servable });
+            }
+            for index in std::mem::replace(shown, servable)..servable {
+                self.see(
+                    controller,
+                    index,
+                    &boot.store.entries(log)[index as usize].payload,
+                    now_ns,
+                )?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A saved entry never changes, and no column has a gap or a repeat.
+    fn see(
+        &mut self,
+        controller: u32,
+        index: u64,
+        entry: &[u8],
+        now_ns: u64,
+    ) -> Result<(), Violation> {
         let log = &mut self.logs[controller as usize];
         if let Some(known) = log.get(index as usize) {
-            return (**known == *entry).then_some(()).ok_or(Violation::Changed { controller, index });
+            return (**known == *entry)
+                .then_some(())
+                .ok_or(Violation::Changed { controller, index });
         }
         log.push(entry.into());
         let out_of_order = Violation::OutOfOrder { controller, index };
         for record in decode(entry) {
             let (column, tick, outcome) = match record.map_err(|_| out_of_order.clone())? {
-                Record::Input { input, tick, bits, .. } => (&mut self.inputs[input as usize], tick, Ok(bits)),
-                Record::Output { output, tick, bits } => (&mut self.outputs[output as usize], tick, Ok(bits)),
+                Record::Input { input, tick, bits, set } => {
+                    let column = &mut self.inputs[input as usize];
+                    column.sets.extend(set.map(|set| (tick, set.id)));
+                    (column, tick, Ok(bits))
+                }
+                Record::Output { output, tick, bits } => {
+                    (&mut self.outputs[output as usize], tick, Ok(bits))
+                }
                 Record::Stop { output, tick, cause: StopCause::Differs } => {
                     return Err(Violation::WrongValue { output, tick });
                 }
-                Record::Stop { output, tick, cause } => (&mut self.outputs[output as usize], tick, Err(cause)),
+                Record::Stop { output, tick, cause } => {
+                    (&mut self.outputs[output as usize], tick, Err(cause))
+                }
                 Record::Piece { .. } => continue,
             };
             if tick != column.values.len() as u64 || column.stop.is_some() {
@@ -74,7 +120,9 @@ impl Column {
     /// Values a second, from the first one shown at or after `from_ns` to the last.
     pub fn rate_hz(&self, from_ns: u64) -> f64 {
         match self.since(from_ns) {
-            times @ [first, .., last] if last > first => (times.len() - 1) as f64 * 1e9 / (last - first) as f64,
+            times @ [first, .., last] if last > first => {
+                (times.len() - 1) as f64 * 1e9 / (last - first) as f64
+            }
             _ => 0.0,
         }
     }

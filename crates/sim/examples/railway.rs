@@ -1,0 +1,134 @@
+//! Simulates a generated railway, for trade-offs that need many runs and no noise. Prints the
+//! slowest stream's rate, reaction times, and what an outage of the busiest controller costs.
+
+use clap::Parser;
+use planner::{Conditions, Options, Placement, Windows};
+use port::NodeId;
+use railway::{Kind, Railway};
+use sim::{Cluster, Column, Inputs, MILLISECOND, SECOND, Setup, check};
+use std::collections::HashMap;
+use std::error::Error;
+
+#[derive(Parser)]
+struct Args {
+    kind: Kind,
+    #[arg(long, default_value_t = 640)]
+    controllers: usize,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// The time measured, after as long again to settle.
+    #[arg(long, default_value_t = 10)]
+    seconds: u64,
+    #[arg(long, default_value_t = 3.0)]
+    jitter_ms: f64,
+    #[arg(long, default_value_t = 2.0)]
+    medium_ms: f64,
+    #[arg(long, default_value_t = 1)]
+    triggers_per_tick: u32,
+    #[arg(long)]
+    no_shadows: bool,
+    /// Gives every read this window beyond its delay.
+    #[arg(long)]
+    uniform: Option<u32>,
+    #[arg(long)]
+    bank: Option<u32>,
+    #[arg(long)]
+    ride: Option<u32>,
+    #[arg(long)]
+    snapshot_interval: Option<u32>,
+    /// Keeps a controller down for this long when the measuring begins.
+    #[arg(long)]
+    outage_ms: Option<u64>,
+    /// The controller to take down, if not the busiest.
+    #[arg(long)]
+    victim: Option<usize>,
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let args = Args::parse();
+    let railway = Railway::new(args.kind, args.controllers, args.seed)?;
+    let model = lustre::load_text("model.lus", &railway.model(), None)?;
+    let graph = flatten::flatten(&model)?;
+    let rows = trace::read_placement(railway.placement().as_bytes(), "placement.csv".as_ref())?;
+    let placement = Placement::from_rows(&graph, &rows)?;
+    let (Args { jitter_ms, medium_ms, triggers_per_tick, .. }, tuned) = (&args, Options::tuned());
+    let options = Options {
+        conditions: Conditions {
+            jitter_ms: *jitter_ms,
+            medium_ms: *medium_ms,
+            triggers_per_tick: *triggers_per_tick,
+            ..tuned.conditions
+        },
+        shadows: !args.no_shadows,
+        windows: args.uniform.map_or(tuned.windows, Windows::Uniform),
+        bank: args.bank.unwrap_or(tuned.bank),
+        ride: args.ride.unwrap_or(tuned.ride),
+        snapshot_interval: args.snapshot_interval.unwrap_or(tuned.snapshot_interval),
+    };
+    let plan = planner::plan(&graph, &placement, &options)?;
+    let busiest = (0..plan.programs.len()).max_by_key(|&it| plan.programs[it].buffers.len());
+    let victim = NodeId::Controller(args.victim.or(busiest).unwrap_or(0) as u32);
+
+    let values = random_models::Case::new(args.seed).inputs(&model.inputs(), 50);
+    let setup = Setup {
+        conditions: options.conditions,
+        inputs: Inputs::Sets(values),
+        tick_limit: None,
+        ..Setup::standard(args.seed, Vec::new())
+    };
+    let mut cluster = Cluster::new(plan.programs, setup);
+    cluster.run_to(1, 60 * SECOND)?;
+    cluster.run_for(args.seconds * SECOND)?;
+    let from_ns = cluster.now_ns();
+    if let Some(outage_ms) = args.outage_ms {
+        cluster.kill(victim);
+        cluster.run_for(outage_ms * MILLISECOND)?;
+        cluster.start(victim);
+    }
+    cluster.run_for(args.seconds * SECOND)?;
+    check::equals_reference(&cluster, &model)?;
+
+    let streams = &cluster.saved().outputs;
+    let slowest = streams.iter().map(|it| it.rate_hz(from_ns)).fold(f64::INFINITY, f64::min);
+    let gaps_ms: Vec<_> =
+        streams.iter().map(|it| it.longest_gap_ns(from_ns) / MILLISECOND).collect();
+    let reactions_ms = reactions_ms(&cluster, &model, args.controllers, from_ns);
+    let percentile =
+        |share: usize| reactions_ms.get(reactions_ms.len() * share / 100).copied().unwrap_or(0);
+    println!(
+        "{slowest:.2} Hz, {:.2} of the bound; longest gap {} ms, over 200 ms in {} of {} streams; reaction median {} ms, p99 {} ms",
+        slowest / plan.bound_hz,
+        gaps_ms.iter().max().unwrap_or(&0),
+        gaps_ms.iter().filter(|&&gap| gap > 200).count(),
+        gaps_ms.len(),
+        percentile(50),
+        percentile(99),
+    );
+    Ok(())
+}
+
+/// From each change of a track circuit to the saved output that shows it, in rising order.
+fn reactions_ms(
+    cluster: &Cluster,
+    model: &lustre::Model,
+    sections: usize,
+    from_ns: u64,
+) -> Vec<u64> {
+    let positions = |columns: Vec<trace::Column>| -> HashMap<_, _> {
+        columns.into_iter().map(|it| it.name).zip(0..).collect()
+    };
+    let (inputs, outputs) = (positions(model.inputs()), positions(model.outputs()));
+    let pairs = (0..sections).map(railway::reaction_pair);
+    let streams: HashMap<u32, &Column> = pairs
+        .map(|(input, output)| {
+            (inputs[&input], &cluster.saved().outputs[outputs[&output] as usize])
+        })
+        .collect();
+    let reactions = cluster.requests().filter(|it| it.asked_ns >= from_ns).filter_map(|request| {
+        let saved_ns = streams.get(&request.input)?.times_ns.get(request.accepted? as usize)?;
+        Some((saved_ns - request.asked_ns) / MILLISECOND)
+    });
+    let mut reactions: Vec<_> = reactions.collect();
+    reactions.sort_unstable();
+    reactions
+}

@@ -1,0 +1,31 @@
+//! One life of one node, from its start to its death.
+
+use crate::medium::SimCells;
+use node::clock::Schedule;
+use port::{NodeId, Sealed};
+use protocol::{Controller, Feeder};
+use quorum::{MemoryStore, Recorder};
+
+pub struct Boot {
+    pub node: NodeId,
+    pub port: Sealed<SimCells>,
+    pub schedule: Schedule,
+    pub paused: bool,
+    pub machine: Machine,
+}
+
+pub enum Machine {
+    Controller(Box<Controller>),
+    Recorder(Box<RecorderBoot>),
+    /// With the inputs that it serves.
+    Feeder(Feeder, Vec<u32>),
+}
+
+pub struct RecorderBoot {
+    pub recorder: Recorder,
+    pub store: MemoryStore,
+    /// For each log, how many entries this boot has shown to the client.
+    pub shown: Vec<u64>,
+    /// For each log, how many entries had been saved when this boot started.
+    pub saved_before: Vec<u64>,
+}

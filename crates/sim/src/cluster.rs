@@ -1,0 +1,337 @@
+//! The event loop: triggers, deliveries and recorders' messages, in virtual time.
+
+use crate::boot::{Boot, Machine, RecorderBoot};
+use crate::medium::{Medium, Sample, SimCells};
+use crate::saved::Saved;
+use crate::track::{Inputs, Track};
+use crate::{MILLISECOND, Violation};
+use machine::program::Program;
+use node::clock::{Clock, Schedule};
+use planner::{Conditions, TICK_MS};
+use port::{Layout, NodeId, Sealed};
+use protocol::wiring::{Wiring, wire};
+use protocol::{Controller, Feeder, RecorderImage};
+use quorum::{MemoryStore, Recorder, Reply, Request, SEATS, Tuning};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+const RECORDER_PERIOD_MS: f64 = 4.0;
+const FSYNC_NS: u64 = MILLISECOND;
+const RESEND_NS: u64 = 50 * MILLISECOND;
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    pub conditions: Conditions,
+    pub inputs: Inputs,
+    pub tick_limit: Option<u64>,
+    /// Each zone also has a feeder and a segment of the medium.
+    pub controllers_per_zone: usize,
+}
+
+impl Setup {
+    /// The standard conditions, and a run to the end of an input file.
+    pub fn standard(seed: u64, rows: Vec<Vec<u64>>) -> Self {
+        Self {
+            seed,
+            conditions: Conditions::default(),
+            tick_limit: Some(rows.len() as u64),
+            inputs: Inputs::File(rows),
+            controllers_per_zone: 200,
+        }
+    }
+}
+
+enum Event {
+    Trigger { boot: usize },
+    Deliver { cell: u32, sample: Sample },
+    Resend,
+    Request { from: NodeId, to: NodeId, request: Request },
+    Reply { from: NodeId, to: NodeId, reply: Reply },
+}
+
+pub struct Cluster {
+    pub(crate) wiring: Wiring,
+    pub(crate) conditions: Conditions,
+    pub(crate) tick_limit: Option<u64>,
+    pub(crate) track: Track,
+    pub(crate) medium: Rc<RefCell<Medium>>,
+    pub(crate) random: SmallRng,
+    /// Every boot there has been; `None` once it is dead.
+    pub(crate) boots: Vec<Option<Boot>>,
+    /// Each node's newest boot.
+    pub(crate) newest: BTreeMap<NodeId, usize>,
+    /// The disks of the recorders that are down.
+    pub(crate) disks: BTreeMap<NodeId, MemoryStore>,
+    pub(crate) seed: u64,
+    controllers_per_zone: u32,
+    saved: Saved,
+    now_ns: u64,
+    /// By time, and then by the order of scheduling.
+    events: BTreeMap<(u64, u64), Event>,
+    scheduled: u64,
+}
+
+impl Cluster {
+    /// A new run with every node started.
+    pub fn new(programs: Vec<Program>, setup: Setup) -> Self {
+        let zone_of: Vec<_> =
+            (0..programs.len()).map(|it| (it / setup.controllers_per_zone) as u32).collect();
+        let wiring = wire(programs, &zone_of, &zone_of);
+        let logs = || wiring.recorders.iter().step_by(SEATS).flat_map(|image| &image.logs);
+        let inputs = logs().map(|log| log.inputs.len()).sum();
+        let outputs = logs().map(|log| log.outputs.len()).sum();
+        let mut cluster = Self {
+            saved: Saved::new(zone_of.len(), inputs, outputs),
+            wiring,
+            conditions: setup.conditions,
+            tick_limit: setup.tick_limit,
+            track: Track { inputs: setup.inputs, requests: BTreeMap::new() },
+            medium: Rc::default(),
+            random: SmallRng::seed_from_u64(setup.seed),
+            boots: Vec::new(),
+            newest: BTreeMap::new(),
+            disks: BTreeMap::new(),
+            seed: setup.seed,
+            controllers_per_zone: setup.controllers_per_zone as u32,
+            now_ns: 0,
+            events: BTreeMap::new(),
+            scheduled: 0,
+        };
+        for node in cluster.nodes() {
+            cluster.medium.borrow_mut().add_port(node, cluster.layout(node));
+            if let NodeId::Recorder { .. } = node {
+                cluster.disks.insert(node, MemoryStore::whole());
+            }
+            cluster.start(node);
+        }
+        cluster.schedule(RESEND_NS, Event::Resend);
+        cluster
+    }
+
+    pub fn nodes(&self) -> Vec<NodeId> {
+        let Wiring { controllers, recorders, feeders } = &self.wiring;
+        let controllers = (0..controllers.len() as u32).map(NodeId::Controller);
+        let recorders =
+            recorders.iter().map(|it| NodeId::Recorder { zone: it.zone, seat: it.wiring.seat });
+        controllers.chain(recorders).chain((0..feeders.len() as u32).map(NodeId::Feeder)).collect()
+    }
+
+    pub fn now_ns(&self) -> u64 {
+        self.now_ns
+    }
+
+    pub fn saved(&self) -> &Saved {
+        &self.saved
+    }
+
+    /// Every `set` made so far, in order.
+    pub fn requests(&self) -> impl Iterator<Item = &crate::SetRequest> {
+        self.track.requests.values()
+    }
+
+    fn layout(&self, node: NodeId) -> &Layout {
+        match node {
+            NodeId::Controller(index) => &self.wiring.controllers[index as usize].layout,
+            NodeId::Recorder { zone, seat } => &recorder_image(&self.wiring, zone, seat).layout,
+            NodeId::Feeder(index) => &self.wiring.feeders[index as usize].layout,
+        }
+    }
+
+    /// Starts a new boot of a node. An older boot of a controller or feeder may still be alive.
+    pub fn start(&mut self, node: NodeId) {
+        let nonce = self.random.random();
+        let Conditions { drift_ppm, jitter_ms, triggers_per_tick, .. } = self.conditions;
+        let (machine, period_ms, jitter_ms) = match node {
+            NodeId::Controller(index) => {
+                let image = &self.wiring.controllers[index as usize];
+                let controller = Box::new(Controller::new(image, nonce, self.tick_limit));
+                (Machine::Controller(controller), TICK_MS / f64::from(triggers_per_tick), jitter_ms)
+            }
+            NodeId::Recorder { zone, seat } => {
+                let image = recorder_image(&self.wiring, zone, seat);
+                let mut store = self.disks.remove(&node).expect("the recorder is down");
+                let recorder = Recorder::new(&image.wiring, Tuning::default(), nonce, &mut store)
+                    .expect("a disk in memory can be read");
+                let saved_before =
+                    image.logs.iter().map(|log| self.saved.entries(log.controller)).collect();
+                let boot = RecorderBoot {
+                    recorder,
+                    store,
+                    shown: vec![0; image.logs.len()],
+                    saved_before,
+                };
+                (Machine::Recorder(Box::new(boot)), RECORDER_PERIOD_MS, 0.0)
+            }
+            NodeId::Feeder(index) => {
+                let image = &self.wiring.feeders[index as usize];
+                (Machine::Feeder(Feeder::new(image), image.inputs().collect()), TICK_MS, 0.0)
+            }
+        };
+        let milliseconds = |ms: f64| Duration::from_secs_f64(ms / 1e3);
+        let (period, jitter) = (milliseconds(period_ms), milliseconds(jitter_ms));
+        let clock = Clock { period, drift_ppm, jitter, seed: self.random.random() };
+        let mut schedule = Schedule::new(clock, self.now_ns);
+        let layout = self.layout(node);
+        let port = Sealed::new(SimCells::new(self.medium.clone(), layout), layout, self.seed);
+        let boot = self.boots.len();
+        self.schedule(schedule.next_ns(self.now_ns), Event::Trigger { boot });
+        self.boots.push(Some(Boot { node, port, schedule, paused: false, machine }));
+        self.newest.insert(node, boot);
+    }
+
+    pub fn run_for(&mut self, duration_ns: u64) -> Result<(), Violation> {
+        let end_ns = self.now_ns + duration_ns;
+        while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end_ns) {
+            self.now_ns = next.key().0;
+            match next.remove() {
+                Event::Trigger { boot } => self.trigger(boot)?,
+                Event::Deliver { cell, sample } => {
+                    self.medium.borrow_mut().deliver(cell, sample, &mut self.random)
+                }
+                Event::Resend => {
+                    self.medium.borrow_mut().resend();
+                    self.schedule(self.now_ns + RESEND_NS, Event::Resend);
+                }
+                Event::Request { from, to, request } => self.answer(from, to, &request),
+                Event::Reply { from, to, reply } => {
+                    if let Some(boot) = self.reach(from, to) {
+                        boot.recorder.receive(reply);
+                    }
+                }
+            }
+            self.carry_written_cells();
+        }
+        self.now_ns = end_ns;
+        Ok(())
+    }
+
+    /// Runs until every stream has ended or has `ticks` values, and fails if nothing at all moves
+    /// towards that for `patience_ns`.
+    pub fn run_to(&mut self, ticks: u64, patience_ns: u64) -> Result<(), Violation> {
+        let ticks = ticks.min(self.tick_limit.unwrap_or(u64::MAX)) as usize;
+        let (mut least_missing, mut since_ns) = (usize::MAX, self.now_ns);
+        loop {
+            let missing = |column: &crate::Column| match column.stop {
+                Some(_) => 0,
+                None => ticks.saturating_sub(column.values.len()),
+            };
+            let Saved { inputs, outputs, .. } = &self.saved;
+            match inputs.iter().chain(outputs).map(missing).sum() {
+                0 => return Ok(()),
+                sum if sum < least_missing => (least_missing, since_ns) = (sum, self.now_ns),
+                _ if self.now_ns - since_ns > patience_ns => {
+                    let behind =
+                        |columns: &[crate::Column]| columns.iter().position(|it| missing(it) > 0);
+                    return Err(Violation::Stuck(match behind(outputs) {
+                        Some(output) => format!("output {output}"),
+                        None => format!("input {}", behind(inputs).unwrap_or(0)),
+                    }));
+                }
+                _ => {}
+            }
+            self.run_for(50 * MILLISECOND)?;
+        }
+    }
+
+    fn schedule(&mut self, at_ns: u64, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((at_ns, self.scheduled), event);
+    }
+
+    fn trigger(&mut self, index: usize) -> Result<(), Violation> {
+        let now_ns = self.now_ns;
+        let Some(boot) = &mut self.boots[index] else { return Ok(()) };
+        let (node, next_ns) = (boot.node, boot.schedule.next_ns(now_ns));
+        match (&mut boot.machine, node) {
+            _ if boot.paused => {}
+            (Machine::Controller(controller), _) => controller.trigger(&mut boot.port),
+            (Machine::Feeder(feeder, served), _) => {
+                self.track.feed(feeder, served, &mut boot.port, &mut self.random, now_ns)
+            }
+            (Machine::Recorder(it), NodeId::Recorder { zone, seat }) => {
+                match it.recorder.step(&mut boot.port, &mut it.store, Duration::from_nanos(now_ns))
+                {
+                    Ok(requests) => {
+                        self.saved.read(it, recorder_image(&self.wiring, zone, seat), now_ns)?;
+                        for request in requests {
+                            let to = NodeId::Recorder { zone, seat: request.to() };
+                            self.send(|| Event::Request {
+                                from: node,
+                                to,
+                                request: request.clone(),
+                            });
+                        }
+                    }
+                    Err(_) => self.kill(node),
+                }
+            }
+            (Machine::Recorder(_), _) => unreachable!("a recorder has a recorder's id"),
+        }
+        self.schedule(next_ns, Event::Trigger { boot: index });
+        Ok(())
+    }
+
+    fn answer(&mut self, from: NodeId, to: NodeId, request: &Request) {
+        let Some(boot) = self.reach(from, to) else { return };
+        match boot.recorder.answer(&mut boot.store, request) {
+            Ok(Some(reply)) => {
+                self.send(|| Event::Reply { from: to, to: from, reply: reply.clone() })
+            }
+            Ok(None) => {}
+            Err(_) => self.kill(to),
+        }
+    }
+
+    /// The recorder that a message arrives at, unless the message is lost.
+    fn reach(&mut self, from: NodeId, to: NodeId) -> Option<&mut RecorderBoot> {
+        let medium = self.medium.borrow();
+        if medium.cuts.contains(&(from, to)) || self.random.random_bool(medium.noise.lost) {
+            return None;
+        }
+        match &mut self.boots[self.newest[&to]] {
+            Some(Boot { machine: Machine::Recorder(boot), paused: false, .. }) => Some(boot),
+            _ => None,
+        }
+    }
+
+    fn send(&mut self, event: impl Fn() -> Event) {
+        self.send_at(self.now_ns + MILLISECOND / 4, event);
+    }
+
+    /// Schedules an arrival, after the network's delay, and perhaps its echo.
+    fn send_at(&mut self, sent_ns: u64, event: impl Fn() -> Event) {
+        let at_ns = sent_ns + (self.conditions.network_ms * 1e6) as u64;
+        self.schedule(at_ns, event());
+        let noise = self.medium.borrow().noise;
+        if self.random.random_bool(noise.echoed) {
+            let late_ns = self.random.random_range(0..=noise.echo_ns);
+            self.schedule(at_ns + late_ns, event());
+        }
+    }
+
+    /// Each written cell leaves at the next refresh of its writer's segment.
+    fn carry_written_cells(&mut self) {
+        let written = self.medium.borrow_mut().take_written();
+        for (cell, from, sample) in written {
+            let (segment, ready_ns) = match from {
+                NodeId::Controller(index) => (index / self.controllers_per_zone, self.now_ns),
+                NodeId::Recorder { zone, seat } => (zone + u32::from(seat), self.now_ns + FSYNC_NS),
+                NodeId::Feeder(index) => (index, self.now_ns),
+            };
+            let period_ns =
+                ((self.conditions.medium_ms * 1e6) as u64).max(1) + 97 * u64::from(segment % 7 + 1);
+            let phase_ns = u64::from(segment) * 618_034 % period_ns;
+            let refresh_ns = (ready_ns + phase_ns).next_multiple_of(period_ns) - phase_ns;
+            self.send_at(refresh_ns, || Event::Deliver { cell, sample: sample.clone() });
+        }
+    }
+}
+
+fn recorder_image(wiring: &Wiring, zone: u32, seat: u8) -> &RecorderImage {
+    &wiring.recorders[SEATS * zone as usize + usize::from(seat)]
+}

@@ -1,0 +1,115 @@
+//! What can be done to a simulated cluster.
+
+use crate::boot::{Boot, Machine, RecorderBoot};
+use crate::{Cluster, Noise};
+use port::NodeId;
+use protocol::health::Health;
+use quorum::{DiskFault, MemoryStore, RecorderPhase};
+
+/// A recorder's disk. The default is an empty one.
+pub type Disk = MemoryStore;
+
+impl Cluster {
+    fn boot(&mut self, node: NodeId) -> Option<&mut Boot> {
+        self.boots[self.newest[&node]].as_mut()
+    }
+
+    fn recorder(&mut self, node: NodeId) -> Option<&mut RecorderBoot> {
+        match &mut self.boot(node)?.machine {
+            Machine::Recorder(boot) => Some(boot),
+            _ => None,
+        }
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.boots[self.newest[&node]].is_some()
+    }
+
+    /// Ends a node's newest boot. What it had not committed to a disk is gone.
+    pub fn kill(&mut self, node: NodeId) {
+        if let Some(Boot { machine: Machine::Recorder(boot), .. }) =
+            self.boots[self.newest[&node]].take()
+        {
+            self.disks.insert(node, boot.store);
+        }
+    }
+
+    pub fn pause(&mut self, node: NodeId, paused: bool) {
+        if let Some(boot) = self.boot(node) {
+            boot.paused = paused;
+        }
+    }
+
+    /// Wakes every paused boot, also those that a newer boot has replaced.
+    pub fn wake_all(&mut self) {
+        self.boots.iter_mut().flatten().for_each(|boot| boot.paused = false);
+    }
+
+    /// Ends every boot that a newer one has replaced.
+    pub fn fence_old_boots(&mut self) {
+        for (index, slot) in self.boots.iter_mut().enumerate() {
+            slot.take_if(|boot| self.newest[&boot.node] != index);
+        }
+    }
+
+    /// Empties a node's port, as the restart of its whole host does.
+    pub fn wipe_port(&mut self, node: NodeId) {
+        self.medium.borrow_mut().wipe_port(node);
+    }
+
+    /// Loses everything that `from` sends to `to`.
+    pub fn cut(&mut self, from: NodeId, to: NodeId) {
+        self.medium.borrow_mut().cuts.insert((from, to));
+    }
+
+    pub fn mend_cuts(&mut self) {
+        self.medium.borrow_mut().cuts.clear();
+    }
+
+    pub fn set_noise(&mut self, noise: Noise) {
+        self.medium.borrow_mut().noise = noise;
+    }
+
+    /// A recorder's disk, whether the recorder is up or down.
+    pub fn disk(&mut self, node: NodeId) -> &mut Disk {
+        match self.is_up(node) {
+            true => &mut self.recorder(node).expect("the node is a recorder").store,
+            false => self.disks.get_mut(&node).expect("the node is a recorder"),
+        }
+    }
+
+    /// Makes a running recorder's next commit fail, which stops it.
+    pub fn fail_next_commit(&mut self, node: NodeId, fault: DiskFault) {
+        if let Some(boot) = self.recorder(node) {
+            boot.store.fail_next_commit(fault);
+        }
+    }
+
+    /// Whether a recorder is up and has finished its merge.
+    pub fn is_serving(&mut self, node: NodeId) -> bool {
+        self.recorder(node).is_some_and(|boot| boot.recorder.phase() == RecorderPhase::Serving)
+    }
+
+    /// What a controller last said of itself.
+    pub fn health(&self, controller: u32) -> Option<Health> {
+        struct Unrouted<'a>(&'a crate::medium::Medium, &'a port::Layout);
+        impl port::Cells for Unrouted<'_> {
+            fn changed(&self, _: usize) -> bool {
+                true
+            }
+            fn read(&mut self, cell: usize, into: &mut [u8]) -> usize {
+                let bytes = self.0.unrouted.get(&self.1.incoming[cell].id).map_or(&[][..], |it| it);
+                into[..bytes.len()].copy_from_slice(bytes);
+                bytes.len()
+            }
+            fn write(&mut self, _: usize, _: &[u8]) {
+                unreachable!("an observer has no outgoing cells");
+            }
+        }
+        let image = &self.wiring.controllers[controller as usize];
+        let layout = port::Layout { outgoing: Vec::new(), incoming: image.layout.outgoing.clone() };
+        let medium = self.medium.borrow();
+        let mut port = port::Sealed::new(Unrouted(&medium, &layout), &layout, self.seed);
+        Health::sample(&mut port, image.health.clone())
+    }
+}

@@ -1,0 +1,267 @@
+//! One seed: a random model and placement, a fault phase, and a healed phase in which every stream
+//! must move again.
+
+use crate::{Cluster, Disk, Inputs, MILLISECOND, Noise, SECOND, Setup, Violation, check};
+use planner::{Conditions, Options, Placement, Windows};
+use port::NodeId;
+use quorum::DiskFault;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use random_models::Case;
+use std::collections::BTreeMap;
+
+/// The longest that a healed cluster may stand still.
+const PATIENCE_NS: u64 = 30 * SECOND;
+/// More than any buffer holds, so that no stream gets there on what was already made.
+const HEALED_TICKS: u64 = 300;
+
+/// What a seed that passed went through.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Passed {
+    pub faults: u64,
+    pub saved_values: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    Restart,
+    RestartSome,
+    PowerLoss,
+    Pause,
+    OldBoot,
+    CutOff,
+    CutAtRandom,
+    Noise,
+    FailedCommit,
+    CopyDisk,
+    OldDisk,
+    EmptyDisk,
+    StartAll,
+    Wake,
+    Mend,
+}
+
+/// With `trace`, prints each fault, and each controller's health if a check fails.
+pub fn run(seed: u64, trace: bool) -> Result<Passed, Violation> {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let case = Case::new(seed);
+    let model = lustre::load_text("random.lus", &case.text, None).expect("the model is valid");
+    let graph = flatten::flatten(&model).expect("the model has no same-tick cycle");
+    let (controllers, of_block) = case.placement(graph.blocks.len());
+    let options = options(&mut random);
+    let placement = Placement::numbered(controllers, of_block);
+    let plan = planner::plan(&graph, &placement, &options).expect("any model can be planned");
+    let inputs = [Inputs::File, Inputs::Live, Inputs::Sets].choose(&mut random).expect("not empty");
+    let inputs = inputs(case.inputs(&model.inputs(), 1_500));
+    let setup = Setup {
+        seed,
+        conditions: options.conditions,
+        tick_limit: matches!(inputs, Inputs::File(_)).then_some(1_500),
+        inputs,
+        controllers_per_zone: pick(&mut random, &[2, 4, 100, 100]).max(controllers as usize / 3),
+    };
+    if trace {
+        eprintln!("{}\n{options:?}", case.text);
+    }
+    let cluster = Cluster::new(plan.programs, setup);
+    let mut storm =
+        Storm { cluster, random, copies: BTreeMap::new(), lost: BTreeMap::new(), trace };
+    let outcome = storm.blow().and_then(|faults| {
+        let cluster = &storm.cluster;
+        check::equals_reference(cluster, &model)?;
+        check::inputs_are_as_given(cluster, &model)?;
+        check::keeps_pace(cluster)?;
+        let saved_values = cluster.saved().outputs.iter().map(|it| it.values.len() as u64).sum();
+        Ok(Passed { faults, saved_values })
+    });
+    if trace && outcome.is_err() {
+        (0..controllers)
+            .for_each(|it| eprintln!("controller {it}: {:?}", storm.cluster.health(it)));
+    }
+    outcome
+}
+
+fn pick<T: Copy>(random: &mut SmallRng, choices: &[T]) -> T {
+    *choices.choose(random).expect("there are choices")
+}
+
+fn options(random: &mut SmallRng) -> Options {
+    let wild = Conditions {
+        drift_ppm: pick(random, &[300.0, 300_000.0]),
+        jitter_ms: pick(random, &[3.0, 10.0, 70.0]),
+        medium_ms: pick(random, &[2.0, 20.0, 100.0]),
+        network_ms: pick(random, &[0.0, 10.0]),
+        triggers_per_tick: pick(random, &[1, 1, 2]),
+    };
+    let sized = Options::tuned().windows;
+    Options {
+        conditions: if random.random_bool(0.25) { wild } else { Conditions::default() },
+        shadows: random.random(),
+        windows: pick(random, &[sized, sized, Windows::Uniform(1)]),
+        bank: pick(random, &[1, 4, 4]),
+        ride: pick(random, &[0, 8, 64]),
+        snapshot_interval: pick(random, &[2, 10, 50, 50]),
+    }
+}
+
+struct Storm {
+    cluster: Cluster,
+    random: SmallRng,
+    /// Old disks.
+    copies: BTreeMap<NodeId, Disk>,
+    /// For each zone, the recorder whose disk is lost or old and has not merged yet.
+    lost: BTreeMap<u32, NodeId>,
+    trace: bool,
+}
+
+impl Storm {
+    /// Returns the number of faults.
+    fn blow(&mut self) -> Result<u64, Violation> {
+        use Fault::*;
+        let mut kinds = vec![
+            Kill,
+            Restart,
+            Restart,
+            Restart,
+            RestartSome,
+            PowerLoss,
+            Pause,
+            OldBoot,
+            CutOff,
+            CutAtRandom,
+            Noise,
+            FailedCommit,
+            CopyDisk,
+            OldDisk,
+            EmptyDisk,
+        ];
+        // Each seed leaves some kinds out, so that the others meet more often.
+        kinds.retain(|_| self.random.random_bool(0.6));
+        kinds.extend([StartAll, StartAll, StartAll, Wake, Wake, Mend, Mend]);
+        let longest_gap_ns = pick(&mut self.random, &[30, 150, 400, 1_000]) * MILLISECOND;
+        let mut faults = 0;
+        for _ in 0..self.random.random_range(10..60) {
+            self.cluster.run_for(self.random.random_range(0..longest_gap_ns))?;
+            let fault = pick(&mut self.random, &kinds);
+            faults += u64::from(!matches!(fault, CopyDisk | StartAll | Wake | Mend));
+            self.inject(fault);
+        }
+        self.heal()?;
+        Ok(faults)
+    }
+
+    fn heal(&mut self) -> Result<(), Violation> {
+        self.cluster.fence_old_boots();
+        [Fault::Mend, Fault::Wake].into_iter().for_each(|fault| self.inject(fault));
+        // A commit that was set to fail may stop its recorder only now.
+        for _ in 0..3 {
+            self.inject(Fault::StartAll);
+            self.cluster.run_for(500 * MILLISECOND)?;
+        }
+        let saved = self.cluster.saved();
+        let furthest = saved.inputs.iter().chain(&saved.outputs).map(|it| it.values.len()).max();
+        self.cluster.run_to(furthest.unwrap_or(0) as u64 + HEALED_TICKS, PATIENCE_NS)?;
+        // Let the recorders serve all that is committed.
+        let (recorders, others): (Vec<_>, Vec<_>) =
+            self.cluster.nodes().into_iter().partition(|it| matches!(it, NodeId::Recorder { .. }));
+        others.into_iter().for_each(|node| self.cluster.kill(node));
+        self.start_those_down(&recorders);
+        self.cluster.run_for(2 * SECOND)?;
+        match recorders.into_iter().find(|&node| !self.cluster.is_serving(node)) {
+            Some(node) => Err(Violation::Stuck(format!("{node:?}"))),
+            None => Ok(()),
+        }
+    }
+
+    fn start_those_down(&mut self, nodes: &[NodeId]) {
+        for &node in nodes {
+            if !self.cluster.is_up(node) {
+                self.cluster.start(node);
+            }
+        }
+    }
+
+    fn inject(&mut self, fault: Fault) {
+        let nodes = self.cluster.nodes();
+        let is_recorder = |node: &NodeId| matches!(node, NodeId::Recorder { .. });
+        let recorders: Vec<_> = nodes.iter().copied().filter(is_recorder).collect();
+        let (node, recorder) = (pick(&mut self.random, &nodes), pick(&mut self.random, &recorders));
+        if self.trace {
+            let time_ms = self.cluster.now_ns() / MILLISECOND;
+            eprintln!("{time_ms:6} ms: {fault:?} (node {node:?}, disk {recorder:?})");
+        }
+        self.lost.retain(|_, &mut node| !self.cluster.is_serving(node));
+        let Self { cluster, random, .. } = self;
+        match fault {
+            Fault::Kill => cluster.kill(node),
+            Fault::Restart => {
+                cluster.kill(node);
+                cluster.start(node);
+            }
+            Fault::RestartSome => {
+                nodes.iter().filter(|_| random.random()).for_each(|&node| cluster.kill(node));
+                self.start_those_down(&nodes);
+            }
+            Fault::PowerLoss => {
+                cluster.fence_old_boots();
+                for &node in &nodes {
+                    cluster.kill(node);
+                    cluster.wipe_port(node);
+                }
+            }
+            Fault::Pause => cluster.pause(node, true),
+            Fault::OldBoot if is_recorder(&node) => {}
+            Fault::OldBoot => {
+                cluster.pause(node, true);
+                cluster.start(node);
+            }
+            Fault::CutOff => {
+                let (outbound, inbound) =
+                    pick(random, &[(true, true), (true, false), (false, true)]);
+                nodes.iter().filter(|_| outbound).for_each(|&other| cluster.cut(node, other));
+                nodes.iter().filter(|_| inbound).for_each(|&other| cluster.cut(other, node));
+            }
+            Fault::CutAtRandom => (0..nodes.len())
+                .for_each(|_| cluster.cut(pick(random, &nodes), pick(random, &nodes))),
+            Fault::Noise => cluster.set_noise(Noise {
+                lost: pick(random, &[0.0, 0.05, 0.5]),
+                damaged: pick(random, &[0.0, 0.05]),
+                echoed: pick(random, &[0.0, 0.05, 0.5]),
+                echo_ns: pick(random, &[20, 300, 3_000]) * MILLISECOND,
+            }),
+            Fault::FailedCommit => {
+                cluster.fail_next_commit(
+                    recorder,
+                    pick(random, &[DiskFault::Lost, DiskFault::Stored]),
+                );
+            }
+            Fault::CopyDisk => drop(self.copies.insert(recorder, cluster.disk(recorder).clone())),
+            Fault::OldDisk => self.swap_disk(
+                recorder,
+                self.copies.get(&recorder).cloned().unwrap_or_else(Disk::whole),
+            ),
+            Fault::EmptyDisk => self.swap_disk(recorder, Disk::default()),
+            Fault::StartAll => self.start_those_down(&nodes),
+            Fault::Wake => cluster.wake_all(),
+            Fault::Mend => {
+                cluster.mend_cuts();
+                cluster.set_noise(Noise::default());
+                if random.random() {
+                    cluster.fence_old_boots();
+                }
+            }
+        }
+    }
+
+    /// At most one disk of a zone is lost or old until its merge ends.
+    fn swap_disk(&mut self, recorder: NodeId, disk: Disk) {
+        let NodeId::Recorder { zone, .. } = recorder else { return };
+        if *self.lost.entry(zone).or_insert(recorder) == recorder {
+            self.cluster.kill(recorder);
+            *self.cluster.disk(recorder) = disk;
+            self.cluster.start(recorder);
+        }
+    }
+}

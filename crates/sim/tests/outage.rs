@@ -1,0 +1,88 @@
+//! What an outage stops and what it does not, in virtual time.
+
+use planner::{Options, Placement};
+use port::NodeId;
+use sim::{Cluster, MILLISECOND, SECOND, Setup, check};
+
+/// A chain 0 -> 1 -> 2 -> 3, a bystander on controller 3, and a region of its own on controller 4.
+const MODEL: &str = "
+node main(x: int) returns (a, b, c, d, late, bystander, apart: int);
+let
+  a = x + 1;
+  b = a + 1;
+  c = b + 1;
+  d = c + 1;
+  late = 0 -> pre (0 -> pre c);
+  bystander = 0 -> pre bystander + 1;
+  apart = 0 -> pre apart + 2;
+tel";
+const A: usize = 0;
+const C: usize = 2;
+const D: usize = 3;
+const LATE: usize = 4;
+const BYSTANDER: usize = 5;
+const APART: usize = 6;
+const VICTIM: NodeId = NodeId::Controller(2);
+
+fn running() -> (Cluster, lustre::Model) {
+    let model = lustre::load_text("chain.lus", MODEL, None).unwrap();
+    let graph = flatten::flatten(&model).unwrap();
+    let placement = Placement::numbered(5, vec![0, 0, 1, 2, 3, 3, 3, 4]);
+    let options = Options { shadows: false, ..Options::tuned() };
+    let plan = planner::plan(&graph, &placement, &options).unwrap();
+    let rows = (0..5_000).map(|tick| vec![tick]).collect();
+    let mut cluster = Cluster::new(plan.programs, Setup::standard(7, rows));
+    cluster.run_for(5 * SECOND).unwrap();
+    (cluster, model)
+}
+
+fn saved(cluster: &Cluster) -> Vec<usize> {
+    cluster.saved().outputs.iter().map(|column| column.values.len()).collect()
+}
+
+#[test]
+fn dependants_stop_after_what_they_can_compute_and_the_rest_runs_on() {
+    let (mut cluster, model) = running();
+    let before = saved(&cluster);
+    cluster.kill(VICTIM);
+    cluster.run_for(10 * SECOND).unwrap();
+    let after = saved(&cluster);
+    assert!(after[D] <= after[C] + 1 && after[C] <= before[C] + 2, "{before:?} {after:?}");
+    assert_eq!(after[LATE], after[D] + 2);
+    assert!(after[BYSTANDER] >= before[BYSTANDER] + 498 && after[APART] >= before[APART] + 498);
+    assert!((50..100).contains(&(after[A] - before[A])), "one allowance for the whole chain");
+
+    cluster.start(VICTIM);
+    cluster.run_to(1_000, SECOND).unwrap();
+    check::equals_reference(&cluster, &model).unwrap();
+}
+
+#[test]
+fn upstream_rides_through_a_second_and_then_gives_the_lead_back() {
+    let (mut cluster, _) = running();
+    let before = saved(&cluster);
+    cluster.kill(VICTIM);
+    cluster.run_for(SECOND).unwrap();
+    cluster.start(VICTIM);
+    assert!(saved(&cluster)[A] >= before[A] + 48);
+    for _ in 0..15 {
+        let earlier = saved(&cluster)[A];
+        cluster.run_for(SECOND).unwrap();
+        assert!(saved(&cluster)[A] >= earlier + 40);
+    }
+    let after = saved(&cluster);
+    assert!(after[A] <= after[D] + 15, "{after:?}");
+}
+
+#[test]
+fn a_restart_replays_faster_than_the_clock() {
+    let (mut cluster, _) = running();
+    for _ in 0..20 {
+        let from_ns = cluster.now_ns();
+        cluster.kill(VICTIM);
+        cluster.start(VICTIM);
+        cluster.run_for(1_130 * MILLISECOND).unwrap();
+        let gaps = cluster.saved().outputs.iter().map(|column| column.longest_gap_ns(from_ns));
+        assert!(gaps.max().unwrap() <= 250 * MILLISECOND);
+    }
+}

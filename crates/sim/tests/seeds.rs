@@ -1,0 +1,11 @@
+//! A fixed set of seeds. `cargo run -p sim --example seeds SEED` replays one.
+
+use rayon::prelude::*;
+
+#[test]
+fn every_promise_holds_under_faults() {
+    let run =
+        |seed| sim::scenario::run(seed, false).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    let saved: u64 = (0..300).into_par_iter().map(|seed| run(seed).saved_values).sum();
+    assert!(saved > 0);
+}
