@@ -42,7 +42,7 @@ impl Session {
     /// Takes in a greeting from `boot` of `from`, which has not been replaced. Returns true if
     /// that boot is newly adopted.
     pub fn greeted(&mut self, from: Station, boot: Boot, greeting: &Greeting) -> bool {
-        if from.generation > self.peer.generation {
+        if from.generation > self.peer.generation || self.peer.address.is_none() {
             self.locate(from);
         }
         let adopt = self.adopted != Some(boot) && greeting.echo == Some(self.challenge);
