@@ -1,14 +1,17 @@
 //! What a host's supervisor answers. Bodies are JSON.
 
-use crate::Role;
+use crate::{Node, Role};
 use net::Endpoint;
+use protocol::health::Health;
 use serde::{Deserialize, Serialize};
-use std::path::PathBuf;
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 /// `GET`: a [`HostStatus`].
 pub const NODES: &str = "/v1/nodes";
 /// `GET`: a list of [`ControllerHealth`].
 pub const HEALTH: &str = "/v1/health";
+/// `GET`: a list of [`MediumReport`]s.
+pub const MEDIA: &str = "/v1/media";
 /// `POST` an [`Order`]: answers, once it is carried out, with the nodes' [`NodeStatus`]es.
 pub const ORDER: &str = "/v1/order";
 /// `POST`: ends the host's share of the run.
@@ -18,7 +21,14 @@ pub const STOP: &str = "/v1/stop";
 /// its client, or for [`LINGER`] at most.
 pub const ENDING: &str = "/v1/ending";
 
-pub const LINGER: std::time::Duration = std::time::Duration::from_secs(10);
+/// `GET`: the [`Moves`] that the host knows of.
+pub const MOVES: &str = "/v1/moves";
+/// `POST` a [`Hello`], between neighbouring hosts: answers with a [`Welcome`].
+pub const HELLO: &str = "/peer/hello";
+
+pub const LINGER: Duration = Duration::from_secs(10);
+/// How long a supervisor waits for an order to take effect.
+pub const ORDER_LIMIT: Duration = Duration::from_secs(5);
 
 pub fn supervisor(host: u32) -> Endpoint {
     Endpoint { host, port: 0 }
@@ -51,9 +61,36 @@ pub struct NodeStatus {
     pub last_exit: Option<String>,
 }
 
+impl NodeStatus {
+    pub fn down(node: &Node, data_dir: Option<PathBuf>) -> Self {
+        let Node { name, role, zone, .. } = node.clone();
+        Self {
+            name,
+            role,
+            pid: None,
+            zone,
+            data_dir,
+            paused: false,
+            cut: false,
+            restarts: 0,
+            last_exit: None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ControllerHealth {
     pub controller: u32,
+    /// What it last wrote, which stays there while it is down.
+    pub health: Option<Health>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MediumReport {
+    pub segment: u32,
+    pub counts: node::medium::Counts,
+    /// For each segment that it shares cells with, the time since it last heard from there.
+    pub silent_ms: BTreeMap<u32, Option<u64>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,10 +110,28 @@ pub enum Action {
     Hold,
     Pause,
     Resume,
-    /// The medium stops carrying what the node writes, what it samples, or both.
+    /// The medium stops carrying what the node writes, what it samples, or both. Cutting a medium
+    /// parts its segment from all others.
     Cut {
         outgoing: bool,
         incoming: bool,
     },
     Heal,
+}
+
+/// The hosts that are replacements, by number.
+pub type Moves = BTreeMap<u32, net::Host>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    pub number: u32,
+    pub host: net::Host,
+    /// Drawn when the sender first found its data directory empty.
+    pub disk: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Welcome {
+    /// Whether the receiver has never known the sender by another disk.
+    pub first_disk: bool,
 }

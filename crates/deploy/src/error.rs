@@ -15,6 +15,19 @@ pub enum Error {
     Damaged { path: PathBuf, cause: String },
     #[error("{} has format {found}, and this version of lockstep reads format {}", path.display(), crate::stored::FORMAT)]
     Format { path: PathBuf, found: u32 },
+    #[error("{} is in use by another lockstep", .0.display())]
+    InUse(PathBuf),
+    /// The user asked for something that the directory or the deployment file rules out.
+    #[error("{0}")]
+    Refused(String),
+    #[error("found no {0} free ports in a row on loopback")]
+    NoPorts(u16),
+    #[error(transparent)]
+    Trace(#[from] trace::FileError),
+    #[error(transparent)]
+    Spool(#[from] node::feeder::spool::Error),
+    #[error(transparent)]
+    Recorder(#[from] recorder::Error),
     #[error(transparent)]
     Net(#[from] net::Error),
 }
@@ -27,5 +40,19 @@ pub(crate) trait At<T> {
 impl<T, E: Into<io::Error>> At<T> for Result<T, E> {
     fn at(self, path: &Path) -> Result<T, Error> {
         self.map_err(|cause| Error::File { path: path.into(), cause: cause.into() })
+    }
+}
+
+impl Error {
+    /// Whether the user's input or usage is the cause.
+    pub fn is_bad_input(&self) -> bool {
+        matches!(
+            self,
+            Self::NoRun(_)
+                | Self::Format { .. }
+                | Self::InUse(_)
+                | Self::Refused(_)
+                | Self::Trace(_)
+        )
     }
 }

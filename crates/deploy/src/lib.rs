@@ -1,11 +1,39 @@
 //! Which node runs where, and the files that it starts from.
+//!
+//! ```text
+//! Planned --blueprint--> Manifest ------------------------> Cluster      (what clients open)
+//!                   \--> a Share for each host --> HostBundle --> Config (what a node loads)
+//! ```
+//!
+//! [`RunDir`] keeps both halves in one directory, for a run on one machine. [`bundles`] writes them
+//! apart, for the hosts of a [`Deployment`].
 
 pub mod api;
+mod blueprint;
+pub mod bundles;
+mod cluster;
+mod deployment;
+mod disk;
 mod error;
+mod feed;
+mod host;
+mod local;
+mod lock;
 mod manifest;
+mod names;
+mod ports;
+mod settings;
+mod share;
 mod stored;
+mod topology;
 
+pub use blueprint::Planned;
+pub use cluster::Cluster;
+pub use deployment::Deployment;
+pub use disk::{Disk, Standing};
 pub use error::Error;
-pub use manifest::{
-    Cluster, Input, InputMode, Manifest, ModelText, Node, Role, Service, Site, Stream,
-};
+pub use host::{Config, HostBundle};
+pub use local::{Origin, RunDir};
+pub use lock::DirLock;
+pub use manifest::{Input, Manifest, ModelText, Node, Role, Service, Site, Stream};
+pub use settings::{InputMode, Settings, Wishes};

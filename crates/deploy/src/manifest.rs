@@ -1,24 +1,8 @@
-//! What a client learns from `--dir`, which is a run's directory or a client bundle.
+//! What clients know of a cluster.
 
-use crate::{Error, stored};
-use net::{Endpoint, Network};
+use net::Endpoint;
 use serde::{Deserialize, Serialize};
-use std::path::{Path, PathBuf};
 use trace::Column;
-
-pub(crate) const MANIFEST: &str = "manifest.bin";
-pub(crate) const MODEL: &str = "model.bin";
-pub(crate) const NETWORK: &str = "network.json";
-pub(crate) const MOVES: &str = "moves.json";
-
-/// A cluster as its clients see it, whether or not it runs.
-#[derive(Clone, Debug)]
-pub struct Cluster {
-    pub dir: PathBuf,
-    pub manifest: Manifest,
-    /// With a client's credentials.
-    pub network: Network,
-}
 
 /// Everything about a cluster that stays the same for its whole life.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,6 +69,19 @@ pub enum Role {
     Feeder,
 }
 
+impl Role {
+    pub const ALL: [Self; 4] = [Self::Controller, Self::Medium, Self::Recorder, Self::Feeder];
+
+    pub fn plural(self) -> &'static str {
+        match self {
+            Self::Controller => "controllers",
+            Self::Medium => "media",
+            Self::Recorder => "recorders",
+            Self::Feeder => "feeders",
+        }
+    }
+}
+
 /// A node that answers HTTP.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Service {
@@ -100,36 +97,10 @@ pub struct ModelText {
     pub files: Vec<(String, String)>,
 }
 
-/// Where inputs come from.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum InputMode {
-    File(PathBuf),
-    Random,
-    /// They start at their type's zero and follow `set`.
-    Manual,
-}
-
-impl Cluster {
-    pub fn open(dir: &Path) -> Result<Self, Error> {
-        if !dir.join(MANIFEST).exists() {
-            return Err(Error::NoRun(dir.into()));
-        }
-        let mut network = read_network(dir)?;
-        network.credentials = network.credentials.of_client();
-        Ok(Self { dir: dir.into(), manifest: stored::read(&dir.join(MANIFEST))?, network })
+impl ModelText {
+    /// Whether two are the same to the byte, wherever their files lie.
+    pub fn is_same(&self, other: &Self) -> bool {
+        self.main == other.main
+            && self.files.iter().map(|file| &file.1).eq(other.files.iter().map(|file| &file.1))
     }
-
-    pub fn client(&self) -> Result<net::Client, Error> {
-        Ok(net::Client::new(&self.network)?)
-    }
-
-    pub fn model(&self) -> Result<ModelText, Error> {
-        stored::read(&self.dir.join(MODEL))
-    }
-}
-
-pub(crate) fn read_network(dir: &Path) -> Result<Network, Error> {
-    let mut network: Network = stored::read_json(&dir.join(NETWORK))?;
-    network.directory.moves = Some(dir.join(MOVES));
-    Ok(network)
 }

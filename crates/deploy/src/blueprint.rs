@@ -1,0 +1,195 @@
+//! A plan and a list of hosts to a manifest for clients and a share for each host.
+
+use crate::ports::BLOCK;
+use crate::share::{Job, Member, Share};
+use crate::topology::{Allotment, Neighbours, SEATS, Topology};
+use crate::{Input, Manifest, ModelText, Node, Role, Service, Site, Stream};
+use flatten::Graph;
+use net::Endpoint;
+use node::medium::Peer;
+use planner::{Options, Placement, Plan};
+use port::NodeId;
+use protocol::wiring::{Wiring, wire};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+/// A model with its plan.
+pub struct Planned {
+    pub model: ModelText,
+    pub graph: Graph,
+    pub placement: Placement,
+    pub options: Options,
+    pub plan: Plan,
+}
+
+pub(crate) struct Blueprint {
+    pub manifest: Manifest,
+    pub shares: Vec<Share>,
+}
+
+impl Blueprint {
+    /// Draws a new run's identity and key. `hosts` hold every controller once.
+    pub fn new(planned: &Planned, hosts: &[Allotment], local: bool) -> Self {
+        let Planned { graph, placement, options, plan, .. } = planned;
+        let topology = Topology::new(&Neighbours::of(&plan.programs), hosts);
+
+        let input_homes = graph
+            .inputs
+            .iter()
+            .map(|input| placement.of_block[graph.signals[input.signal as usize].block as usize]);
+        let fed: BTreeSet<u32> =
+            input_homes.clone().map(|home| topology.segment_of[home as usize]).collect();
+        let fed: Vec<u32> = fed.into_iter().collect();
+        // A controller with no input has no use for its feeder's number.
+        let feeder_of: Vec<u32> = (topology.segment_of.iter())
+            .map(|segment| fed.binary_search(segment).unwrap_or(0) as u32)
+            .collect();
+        let zone_of: Vec<u32> =
+            (0..plan.programs.len() as u32).map(|it| topology.zone_of(it)).collect();
+        let Wiring { controllers, recorders, feeders } =
+            wire(plan.programs.clone(), &zone_of, &feeder_of);
+
+        let mut roll =
+            Roll { topology: &topology, ports: vec![1; hosts.len()], members: Vec::new() };
+        for (image, number) in controllers.into_iter().zip(0..) {
+            let at = number as usize;
+            let name = placement.controllers[at].clone();
+            roll.add(
+                name,
+                Role::Controller,
+                topology.segment_of[at],
+                Some(zone_of[at]),
+                Job::Controller { image, number },
+            );
+        }
+        let feeders = feeders.into_iter().zip(&fed).zip(0..).map(|((image, &segment), number)| {
+            let service =
+                Service { name: format!("feed-{segment}"), endpoint: roll.endpoint(segment) };
+            let columns =
+                image.inputs().map(|it| (it, graph.inputs[it as usize].column.clone())).collect();
+            let job = Job::Feeder { image, number, port: service.endpoint.port, columns };
+            roll.add(service.name.clone(), Role::Feeder, segment, None, job);
+            service
+        });
+        let feeders = feeders.collect();
+        let zones = roll.add_recorders(recorders);
+        roll.add_media();
+
+        let manifest = Manifest {
+            run: rand::random(),
+            local,
+            inputs: (graph.inputs.iter().zip(input_homes))
+                .map(|(input, controller)| Input {
+                    column: input.column.clone(),
+                    controller,
+                    zone: zone_of[controller as usize],
+                    feeder: feeder_of[controller as usize],
+                })
+                .collect(),
+            streams: (graph.outputs.iter())
+                .map(|output| {
+                    let controller = placement.of_block[output.block as usize];
+                    Stream {
+                        column: output.column.clone(),
+                        controller,
+                        zone: zone_of[controller as usize],
+                    }
+                })
+                .collect(),
+            sites: (graph.sites.iter().cloned())
+                .map(|flatten::Site { file, line, cause }| Site { file, line, cause })
+                .collect(),
+            nodes: roll.members.iter().map(|member| member.node.clone()).collect(),
+            zones,
+            feeders,
+            hosts: hosts.len() as u32,
+            blocks: graph.blocks.iter().filter(|block| !block.is_input).count() as u32,
+            bound_hz: plan.bound_hz,
+        };
+        let (run, key) = (manifest.run, rand::random());
+        let triggers_per_tick = options.conditions.triggers_per_tick;
+        let share = |(&ports, host)| Share {
+            run,
+            key,
+            host,
+            ports,
+            triggers_per_tick,
+            members: Vec::new(),
+        };
+        let mut shares: Vec<Share> = roll.ports.iter().zip(0..).map(share).collect();
+        for member in roll.members.into_iter().rev() {
+            shares[member.node.host as usize].members.push(member);
+        }
+        Self { manifest, shares }
+    }
+}
+
+/// The nodes while they are being given names and ports.
+struct Roll<'a> {
+    topology: &'a Topology,
+    /// Each host's next free port. The first is its supervisor's.
+    ports: Vec<u16>,
+    members: Vec<Member>,
+}
+
+impl Roll<'_> {
+    fn endpoint(&mut self, segment: u32) -> Endpoint {
+        let host = self.topology.segments[segment as usize].host;
+        let next = &mut self.ports[host as usize];
+        let port = *next + u16::from(next.is_multiple_of(BLOCK));
+        *next = port + 1;
+        Endpoint { host, port }
+    }
+
+    fn add(&mut self, name: String, role: Role, segment: u32, zone: Option<u32>, job: Job) {
+        let host = self.topology.segments[segment as usize].host;
+        self.members.push(Member { node: Node { name, role, host, segment, zone }, job });
+    }
+
+    fn add_recorders(&mut self, images: Vec<protocol::RecorderImage>) -> Vec<[Service; SEATS]> {
+        let mut images = images.into_iter();
+        let zones = self.topology.seats.iter().zip(0..).map(|(segments, zone)| {
+            let peers = segments.map(|segment| self.endpoint(segment));
+            std::array::from_fn(|seat| {
+                let name = format!("rec-{zone}{}", ['a', 'b', 'c'][seat]);
+                let image = images.next().expect("every zone has three recorders");
+                let job = Job::Recorder { image, zone, seat: seat as u8, peers };
+                self.add(name.clone(), Role::Recorder, segments[seat], Some(zone), job);
+                Service { name, endpoint: peers[seat] }
+            })
+        });
+        zones.collect()
+    }
+
+    /// After all other nodes.
+    fn add_media(&mut self) {
+        let segments = 0..self.topology.segments.len() as u32;
+        let media: Vec<Endpoint> = segments.clone().map(|segment| self.endpoint(segment)).collect();
+        let ports = self
+            .members
+            .iter()
+            .filter_map(|member| Some((member.node.segment, member.job.cells()?)));
+        let segment_of: HashMap<NodeId, u32> =
+            ports.clone().map(|(segment, (node, _))| (node, segment)).collect();
+        let mut partners = vec![BTreeMap::<u32, BTreeSet<NodeId>>::new(); media.len()];
+        for (segment, (_, layout)) in ports {
+            for node in layout.outgoing.iter().chain(&layout.incoming).filter_map(|cell| cell.peer)
+            {
+                if segment_of[&node] != segment {
+                    partners[segment as usize].entry(segment_of[&node]).or_default().insert(node);
+                }
+            }
+        }
+        for (segment, partners) in segments.zip(partners) {
+            let peer = |(segment, nodes): (u32, BTreeSet<NodeId>)| Peer {
+                segment,
+                endpoint: media[segment as usize],
+                nodes: Vec::from_iter(nodes),
+            };
+            let job = Job::Medium {
+                port: media[segment as usize].port,
+                peers: partners.into_iter().map(peer).collect(),
+            };
+            self.add(format!("med-{segment}"), Role::Medium, segment, None, job);
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! The directories that a deployment's machines get: `hosts/NAME` for each host, and `client`.
+//!
+//! No bundle holds a recorder's disk or a claim to be the first start, so a bundle may be copied to
+//! a blank machine any number of times. [`crate::Disk`] decides what such a start counts as.
+
+use crate::blueprint::Blueprint;
+use crate::deployment::{check_address, with_plain_address};
+use crate::error::{At, Error};
+use crate::share::Share;
+use crate::topology::Neighbours;
+use crate::{
+    Cluster, Deployment, HostBundle, InputMode, Manifest, Planned, Settings, Wishes, feed, names,
+    stored,
+};
+use net::{Credentials, Directory, Host, Network};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+const CLIENT: &str = "client";
+const HOSTS: &str = "hosts";
+
+/// One host's bundle, as written.
+pub struct Written {
+    pub dir: PathBuf,
+    pub host: Host,
+    pub ports: u16,
+}
+
+impl fmt::Display for Written {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Host { address, base_port, .. } = &self.host;
+        write!(
+            out,
+            "{}: for {address}, ports {base_port} to {}",
+            self.dir.display(),
+            base_port + (self.ports - 1)
+        )
+    }
+}
+
+pub fn client_dir(out: &Path) -> PathBuf {
+    out.join(CLIENT)
+}
+
+fn host_dir(out: &Path, Host { name, generation, .. }: &Host) -> PathBuf {
+    out.join(HOSTS).join(if *generation == 0 {
+        name.clone()
+    } else {
+        format!("{name}@{generation}")
+    })
+}
+
+/// Writes all bundles of a new deployment into `out`, or none.
+pub fn write(
+    out: &Path,
+    planned: &Planned,
+    deployment: &Deployment,
+    wishes: &Wishes,
+) -> Result<(Manifest, Vec<Written>), Error> {
+    let allotments = deployment
+        .allot(&planned.placement.controllers, &Neighbours::of(&planned.plan.programs))?;
+    let Blueprint { manifest, shares } = Blueprint::new(planned, &allotments, false);
+    let hosts = deployment.hosts();
+    check_ports(hosts.values().zip(shares.iter().map(|share| share.ports)))?;
+    let credentials = Credentials::for_deployment()?;
+
+    write_whole(out, |draft| {
+        let dirs: Vec<PathBuf> = hosts.values().map(|host| host_dir(draft, host)).collect();
+        let bundles: Vec<(&Path, &Share)> =
+            dirs.iter().map(PathBuf::as_path).zip(&shares).collect();
+        let spool = |file: &Path| feed::spool(file, feed::checksum(file)?, &manifest, &bundles);
+        let settings = wishes.settle(wishes.file.as_deref().map(spool).transpose()?);
+        for (dir, share) in bundles {
+            write_host(dir, share, &settings, &credentials, &hosts)?;
+        }
+        let client = client_dir(draft);
+        write_common(&client, &settings, credentials.of_client(), hosts.clone())?;
+        stored::write(&client.join(names::MODEL), &planned.model)?;
+        stored::write(&client.join(names::MANIFEST), &manifest)
+    })?;
+    let written = |(host, share): (Host, Share)| Written {
+        dir: host_dir(out, &host),
+        host,
+        ports: share.ports,
+    };
+    Ok((manifest, hosts.into_values().zip(shares).map(written).collect()))
+}
+
+/// Writes the bundle of a host's next generation beside the others, and points the client's at it.
+pub fn replace(
+    out: &Path,
+    name: &str,
+    address: Option<String>,
+    base_port: Option<u16>,
+) -> Result<Written, Error> {
+    if !out.join(HOSTS).is_dir() {
+        return Err(Error::Refused(format!(
+            "{} is not a directory that `lockstep bundle` wrote",
+            out.display()
+        )));
+    }
+    // Opening it asks the running hosts, who may know of a generation made from another copy.
+    let cluster = Cluster::open(&client_dir(out))?;
+    let mut hosts = cluster.network.directory.all();
+    let Some((&number, old)) = hosts.iter().find(|(_, host)| host.name == name) else {
+        let hint = trace::Hint::new(name, hosts.values().map(|host| host.name.as_str()));
+        return Err(Error::Refused(format!("there is no host `{name}`{hint}")));
+    };
+    let first = host_dir(out, &Host { generation: 0, ..old.clone() });
+    let first = HostBundle::open(&first, &first)?;
+    let mut host = with_plain_address(Host {
+        name: name.into(),
+        address: address.unwrap_or_else(|| old.address.clone()),
+        base_port: base_port.unwrap_or(old.base_port),
+        generation: old.generation + 1,
+    });
+    // A crash may have left a bundle that the client's does not know of.
+    while host_dir(out, &host).exists() {
+        host.generation += 1;
+    }
+    check_address(&host).map_err(Error::Refused)?;
+    let others = hosts.iter().filter(|(other, _)| **other != number).map(|(_, other)| (other, 1));
+    check_ports(others.chain([(&host, first.share.ports)]))?;
+    hosts.insert(number, host.clone());
+
+    let dir = host_dir(out, &host);
+    write_whole(&dir, |draft| {
+        write_host(draft, &first.share, &first.settings, &first.network.credentials, &hosts)?;
+        let InputMode::File { checksum, .. } = first.settings.inputs else { return Ok(()) };
+        let copy = feed::path(draft, checksum);
+        net::files::create_private_dir(&draft.join(names::FEED)).at(draft)?;
+        fs::copy(feed::path(&first.dir, checksum), &copy)
+            .and_then(|_| File::open(&copy)?.sync_all())
+            .at(&copy)
+    })?;
+    write_common(&cluster.dir, &cluster.settings, cluster.network.credentials, hosts)?;
+    Ok(Written { dir, host, ports: first.share.ports })
+}
+
+fn write_host(
+    dir: &Path,
+    share: &Share,
+    settings: &Settings,
+    credentials: &Credentials,
+    hosts: &BTreeMap<u32, Host>,
+) -> Result<(), Error> {
+    let known =
+        share.neighbours().into_iter().chain([share.host]).map(|host| (host, hosts[&host].clone()));
+    let credentials = credentials.of_host(share.host, hosts[&share.host].generation);
+    write_common(dir, settings, credentials, known.collect())?;
+    stored::write(&dir.join(names::SHARE), share)
+}
+
+fn write_common(
+    dir: &Path,
+    settings: &Settings,
+    credentials: Credentials,
+    hosts: BTreeMap<u32, Host>,
+) -> Result<(), Error> {
+    net::files::create_private_dir(dir).at(dir)?;
+    let network = Network { credentials, directory: Directory { hosts, moves: None } };
+    stored::write_json(&dir.join(names::NETWORK), &network)?;
+    stored::write_json(&dir.join(names::SETTINGS), settings)
+}
+
+/// Fills a new directory, and only then gives it the name `dir`.
+fn write_whole(dir: &Path, fill: impl FnOnce(&Path) -> Result<(), Error>) -> Result<(), Error> {
+    if fs::read_dir(dir).map_or(dir.exists(), |mut entries| entries.next().is_some()) {
+        return Err(Error::Refused(format!(
+            "{} is not empty; it may hold a running deployment's keys, so choose another directory",
+            dir.display(),
+        )));
+    }
+    let dir = std::path::absolute(dir).at(dir)?;
+    let parent = dir.parent().unwrap_or(&dir);
+    fs::create_dir_all(parent).at(parent)?;
+    let scratch = tempfile::tempdir_in(parent).at(parent)?;
+    let draft = scratch.path().join("draft");
+    net::files::create_private_dir(&draft).at(&draft)?;
+    fill(&draft)?;
+    fs::rename(&draft, &dir).and_then(|()| File::open(parent)?.sync_all()).at(&dir)
+}
+
+/// Each host comes with its number of ports.
+fn check_ports<'a>(hosts: impl Iterator<Item = (&'a Host, u16)>) -> Result<(), Error> {
+    let mut hosts: Vec<_> = hosts.collect();
+    hosts.sort_by_key(|(host, _)| (&host.address, host.base_port));
+    for (at, &(host, ports)) in hosts.iter().enumerate() {
+        let Host { name, address, base_port, .. } = host;
+        let Some(end) = base_port.checked_add(ports).filter(|_| *base_port > 0) else {
+            return Err(Error::Refused(format!(
+                "host `{name}` cannot have {ports} ports from {base_port} on"
+            )));
+        };
+        if let Some((next, _)) =
+            hosts.get(at + 1).filter(|(next, _)| next.address == *address && next.base_port < end)
+        {
+            return Err(Error::Refused(format!(
+                "hosts `{name}` and `{}` would share ports on {address}: `{name}` needs {base_port} to {}",
+                next.name,
+                end - 1,
+            )));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,121 @@
+//! What a client opens with `--dir`, which is a run's directory or a client bundle.
+
+use crate::api::{self, Moves};
+use crate::{DirLock, Error, HostBundle, Manifest, ModelText, Node, Role, Settings, names, stored};
+use net::{Client, Network};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use tokio::task::JoinSet;
+
+/// How long a client waits for a run that is still being planned.
+const CREATION: Duration = Duration::from_secs(30);
+/// How long a client waits for a silent host before it goes on with the addresses that it has.
+const LOCATING: Duration = Duration::from_millis(250);
+const RELOCATING: Duration = Duration::from_secs(1);
+
+/// A cluster as its clients see it, whether or not it runs.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    pub dir: PathBuf,
+    pub manifest: Manifest,
+    /// As of the latest start.
+    pub settings: Settings,
+    /// With a client's credentials.
+    pub network: Network,
+}
+
+impl Cluster {
+    /// On a client bundle, this also asks the hosts which of them have moved, and goes on asking
+    /// for as long as the process lives.
+    pub fn open(dir: &Path) -> Result<Self, Error> {
+        let (manifest, began) = (dir.join(names::MANIFEST), Instant::now());
+        let is_host_bundle =
+            || dir.join(names::SHARE).exists() && !dir.join(names::CREATING).exists();
+        while !manifest.exists()
+            && !is_host_bundle()
+            && DirLock::is_held(dir)
+            && began.elapsed() < CREATION
+        {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let mut cluster = Self::read(dir)?;
+        if !cluster.manifest.local {
+            cluster.follow_moves()?;
+        }
+        Ok(cluster)
+    }
+
+    /// Only reads the files.
+    pub(crate) fn read(dir: &Path) -> Result<Self, Error> {
+        if !dir.join(names::MANIFEST).exists() {
+            return Err(Error::NoRun(dir.into()));
+        }
+        let mut network: Network = stored::read_json(&dir.join(names::NETWORK))?;
+        network.credentials = network.credentials.of_client();
+        network.directory.moves = Some(dir.join(names::MOVES));
+        Ok(Self {
+            dir: dir.into(),
+            manifest: stored::read(&dir.join(names::MANIFEST))?,
+            settings: stored::read_json(&dir.join(names::SETTINGS))?,
+            network,
+        })
+    }
+
+    pub fn client(&self) -> Result<Client, Error> {
+        Ok(Client::new(&self.network)?)
+    }
+
+    pub fn model(&self) -> Result<ModelText, Error> {
+        stored::read(&self.dir.join(names::MODEL))
+    }
+
+    /// Whether this is a local run with no `run` on it now. Asking disturbs nothing.
+    pub fn is_stopped(&self) -> bool {
+        self.manifest.local && !DirLock::is_held(&self.dir)
+    }
+
+    /// Where a recorder of a local run keeps its store.
+    pub fn data_dir(&self, node: &Node) -> Option<PathBuf> {
+        let path = std::path::absolute(self.dir.join(names::RECORDERS).join(&node.name));
+        path.ok().filter(|_| self.manifest.local && node.role == Role::Recorder)
+    }
+
+    /// A zone's recorders, for [`recorder::Stopped::open`]. Only a local run has them.
+    pub fn recorder_configs(&self, zone: u32) -> Result<[recorder::Config; 3], Error> {
+        Ok(HostBundle::open(&self.dir, &self.dir)?.zone(zone))
+    }
+
+    fn follow_moves(&mut self) -> Result<(), Error> {
+        let client = self.client()?;
+        let (first_round, moves) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            let Ok(runtime) = net::runtime() else { return };
+            loop {
+                let _ = first_round.send(runtime.block_on(locate(&client)));
+                std::thread::sleep(RELOCATING);
+            }
+        });
+        // Kept in memory too, for a bundle that cannot be written.
+        let hosts = &mut self.network.directory.hosts;
+        for (number, host) in moves.recv().unwrap_or_default() {
+            if hosts.get(&number).is_some_and(|known| known.generation < host.generation) {
+                hosts.insert(number, host);
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn locate(client: &Client) -> Moves {
+    let directory = &client.network().directory;
+    let ask = |&host| {
+        let client = client.clone();
+        async move { client.get_json::<Moves>(api::supervisor(host), api::MOVES, LOCATING).await }
+    };
+    let answers = directory.hosts.keys().map(ask).collect::<JoinSet<_>>().join_all().await;
+    let moves: Moves = answers.into_iter().flatten().flatten().collect();
+    for (number, host) in &moves {
+        let _ = directory.learn(*number, host);
+    }
+    moves
+}

@@ -1,0 +1,255 @@
+//! The deployment file: which hosts there are, and which controllers each holds.
+
+use crate::Error;
+use crate::topology::{Allotment, Neighbours};
+use net::Host;
+use serde::Deserialize;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::io::Read;
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::{Path, PathBuf};
+
+const MAX_BYTES: u64 = 16 << 20;
+const DEFAULT_BASE_PORT: u16 = 7400;
+const DEFAULT_NETWORK_MS: f64 = 0.5;
+const MAX_NETWORK_MS: f64 = 10_000.0;
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Deployment {
+    #[serde(skip)]
+    path: PathBuf,
+    network_ms: Option<f64>,
+    base_port: Option<u16>,
+    #[serde(default, rename = "host")]
+    hosts: Vec<Entry>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Entry {
+    name: String,
+    address: Option<String>,
+    base_port: Option<u16>,
+    /// Names, or ranges written `first..last`.
+    controllers: Option<Vec<String>>,
+    recorders: Option<bool>,
+}
+
+impl Deployment {
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        let mut text = String::new();
+        let read = std::fs::File::open(path)
+            .and_then(|file| file.take(MAX_BYTES + 1).read_to_string(&mut text));
+        match read {
+            Ok(length) if length as u64 <= MAX_BYTES => Self::parse(&text, path),
+            Ok(_) => Err(refusal(path, format!("it is over the limit of {} MiB", MAX_BYTES >> 20))),
+            Err(cause) => Err(refusal(path, cause)),
+        }
+    }
+
+    fn parse(text: &str, path: &Path) -> Result<Self, Error> {
+        let parsed: Self =
+            toml::from_str(text).map_err(|cause| refusal(path, cause.to_string().trim_end()))?;
+        let deployment = Self { path: path.into(), ..parsed };
+        deployment.check().map_err(|cause| refusal(path, cause))?;
+        Ok(deployment)
+    }
+
+    /// The expected one-way delay between two hosts.
+    pub fn network_ms(&self) -> f64 {
+        self.network_ms.unwrap_or(DEFAULT_NETWORK_MS)
+    }
+
+    /// How many hosts may hold recorders.
+    pub fn keepers(&self) -> usize {
+        self.hosts.iter().filter(|entry| entry.keeps_recorders()).count()
+    }
+
+    pub(crate) fn hosts(&self) -> BTreeMap<u32, Host> {
+        let host = |entry: &Entry| Host {
+            name: entry.name.clone(),
+            address: entry.address.clone().unwrap_or_else(|| entry.name.clone()),
+            base_port: entry.base_port.or(self.base_port).unwrap_or(DEFAULT_BASE_PORT),
+            generation: 0,
+        };
+        (0..).zip(self.hosts.iter().map(host).map(with_plain_address)).collect()
+    }
+
+    fn check(&self) -> Result<(), String> {
+        if self.keepers() == 0 {
+            return Err("there is no [[host]] that may hold recorders".into());
+        }
+        if !(0.0..=MAX_NETWORK_MS).contains(&self.network_ms()) {
+            return Err(format!("`network_ms` must be from 0 to {MAX_NETWORK_MS}"));
+        }
+        let mut names = HashSet::new();
+        for host in self.hosts().into_values() {
+            if !is_name(&host.name) {
+                return Err(format!(
+                    "`{}` cannot name a host: use letters, digits, `.`, `-` and `_`",
+                    host.name
+                ));
+            }
+            check_address(&host)?;
+            if !names.insert(host.name.clone()) {
+                return Err(format!("two hosts are named `{}`", host.name));
+            }
+        }
+        Ok(())
+    }
+
+    /// Controllers that no host names are shared evenly among the hosts that name none.
+    pub(crate) fn allot(
+        &self,
+        controllers: &[String],
+        neighbours: &Neighbours,
+    ) -> Result<Vec<Allotment>, Error> {
+        let numbers: HashMap<&str, u32> = controllers.iter().map(String::as_str).zip(0..).collect();
+        let mut holder: Vec<Option<usize>> = vec![None; controllers.len()];
+        let mut problems = Vec::new();
+        for (host, entry) in self.hosts.iter().enumerate() {
+            for item in entry.controllers.iter().flatten() {
+                let named = range(item.trim(), &numbers, controllers);
+                let Ok(named) =
+                    named.map_err(|cause| problems.push(format!("host `{}`: {cause}", entry.name)))
+                else {
+                    continue;
+                };
+                let taken = named.filter_map(|it| Some((it, holder[it as usize].replace(host)?)));
+                if let Some((controller, other)) = taken.filter(|&(_, other)| other != host).last()
+                {
+                    let (controller, other) =
+                        (&controllers[controller as usize], &self.hosts[other].name);
+                    problems
+                        .push(format!("`{controller}` is on both `{other}` and `{}`", entry.name));
+                }
+            }
+        }
+
+        let mut held = vec![Vec::new(); self.hosts.len()];
+        let mut rest = Vec::new();
+        for (holder, controller) in holder.into_iter().zip(0..) {
+            holder.map_or(&mut rest, |host| &mut held[host]).push(controller);
+        }
+        let open: Vec<usize> =
+            (0..held.len()).filter(|&host| self.hosts[host].controllers.is_none()).collect();
+        if let (Some(&first), true) = (rest.first(), open.is_empty()) {
+            problems.push(format!(
+                "no host holds {} of the controllers, such as `{}`; name them, or leave `controllers` out of a host",
+                rest.len(),
+                controllers[first as usize],
+            ));
+        }
+        if !problems.is_empty() {
+            return Err(refusal(&self.path, problems.join("\n  ")));
+        }
+        for (&host, group) in open.iter().zip(neighbours.split(&rest, open.len())) {
+            held[host] = group;
+        }
+        let allot = |(controllers, entry): (_, &Entry)| Allotment {
+            controllers,
+            recorders: entry.keeps_recorders(),
+        };
+        Ok(held.into_iter().zip(&self.hosts).map(allot).collect())
+    }
+}
+
+impl Entry {
+    fn keeps_recorders(&self) -> bool {
+        self.recorders != Some(false)
+    }
+}
+
+/// `localhost` may resolve to either loopback address, and a host binds only one.
+pub(crate) fn with_plain_address(host: Host) -> Host {
+    let address =
+        if host.address == "localhost" { Ipv4Addr::LOCALHOST.to_string() } else { host.address };
+    Host { address, ..host }
+}
+
+pub(crate) fn check_address(Host { name, address, .. }: &Host) -> Result<(), String> {
+    let usable = match address.parse::<IpAddr>() {
+        Ok(ip) => !ip.is_unspecified() && !ip.is_multicast(),
+        Err(_) => is_name(address) && address.contains(char::is_alphabetic),
+    };
+    usable.then_some(()).ok_or_else(|| {
+        format!("host `{name}`: `{address}` is not one machine's IP address or DNS name; a port goes in `base_port`")
+    })
+}
+
+fn is_name(name: &str) -> bool {
+    name.len() <= 200
+        && name.starts_with(|letter: char| letter.is_ascii_alphanumeric())
+        && name.chars().all(|letter| letter.is_ascii_alphanumeric() || ".-_".contains(letter))
+}
+
+fn range(
+    item: &str,
+    numbers: &HashMap<&str, u32>,
+    names: &[String],
+) -> Result<std::ops::RangeInclusive<u32>, String> {
+    let number = |name: &str| {
+        numbers.get(name.trim()).copied().ok_or_else(|| {
+            format!(
+                "there is no controller `{name}`{}",
+                trace::Hint::new(name, names.iter().map(String::as_str))
+            )
+        })
+    };
+    let (first, last) =
+        item.split_once("..").filter(|_| !numbers.contains_key(item)).unwrap_or((item, item));
+    let range = number(first)?..=number(last)?;
+    if range.is_empty() { Err(format!("the range `{item}` runs backwards")) } else { Ok(range) }
+}
+
+fn refusal(path: &Path, cause: impl std::fmt::Display) -> Error {
+    Error::Refused(format!("{}: {cause}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn allot(text: &str) -> Result<Vec<Vec<u32>>, String> {
+        let names: Vec<String> = (0..8).map(|number| format!("c{number}")).collect();
+        let line = Neighbours::from_links(8, (1..8).map(|to| (to - 1, to)));
+        let hosts =
+            Deployment::parse(text, Path::new("hosts.toml")).and_then(|it| it.allot(&names, &line));
+        Ok(hosts
+            .map_err(|error| error.to_string())?
+            .into_iter()
+            .map(|host| host.controllers)
+            .collect())
+    }
+
+    #[test]
+    fn controllers_that_no_host_names_are_shared_by_those_that_name_none() {
+        let text = "\u{feff}[[host]]\r\nname = 'a'\r\n[[host]]\r\nname = 'b'\r\ncontrollers = ['c2..c4', 'c7']\r\n\
+                    [[host]]\r\nname = 'c'\r\n[[host]]\r\nname = 'd'\r\ncontrollers = []\r\n";
+        assert_eq!(allot(text).unwrap(), [vec![0, 1], vec![2, 3, 4, 7], vec![5, 6], vec![]]);
+    }
+
+    #[test]
+    fn every_mistake_is_named() {
+        for (text, cause) in [
+            ("", "no [[host]]"),
+            ("host = [{name = 'a', adress = 'x'}]", "unknown field `adress`"),
+            ("host = [{name = 'a'}, {name = 'a'}]", "two hosts are named `a`"),
+            ("host = [{name = '../a'}]", "cannot name a host"),
+            ("host = [{name = 'a', address = 'a:7400'}]", "a port goes in `base_port`"),
+            ("host = [{name = 'a', address = '10.0.0.256'}]", "not one machine's"),
+            ("network_ms = nan\nhost = [{name = 'a'}]", "`network_ms` must be"),
+            ("host = [{name = 'a', controllers = ['c0..c5']}]", "no host holds 2"),
+            ("host = [{name = 'a', controllers = ['c5..c0']}]", "runs backwards"),
+            ("host = [{name = 'a', controllers = ['c0..c9']}]", "no controller `c9`"),
+            (
+                "host = [{name = 'a', controllers = ['c0..c7']}, {name = 'b', controllers = ['c3']}]",
+                "`c3` is on both",
+            ),
+        ] {
+            let message = allot(text).unwrap_err();
+            assert!(message.starts_with("hosts.toml: ") && message.contains(cause), "{message}");
+        }
+    }
+}

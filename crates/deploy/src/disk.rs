@@ -1,0 +1,133 @@
+//! Telling a host's first start from a start on a wiped disk, which look the same from inside.
+//!
+//! An empty data directory gets a random number. Every host keeps, durably, the first number that
+//! it hears from each neighbour. A host marks its recorders' disks whole only once *all* its
+//! neighbours have kept its present number. After a wipe its number is new, so any one neighbour
+//! with its memory intact denies it, and the recorders start empty and catch up from their peers.
+
+use crate::error::{At, Error};
+use crate::{DirLock, HostBundle, names, stored};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
+use std::path::PathBuf;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// The neighbours have yet to say, and the recorders must not start.
+    Unknown,
+    /// The host's first disk.
+    First,
+    /// The host has had another disk before.
+    Later,
+    /// A later generation has taken the host's place.
+    Replaced,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Record {
+    run: u64,
+    host: u32,
+    generation: u32,
+    number: u64,
+    standing: Standing,
+    neighbours: BTreeMap<u32, u64>,
+}
+
+/// A host's data directory, locked.
+pub struct Disk {
+    path: PathBuf,
+    record: Record,
+    _lock: DirLock,
+}
+
+impl Disk {
+    pub fn open(bundle: &HostBundle) -> Result<Self, Error> {
+        let lock = DirLock::take(&bundle.data)?;
+        let (run, host, generation) = (bundle.share.run, bundle.number(), bundle.host().generation);
+        let (path, data) = (bundle.data.join(names::DISK), bundle.data.display());
+        if bundle.data.join(names::MANIFEST).exists() {
+            return Err(Error::Refused(format!("{data} holds a local run or a client bundle")));
+        }
+        let mut record = if path.exists() {
+            stored::read_json(&path)?
+        } else {
+            let has_run = bundle.dir.join(names::STARTED).exists();
+            let standing = if has_run { Standing::Later } else { Standing::Unknown };
+            Record {
+                run,
+                host,
+                generation: 0,
+                number: rand::random(),
+                standing,
+                neighbours: BTreeMap::new(),
+            }
+        };
+        if (record.run, record.host) != (run, host) {
+            return Err(Error::Refused(format!(
+                "{data} holds the data of another host or deployment"
+            )));
+        }
+        if record.generation < generation {
+            record = Record { generation, standing: Standing::Later, ..record };
+        }
+        if record.generation > generation || record.standing == Standing::Replaced {
+            return Err(replaced(bundle));
+        }
+        stored::write_json(&path, &record)?;
+        Ok(Self { path, record, _lock: lock })
+    }
+
+    pub fn number(&self) -> u64 {
+        self.record.number
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.record.standing
+    }
+
+    /// Whether `number` is the first disk that we know of a neighbour. A yes is durable.
+    pub fn witness(&mut self, neighbour: u32, number: u64) -> Result<bool, Error> {
+        if !self.record.neighbours.contains_key(&neighbour) {
+            self.update(|record| record.neighbours.extend([(neighbour, number)]))?;
+        }
+        Ok(self.record.neighbours[&neighbour] == number)
+    }
+
+    /// Takes the neighbours' verdict on a disk whose standing is unknown.
+    pub fn settle(&mut self, bundle: &HostBundle, first: bool) -> Result<(), Error> {
+        if first {
+            bundle.create_disks()?;
+        }
+        self.update(|record| {
+            record.standing = if first { Standing::First } else { Standing::Later }
+        })?;
+        // One more witness, for the day when every host's data is wiped at once.
+        let mark = bundle.dir.join(names::STARTED);
+        match net::files::write_private(&mark, b"") {
+            Err(cause) if matches!(cause.kind(), PermissionDenied | ReadOnlyFilesystem) => Ok(()),
+            outcome => outcome.at(&mark),
+        }
+    }
+
+    /// Keeps this generation from ever starting here again, and gives the error to end with.
+    pub fn retire(&mut self, bundle: &HostBundle) -> Error {
+        self.update(|record| record.standing = Standing::Replaced).err().unwrap_or(replaced(bundle))
+    }
+
+    fn update(&mut self, change: impl FnOnce(&mut Record)) -> Result<(), Error> {
+        let mut record = self.record.clone();
+        change(&mut record);
+        stored::write_json(&self.path, &record)?;
+        self.record = record;
+        Ok(())
+    }
+}
+
+fn replaced(bundle: &HostBundle) -> Error {
+    let net::Host { name, generation, .. } = bundle.host();
+    Error::Refused(format!(
+        "generation {generation} of host `{name}` has been replaced, and must not run again"
+    ))
+}

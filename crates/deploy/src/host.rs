@@ -1,0 +1,244 @@
+//! A host's share, turned into the configuration of each of its nodes.
+
+use crate::error::{At, Error};
+use crate::share::{Job, Member, Share};
+use crate::{InputMode, Node, Role, Settings, feed, names, stored};
+use net::{Endpoint, Host, Network};
+use node::clock::Clock;
+use node::{controller, feeder, medium};
+use planner::TICK_MS;
+use port::NodeId;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A feeder's period while it serves `set`, whose caller waits for it. Otherwise it is one tick.
+const SET_PERIOD_MS: f64 = 5.0;
+
+/// What `lockstep node` loads.
+#[allow(clippy::large_enum_variant, reason = "each is built once and written to a file")]
+pub enum Config {
+    Controller(controller::Config),
+    Medium(medium::Config),
+    Feeder(feeder::Config),
+    Recorder(recorder::Config),
+}
+
+impl Config {
+    /// The contents of the node's file.
+    pub fn bytes(&self) -> Vec<u8> {
+        let bytes = match self {
+            Self::Controller(config) => postcard::to_stdvec(config),
+            Self::Medium(config) => postcard::to_stdvec(config),
+            Self::Feeder(config) => postcard::to_stdvec(config),
+            Self::Recorder(config) => postcard::to_stdvec(config),
+        };
+        bytes.expect("paths were checked to be UTF-8")
+    }
+}
+
+pub struct HostBundle {
+    pub(crate) dir: PathBuf,
+    pub(crate) data: PathBuf,
+    pub(crate) share: Share,
+    pub settings: Settings,
+    pub network: Network,
+    /// The address that servers and media bind.
+    pub listen: IpAddr,
+}
+
+impl HostBundle {
+    /// `data` holds what the host writes. Nothing is written yet.
+    pub fn open(dir: &Path, data: &Path) -> Result<Self, Error> {
+        if !dir.join(names::SHARE).exists() {
+            return Err(Error::Refused(format!("{} is not a host's bundle", dir.display())));
+        }
+        let share = stored::read(&dir.join(names::SHARE))?;
+        let settings = stored::read_json(&dir.join(names::SETTINGS))?;
+        Self::new(dir, data, share, settings, stored::read_json(&dir.join(names::NETWORK))?)
+    }
+
+    pub(crate) fn new(
+        dir: &Path,
+        data: &Path,
+        share: Share,
+        settings: Settings,
+        mut network: Network,
+    ) -> Result<Self, Error> {
+        let [dir, data] = [dir, data].map(|path| {
+            let absolute = std::path::absolute(path).at(path)?;
+            let text = absolute.to_str().map(PathBuf::from);
+            text.ok_or_else(|| {
+                Error::Refused(format!("the path {} is not UTF-8", absolute.display()))
+            })
+        });
+        let (dir, data) = (dir?, data?);
+        network.directory.moves = Some(data.join(names::MOVES));
+        let host = network.directory.hosts.get(&share.host).ok_or_else(|| Error::Damaged {
+            path: dir.join(names::NETWORK),
+            cause: "it is another host's".into(),
+        })?;
+        let listen = match host.address.parse::<IpAddr>() {
+            Ok(address) if address.is_loopback() => address,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        Ok(Self { dir, data, share, settings, network, listen })
+    }
+
+    pub fn number(&self) -> u32 {
+        self.share.host
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.network.directory.hosts[&self.share.host]
+    }
+
+    /// Such as "640 controllers, 9 media, 9 recorders, 9 feeders".
+    pub fn census(&self) -> String {
+        let count = |role| self.share.members.iter().filter(|it| it.node.role == role).count();
+        Role::ALL.map(|role| format!("{} {}", count(role), role.plural())).join(", ")
+    }
+
+    /// The other hosts that this one talks to.
+    pub fn neighbours(&self) -> BTreeSet<u32> {
+        self.share.neighbours()
+    }
+
+    /// Where the server or medium with this [`Endpoint`] port binds.
+    pub fn socket(&self, port: u16) -> SocketAddr {
+        SocketAddr::new(self.listen, self.host().base_port + port)
+    }
+
+    /// Every node in starting order, with its port's name unless it is a medium. Ports and panels
+    /// are files in `memory`.
+    pub fn nodes(&self, memory: &Path) -> impl Iterator<Item = (&Node, Option<NodeId>, Config)> {
+        self.share.members.iter().map(move |member| {
+            (&member.node, member.job.cells().map(|(id, _)| id), self.config(member, memory))
+        })
+    }
+
+    /// The recorders of a zone that lies on this host alone.
+    pub(crate) fn zone(&self, zone: u32) -> [recorder::Config; 3] {
+        let mut recorders: Vec<_> =
+            self.recorders().filter(|(node, _)| node.zone == Some(zone)).collect();
+        recorders.sort_by_key(|(node, _)| &node.name);
+        let configs: Vec<_> = recorders.into_iter().map(|(_, config)| config).collect();
+        configs.try_into().expect("a local run has all three recorders")
+    }
+
+    /// Gives this host's recorders disks that count as whole, all in one step, unless they have
+    /// some. Only for a run that has never saved anything.
+    pub(crate) fn create_disks(&self) -> Result<(), Error> {
+        let disks = self.data.join(names::RECORDERS);
+        if disks.exists() {
+            return Ok(());
+        }
+        let draft = tempfile::tempdir_in(&self.data).at(&self.data)?;
+        in_parallel(self.recorders(), |(node, config)| {
+            Ok(recorder::create(&recorder::Config {
+                data_dir: draft.path().join(&node.name),
+                ..config
+            })?)
+        })?;
+        File::open(draft.path()).and_then(|dir| dir.sync_all()).at(draft.path())?;
+        fs::rename(draft.keep(), &disks).at(&disks)?;
+        File::open(&self.data).and_then(|dir| dir.sync_all()).at(&self.data)
+    }
+
+    /// Their ports are not to be used.
+    fn recorders(&self) -> impl Iterator<Item = (&Node, recorder::Config)> {
+        let members = self.share.members.iter().filter(|it| matches!(it.job, Job::Recorder { .. }));
+        members.filter_map(|member| match self.config(member, Path::new("")) {
+            Config::Recorder(config) => Some((&member.node, config)),
+            _ => None,
+        })
+    }
+
+    fn config(&self, Member { node, job }: &Member, memory: &Path) -> Config {
+        let Self { share: Share { run, .. }, settings, .. } = self;
+        let (run, network) = (*run, || self.network.clone());
+        let port_of = |node: &Node| memory.join(format!("{}.port", node.name));
+        let clock = |period_ms: f64, jitter_ms: f64| Clock {
+            period: Duration::from_secs_f64(period_ms / 1e3),
+            drift_ppm: settings.drift_ppm,
+            jitter: Duration::from_secs_f64(jitter_ms / 1e3),
+            seed: xxh3_64_with_seed(node.name.as_bytes(), settings.seed),
+        };
+        match job {
+            Job::Controller { image, .. } => Config::Controller(controller::Config {
+                image: image.clone(),
+                run,
+                port: port_of(node),
+                clock: clock(TICK_MS / f64::from(self.share.triggers_per_tick), settings.jitter_ms),
+                tick_limit: settings.tick_limit,
+            }),
+            Job::Recorder { image, seat, peers, .. } => Config::Recorder(recorder::Config {
+                image: image.clone(),
+                run,
+                port: port_of(node),
+                data_dir: self.data.join(names::RECORDERS).join(&node.name),
+                clock: Clock { period: recorder::STEP, ..clock(0.0, 0.0) },
+                network: network(),
+                listen: self.socket(peers[usize::from(*seat)].port),
+                peers: *peers,
+            }),
+            Job::Feeder { image, port, columns, .. } => Config::Feeder(feeder::Config {
+                image: image.clone(),
+                run,
+                port: port_of(node),
+                clock: clock(
+                    if settings.inputs == InputMode::Manual { SET_PERIOD_MS } else { TICK_MS },
+                    0.0,
+                ),
+                columns: columns.iter().cloned().collect(),
+                source: match settings.inputs {
+                    InputMode::File { checksum, .. } => {
+                        feeder::Source::Spool(feed::path(&self.dir, checksum))
+                    }
+                    InputMode::Random => feeder::Source::Random,
+                    InputMode::Manual => {
+                        feeder::Source::Set { network: network(), listen: self.socket(*port) }
+                    }
+                },
+            }),
+            Job::Medium { port, peers } => {
+                let served = self.share.members.iter().filter(|it| it.node.segment == node.segment);
+                let attach = |member: &Member| {
+                    let (id, layout) = member.job.cells()?;
+                    Some(medium::Attached {
+                        node: id,
+                        path: port_of(&member.node),
+                        layout: layout.clone(),
+                    })
+                };
+                Config::Medium(medium::Config {
+                    run,
+                    key: self.share.key,
+                    clock: clock(settings.medium_ms, 0.0),
+                    segment: node.segment,
+                    endpoint: Endpoint { host: self.share.host, port: *port },
+                    listen: self.socket(*port),
+                    directory: self.network.directory.clone(),
+                    panel: port_of(node),
+                    ports: served.filter_map(attach).collect(),
+                    peers: peers.clone(),
+                })
+            }
+        }
+    }
+}
+
+/// For work that mostly waits for disks.
+pub(crate) fn in_parallel<T: Send>(
+    items: impl Iterator<Item = T>,
+    work: impl Fn(T) -> Result<(), Error> + Sync,
+) -> Result<(), Error> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = items.map(|item| scope.spawn(|| work(item))).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
+    })
+}

@@ -1,0 +1,200 @@
+//! The directory of a run on one machine.
+//!
+//! The manifest is written last, and no node starts before it is durable. So a directory with the
+//! `creating` mark and no manifest has never saved anything, and may be made again. Disks are
+//! marked whole at that time and at no other.
+
+use crate::blueprint::Blueprint;
+use crate::error::{At, Error};
+use crate::host::in_parallel;
+use crate::ports::PortClaim;
+use crate::topology::Allotment;
+use crate::{Cluster, DirLock, HostBundle, InputMode, Planned, Wishes, feed, names, stored};
+use net::Network;
+use node::feeder::spool::Spool;
+use planner::{Options, Placement};
+use recorder::Stopped;
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+/// How long a client, or a recorder that is still dying, may keep a zone's disks from us.
+const DISK_PATIENCE: Duration = Duration::from_secs(30);
+
+/// What the stored plan was made from.
+#[derive(Serialize, Deserialize)]
+pub struct Origin {
+    pub placement: Placement,
+    /// Whether the planner chose the placement.
+    pub automatic: bool,
+    pub shadows: bool,
+    pub triggers_per_tick: u32,
+}
+
+/// Holds the directory, and the run's ports, until it is dropped.
+pub struct RunDir {
+    path: PathBuf,
+    _lock: DirLock,
+    ports: Option<PortClaim>,
+}
+
+impl RunDir {
+    pub fn lock(path: &Path) -> Result<Self, Error> {
+        Ok(Self { path: path.into(), _lock: DirLock::take(path)?, ports: None })
+    }
+
+    /// The run that is already here, if any.
+    pub fn existing(&self) -> Result<Option<(Cluster, Origin)>, Error> {
+        let cluster = match Cluster::read(&self.path) {
+            Err(Error::NoRun(_)) => return Ok(None),
+            other => other?,
+        };
+        if !cluster.manifest.local {
+            return Err(Error::Refused(format!(
+                "{} is a client bundle, not a run's directory",
+                self.path.display()
+            )));
+        }
+        Ok(Some((cluster, stored::read(&self.path.join(names::ORIGIN))?)))
+    }
+
+    pub fn create(
+        &mut self,
+        planned: &Planned,
+        automatic: bool,
+        wishes: &Wishes,
+    ) -> Result<HostBundle, Error> {
+        self.clear()?;
+        let everything = (0..planned.placement.controllers.len() as u32).collect();
+        let hosts = [Allotment { controllers: everything, recorders: true }];
+        let Blueprint { manifest, mut shares } = Blueprint::new(planned, &hosts, true);
+        let share = shares.pop().expect("there is one host");
+        let spool = |file: &Path| {
+            feed::spool(file, feed::checksum(file)?, &manifest, &[(&self.path, &share)])
+        };
+        let settings = wishes.settle(wishes.file.as_deref().map(spool).transpose()?);
+
+        let Options { shadows, conditions, .. } = planned.options;
+        let placement = planned.placement.clone();
+        let origin = Origin {
+            placement,
+            automatic,
+            shadows,
+            triggers_per_tick: conditions.triggers_per_tick,
+        };
+        stored::write(&self.path.join(names::ORIGIN), &origin)?;
+        stored::write(&self.path.join(names::MODEL), &planned.model)?;
+        stored::write(&self.path.join(names::SHARE), &share)?;
+        let mut bundle =
+            HostBundle::new(&self.path, &self.path, share, settings, Network::loopback())?;
+        bundle.create_disks()?;
+        self.announce(&mut bundle, None)?;
+        stored::write(&self.path.join(names::MANIFEST), &manifest)?;
+        self.finish_creating()?;
+        Ok(bundle)
+    }
+
+    /// Takes up the stored plan under new settings.
+    pub fn resume(&mut self, cluster: &Cluster, wishes: &Wishes) -> Result<HostBundle, Error> {
+        self.finish_creating()?;
+        let mut bundle = HostBundle::open(&self.path, &self.path)?;
+        let file = self.check_history(cluster, &bundle, wishes.file.as_deref());
+        bundle.settings =
+            wishes.settle(file.inspect_err(|_| feed::tidy(&self.path, cluster.settings.inputs))?);
+        let last_port = bundle.host().base_port;
+        self.announce(&mut bundle, Some(last_port))?;
+        Ok(bundle)
+    }
+
+    /// Refuses a zone that has lost two disks, and an input file that differs from what is committed.
+    ///
+    /// The file that the last start read has been compared with all that was committed before, and
+    /// is the source of all that was committed since. So resuming with it reads no history.
+    fn check_history(
+        &self,
+        cluster: &Cluster,
+        bundle: &HostBundle,
+        file: Option<&Path>,
+    ) -> Result<Option<InputMode>, Error> {
+        let (manifest, last) = (&cluster.manifest, cluster.settings.inputs);
+        let (mut inputs, mut new_file) = (None, None);
+        if let Some(file) = file {
+            let checksum = feed::checksum(file)?;
+            let spool = feed::path(&self.path, checksum);
+            let unchanged =
+                matches!(last, InputMode::File { checksum: last, .. } if last == checksum);
+            inputs = Some(if unchanged && Spool::open(&spool).is_ok() {
+                last
+            } else {
+                new_file = Some((file, spool));
+                feed::spool(file, checksum, manifest, &[(&self.path, &bundle.share)])?
+            });
+        }
+        let check = |zone| match (open_zone(bundle, zone), &new_file) {
+            (Ok(disks), Some((file, spool))) => {
+                feed::compare(file, &mut Spool::open(spool)?, manifest, &disks)
+            }
+            (Err(cause @ recorder::Error::TooFewDisks { .. }), _) | (Err(cause), Some(_)) => {
+                Err(cause.into())
+            }
+            // Any other trouble is one recorder's, which will say so itself.
+            (_, None) => Ok(()),
+        };
+        in_parallel(0..manifest.zones.len() as u32, check).map(|()| inputs)
+    }
+
+    /// Takes ports, and tells clients of them and of the settings.
+    fn announce(
+        &mut self,
+        bundle: &mut HostBundle,
+        preferred_port: Option<u16>,
+    ) -> Result<(), Error> {
+        let base_port = self.ports.insert(PortClaim::new(bundle.share.ports, preferred_port)?).base;
+        bundle.network.directory.hosts.values_mut().for_each(|host| host.base_port = base_port);
+        stored::write_json(&self.path.join(names::NETWORK), &bundle.network)?;
+        stored::write_json(&self.path.join(names::SETTINGS), &bundle.settings)?;
+        feed::tidy(&self.path, bundle.settings.inputs);
+        Ok(())
+    }
+
+    /// Makes room for a new run. It deletes only what an unfinished creation left.
+    fn clear(&self) -> Result<(), Error> {
+        use names::{FEED, MODEL, NETWORK, ORIGIN, RECORDERS, SETTINGS, SHARE};
+        let mark = self.path.join(names::CREATING);
+        let ours = [RECORDERS, FEED, SHARE, ORIGIN, MODEL, NETWORK, SETTINGS]
+            .map(|name| self.path.join(name));
+        for path in ours.iter().filter(|path| path.exists()) {
+            if !mark.exists() {
+                return Err(Error::Refused(format!(
+                    "{} is in the way of a new run, and there is no {} to resume from",
+                    path.display(),
+                    names::MANIFEST,
+                )));
+            }
+            if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }
+                .at(path)?;
+        }
+        net::files::write_private(&mark, b"").at(&mark)
+    }
+
+    fn finish_creating(&self) -> Result<(), Error> {
+        let mark = self.path.join(names::CREATING);
+        if mark.exists() {
+            fs::remove_file(&mark).and_then(|()| File::open(&self.path)?.sync_all()).at(&mark)?;
+        }
+        Ok(())
+    }
+}
+
+fn open_zone(bundle: &HostBundle, zone: u32) -> Result<Stopped, recorder::Error> {
+    let (configs, began) = (bundle.zone(zone), Instant::now());
+    loop {
+        match Stopped::open(&configs) {
+            Err(recorder::Error::InUse(..)) if began.elapsed() < DISK_PATIENCE => {
+                std::thread::sleep(Duration::from_millis(20))
+            }
+            outcome => return outcome,
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! One supervisor to a directory. The kernel frees the lock when its holder dies.
+
+use crate::error::{At, Error};
+use std::fs::{File, TryLockError};
+use std::path::Path;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+/// Long enough to outlast a client's probe, or a holder that has just been killed.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+pub struct DirLock {
+    _dir: File,
+}
+
+impl DirLock {
+    /// Creates the directory if need be.
+    pub fn take(path: &Path) -> Result<Self, Error> {
+        net::files::create_private_dir(path).at(path)?;
+        let (dir, began) = (File::open(path).at(path)?, Instant::now());
+        loop {
+            match dir.try_lock() {
+                Ok(()) => return Ok(Self { _dir: dir }),
+                Err(TryLockError::WouldBlock) if began.elapsed() < PATIENCE => {
+                    sleep(Duration::from_millis(5))
+                }
+                Err(TryLockError::WouldBlock) => return Err(Error::InUse(path.into())),
+                Err(TryLockError::Error(cause)) => return Err(cause).at(path),
+            }
+        }
+    }
+
+    pub fn is_held(path: &Path) -> bool {
+        File::open(path)
+            .is_ok_and(|dir| matches!(dir.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+}

@@ -1,0 +1,27 @@
+//! The files in a directory. A local run's is at once a client bundle and a host bundle.
+//!
+//! | File | Run | Client bundle | Host bundle |
+//! |---|---|---|---|
+//! | manifest, model | yes | yes | |
+//! | network, settings, moves | yes | yes | yes |
+//! | share, feed, recorders | yes | | yes |
+//! | origin | yes | | |
+
+pub const MANIFEST: &str = "manifest.bin";
+pub const MODEL: &str = "model.bin";
+/// Credentials and addresses.
+pub const NETWORK: &str = "network.json";
+pub const SETTINGS: &str = "settings.json";
+/// The hosts that have been replaced.
+pub const MOVES: &str = "moves.json";
+pub const SHARE: &str = "share.bin";
+/// Holds the input file in the form that feeders read.
+pub const FEED: &str = "feed";
+pub const RECORDERS: &str = "recorders";
+pub const ORIGIN: &str = "origin.bin";
+/// There from a run's first file until its last.
+pub const CREATING: &str = "creating";
+/// In a host's data directory: what it knows of its own disk and its neighbours'.
+pub const DISK: &str = "disk.json";
+/// In a host bundle that has had its first start.
+pub const STARTED: &str = "started";

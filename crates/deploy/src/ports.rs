@@ -1,0 +1,53 @@
+//! Loopback ports for a local run, which stay its own while a node is down.
+//!
+//! Runs take whole blocks below the range that the kernel hands out. A run holds the first UDP port
+//! of each of its blocks, where it has no medium, and that keeps other runs out of the block.
+
+use crate::Error;
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::ops::Range;
+
+const RANGE: Range<u16> = 16_384..32_768;
+/// A medium's port is never a multiple of this.
+pub(crate) const BLOCK: u16 = 32;
+const ATTEMPTS: usize = 2_000;
+
+/// Held for as long as the run lasts.
+pub struct PortClaim {
+    pub base: u16,
+    _blocks: Vec<UdpSocket>,
+}
+
+impl PortClaim {
+    /// Claims `count` ports in a row, from `preferred` if they are free.
+    pub(crate) fn new(count: u16, preferred: Option<u16>) -> Result<Self, Error> {
+        let last = (RANGE.end - count) / BLOCK;
+        let random =
+            std::iter::repeat_with(|| BLOCK * rand::random_range(RANGE.start / BLOCK..=last));
+        let mut bases = preferred.into_iter().chain(random).take(ATTEMPTS);
+        bases.find_map(|base| Self::at(base, count)).ok_or(Error::NoPorts(count))
+    }
+
+    fn at(base: u16, count: u16) -> Option<Self> {
+        let udp = |port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok();
+        let tcp = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
+        let mut ports = base..base.checked_add(count)?;
+        let blocks = ports.clone().step_by(BLOCK.into()).map(udp).collect::<Option<_>>()?;
+        let free =
+            ports.all(|port| tcp(port).is_some() && (port % BLOCK == 0 || udp(port).is_some()));
+        free.then_some(Self { base, _blocks: blocks })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_claim_keeps_others_out_even_with_no_node_listening() {
+        let first = PortClaim::new(3 * BLOCK, None).unwrap();
+        assert!(PortClaim::at(first.base + 2 * BLOCK, 5).is_none());
+        let second = PortClaim::new(5, Some(first.base)).unwrap();
+        assert!(!(first.base..first.base + 3 * BLOCK).contains(&second.base));
+    }
+}

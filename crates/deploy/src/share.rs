@@ -1,0 +1,81 @@
+//! One host's part of a cluster. It names only the hosts that this one exchanges cells with, so
+//! its size does not follow the cluster's.
+
+use crate::Node;
+use net::Endpoint;
+use node::medium::Peer;
+use port::{Layout, NodeId};
+use protocol::{ControllerImage, FeederImage, RecorderImage};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use trace::Column;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Share {
+    pub run: u64,
+    /// Authenticates datagrams.
+    pub key: [u8; 32],
+    pub host: u32,
+    /// How many ports the host uses, from its base port on.
+    pub ports: u16,
+    pub triggers_per_tick: u32,
+    /// In starting order: the nodes that all others wait for come first.
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Member {
+    pub node: Node,
+    pub job: Job,
+}
+
+/// `port` counts from the host's base port.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Job {
+    Recorder { image: RecorderImage, zone: u32, seat: u8, peers: [Endpoint; 3] },
+    Medium { port: u16, peers: Vec<Peer> },
+    Feeder { image: FeederImage, number: u32, port: u16, columns: Vec<(u32, Column)> },
+    Controller { image: ControllerImage, number: u32 },
+}
+
+impl Job {
+    /// The node's port, unless it is a medium.
+    pub fn cells(&self) -> Option<(NodeId, &Layout)> {
+        match *self {
+            Self::Recorder { ref image, zone, seat, .. } => {
+                Some((NodeId::Recorder { zone, seat }, &image.layout))
+            }
+            Self::Medium { .. } => None,
+            Self::Feeder { ref image, number, .. } => Some((NodeId::Feeder(number), &image.layout)),
+            Self::Controller { ref image, number } => {
+                Some((NodeId::Controller(number), &image.layout))
+            }
+        }
+    }
+}
+
+impl Share {
+    /// The other hosts that this one talks to. It is a neighbour of each of them too.
+    pub fn neighbours(&self) -> BTreeSet<u32> {
+        let mut hosts = BTreeSet::new();
+        for member in &self.members {
+            match &member.job {
+                Job::Recorder { peers, .. } => hosts.extend(peers.map(|peer| peer.host)),
+                Job::Medium { peers, .. } => {
+                    hosts.extend(peers.iter().map(|peer| peer.endpoint.host))
+                }
+                Job::Feeder { .. } | Job::Controller { .. } => {}
+            }
+        }
+        hosts.remove(&self.host);
+        hosts
+    }
+
+    /// The inputs that this host's feeders serve, with their positions in the model.
+    pub fn inputs(&self) -> impl Iterator<Item = &(u32, Column)> {
+        self.members.iter().flat_map(|member| match &member.job {
+            Job::Feeder { columns, .. } => columns.as_slice(),
+            _ => &[],
+        })
+    }
+}

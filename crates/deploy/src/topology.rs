@@ -1,0 +1,225 @@
+//! Segments, zones and feeders.
+//!
+//! A segment lies on one host and has its own feeder, so the loss of a medium or a feeder touches
+//! one segment's controllers and no others. A zone is a run of whole segments. Its recorders sit on
+//! three different segments, its own where possible, and on as many different hosts as there are.
+
+use machine::program::Program;
+use std::{cmp::Reverse, collections::BinaryHeap};
+
+const SEGMENT_SIZE: usize = 80;
+const ZONE_SIZE: usize = 220;
+pub(crate) const SEATS: usize = 3;
+
+/// What a host is given to run.
+#[derive(Clone, Debug)]
+pub struct Allotment {
+    pub controllers: Vec<u32>,
+    /// Whether it may hold recorders. At least one host may.
+    pub recorders: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Segment {
+    pub host: u32,
+    pub zone: u32,
+    pub controllers: Vec<u32>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Topology {
+    pub segments: Vec<Segment>,
+    /// For each zone, the segment of each recorder.
+    pub seats: Vec<[u32; SEATS]>,
+    /// For each controller.
+    pub segment_of: Vec<u32>,
+}
+
+/// For each controller, those that it sends values to or gets values from, once each.
+pub(crate) struct Neighbours(Vec<Vec<u32>>);
+
+impl Neighbours {
+    pub fn of(programs: &[Program]) -> Self {
+        let links = programs.iter().zip(0..).flat_map(|(program, from)| {
+            let exports = program.buffers.iter().flat_map(|buffer| &buffer.exports);
+            exports.map(move |export| (from, export.mirror.controller))
+        });
+        Self::from_links(programs.len(), links)
+    }
+
+    pub fn from_links(controllers: usize, links: impl Iterator<Item = (u32, u32)>) -> Self {
+        let mut lists = vec![Vec::new(); controllers];
+        for (from, to) in links {
+            lists[from as usize].push(to);
+            lists[to as usize].push(from);
+        }
+        for list in &mut lists {
+            list.sort_unstable();
+            list.dedup();
+        }
+        Self(lists)
+    }
+
+    /// Splits `members`, which are in order, into groups of even size. Each grows from the lowest
+    /// free member by taking the one with the largest share of its links already inside, which
+    /// keeps a junction from drawing in all that it talks to.
+    pub fn split(&self, members: &[u32], groups: usize) -> Vec<Vec<u32>> {
+        let mut free = vec![false; self.0.len()];
+        members.iter().for_each(|&member| free[member as usize] = true);
+        let mut seeds = members.iter().copied();
+        let grow = |group: usize| {
+            let size = (members.len() + groups - 1 - group) / groups;
+            let mut taken = Vec::with_capacity(size);
+            let mut inside = std::collections::HashMap::<u32, usize>::new();
+            let mut frontier = BinaryHeap::new();
+            while taken.len() < size {
+                let next = frontier.pop().map(|(_, Reverse(next))| next).or_else(|| seeds.next());
+                let next: u32 = next.expect("the sizes add up to the members");
+                if !std::mem::take(&mut free[next as usize]) {
+                    continue;
+                }
+                taken.push(next);
+                for &neighbour in self.0[next as usize].iter().filter(|&&it| free[it as usize]) {
+                    let links = inside.entry(neighbour).or_default();
+                    *links += 1;
+                    let share = (*links << 16) / self.0[neighbour as usize].len();
+                    frontier.push((share, Reverse(neighbour)));
+                }
+            }
+            taken.sort_unstable();
+            taken
+        };
+        (0..groups).map(grow).collect()
+    }
+}
+
+impl Topology {
+    pub fn new(neighbours: &Neighbours, hosts: &[Allotment]) -> Self {
+        let mut segments = Vec::new();
+        for ((host, allotment), count) in (0..).zip(hosts).zip(segment_counts(hosts)) {
+            let groups = neighbours.split(&allotment.controllers, count);
+            segments.extend(groups.into_iter().map(|controllers| Segment {
+                host,
+                zone: 0,
+                controllers,
+            }));
+        }
+
+        let total = neighbours.0.len().max(1);
+        let zones = total.div_ceil(ZONE_SIZE);
+        let mut segment_of = vec![0; neighbours.0.len()];
+        let mut before = 0;
+        for (segment, number) in segments.iter_mut().zip(0..) {
+            let middle = before + segment.controllers.len() / 2;
+            segment.zone = (middle * zones / total).min(zones - 1) as u32;
+            before += segment.controllers.len();
+            segment.controllers.iter().for_each(|&it| segment_of[it as usize] = number);
+        }
+        let seats = seat_recorders(&segments, hosts, zones as u32);
+        Self { segments, seats, segment_of }
+    }
+
+    pub fn zone_of(&self, controller: u32) -> u32 {
+        self.segments[self.segment_of[controller as usize] as usize].zone
+    }
+}
+
+/// A host with several zones gives each three segments, and the hosts that take recorders have
+/// three at least between them.
+fn segment_counts(hosts: &[Allotment]) -> Vec<usize> {
+    let count = |host: &Allotment| match host.controllers.len() {
+        many if many > ZONE_SIZE => SEATS * many.div_ceil(ZONE_SIZE),
+        few => few.div_ceil(SEGMENT_SIZE).max(1),
+    };
+    let mut counts: Vec<usize> = hosts.iter().map(count).collect();
+    let keepers = || (0..hosts.len()).filter(|&host| hosts[host].recorders);
+    let seats: usize = keepers().map(|host| counts[host]).sum();
+    keepers().cycle().take(SEATS.saturating_sub(seats)).for_each(|host| counts[host] += 1);
+    counts
+}
+
+fn seat_recorders(segments: &[Segment], hosts: &[Allotment], zones: u32) -> Vec<[u32; SEATS]> {
+    let mut load = vec![0; hosts.len()];
+    let seat_zone = |zone: u32| {
+        let mut chosen: Vec<usize> = Vec::new();
+        std::array::from_fn(|_| {
+            let open = segments.iter().enumerate().filter(|(number, segment)| {
+                hosts[segment.host as usize].recorders && !chosen.contains(number)
+            });
+            let best = open.min_by_key(|(_, segment)| {
+                let beside = chosen.iter().filter(|&&it| segments[it].host == segment.host).count();
+                (
+                    beside,
+                    segment.zone != zone,
+                    load[segment.host as usize],
+                    segment.zone.abs_diff(zone),
+                )
+            });
+            let (number, segment) = best.expect("there are three segments for recorders");
+            load[segment.host as usize] += 1;
+            chosen.push(number);
+            number as u32
+        })
+    };
+    (0..zones).map(seat_zone).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use std::collections::BTreeSet;
+
+    fn allot(sizes: &[(u32, bool)]) -> Vec<Allotment> {
+        let mut next = 0;
+        let allot = |&(size, recorders): &(u32, bool)| {
+            next += size;
+            Allotment { controllers: (next - size..next).collect(), recorders }
+        };
+        sizes.iter().map(allot).collect()
+    }
+
+    #[test]
+    fn a_shuffled_line_with_a_junction_is_cut_in_few_places() {
+        let at = |place: u32| place * 277 % 640;
+        let line: Vec<_> = (1..640).map(|place| (at(place - 1), at(place))).collect();
+        let junction = (1..100).map(|spoke| (at(0), at(spoke * 6)));
+        let neighbours = Neighbours::from_links(640, line.iter().copied().chain(junction));
+        let topology = Topology::new(&neighbours, &allot(&[(640, true)]));
+        let segment = |controller: u32| topology.segment_of[controller as usize];
+        let cuts = line.iter().filter(|&&(from, to)| segment(from) != segment(to)).count();
+        assert!(cuts <= 2 * topology.segments.len(), "{cuts} cuts");
+        assert_eq!(topology.seats, [[0, 1, 2], [3, 4, 5], [6, 7, 8]]);
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn recorders_are_as_far_apart_as_the_hosts_allow(
+            first in 1..700u32,
+            rest in prop::collection::vec((0..300u32, any::<bool>()), 0..12),
+        ) {
+            let hosts = allot(&[vec![(first, true)], rest].concat());
+            let total: usize = hosts.iter().map(|host| host.controllers.len()).sum();
+            let line = (1..total as u32).map(|to| (to - 1, to));
+            let topology = Topology::new(&Neighbours::from_links(total, line), &hosts);
+
+            let keepers = hosts.iter().filter(|host| host.recorders).count();
+            for (seats, zone) in topology.seats.iter().zip(0..) {
+                let on = BTreeSet::from(seats.map(|seat| topology.segments[seat as usize].host));
+                prop_assert_eq!(BTreeSet::from(*seats).len(), SEATS);
+                prop_assert_eq!(on.len(), keepers.min(SEATS));
+                prop_assert!(on.iter().all(|&host| hosts[host as usize].recorders));
+                let size = (0..total as u32).filter(|&it| topology.zone_of(it) == zone).count();
+                prop_assert!((1..=ZONE_SIZE + SEGMENT_SIZE).contains(&size));
+            }
+            for (host, allotment) in (0..).zip(&hosts) {
+                let own = topology.segments.iter().filter(|segment| segment.host == host);
+                let mut held: Vec<u32> = own.flat_map(|it| it.controllers.clone()).collect();
+                held.sort_unstable();
+                prop_assert_eq!(&held, &allotment.controllers);
+            }
+        }
+    }
+}
