@@ -149,7 +149,9 @@ impl Scope<'_> {
         match (self.types.0[ty].clone(), self.plain_variable(INT)) {
             (Shape::Int, number) if self.depth == 0 => number,
             (Shape::Int, number) => format!("({number} + {})", self.expression(INT)),
-            (_, number) => format!("({}({number}) + {})", self.types.name(ty), self.expression(ty)),
+            (_, number) => {
+                format!("(({} {number}) + {})", self.types.name(ty), self.expression(ty))
+            }
         }
     }
 
@@ -207,7 +209,7 @@ impl Scope<'_> {
                 INT => self.expression(INT),
                 word => format!("(int {})", self.expression(word)),
             },
-            (3, Shape::Real) => format!("real({})", self.expression(INT)),
+            (3, Shape::Real) => format!("(real({}))", self.expression(INT)),
             (3, Shape::Word { .. }) => match self.number_type() {
                 REAL | INT => format!("({name} {})", self.varying(INT)),
                 word => format!("({name} {})", self.expression(word)),
@@ -228,7 +230,7 @@ impl Scope<'_> {
         let operator = if ty == REAL { "/" } else { self.dice.pick(&["div", "mod"]) };
         let divisor = Scope { depth: 0, ..self }.varying(ty);
         let quotient = format!("({} {operator} {divisor})", self.varying(ty));
-        let zero = if ty == INT { "0".into() } else { format!("{}(0)", self.types.name(ty)) };
+        let zero = if ty == INT { "0".into() } else { format!("({} 0)", self.types.name(ty)) };
         if risky {
             quotient
         } else {
