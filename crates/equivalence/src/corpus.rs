@@ -1,0 +1,73 @@
+//! The third-party models in `../shared/lustre-corpus`, with traces made by Kind 2 and JKind.
+
+use anyhow::{Context, Result, ensure};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// The provers compute with rationals, so a real may differ by this much of its size.
+const TOLERANCE: f64 = 1e-9;
+
+pub struct Case {
+    pub name: String,
+    pub main: String,
+    pub model: PathBuf,
+    pub inputs: PathBuf,
+    expected: PathBuf,
+}
+
+/// Every case, by name. If the corpus is absent there are none, and stderr says so.
+pub fn cases() -> Result<Vec<Case>> {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/lustre-corpus");
+    if !root.is_dir() {
+        eprintln!("skipped: there is no corpus at {}", root.display());
+        return Ok(Vec::new());
+    }
+    let mut cases = Vec::new();
+    for entry in fs::read_dir(root)? {
+        let entry = entry?;
+        let file = |name| entry.path().join(name);
+        if file("case.json").is_file() {
+            let about: serde_json::Value = serde_json::from_slice(&fs::read(file("case.json"))?)?;
+            cases.push(Case {
+                name: entry.file_name().to_string_lossy().into(),
+                main: about["main"].as_str().context("case.json names no main node")?.into(),
+                model: file("model.lus"),
+                inputs: file("inputs.csv"),
+                expected: file("expected.csv"),
+            });
+        }
+    }
+    cases.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(cases)
+}
+
+impl Case {
+    /// Whether the model has a construct that is refused by design.
+    pub fn is_refused(&self) -> bool {
+        self.name.starts_with("kind2-frame-block-")
+    }
+
+    /// Checks an output trace against the prover's, in which `*` stands for any value.
+    pub fn check(&self, trace: &str) -> Result<()> {
+        let expected = fs::read_to_string(&self.expected)?;
+        let cells = |line: &str| line.split(',').map(str::to_owned).collect::<Vec<_>>();
+        let (rows, expected_rows) = (trace.lines().count(), expected.lines().count());
+        ensure!(rows == expected_rows, "{rows} lines, not {expected_rows}");
+        for (line, expected_line) in trace.lines().zip(expected.lines()) {
+            let (row, expected_row) = (cells(line), cells(expected_line));
+            let agrees = row.len() == expected_row.len()
+                && row.iter().zip(&expected_row).all(|(cell, expected)| fits(cell, expected));
+            ensure!(agrees, "got      {line}\nexpected {expected_line}");
+        }
+        Ok(())
+    }
+}
+
+fn fits(cell: &str, expected: &str) -> bool {
+    let is_close =
+        |(got, expected): (f64, f64)| (got - expected).abs() <= TOLERANCE * expected.abs().max(1.0);
+    let is_real = cell.parse::<i128>().is_err();
+    cell == expected
+        || (expected == "*" && !cell.is_empty())
+        || (is_real && cell.parse().ok().zip(expected.parse().ok()).is_some_and(is_close))
+}

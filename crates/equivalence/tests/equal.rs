@@ -1,0 +1,35 @@
+//! The quick set. The `differ` example runs as many seeds as you like.
+
+use anyhow::{Context, Result};
+use equivalence::{Spread, Subject, Tally, check_seed, corpus};
+use rayon::prelude::*;
+
+fn check_seeds(count: u64, distributed: bool) -> Result<Tally> {
+    let tally: Tally =
+        (0..count).into_par_iter().map(|seed| check_seed(seed, distributed)).sum::<Result<_>>()?;
+    assert!(tally.varying > tally.streams / 2 && tally.stopped > tally.streams / 50, "{tally:?}");
+    Ok(tally)
+}
+
+#[test]
+fn flattened_random_models_equal_the_reference() -> Result<()> {
+    check_seeds(2000, false).map(drop)
+}
+
+#[test]
+fn distributed_random_models_equal_the_reference() -> Result<()> {
+    check_seeds(200, true).map(drop)
+}
+
+#[test]
+fn the_corpus_equals_the_reference_flattened_and_distributed() -> Result<()> {
+    corpus::cases()?.par_iter().filter(|case| !case.is_refused()).try_for_each(|case| {
+        let check = || -> Result<()> {
+            let subject = Subject::from_corpus(case)?;
+            subject.check_flattened()?;
+            subject.check_distributed(Spread::Random, 1)?;
+            subject.check_distributed(Spread::Automatic(3), 1).map(drop)
+        };
+        check().with_context(|| case.name.clone())
+    })
+}
