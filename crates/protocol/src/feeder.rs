@@ -20,8 +20,9 @@ pub enum Supply<'a> {
     Rows(&'a mut dyn FnMut(u32, u64) -> Option<u64>),
     /// What an input's sensor reads now.
     Levels(&'a mut dyn FnMut(u32) -> u64),
-    /// The queued requests. Hears `(id, tick)` for each one that has been latched and committed.
-    Sets(&'a mut dyn FnMut(u64, u64)),
+    /// The queued requests. Hears the id of each one that leaves the queue, with the tick at which
+    /// it was latched and committed, or with none if another boot's requests have hidden its fate.
+    Sets(&'a mut dyn FnMut(u64, Option<u64>)),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,6 +48,8 @@ struct Line {
     need: Option<Need>,
     /// `(id, bits)`.
     queue: VecDeque<(u64, u64)>,
+    /// The number under which the first of the queue is on offer.
+    offered: Option<u64>,
 }
 
 impl Feeder {
@@ -109,17 +112,24 @@ impl Line {
                 let first = self.need.map_or(0, |need| need.rows_from);
                 Offer::Rows(Rows::new(first, |tick| value(input, tick)))
             }
-            Supply::Sets(accepted) => {
-                let Some(Need { latched, .. }) = self.need else { return Offer::Hold };
-                let is_latched =
-                    |&mut (id, _): &mut _| latched.set.number > 0 && id == latched.set.id;
-                if self.queue.pop_front_if(is_latched).is_some() {
-                    accepted(latched.set.id, latched.tick);
-                }
-                self.queue.front().map_or(Offer::Hold, |&(id, bits)| {
-                    Offer::Set(SetId { number: latched.set.number + 1, id }, bits)
-                })
+            Supply::Sets(answer) => self.offer_set(answer),
+        }
+    }
+
+    fn offer_set(&mut self, answer: &mut dyn FnMut(u64, Option<u64>)) -> Offer {
+        let Some(Need { latched, .. }) = self.need else { return Offer::Hold };
+        let SetId { number, id: latched_id } = latched.set;
+        if let Some(&(id, _)) = self.queue.front() {
+            let accepted = number > 0 && id == latched_id;
+            // It may have been latched under the number offered, so it must not be offered again.
+            let overtaken = self.offered.is_some_and(|offered| number > offered);
+            if accepted || overtaken {
+                self.queue.pop_front();
+                answer(id, accepted.then_some(latched.tick));
             }
         }
+        let next = self.queue.front();
+        self.offered = next.map(|_| number + 1);
+        next.map_or(Offer::Hold, |&(id, bits)| Offer::Set(SetId { number: number + 1, id }, bits))
     }
 }

@@ -34,7 +34,9 @@ pub fn equals_reference(cluster: &Cluster, model: &lustre::Model) -> Result<(), 
 pub fn inputs_are_as_given(cluster: &Cluster, model: &lustre::Model) -> Result<(), Violation> {
     let (track, columns) = (&cluster.track, model.inputs());
     for (input, column) in (0..).zip(&cluster.saved().inputs) {
-        let (mut held, mut last_id) = (columns[input as usize].kind.zero(), 0);
+        let mut held = columns[input as usize].kind.zero();
+        // Requests to two boots that are alive together are concurrent, and have no order.
+        let mut last_ids = std::collections::BTreeMap::new();
         for (tick, &bits) in (0..).zip(&column.values) {
             let given = match &track.inputs {
                 Inputs::File(rows) => rows[tick as usize][input as usize] == bits,
@@ -47,7 +49,7 @@ pub fn inputs_are_as_given(cluster: &Cluster, model: &lustre::Model) -> Result<(
                         let once = column.sets.values().filter(|&&other| other == id).count() == 1;
                         once && request
                             .accepted
-                            .is_none_or(|_| std::mem::replace(&mut last_id, id) < id)
+                            .is_none_or(|_| last_ids.insert(request.boot, id) < Some(id))
                     });
                     in_order && held == bits
                 }

@@ -177,7 +177,7 @@ impl Cluster {
         let clock = Clock { period, drift_ppm, jitter, seed: self.random.random() };
         let mut schedule = Schedule::new(clock, self.now_ns);
         let layout = self.layout(node);
-        let port = Sealed::new(SimCells::new(self.medium.clone(), layout), layout, self.seed);
+        let port = Sealed::new(SimCells::new(self.medium.clone(), node, layout), layout, self.seed);
         let boot = self.boots.len();
         self.schedule(schedule.next_ns(self.now_ns), Event::Trigger { boot });
         self.boots.push(Some(Boot { node, port, schedule, paused: false, machine }));
@@ -251,7 +251,7 @@ impl Cluster {
             _ if boot.paused => {}
             (Machine::Controller(controller), _) => controller.trigger(&mut boot.port),
             (Machine::Feeder(feeder, served), _) => {
-                self.track.feed(feeder, served, &mut boot.port, &mut self.random, now_ns)
+                self.track.feed(index, feeder, served, &mut boot.port, &mut self.random, now_ns)
             }
             (Machine::Recorder(it), NodeId::Recorder { zone, seat }) => {
                 match it.recorder.step(&mut boot.port, &mut it.store, Duration::from_nanos(now_ns))

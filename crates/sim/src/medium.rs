@@ -32,8 +32,11 @@ struct Wire {
 pub struct Medium {
     /// By cell id; `None` for a cell with no reader.
     wires: Vec<Option<Wire>>,
-    /// Cells written since `take_written`.
-    written: Vec<u32>,
+    /// What was written since `take_written`.
+    written: Vec<(u32, Sample)>,
+    /// How many boots each node has had. An old boot that lives on is on another host, with a port
+    /// of its own: what it writes arrives, but is not what the newest boot's medium sends again.
+    boots: BTreeMap<NodeId, u64>,
     pub noise: Noise,
     /// Nothing passes from the first node of a pair to the second.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
@@ -53,9 +56,9 @@ impl Medium {
 
     /// The cells written since the last call, each with its writer and its new sample.
     pub fn take_written(&mut self) -> Vec<(u32, NodeId, Sample)> {
-        let written = self.written.drain(..).filter_map(|id| {
+        let written = self.written.drain(..).filter_map(|(id, sample)| {
             let wire = self.wires[id as usize].as_ref()?;
-            Some((id, wire.from, wire.written.clone()?))
+            Some((id, wire.from, sample))
         });
         written.collect()
     }
@@ -64,8 +67,10 @@ impl Medium {
     /// resend does.
     pub fn resend(&mut self) {
         for (id, wire) in (0..).zip(&self.wires) {
-            if wire.as_ref().is_some_and(|wire| wire.written != wire.delivered) {
-                self.written.push(id);
+            if let Some(Wire { written: Some(sample), delivered, .. }) = wire
+                && delivered.as_ref() != Some(sample)
+            {
+                self.written.push((id, sample.clone()));
             }
         }
     }
@@ -105,14 +110,18 @@ impl Medium {
 #[derive(Debug)]
 pub struct SimCells {
     medium: Rc<std::cell::RefCell<Medium>>,
+    node: NodeId,
+    boot: u64,
     layout: Layout,
     /// The count of deliveries at which each incoming cell was last read.
     read_at: Vec<u64>,
 }
 
 impl SimCells {
-    pub fn new(medium: Rc<std::cell::RefCell<Medium>>, layout: &Layout) -> Self {
-        Self { medium, layout: layout.clone(), read_at: vec![0; layout.incoming.len()] }
+    pub fn new(medium: Rc<std::cell::RefCell<Medium>>, node: NodeId, layout: &Layout) -> Self {
+        let boot =
+            *medium.borrow_mut().boots.entry(node).and_modify(|boots| *boots += 1).or_default();
+        Self { medium, node, boot, layout: layout.clone(), read_at: vec![0; layout.incoming.len()] }
     }
 
     fn with_wire<T>(&self, cell: usize, look: impl FnOnce(&Wire) -> T) -> T {
@@ -142,8 +151,11 @@ impl Cells for SimCells {
         let medium = &mut *self.medium.borrow_mut();
         match &mut medium.wires[cell.id as usize] {
             Some(wire) => {
-                wire.written = Some(bytes.into());
-                medium.written.push(cell.id);
+                let sample = Sample::from(bytes);
+                if medium.boots[&self.node] == self.boot {
+                    wire.written = Some(sample.clone());
+                }
+                medium.written.push((cell.id, sample));
             }
             None => drop(medium.unrouted.insert(cell.id, bytes.into())),
         }

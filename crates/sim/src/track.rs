@@ -22,6 +22,8 @@ pub struct SetRequest {
     pub input: u32,
     pub bits: u64,
     pub asked_ns: u64,
+    /// The boot of the feeder that was asked.
+    pub boot: usize,
     /// The tick that the feeder answered with.
     pub accepted: Option<u64>,
 }
@@ -37,6 +39,7 @@ impl Track {
     /// One trigger of a feeder that serves the inputs `served`.
     pub fn feed(
         &mut self,
+        boot: usize,
         feeder: &mut Feeder,
         served: &[u32],
         port: &mut impl port::Port,
@@ -61,12 +64,12 @@ impl Track {
                     if feeder.submit(input, id, bits).is_ok() {
                         self.requests.insert(
                             id,
-                            SetRequest { input, bits, asked_ns: now_ns, accepted: None },
+                            SetRequest { input, bits, asked_ns: now_ns, boot, accepted: None },
                         );
                     }
                 }
                 let mut accepted = |id, tick| {
-                    self.requests.get_mut(&id).expect("the request was made").accepted = Some(tick);
+                    self.requests.get_mut(&id).expect("the request was made").accepted = tick;
                 };
                 feeder.trigger(port, Supply::Sets(&mut accepted));
             }

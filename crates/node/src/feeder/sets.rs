@@ -53,7 +53,7 @@ impl Queues {
     fn trigger(&mut self) {
         let mut committed = |id, tick| {
             if let Some(waiting) = self.waiting.remove(&id) {
-                waiting.tick.send_replace(Some(tick));
+                waiting.tick.send_replace(tick);
             }
         };
         self.feeder.trigger(&mut self.port, Supply::Sets(&mut committed));
@@ -87,5 +87,6 @@ async fn set(
 ) -> Result<Json<SetReply>, Refusal> {
     let mut latched = desk.queues().submit(request)?;
     let tick = latched.wait_for(Option::is_some).await.ok().and_then(|tick| *tick);
-    Ok(Json(SetReply { tick: tick.expect("a request leaves the queue only with its tick") }))
+    let unknown = "another boot of this feeder took requests too, so the value may or may not have been latched";
+    Ok(Json(SetReply { tick: tick.ok_or((StatusCode::CONFLICT, unknown.into()))? }))
 }
