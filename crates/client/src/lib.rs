@@ -1,1 +1,18 @@
-//! Reading a cluster from outside.
+//! What a client does with a cluster: follow, export and verify its streams, and set its inputs.
+//!
+//! Every call blocks its thread, so async code calls it through `spawn_blocking`.
+
+mod archive;
+mod columns;
+mod disks;
+mod error;
+pub mod export;
+mod rows;
+mod set;
+pub mod verify;
+pub mod watch;
+
+pub use archive::Archive;
+pub use columns::{describe_stop, find_input, find_stream};
+pub use error::Error;
+pub use set::Setter;

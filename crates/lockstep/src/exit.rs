@@ -28,6 +28,15 @@ impl<T, E: Into<anyhow::Error>> BadInput<T> for Result<T, E> {
     }
 }
 
+/// Sorts a client's error by its cause.
+pub fn blame(error: client::Error) -> anyhow::Error {
+    match error {
+        client::Error::Io(error) => error.into(),
+        error if error.is_bad_input() => Refusal(error.into()).into(),
+        error => error.into(),
+    }
+}
+
 /// Like `anyhow::bail!`, for bad input.
 macro_rules! refuse {
     ($($message:tt)*) => {

@@ -23,6 +23,11 @@ impl<W: Write> TraceWriter<W> {
         Ok(Self { out, kinds, line: String::new(), tick: 0 })
     }
 
+    /// Numbers the rows from `tick` rather than from 0.
+    pub fn starting_at(self, tick: u64) -> Self {
+        Self { tick, ..self }
+    }
+
     /// Writes the next tick, with one cell for each column. `None` leaves its cell empty.
     pub fn write_row(&mut self, cells: impl IntoIterator<Item = Option<u64>>) -> io::Result<()> {
         let mut cells = cells.into_iter();

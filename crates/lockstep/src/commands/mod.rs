@@ -27,6 +27,10 @@ mod reference;
 // Running.
 
 // Clients.
+mod export;
+mod set;
+mod verify;
+mod watch;
 
 // Several hosts.
 
@@ -40,6 +44,10 @@ commands! {
     // Running.
 
     // Clients.
+    Watch => watch,
+    Set => set,
+    Export => export,
+    Verify => verify,
 
     // Several hosts.
 }

@@ -1,0 +1,290 @@
+//! The saved history of a cluster, whether it runs or not.
+//!
+//! A zone is asked over HTTP while the run lasts, and read from its disks once a local run has ended,
+//! even if it ends between two requests. Recorders give only committed values, so answers from
+//! different ones can be joined. A recorder may be behind, so the furthest answer counts.
+
+use crate::Error;
+use crate::columns::look_up;
+use crate::disks::Disks;
+use deploy::Cluster;
+use net::{Client, Endpoint};
+use recorder::Stopped;
+use recorder::api::{self, Batch, Column, History, Phase, Progress, Read, Series, Span, Status};
+use std::collections::{BTreeMap, HashMap, btree_map::Entry};
+use std::thread;
+use std::time::{Duration, Instant};
+use tokio::{runtime::Runtime, task::JoinSet, time::timeout};
+
+/// How long a zone may fail to answer. It covers a restart of all its recorders.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// How long another client may keep a stopped zone's disks.
+const DISK_PATIENCE: Duration = Duration::from_secs(120);
+const RETRY: Duration = Duration::from_millis(25);
+/// How long a full status waits for the other recorders' statuses.
+const STRAGGLERS: Duration = Duration::from_millis(100);
+/// How long a read waits before it also asks the next recorder.
+const HEDGE: Duration = Duration::from_millis(400);
+const READ_LIMIT: Duration = Duration::from_secs(30);
+
+pub struct Archive<'a> {
+    cluster: &'a Cluster,
+    zones: BTreeMap<u32, Zone<'a>>,
+}
+
+impl<'a> Archive<'a> {
+    pub fn new(cluster: &'a Cluster) -> Self {
+        Self { cluster, zones: BTreeMap::new() }
+    }
+
+    /// How far each column is committed. No `next` in the answer is `None`.
+    pub fn progress(&mut self, columns: &[Column]) -> Result<Vec<Progress>, Error> {
+        self.by_zone(columns, |&column| column, |zone, columns| zone.progress(columns))
+    }
+
+    /// Every value of each span that has not been pruned. Each span must end within [`Self::progress`].
+    pub fn read(&mut self, spans: &[Span], times: bool) -> Result<Vec<Series>, Error> {
+        self.by_zone(spans, |span| span.column, |zone, spans| zone.read(spans, times))
+    }
+
+    /// Puts each question to its zone, all zones at once, and returns the answers in the same order.
+    fn by_zone<Q: Copy + Sync, A: Send>(
+        &mut self,
+        questions: &[Q],
+        column: impl Fn(&Q) -> Column,
+        ask: impl Fn(&mut Zone, &[Q]) -> Result<Vec<A>, Error> + Sync,
+    ) -> Result<Vec<A>, Error> {
+        let cluster = self.cluster;
+        let zone_of = |question| look_up(&cluster.manifest, column(question)).1;
+        let mut shares: BTreeMap<u32, Vec<Q>> = BTreeMap::new();
+        for question in questions {
+            shares.entry(zone_of(question)).or_default().push(*question);
+        }
+        for &number in shares.keys() {
+            if let Entry::Vacant(place) = self.zones.entry(number) {
+                place.insert(Zone::new(cluster, number)?);
+            }
+        }
+        let mut answers = thread::scope(|scope| {
+            let threads: Vec<_> = (self.zones.iter_mut())
+                .filter_map(|(&number, zone)| {
+                    let (share, ask) = (shares.get(&number)?, &ask);
+                    Some(scope.spawn(move || Ok((number, ask(zone, share)?.into_iter()))))
+                })
+                .collect();
+            let joined =
+                threads.into_iter().map(|thread| thread.join().expect("a zone's reader panicked"));
+            joined.collect::<Result<HashMap<_, _>, Error>>()
+        })?;
+        let mut answer = |question| answers.get_mut(&zone_of(question))?.next();
+        Ok(questions
+            .iter()
+            .map(|question| answer(question).expect("one answer a question"))
+            .collect())
+    }
+}
+
+struct Zone<'a> {
+    cluster: &'a Cluster,
+    number: u32,
+    recorders: Recorders,
+    disks: Option<Disks>,
+}
+
+impl<'a> Zone<'a> {
+    fn new(cluster: &'a Cluster, number: u32) -> Result<Self, Error> {
+        let endpoints =
+            cluster.manifest.zones[number as usize].iter().map(|seat| seat.endpoint).collect();
+        let recorders =
+            Recorders { runtime: net::runtime()?, client: cluster.client()?, endpoints };
+        Ok(Self { cluster, number, recorders, disks: None })
+    }
+
+    fn progress(&mut self, columns: &[Column]) -> Result<Vec<Progress>, Error> {
+        self.ask(
+            |recorders| recorders.progress(columns),
+            |disks| {
+                let mut known = Furthest::default();
+                known.add(disks.status()?);
+                Ok(known.of(columns))
+            },
+        )
+    }
+
+    fn read(&mut self, spans: &[Span], times: bool) -> Result<Vec<Series>, Error> {
+        let mut whole: Vec<_> = spans.iter().map(|span| empty(span.column, span.from)).collect();
+        loop {
+            let rest =
+                whole.iter_mut().zip(spans).filter(|(series, span)| Some(end(series)) < span.to);
+            let (unfinished, spans): (Vec<_>, Vec<_>) = rest
+                .map(|(series, span)| {
+                    let from = end(series);
+                    (series, Span { from, ..*span })
+                })
+                .take(api::MAX_SPANS)
+                .unzip();
+            if spans.is_empty() {
+                return Ok(whole);
+            }
+            let request = Read { spans, times };
+            let batch = self.ask(
+                |recorders| recorders.read(&request),
+                |disks| Ok(useful(&request, disks.read(&request)?)),
+            )?;
+            for (series, more) in unfinished.into_iter().zip(batch.series) {
+                if series.values.is_empty() || more.first != end(series) {
+                    *series = more;
+                } else {
+                    series.values.extend(more.values);
+                    series.times_ms.extend(more.times_ms);
+                }
+            }
+        }
+    }
+
+    /// Asks the running recorders until one answers, or the disks if the run has ended.
+    fn ask<T>(
+        &mut self,
+        mut running: impl FnMut(&mut Recorders) -> Result<T, String>,
+        stopped: impl Fn(&Stopped) -> Result<Result<T, String>, recorder::Error>,
+    ) -> Result<T, Error> {
+        let (zone, started) = (self.number, Instant::now());
+        loop {
+            if self.cluster.is_stopped() {
+                let disks = match &self.disks {
+                    Some(disks) => disks,
+                    None => self.disks.insert(Disks::new(self.cluster.recorder_configs(zone)?)),
+                };
+                match disks.with(&stopped) {
+                    Ok(answer) => {
+                        return answer.map_err(|cause| Error::Unavailable { zone, cause });
+                    }
+                    Err(recorder::Error::InUse(_)) if started.elapsed() < DISK_PATIENCE => {}
+                    Err(cause) => return Err(Error::Disks { zone, cause }),
+                }
+            } else {
+                self.disks = None;
+                match running(&mut self.recorders) {
+                    Ok(answer) => return Ok(answer),
+                    Err(_) if started.elapsed() < PATIENCE || self.cluster.is_stopped() => {}
+                    Err(cause) => return Err(Error::Unavailable { zone, cause }),
+                }
+            }
+            thread::sleep(RETRY);
+        }
+    }
+}
+
+/// One zone's running recorders. An error is a phrase that says why none was of use.
+struct Recorders {
+    runtime: Runtime,
+    client: Client,
+    /// The one that last answered a read comes first.
+    endpoints: Vec<Endpoint>,
+}
+
+impl Recorders {
+    fn progress(&self, columns: &[Column]) -> Result<Vec<Progress>, String> {
+        self.runtime.block_on(async {
+            let mut asked = JoinSet::new();
+            for &endpoint in &self.endpoints {
+                let client = self.client.clone();
+                asked.spawn(async move {
+                    client.get_json::<Status>(endpoint, api::STATUS, PATIENCE).await
+                });
+            }
+            let mut known = Furthest::default();
+            let (mut best, mut failure) = (None, String::new());
+            loop {
+                let wait = if let Some(Ok(_)) = best { STRAGGLERS } else { PATIENCE };
+                match timeout(wait, asked.join_next()).await {
+                    Ok(Some(answer)) => match answer.expect("a request panicked") {
+                        Ok(Status { phase: Phase::Starting { why }, .. }) => {
+                            best = best.or(Some(Err(why)))
+                        }
+                        Ok(status) => {
+                            known.add(status);
+                            best = Some(known.of(columns));
+                        }
+                        Err(error) => failure = error.to_string(),
+                    },
+                    Ok(None) => return best.unwrap_or(Err(failure)),
+                    Err(_) => return best.unwrap_or(Err(net::Error::TimedOut.to_string())),
+                }
+            }
+        })
+    }
+
+    /// Asks one recorder, and the next as well whenever one fails or is slow.
+    fn read(&mut self, request: &Read) -> Result<Batch, String> {
+        let body = net::Bytes::from(serde_json::to_vec(request).expect("a request serializes"));
+        let (seat, batch) = self.runtime.block_on(async {
+            let mut seats = self.endpoints.iter().copied().enumerate();
+            let (mut asked, mut failure) = (JoinSet::new(), String::new());
+            loop {
+                if let Some((seat, endpoint)) = seats.next() {
+                    let (client, body) = (self.client.clone(), body.clone());
+                    asked.spawn(async move {
+                        (seat, client.post(endpoint, api::READ, body, READ_LIMIT).await)
+                    });
+                }
+                let Ok(answer) = timeout(HEDGE, asked.join_next()).await else { continue };
+                let (seat, reply) =
+                    answer.ok_or_else(|| failure.clone())?.expect("a request panicked");
+                let batch = reply.map_err(|error| error.to_string()).and_then(|bytes| {
+                    useful(
+                        request,
+                        postcard::from_bytes(&bytes).map_err(|error| error.to_string())?,
+                    )
+                });
+                match batch {
+                    Ok(batch) => return Ok::<_, String>((seat, batch)),
+                    Err(cause) => failure = cause,
+                }
+            }
+        })?;
+        self.endpoints.rotate_left(seat);
+        Ok(batch)
+    }
+}
+
+/// For each column, the furthest progress that any recorder has vouched for.
+#[derive(Default)]
+struct Furthest(HashMap<Column, Progress>);
+
+impl Furthest {
+    fn add(&mut self, status: Status) {
+        for progress in status.columns.into_iter().filter(|progress| progress.next.is_some()) {
+            let known = self.0.entry(progress.column).or_insert(progress);
+            if (progress.next, progress.stop.is_some()) > (known.next, known.stop.is_some()) {
+                *known = progress;
+            }
+        }
+    }
+
+    fn of(&self, columns: &[Column]) -> Result<Vec<Progress>, String> {
+        let all: Option<_> = columns.iter().map(|column| self.0.get(column).copied()).collect();
+        all.ok_or_else(|| "none can vouch yet for what is saved".into())
+    }
+}
+
+/// Passes a batch that answers the request and moves at least one span on.
+fn useful(request: &Read, batch: Batch) -> Result<Batch, String> {
+    let pairs = || request.spans.iter().zip(&batch.series);
+    if batch.series.len() != request.spans.len()
+        || pairs().any(|(span, series)| series.column != span.column || series.first < span.from)
+    {
+        return Err("the answer does not fit the request".into());
+    }
+    let moved = pairs().any(|(span, series)| end(series) > span.from);
+    moved.then_some(batch).ok_or_else(|| "those that answer are behind".into())
+}
+
+fn empty(column: Column, first: u64) -> Series {
+    Series { column, first, values: Vec::new(), times_ms: Vec::new(), next: None, stop: None }
+}
+
+/// The tick after a series' last value.
+pub(crate) fn end(series: &Series) -> u64 {
+    series.first + series.values.len() as u64
+}

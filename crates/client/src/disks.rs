@@ -1,0 +1,57 @@
+//! A stopped zone's disks, held only while they are being read.
+//!
+//! Only one process can have them open. A reader that sits idle, say on a full pipe or on another
+//! zone, would keep out other readers and a resumed run, so its disks are closed for it meanwhile.
+
+use recorder::{Config, Error, Stopped};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
+
+const IDLE: Duration = Duration::from_millis(500);
+
+/// The open disks, and when they were last used.
+type Held = Mutex<Option<(Stopped, Instant)>>;
+
+pub struct Disks {
+    configs: [Config; 3],
+    held: Arc<Held>,
+}
+
+impl Disks {
+    pub fn new(configs: [Config; 3]) -> Self {
+        let held = Arc::default();
+        let watched = Arc::downgrade(&held);
+        thread::spawn(move || close_when_idle(&watched));
+        Self { configs, held }
+    }
+
+    /// Fails with [`Error::InUse`] while another process has the disks.
+    pub fn with<T>(&self, read: impl FnOnce(&Stopped) -> Result<T, Error>) -> Result<T, Error> {
+        let mut held = lock(&self.held);
+        let stopped = match held.take() {
+            Some((stopped, _)) => stopped,
+            None => Stopped::open(&self.configs)?,
+        };
+        let answer = read(&stopped);
+        *held = Some((stopped, Instant::now()));
+        answer
+    }
+}
+
+impl Drop for Disks {
+    fn drop(&mut self) {
+        lock(&self.held).take();
+    }
+}
+
+fn close_when_idle(held: &Weak<Held>) -> Option<()> {
+    loop {
+        thread::sleep(IDLE / 4);
+        lock(&*held.upgrade()?).take_if(|(_, used)| used.elapsed() >= IDLE);
+    }
+}
+
+fn lock(held: &Held) -> MutexGuard<'_, Option<(Stopped, Instant)>> {
+    held.lock().expect("a read does not panic")
+}

@@ -1,0 +1,42 @@
+//! Why a client's call failed.
+
+use std::io;
+use trace::{Hint, ValueError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the model has no {what} `{name}`{hint}")]
+    Unknown { what: &'static str, name: String, hint: Hint },
+    #[error("{input}: {cause}")]
+    Value { input: String, cause: ValueError },
+    #[error(
+        "this run takes its inputs from {0}; `set` needs a run without --inputs or --random-inputs"
+    )]
+    NotManual(&'static str),
+    #[error("{name} has been pruned below tick {first}, so tick {wanted} is gone")]
+    Pruned { name: String, wanted: u64, first: u64 },
+    #[error("no recorder of zone {zone} can answer: {cause}")]
+    Unavailable { zone: u32, cause: String },
+    #[error("cannot read the disks of zone {zone}: {cause}")]
+    Disks { zone: u32, cause: recorder::Error },
+    #[error("{input} was not set: {cause}")]
+    NotSet { input: String, cause: String },
+    #[error("{input} was sent but not confirmed ({cause}); it may still be latched")]
+    Unconfirmed { input: String, cause: net::Error },
+    #[error("the run's model cannot be read:\n{0}")]
+    Model(#[from] lustre::Error),
+    #[error(transparent)]
+    Cluster(#[from] deploy::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl Error {
+    /// Whether the caller asked for something that does not exist.
+    pub fn is_bad_input(&self) -> bool {
+        matches!(
+            self,
+            Self::Unknown { .. } | Self::Value { .. } | Self::NotManual(_) | Self::Pruned { .. }
+        )
+    }
+}

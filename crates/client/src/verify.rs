@@ -1,0 +1,230 @@
+//! Replays the committed inputs through the reference, and compares every saved value.
+//!
+//! Columns differ in length, so an input that is not committed at some tick is given as unknown. An
+//! output is saved only after the inputs that it needs, so the reference must still know its value.
+
+use crate::{Archive, Error, describe_stop, rows};
+use deploy::Cluster;
+use protocol::entry::StopCause;
+use recorder::api::{Column, Progress};
+use reference::{Interpreter, Undefined};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use std::{fmt, thread};
+
+/// How long a running recorder gets to learn of a commit that a controller has already acted on.
+const SETTLE: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug, Default)]
+pub struct Report {
+    pub streams: usize,
+    /// The fewest and the most ticks that a stream has saved.
+    pub ticks: (u64, u64),
+    /// How many saved values equal the reference's.
+    pub matched: u64,
+    /// The first fault of each stream that has one, earliest first.
+    pub faults: Vec<Finding>,
+    /// Streams that ended where the reference is undefined too, as they should.
+    pub undefined: Vec<Finding>,
+    /// Saved values of a running cluster whose inputs no recorder within reach could vouch for yet.
+    pub unchecked: u64,
+    pub broken_asserts: Vec<BrokenAssert>,
+}
+
+/// Something about one stream at one tick.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Finding {
+    pub stream: String,
+    pub tick: u64,
+    pub what: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BrokenAssert {
+    pub file: String,
+    pub line: u32,
+    pub first_tick: u64,
+    /// At how many ticks it is broken.
+    pub ticks: u64,
+}
+
+/// What a stream holds at one tick.
+#[derive(Clone, Copy)]
+enum Held {
+    Value(u64),
+    /// It ended here, as undefined.
+    Undefined,
+    /// It ended here, because two computations differed.
+    Alarm,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Verdict {
+    Matches,
+    RightlyUndefined,
+    InputMissing,
+    Differs,
+}
+
+/// What the reference gives at one tick.
+#[derive(Clone, Copy)]
+enum Expected {
+    Value(u64),
+    Undefined,
+    Unknown,
+}
+
+fn judge(held: Held, expected: Expected) -> Verdict {
+    match (held, expected) {
+        (Held::Value(saved), Expected::Value(right)) if saved == right => Verdict::Matches,
+        (Held::Undefined, Expected::Undefined) => Verdict::RightlyUndefined,
+        (Held::Value(_) | Held::Undefined, Expected::Unknown) => Verdict::InputMissing,
+        _ => Verdict::Differs,
+    }
+}
+
+fn held(stream: &Progress, tick: u64, saved: Option<u64>) -> Option<Held> {
+    saved.map(Held::Value).or_else(|| {
+        let stop = stream.stop.filter(|stop| stop.tick == tick)?;
+        Some(if stop.cause == StopCause::Differs { Held::Alarm } else { Held::Undefined })
+    })
+}
+
+pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
+    let manifest = &cluster.manifest;
+    let text = cluster.model()?;
+    let model = lustre::load_files(&text.files, Some(&text.main))?;
+    let mut reference = Interpreter::new(&model)?;
+
+    // Outputs first: every input that they needed is committed by the time that inputs are asked for.
+    let mut archive = Archive::new(cluster);
+    let stopped = cluster.is_stopped();
+    let streams = archive
+        .progress(&(0..manifest.streams.len() as u32).map(Column::Output).collect::<Vec<_>>())?;
+    if !stopped {
+        thread::sleep(SETTLE);
+    }
+    let inputs = archive
+        .progress(&(0..manifest.inputs.len() as u32).map(Column::Input).collect::<Vec<_>>())?;
+    let columns = [&inputs[..], &streams].concat();
+    let reach =
+        |column: &Progress| rows::length(column).max(column.stop.map_or(0, |stop| stop.tick + 1));
+    let ticks = columns.iter().map(reach).max().unwrap_or(0);
+
+    let lengths = || streams.iter().map(rows::length);
+    let mut report = Report {
+        streams: streams.len(),
+        ticks: (lengths().min().unwrap_or(0), lengths().max().unwrap_or(0)),
+        ..Report::default()
+    };
+    let mut faulty = vec![false; streams.len()];
+    let mut asserts = BTreeMap::new();
+    let mut latched = Vec::new();
+    rows::for_each(&mut archive, &columns, 0..ticks, false, |row| {
+        let mut cells = row.values();
+        latched.clear();
+        latched.extend(cells.by_ref().take(inputs.len()));
+        let step = reference.step(&latched);
+        for &span in step.broken_asserts {
+            asserts.entry(span).or_insert((row.tick, 0)).1 += 1;
+        }
+        for (n, (saved, expected)) in cells.zip(step.outputs).enumerate() {
+            let Some(held) = held(&streams[n], row.tick, saved) else { continue };
+            let expected = match expected {
+                Ok(bits) => Expected::Value(*bits),
+                Err(Undefined::Unknown) => Expected::Unknown,
+                Err(_) => Expected::Undefined,
+            };
+            let finding = || {
+                let column = &manifest.streams[n].column;
+                let here = match (held, streams[n].stop) {
+                    (Held::Value(bits), _) => format!("saved {}", column.kind.format(bits)),
+                    (_, stop) => format!(
+                        "ended: {}",
+                        describe_stop(manifest, stop.expect("the stream ended"))
+                    ),
+                };
+                let there = match expected {
+                    Expected::Value(bits) => {
+                        format!("the reference has {}", column.kind.format(bits))
+                    }
+                    Expected::Undefined => "the reference is undefined there".into(),
+                    Expected::Unknown => "an input that it needs is not committed".into(),
+                };
+                Finding {
+                    stream: column.name.clone(),
+                    tick: row.tick,
+                    what: format!("{here}; {there}"),
+                }
+            };
+            match judge(held, expected) {
+                Verdict::Matches => report.matched += 1,
+                Verdict::RightlyUndefined => report.undefined.push(finding()),
+                Verdict::InputMissing if !stopped => report.unchecked += 1,
+                Verdict::InputMissing | Verdict::Differs => {
+                    if !std::mem::replace(&mut faulty[n], true) {
+                        report.faults.push(finding());
+                    }
+                }
+            }
+        }
+        Ok(())
+    })?;
+
+    for (span, (first_tick, ticks)) in asserts {
+        let (file, line) = model.sources.locate(span);
+        report.broken_asserts.push(BrokenAssert { file: file.into(), line, first_tick, ticks });
+    }
+    Ok(report)
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} at tick {}: {}", self.stream, self.tick, self.what)
+    }
+}
+
+impl fmt::Display for BrokenAssert {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { file, line, first_tick, ticks } = self;
+        write!(
+            f,
+            "{file}:{line}: assert is broken at tick {first_tick} ({ticks} in all), which voids the proof"
+        )
+    }
+}
+
+/// The verdict, in one line.
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { streams, matched, ticks: (fewest, most), .. } = self;
+        if !self.faults.is_empty() {
+            return write!(
+                f,
+                "{} of {streams} streams differ from the reference",
+                self.faults.len()
+            );
+        }
+        let ticks = if fewest == most { most.to_string() } else { format!("{fewest} to {most}") };
+        write!(
+            f,
+            "{matched} saved values equal the reference: {streams} streams, {ticks} ticks each"
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_equal_value_or_a_shared_undefined_passes() {
+        use Verdict::*;
+        let expected =
+            [Expected::Value(1), Expected::Value(2), Expected::Undefined, Expected::Unknown];
+        let verdicts = |held| expected.map(|expected| judge(held, expected));
+        assert_eq!(verdicts(Held::Value(1)), [Matches, Differs, Differs, InputMissing]);
+        assert_eq!(verdicts(Held::Undefined), [Differs, Differs, RightlyUndefined, InputMissing]);
+        assert_eq!(verdicts(Held::Alarm), [Differs, Differs, Differs, Differs]);
+    }
+}

@@ -1,0 +1,166 @@
+//! The connections of a watch: one to every recorder of each zone, and one to each of their hosts.
+//!
+//! They share one thread, which blocks while the watch's queue is full. A connection that breaks or
+//! falls silent is made again, from the streams' cursors as they are then.
+
+use super::cursors::Cursors;
+use crate::Error;
+use deploy::{
+    Cluster,
+    api::{ENDING, supervisor},
+};
+use net::{Client, Endpoint};
+use recorder::api::{self, Batch, Column, Read, Series, Span};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+const RECONNECT: Duration = Duration::from_millis(50);
+/// Far above the heartbeat: the other two recorders cover the wait.
+const SILENCE: Duration = Duration::from_secs(3);
+const QUEUE: usize = 2;
+
+enum News {
+    Batch(Batch),
+    Host(u32, Host),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Host {
+    Running,
+    Ended,
+    Unreachable,
+}
+
+/// Dropping it closes every connection.
+pub struct Followers {
+    news: Receiver<News>,
+    hosts: BTreeMap<u32, Host>,
+    over: bool,
+    _alive: oneshot::Sender<()>,
+}
+
+impl Followers {
+    pub fn start(
+        cluster: &Cluster,
+        cursors: &Arc<Mutex<Cursors>>,
+        to: Option<u64>,
+    ) -> Result<Self, Error> {
+        let mut zones: BTreeMap<u32, Vec<u32>> = BTreeMap::new();
+        for (stream, _) in super::lock(cursors).open() {
+            zones.entry(cluster.manifest.streams[stream as usize].zone).or_default().push(stream);
+        }
+        let (runtime, client) = (net::runtime()?, cluster.client()?);
+        let (queue, news) = sync_channel(QUEUE);
+        let mut hosts = BTreeMap::new();
+        for (&zone, streams) in &zones {
+            for seat in &cluster.manifest.zones[zone as usize] {
+                hosts.insert(seat.endpoint.host, Host::Running);
+                for streams in streams.chunks(api::MAX_SPANS) {
+                    let follower = Follower {
+                        client: client.clone(),
+                        recorder: seat.endpoint,
+                        streams: streams.iter().copied().collect(),
+                        to,
+                        cursors: cursors.clone(),
+                        queue: queue.clone(),
+                    };
+                    runtime.spawn(follower.run());
+                }
+            }
+        }
+        for &host in hosts.keys() {
+            runtime.spawn(await_ending(client.clone(), host, supervisor(host), queue.clone()));
+        }
+        let (_alive, dropped) = oneshot::channel();
+        thread::Builder::new().name("follow".into()).spawn(move || {
+            let _open_until_dropped = queue;
+            runtime.block_on(dropped)
+        })?;
+        Ok(Self { news, hosts, over: false, _alive })
+    }
+
+    /// The next batch's series, or none if other news comes first or `wait` passes.
+    pub fn receive(&mut self, cluster: &Cluster, wait: Duration) -> Vec<Series> {
+        match self.news.recv_timeout(wait) {
+            Ok(News::Batch(batch)) => return batch.series,
+            Ok(News::Host(host, state)) => {
+                self.hosts.insert(host, state);
+                // One host's ending is not the run's while another carries on.
+                let any = |state| self.hosts.values().any(|&host| host == state);
+                self.over = !any(Host::Running) && (any(Host::Ended) || cluster.is_stopped());
+            }
+            Err(_) => {}
+        }
+        Vec::new()
+    }
+
+    pub fn run_is_over(&self) -> bool {
+        self.over
+    }
+}
+
+struct Follower {
+    client: Client,
+    recorder: Endpoint,
+    streams: BTreeSet<u32>,
+    to: Option<u64>,
+    cursors: Arc<Mutex<Cursors>>,
+    queue: SyncSender<News>,
+}
+
+impl Follower {
+    async fn run(self) {
+        loop {
+            self.follow().await;
+            sleep(RECONNECT).await;
+        }
+    }
+
+    /// Passes on one connection's batches. Why it ends makes no difference to what comes next.
+    async fn follow(&self) -> Option<()> {
+        let spans: Vec<_> = (super::lock(&self.cursors).open())
+            .filter(|(stream, _)| self.streams.contains(stream))
+            .map(|(stream, from)| Span { column: Column::Output(stream), from, to: self.to })
+            .collect();
+        spans.first()?;
+        let request =
+            serde_json::to_vec(&Read { spans, times: false }).expect("a request serializes");
+        let mut reply =
+            self.client.post_stream(self.recorder, api::FOLLOW, request, SILENCE).await.ok()?;
+        let mut received = Vec::new();
+        loop {
+            received.extend_from_slice(&timeout(SILENCE, reply.chunk()).await.ok()?.ok()??);
+            while let Some(batch) = api::take_frame(&mut received).ok()? {
+                if !batch.series.is_empty() {
+                    self.queue.send(News::Batch(batch)).ok()?;
+                }
+            }
+        }
+    }
+}
+
+/// Reports on one host. After its ending, the open connection keeps its recorders up for a while.
+async fn await_ending(
+    client: Client,
+    host: u32,
+    endpoint: Endpoint,
+    queue: SyncSender<News>,
+) -> Option<()> {
+    let report = |state| queue.send(News::Host(host, state)).ok();
+    loop {
+        if let Ok(mut reply) = client.stream(endpoint, ENDING, SILENCE).await {
+            report(Host::Running)?;
+            if let Ok(Some(_)) = reply.chunk().await {
+                report(Host::Ended)?;
+                return std::future::pending().await;
+            }
+        }
+        report(Host::Unreachable)?;
+        sleep(RECONNECT).await;
+    }
+}

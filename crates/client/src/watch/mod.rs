@@ -1,0 +1,169 @@
+//! Following streams as they are saved: each in order, with no gap or repeat, across any failure.
+//!
+//! All three recorders of a zone are followed at once and the first to deliver a tick wins, so one
+//! that is dead, paused or cut off costs no time. Stalls are timed on the client's own clock, and so
+//! are reported even when nothing answers. When the run ends, the rest is read from the [`Archive`].
+
+mod cursors;
+mod followers;
+
+use crate::columns::select_streams;
+use crate::{Archive, Error, rows};
+use cursors::{Cursors, Gap};
+use deploy::Cluster;
+use followers::Followers;
+use recorder::api::{Column, Progress, Series, Span, Stop};
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+/// How long [`Watch::poll`] waits for news, and so how late a stall may be reported.
+const POLL: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub enum Start {
+    /// The oldest tick that is kept: 0, unless the run was pruned.
+    #[default]
+    Oldest,
+    Tick(u64),
+    /// Each stream's last saved tick.
+    Latest,
+}
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Names or patterns; none means every stream.
+    pub streams: Vec<String>,
+    pub from: Start,
+    /// The tick after the last one wanted.
+    pub to: Option<u64>,
+    /// How long a stream may go without a new value before it counts as stalled.
+    pub stall_after: Duration,
+}
+
+impl Options {
+    pub const STALL_AFTER_MS: u64 = 1000;
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let stall_after = Duration::from_millis(Self::STALL_AFTER_MS);
+        Self { streams: Vec::new(), from: Start::Oldest, to: None, stall_after }
+    }
+}
+
+/// `stream` is a position in the manifest's streams.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Saved values from tick `first` on. The recorder that sent them had `behind` more.
+    Values { stream: u32, first: u64, values: Vec<u64>, behind: u64 },
+    /// `tick` has not come in time.
+    Stalled { stream: u32, tick: u64 },
+    /// `tick` comes next, `after` the value before it.
+    Resumed { stream: u32, tick: u64, after: Duration },
+    /// The stream has no more values; [`crate::describe_stop`] says why.
+    Stopped { stream: u32, stop: Stop },
+}
+
+pub struct Watch<'a> {
+    cluster: &'a Cluster,
+    cursors: Arc<Mutex<Cursors>>,
+    /// None if the run had ended before the watch began.
+    followers: Option<Followers>,
+    archive: Archive<'a>,
+    /// Once the run has ended: where each stream that still has events to come ends.
+    ends: Option<HashMap<Column, Progress>>,
+}
+
+impl<'a> Watch<'a> {
+    pub fn new(cluster: &'a Cluster, options: &Options) -> Result<Self, Error> {
+        let streams = select_streams(&cluster.manifest, &options.streams)?;
+        let mut archive = Archive::new(cluster);
+        let starts = match options.from {
+            Start::Oldest => vec![None; streams.len()],
+            Start::Tick(tick) => vec![Some(tick); streams.len()],
+            Start::Latest => {
+                let progress = archive
+                    .progress(&streams.iter().copied().map(Column::Output).collect::<Vec<_>>())?;
+                progress
+                    .iter()
+                    .map(|stream| Some(rows::length(stream).saturating_sub(1).max(stream.first)))
+                    .collect()
+            }
+        };
+        let to = options.to.unwrap_or(u64::MAX);
+        let cursors =
+            Cursors::new(streams.into_iter().zip(starts), to, options.stall_after, Instant::now());
+        let cursors = Arc::new(Mutex::new(cursors));
+        let followers = (!cluster.is_stopped())
+            .then(|| Followers::start(cluster, &cursors, options.to))
+            .transpose()?;
+        Ok(Self { cluster, cursors, followers, archive, ends: None })
+    }
+
+    /// The next events, which may be none; it waits about 10 ms for them. `None` is the end: the run
+    /// is over or the streams are, and every saved value has been delivered.
+    pub fn poll(&mut self) -> Result<Option<Vec<Event>>, Error> {
+        if lock(&self.cursors).open().next().is_none() {
+            return Ok(None);
+        }
+        let Some(followers) = self.followers.as_mut().filter(|followers| !followers.run_is_over())
+        else {
+            return self.read_the_rest()?.map(|series| self.accept(series)).transpose();
+        };
+        let series = followers.receive(self.cluster, POLL);
+        let mut events = self.accept(series)?;
+        lock(&self.cursors).find_stalls(Instant::now(), &mut events);
+        Ok(Some(events))
+    }
+
+    /// A page of what is saved but not yet delivered.
+    fn read_the_rest(&mut self) -> Result<Option<Vec<Series>>, Error> {
+        let ends = match &mut self.ends {
+            Some(ends) => ends,
+            None => {
+                let open: Vec<_> =
+                    lock(&self.cursors).open().map(|(stream, _)| Column::Output(stream)).collect();
+                let progress = self.archive.progress(&open)?;
+                self.ends.insert(open.into_iter().zip(progress).collect())
+            }
+        };
+        let page = rows::page_ticks(ends.len());
+        let span = |(stream, from): (u32, u64)| {
+            let end = ends.get(&Column::Output(stream))?;
+            Some(Span {
+                column: end.column,
+                from,
+                to: Some(rows::length(end).min(from.saturating_add(page)).max(from)),
+            })
+        };
+        let spans: Vec<_> = lock(&self.cursors).open().filter_map(span).collect();
+        let mut all = self.archive.read(&spans, false)?;
+        for series in &mut all {
+            let end = ends[&series.column];
+            (series.next, series.stop) = (end.next, end.stop);
+            if crate::archive::end(series) >= rows::length(&end) {
+                ends.remove(&series.column);
+            }
+        }
+        Ok((!all.is_empty()).then_some(all))
+    }
+
+    fn accept(&self, all: Vec<Series>) -> Result<Vec<Event>, Error> {
+        let (mut cursors, now, mut events) = (lock(&self.cursors), Instant::now(), Vec::new());
+        for series in all {
+            cursors.accept(series, now, &mut events).map_err(|Gap { stream, wanted, first }| {
+                Error::Pruned {
+                    name: self.cluster.manifest.streams[stream as usize].column.name.clone(),
+                    wanted,
+                    first,
+                }
+            })?;
+        }
+        Ok(events)
+    }
+}
+
+fn lock(cursors: &Mutex<Cursors>) -> MutexGuard<'_, Cursors> {
+    cursors.lock().expect("nothing panics while it holds the cursors")
+}

@@ -1,0 +1,35 @@
+use crate::arguments::DirArgs;
+use anyhow::ensure;
+use deploy::Cluster;
+use std::io::{self, Write};
+
+/// How many streams of each sort are listed. The earliest fault is nearly always the cause.
+const LISTED: usize = 20;
+
+/// Replay the committed inputs through the reference, and compare every saved value.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  lockstep verify --dir run")]
+pub struct Args {
+    #[command(flatten)]
+    run: DirArgs,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    check(&Cluster::open(&args.run.dir)?)
+}
+
+/// Prints the verdict, and fails if any stream differs.
+pub fn check(cluster: &Cluster) -> anyhow::Result<()> {
+    let report = client::verify::verify(cluster)?;
+    report.broken_asserts.iter().for_each(|broken| eprintln!("warning: {broken}"));
+    report.undefined.iter().take(LISTED).for_each(|ended| eprintln!("note: {ended}"));
+    report.faults.iter().take(LISTED).for_each(|fault| eprintln!("wrong: {fault}"));
+    if report.unchecked > 0 {
+        eprintln!(
+            "warning: {} values were not checked, as their inputs cannot be read yet",
+            report.unchecked
+        );
+    }
+    ensure!(report.faults.is_empty(), "{report}");
+    Ok(writeln!(io::stdout(), "{report}")?)
+}
