@@ -68,7 +68,7 @@ impl Type {
             Type::Tuple(members) => members
                 .iter()
                 .enumerate()
-                .flat_map(|(i, ty)| ty.columns(&format!("{name}.{i}")))
+                .flat_map(|(i, ty)| ty.columns(&format!("{name}[{i}]")))
                 .collect(),
         }
     }
@@ -135,6 +135,17 @@ impl Type {
     /// The narrowest type that has the values of both, if they differ only in their subranges.
     pub(crate) fn join(&self, other: &Type) -> Option<Type> {
         match (self, other) {
+            // Two uses of one declaration agree without a look at its parts.
+            (Type::Enum { constructors: a, .. }, Type::Enum { constructors: b, .. })
+                if Arc::ptr_eq(a, b) =>
+            {
+                Some(self.clone())
+            }
+            (Type::Record { fields: a, .. }, Type::Record { fields: b, .. })
+                if Arc::ptr_eq(a, b) =>
+            {
+                Some(self.clone())
+            }
             _ if self == other => Some(self.clone()),
             (Type::Int { min, max }, Type::Int { min: low, max: high }) => {
                 Some(Type::Int { min: *min.min(low), max: *max.max(high) })

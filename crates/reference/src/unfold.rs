@@ -1,7 +1,7 @@
 //! Writes down the rule of every leaf of every instance, straight from the meaning of each form.
 
 use crate::rule::{Leaf, Rule};
-use lustre::{Binary, Expr, ExprId, Form, Model, Node, NodeId, Span, VarId};
+use lustre::{Binary, Expr, ExprId, Form, Model, Node, NodeId, Span, Var, VarId};
 
 #[derive(Default)]
 pub struct Unfolded {
@@ -9,7 +9,7 @@ pub struct Unfolded {
     pub spans: Vec<Span>,
     pub memories: Vec<Memory>,
     pub asserts: Vec<Assert>,
-    /// The first leaf of each variable of each instance, in ascending order.
+    /// The first leaf of each output and local of each instance, in ascending order.
     pub vars: Vec<(Leaf, NodeId, VarId)>,
     pub outputs: Vec<Leaf>,
     pub input_count: usize,
@@ -47,11 +47,11 @@ pub fn unfold(model: &Model) -> Unfolded {
     let mut all = Unfolded::default();
     let main = model.main();
     all.input_count = main.inputs().iter().map(|var| var.ty.width() as usize).sum();
-    let inputs = all.rules.len() as Leaf;
+
     for column in 0..all.input_count {
         all.add(Rule::Input(column as u32), Span::default());
     }
-    let outputs = all.instance(model, model.nodes.len() as NodeId - 1, inputs, Clocks::default());
+    let outputs = all.instance(model, model.nodes.len() as NodeId - 1, 0, Clocks::default());
     all.outputs =
         (outputs..).take(main.outputs().iter().map(|var| var.ty.width() as usize).sum()).collect();
     all
@@ -83,15 +83,30 @@ impl Unfolded {
     /// Unfolds an instance whose inputs' leaves start at `args`, and gives the first of its outputs'.
     fn instance(&mut self, model: &Model, id: NodeId, args: Leaf, clocks: Clocks) -> Leaf {
         let node = &model.nodes[id as usize];
-        let first = self.rules.len() as Leaf;
-        let vars: Vec<_> =
-            node.vars.iter().map(|var| self.reserve(var.ty.width(), var.span)).collect();
-        self.vars.extend((0..).zip(&vars).map(|(var, &leaf)| (leaf, id, var)));
-        let exprs = node.exprs.iter().map(|expr| self.reserve(expr.width, expr.span)).collect();
+        let (inputs, defined) = node.vars.split_at(node.input_count as usize);
+        let mut vars = Vec::with_capacity(node.vars.len());
+        let mut arg = args;
+        for input in inputs {
+            vars.push(arg);
+            arg += input.ty.width();
+        }
+        let outputs = self.rules.len() as Leaf;
+        for (var, Var { ty, span, .. }) in (node.input_count..).zip(defined) {
+            let leaf = self.reserve(ty.width(), *span);
+            vars.push(leaf);
+            self.vars.push((leaf, id, var));
+        }
+        // An input, a variable's name and a part of a value are leaves that exist already.
+        let mut exprs: Vec<Leaf> = Vec::with_capacity(node.exprs.len());
+        for expr in &node.exprs {
+            exprs.push(match expr.form {
+                Form::Var(var) => vars[var as usize],
+                Form::Part { of, offset } => exprs[of as usize] + offset,
+                _ => self.reserve(expr.width, expr.span),
+            });
+        }
         let instance = Instance { vars, exprs, clocks };
 
-        let input_width = node.inputs().iter().map(|var| var.ty.width()).sum();
-        self.copy(first, input_width, args);
         for equation in &node.equations {
             let mut from = instance.exprs[equation.value as usize];
             for &target in &equation.targets {
@@ -111,7 +126,7 @@ impl Unfolded {
                 span: assert.span,
             });
         }
-        first + input_width
+        outputs
     }
 
     /// Writes the rules of an expression whose leaves start at `first`.
@@ -121,7 +136,7 @@ impl Unfolded {
         match *form {
             Form::Const(bits) => self.fill(first, width, |_| Rule::Const(bits)),
             Form::Undefined(cause) => self.fill(first, width, |_| Rule::Undefined(cause)),
-            Form::Var(var) => self.copy(first, width, instance.vars[var as usize]),
+            Form::Var(_) | Form::Part { .. } => {}
             Form::Unary(op, a) => self.fill(first, width, |_| Rule::Unary(op, leaf(a))),
             Form::Binary(op, a, b) => {
                 self.fill(first, width, |_| Rule::Binary(op, [leaf(a), leaf(b)]))
@@ -148,7 +163,7 @@ impl Unfolded {
                     to += width;
                 }
             }
-            Form::Part { of, offset } => self.copy(first, width, leaf(of) + offset),
+
             Form::Index { array, length, index } => self.fill(first, width, |k| {
                 let elements = (0..length).map(|position| leaf(array) + position * width + k);
                 Rule::Index(std::iter::once(leaf(index)).chain(elements).collect())

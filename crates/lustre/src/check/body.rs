@@ -51,7 +51,9 @@ impl Body {
     }
 
     fn push(&mut self, form: Form, width: u32, span: Span) -> ExprId {
-        self.size += u64::from(width.max(1));
+        // Naming a large array, or a part of one, makes no new leaves.
+        self.size +=
+            if matches!(form, Form::Var(_) | Form::Part { .. }) { 1 } else { width.max(1).into() };
         self.stateful += u32::from(matches!(form, Form::Pre { .. } | Form::First));
         self.exprs.push(Expr { form, width, span });
         self.next_id() - 1

@@ -106,7 +106,7 @@ impl<'a> Checker<'a> {
         self.body.size += callee.size;
         self.body.call_depth = self.body.call_depth.max(callee.call_depth + 1);
         self.body.stateful += u32::from(callee.is_stateful);
-        self.spend(0, span)?;
+        self.afford(0, span)?;
         let form = Form::Call {
             node: callee.node,
             args: self.body.id_of_all(&passed, span),
@@ -221,7 +221,7 @@ impl<'a> Checker<'a> {
         }
     }
 
-    fn unbracketed(&self, mut id: Id) -> Id {
+    pub(super) fn unbracketed(&self, mut id: Id) -> Id {
         while let Kind::List(members) = &self.tree(id).kind
             && let [only] = members[..]
         {

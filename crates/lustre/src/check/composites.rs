@@ -135,7 +135,7 @@ impl<'a> Checker<'a> {
                     Type::Word(_) => self.cast(&value, Num::Int, span),
                     _ => agree(&Type::INT, &value.ty, self.tree(index).span).map(|_| value),
                 })?;
-                self.spend(element.width().into(), span)?;
+                self.spend(of.known().map_or(0, |_| element.width().into()), span)?;
                 let at = match index.bits() {
                     Some(bits) if bits < u64::from(*length) => {
                         Position::Offset(bits as u32 * element.width())
@@ -155,7 +155,7 @@ impl<'a> Checker<'a> {
         };
         let offset = of.ty.members().take(position).map(Type::width).sum();
         let ty = of.ty.members().nth(position).cloned().expect("the position is a member's");
-        self.spend(ty.width().into(), span)?;
+        self.spend(of.known().map_or(0, |_| ty.width().into()), span)?;
         Ok(Place { ty, at: Position::Offset(offset) })
     }
 

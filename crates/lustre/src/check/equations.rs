@@ -9,7 +9,7 @@ use super::expressions::count;
 use super::names::{Local, unknown};
 use super::types::agree;
 use crate::diagnostic::{Failure, Result};
-use crate::syntax::tree::{self, Id, Item, Name};
+use crate::syntax::tree::{self, Id, Item, Kind, Name};
 use crate::{Assert, Cause, Diagnostic, Equation, Expr, Form, Span, Type, Var, VarId};
 use rustc_hash::FxHashMap;
 use std::ops::Range;
@@ -56,29 +56,28 @@ pub struct Draft<'a> {
 
 impl Draft<'_> {
     /// The failure of an equation that one of these variables depends on, at any tick.
-    pub fn needed_failure(&self, vars: Range<usize>, exprs: &[Expr]) -> Option<Failure> {
+    pub fn needed_failure(&self, mut pending: Vec<VarId>, exprs: &[Expr]) -> Option<Failure> {
         if self.failures.is_empty() {
             return None;
         }
         let mut is_seen = vec![false; self.equations.len()];
-        let mut pending: Vec<_> = vars.rev().map(|var| var as VarId).collect();
         while let Some(var) = pending.pop() {
             let Some(&(equation, _)) = self.defined.get(&var) else { continue };
             if let Some(failure) = self.failures.get(&equation) {
                 return Some(failure.clone());
             }
             if !std::mem::replace(&mut is_seen[equation], true) {
-                let forms =
-                    self.equations[equation].exprs.clone().map(|id| &exprs[id as usize].form);
-                pending.extend(
-                    forms.filter_map(
-                        |form| if let Form::Var(var) = form { Some(*var) } else { None },
-                    ),
-                );
+                let Range { start, end } = self.equations[equation].exprs;
+                pending.extend(variables(&exprs[start as usize..end as usize]));
             }
         }
         None
     }
+}
+
+/// The variables that these expressions name.
+fn variables(exprs: &[Expr]) -> impl Iterator<Item = VarId> {
+    exprs.iter().filter_map(|expr| if let Form::Var(var) = expr.form { Some(var) } else { None })
 }
 
 fn defined_twice(name: Name, first: Name) -> Diagnostic {
@@ -230,7 +229,7 @@ impl<'a> Checker<'a> {
                 span,
             });
         }
-        self.spend(0, span)
+        self.afford(0, span)
     }
 
     /// Claims a variable for the next equation. There is none for `_`, or for one that cannot be used.
@@ -281,6 +280,16 @@ impl<'a> Checker<'a> {
         if targets.iter().all(|target| target.indices.len() == dimension) {
             let (values, span) = (self.values(*value)?, self.tree(*value).span);
             count(targets.len(), values.len(), "value", span)?;
+            // Kind 2 v2.3.0 gives every target the same output, so its proof is of another model.
+            let is_one_each = matches!(&self.tree(*value).kind, Kind::List(members) if members.len() == targets.len());
+            if dimension > 0 && targets.len() > 1 && !is_one_each {
+                let failure = Failure::unsupported(
+                    span,
+                    "several arrays defined element-wise by one call or expression",
+                );
+                return Err(failure
+                    .help("Kind 2 mixes up the results; give each array an equation of its own"));
+            }
             let typed = values.into_iter().zip(types).map(|(value, ty)| match ty {
                 Some(ty) => agree(ty, &value.ty, span).map(|_| Value { ty: ty.clone(), ..value }),
                 None => Ok(value),
@@ -306,7 +315,9 @@ impl<'a> Checker<'a> {
         }
         let mut columns = vec![Vec::new(); targets.len()];
         let outer = self.scope.indices.len();
-        for position in 0..common.unwrap_or_default() {
+        let length = common.unwrap_or_default();
+        for position in 0..length {
+            let before = self.used();
             self.scope
                 .indices
                 .extend(targets.iter().map(|target| (target.indices[dimension].text, position)));
@@ -314,6 +325,10 @@ impl<'a> Checker<'a> {
                 self.deeper(*span, |checker| checker.elements(equation, &inner, dimension + 1))?;
             columns.iter_mut().zip(row).for_each(|(column, value)| column.push(value));
             self.scope.indices.truncate(outer);
+            // The rest cost what the second did, so too much is refused before it is built.
+            if position == 1 {
+                self.afford((self.used() - before) * u64::from(length - 2), *span)?;
+            }
         }
         columns
             .iter()
@@ -356,6 +371,7 @@ impl<'a> Checker<'a> {
     }
 
     pub(super) fn assertions(&mut self, draft: &mut Draft<'a>) -> Result<()> {
+        let first = self.body.exprs.len();
         for (holds, span) in std::mem::take(&mut draft.written_asserts) {
             let start = self.body.next_id();
             match self.value_of(holds, &Type::Bool) {
@@ -369,6 +385,14 @@ impl<'a> Checker<'a> {
                     )));
                 }
             }
+        }
+        let read = variables(&self.body.exprs[first..]).collect();
+        if let Some(failure) = draft.needed_failure(read, &self.body.exprs) {
+            self.warn(
+                failure
+                    .into_diagnostic()
+                    .into_warning("assertions that depend on it will not be checked"),
+            );
         }
         Ok(())
     }

@@ -129,7 +129,16 @@ impl<'a> Checker<'a> {
     /// Counts work on `leaves` leaves, and stops once the model is known to be too large.
     fn spend(&mut self, leaves: u64, span: Span) -> Result<()> {
         self.work += leaves;
-        if self.work.max(self.body.size) > limits::INLINED_SIZE {
+        self.afford(0, span)
+    }
+
+    fn used(&self) -> u64 {
+        self.work.max(self.body.size)
+    }
+
+    /// Fails unless there is room for this many more leaves.
+    fn afford(&self, leaves: u64, span: Span) -> Result<()> {
+        if self.used() + leaves > limits::INLINED_SIZE {
             let what = "the model has too many values once calls are inlined and arrays unrolled";
             return Err(Failure::too_large(span, what, limits::INLINED_SIZE));
         }

@@ -114,7 +114,7 @@ impl<'a> Checker<'a> {
         };
         for (name, group) in each(&node.outputs) {
             let ty = self.ty(&group.ty)?;
-            self.declare(name, ty, &mut draft.vars)?;
+            self.declare(name, ty.clone(), ty.extent().0, &mut draft.vars)?;
         }
         let outputs: Arc<[Type]> =
             draft.vars[input_count..].iter().map(|var| var.ty.clone()).collect();
@@ -122,7 +122,7 @@ impl<'a> Checker<'a> {
             match self.ty(&group.ty).and_then(|ty| {
                 if defined.contains(name.text) { Ok(ty) } else { Err(undefined(name)) }
             }) {
-                Ok(ty) => self.declare(name, ty, &mut draft.vars)?,
+                Ok(ty) => self.declare(name, ty.clone(), ty.extent().0, &mut draft.vars)?,
                 Err(failure) => {
                     let failure = self.survive(failure)?;
                     self.scope.locals.insert(name.text, Local::Unusable(failure));
@@ -140,9 +140,10 @@ impl<'a> Checker<'a> {
         {
             return Err(undefined(name));
         }
-        if let Some(failure) =
-            draft.needed_failure(input_count..input_count + outputs.len(), &self.body.exprs)
-        {
+        if let Some(failure) = draft.needed_failure(
+            (input_count as VarId..(input_count + outputs.len()) as VarId).rev().collect(),
+            &self.body.exprs,
+        ) {
             return Err(failure);
         }
         self.nodes.push(Node {
@@ -188,17 +189,25 @@ impl<'a> Checker<'a> {
         let types = each(&node.inputs).zip(&variant.known).map(|((name, group), known)| {
             let ty = self.ty(&group.ty)?;
             if known.is_none() {
-                self.declare(name, ty.clone(), vars)?;
+                // A callee's inputs are its caller's leaves.
+                let leaves = if self.callers.len() == 1 { ty.extent().0 } else { 1 };
+                self.declare(name, ty.clone(), leaves, vars)?;
             }
             Ok(ty)
         });
         types.collect()
     }
 
-    fn declare(&mut self, name: Name<'a>, ty: Type, vars: &mut Vec<Var>) -> Result<()> {
-        let leaves = ty.extent().0;
+    /// Adds a variable that makes this many new leaves.
+    fn declare(
+        &mut self,
+        name: Name<'a>,
+        ty: Type,
+        leaves: u64,
+        vars: &mut Vec<Var>,
+    ) -> Result<()> {
         self.body.size += leaves;
-        self.spend(leaves, name.span)?;
+        self.spend(1, name.span)?;
         self.scope.locals.insert(name.text, Local::Var(vars.len() as VarId, ty.clone()));
         vars.push(Var { name: name.text.to_owned(), ty, span: name.span });
         Ok(())

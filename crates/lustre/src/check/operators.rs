@@ -76,6 +76,12 @@ impl<'a> Checker<'a> {
         let mut result = self.values(first)?;
         for (op, span, left, right) in links.into_iter().rev() {
             let value = if let Infix::Eq | Infix::Ne = op {
+                // Braces make a tuple in older versions of Kind 2, and a set in newer ones.
+                let is_braced =
+                    |id| self.sources.text(self.tree(self.unbracketed(id)).span).starts_with('{');
+                if is_braced(left) && is_braced(right) {
+                    return Err(Failure::unsupported(span, "maps and sets"));
+                }
                 let others = self.values(right)?;
                 self.compare(op == Infix::Eq, &result, &others, self.tree(right).span, span)?
             } else {

@@ -14,6 +14,7 @@ impl<'a> Parser<'a> {
                 self.constants().map(|constants| self.program.constants.extend(constants))
             }
             T::Node | T::Function => self.node_declaration(),
+            T::Name if self.sources.text(self.span()) == "lemma" => self.node_declaration(),
             T::Contract => self.skip_past(T::Tel, "tel"),
             T::Opaque | T::Transparent | T::Semicolon | T::Dot => {
                 self.take();
@@ -122,13 +123,21 @@ impl<'a> Parser<'a> {
     }
 
     fn node_declaration(&mut self) -> Result<()> {
-        self.take();
+        let is_lemma = self.take().kind == T::Name;
         let is_imported = self.eat(T::Imported);
+        let is_recursive = self.sources.text(self.span()) == "rec"
+            && self.ahead(1) == T::Name
+            && self.eat(T::Name);
         let name = self.name()?;
         let start = self.at;
         let has_body = !is_imported && self.body_follows();
-        let definition =
-            if has_body { self.node(name) } else { Err(self.without_body(name, is_imported)?) };
+        let definition = if !has_body {
+            Err(self.without_body(name, is_imported)?)
+        } else if is_lemma || is_recursive {
+            Err(Failure::unsupported(name.span, "lemmas and recursive functions"))
+        } else {
+            self.node(name)
+        };
         match &definition {
             Err(failure @ Failure::TooLarge(_)) => return Err(failure.clone()),
             Err(_) if has_body => {

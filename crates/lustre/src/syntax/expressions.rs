@@ -95,6 +95,7 @@ impl<'a> Parser<'a> {
                 T::Bar if least == Binding::When => {
                     return self.unsupported("the concatenation of arrays");
                 }
+                T::At => return self.unsupported("generic nodes and types"),
                 T::Fby => return self.unsupported("`fby`"),
                 _ => match self.infix() {
                     Some((op, binding, right)) if binding >= least => {

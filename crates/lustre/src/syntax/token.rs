@@ -54,8 +54,8 @@ pub enum T {
     #[token("&&")] BitAnd, #[token("||")] BitOr, #[token("!")] BitNot, #[token("++")] BitConcat,
 
     #[regex(r"--[%!]MAIN[ \t]*(:[ \t]*true)?", line_mark)]
-    #[regex(r"\(\*[%!]MAIN[ \t]*(:[ \t]*true)?[ \t]*;?[ \t]*\*\)")]
-    #[regex(r"/\*[%!]MAIN[ \t]*(:[ \t]*true)?[ \t]*;?[ \t]*\*/")]
+    #[regex(r"\(\*[%!]MAIN\s*(:\s*true\s*)?(;\s*)?\*\)")]
+    #[regex(r"/\*[%!]MAIN\s*(:\s*true\s*)?(;\s*)?\*/")]
     Main,
     /// Runs to the next `;`, on whatever line.
     #[regex(r"--[%!](PROPERTY|REALIZABLE|IVC)", line_mark)]
@@ -75,7 +75,7 @@ pub enum T {
 }
 
 fn rest_of_line(lexer: &mut Lexer<T>) -> FilterResult<(), ()> {
-    lexer.bump(lexer.remainder().find('\n').unwrap_or(lexer.remainder().len()));
+    lexer.bump(lexer.remainder().find(['\n', '\r']).unwrap_or(lexer.remainder().len()));
     FilterResult::Skip
 }
 
