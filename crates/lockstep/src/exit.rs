@@ -53,5 +53,7 @@ pub fn code(outcome: anyhow::Result<()>) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     eprintln!("error: {error:#}");
-    ExitCode::from(if error.is::<Refusal>() { 2 } else { 1 })
+    let refused =
+        error.is::<Refusal>() || error.downcast_ref().is_some_and(deploy::Error::is_bad_input);
+    ExitCode::from(if refused { 2 } else { 1 })
 }

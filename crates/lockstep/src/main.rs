@@ -3,6 +3,11 @@
 mod arguments;
 mod commands;
 mod exit;
+mod launch;
+mod notice;
+mod progress;
+mod supervisor;
+mod survey;
 
 use clap::Parser;
 use std::process::ExitCode;

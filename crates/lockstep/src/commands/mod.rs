@@ -25,6 +25,12 @@ pub mod plan;
 mod reference;
 
 // Running.
+mod demo;
+pub mod node;
+mod restart;
+mod run;
+mod status;
+mod stop;
 
 // Clients.
 mod export;
@@ -33,6 +39,9 @@ mod verify;
 mod watch;
 
 // Several hosts.
+mod bundle;
+mod host;
+mod replace;
 
 commands! {
     // Models.
@@ -42,6 +51,12 @@ commands! {
     Plan => plan,
 
     // Running.
+    Demo => demo,
+    Run => run,
+    Status => status,
+    Restart => restart,
+    Stop => stop,
+    Node => node,
 
     // Clients.
     Watch => watch,
@@ -50,4 +65,7 @@ commands! {
     Verify => verify,
 
     // Several hosts.
+    Bundle => bundle,
+    Host => host,
+    Replace => replace,
 }

@@ -34,7 +34,7 @@ pub fn load(model: &ModelArgs, placement: &PlacementArgs, timing: &TimingArgs) -
     Ok(Planned { model, graph, placement, options, plan })
 }
 
-fn place(graph: &Graph, args: &PlacementArgs) -> Result<Placement> {
+pub fn place(graph: &Graph, args: &PlacementArgs) -> Result<Placement> {
     match (&args.placement, args.controllers) {
         (Some(path), _) => Placement::from_rows(graph, &trace::open_placement(path)?)
             .with_context(|| path.display().to_string()),
@@ -44,7 +44,7 @@ fn place(graph: &Graph, args: &PlacementArgs) -> Result<Placement> {
     }
 }
 
-fn options(timing: &TimingArgs) -> Options {
+pub fn options(timing: &TimingArgs) -> Options {
     let &TimingArgs { drift_ppm, jitter_ms, medium_ms, triggers_per_tick, .. } = timing;
     let standard = Options::default();
     let conditions =

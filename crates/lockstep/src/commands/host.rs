@@ -1,0 +1,51 @@
+use crate::notice;
+use crate::supervisor::neighbours::Neighbours;
+use crate::supervisor::{Policy, Supervisor};
+use deploy::{Disk, HostBundle};
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+/// Run one host's share of a deployment, until `stop`. Hosts may start in any order.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  lockstep host bundles/hosts/north --data /var/lib/lockstep")]
+pub struct Args {
+    /// This host's bundle.
+    bundle: PathBuf,
+    /// Where the host keeps all that it saves [default: `data` in the bundle].
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Bind this address only [default: all, or the host's own if that is a loopback address].
+    #[arg(long, value_name = "IP")]
+    listen: Option<IpAddr>,
+    /// Leave a node that dies down, until `restart`.
+    #[arg(long)]
+    no_restart: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let data = args.data.unwrap_or_else(|| args.bundle.join("data"));
+    let mut bundle = HostBundle::open(&args.bundle, &data)?;
+    bundle.listen = args.listen.unwrap_or(bundle.listen);
+    let neighbours = Neighbours::new(Disk::open(&bundle)?);
+    let net::Host { name, generation, .. } = bundle.host();
+    notice::post(format!(
+        "host {name}, generation {generation}: starting {}, on {}",
+        bundle.census(),
+        bundle.socket(0)
+    ));
+
+    let runtime = net::runtime()?;
+    let outcome = runtime.block_on(async {
+        let policy = Policy { restart: !args.no_restart, fail_fast: false };
+        let mut supervisor = Supervisor::new(bundle, policy, |host| neighbours.routes(host))?;
+        let host = supervisor.host();
+        supervisor.during(neighbours.keep_in_touch(&host)).await?;
+        supervisor.halt().await;
+        supervisor.finish().await;
+        Ok(())
+    });
+    // A name look-up that hangs must not hold up the end.
+    runtime.shutdown_background();
+    notice::flush();
+    outcome
+}

@@ -1,0 +1,81 @@
+//! Both ends of starting a node: the supervisor's call, and the process that it makes.
+
+use crate::supervisor::memory;
+use anyhow::{Context, ensure};
+use clap::ValueEnum;
+use deploy::Role;
+use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
+use serde::de::DeserializeOwned;
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+/// Be one node. Only a supervisor calls this.
+#[derive(clap::Args)]
+#[command(hide = true)]
+pub struct Args {
+    kind: Kind,
+    file: PathBuf,
+    /// End as soon as this parent process does.
+    #[arg(long, value_name = "PID")]
+    parent: Option<i32>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Kind {
+    Controller,
+    Medium,
+    Feeder,
+    Recorder,
+    Janitor,
+}
+
+pub fn run(Args { kind, file, parent }: Args) -> anyhow::Result<()> {
+    if parent.is_some() {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        ensure!(getppid().map(Pid::as_raw_pid) == parent, "the supervisor has ended");
+    }
+    rustix::thread::set_name(c"lockstep")?;
+    let be = || match kind {
+        Kind::Controller => anyhow::Ok(node::controller::run(load(&file)?)?),
+        Kind::Medium => Ok(node::medium::run(load(&file)?)?),
+        Kind::Feeder => Ok(node::feeder::run(load(&file)?)?),
+        Kind::Recorder => Ok(recorder::run(load(&file)?)?),
+        Kind::Janitor => Ok(memory::remove_when_orphaned(&file)?),
+    };
+    be().with_context(|| file.file_stem().unwrap_or_default().display().to_string())
+}
+
+fn load<T: DeserializeOwned>(file: &Path) -> anyhow::Result<T> {
+    Ok(postcard::from_bytes(&std::fs::read(file)?)?)
+}
+
+/// The caller reaps the child.
+pub fn spawn(role: Role, file: &Path) -> io::Result<Pid> {
+    let kind = match role {
+        Role::Controller => Kind::Controller,
+        Role::Medium => Kind::Medium,
+        Role::Feeder => Kind::Feeder,
+        Role::Recorder => Kind::Recorder,
+    };
+    let parent = format!("--parent={}", std::process::id());
+    Ok(Pid::from_child(&command(kind, file).arg(parent).stdin(Stdio::null()).spawn()?))
+}
+
+pub fn spawn_janitor(dir: &Path) -> io::Result<Child> {
+    command(Kind::Janitor, dir).stdin(Stdio::piped()).stderr(Stdio::null()).spawn()
+}
+
+/// `/proc/self/exe` stays the running version when the binary is replaced on disk. A process group
+/// of its own keeps the terminal's Ctrl-C from a node, so that the supervisor can end it in order.
+fn command(kind: Kind, file: &Path) -> Command {
+    let mut command = Command::new("/proc/self/exe");
+    let kind = kind.to_possible_value().expect("no kind is skipped");
+    command
+        .arg0(std::env::args_os().next().unwrap_or_default())
+        .args(["node", kind.get_name()])
+        .arg(file);
+    command.stdout(Stdio::null()).process_group(0);
+    command
+}

@@ -1,0 +1,123 @@
+use crate::commands::plan;
+use crate::exit::refuse;
+use crate::launch::LaunchArgs;
+use crate::notice;
+use crate::progress::{Summary, Tracker};
+use crate::supervisor::{Policy, Supervisor};
+use anyhow::{Result, ensure};
+use deploy::{Cluster, HostBundle, ModelText, Origin, RunDir};
+use flatten::Graph;
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+/// How many stopped streams are listed.
+const LISTED: usize = 20;
+
+/// Run a model on this machine, one process to a controller. Run again to resume.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  lockstep run rail/model.lus --placement rail/placement.csv --inputs rail/inputs.csv --dir run
+  lockstep run model.lus --controllers 12 --random-inputs --ticks 3000 --dir run")]
+pub struct Args {
+    #[command(flatten)]
+    pub launch: LaunchArgs,
+    /// Where the run keeps its plan and all that it saves.
+    #[arg(long, value_name = "DIR")]
+    pub dir: PathBuf,
+    /// Leave a node that dies down, until `restart`.
+    #[arg(long)]
+    pub no_restart: bool,
+    /// Print the summary as JSON.
+    #[arg(long)]
+    pub json: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let summary = supervise(&args);
+    notice::flush();
+    let summary = summary?;
+    let text = if args.json { serde_json::to_string(&summary)? } else { summary.to_string() };
+    let printed = writeln!(io::stdout(), "{text}");
+    summary.stopped.iter().take(LISTED).for_each(|stop| eprintln!("{stop}"));
+    let stopped = summary.stopped.len();
+    ensure!(stopped == 0, "{stopped} of {} streams stopped early", summary.streams);
+    Ok(printed?)
+}
+
+fn supervise(args: &Args) -> Result<Summary> {
+    let model = args.launch.load()?;
+    let mut dir = RunDir::lock(&args.dir)?;
+    let bundle = open(args, &mut dir, model)?;
+    let cluster = Cluster::open(&args.dir)?;
+    net::runtime()?.block_on(async {
+        let policy = Policy { restart: !args.no_restart, fail_fast: true };
+        let mut supervisor = Supervisor::new(bundle, policy, |_| axum::Router::new())?;
+        supervisor.host().release(|_| true);
+        let mut tracker = Tracker::new(&cluster)?;
+        let follow = async {
+            tracker.follow().await;
+            Ok(())
+        };
+        supervisor.during(follow).await?;
+        supervisor.halt().await;
+        tracker.look(false).await;
+        supervisor.finish().await;
+        Ok(tracker.summary())
+    })
+}
+
+/// Creates the run, or takes up the one that is there.
+fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<HostBundle> {
+    let (launch, wishes) = (&args.launch, args.launch.wishes());
+    let (verb, bundle) = match dir.existing()? {
+        None => {
+            let automatic = launch.placement.controllers.is_some();
+            ("starting", dir.create(&launch.plan(model, 0.0)?, automatic, &wishes)?)
+        }
+        Some((cluster, origin)) => {
+            check_same(args, &cluster, &origin, &model)?;
+            ("resuming", dir.resume(&cluster, &wishes)?)
+        }
+    };
+    notice::post(format!(
+        "{verb} {} in {}, with seed {}",
+        bundle.census(),
+        args.dir.display(),
+        wishes.seed
+    ));
+    Ok(bundle)
+}
+
+fn check_same(
+    args: &Args,
+    cluster: &Cluster,
+    origin: &Origin,
+    (text, graph): &(ModelText, Graph),
+) -> Result<()> {
+    let (launch, dir) = (&args.launch, args.dir.display());
+    let stored = cluster.model()?;
+    if !stored.is_same(text) {
+        refuse!(
+            "{dir} holds a run of a different model; give that model to resume it, or choose another --dir"
+        );
+    }
+    // Another version of the planner may place the same request differently.
+    let count = origin.placement.controllers.len() as u32;
+    let same_request = origin.automatic && launch.placement.controllers == Some(count);
+    if !same_request && launch.place(graph)? != origin.placement {
+        refuse!(
+            "{dir} holds a run with a different placement; give that placement to resume it, or choose another --dir"
+        );
+    }
+    let options = plan::options(&launch.timing);
+    if (options.shadows, options.conditions.triggers_per_tick)
+        != (origin.shadows, origin.triggers_per_tick)
+    {
+        notice::post(format!(
+            "note: a run keeps its first plan, which has shadows {} and {} triggers a tick",
+            if origin.shadows { "on" } else { "off" },
+            origin.triggers_per_tick,
+        ));
+    }
+    Ok(())
+}

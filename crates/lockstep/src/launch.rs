@@ -1,0 +1,64 @@
+//! The arguments that `run` and `bundle` share, and the way from them to a plan.
+
+use crate::arguments::{ModelArgs, PlacementArgs, TimingArgs};
+use crate::commands::plan;
+use crate::exit::BadInput;
+use anyhow::Result;
+use deploy::{ModelText, Planned, Wishes};
+use flatten::Graph;
+use planner::Placement;
+use std::path::PathBuf;
+
+#[derive(clap::Args, Clone, Debug)]
+pub struct LaunchArgs {
+    #[command(flatten)]
+    pub model: ModelArgs,
+    #[command(flatten)]
+    pub placement: PlacementArgs,
+    /// A trace of the inputs [default: they start at zero and follow `set`].
+    #[arg(long, value_name = "CSV")]
+    pub inputs: Option<PathBuf>,
+    /// Sensors that change now and then, and never repeat after a restart.
+    #[arg(long, conflicts_with = "inputs")]
+    pub random_inputs: bool,
+    /// Go no further than this many ticks, counted from tick 0.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=1 << 62))]
+    pub ticks: Option<u64>,
+    /// Fixes the clocks' drifts and phases [default: a random one].
+    #[arg(long, value_name = "S")]
+    pub seed: Option<u64>,
+    #[command(flatten)]
+    pub timing: TimingArgs,
+}
+
+impl LaunchArgs {
+    pub fn wishes(&self) -> Wishes {
+        Wishes {
+            file: self.inputs.clone(),
+            random: self.random_inputs,
+            ticks: self.ticks,
+            seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
+            conditions: plan::options(&self.timing).conditions,
+        }
+    }
+
+    pub fn load(&self) -> Result<(ModelText, Graph)> {
+        let model = self.model.load()?;
+        let files = model.sources.files.iter().map(|file| (file.name.clone(), file.text.clone()));
+        let text = ModelText { main: model.main().name.to_string(), files: files.collect() };
+        Ok((text, flatten::flatten(&model).bad_input()?))
+    }
+
+    pub fn place(&self, graph: &Graph) -> Result<Placement> {
+        plan::place(graph, &self.placement).bad_input()
+    }
+
+    /// `network_ms` is the one-way delay between hosts.
+    pub fn plan(&self, (model, graph): (ModelText, Graph), network_ms: f64) -> Result<Planned> {
+        let placement = self.place(&graph)?;
+        let mut options = plan::options(&self.timing);
+        options.conditions.network_ms = network_ms;
+        let plan = planner::plan(&graph, &placement, &options)?;
+        Ok(Planned { model, graph, placement, options, plan })
+    }
+}

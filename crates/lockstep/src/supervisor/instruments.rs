@@ -1,0 +1,87 @@
+//! The supervisor's view into shared memory: controllers' health cells and media's panels.
+
+use cells::Observer;
+use deploy::api::{ControllerHealth, MediumReport};
+use deploy::{Config, Node};
+use node::medium::{Cut, Cuts, Panel};
+use port::NodeId;
+use protocol::health::Health;
+use std::collections::{BTreeMap, HashMap};
+
+type Sampler = Box<dyn FnMut() -> Option<Health> + Send>;
+
+#[derive(Default)]
+pub struct Instruments {
+    controllers: Vec<(u32, Sampler)>,
+    /// By segment.
+    media: BTreeMap<u32, (Panel, Cuts)>,
+    /// Each node's segment, and its port's name unless it is the medium.
+    places: HashMap<String, (u32, Option<NodeId>)>,
+}
+
+impl Instruments {
+    pub fn add(&mut self, node: &Node, id: Option<NodeId>, config: &Config) -> anyhow::Result<()> {
+        self.places.insert(node.name.clone(), (node.segment, id));
+        match (config, id) {
+            (Config::Controller(config), Some(NodeId::Controller(number))) => {
+                let (layout, cells) = (&config.image.layout, config.image.health.clone());
+                let mut port = Observer::open(&config.port, layout)?.sealed(layout, config.run);
+                self.controllers
+                    .push((number, Box::new(move || Health::sample(&mut port, cells.clone()))));
+            }
+            (Config::Medium(config), _) => {
+                self.media.insert(node.segment, (Panel::open(config)?, Cuts::default()));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn health(&mut self) -> Vec<ControllerHealth> {
+        let sample = |(controller, sample): &mut (u32, Sampler)| ControllerHealth {
+            controller: *controller,
+            health: sample(),
+        };
+        self.controllers.iter_mut().map(sample).collect()
+    }
+
+    pub fn media(&self) -> Vec<MediumReport> {
+        let report = |(&segment, (panel, _)): (&u32, &(Panel, Cuts))| {
+            let (report, now_ns) = (panel.report(), node::clock::now_ns());
+            let silence = |heard_ns| now_ns.saturating_sub(heard_ns) / 1_000_000;
+            let silent_ms = report
+                .links
+                .iter()
+                .map(|link| (link.peer.segment, link.heard_ns.map(silence)))
+                .collect();
+            MediumReport { segment, counts: report.counts, silent_ms }
+        };
+        self.media.iter().map(report).collect()
+    }
+
+    /// Whether another host's medium has told one of ours that this host is replaced.
+    pub fn replaced(&self) -> bool {
+        self.media.values().any(|(panel, _)| panel.report().replaced_by.is_some())
+    }
+
+    pub fn is_cut(&self, name: &str) -> bool {
+        let (segment, id) = self.places[name];
+        let (_, cuts) = &self.media[&segment];
+        id.map_or(cuts.segment != Cut::default(), |id| cuts.nodes.contains_key(&id))
+    }
+
+    /// Cutting a medium parts its segment from all others. The default cut heals.
+    pub fn cut(&mut self, name: &str, cut: Cut) -> Result<(), node::Error> {
+        let (segment, id) = self.places[name];
+        let (panel, cuts) = self.media.get_mut(&segment).expect("every segment has a medium");
+        let mut changed = cuts.clone();
+        match id {
+            None => changed.segment = cut,
+            Some(id) if cut == Cut::default() => drop(changed.nodes.remove(&id)),
+            Some(id) => drop(changed.nodes.insert(id, cut)),
+        }
+        panel.cut(&changed)?;
+        *cuts = changed;
+        Ok(())
+    }
+}

@@ -1,0 +1,167 @@
+//! Starts one host's nodes, restarts those that die, and answers for them over HTTP.
+//!
+//! No model value passes through it. It must live on the main thread's runtime, because a node dies
+//! with the *thread* that started it, and that is what leaves nothing behind after a SIGKILL.
+
+mod instruments;
+pub mod memory;
+pub mod neighbours;
+mod processes;
+mod routes;
+
+use anyhow::Context;
+use deploy::{Config, HostBundle, Role, api};
+use instruments::Instruments;
+use memory::Memory;
+pub use processes::Policy;
+use processes::Processes;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+
+/// Long enough for what the controllers last showed to be committed.
+const SETTLING: Duration = Duration::from_millis(60);
+
+/// Dropping it ends every node and removes their ports.
+pub struct Supervisor {
+    host: Arc<Host>,
+    tasks: JoinSet<anyhow::Result<()>>,
+    interrupts: [Signal; 2],
+    _memory: Memory,
+}
+
+/// What the supervisor's tasks and routes share.
+pub struct Host {
+    pub bundle: HostBundle,
+    processes: Mutex<Processes>,
+    instruments: Mutex<Instruments>,
+    /// Some node has become due to start.
+    due: Notify,
+    stop: Notify,
+    /// Each receiver is a client that holds [`api::ENDING`].
+    ended: watch::Sender<bool>,
+}
+
+impl Host {
+    fn processes(&self) -> MutexGuard<'_, Processes> {
+        self.processes.lock().expect("a panic ends the process")
+    }
+
+    fn instruments(&self) -> MutexGuard<'_, Instruments> {
+        self.instruments.lock().expect("a panic ends the process")
+    }
+
+    /// Lets the nodes of the chosen roles start, unless they already may.
+    pub fn release(&self, chosen: impl Fn(Role) -> bool) {
+        self.processes().release(chosen);
+        self.due.notify_one();
+    }
+}
+
+impl Supervisor {
+    /// No node starts before [`Host::release`]. `more_routes` are served beside the usual ones.
+    pub fn new(
+        bundle: HostBundle,
+        policy: Policy,
+        more_routes: impl FnOnce(&Arc<Host>) -> axum::Router,
+    ) -> anyhow::Result<Self> {
+        let interrupts = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
+        let deaths = signal(SignalKind::child())?;
+        let server = net::Server::bind(
+            &bundle.network,
+            bundle.socket(api::supervisor(bundle.number()).port),
+        )?;
+        let memory = Memory::create().context("cannot make a directory for the ports")?;
+        let (mut processes, mut instruments) = (Processes::new(policy), Instruments::default());
+        for (node, id, config) in bundle.nodes(memory.path()) {
+            let file = memory.path().join(format!("{}.node", node.name));
+            std::fs::write(&file, config.bytes()).with_context(|| file.display().to_string())?;
+            let data_dir = if let Config::Recorder(config) = &config {
+                Some(config.data_dir.clone())
+            } else {
+                None
+            };
+            processes.add(node, file, data_dir);
+            instruments.add(node, id, &config)?;
+        }
+        let host = Arc::new(Host {
+            bundle,
+            processes: processes.into(),
+            instruments: instruments.into(),
+            due: Notify::new(),
+            stop: Notify::new(),
+            ended: watch::Sender::new(false),
+        });
+        let routes = routes::routes(host.clone()).merge(more_routes(&host));
+        let mut tasks = JoinSet::new();
+        tasks.spawn(async { Ok(server.serve(routes).await?) });
+        tasks.spawn(keep_running(host.clone(), deaths));
+        Ok(Self { host, tasks, interrupts, _memory: memory })
+    }
+
+    pub fn host(&self) -> Arc<Host> {
+        self.host.clone()
+    }
+
+    /// Supervises until `work` ends, the run fails, or `stop`, Ctrl-C or SIGTERM asks for its end.
+    pub async fn during(
+        &mut self,
+        work: impl Future<Output = anyhow::Result<()>>,
+    ) -> anyhow::Result<()> {
+        tokio::select! {
+            outcome = work => outcome,
+            Some(failure) = self.tasks.join_next() => failure?,
+            () = self.host.stop.notified() => Ok(()),
+            () = interrupted(&mut self.interrupts) => Ok(()),
+        }
+    }
+
+    /// Ends the controllers, so that what is saved no longer changes.
+    pub async fn halt(&self) {
+        self.host.processes().halt();
+        tokio::time::sleep(SETTLING).await;
+    }
+
+    /// Gives connected clients the time to read the last values, and ends the other nodes.
+    pub async fn finish(mut self) {
+        self.host.ended.send_replace(true);
+        tokio::select! {
+            _ = tokio::time::timeout(api::LINGER, self.host.ended.closed()) => {}
+            () = interrupted(&mut self.interrupts) => {}
+        }
+    }
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        self.host.processes().end_all();
+    }
+}
+
+async fn interrupted([interrupt, terminate]: &mut [Signal; 2]) {
+    tokio::select! {
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+    }
+}
+
+async fn keep_running(host: Arc<Host>, mut deaths: Signal) -> anyhow::Result<()> {
+    loop {
+        let next_due = host.processes().step()?;
+        let due = async {
+            match next_due {
+                // A timer would round each of a thousand starts up to a millisecond.
+                Some(due) if due <= std::time::Instant::now() => tokio::task::yield_now().await,
+                Some(due) => tokio::time::sleep_until(due.into()).await,
+                None => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            () = due => {}
+            () = host.due.notified() => {}
+            _ = deaths.recv() => {}
+        }
+    }
+}

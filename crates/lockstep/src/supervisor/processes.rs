@@ -1,0 +1,222 @@
+//! The table of a host's processes.
+//!
+//! A process id is used only between our start of the child and our reaping of it, so no signal
+//! ever reaches a stranger. A node costs no file descriptor.
+
+use crate::commands::node;
+use anyhow::bail;
+use deploy::api::NodeStatus;
+use deploy::{Node, Role};
+use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, kill_process, wait, waitpid};
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+/// Starts between two looks at everything else.
+const STARTS_PER_STEP: usize = 16;
+/// A node that has lived this long is not in a crash loop.
+const SOUND: Duration = Duration::from_secs(5);
+const FIRST_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// A node that has never been sound and fails this often in a row cannot start.
+const HOPELESS: u32 = 7;
+
+#[derive(Clone, Copy)]
+pub struct Policy {
+    /// Whether a node that dies is started again.
+    pub restart: bool,
+    /// Whether a node that cannot start ends the run. A recorder never does: its zone may go on.
+    pub fail_fast: bool,
+}
+
+/// What happens when a node is next found down.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    /// It has not been released yet.
+    Wait,
+    Start(Instant),
+    FollowPolicy,
+    StayDown,
+}
+
+struct Process {
+    status: NodeStatus,
+    file: PathBuf,
+    pid: Option<Pid>,
+    fate: Fate,
+    started: Option<Instant>,
+    /// In a row, by its own doing.
+    failures: u32,
+    was_sound: bool,
+}
+
+pub struct Processes {
+    policy: Policy,
+    halted: bool,
+    all: Vec<Process>,
+    by_name: HashMap<String, usize>,
+    by_pid: HashMap<Pid, usize>,
+}
+
+impl Processes {
+    pub fn new(policy: Policy) -> Self {
+        Self {
+            policy,
+            halted: false,
+            all: Vec::new(),
+            by_name: HashMap::new(),
+            by_pid: HashMap::new(),
+        }
+    }
+
+    pub fn add(&mut self, node: &Node, file: PathBuf, data_dir: Option<PathBuf>) {
+        self.by_name.insert(node.name.clone(), self.all.len());
+        let status = NodeStatus::down(node, data_dir);
+        self.all.push(Process {
+            status,
+            file,
+            pid: None,
+            fate: Fate::Wait,
+            started: None,
+            failures: 0,
+            was_sound: false,
+        });
+    }
+
+    pub fn find(&self, name: &str) -> Option<usize> {
+        self.by_name.get(name).copied()
+    }
+
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn status(&self, index: usize) -> NodeStatus {
+        let Process { status, pid, .. } = &self.all[index];
+        NodeStatus { pid: pid.map(|pid| pid.as_raw_pid() as u32), ..status.clone() }
+    }
+
+    pub fn release(&mut self, chosen: impl Fn(Role) -> bool) {
+        let waiting =
+            self.all.iter_mut().filter(|it| it.fate == Fate::Wait && chosen(it.status.role));
+        waiting.for_each(|process| process.fate = Fate::Start(Instant::now()));
+    }
+
+    /// Whether orders can apply to a node: it has been released, and the run is not ending.
+    pub fn obeys(&self, index: usize) -> bool {
+        !self.halted && self.all[index].fate != Fate::Wait
+    }
+
+    pub fn restart(&mut self, index: usize) {
+        self.all[index].fate = Fate::Start(Instant::now());
+        self.signal(index, Signal::KILL);
+    }
+
+    pub fn hold(&mut self, index: usize) {
+        self.all[index].fate = Fate::StayDown;
+        self.signal(index, Signal::KILL);
+    }
+
+    pub fn signal(&self, index: usize, signal: Signal) {
+        // An unreaped child of ours can always be signalled.
+        let _ = self.all[index].pid.map(|pid| kill_process(pid, signal));
+    }
+
+    /// Kills the controllers, and starts nothing from now on.
+    pub fn halt(&mut self) {
+        self.halted = true;
+        for index in 0..self.all.len() {
+            self.all[index].fate = Fate::StayDown;
+            if self.all[index].status.role == Role::Controller {
+                self.signal(index, Signal::KILL);
+            }
+        }
+    }
+
+    /// Returns once every node is gone. Nodes are built to be killed, so none is asked.
+    pub fn end_all(&mut self) {
+        self.halt();
+        (0..self.all.len()).for_each(|index| self.signal(index, Signal::KILL));
+        for (pid, index) in self.by_pid.drain() {
+            let _ = rustix::io::retry_on_intr(|| waitpid(Some(pid), WaitOptions::empty()));
+            self.all[index].pid = None;
+        }
+    }
+
+    /// Reaps, starts some of what is due, and says when more will be.
+    pub fn step(&mut self) -> anyhow::Result<Option<Instant>> {
+        let changes = WaitOptions::NOHANG | WaitOptions::UNTRACED | WaitOptions::CONTINUED;
+        while let Ok(Some((pid, change))) = wait(changes) {
+            let Some(&index) = self.by_pid.get(&pid) else { continue };
+            self.all[index].status.paused = change.stopped();
+            if change.exited() || change.signaled() {
+                self.by_pid.remove(&pid);
+                self.all[index].pid = None;
+                self.all[index].ended(describe(change), is_own_doing(change), self.policy)?;
+            }
+        }
+        let now = Instant::now();
+        let due = self
+            .all
+            .iter_mut()
+            .enumerate()
+            .filter(|(_, it)| it.due().is_some_and(|due| due <= now));
+        for (index, process) in due.take(STARTS_PER_STEP) {
+            process.status.restarts += u32::from(process.started.replace(now).is_some());
+            process.fate = Fate::FollowPolicy;
+            match node::spawn(process.status.role, &process.file) {
+                Ok(pid) => {
+                    process.pid = Some(pid);
+                    self.by_pid.insert(pid, index);
+                }
+                Err(error) => {
+                    process.ended(format!("could not be started: {error}"), true, self.policy)?
+                }
+            }
+        }
+        Ok(self.all.iter().filter_map(Process::due).min())
+    }
+}
+
+impl Process {
+    fn due(&self) -> Option<Instant> {
+        if let (Fate::Start(due), None) = (self.fate, self.pid) { Some(due) } else { None }
+    }
+
+    fn ended(&mut self, how: String, own_doing: bool, policy: Policy) -> anyhow::Result<()> {
+        let was_sound = self.started.is_some_and(|started| started.elapsed() >= SOUND);
+        self.was_sound |= was_sound;
+        self.failures = u32::from(own_doing) * if was_sound { 1 } else { self.failures + 1 };
+        let NodeStatus { name, role, last_exit, .. } = &mut self.status;
+        let how = last_exit.insert(how);
+        if self.fate != Fate::FollowPolicy {
+            return Ok(());
+        }
+        let hopeless =
+            own_doing && !self.was_sound && (self.failures >= HOPELESS || !policy.restart);
+        if hopeless && policy.fail_fast && *role != Role::Recorder {
+            bail!("{name} cannot start: it {how}");
+        }
+        let backoff =
+            self.failures.checked_sub(2).map(|doublings| FIRST_BACKOFF * (1 << doublings.min(10)));
+        let backoff = backoff.unwrap_or_default().min(MAX_BACKOFF);
+        self.fate =
+            if policy.restart { Fate::Start(Instant::now() + backoff) } else { Fate::StayDown };
+        let sequel = if policy.restart { "restarting it" } else { "it stays down" };
+        crate::notice::post(format!("{name} {how}; {sequel}"));
+        Ok(())
+    }
+}
+
+fn describe(end: WaitStatus) -> String {
+    match end.terminating_signal() {
+        Some(signal) => format!("was ended by signal {signal}"),
+        None => format!("exited with code {}", end.exit_status().unwrap_or_default()),
+    }
+}
+
+/// A node that others kill is restarted at once, however often that happens.
+fn is_own_doing(end: WaitStatus) -> bool {
+    let from_others = [Signal::KILL, Signal::TERM, Signal::INT, Signal::HUP].map(Signal::as_raw);
+    !end.terminating_signal().is_some_and(|signal| from_others.contains(&signal))
+}

@@ -1,0 +1,118 @@
+//! The routes of [`deploy::api`].
+
+use super::Host;
+use axum::extract::State;
+use axum::routing::{get, post};
+use axum::{Json, Router, body::Body, http::StatusCode};
+use deploy::api::{self, Action, HostStatus, Moves, NodeStatus, Order};
+use futures_util::stream;
+use node::medium::Cut;
+use rustix::process::Signal;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+type Shared = State<Arc<Host>>;
+type Refusal = (StatusCode, String);
+
+pub fn routes(host: Arc<Host>) -> Router {
+    Router::new()
+        .route(api::NODES, get(nodes))
+        .route(api::HEALTH, get(async |host: Shared| Json(host.instruments().health())))
+        .route(api::MEDIA, get(async |host: Shared| Json(host.instruments().media())))
+        .route(api::MOVES, get(moves))
+        .route(api::ORDER, post(order))
+        .route(api::STOP, post(async |host: Shared| host.stop.notify_one()))
+        .route(api::ENDING, get(ending))
+        .with_state(host)
+}
+
+fn statuses(host: &Host, indices: impl IntoIterator<Item = usize>) -> Vec<NodeStatus> {
+    let (processes, instruments) = (host.processes(), host.instruments());
+    let with_cut =
+        |status: NodeStatus| NodeStatus { cut: instruments.is_cut(&status.name), ..status };
+    indices.into_iter().map(|index| with_cut(processes.status(index))).collect()
+}
+
+async fn nodes(host: Shared) -> Json<HostStatus> {
+    let count = host.processes().len();
+    let nodes = statuses(&host, 0..count);
+    Json(HostStatus { host: host.bundle.host().clone(), pid: std::process::id(), nodes })
+}
+
+async fn moves(host: Shared) -> Json<Moves> {
+    let known = host.bundle.network.directory.all();
+    Json(known.into_iter().filter(|(_, host)| host.generation > 0).collect())
+}
+
+/// The body keeps its receiver, and so the recorders, until the client closes the connection.
+async fn ending(host: Shared) -> Body {
+    Body::from_stream(stream::unfold((host.ended.subscribe(), false), async |(mut ended, told)| {
+        if told {
+            std::future::pending::<()>().await;
+        }
+        ended.wait_for(|&ended| ended).await.ok()?;
+        Some((Ok::<_, Infallible>("ended\n"), (ended, true)))
+    }))
+}
+
+async fn order(host: Shared, Json(order): Json<Order>) -> Result<Json<Vec<NodeStatus>>, Refusal> {
+    let find = |name: &String| {
+        let processes = host.processes();
+        match processes.find(name) {
+            None => Err((StatusCode::NOT_FOUND, format!("this host has no node `{name}`"))),
+            Some(index) if processes.obeys(index) => Ok(index),
+            Some(_) => Err((
+                StatusCode::CONFLICT,
+                format!("{name} is not to run now: its host is starting or stopping"),
+            )),
+        }
+    };
+    let indices = order.nodes.iter().map(find).collect::<Result<Vec<_>, _>>()?;
+    let before = statuses(&host, indices.clone());
+    for (&index, name) in indices.iter().zip(&order.nodes) {
+        let cut = |cut| {
+            host.instruments()
+                .cut(name, cut)
+                .map_err(|error| (StatusCode::CONFLICT, error.to_string()))
+        };
+        match order.action {
+            Action::Restart => host.processes().restart(index),
+            Action::Hold => host.processes().hold(index),
+            Action::Kill => host.processes().signal(index, Signal::KILL),
+            Action::Pause => host.processes().signal(index, Signal::STOP),
+            Action::Resume => host.processes().signal(index, Signal::CONT),
+            Action::Cut { outgoing, incoming } => {
+                cut(Cut { inbound: incoming, outbound: outgoing })?
+            }
+            Action::Heal => cut(Cut::default())?,
+        }
+    }
+    host.due.notify_one();
+
+    let began = Instant::now();
+    loop {
+        let now = statuses(&host, indices.clone());
+        match before.iter().zip(&now).find(|(before, now)| !is_done(order.action, before, now)) {
+            None => return Ok(Json(now)),
+            Some((_, late)) if began.elapsed() > api::ORDER_LIMIT => {
+                return Err((
+                    StatusCode::GATEWAY_TIMEOUT,
+                    format!("{} has not yet answered its signal", late.name),
+                ));
+            }
+            Some(_) => tokio::time::sleep(Duration::from_millis(1)).await,
+        }
+    }
+}
+
+fn is_done(action: Action, before: &NodeStatus, now: &NodeStatus) -> bool {
+    let gone = now.pid.is_none() || now.pid != before.pid;
+    match action {
+        Action::Restart => now.restarts > before.restarts || (now.pid.is_some() && gone),
+        Action::Kill | Action::Hold => gone,
+        Action::Pause => gone || now.paused,
+        Action::Resume => gone || !now.paused,
+        Action::Cut { .. } | Action::Heal => true,
+    }
+}

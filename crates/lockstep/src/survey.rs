@@ -1,0 +1,110 @@
+//! One quick look at a cluster: every supervisor and recorder is asked at once, and none may keep
+//! the asker waiting.
+
+use deploy::api::HostStatus;
+use deploy::{Cluster, Manifest, Service};
+use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use net::Client;
+use recorder::api::{self, Column, History, Phase, Progress, Status};
+use std::time::Duration;
+use tokio::time::timeout;
+
+const LIMIT: Duration = Duration::from_millis(500);
+/// How long a zone's other recorders get once one has vouched for everything.
+const STRAGGLERS: Duration = Duration::from_millis(40);
+
+/// What the recorders say.
+pub struct Saved {
+    /// The furthest that any vouches for, in the order of the model's columns.
+    pub streams: Vec<Option<Progress>>,
+    pub inputs: Vec<Option<Progress>>,
+    /// Of those that answered, without their columns.
+    pub recorders: Vec<Status>,
+}
+
+impl Saved {
+    fn of(manifest: &Manifest, statuses: impl IntoIterator<Item = Status>) -> Self {
+        let (streams, inputs) =
+            (vec![None; manifest.streams.len()], vec![None; manifest.inputs.len()]);
+        let mut saved = Self { streams, inputs, recorders: Vec::new() };
+        for mut status in statuses {
+            for progress in status.columns.drain(..).filter(|progress| progress.next.is_some()) {
+                let known = match progress.column {
+                    Column::Input(input) => &mut saved.inputs[input as usize],
+                    Column::Output(output) => &mut saved.streams[output as usize],
+                };
+                let reach = |progress: Progress| (progress.next, progress.stop.is_some());
+                if known.map(reach) < Some(reach(progress)) {
+                    *known = Some(progress);
+                }
+            }
+            saved.recorders.push(status);
+        }
+        saved
+    }
+
+    pub async fn ask(client: &Client, manifest: &Manifest) -> Self {
+        let zones = join_all(manifest.zones.iter().map(|seats| ask_zone(client, seats))).await;
+        Self::of(manifest, zones.into_iter().flatten())
+    }
+
+    /// From the disks of a local run that has stopped, as far as they can be read in time.
+    pub fn read(cluster: &Cluster) -> Self {
+        let (sender, statuses) = std::sync::mpsc::channel();
+        let deadline = std::time::Instant::now() + LIMIT;
+        for zone in 0..cluster.manifest.zones.len() as u32 {
+            let (sender, cluster) = (sender.clone(), cluster.clone());
+            std::thread::spawn(move || {
+                let disks = recorder::Stopped::open(&cluster.recorder_configs(zone).ok()?).ok()?;
+                let status = disks.status().ok();
+                drop(disks);
+                sender.send(status?).ok()
+            });
+        }
+        drop(sender);
+        let next = || {
+            statuses
+                .recv_timeout(deadline.saturating_duration_since(std::time::Instant::now()))
+                .ok()
+        };
+        Self { recorders: Vec::new(), ..Self::of(&cluster.manifest, std::iter::from_fn(next)) }
+    }
+
+    /// Each recorder that is still starting, by name, with its reason.
+    pub fn starting<'a>(
+        &'a self,
+        manifest: &'a Manifest,
+    ) -> impl Iterator<Item = (&'a str, &'a str)> {
+        self.recorders.iter().filter_map(|status| match &status.phase {
+            Phase::Starting { why } => Some((recorder_name(manifest, status), why.as_str())),
+            Phase::Serving => None,
+        })
+    }
+}
+
+pub fn recorder_name<'a>(manifest: &'a Manifest, status: &Status) -> &'a str {
+    &manifest.zones[status.zone as usize][usize::from(status.seat)].name
+}
+
+async fn ask_zone(client: &Client, seats: &[Service]) -> Vec<Status> {
+    let ask = |seat: &Service| client.get_json::<Status>(seat.endpoint, api::STATUS, LIMIT);
+    let mut asked: FuturesUnordered<_> = seats.iter().map(ask).collect();
+    let (mut statuses, mut patience) = (Vec::new(), LIMIT);
+    while let Ok(Some(answer)) = timeout(patience, asked.next()).await {
+        let Ok(status) = answer else { continue };
+        if status.phase == Phase::Serving
+            && status.columns.iter().all(|column| column.next.is_some())
+        {
+            patience = STRAGGLERS;
+        }
+        statuses.push(status);
+    }
+    statuses
+}
+
+/// Each host's processes, by host number.
+pub async fn hosts(client: &Client, manifest: &Manifest) -> Vec<Result<HostStatus, net::Error>> {
+    let ask = |host| client.get_json(deploy::api::supervisor(host), deploy::api::NODES, LIMIT);
+    join_all((0..manifest.hosts).map(ask)).await
+}
