@@ -9,6 +9,7 @@ pub mod netlist;
 mod options;
 mod placement;
 pub mod predict;
+pub mod report;
 mod ride;
 pub mod stages;
 mod windows;
@@ -17,6 +18,7 @@ pub use bound::SignalCycle;
 pub use check::{PlanError, check};
 pub use options::{Conditions, Options, TICK_HZ, TICK_MS, Windows};
 pub use placement::{MAX_CONTROLLERS, Placement, PlacementError};
+pub use windows::prompt_stages;
 
 use flatten::Graph;
 use machine::program::Program;
@@ -35,6 +37,7 @@ pub struct Plan {
     pub bound_hz: f64,
     /// The worst cycle of each knot of the placed model, worst first.
     pub cycles: Vec<SignalCycle>,
+    pub netlist: Netlist,
     pub stages: StageGraph,
     /// For each controller, the stage whose rows each buffer holds.
     pub contents: Vec<Vec<StageId>>,
@@ -58,7 +61,7 @@ pub fn plan(graph: &Graph, placement: &Placement, options: &Options) -> Result<P
     let labels = contents.iter().map(|buffers| buffers.iter().map(label).collect()).collect();
     let cycle_ratio = bound::ratio(cycles.first());
     let bound_hz = bound::hertz(cycle_ratio, &options.conditions);
-    Ok(Plan { programs, labels, cycle_ratio, bound_hz, cycles, stages, contents, names })
+    Ok(Plan { programs, labels, cycle_ratio, bound_hz, cycles, netlist, stages, contents, names })
 }
 
 /// Names a body after its input, else its first stream, else the block of its last node.

@@ -23,6 +23,7 @@ pub struct Netlist {
 #[derive(Clone, Debug)]
 pub struct Node {
     pub kind: NodeKind,
+    pub signal: SignalId,
     pub block: u32,
     pub controller: u32,
     pub wires: Vec<Wire>,
@@ -82,8 +83,8 @@ impl Netlist {
                 }
                 _ => {
                     outputs.push(nodes.len() as NodeId);
-                    let (kind, block) = (NodeKind::Relay, output.block);
-                    nodes.push(Some(Node { kind, block, controller, wires: vec![wire] }));
+                    let (kind, signal, block) = (NodeKind::Relay, output.signal, output.block);
+                    nodes.push(Some(Node { kind, signal, block, controller, wires: vec![wire] }));
                 }
             }
         }
@@ -136,7 +137,7 @@ impl Placed<'_> {
             _ => (NodeKind::Relay, vec![signal]),
         };
         let wires = reads.iter().map(|&read| self.wire(read, controller)).collect();
-        Node { kind, block: self.graph.signals[signal as usize].block, controller, wires }
+        Node { kind, signal, block: self.graph.signals[signal as usize].block, controller, wires }
     }
 
     /// Follows `signal` back for as long as that skips no controller on its way to `reader`.

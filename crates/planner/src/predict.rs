@@ -27,6 +27,9 @@ pub struct Prediction {
     pub range: (f64, f64),
     /// The mean rate of each region's slowest stage, numbered as in [`StageGraph::regions`].
     pub regions: Vec<f64>,
+    /// For each region, the length of the gap between two ticks that a random moment falls in, at
+    /// the stage where that is longest. It exceeds the period where ticks come in bursts.
+    pub gaps_ms: Vec<f64>,
 }
 
 /// Simulates about `steps` steps of a graph whose windows are set.
@@ -37,14 +40,15 @@ pub fn rates(stages: &StageGraph, options: &Options, steps: usize) -> Prediction
     let draws = (steps / per_tick / ticks).clamp(*DRAWS.start(), *DRAWS.end());
 
     let regions = stages.regions();
+    let zeros = vec![0.0; regions.count];
     let mut prediction =
-        Prediction { hertz: 0.0, range: (f64::MAX, 0.0), regions: vec![0.0; regions.count] };
+        Prediction { hertz: 0.0, range: (f64::MAX, 0.0), regions: zeros.clone(), gaps_ms: zeros };
     for seed in 0..draws as u64 {
-        let mut in_region = vec![f64::MAX; regions.count];
+        let mut in_region = vec![(f64::MAX, 0.0f64); regions.count];
         let mut slowest = None::<f64>;
-        for (firer, hertz) in network.firers.iter().zip(network.run(options, ticks, seed)) {
+        for (firer, (hertz, gap_ms)) in network.firers.iter().zip(network.run(options, ticks, seed)) {
             let region = &mut in_region[regions.of_stage[firer.stage as usize]];
-            *region = region.min(hertz);
+            *region = (region.0.min(hertz), region.1.max(gap_ms));
             if !stages.streams(firer.stage).is_empty() {
                 slowest = Some(slowest.map_or(hertz, |slowest| slowest.min(hertz)));
             }
@@ -52,8 +56,9 @@ pub fn rates(stages: &StageGraph, options: &Options, steps: usize) -> Prediction
         let slowest = slowest.unwrap_or(crate::TICK_HZ);
         prediction.hertz += slowest / draws as f64;
         prediction.range = (prediction.range.0.min(slowest), prediction.range.1.max(slowest));
-        for (mean, hertz) in prediction.regions.iter_mut().zip(in_region) {
-            *mean += hertz / draws as f64;
+        for (region, (hertz, gap_ms)) in in_region.into_iter().enumerate() {
+            prediction.regions[region] += hertz / draws as f64;
+            prediction.gaps_ms[region] += gap_ms / draws as f64;
         }
     }
     prediction
@@ -135,9 +140,9 @@ impl Network {
         Self { firers, waits, slots: slots as usize, controllers: stages.controllers }
     }
 
-    /// Each firer's rate. It compares the mean times of two long runs of ticks, which evens out
-    /// the bursts of a ring whose delays have bunched up.
-    fn run(&self, options: &Options, ticks: usize, seed: u64) -> Vec<f64> {
+    /// Each firer's rate and gap. The rate compares the mean times of two long runs of ticks,
+    /// which evens out the bursts of a ring whose delays have bunched up.
+    fn run(&self, options: &Options, ticks: usize, seed: u64) -> Vec<(f64, f64)> {
         let conditions = &options.conditions;
         let clock = |controller| Clock::new(conditions, seed << 32 | u64::from(controller));
         let mut clocks: Vec<Clock> = (0..self.controllers).map(clock).collect();
@@ -145,34 +150,48 @@ impl Network {
         let banked = f64::from(options.bank.saturating_sub(1)) * per_tick;
         // For each firing, its trigger's number and the time when other controllers can see it.
         let mut history = [vec![0.0; self.slots], vec![0.0; self.slots]];
-        let mut earned_at = vec![0.0; self.firers.len()];
-        let mut elapsed = vec![0.0; self.firers.len()];
+        let mut tallies = vec![Tally::default(); self.firers.len()];
         let (warm_up, half) = (ticks as u32 / 5, ticks as u32 * 2 / 5);
         for tick in 0..warm_up + 2 * half {
             let sign = tick.checked_sub(warm_up).map_or(0.0, |t| if t < half { -1.0 } else { 1.0 });
             let mut waits = self.waits.as_slice();
-            for ((firer, earned_at), elapsed) in
-                self.firers.iter().zip(&mut earned_at).zip(&mut elapsed)
-            {
+            for (firer, tally) in self.firers.iter().zip(&mut tallies) {
                 let [trigger, time] = [0, 1].map(|side| {
                     let own = waits.split_off(..firer.waits[side]).expect("counted with the waits");
-                    let at =
-                        |wait: &Wait| history[side][wait.ring.slot(tick.wrapping_sub(wait.back))];
-                    own.iter().map(at).fold(0.0, later)
+                    let slot = |wait: &Wait| wait.ring.slot(tick.wrapping_sub(wait.back));
+                    own.iter().map(|wait| history[side][slot(wait)]).fold(0.0, later)
                 });
                 let clock = &mut clocks[firer.controller as usize];
-                let mut fired = clock.first_after(later(trigger, *earned_at), time);
-                *earned_at = later(*earned_at, fired.number - banked) + per_tick;
+                let mut fired = clock.first_after(later(trigger, tally.earned_at), time);
+                tally.earned_at = later(tally.earned_at, fired.number - banked) + per_tick;
                 if firer.is_sensor {
                     fired = clock.first_after(fired.number + 1.0, fired.committed);
                 }
                 let slot = firer.ring.slot(tick);
                 (history[0][slot], history[1][slot]) = (fired.number, fired.seen);
-                *elapsed += sign * fired.time;
+                let gap = sign * (fired.time - std::mem::replace(&mut tally.last_ms, fired.time));
+                tally.squared_gaps += gap * gap;
+                tally.elapsed += sign * fired.time;
             }
         }
-        elapsed.iter().map(|elapsed| 1e3 * f64::from(half).powi(2) / elapsed).collect()
+        let half = f64::from(half);
+        let measure = |tally: &Tally| {
+            let period_ms = tally.elapsed / (half * half);
+            (1e3 / period_ms, tally.squared_gaps / (2.0 * half * period_ms))
+        };
+        tallies.iter().map(measure).collect()
     }
+}
+
+/// One stage's pace, and what is measured of it.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    /// The trigger that earns its next tick.
+    earned_at: f64,
+    last_ms: f64,
+    squared_gaps: f64,
+    /// The sum of its times in the second half, less that in the first.
+    elapsed: f64,
 }
 
 /// `f64::max` without its care for NaN.

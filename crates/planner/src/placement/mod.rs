@@ -1,5 +1,9 @@
 //! Which controller runs each block.
 
+mod cut;
+mod line;
+mod search;
+
 use flatten::placement::PlacementErrors;
 use flatten::{Graph, SignalId};
 use serde::{Deserialize, Serialize};
@@ -36,13 +40,10 @@ impl Placement {
         self.of_block[graph.signals[signal as usize].block as usize]
     }
 
-    /// Spreads the model over `count` controllers, named `c000`, `c001` and so on.
+    /// Spreads the model evenly over `count` controllers, keeping its cycles together.
     pub fn automatic(graph: &Graph, count: u32) -> Result<Self, PlacementError> {
         check_count(count as usize)?;
-        let blocks = graph.blocks.len() as u64;
-        let of_block =
-            (0..blocks).map(|block| (block * u64::from(count) / blocks) as u32).collect();
-        Ok(Self::numbered(count, of_block))
+        Ok(Self::numbered(count, search::place(graph, count)))
     }
 
     /// A placement on `count` controllers, named `c000`, `c001` and so on.

@@ -19,24 +19,29 @@ pub fn prompt_stages(stages: &StageGraph) -> Vec<bool> {
     stages.ids().map(|id| is_local[id as usize] && !stages.streams(id).is_empty()).collect()
 }
 
-pub fn add(stages: &mut StageGraph, prompt: &[bool]) {
-    // The sensors with a same-tick path to each stage, or one more than the most.
-    let mut sensors: Vec<Vec<StageId>> = vec![Vec::new(); stages.stages.len()];
+/// The sensors with a same-tick path to each stage, unless they are too many to leash.
+pub fn sensors_behind(stages: &StageGraph) -> Vec<Option<Vec<StageId>>> {
+    let mut sensors: Vec<Option<Vec<StageId>>> = vec![None; stages.stages.len()];
     for to in stages.same_tick_order() {
-        let mut found = Vec::from_iter(stages.is_sensor(to).then_some(to));
-        found.extend(undelayed(stages, to).flat_map(|from| &sensors[from as usize]));
-        found.sort_unstable();
-        found.dedup();
-        found.truncate(MAX_LEASHES + 1);
-        if prompt[to as usize] && found.len() <= MAX_LEASHES {
-            let inputs = &mut stages.stages[to as usize].inputs;
-            for &sensor in &found {
-                if sensor != to && inputs.iter().all(|channel| channel.from != sensor) {
-                    inputs.push(Channel::new(sensor, Role::Leash, 0));
-                }
+        let own = Vec::from_iter(stages.is_sensor(to).then_some(to));
+        sensors[to as usize] = undelayed(stages, to).try_fold(own, |mut found, from| {
+            found.extend(sensors[from as usize].as_ref()?);
+            found.sort_unstable();
+            found.dedup();
+            (found.len() <= MAX_LEASHES).then_some(found)
+        });
+    }
+    sensors
+}
+
+pub fn add(stages: &mut StageGraph, prompt: &[bool]) {
+    for (sensors, to) in sensors_behind(stages).iter().zip(0..).filter(|at| prompt[at.1 as usize]) {
+        let inputs = &mut stages.stages[to as usize].inputs;
+        for &sensor in sensors.iter().flatten() {
+            if sensor != to && inputs.iter().all(|channel| channel.from != sensor) {
+                inputs.push(Channel::new(sensor, Role::Leash, 0));
             }
         }
-        sensors[to as usize] = found;
     }
 }
 

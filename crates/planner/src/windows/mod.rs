@@ -10,7 +10,7 @@ mod offsets;
 use crate::cycles::critical_cycles;
 use crate::stages::{Role, StageGraph, StageId};
 use crate::{Conditions, Options, TICK_MS, Windows};
-pub use leashes::prompt_stages;
+pub use leashes::{prompt_stages, sensors_behind};
 use offsets::Constraint;
 
 const TICK_US: i64 = (TICK_MS * 1000.0) as i64;

@@ -1,0 +1,153 @@
+//! What an engineer reads before deployment. `Report` is the JSON form, and displays as text.
+
+mod costs;
+mod dot;
+mod outage;
+mod regions;
+mod text;
+
+pub use costs::Costs;
+pub use dot::Drawing;
+pub use outage::{Outage, Stall};
+pub use regions::{Cycle, Reaction, Region, Step};
+
+use crate::stages::{Role, StageId};
+use crate::{Options, Placement, Plan, TICK_HZ, predict};
+use flatten::Graph;
+use serde::Serialize;
+
+/// The share of the bound that every stream is promised.
+pub const PROMISED_SHARE: f64 = 0.8;
+
+/// A plan, with all that it was made from.
+#[derive(Clone, Copy)]
+pub struct Subject<'a> {
+    pub graph: &'a Graph,
+    pub placement: &'a Placement,
+    pub options: &'a Options,
+    pub plan: &'a Plan,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report<'a> {
+    pub controllers: usize,
+    /// Equations of the main node.
+    pub blocks: usize,
+    pub inputs: usize,
+    pub streams: usize,
+    /// Of the placed model, before shadows.
+    pub cycle_ratio: f64,
+    pub bound_hz: f64,
+    /// Of the slowest stream.
+    pub predicted_hz: f64,
+    /// The lowest and highest over draws of the clocks.
+    pub predicted_range_hz: (f64, f64),
+    pub keeps_promise: bool,
+    /// How many times longer than designed the model's slowest timers run.
+    pub timer_stretch: f64,
+    pub critical_cycle: Option<Cycle<'a>>,
+    /// The slowest, from a sensor to a stream with no same-tick path from another controller.
+    pub local_reaction: Option<Reaction<'a>>,
+    /// The slowest over all same-tick paths from a sensor to a stream.
+    pub longest_reaction: Option<Reaction<'a>>,
+    /// What each of a zone's three recorders would write, summed over zones, before compression.
+    pub disk_bytes_per_day: u64,
+    pub options: Options,
+    /// Slowest first.
+    pub regions: Vec<Region<'a>>,
+    pub shadows: Vec<Shadow<'a>>,
+    pub per_controller: Vec<Costs<'a>>,
+    pub windows: Vec<Window<'a>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub down: Option<Outage<'a>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct StageName<'a> {
+    pub stage: &'a str,
+    pub controller: &'a str,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Window<'a> {
+    pub from: StageName<'a>,
+    pub to: StageName<'a>,
+    pub role: Role,
+    pub delay: u32,
+    pub window: u32,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Shadow<'a> {
+    pub stage: &'a str,
+    pub home: &'a str,
+    pub controller: &'a str,
+    /// The most ticks that it runs ahead of its home.
+    pub tether_ticks: u32,
+}
+
+impl<'a> Subject<'a> {
+    /// `down` asks what stalls while that controller is down.
+    pub fn report(self, down: Option<u32>) -> Report<'a> {
+        let Self { graph, placement, options, plan } = self;
+        let prediction = predict::rates(&plan.stages, options, predict::THOROUGH);
+        let membership = plan.stages.regions();
+        let regions = regions::describe(self, &membership, &prediction);
+        let rate_of = |stage: StageId| prediction.regions[membership.of_stage[stage as usize]];
+        let per_controller = costs::of_controllers(self, rate_of);
+        let log_bytes: f64 = per_controller.iter().map(|it| it.log_bytes_per_second as f64).sum();
+        let slowest = |pick: fn(&Region<'a>) -> Option<Reaction<'a>>| {
+            regions.iter().filter_map(pick).max_by(Reaction::compare)
+        };
+        let windows = plan.stages.channels().map(|(channel, to)| Window {
+            from: self.name(channel.from),
+            to: self.name(to),
+            role: channel.role,
+            delay: channel.delay,
+            window: channel.window,
+        });
+        let windows: Vec<Window> = windows.collect();
+        let shadows = windows.iter().filter(|it| it.role == Role::Tether).map(|tether| Shadow {
+            stage: tether.from.stage,
+            home: tether.from.controller,
+            controller: tether.to.controller,
+            tether_ticks: tether.delay,
+        });
+        Report {
+            controllers: placement.controllers.len(),
+            blocks: graph.blocks.iter().filter(|block| !block.is_input).count(),
+            inputs: graph.inputs.len(),
+            streams: graph.outputs.len(),
+            cycle_ratio: plan.cycle_ratio,
+            bound_hz: plan.bound_hz,
+            predicted_hz: prediction.hertz,
+            predicted_range_hz: prediction.range,
+            keeps_promise: prediction.hertz >= PROMISED_SHARE * plan.bound_hz,
+            timer_stretch: (TICK_HZ / prediction.hertz).max(1.0),
+            critical_cycle: plan.cycles.first().map(|cycle| Cycle::new(self, cycle)),
+            local_reaction: slowest(|region| region.local_reaction),
+            longest_reaction: slowest(|region| region.longest_reaction),
+            disk_bytes_per_day: (log_bytes * 86_400.0) as u64,
+            options: *options,
+            shadows: shadows.collect(),
+            down: down.map(|controller| outage::of(self, controller)),
+            regions,
+            per_controller,
+            windows,
+        }
+    }
+
+    fn name(self, id: StageId) -> StageName<'a> {
+        let stage = self.plan.stages.stage(id);
+        let controller = self.controller(stage.controller);
+        StageName { stage: &self.plan.names[stage.home as usize], controller }
+    }
+
+    fn controller(self, controller: u32) -> &'a str {
+        &self.placement.controllers[controller as usize]
+    }
+
+    fn stream(self, output: u32) -> &'a str {
+        &self.graph.outputs[output as usize].column.name
+    }
+}

@@ -1,0 +1,58 @@
+//! What stalls while one controller is down.
+//!
+//! A stage can run as many ticks past the stopped ones as there are tokens on the shortest path
+//! from them: delays going downstream, and windows going back.
+
+use super::Subject;
+use petgraph::algo::dijkstra;
+use petgraph::graph::{DiGraph, NodeIndex};
+use serde::Serialize;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Outage<'a> {
+    pub controller: &'a str,
+    /// Streams that need its values, soonest first.
+    pub downstream: Vec<Stall<'a>>,
+    /// Streams that need nothing of it, and stop when the buffers towards it are full.
+    pub held_back: Vec<Stall<'a>>,
+    pub unaffected: Vec<&'a str>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Stall<'a> {
+    /// The most ticks that it saves past the tick at which the controller stopped.
+    pub after_ticks: u64,
+    pub stream: &'a str,
+}
+
+pub(super) fn of(subject: Subject<'_>, controller: u32) -> Outage<'_> {
+    let stages = &subject.plan.stages;
+    let outage = stages.stages.len() as u32;
+    let stopped = stages.ids().filter(|&id| stages.stage(id).controller == controller);
+    let mut arcs = DiGraph::<(), u64>::from_edges(stopped.map(|id| (outage, id, 0)));
+    arcs.extend_with_edges([(outage, outage, 0)]);
+    arcs.extend_with_edges(stages.channels().map(|(it, to)| (it.from, to, u64::from(it.delay))));
+    let starved = dijkstra(&arcs, outage.into(), None, |arc| *arc.weight());
+    let room = stages.channels().map(|(it, to)| (to, it.from, u64::from(it.window - it.delay)));
+    arcs.extend_with_edges(room);
+    let blocked = dijkstra(&arcs, outage.into(), None, |arc| *arc.weight());
+
+    let [mut downstream, mut held_back] = [Vec::new(), Vec::new()];
+    let mut unaffected = Vec::new();
+    for id in stages.ids() {
+        for stream in stages.streams(id).iter().map(|&output| subject.stream(output)) {
+            let id = NodeIndex::from(id);
+            let full = blocked.get(&id).map(|ticks| ticks + u64::from(subject.options.ride));
+            match (starved.get(&id), full) {
+                (Some(&ticks), Some(full)) => {
+                    downstream.push(Stall { after_ticks: ticks.min(full), stream });
+                }
+                (None, Some(after_ticks)) => held_back.push(Stall { after_ticks, stream }),
+                (_, None) => unaffected.push(stream),
+            }
+        }
+    }
+    downstream.sort_unstable();
+    held_back.sort_unstable();
+    Outage { controller: subject.controller(controller), downstream, held_back, unaffected }
+}

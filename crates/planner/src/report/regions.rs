@@ -1,0 +1,148 @@
+//! Each region's bound, rate, critical cycle and reaction times.
+
+use super::Subject;
+use crate::predict::Prediction;
+use crate::stages::{Channel, Regions, StageGraph, StageId};
+use crate::windows::{prompt_stages, sensors_behind};
+use crate::{Conditions, SignalCycle, bound};
+use flatten::Def;
+use serde::Serialize;
+use std::collections::BTreeSet;
+
+/// From an output's arrival at the recorders until it is saved, nearly always.
+const SAVING_MS: f64 = 7.0;
+
+/// Streams that share no signal, directly or through others, with any stream outside.
+#[derive(Clone, Debug, Serialize)]
+pub struct Region<'a> {
+    pub first_stream: &'a str,
+    pub streams: usize,
+    pub controllers: usize,
+    pub cycle_ratio: f64,
+    pub bound_hz: f64,
+    pub predicted_hz: f64,
+    pub critical_cycle: Option<Cycle<'a>>,
+    pub local_reaction: Option<Reaction<'a>>,
+    pub longest_reaction: Option<Reaction<'a>>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Cycle<'a> {
+    pub hops: u64,
+    pub delays: u64,
+    /// The main node's variables on it, in the order in which values flow.
+    pub steps: Vec<Step<'a>>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Step<'a> {
+    pub signal: &'a str,
+    pub controller: &'a str,
+    /// The `pre`s between the step before and this signal.
+    pub delays: u32,
+}
+
+/// From a sensor's change to the saved value that shows it, once every window on the way is full.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Reaction<'a> {
+    pub stream: &'a str,
+    pub ms: f64,
+}
+
+impl Reaction<'_> {
+    pub(super) fn compare(&self, other: &Self) -> std::cmp::Ordering {
+        self.ms.total_cmp(&other.ms)
+    }
+}
+
+impl<'a> Cycle<'a> {
+    pub(super) fn new(subject: Subject<'a>, cycle: &SignalCycle) -> Self {
+        let Subject { graph, placement, .. } = subject;
+        let (mut steps, mut delays) = (Vec::new(), 0);
+        for &id in &cycle.signals {
+            delays += u32::from(matches!(graph.signals[id as usize].def, Def::Pre { .. }));
+            if let Some(signal) = graph.names.get(&id) {
+                let controller = subject.controller(placement.of_signal(graph, id));
+                steps.push(Step { signal, controller, delays: std::mem::take(&mut delays) });
+            }
+        }
+        if let Some(first) = steps.first_mut() {
+            first.delays += delays;
+        }
+        let after_a_delay = steps.iter().position(|step| step.delays > 0);
+        steps.rotate_left(after_a_delay.unwrap_or(0));
+        Self { hops: cycle.hops, delays: cycle.delays, steps }
+    }
+}
+
+/// The regions that have streams, slowest first.
+pub(super) fn describe<'a>(
+    subject: Subject<'a>,
+    membership: &Regions,
+    prediction: &Prediction,
+) -> Vec<Region<'a>> {
+    let Subject { graph, plan, options, .. } = subject;
+    let stages = &plan.stages;
+    let mut members = vec![Vec::new(); membership.count];
+    stages.ids().for_each(|id| members[membership.of_stage[id as usize]].push(id));
+
+    let mut region_of_signal = vec![None; graph.signals.len()];
+    for (node, &body) in plan.netlist.nodes.iter().zip(&stages.body_of_node) {
+        region_of_signal[node.signal as usize] = Some(membership.of_stage[body as usize]);
+    }
+    let mut worst = vec![None; membership.count];
+    for cycle in &plan.cycles {
+        if let Some(region) = cycle.signals.iter().find_map(|&id| region_of_signal[id as usize]) {
+            worst[region].get_or_insert(cycle);
+        }
+    }
+
+    let prompt = prompt_stages(stages);
+    let leads = sensor_leads(stages);
+    let Conditions { jitter_ms, medium_ms, network_ms, .. } = options.conditions;
+    let fixed_ms = 2.0 * jitter_ms + medium_ms + network_ms + SAVING_MS;
+    let describe = |(region, members): (usize, &Vec<StageId>)| {
+        let streams = members.iter().flat_map(|&id| stages.streams(id));
+        let controllers: BTreeSet<u32> =
+            members.iter().map(|&id| stages.stage(id).controller).collect();
+        let predicted_hz = prediction.regions[region];
+        let reaction = |&id: &StageId| {
+            let lead_ms = f64::from(leads[id as usize]?) * 1e3 / predicted_hz;
+            let ms = prediction.gaps_ms[region] + lead_ms + fixed_ms;
+            Some(Reaction { stream: subject.stream(*stages.streams(id).first()?), ms })
+        };
+        let local = members.iter().filter(|&&id| prompt[id as usize]);
+        let cycle_ratio = bound::ratio(worst[region]);
+        Some(Region {
+            first_stream: subject.stream(*streams.clone().min()?),
+            streams: streams.count(),
+            controllers: controllers.len(),
+            cycle_ratio,
+            bound_hz: bound::hertz(cycle_ratio, &options.conditions),
+            predicted_hz,
+            critical_cycle: worst[region].map(|cycle| Cycle::new(subject, cycle)),
+            local_reaction: local.filter_map(reaction).max_by(Reaction::compare),
+            longest_reaction: members.iter().filter_map(reaction).max_by(Reaction::compare),
+        })
+    };
+    let mut regions: Vec<Region> = members.iter().enumerate().filter_map(describe).collect();
+    regions.sort_by(|a, b| a.predicted_hz.total_cmp(&b.predicted_hz));
+    regions
+}
+
+/// The most rows by which a sensor with a same-tick path to each stage can be ahead of it.
+fn sensor_leads(stages: &StageGraph) -> Vec<Option<u32>> {
+    let sensors = sensors_behind(stages);
+    let mut leads = vec![None; stages.stages.len()];
+    for to in stages.same_tick_order() {
+        let undelayed = stages.stage(to).inputs.iter().filter(|channel| channel.delay == 0);
+        let through = |channel: &Channel| Some(leads[channel.from as usize]? + channel.window);
+        let direct = undelayed.clone().filter(|channel| stages.is_sensor(channel.from));
+        leads[to as usize] = match &sensors[to as usize] {
+            _ if stages.is_sensor(to) => Some(0),
+            Some(all) if all.len() == direct.clone().count() => direct.filter_map(through).max(),
+            _ => undelayed.filter_map(through).max(),
+        };
+    }
+    leads
+}

@@ -1,0 +1,193 @@
+//! The report as text. Long lists are cut short, as the JSON form has them whole.
+
+use super::{Costs, Cycle, Outage, PROMISED_SHARE, Reaction, Report, Stall};
+use crate::stages::Role;
+use bytesize::ByteSize;
+use std::collections::BTreeMap;
+use std::fmt::{Display, Formatter, Result};
+
+const MAX_ROWS: usize = 12;
+/// Timers that run less than this much longer are within the clocks' own error, or close to it.
+const NOTABLE_STRETCH: f64 = 1.005;
+
+impl Display for Report<'_> {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        let stages: u64 = self.per_controller.iter().map(|costs| costs.stages).sum();
+        writeln!(
+            out,
+            "{} on {}: {}, {}, {}",
+            count(self.blocks, "block"),
+            count(self.controllers, "controller"),
+            count(self.inputs, "input"),
+            count(self.streams, "stream"),
+            count(stages as usize, "stage"),
+        )?;
+        self.rate(out)?;
+        if let Some(cycle) = &self.critical_cycle {
+            cycle.fmt(out)?;
+        }
+        self.regions(out)?;
+        self.windows(out)?;
+        self.shadows(out)?;
+        self.costs(out)?;
+        self.down.iter().try_for_each(|outage| outage.fmt(out))
+    }
+}
+
+impl Report<'_> {
+    fn rate(&self, out: &mut Formatter) -> Result {
+        let (conditions, (least, most)) = (self.options.conditions, self.predicted_range_hz);
+        writeln!(
+            out,
+            "\nWith drift of {} ppm, jitter of {} ms, a {} ms medium and {} a tick",
+            conditions.drift_ppm,
+            conditions.jitter_ms,
+            conditions.medium_ms,
+            count(conditions.triggers_per_tick as usize, "trigger"),
+        )?;
+        writeln!(out, "  bound      {:.2} Hz (cycle ratio {:.4})", self.bound_hz, self.cycle_ratio)?;
+        let share = 100.0 * self.predicted_hz / self.bound_hz;
+        write!(out, "  predicted  {:.2} Hz, {share:.0}% of the bound", self.predicted_hz)?;
+        if most > 1.02 * least {
+            write!(out, " ({least:.1} to {most:.1} Hz, by the clocks' phases)")?;
+        }
+        writeln!(out)?;
+        if self.timer_stretch >= NOTABLE_STRETCH {
+            let stretch = self.timer_stretch;
+            writeln!(out, "  timers     run {stretch:.2} times as long: 10 s takes {:.1} s", 10.0 * stretch)?;
+        }
+        if let Some(Reaction { stream, ms }) = self.local_reaction {
+            writeln!(out, "  reaction   {ms:.0} ms within one controller (slowest: {stream})")?;
+        }
+        if let Some(Reaction { stream, ms }) = self.longest_reaction
+            && self.local_reaction.is_none_or(|local| ms > local.ms)
+        {
+            writeln!(out, "  reaction   up to {ms:.0} ms on the longest same-tick path (to {stream})")?;
+        }
+        if self.keeps_promise { Ok(()) } else { self.remedies(out) }
+    }
+
+    fn remedies(&self, out: &mut Formatter) -> Result {
+        let promised = 100.0 * PROMISED_SHARE;
+        writeln!(out, "\nWARNING: the predicted rate is under {promised:.0}% of the bound.")?;
+        if self.critical_cycle.is_some() {
+            writeln!(out, "  Every tick waits for the unluckiest hop of cycles like the one below.")?;
+        }
+        if let Some(busiest) = self.per_controller.iter().max_by_key(|costs| costs.neighbours) {
+            let neighbours = count(busiest.neighbours as usize, "neighbour");
+            writeln!(out, "  The busiest controller is {}, with {neighbours}.", busiest.name)?;
+        }
+        writeln!(out, "  Remedies:")?;
+        writeln!(out, "  - put more of the cycle on one controller, or add a `pre` to it")?;
+        writeln!(out, "  - use a faster medium, or timers with less jitter or drift")?;
+        let more = 2 * self.options.conditions.triggers_per_tick;
+        writeln!(out, "  - use --triggers-per-tick {more}, if the controllers can wake that often")?;
+        if self.options.shadows { Ok(()) } else { writeln!(out, "  - allow shadows") }
+    }
+
+    fn regions(&self, out: &mut Formatter) -> Result {
+        if self.regions.len() < 2 {
+            return Ok(());
+        }
+        writeln!(out, "\n{}, each with a rate of its own", count(self.regions.len(), "region"))?;
+        writeln!(out, "  controllers  streams  bound Hz  predicted Hz  first stream")?;
+        list(out, &self.regions, |it| {
+            format!(
+                "{:>11}  {:>7}  {:>8.2}  {:>12.2}  {}",
+                it.controllers, it.streams, it.bound_hz, it.predicted_hz, it.first_stream
+            )
+        })
+    }
+
+    fn windows(&self, out: &mut Formatter) -> Result {
+        let Some(widest) = self.windows.iter().max_by_key(|it| it.window) else { return Ok(()) };
+        let mut by_size: BTreeMap<u32, usize> = BTreeMap::new();
+        for it in &self.windows {
+            *by_size.entry(it.window.next_power_of_two()).or_default() += 1;
+        }
+        let leashes = self.windows.iter().filter(|it| it.role == Role::Leash).count();
+        let reads = count(self.windows.len(), "read");
+        writeln!(out, "\nWindows of {reads} ({leashes} only keep a sensor close to an output)")?;
+        let sizes = by_size.iter().map(|(rows, reads)| format!("{reads} up to {rows}"));
+        writeln!(out, "  rows       {}", sizes.collect::<Vec<_>>().join(", "))?;
+        let (from, to) = (widest.from, widest.to);
+        writeln!(
+            out,
+            "  widest     {}, from {} on {} to {} on {}",
+            widest.window, from.stage, from.controller, to.stage, to.controller
+        )
+    }
+
+    fn shadows(&self, out: &mut Formatter) -> Result {
+        let Some(tether) = self.shadows.iter().map(|it| it.tether_ticks as usize).max() else {
+            return Ok(());
+        };
+        let (shadows, tether) = (count(self.shadows.len(), "shadow"), count(tether, "tick"));
+        writeln!(out, "\n{shadows}, each at most {tether} ahead of its home")?;
+        list(out, &self.shadows, |it| {
+            format!("{} of {} on {}, tether {}", it.stage, it.home, it.controller, it.tether_ticks)
+        })
+    }
+
+    fn costs(&self, out: &mut Formatter) -> Result {
+        writeln!(out, "\n{:<26}{:>12}{:>12}", "For each controller", "median", "most")?;
+        let mut row = |title: &str, pick: fn(&Costs) -> u64, show: fn(u64) -> String| {
+            let mut sorted: Vec<(u64, &str)> =
+                self.per_controller.iter().map(|costs| (pick(costs), costs.name)).collect();
+            sorted.sort_unstable();
+            let (median, (most, name)) = (sorted[sorted.len() / 2].0, sorted[sorted.len() - 1]);
+            writeln!(out, "  {title:<24}{:>12}{:>12}  {name}", show(median), show(most))
+        };
+        let (plain, bytes) = (|n: u64| n.to_string(), |n| ByteSize(n).to_string());
+        row("stages", |it| it.stages, plain)?;
+        row("operations a tick", |it| it.operations_per_tick, plain)?;
+        row("neighbours", |it| it.neighbours, plain)?;
+        row("buffers and code", |it| it.memory_bytes, bytes)?;
+        row("to neighbours, a second", |it| it.link_bytes_per_second, bytes)?;
+        row("to its log, a second", |it| it.log_bytes_per_second, bytes)?;
+        let disk = ByteSize(self.disk_bytes_per_day);
+        writeln!(out, "\nDisk: about {disk} a day before compression, for each of three copies")
+    }
+}
+
+impl Display for Cycle<'_> {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        let (hops, delays) = (count(self.hops as usize, "hop"), count(self.delays as usize, "delay"));
+        writeln!(out, "\nCritical cycle: {hops} for {delays}")?;
+        let visits: Vec<_> = self.steps.chunk_by(|a, b| a.controller == b.controller).collect();
+        list(out, &visits, |steps| {
+            let signals = steps.iter().map(|step| match step.delays {
+                0 => step.signal.to_owned(),
+                1 => format!("[pre] {}", step.signal),
+                delays => format!("[{delays} pre] {}", step.signal),
+            });
+            format!("{:<9}  {}", steps[0].controller, signals.collect::<Vec<_>>().join(" -> "))
+        })
+    }
+}
+
+impl Display for Outage<'_> {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        writeln!(out, "\nWhile {} is down", self.controller)?;
+        let groups = [("stalled for want of its values", &self.downstream), ("held back once buffers fill", &self.held_back)];
+        for (how, stalls) in groups {
+            writeln!(out, "  {how}: {}", count(stalls.len(), "stream"))?;
+            list(out, stalls, |&Stall { after_ticks, stream }| {
+                format!("  {stream}, within {}", count(after_ticks as usize, "tick"))
+            })?;
+        }
+        writeln!(out, "  unaffected: {}", count(self.unaffected.len(), "stream"))
+    }
+}
+
+fn list<T>(out: &mut Formatter, items: &[T], row: impl Fn(&T) -> String) -> Result {
+    items.iter().take(MAX_ROWS).try_for_each(|item| writeln!(out, "  {}", row(item)))?;
+    match items.len().saturating_sub(MAX_ROWS) {
+        0 => Ok(()),
+        more => writeln!(out, "  ... and {more} more, which --json lists"),
+    }
+}
+
+fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
