@@ -18,7 +18,6 @@ pub use bound::SignalCycle;
 pub use check::{PlanError, check};
 pub use options::{Conditions, Options, TICK_HZ, TICK_MS, Windows};
 pub use placement::{MAX_CONTROLLERS, Placement, PlacementError};
-pub use windows::prompt_stages;
 
 use flatten::Graph;
 use machine::program::Program;

@@ -46,7 +46,8 @@ pub fn rates(stages: &StageGraph, options: &Options, steps: usize) -> Prediction
     for seed in 0..draws as u64 {
         let mut in_region = vec![(f64::MAX, 0.0f64); regions.count];
         let mut slowest = None::<f64>;
-        for (firer, (hertz, gap_ms)) in network.firers.iter().zip(network.run(options, ticks, seed)) {
+        for (firer, (hertz, gap_ms)) in network.firers.iter().zip(network.run(options, ticks, seed))
+        {
             let region = &mut in_region[regions.of_stage[firer.stage as usize]];
             *region = (region.0.min(hertz), region.1.max(gap_ms));
             if !stages.streams(firer.stage).is_empty() {

@@ -1,10 +1,13 @@
 //! `lockstep plan`, and the way from the shared arguments to a plan.
 
 use crate::arguments::{ModelArgs, PlacementArgs, TimingArgs};
-use crate::exit::BadInput;
+use crate::exit::{BadInput, refuse};
 use anyhow::{Context, Result};
 use flatten::Graph;
+use planner::report::{Drawing, Subject};
 use planner::{Conditions, Options, Placement, Plan};
+use std::io::{self, BufWriter, Write};
+use trace::Hint;
 
 /// Plan a model, and report its rate, its critical cycle and its costs.
 #[derive(clap::Args)]
@@ -15,6 +18,15 @@ pub struct Args {
     placement: PlacementArgs,
     #[command(flatten)]
     timing: TimingArgs,
+    /// Also list the streams that stall while this controller is down.
+    #[arg(long, value_name = "CONTROLLER")]
+    down: Option<String>,
+    /// Print the whole report as JSON.
+    #[arg(long)]
+    json: bool,
+    /// Print the graph of stages for Graphviz, instead of the report.
+    #[arg(long, conflicts_with_all = ["json", "down"])]
+    dot: bool,
 }
 
 pub struct Planned {
@@ -53,7 +65,26 @@ pub fn options(timing: &TimingArgs) -> Options {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Planned { plan, .. } = load(&args.model, &args.placement, &args.timing)?;
-    println!("cycle ratio {:.4}, bound {:.2} Hz", plan.cycle_ratio, plan.bound_hz);
-    Ok(())
+    let Planned { graph, placement, options, plan, .. } =
+        &load(&args.model, &args.placement, &args.timing)?;
+    let down = args.down.map(|name| controller_named(placement, &name)).transpose()?;
+    let subject = Subject { graph, placement, options, plan };
+    let mut out = BufWriter::new(io::stdout().lock());
+    if args.dot {
+        write!(out, "{}", Drawing(subject))?;
+    } else if args.json {
+        serde_json::to_writer(&mut out, &subject.report(down)).map_err(io::Error::from)?;
+        writeln!(out)?;
+    } else {
+        write!(out, "{}", subject.report(down))?;
+    }
+    Ok(out.flush()?)
+}
+
+fn controller_named(placement: &Placement, name: &str) -> Result<u32> {
+    let names = || placement.controllers.iter().map(String::as_str);
+    match names().position(|known| known == name) {
+        Some(controller) => Ok(controller as u32),
+        None => refuse!("the placement has no controller {name:?}{}", Hint::new(name, names())),
+    }
 }

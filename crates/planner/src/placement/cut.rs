@@ -31,7 +31,8 @@ pub fn cut(line: &[usize], loads: &[f64], links: &[Link], count: usize) -> Vec<u
         centre = if piece == count { last } else { even.clamp(centre + 1, last) };
         let reach = if piece == count { 0 } else { (CANDIDATES / 2).max(line.len() / count / 2) };
         let mut places = Vec::from_iter(centre.saturating_sub(reach)..=last.min(centre + reach));
-        let dearness = |&place: &usize| (place != centre, crossing[place].to_bits(), place.abs_diff(centre));
+        let dearness =
+            |&place: &usize| (place != centre, crossing[place].to_bits(), place.abs_diff(centre));
         places.sort_unstable_by_key(dearness);
         places.truncate(CANDIDATES + 1);
 

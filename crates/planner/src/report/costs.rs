@@ -35,7 +35,10 @@ pub struct Costs<'a> {
     pub log_bytes_per_second: u64,
 }
 
-pub(super) fn of_controllers(subject: Subject<'_>, rate_of: impl Fn(StageId) -> f64) -> Vec<Costs<'_>> {
+pub(super) fn of_controllers(
+    subject: Subject<'_>,
+    rate_of: impl Fn(StageId) -> f64,
+) -> Vec<Costs<'_>> {
     let plan = subject.plan;
     let costs = |controller: u32| {
         let program = &plan.programs[controller as usize];
@@ -47,7 +50,8 @@ pub(super) fn of_controllers(subject: Subject<'_>, rate_of: impl Fn(StageId) -> 
             let link = links.entry(neighbour).or_insert((CELL_BYTES, 0.0));
             *link = (link.0 + bytes, link.1.max(hertz));
         };
-        let mut records: Vec<f64> = program.streams.iter().map(|it| hertz(it.buffer as usize)).collect();
+        let mut records: Vec<f64> =
+            program.streams.iter().map(|it| hertz(it.buffer as usize)).collect();
         for (index, buffer) in program.buffers.iter().enumerate() {
             costs.memory_bytes += memory(buffer) as u64;
             for export in &buffer.exports {
@@ -64,7 +68,8 @@ pub(super) fn of_controllers(subject: Subject<'_>, rate_of: impl Fn(StageId) -> 
             }
         }
         costs.neighbours = links.len() as u64;
-        costs.link_bytes_per_second = links.values().map(|link| link.0 * link.1).sum::<f64>() as u64;
+        costs.link_bytes_per_second =
+            links.values().map(|link| link.0 * link.1).sum::<f64>() as u64;
         let entries = records.iter().copied().fold(0.0, f64::max);
         let log_bytes = ENTRY_BYTES * entries + RECORD_BYTES * records.iter().sum::<f64>();
         Costs { log_bytes_per_second: log_bytes as u64, ..costs }

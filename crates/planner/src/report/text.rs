@@ -45,7 +45,11 @@ impl Report<'_> {
             conditions.medium_ms,
             count(conditions.triggers_per_tick as usize, "trigger"),
         )?;
-        writeln!(out, "  bound      {:.2} Hz (cycle ratio {:.4})", self.bound_hz, self.cycle_ratio)?;
+        writeln!(
+            out,
+            "  bound      {:.2} Hz (cycle ratio {:.4})",
+            self.bound_hz, self.cycle_ratio
+        )?;
         let share = 100.0 * self.predicted_hz / self.bound_hz;
         write!(out, "  predicted  {:.2} Hz, {share:.0}% of the bound", self.predicted_hz)?;
         if most > 1.02 * least {
@@ -54,7 +58,11 @@ impl Report<'_> {
         writeln!(out)?;
         if self.timer_stretch >= NOTABLE_STRETCH {
             let stretch = self.timer_stretch;
-            writeln!(out, "  timers     run {stretch:.2} times as long: 10 s takes {:.1} s", 10.0 * stretch)?;
+            writeln!(
+                out,
+                "  timers     run {stretch:.2} times as long: 10 s takes {:.1} s",
+                10.0 * stretch
+            )?;
         }
         if let Some(Reaction { stream, ms }) = self.local_reaction {
             writeln!(out, "  reaction   {ms:.0} ms within one controller (slowest: {stream})")?;
@@ -62,7 +70,10 @@ impl Report<'_> {
         if let Some(Reaction { stream, ms }) = self.longest_reaction
             && self.local_reaction.is_none_or(|local| ms > local.ms)
         {
-            writeln!(out, "  reaction   up to {ms:.0} ms on the longest same-tick path (to {stream})")?;
+            writeln!(
+                out,
+                "  reaction   up to {ms:.0} ms on the longest same-tick path (to {stream})"
+            )?;
         }
         if self.keeps_promise { Ok(()) } else { self.remedies(out) }
     }
@@ -71,7 +82,10 @@ impl Report<'_> {
         let promised = 100.0 * PROMISED_SHARE;
         writeln!(out, "\nWARNING: the predicted rate is under {promised:.0}% of the bound.")?;
         if self.critical_cycle.is_some() {
-            writeln!(out, "  Every tick waits for the unluckiest hop of cycles like the one below.")?;
+            writeln!(
+                out,
+                "  Every tick waits for the unluckiest hop of cycles like the one below."
+            )?;
         }
         if let Some(busiest) = self.per_controller.iter().max_by_key(|costs| costs.neighbours) {
             let neighbours = count(busiest.neighbours as usize, "neighbour");
@@ -81,7 +95,10 @@ impl Report<'_> {
         writeln!(out, "  - put more of the cycle on one controller, or add a `pre` to it")?;
         writeln!(out, "  - use a faster medium, or timers with less jitter or drift")?;
         let more = 2 * self.options.conditions.triggers_per_tick;
-        writeln!(out, "  - use --triggers-per-tick {more}, if the controllers can wake that often")?;
+        writeln!(
+            out,
+            "  - use --triggers-per-tick {more}, if the controllers can wake that often"
+        )?;
         if self.options.shadows { Ok(()) } else { writeln!(out, "  - allow shadows") }
     }
 
@@ -152,7 +169,8 @@ impl Report<'_> {
 
 impl Display for Cycle<'_> {
     fn fmt(&self, out: &mut Formatter) -> Result {
-        let (hops, delays) = (count(self.hops as usize, "hop"), count(self.delays as usize, "delay"));
+        let (hops, delays) =
+            (count(self.hops as usize, "hop"), count(self.delays as usize, "delay"));
         writeln!(out, "\nCritical cycle: {hops} for {delays}")?;
         let visits: Vec<_> = self.steps.chunk_by(|a, b| a.controller == b.controller).collect();
         list(out, &visits, |steps| {
@@ -169,7 +187,10 @@ impl Display for Cycle<'_> {
 impl Display for Outage<'_> {
     fn fmt(&self, out: &mut Formatter) -> Result {
         writeln!(out, "\nWhile {} is down", self.controller)?;
-        let groups = [("stalled for want of its values", &self.downstream), ("held back once buffers fill", &self.held_back)];
+        let groups = [
+            ("stalled for want of its values", &self.downstream),
+            ("held back once buffers fill", &self.held_back),
+        ];
         for (how, stalls) in groups {
             writeln!(out, "  {how}: {}", count(stalls.len(), "stream"))?;
             list(out, stalls, |&Stall { after_ticks, stream }| {
