@@ -52,6 +52,11 @@ pub enum Problem {
          separate thousands; use one decimal mark and no separators"
     )]
     MixedDecimalMarks(String),
+    #[error(
+        "column `{column}`: in a file with semicolons, the point in `{text}` may separate \
+         thousands; drop it if it does, and write `{text}0` if it does not"
+    )]
+    AmbiguousPoint { column: String, text: String },
     #[error("tick {expected} is missing: this row has tick {found}, and ticks count up from 0")]
     MissingTick { expected: u64, found: u64 },
     #[error("tick {found} is repeated: tick {expected} comes next")]

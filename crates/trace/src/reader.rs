@@ -80,10 +80,7 @@ impl<R: Read> InputReader<R> {
         for ((column, position), bits) in self.columns.iter().zip(&mut self.row) {
             let text = self.table.cell(*position)?;
             *bits = if decimal_commas && column.kind == Kind::Real {
-                let mut marks = text.chars().filter(|c| matches!(c, '.' | ','));
-                if marks.any(|mark| *self.decimal_mark.get_or_insert(mark) != mark) {
-                    return Err(Problem::MixedDecimalMarks(column.name.clone()));
-                }
+                check_marks(&column.name, text, &mut self.decimal_mark)?;
                 parse(&column.name, &column.kind, &text.replace(',', "."))?
             } else {
                 parse(&column.name, &column.kind, text)?
@@ -92,6 +89,24 @@ impl<R: Read> InputReader<R> {
         self.ticks += 1;
         Ok(true)
     }
+}
+
+/// Refuses a real in which a point or a comma may separate thousands. `known` is the file's mark.
+fn check_marks(column: &str, text: &str, known: &mut Option<char>) -> Result<(), Problem> {
+    let digits = |part: &str| part.bytes().all(|byte| byte.is_ascii_digit());
+    let may_be_thousands = |(whole, rest): (&str, &str)| {
+        let whole = whole.trim_start_matches(['+', '-', '−']);
+        let leads = (1..=3).contains(&whole.len()) && !whole.starts_with('0');
+        leads && rest.len() == 3 && digits(whole) && digits(rest)
+    };
+    if known.is_none() && text.split_once('.').is_some_and(may_be_thousands) {
+        return Err(Problem::AmbiguousPoint { column: column.into(), text: text.into() });
+    }
+    let mut marks = text.chars().filter(|c| matches!(c, '.' | ','));
+    if marks.any(|mark| *known.get_or_insert(mark) != mark) {
+        return Err(Problem::MixedDecimalMarks(column.into()));
+    }
+    Ok(())
 }
 
 fn parse(column: &str, kind: &Kind, text: &str) -> Result<u64, Problem> {

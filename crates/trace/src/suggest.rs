@@ -34,7 +34,8 @@ impl fmt::Display for Hint {
 /// A user's text, made short and printable enough to quote in a message.
 pub(crate) fn excerpt(text: &str) -> String {
     const LONGEST: usize = 60;
-    let mut chars = text.chars().map(|c| if c.is_control() { ' ' } else { c });
+    let mut chars =
+        text.chars().map(|c| if c.is_control() { char::REPLACEMENT_CHARACTER } else { c });
     let mut shown: String = chars.by_ref().take(LONGEST).collect();
     shown.extend(chars.next().map(|_| '…'));
     shown

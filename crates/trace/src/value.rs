@@ -53,6 +53,10 @@ impl Kind {
         if text.is_empty() {
             return Err(ValueError::Empty);
         }
+        // Spreadsheets in some languages write a typographic minus sign.
+        if let Some(magnitude) = text.strip_prefix('−') {
+            return self.parse(&format!("-{magnitude}"));
+        }
         match self {
             Kind::Bool if text == "0" || text.eq_ignore_ascii_case("false") => Ok(0),
             Kind::Bool if text == "1" || text.eq_ignore_ascii_case("true") => Ok(1),

@@ -46,6 +46,8 @@ fn a_file_as_people_save_it_reads_like_a_clean_one() {
         CLEAN.replace(',', " ,\u{a0}"),
         CLEAN.replace(',', "\t"),
         CLEAN.to_uppercase(),
+        CLEAN.replace('-', "−"),
+        semicolons.replace("-2.0", "-2.000"),
         CLEAN.replace("true", "1").replace("false", "0").replace(",9,", ",+9.0,"),
         CLEAN.replace(",Green", ", \"Green\"").replace("1.5", "\"1.5\""),
         format!("Night test, 5\" gauge\n\n{CLEAN}"),
@@ -80,6 +82,7 @@ fn a_bad_file_is_refused_with_its_line_and_cause() {
         (CLEAN.replace("Green", "\"Green"), "in.csv:2: a quote opens"),
         (CLEAN.replace("speed", "sped"), "no column for `speed` (is `sped` misspelt?)"),
         (CLEAN.replace("aspect", "aspect,on"), "more than one column `on`"),
+        (CLEAN.replace(',', ";").replace("1.5", "1.500"), "the point in `1.500` may separate"),
         (mixed, "in.csv:3: column `speed`: the file has both points and commas"),
     ] {
         let error = read_as(file.as_bytes(), &columns()).unwrap_err();
