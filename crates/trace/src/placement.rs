@@ -4,6 +4,7 @@ use crate::table::{self, Table};
 use crate::{FileError, Problem};
 use std::io::Read;
 use std::path::Path;
+use unicode_normalization::UnicodeNormalization;
 
 const HEADER: [&str; 2] = ["signal", "controller"];
 const MAX_ROWS: usize = 2_000_000;
@@ -36,7 +37,9 @@ fn read_rows(table: &mut Table<impl Read>) -> Result<Vec<PlacementRow>, Problem>
         let (signal, controller) = (table.cell(columns[0])?, table.cell(columns[1])?);
         if !(signal.is_empty() && controller.is_empty()) {
             let line = table.line();
-            rows.push(PlacementRow { line, signal: signal.into(), controller: controller.into() });
+            // An accent may be saved as a character of its own, which looks the same.
+            let controller = controller.nfc().collect();
+            rows.push(PlacementRow { line, signal: signal.into(), controller });
         }
     }
     Ok(rows)

@@ -118,10 +118,10 @@ fn the_writer_gives_a_clean_file_with_empty_cells_for_missing_values() {
 
 #[test]
 fn placement_rows_keep_their_lines() {
-    let file = "Depot\r\nController;Signal\r\n\r\n c1 ;a\r\n;b\r\n";
+    let file = "Depot\r\nController;Signal\r\n\r\n Mu\u{308}hle ;a\r\n;b\r\n";
     let rows = read_placement(file.as_bytes(), Path::new("p.csv")).unwrap();
     let rows: Vec<_> = rows.iter().map(|r| (r.line, &*r.signal, &*r.controller)).collect();
-    assert_eq!(rows, [(4, "a", "c1"), (5, "b", "")]);
+    assert_eq!(rows, [(4, "a", "Mühle"), (5, "b", "")]);
 }
 
 #[test]
