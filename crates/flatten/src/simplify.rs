@@ -73,7 +73,8 @@ fn wire_sources(netlist: &Netlist, order: &[SignalId]) -> Vec<SignalId> {
 #[derive(Default)]
 struct Builder {
     signals: Vec<Signal>,
-    known: FxHashMap<(Def, u32), SignalId>,
+    /// One table for each block, which stays in the cache while that block is worked on.
+    known: FxHashMap<u32, FxHashMap<Def, SignalId>>,
 }
 
 impl Builder {
@@ -132,7 +133,7 @@ impl Builder {
     }
 
     fn intern(&mut self, def: Def, block: u32) -> SignalId {
-        *self.known.entry((def, block)).or_insert_with(|| {
+        *self.known.entry(block).or_default().entry(def).or_insert_with(|| {
             self.signals.push(Signal { def, block });
             self.signals.len() as SignalId - 1
         })
