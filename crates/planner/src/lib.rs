@@ -4,6 +4,7 @@ mod bound;
 mod check;
 pub mod cycles;
 mod emit;
+mod forwarding;
 mod grouping;
 pub mod netlist;
 mod options;
@@ -46,9 +47,10 @@ pub struct Plan {
 
 pub fn plan(graph: &Graph, placement: &Placement, options: &Options) -> Result<Plan, PlanError> {
     let cycles = bound::worst_cycles(graph, placement);
-    let netlist = Netlist::new(graph, placement);
+    let mut netlist = Netlist::new(graph, placement);
     let groups = grouping::group(&netlist);
-    let mut stages = StageGraph::new(&netlist, groups, placement.controllers.len() as u32);
+    let stages = StageGraph::new(&netlist, groups, placement.controllers.len() as u32);
+    let mut stages = forwarding::forward(&mut netlist, stages);
     let tempos = windows::size(&mut stages, options);
     ride::allow(&mut stages, options.ride);
     let pacing = ride::pacing(&stages, &tempos, options);
@@ -68,7 +70,8 @@ fn names(graph: &Graph, netlist: &Netlist, stages: &StageGraph) -> Vec<String> {
     let name = |body: &stages::Body| {
         let input = body.sensor.map(|input| &graph.inputs[input as usize].column.name);
         let stream = body.streams.first().map(|&out| &graph.outputs[out as usize].column.name);
-        let block = body.nodes.last().map(|&node| netlist.nodes[node as usize].block);
+        let nodes = body.nodes.iter().map(|&node| &netlist.nodes[node as usize]);
+        let block = nodes.max_by_key(|node| node.signal).map(|node| node.block);
         let variable = block.and_then(|block| graph.blocks[block as usize].names.first());
         input.or(stream).or(variable).cloned().unwrap_or_default()
     };

@@ -14,7 +14,7 @@ const MAX_WIRE_DELAY: usize = 16;
 
 #[derive(Clone, Debug)]
 pub struct Netlist {
-    /// In same-tick order.
+    /// Operations are in same-tick order.
     pub nodes: Vec<Node>,
     /// The node that each output column is saved from, on the output's own controller.
     pub outputs: Vec<NodeId>,

@@ -1,11 +1,15 @@
 //! Which nodes fire together.
 //!
-//! Every merge here is *exact*: between any two controllers' values it opens no path that the
-//! model lacks, and none with fewer delays. So no cycle's ratio falls, no same-tick cycle appears,
-//! and no stream waits for anything that is not upstream of it. Two parts of one controller merge
-//! when they need the same things, when the same things need them, or when one only feeds the
-//! other, which needs all that it needs.
+//! No merge here opens a path between controllers that the model lacks, or shortens one's delays.
+//! So no cycle's ratio falls, no same-tick cycle appears, no stream waits for a controller that
+//! the model would not make it wait for, and streams that the model does not connect stay apart.
+//! Two parts of one controller merge when
+//!
+//! - one feeds only the other, which needs all that it needs,
+//! - they need the same things, or the same things need them, or
+//! - they are joined and always ready together.
 
+mod in_step;
 mod signature;
 
 use crate::netlist::{Netlist, NodeKind};
@@ -27,6 +31,7 @@ pub fn group(netlist: &Netlist) -> Vec<u32> {
             _ => false,
         });
         parts.merge_alike(Side::NeededBy);
+        parts.contract(&in_step::classes(&parts));
         if parts.parts.len() == before {
             break;
         }
@@ -75,6 +80,10 @@ impl Parts {
         Self { parts, links: tidy(links), of_node }
     }
 
+    fn controller(&self, part: u32) -> u32 {
+        self.parts[part as usize].controller
+    }
+
     /// Merges the parts of a controller that have equal signatures, and returns those.
     fn merge_alike(&mut self, side: Side) -> Vec<Option<Signature>> {
         let mut signatures = signature::of_parts(self, side);
@@ -101,7 +110,7 @@ impl Parts {
             let reader = leader(&mut leaders, readers[0].to);
             if !part.is_sensor
                 && !part.has_stream
-                && part.controller == self.parts[reader as usize].controller
+                && part.controller == self.controller(reader)
                 && readers.iter().all(|link| leader(&mut leaders, link.to) == reader)
                 && (readers.iter().any(|link| link.delay == 0)
                     || covered(from as usize, reader as usize))

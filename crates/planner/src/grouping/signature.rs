@@ -38,7 +38,7 @@ struct Entry {
 
 /// None for a part that must merge with nothing.
 pub fn of_parts(parts: &Parts, side: Side) -> Vec<Option<Signature>> {
-    let controller = |part: u32| parts.parts[part as usize].controller;
+    let controller = |part| parts.controller(part);
     let mut local = DiGraph::<(), u32>::new();
     for _ in &parts.parts {
         local.add_node(());
