@@ -17,6 +17,8 @@ mod recorder;
 mod recover;
 mod store;
 mod tail;
+#[cfg(test)]
+mod tests;
 mod wiring;
 mod writer;
 

@@ -14,6 +14,8 @@ use std::time::Duration;
 pub enum RecoverError<E> {
     #[error("{} of the zone's 3 disks are lost, so what it saved cannot be known", SEATS - .whole.len())]
     TooFewDisks { whole: Vec<u8> },
+    #[error("the zone's disks contradict each other: more than one is old or damaged")]
+    Contradiction,
     #[error("the disk in seat {seat}: {error}")]
     Store { seat: usize, error: E },
 }
@@ -37,7 +39,7 @@ pub fn recover<S: Store>(
             metas.push(store.meta(log).map_err(failed(seat))?);
         }
         let meta = metas[0];
-        assert!(metas.iter().all(|other| other.rank() == meta.rank()), "a merge left logs apart");
+if metas.iter().any(|other| other.partial || other.rank() != meta.rank()) { return Err(RecoverError::Contradiction); }
         lengths.push(meta.length);
         if metas.iter().any(|meta| meta.settled < meta.length) && !without!(RecoveryEpoch) {
             let promised = metas.iter().map(|meta| meta.promised).max().unwrap_or_default();
@@ -89,6 +91,7 @@ fn merge<S: Store>(
     }
     for seat in 0..SEATS {
         loop {
+let before = recorders[seat].clone();
             let requests = recorders[seat].step(&mut NoCells, stores[seat], Duration::ZERO);
             for request in requests.map_err(failed(seat))? {
                 let peer = usize::from(request.to());
@@ -100,6 +103,7 @@ fn merge<S: Store>(
                 RecorderPhase::Refused { whole } => {
                     return Err(RecoverError::TooFewDisks { whole });
                 }
+_ if recorders[seat] == before => return Err(RecoverError::Contradiction),
                 _ => {}
             }
         }

@@ -265,3 +265,11 @@ impl Writer {
         Some(held.min(self.len()))
     }
 }
+
+#[cfg(test)]
+impl Writer {
+    /// Drops what the next trigger can sample afresh, so that the model check meets fewer states.
+    pub(crate) fn forget_samples(&mut self) {
+        (self.statuses, self.entry_cells) = Default::default();
+    }
+}

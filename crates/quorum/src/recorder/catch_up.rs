@@ -207,3 +207,10 @@ pub(super) fn supply<S: Store>(
     }
     Ok(suffixes)
 }
+
+#[cfg(test)]
+impl CatchUp {
+    pub fn forget_requests(&mut self) {
+        self.peers = Default::default();
+    }
+}

@@ -223,11 +223,7 @@ impl Recorder {
                 Question::Survey { start } => {
                     // Rule 8: from here on, no word of ours counts with one of an earlier start.
                     ledger.disk.starts[asker] = ledger.disk.starts[asker].max(*start);
-                    if !without!(StoreStartFirst) {
-                        ledger.commit(store)?;
-                    } else {
-                        ledger.stored_disk = ledger.disk;
-                    }
+ledger.commit(store)?;
                     let logs = ledger.replicas.iter().map(|replica| *replica.meta());
                     Answer::Survey(ledger.disk, logs.collect())
                 }
@@ -302,5 +298,21 @@ impl Recorder {
             Request { route: Route { from, to, attempt, sent: now }, question }
         };
         questions.into_iter().map(request).collect()
+    }
+}
+
+#[cfg(test)]
+impl Recorder {
+    pub(crate) fn attempt(&self) -> Epoch { self.attempt }
+
+    /// Drops what the next step can sample or ask afresh, so that the model check meets fewer
+    /// states.
+    pub(crate) fn forget_samples(&mut self, wiring: &RecorderWiring) {
+        self.cells = Cells::new(wiring);
+        self.cells.revisit_all();
+        match self.start {
+            Some(_) => self.catch_up.forget_requests(),
+            None => self.catch_up = CatchUp::new(wiring.logs.len()),
+        }
     }
 }

@@ -68,7 +68,7 @@ impl Replica {
     }
 
     pub fn promise(&mut self, epoch: Epoch) {
-        if epoch > self.meta.promised {
+        if epoch > self.meta.promised || (without!(KeepPromise) && epoch >= self.meta.epoch) {
             self.meta.promised = epoch;
             self.unsaved();
         }
@@ -81,8 +81,7 @@ impl Replica {
         first: u64,
         entries: impl Iterator<Item = Entry<&'a [u8]>>,
     ) {
-        let latest = self.gathered().epoch;
-        if offer.epoch < latest && !without!(RefuseLowerEpochs) {
+if offer.epoch < self.gathered().epoch {
             return;
         }
         self.promise(offer.epoch);

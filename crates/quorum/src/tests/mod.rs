@@ -1,0 +1,3 @@
+mod model;
+pub mod rules;
+mod wires;

@@ -1,0 +1,79 @@
+//! An exhaustive check of the real state machines on one log, at small sizes.
+//!
+//! Whatever was ever shown or sent stays available, and a step may take in any of it: that covers
+//! loss, repeats, reordering and any delay. Every boot of the writer stays alive, so a crash is a
+//! boot that takes no more steps. Two things are checked in every state:
+//!
+//! - No two nodes have ever called different entries committed at one index.
+//! - Stopping everything and recovering finds every such entry, also with one more disk lost.
+
+mod moves;
+mod search;
+
+use super::rules::Rule;
+pub use search::Violation;
+
+/// How much may happen.
+#[derive(Clone, Copy, Debug)]
+pub struct Scenario {
+    /// For each boot of the writer, how many entries it may append. Later boots have higher nonces.
+    pub boots: &'static [u8],
+    /// The highest epoch counter. Above 1, a boot that is superseded starts again.
+    pub counters: u64,
+    /// How many entries a writer holds.
+    pub tail: usize,
+    /// Whether recorders sample each other, and so find marks and catch up.
+    pub peers: bool,
+    /// The recorder restarts, in order. The first hits seat 0, by symmetry, and later ones any.
+    pub faults: &'static [Fault],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// A recorder restarts on its own disk.
+    Restart,
+    /// On an empty disk, once every earlier loss has been merged.
+    Empty,
+    /// On any disk that it has ever had, once every earlier loss has been merged.
+    Old,
+    /// On an empty disk, with no regard for earlier losses.
+    EmptyTooSoon,
+    /// All three stop, are recovered and read, and start again.
+    Recover,
+}
+
+impl Scenario {
+    pub const fn of(boots: &'static [u8]) -> Self {
+        Self { boots, counters: 1, tail: 2, peers: false, faults: &[] }
+    }
+
+    pub const fn with_peers(self) -> Self {
+        Self { peers: true, ..self }
+    }
+
+    pub const fn with(self, faults: &'static [Fault]) -> Self {
+        Self { faults, ..self }
+    }
+
+fn entries(&self) -> usize { self.boots.iter().sum::<u8>().into() }
+
+    /// Searches every state, with `removed` taken out of the state machines.
+    pub fn check(self, removed: Option<Rule>) -> Result<(), Violation> {
+        let (outcome, summary) = super::rules::removing(removed, || search::search(self));
+        println!("{self:?} without {removed:?}: {summary:?}");
+        assert!(outcome.is_err() || summary.most_committed == self.entries(), "nothing was exercised");
+        outcome
+    }
+}
+
+#[test]
+fn explore() {
+    let v = std::env::var("S").unwrap();
+    let p: Vec<&str> = v.split(' ').collect();
+    let boots: Vec<u8> = p[0].bytes().map(|b| b - b'0').collect();
+    let faults: Vec<Fault> = p[4].chars().filter_map(|c| match c { 'r' => Some(Fault::Restart), 'e' => Some(Fault::Empty), 'o' => Some(Fault::Old), 't' => Some(Fault::EmptyTooSoon), 'R' => Some(Fault::Recover), _ => None }).collect();
+    let s = Scenario { boots: boots.leak(), counters: p[1].parse().unwrap(), tail: p[2].parse().unwrap(), peers: p[3] == "p", faults: faults.leak() };
+    use Rule::*;
+    let rule = p.get(5).map(|n| *[BootNonce,KeepPromise,ReceiptOnlyIfPromised,OneEpoch,NoGaps,BestByEpoch,CommitAdopted,SwitchWhenComplete,Outrun,PartialHasNoRank,MarkEpoch,Merge,MergePromises,StartNumbers,AskForStartNumber,FreshNonce,TwoWholeDisks,RecoveryEpoch].iter().find(|r| format!("{r:?}") == *n).unwrap());
+    if let Err(v) = s.check(rule) { println!("VIOLATION {v}"); }
+}
