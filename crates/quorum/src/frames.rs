@@ -80,7 +80,7 @@ pub(crate) enum Rest {
 }
 
 /// The longest [`Run`].
-const RUN_HEAD: usize = 39;
+pub(crate) const RUN_HEAD: usize = 39;
 const _: () = assert!(RUN_HEAD + MAX_FRAMED <= RUN_BYTES);
 
 pub(crate) fn decode<'a, T: Deserialize<'a>>(sample: &'a [u8]) -> Option<T> {

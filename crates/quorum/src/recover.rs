@@ -39,7 +39,9 @@ pub fn recover<S: Store>(
             metas.push(store.meta(log).map_err(failed(seat))?);
         }
         let meta = metas[0];
-if metas.iter().any(|other| other.partial || other.rank() != meta.rank()) { return Err(RecoverError::Contradiction); }
+        if metas.iter().any(|other| other.partial || other.rank() != meta.rank()) {
+            return Err(RecoverError::Contradiction);
+        }
         lengths.push(meta.length);
         if metas.iter().any(|meta| meta.settled < meta.length) && !without!(RecoveryEpoch) {
             let promised = metas.iter().map(|meta| meta.promised).max().unwrap_or_default();
@@ -91,7 +93,6 @@ fn merge<S: Store>(
     }
     for seat in 0..SEATS {
         loop {
-let before = recorders[seat].clone();
             let requests = recorders[seat].step(&mut NoCells, stores[seat], Duration::ZERO);
             for request in requests.map_err(failed(seat))? {
                 let peer = usize::from(request.to());
@@ -103,7 +104,10 @@ let before = recorders[seat].clone();
                 RecorderPhase::Refused { whole } => {
                     return Err(RecoverError::TooFewDisks { whole });
                 }
-_ if recorders[seat] == before => return Err(RecoverError::Contradiction),
+                // A merge starts again only if a peer changes under it, and none of these does.
+                _ if recorders[seat].attempt().counter > 0 => {
+                    return Err(RecoverError::Contradiction);
+                }
                 _ => {}
             }
         }

@@ -215,6 +215,7 @@ impl Writer {
     /// Rule 4.
     fn adopt(&mut self) {
         let promisers = quorums(self.votes(false)).flatten();
+        let promisers = promisers.take(if without!(TwoPromises) { 1 } else { usize::MAX });
         let best =
             promisers.max_by_key(|(_, rank)| (without!(BestByEpoch).then_some(rank.length), *rank));
         let Some(Status { rank, promise: Some(promise), .. }) =

@@ -77,7 +77,11 @@ impl Standing {
         match self.need {
             Need::None | Need::Behind(_) => false,
             Need::Any => self.is_better(peer, replica),
-            Need::Reach(goal) => replica.meta().rank() < goal && self.peers[peer] >= goal,
+            Need::Reach(goal) => {
+                replica.meta().rank() < goal
+                    && self.peers[peer] >= goal
+                    && self.is_better(peer, replica)
+            }
         }
     }
 }
@@ -100,6 +104,14 @@ impl CatchUp {
 
     pub fn require(&mut self, log: usize, goal: Rank) {
         (self.logs[log].need, self.urgent) = (Need::Reach(goal), true);
+    }
+
+    /// False once a peer has lost the only copy of something that is required.
+    pub fn can_reach_goals(&self, ledger: &Ledger) -> bool {
+        self.logs.iter().zip(&ledger.replicas).all(|(standing, replica)| {
+            !matches!(standing.need, Need::Reach(goal) if replica.meta().rank() < goal)
+                || (0..2).any(|peer| standing.wants(peer, replica))
+        })
     }
 
     /// The log's writer no longer has what it needs.

@@ -223,7 +223,7 @@ impl Recorder {
                 Question::Survey { start } => {
                     // Rule 8: from here on, no word of ours counts with one of an earlier start.
                     ledger.disk.starts[asker] = ledger.disk.starts[asker].max(*start);
-ledger.commit(store)?;
+                    ledger.commit(store)?;
                     let logs = ledger.replicas.iter().map(|replica| *replica.meta());
                     Answer::Survey(ledger.disk, logs.collect())
                 }
@@ -242,6 +242,11 @@ ledger.commit(store)?;
         }
     }
 
+    /// This boot's nonce, and how often it has had to begin its start again.
+    pub(crate) fn attempt(&self) -> Epoch {
+        self.attempt
+    }
+
     fn unless_stopped<T: Default, E>(
         &mut self,
         work: impl FnOnce(&mut Self) -> Result<T, E>,
@@ -258,14 +263,12 @@ ledger.commit(store)?;
             let ours = usize::from(route.from) == self.ledger.seat
                 && (route.attempt == self.attempt || without!(FreshNonce));
             let Some(peer) = peer.filter(|_| ours) else { continue };
-            let (ledger, catch_up) = (&mut self.ledger, &mut self.catch_up);
-            let sound = self.start.as_mut().is_none_or(|start| start.hear(peer, &answer, ledger));
-            if !sound {
-                self.start_again();
-            } else if let Answer::Fetch(suffixes) = answer {
-                for log in catch_up.take(peer, route.sent, &suffixes, ledger) {
+            if let Answer::Fetch(suffixes) = answer {
+                for log in self.catch_up.take(peer, route.sent, &suffixes, &mut self.ledger) {
                     self.cells.revisit(log);
                 }
+            } else if let Some(start) = &mut self.start {
+                start.hear(peer, answer, &self.ledger);
             }
         }
         let Some(start) = &mut self.start else { return };
@@ -303,8 +306,6 @@ ledger.commit(store)?;
 
 #[cfg(test)]
 impl Recorder {
-    pub(crate) fn attempt(&self) -> Epoch { self.attempt }
-
     /// Drops what the next step can sample or ask afresh, so that the model check meets fewer
     /// states.
     pub(crate) fn forget_samples(&mut self, wiring: &RecorderWiring) {

@@ -81,7 +81,7 @@ impl Replica {
         first: u64,
         entries: impl Iterator<Item = Entry<&'a [u8]>>,
     ) {
-if offer.epoch < self.gathered().epoch {
+        if offer.epoch < self.gathered().epoch {
             return;
         }
         self.promise(offer.epoch);
@@ -138,8 +138,14 @@ if offer.epoch < self.gathered().epoch {
         }
     }
 
-    pub fn begin_merge(&mut self) {
+    /// `best` is the best log of the zone, so it has every committed entry. A copy of a later
+    /// epoch's log can never be finished: its source is lost. What was settled of it still holds.
+    pub fn begin_merge(&mut self, best: Rank) {
         self.gathering = None;
+        if self.meta.partial && self.meta.epoch > best.epoch && self.meta.settled <= best.length {
+            self.replace(Splice::at(self.meta.settled));
+            (self.meta.epoch, self.meta.length) = (best.epoch, self.meta.settled);
+        }
     }
 
     pub fn end_merge(&mut self) {

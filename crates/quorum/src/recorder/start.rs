@@ -51,23 +51,14 @@ impl Start {
         RecorderPhase::Merging { entries: missing.fold(0, u64::saturating_add) }
     }
 
-    /// Returns false if the peer has lost entries that this start is waiting for.
-    pub fn hear(&mut self, peer: usize, answer: &Answer, ledger: &Ledger) -> bool {
-        match (self.round, answer, &mut self.heard[peer]) {
-            (Round::Starts, Answer::Starts(disk), heard) => *heard = Some((*disk, Vec::new())),
-            (Round::Survey, Answer::Survey(disk, logs), heard)
-                if logs.len() == ledger.replicas.len() =>
-            {
-                *heard = Some((*disk, logs.clone()));
+    pub fn hear(&mut self, peer: usize, answer: Answer, ledger: &Ledger) {
+        self.heard[peer] = match (self.round, answer) {
+            (Round::Starts, Answer::Starts(disk)) => Some((disk, Vec::new())),
+            (Round::Survey, Answer::Survey(disk, logs)) if logs.len() == ledger.replicas.len() => {
+                Some((disk, logs))
             }
-            (Round::Copy, Answer::Fetch(suffixes), Some((_, logs))) => {
-                return suffixes.iter().all(|suffix| {
-                    logs.get(suffix.log).is_none_or(|then| then.rank() <= suffix.meta.rank())
-                });
-            }
-            _ => {}
-        }
-        true
+            _ => return,
+        };
     }
 
     pub fn advance(&mut self, ledger: &mut Ledger, catch_up: &mut CatchUp) -> Progress {
@@ -92,6 +83,7 @@ impl Start {
             Round::Survey if too_few => return Progress::Again,
             Round::Survey if known_start > ledger.disk.starts[seat] => return Progress::Again,
             Round::Survey => self.begin_copy(ledger, catch_up),
+            Round::Copy if !catch_up.can_reach_goals(ledger) => return Progress::Again,
             Round::Copy => {}
         }
         let mut replicas = ledger.replicas.iter().enumerate();
@@ -119,7 +111,7 @@ impl Start {
             }
             for (log, meta) in logs.iter().enumerate() {
                 let replica = ledger.touch(log);
-                replica.begin_merge();
+                replica.begin_merge(self.best(log));
                 if !without!(MergePromises) {
                     replica.promise(meta.promised);
                 }

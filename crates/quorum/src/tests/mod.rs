@@ -1,3 +1,10 @@
+mod chaos;
+mod decoding;
+mod disk;
 mod model;
+mod recorder;
+mod recovery;
 pub mod rules;
 mod wires;
+mod writer;
+mod zone;

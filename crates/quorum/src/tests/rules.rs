@@ -1,5 +1,8 @@
 //! Each rule is needed: with it taken out, the model check finds a violation.
+//! With it in place, the same scenario passes in `model::scenarios`.
 
+use super::model::{Fault::*, Harm, Scenario};
+use Rule::*;
 use std::cell::Cell;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -9,6 +12,7 @@ pub enum Rule {
     ReceiptOnlyIfPromised,
     OneEpoch,
     NoGaps,
+    TwoPromises,
     BestByEpoch,
     CommitAdopted,
     SwitchWhenComplete,
@@ -37,4 +41,107 @@ pub fn removing<T>(rule: Option<Rule>, work: impl FnOnce() -> T) -> T {
     let result = work();
     REMOVED.set(before);
     result
+}
+
+#[track_caller]
+fn shows(harm: Harm, rule: Rule, scenario: Scenario) {
+    let violation = scenario.check(Some(rule)).expect_err("the rule is not needed here");
+    println!("{violation}");
+    assert_eq!(violation.harm, harm);
+}
+
+#[test]
+fn rule_1_no_two_boots_share_an_epoch() {
+    shows(Harm::Lost, BootNonce, Scenario::of(&[1, 1]));
+}
+
+#[test]
+fn rule_2_a_promise_never_falls() {
+    shows(Harm::Lost, KeepPromise, Scenario::of(&[1, 1]));
+}
+
+#[test]
+fn rule_3_no_receipt_while_a_higher_epoch_is_promised() {
+    shows(Harm::Lost, ReceiptOnlyIfPromised, Scenario::of(&[1, 1]).with_peers());
+}
+
+#[test]
+fn rule_3_both_receipts_are_of_one_epoch() {
+    shows(Harm::Lost, OneEpoch, Scenario::of(&[1, 1]).with_peers());
+}
+
+#[test]
+fn rule_3_no_entry_is_taken_across_a_gap() {
+    shows(Harm::Lost, NoGaps, Scenario::of(&[2, 1]));
+}
+
+#[test]
+fn rule_4_a_start_weighs_two_promises() {
+    shows(Harm::Lost, TwoPromises, Scenario::of(&[1, 1]));
+}
+
+#[test]
+#[ignore = "searches half a million states"]
+fn rule_4_the_higher_epoch_beats_the_longer_log() {
+    shows(Harm::Lost, BestByEpoch, Scenario::of(&[2, 1, 0]));
+}
+
+#[test]
+fn rule_4_the_adopted_log_is_committed_before_it_is_used() {
+    shows(Harm::Lost, CommitAdopted, Scenario::of(&[1, 1]));
+}
+
+#[test]
+fn rule_5_a_switch_waits_for_all_that_was_adopted() {
+    shows(Harm::Lost, SwitchWhenComplete, Scenario::of(&[1, 1]));
+}
+
+#[test]
+fn rule_5_a_log_makes_way_only_once_it_is_outrun() {
+    shows(Harm::Unrecoverable, Outrun, Scenario::of(&[1, 1]).with_peers());
+}
+
+#[test]
+fn rule_5_a_partial_log_counts_as_none() {
+    shows(Harm::Lost, PartialHasNoRank, Scenario::of(&[2, 0]).with_peers().with_short_tail());
+}
+
+#[test]
+fn rule_6_a_mark_applies_only_to_logs_of_its_epoch_or_later() {
+    shows(Harm::Lost, MarkEpoch, Scenario::of(&[1, 1]).with_peers());
+}
+
+#[test]
+fn rule_7_a_whole_disk_merges_too() {
+    shows(Harm::Lost, Merge, Scenario::of(&[1]).with(&[Old]));
+}
+
+#[test]
+fn rule_7_a_merge_takes_the_highest_promise() {
+    shows(Harm::Lost, MergePromises, Scenario::of(&[1, 0]).with(&[Empty]));
+}
+
+#[test]
+fn rule_8_words_from_before_a_start_do_not_count_with_later_ones() {
+    shows(Harm::Lost, StartNumbers, Scenario::of(&[1]).with(&[Empty, Empty]));
+}
+
+#[test]
+fn rule_8_a_start_number_exceeds_those_that_the_peers_know() {
+    shows(Harm::Lost, AskForStartNumber, Scenario::of(&[1]).with(&[Empty, Empty]));
+}
+
+#[test]
+fn rule_8_a_reply_counts_only_for_the_start_that_asked() {
+    shows(Harm::Lost, FreshNonce, Scenario::of(&[1]).with(&[Empty, Empty]));
+}
+
+#[test]
+fn rule_9_a_start_needs_two_whole_disks() {
+    shows(Harm::Lost, TwoWholeDisks, Scenario::of(&[1]).with(&[Empty, EmptyTooSoon]));
+}
+
+#[test]
+fn rule_10_recovery_commits_in_an_epoch_of_its_own() {
+    shows(Harm::Lost, RecoveryEpoch, Scenario::of(&[1, 1]).with(&[Recover]));
 }

@@ -8,10 +8,11 @@
 //! - Stopping everything and recovering finds every such entry, also with one more disk lost.
 
 mod moves;
+mod scenarios;
 mod search;
 
 use super::rules::Rule;
-pub use search::Violation;
+pub use search::{Harm, Violation};
 
 /// How much may happen.
 #[derive(Clone, Copy, Debug)]
@@ -55,25 +56,26 @@ impl Scenario {
         Self { faults, ..self }
     }
 
-fn entries(&self) -> usize { self.boots.iter().sum::<u8>().into() }
+    pub const fn with_short_tail(self) -> Self {
+        Self { tail: 1, ..self }
+    }
+
+    pub const fn with_retries(self) -> Self {
+        Self { counters: 2, ..self }
+    }
+
+    fn entries(&self) -> usize {
+        self.boots.iter().sum::<u8>().into()
+    }
 
     /// Searches every state, with `removed` taken out of the state machines.
     pub fn check(self, removed: Option<Rule>) -> Result<(), Violation> {
         let (outcome, summary) = super::rules::removing(removed, || search::search(self));
         println!("{self:?} without {removed:?}: {summary:?}");
-        assert!(outcome.is_err() || summary.most_committed == self.entries(), "nothing was exercised");
+        assert!(
+            outcome.is_err() || summary.most_committed == self.entries(),
+            "nothing was exercised"
+        );
         outcome
     }
-}
-
-#[test]
-fn explore() {
-    let v = std::env::var("S").unwrap();
-    let p: Vec<&str> = v.split(' ').collect();
-    let boots: Vec<u8> = p[0].bytes().map(|b| b - b'0').collect();
-    let faults: Vec<Fault> = p[4].chars().filter_map(|c| match c { 'r' => Some(Fault::Restart), 'e' => Some(Fault::Empty), 'o' => Some(Fault::Old), 't' => Some(Fault::EmptyTooSoon), 'R' => Some(Fault::Recover), _ => None }).collect();
-    let s = Scenario { boots: boots.leak(), counters: p[1].parse().unwrap(), tail: p[2].parse().unwrap(), peers: p[3] == "p", faults: faults.leak() };
-    use Rule::*;
-    let rule = p.get(5).map(|n| *[BootNonce,KeepPromise,ReceiptOnlyIfPromised,OneEpoch,NoGaps,BestByEpoch,CommitAdopted,SwitchWhenComplete,Outrun,PartialHasNoRank,MarkEpoch,Merge,MergePromises,StartNumbers,AskForStartNumber,FreshNonce,TwoWholeDisks,RecoveryEpoch].iter().find(|r| format!("{r:?}") == *n).unwrap());
-    if let Err(v) = s.check(rule) { println!("VIOLATION {v}"); }
 }

@@ -1,18 +1,18 @@
 //! Everything that one node can do next, given all that was ever sent to it.
 
 use super::Scenario;
-use crate::message::{Answer, Question, Route, Want};
-use crate::epoch::{Epoch,Rank,Starts};
-use crate::frames::{Holding,Promise,Status,decode};
-use std::cmp::Ordering;
 use crate::Store;
+use crate::epoch::{Epoch, Rank, Starts};
+use crate::frames::{Holding, Promise, Status, decode};
+use crate::message::{Answer, Question, Route, Want};
 use crate::tests::wires::{End, Wires};
 use crate::{
-    Entry, Limits, MemoryStore, Recorder, RecorderPhase, RecorderWiring, Reply, Request, SEATS, Tuning, Writer,
-    WriterPhase,
+    Entry, Limits, MemoryStore, Recorder, RecorderPhase, RecorderWiring, Reply, Request, SEATS,
+    Tuning, Writer, WriterPhase,
 };
 use port::Port;
 use std::array::from_fn;
+use std::cmp::Ordering;
 use std::mem::{discriminant, take};
 use std::time::Duration;
 
@@ -27,8 +27,15 @@ const TUNING: Tuning = Tuning {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Node {
     /// `label` is its next payload: its boot in the high digit, and its appends left in the low.
-Writer { writer: Box<Writer>, label: u8 },
-    Recorder { seat: usize, recorder: Box<Recorder>, store: MemoryStore },
+    Writer {
+        writer: Box<Writer>,
+        label: u8,
+    },
+    Recorder {
+        seat: usize,
+        recorder: Box<Recorder>,
+        store: MemoryStore,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -141,7 +148,7 @@ impl Rules {
                 let wire = self.wires.cells[*cell];
                 let is_peers = matches!((wire.from, wire.to), (End::Recorder(_), End::Recorder(_)));
                 let is_receipt = || decode::<(Starts, Holding)>(bytes).unwrap().1.is_receipt;
-(!is_peers || (self.scenario.peers && is_receipt())).then_some(wire.to)
+                (!is_peers || (self.scenario.peers && is_receipt())).then_some(wire.to)
             }
             Message::Request(request) => Some(End::Recorder(request.to().into())),
             Message::Reply(reply) => Some(End::Recorder(reply.route.from.into())),
@@ -154,7 +161,7 @@ impl Rules {
     /// A boot after its first trigger, in which it has sampled nothing.
     pub fn boot_writer(&self, boot: usize) -> Move {
         let writer = Writer::new(&self.wires.writers[0], boot as u64 + 1);
-self.trigger(&writer, 16 * boot as u8 + self.scenario.boots[boot], &[])
+        self.trigger(&writer, 16 * boot as u8 + self.scenario.boots[boot], &[])
     }
 
     pub fn boot_recorder(&self, seat: usize, nonce: u64, mut store: MemoryStore) -> Move {
@@ -214,7 +221,8 @@ self.trigger(&writer, 16 * boot as u8 + self.scenario.boots[boot], &[])
                 let (epoch, phase) = (writer.epoch(), writer.phase());
                 let may_start_again = epoch.counter < self.scenario.counters;
                 if self.wires.writers[0].links.iter().all(|link| link.status != *cell) {
-                    return may_start_again || matches!(phase, WriterPhase::Electing | WriterPhase::Reading);
+                    return may_start_again
+                        || matches!(phase, WriterPhase::Electing | WriterPhase::Reading);
                 }
                 let status: Status = decode(bytes).unwrap();
                 match (status.promised().cmp(&epoch), status.promise) {
@@ -226,9 +234,10 @@ self.trigger(&writer, 16 * boot as u8 + self.scenario.boots[boot], &[])
                     (Ordering::Greater, _) => may_start_again,
                 }
             }
-            (Node::Recorder { seat, recorder, .. }, Message::Request(Request { route, question }))
-                if usize::from(route.from) == *seat =>
-            {
+            (
+                Node::Recorder { seat, recorder, .. },
+                Message::Request(Request { route, question }),
+            ) if usize::from(route.from) == *seat => {
                 let current = route.attempt == recorder.attempt();
                 match question {
                     Question::Starts => current && !node.is_serving(),
@@ -265,8 +274,12 @@ self.trigger(&writer, 16 * boot as u8 + self.scenario.boots[boot], &[])
             let (from, attempt) = (seat as u8, recorder.attempt());
             let route = Route { from, to: peer.seat, attempt, sent: Duration::ZERO };
             for first in 0..=self.scenario.entries() as u64 {
-                let want = Want { log: 0, epoch: Epoch::default(), gathered: first, settled: first };
-                requests.push(Message::Request(Request { route, question: Question::Fetch(vec![want]) }));
+                let want =
+                    Want { log: 0, epoch: Epoch::default(), gathered: first, settled: first };
+                requests.push(Message::Request(Request {
+                    route,
+                    question: Question::Fetch(vec![want]),
+                }));
             }
         }
         requests
@@ -277,7 +290,8 @@ self.trigger(&writer, 16 * boot as u8 + self.scenario.boots[boot], &[])
         let mut shown = Vec::new();
         for gathered in 0..=writer.len() {
             let promise = Promise { epoch: writer.epoch(), replay_from: 0, settled: 0, gathered };
-            let status = Status { starts: [0; SEATS], rank: Rank::default(), promise: Some(promise) };
+            let status =
+                Status { starts: [0; SEATS], rank: Rank::default(), promise: Some(promise) };
             let bytes = postcard::to_stdvec(&status).unwrap();
             let links = self.wires.writers[0].links.each_ref();
             let statuses = links.map(|link| Message::Sample(link.status, bytes.clone()));
@@ -294,7 +308,13 @@ self.trigger(&writer, 16 * boot as u8 + self.scenario.boots[boot], &[])
         !matches!(node, Node::Writer { writer, .. } if writer.epoch().counter > self.scenario.counters)
     }
 
-    fn step(&self, seat: usize, recorder: &Recorder, store: &MemoryStore, input: &[&Message]) -> Move {
+    fn step(
+        &self,
+        seat: usize,
+        recorder: &Recorder,
+        store: &MemoryStore,
+        input: &[&Message],
+    ) -> Move {
         let (mut recorder, mut store) = (Box::new(recorder.clone()), store.clone());
         let mut sent = Vec::new();
         for message in input {
@@ -313,29 +333,33 @@ self.trigger(&writer, 16 * boot as u8 + self.scenario.boots[boot], &[])
             requests.retain(|request| !matches!(request.question, Question::Fetch(_)));
             sent.extend(requests.into_iter().map(Message::Request).chain(port.shown));
         }
-        if self.may_fetch(&recorder) { sent.extend(self.every_fetch(seat, &recorder)); }
+        if self.may_fetch(&recorder) {
+            sent.extend(self.every_fetch(seat, &recorder));
+        }
         sent.push(Message::Backup(seat, store.clone()));
         let claims = claims_of(&store.entries(0)[..recorder.servable(0).unwrap_or(0) as usize]);
         recorder.forget_samples(&self.wires.recorders[seat]);
         Move { node: Node::Recorder { seat, recorder, store }, sent, claims }
     }
 
-/// Every entry replays from itself, so a writer holds as little of the log as it can.
-fn trigger(&self, writer: &Writer, mut label: u8, samples: &[&Message]) -> Move {
-    let mut writer = Box::new(writer.clone());
-    let mut port = Chosen { samples, shown: Vec::new() };
-    writer.sample(&mut port);
-    let committed = writer.replay().take_while(|(index, _)| *index < writer.committed());
-    let claims = committed.map(|(index, entry)| (index as usize, entry.payload[0])).collect();
-    if samples.is_empty() && writer.room() > 0 && !label.is_multiple_of(16) {
-        writer.append(&[label], writer.len());
-        label -= 1;
+    /// Every entry replays from itself, so a writer holds as little of the log as it can.
+    fn trigger(&self, writer: &Writer, mut label: u8, samples: &[&Message]) -> Move {
+        let mut writer = Box::new(writer.clone());
+        let mut port = Chosen { samples, shown: Vec::new() };
+        writer.sample(&mut port);
+        let committed = writer.replay().take_while(|(index, _)| *index < writer.committed());
+        let claims = committed.map(|(index, entry)| (index as usize, entry.payload[0])).collect();
+        if samples.is_empty() && writer.room() > 0 && !label.is_multiple_of(16) {
+            writer.append(&[label], writer.len());
+            label -= 1;
+        }
+        writer.show(&mut port);
+        writer.forget_samples();
+        if matches!(writer.phase(), WriterPhase::Committing | WriterPhase::Running) {
+            port.shown.extend(self.every_run(&writer));
+        }
+        Move { node: Node::Writer { writer, label }, sent: port.shown, claims }
     }
-    writer.show(&mut port);
-    writer.forget_samples();
-if matches!(writer.phase(), WriterPhase::Committing | WriterPhase::Running) { port.shown.extend(self.every_run(&writer)); }
-    Move { node: Node::Writer { writer, label }, sent: port.shown, claims }
-}
 }
 
 impl Node {
@@ -355,11 +379,16 @@ impl Node {
         match self {
             Self::Writer { writer, .. } => {
                 let length = (writer.phase() != WriterPhase::Electing).then(|| writer.len());
-                let (epoch, phase, committed) = (writer.epoch(), writer.phase(), writer.committed());
+                let (epoch, phase, committed) =
+                    (writer.epoch(), writer.phase(), writer.committed());
                 format!("writer {epoch:?} {phase:?}, length {length:?}, committed {committed}")
             }
             Self::Recorder { seat, recorder, store } => {
-                format!("recorder {seat} {:?} {:?} {store:?}", recorder.phase(), recorder.servable(0))
+                format!(
+                    "recorder {seat} {:?} {:?} {store:?}",
+                    recorder.phase(),
+                    recorder.servable(0)
+                )
             }
         }
     }

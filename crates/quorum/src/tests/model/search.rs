@@ -93,7 +93,8 @@ struct Search {
     messages: Numbered<Message>,
     /// Sorted message numbers. Set 0 is empty.
     sets: Numbered<Vec<u32>>,
-    unions: FxHashMap<(u32, u32), u32>,useful: FxHashMap<(u32, u32), u32>,
+    unions: FxHashMap<(u32, u32), u32>,
+    useful: FxHashMap<(u32, u32), u32>,
     distinct_edges: Numbered<Rc<Edge>>,
     steps: FxHashMap<(u32, [Option<u32>; 2]), Option<u32>>,
     /// For each node, the most steps known to lead to it.
@@ -115,7 +116,8 @@ pub fn search(scenario: Scenario) -> (Result<(), Violation>, Summary) {
         nodes: Default::default(),
         messages: Default::default(),
         sets: Numbered::from_iter([Vec::new()]),
-unions: Default::default(),useful: Default::default(),
+        unions: Default::default(),
+        useful: Default::default(),
         distinct_edges: Default::default(),
         steps: Default::default(),
         depths: Default::default(),
@@ -127,7 +129,6 @@ unions: Default::default(),useful: Default::default(),
         summary: Default::default(),
     };
     let outcome = search.run();
-    if std::env::var("V").is_ok() { println!("cores {} nodes {} msgs {} sets {} edges {}", search.fullest.len(), search.nodes.len(), search.messages.len(), search.sets.len(), search.edges.len()); }
     (outcome, search.summary)
 }
 
@@ -168,10 +169,10 @@ impl Search {
             zone[0].claims = claims;
             return self.make_moves(state, zone.into_iter().enumerate().collect(), number);
         }
-        for seat in 0..if nonce == 1 { 1 } else { SEATS } {
+        for (seat, store) in stores.iter().enumerate().take(if nonce == 1 { 1 } else { SEATS }) {
             let others_lost = (0..SEATS).any(|other| other != seat && state.core.lost[other]);
             let disks = match fault {
-                Fault::Restart => vec![stores[seat].clone()],
+                Fault::Restart => vec![store.clone()],
                 Fault::Empty | Fault::Old if others_lost => continue,
                 Fault::Old => self.backups(&state, seat),
                 _ => vec![MemoryStore::default()],
@@ -222,7 +223,7 @@ impl Search {
         self.summary.steps += 1;
         let mut harm = None;
         for &(place, edge) in edges {
-state.core.nodes[place] = edge.node;
+            state.core.nodes[place] = edge.node;
             state.inboxes = self.join(state.inboxes, edge.sent);
             for &(index, payload) in &edge.claims {
                 let before = std::mem::replace(&mut state.core.committed[index], payload);
@@ -239,20 +240,21 @@ state.core.nodes[place] = edge.node;
         if let Some(harm) = harm {
             return Err(Violation { harm, trace: self.trace(state, parent) });
         }
-self.tidy(&mut state);
+        self.tidy(&mut state);
         if self.is_covered(&state) {
             return Ok(());
         }
         self.send_quietly(&mut state);
-self.tidy(&mut state);
+        self.tidy(&mut state);
         let number = self.states.len() as u32;
         self.states.push((state, parent));
         let mut rivals = self.fullest.remove(&state.core).unwrap_or_default();
-        rivals.retain(|&rival| !self.includes(state.inboxes, self.states[rival as usize].0.inboxes));
+        rivals
+            .retain(|&rival| !self.includes(state.inboxes, self.states[rival as usize].0.inboxes));
         rivals.push(number);
         self.fullest.insert(state.core, rivals);
         let depth: u32 = state.core.nodes.iter().map(|&node| self.depths[node as usize]).sum();
-self.queue.push(Reverse((depth + 1_000 * u32::from(state.core.faults), number)));
+        self.queue.push(Reverse((depth + 1_000 * u32::from(state.core.faults), number)));
         Ok(())
     }
 
@@ -303,12 +305,16 @@ self.queue.push(Reverse((depth + 1_000 * u32::from(state.core.faults), number)))
             return edges.clone();
         }
         let messages = self.sets[inbox as usize].clone();
-        let choices = self.rules.choices(&self.nodes[node as usize], &Vec::from_iter(self.inbox(inbox)));
+        let choices =
+            self.rules.choices(&self.nodes[node as usize], &Vec::from_iter(self.inbox(inbox)));
         let inputs = choices.into_iter().map(|choice| choice.map(|place| Some(messages[place?])));
         let mut all: Vec<u32> = inputs.filter_map(|input| self.edge(node, input)).collect();
         all.sort_unstable();
         all.dedup();
-        let (quiet, changes): (Vec<_>, Vec<_>) = all.into_iter().map(|edge| self.distinct_edges[edge as usize].clone()).partition(|edge| edge.node == node);
+        let (quiet, changes): (Vec<_>, Vec<_>) = all
+            .into_iter()
+            .map(|edge| self.distinct_edges[edge as usize].clone())
+            .partition(|edge| edge.node == node);
         let quiet = quiet.iter().fold(Inboxes::default(), |all, edge| self.join(all, edge.sent));
         let edges = Rc::new(Edges { quiet, changes });
         self.edges.insert((node, inbox), edges.clone());
@@ -353,7 +359,9 @@ self.queue.push(Reverse((depth + 1_000 * u32::from(state.core.faults), number)))
             return useful;
         }
         let mut messages = self.sets[set as usize].clone();
-        messages.retain(|&message| self.rules.has_use(&self.nodes[node as usize], &self.messages[message as usize]));
+        messages.retain(|&message| {
+            self.rules.has_use(&self.nodes[node as usize], &self.messages[message as usize])
+        });
         let useful = self.set(messages);
         self.useful.insert((node, set), useful);
         useful
@@ -370,9 +378,9 @@ self.queue.push(Reverse((depth + 1_000 * u32::from(state.core.faults), number)))
             sets[inbox].push(self.messages.insert_full(message).0 as u32);
         }
         let sent = sets.map(|set| self.set(set));
-let node = self.nodes.insert_full(node).0 as u32;
-self.depths.resize(self.nodes.len(), 0);
-Edge { node, sent, claims }
+        let node = self.nodes.insert_full(node).0 as u32;
+        self.depths.resize(self.nodes.len(), 0);
+        Edge { node, sent, claims }
     }
 
     fn set(&mut self, mut messages: Vec<u32>) -> u32 {

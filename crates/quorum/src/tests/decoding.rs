@@ -1,0 +1,135 @@
+//! Sizes, and bytes that no node of ours would write.
+
+use super::zone::{Message, Zone};
+use crate::epoch::{Epoch, Rank};
+use crate::frames::{Control, Demand, Holding, Promise, RUN_HEAD, Rest, Run, Status};
+use crate::message::{Answer, Route, Suffix};
+use crate::wiring::LOGS_PER_CELL;
+use crate::{Entry, LogMeta, MAX_ENTRY, MAX_MESSAGE, Reply, SEATS, Tuning};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+use proptest::test_runner::RngSeed;
+use std::time::Duration;
+
+fn size(value: &impl serde::Serialize) -> usize {
+    postcard::to_stdvec(value).unwrap().len()
+}
+
+#[test]
+fn the_largest_of_everything_fits() {
+    let most = u64::MAX;
+    let epoch = Epoch { counter: most, nonce: most };
+    let (rank, starts) = (Rank { epoch, length: most }, [most; SEATS]);
+    let demand = Demand::Write { adopted: rank, settled: most };
+    assert!(size(&Control { epoch, demand }) <= crate::CONTROL_BYTES);
+    let promise = Some(Promise { epoch, replay_from: most, settled: most, gathered: most });
+    assert!(size(&Status { starts, rank, promise }) <= crate::STATUS_BYTES);
+    assert!(size(&Run { epoch, first: most, settled: most, rest: Rest::NextCell }) <= RUN_HEAD);
+    let row = [Holding { rank, is_receipt: true }; LOGS_PER_CELL];
+    assert!(size(&(starts, row)) <= crate::RECEIPTS_BYTES);
+
+    let meta = LogMeta { promised: epoch, epoch, length: most, settled: most, partial: true };
+    let suffixes = vec![Suffix { log: 8_000, meta, first: most, entries: Vec::new() }; 8_000];
+    let route = Route { from: 0, to: 1, attempt: epoch, sent: Duration::MAX };
+    let last_entry = Entry { replay_from: most, payload: vec![0; MAX_ENTRY] };
+    let entries = Tuning::default().reply_bytes + size(&last_entry);
+    assert!(size(&Reply { route, answer: Answer::Fetch(suffixes) }) + entries <= MAX_MESSAGE);
+}
+
+/// Overwrites some bytes, and may cut the rest short.
+#[derive(Clone, Debug)]
+struct Damage {
+    bytes: Vec<(Index, u8)>,
+    cut: Option<Index>,
+}
+
+impl Damage {
+    fn any() -> impl Strategy<Value = Self> {
+        let byte = prop_oneof![any::<u8>(), 0..4u8, Just(0xff)];
+        (vec((any::<Index>(), byte), 0..12), proptest::option::weighted(0.2, any::<Index>()))
+            .prop_map(|(bytes, cut)| Self { bytes, cut })
+    }
+
+    fn apply(&self, sample: &[u8]) -> Vec<u8> {
+        let mut sample = sample.to_vec();
+        for (place, byte) in &self.bytes {
+            let place = place.index(sample.len() + 1);
+            sample.splice(place..sample.len().min(place + 1), [*byte]);
+        }
+        sample.truncate(self.cut.map_or(usize::MAX, |cut| cut.index(sample.len() + 1)));
+        sample
+    }
+}
+
+/// A zone in the middle of a controller's start and a recorder's merge.
+fn busy_zone(triggers: usize) -> Zone {
+    let mut zone = Zone::running(2, 2);
+    zone.boot_controller(0);
+    zone.disks[0] = Default::default();
+    zone.boot_recorder(0);
+    zone.run(triggers);
+    zone.step(0);
+    zone
+}
+
+/// Gives one sample in every cell.
+struct Noise<'a>(&'a [Vec<u8>]);
+
+impl port::Port for Noise<'_> {
+    fn changed(&self, _: usize) -> bool {
+        true
+    }
+
+    fn sample(&mut self, cell: usize) -> Option<&[u8]> {
+        Some(&self.0[cell])
+    }
+
+    fn show(&mut self, _: usize, payload: &[u8]) {
+        assert!(payload.len() <= port::MAX_PAYLOAD);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 1_000, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn entries_come_out_of_their_frames_unchanged(
+        entries in vec((any::<u64>(), vec(any::<u8>(), 0..=MAX_ENTRY)), 0..4),
+        cut: Index,
+    ) {
+        let entries = entries.iter().map(|(from, bytes)| Entry { replay_from: *from, payload: &bytes[..] });
+        let mut framed = Vec::new();
+        entries.clone().for_each(|entry| entry.frame(&mut framed));
+        prop_assert!(Entry::unframe(&framed).eq(entries.clone()));
+        let short: Vec<_> = Entry::unframe(&framed[..cut.index(framed.len() + 1)]).collect();
+        prop_assert!(entries.take(short.len()).eq(short));
+    }
+
+    #[test]
+    fn no_sample_or_message_makes_a_node_panic_or_break_its_store(
+        triggers in 0..3usize,
+        damages in vec((any::<Index>(), Damage::any()), 1..20),
+    ) {
+        let mut zone = busy_zone(triggers);
+        let mut samples: Vec<_> = zone.cells.iter().map(|cell| cell.shown.clone()).collect();
+        for (which, damage) in damages {
+            let (cell, sample) = which.get(&zone.writes);
+            samples[*cell] = damage.apply(sample);
+            for message in std::mem::take(&mut zone.messages) {
+                let bytes = postcard::to_stdvec(&message).unwrap();
+                let damaged = postcard::from_bytes::<Message>(&damage.apply(&bytes));
+                damaged.into_iter().filter(|m| m.seats()[1] < SEATS).for_each(|m| zone.deliver(m));
+                zone.deliver(message);
+            }
+            for controller in zone.controllers.iter_mut().flatten() {
+                controller.writer.sample(&mut Noise(&samples));
+                controller.writer.show(&mut Noise(&samples));
+            }
+            for (process, disk) in zone.processes.iter_mut().flatten().zip(&mut zone.disks) {
+                let requests = process.recorder.step(&mut Noise(&samples), disk, zone.now).unwrap();
+                zone.messages.extend(requests.into_iter().map(Message::Request));
+            }
+        }
+    }
+}

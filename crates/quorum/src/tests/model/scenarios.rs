@@ -1,0 +1,65 @@
+//! The sizes that are checked. The deep ones take minutes and gigabytes:
+//! `cargo test -p quorum -- --ignored --nocapture`.
+
+use super::{Fault::*, Scenario};
+
+#[track_caller]
+fn holds(scenario: Scenario) {
+    scenario.check(None).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+#[test]
+fn two_overlapping_boots_agree() {
+    holds(Scenario::of(&[1, 1]));
+}
+
+#[test]
+fn two_overlapping_boots_agree_on_three_entries() {
+    holds(Scenario::of(&[2, 1]));
+}
+
+#[test]
+fn marks_and_catch_up_agree_with_two_boots() {
+    holds(Scenario::of(&[1, 1]).with_peers());
+}
+
+#[test]
+fn a_partial_log_is_safe_and_outlives_its_source() {
+    holds(Scenario::of(&[2, 0]).with_peers().with_short_tail());
+}
+
+#[test]
+fn an_old_disk_loses_nothing() {
+    holds(Scenario::of(&[1]).with(&[Old]));
+}
+
+#[test]
+fn a_restart_loses_nothing() {
+    holds(Scenario::of(&[1]).with_peers().with(&[Restart]));
+}
+
+#[test]
+fn two_empty_disks_in_turn_lose_nothing() {
+    holds(Scenario::of(&[1]).with(&[Empty, Empty]));
+}
+
+#[test]
+fn two_empty_disks_at_once_never_give_a_wrong_log() {
+    holds(Scenario::of(&[1]).with(&[Empty, EmptyTooSoon]));
+}
+
+#[test]
+fn an_empty_disk_under_two_boots_loses_nothing() {
+    holds(Scenario::of(&[1, 0]).with(&[Empty]));
+}
+
+#[test]
+fn what_recovery_shows_stays_when_the_run_resumes() {
+    holds(Scenario::of(&[1, 1]).with(&[Recover]));
+}
+
+#[test]
+#[ignore = "deep"]
+fn superseded_boots_may_start_again() {
+    holds(Scenario::of(&[1, 1]).with_retries());
+}

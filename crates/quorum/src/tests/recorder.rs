@@ -1,0 +1,180 @@
+use super::disk::Disk;
+use super::wires::End;
+use super::zone::{Load, Zone};
+use crate::{DiskFault, RecorderPhase, SEATS};
+
+fn has_caught_up(zone: &Zone, seat: usize) -> bool {
+    let mut logs = zone.committed.iter().enumerate();
+    logs.all(|(log, entries)| zone.recorder(seat).servable(log) >= Some(entries.len() as u64))
+}
+
+/// Runs until each log has grown by `entries`, and then leaves the logs idle.
+fn fill(zone: &mut Zone, entries: usize) {
+    zone.load = Load { entries: 100, bytes: 20, replay: 10 };
+    zone.run(entries / 100);
+    zone.load.entries = 0;
+    zone.run(3);
+}
+
+#[test]
+fn an_idle_zone_writes_no_disk_cell_or_message() {
+    let mut zone = Zone::running(70, 2);
+    fill(&mut zone, 0);
+    let activity = |zone: &Zone| (zone.writes.len(), zone.disks.each_ref().map(|d| d.commits));
+    let before = activity(&zone);
+    zone.run(100);
+    assert_eq!(activity(&zone), before);
+    assert!(zone.messages.is_empty() && (0..SEATS).all(|seat| has_caught_up(&zone, seat)));
+}
+
+#[test]
+fn all_logs_share_one_commit_and_a_healthy_zone_reads_nothing() {
+    let mut zone = Zone::running(70, 2);
+    let (commits, read) = (zone.disks[0].commits, zone.disks[0].entries_read);
+    zone.run(50);
+    assert_eq!((zone.disks[0].commits - commits, zone.disks[0].entries_read), (50, read));
+}
+
+#[test]
+fn a_recorder_that_was_down_gets_only_what_it_missed() {
+    let mut zone = Zone::running(2, 4);
+    fill(&mut zone, 5_000);
+    zone.processes[0] = None;
+    zone.boot_controller(1);
+    zone.run(3);
+    fill(&mut zone, 3_000);
+    zone.disks[0].entries_written = 0;
+    zone.boot_recorder(0);
+    zone.run_until(10, |zone| has_caught_up(zone, 0));
+    // Under the new epoch, the entries of its last commit come again.
+    assert!((6_000..=6_100).contains(&zone.disks[0].entries_written));
+}
+
+#[test]
+fn an_empty_disk_is_filled_in_bounded_commits_while_the_logs_go_on() {
+    let mut zone = Zone::running(2, 4);
+    zone.tuning.reply_bytes = 10_000;
+    fill(&mut zone, 20_000);
+    for seat in 0..SEATS {
+        zone.boot_recorder(seat);
+    }
+    zone.run(5);
+    zone.load.entries = 1;
+    zone.disks[0] = Disk::default();
+    zone.boot_recorder(0);
+    zone.run(20);
+    assert!(matches!(zone.recorder(0).phase(), RecorderPhase::Merging { entries: 1.. }));
+    assert_eq!(zone.recorder(0).servable(0), None);
+    zone.boot_recorder(0);
+    zone.run_until(200, |zone| {
+        assert_eq!(zone.writer(0).committed() + 1, zone.writer(0).len());
+        zone.is_serving(0) && has_caught_up(zone, 0)
+    });
+    let entries: usize = zone.committed.iter().map(Vec::len).sum();
+    assert!(zone.disks[0].largest_batch <= 400, "{}", zone.disks[0].largest_batch);
+    assert_eq!(zone.disks[0].entries_written, entries, "a restart must not repeat the copy");
+}
+
+#[test]
+fn a_recorder_cut_off_from_a_controller_follows_its_peers() {
+    let mut zone = Zone::running(1, 1);
+    zone.cuts.push((End::Writer(0), End::Recorder(0)));
+    zone.run(100);
+    assert!(zone.recorder(0).servable(0).unwrap() + 2 >= zone.writer(0).len());
+}
+
+#[test]
+fn a_recorder_cut_off_from_its_peers_still_serves() {
+    let mut zone = Zone::running(1, 1);
+    zone.cuts = [1, 2].map(|seat| (End::Recorder(seat), End::Recorder(0))).to_vec();
+    zone.run(10);
+    assert_eq!(zone.recorder(0).servable(0), Some(zone.writer(0).committed()));
+}
+
+#[test]
+fn a_recorder_that_is_only_behind_needs_just_one_peer() {
+    let mut zone = Zone::running(1, 4);
+    let paused = zone.processes[0].take();
+    fill(&mut zone, 5_000);
+    (zone.processes[0], zone.processes[1]) = (paused, None);
+    zone.load.entries = 1;
+    let length = zone.writer(0).len();
+    zone.run_until(40, |zone| zone.writer(0).committed() > length);
+}
+
+#[test]
+fn a_cold_start_reads_only_the_replay_however_long_the_run() {
+    let mut zone = Zone::running(1, 4);
+    fill(&mut zone, 50_000);
+    for seat in 0..SEATS {
+        zone.disks[seat].entries_read = 0;
+        zone.boot_recorder(seat);
+    }
+    zone.boot_controller(0);
+    assert!(zone.run_until(10, |zone| zone.writer(0).room() > 0) <= 5);
+    assert!(zone.disks.iter().all(|disk| disk.entries_read < 30));
+}
+
+#[test]
+fn after_every_recorder_restarts_all_is_served_again_with_no_controller() {
+    let mut zone = Zone::running(3, 1);
+    zone.controllers.fill_with(|| None);
+    zone.disks[1] = Disk::default();
+    zone.cells.fill(Default::default());
+    (0..SEATS).for_each(|seat| zone.boot_recorder(seat));
+    zone.run(5);
+    for seat in 0..SEATS {
+        assert!(has_caught_up(&zone, seat) && (0..3).all(|log| zone.recorder(seat).vouches(log)));
+    }
+}
+
+#[test]
+fn a_controller_that_dies_as_it_starts_leaves_all_served() {
+    let mut zone = Zone::running(1, 1);
+    zone.boot_controller(0);
+    zone.run(1);
+    zone.controllers[0] = None;
+    (0..SEATS).for_each(|seat| zone.boot_recorder(seat));
+    zone.run(5);
+    assert!((0..SEATS).all(|seat| has_caught_up(&zone, seat) && zone.recorder(seat).vouches(0)));
+}
+
+#[test]
+fn a_recorder_cannot_start_while_a_peer_is_down_and_says_which() {
+    let mut zone = Zone::running(1, 1);
+    zone.processes[2] = None;
+    zone.boot_recorder(0);
+    zone.run(50);
+    assert_eq!(zone.recorder(0).phase(), RecorderPhase::Waiting { seats: vec![2] });
+    zone.disks[2] = Disk::default();
+    zone.boot_recorder(2);
+    zone.run_until(10, |zone| zone.is_serving(0) && zone.is_serving(2));
+}
+
+#[test]
+fn a_zone_with_two_lost_disks_refuses_to_start_until_one_is_back() {
+    let mut zone = Zone::running(1, 1);
+    let disk = std::mem::take(&mut zone.disks[0]);
+    zone.disks[1] = Disk::default();
+    (0..2).for_each(|seat| zone.boot_recorder(seat));
+    zone.run(50);
+    assert_eq!(zone.recorder(0).phase(), RecorderPhase::Refused { whole: vec![2] });
+    assert_eq!((zone.disks[0].commits, zone.disks[1].commits), (0, 0));
+    zone.disks[0] = disk;
+    zone.boot_recorder(0);
+    zone.run_until(20, |zone| (0..SEATS).all(|seat| has_caught_up(zone, seat)));
+}
+
+#[test]
+fn a_failed_commit_stops_the_recorder_before_it_shows_anything() {
+    for fault in [DiskFault::Lost, DiskFault::Stored] {
+        let mut zone = Zone::running(1, 1);
+        zone.disks[0].fails_at = Some((zone.disks[0].commits, fault));
+        zone.writes.clear();
+        zone.run(5);
+        assert_eq!(zone.recorder(0).phase(), RecorderPhase::Stopped);
+        assert_eq!(zone.recorder(0).servable(0), None);
+        let writers = zone.writes.iter().map(|(cell, _)| zone.wires.cells[*cell].from);
+        assert!(!Vec::from_iter(writers).contains(&End::Recorder(0)));
+    }
+}
