@@ -29,6 +29,7 @@ struct Shared {
     turns: Arc<Semaphore>,
 }
 
+/// Serves one store's history.
 pub fn routes(reader: Arc<Reader>) -> Router {
     Router::new()
         .route(api::STATUS, get(status))

@@ -12,6 +12,7 @@ mod stopped;
 pub mod store;
 
 pub use error::Error;
+pub use http::routes;
 pub use process::run;
 pub use stopped::Stopped;
 

@@ -207,3 +207,79 @@ impl Track {
         self.runs.iter().flat_map(ticks).zip(self.values.iter())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    /// Entries of (kind, column, tick, bits), with few enough ticks that runs form and break.
+    fn entries() -> impl Strategy<Value = Vec<Vec<u8>>> {
+        let record = (0..4, 0..3u32, 0..4u64, any::<u64>()).prop_map(
+            |(kind, column, tick, bits)| match kind {
+                0 => Record::Input { input: column, tick, bits, set: None },
+                1 => Record::Input {
+                    input: column,
+                    tick,
+                    bits,
+                    set: Some(SetId { number: tick, id: !bits }),
+                },
+                2 => Record::Output { output: column, tick: tick.wrapping_sub(2), bits },
+                _ => Record::Stop { output: column, tick, cause: StopCause::Differs },
+            },
+        );
+        let entry = prop::collection::vec(record, 0..6).prop_map(|records| {
+            let mut encoder = Encoder::default();
+            records.into_iter().for_each(|record| encoder.push(record));
+            encoder.bytes().to_vec()
+        });
+        prop::collection::vec(entry, 1..20)
+    }
+
+    fn built(payloads: &[Vec<u8>]) -> Builder {
+        let mut builder = Builder::default();
+        for (index, payload) in (0..).zip(payloads) {
+            builder.push(
+                Stored { entry: Entry { replay_from: index / 3, payload }, time_ms: !index },
+                |_, _| true,
+            );
+        }
+        builder
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 2000, ..Default::default() })]
+
+        #[test]
+        fn entries_come_back_byte_for_byte(payloads in entries()) {
+            let mut found = Vec::new();
+            Block::decode(&built(&payloads).finish()).unwrap().visit(|stored| {
+                let index = found.len() as u64;
+                assert_eq!((stored.entry.replay_from, stored.time_ms), (index / 3, !index));
+                found.push(stored.entry.payload.to_vec());
+                ControlFlow::Continue(())
+            });
+            prop_assert_eq!(found, payloads);
+        }
+
+        #[test]
+        fn a_changed_block_is_refused_or_read_without_a_panic(
+            payloads in entries(),
+            changes in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4),
+        ) {
+            let builder = built(&payloads);
+            let (mut plain, mut packed) = (super::super::checked::encode(&builder.block), builder.finish());
+            for (at, byte) in changes {
+                *at.get_mut(&mut plain) = byte;
+                *at.get_mut(&mut packed) = byte;
+            }
+            for block in [postcard::from_bytes(&plain).ok(), Block::decode(&packed)].into_iter().flatten() {
+                block.visit(|_| ControlFlow::Continue(()));
+                for run in block.tracks.iter().filter_map(|track| block.run(track.column, true)) {
+                    prop_assert_eq!(run.values.len(), run.times_ms.len());
+                }
+            }
+        }
+    }
+}

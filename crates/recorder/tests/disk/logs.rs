@@ -1,0 +1,139 @@
+use crate::traffic::*;
+use protocol::entry::{Encoder, Record};
+use quorum::{Batch, Change, Entry, LogMeta, Store as _};
+use rand::Rng;
+use recorder::Error;
+use recorder::api::{Column, History, Phase, Read, Span};
+use recorder::store::{Identity, Settings, Standing, Store};
+
+#[test]
+fn a_store_holds_and_serves_its_logs_through_new_epochs_checkpoints_and_restarts() {
+    for seed in 0..8 {
+        let root = tempfile::tempdir().unwrap();
+        let settings = Settings { checkpoint_bytes: 16 << (8 + seed), ..settings(root.path(), 0) };
+        let (mut store, mut traffic) = (created(&settings), Traffic::new(seed));
+        for _ in 0..25 {
+            traffic.feed(&mut [&mut store], 2);
+            match traffic.random.random_range(0..6) {
+                0 => store.checkpoint().unwrap(),
+                1 => {
+                    drop(store);
+                    store = serving(&settings);
+                }
+                _ => {}
+            }
+            traffic.check(&mut store);
+        }
+    }
+}
+
+#[test]
+fn compaction_keeps_times_drops_old_snapshots_and_bounds_the_journal() {
+    let root = tempfile::tempdir().unwrap();
+    let settings = settings(root.path(), 0);
+    let (mut store, mut traffic) = (created(&settings), Traffic::new(1));
+    let mut journal_bytes = Vec::new();
+    for _ in 0..8 {
+        traffic.feed(&mut [&mut store], 15);
+        let before = store.reader().read(&everything()).unwrap();
+        store.checkpoint().unwrap();
+        assert_eq!(store.reader().read(&everything()).unwrap(), before);
+        let files = files(&settings);
+        journal_bytes.push(files["journal-0"].len() + files["journal-1"].len());
+    }
+    assert_eq!(journal_bytes[1], journal_bytes[7]);
+    let mut kept = 0;
+    let count = |entry: Entry<&[u8]>| {
+        kept += entry.payload.len();
+        std::ops::ControlFlow::Continue(())
+    };
+    store.read(0, 0..traffic.logs[0].0.length * 9 / 10, count).unwrap();
+    assert_eq!(kept, 0, "the first log has only snapshots");
+}
+
+#[test]
+fn readers_see_a_prefix_of_each_column_while_commits_and_checkpoints_go_on() {
+    let root = tempfile::tempdir().unwrap();
+    let settings = Settings { checkpoint_bytes: 16 << 10, ..settings(root.path(), 0) };
+    let (mut store, mut traffic) = (created(&settings), Traffic::new(2));
+    let reader = store.reader().clone();
+    let seen = std::thread::scope(|scope| {
+        let writer = scope.spawn(|| traffic.feed(&mut [&mut store], 100));
+        let mut seen = vec![reader.read(&everything()).unwrap()];
+        while !writer.is_finished() {
+            seen.push(reader.read(&everything()).unwrap());
+            seen.dedup();
+        }
+        seen
+    });
+    let committed = traffic.committed();
+    for series in seen.iter().flat_map(|batch| &batch.series) {
+        assert_eq!(
+            series.values,
+            committed[&series.column].values[..series.next.unwrap() as usize]
+        );
+    }
+}
+
+#[test]
+fn a_starting_recorder_serves_nothing_and_one_that_cannot_vouch_gives_no_count() {
+    let root = tempfile::tempdir().unwrap();
+    let settings = settings(root.path(), 0);
+    Traffic::new(3).feed(&mut [&mut created(&settings)], 5);
+    let store = Store::open(&settings).unwrap();
+    assert!(matches!(store.reader().read(&everything()), Err(Error::Starting(_))));
+    assert!(store.reader().status().unwrap().columns.iter().all(|column| column.next.is_none()));
+
+    store.announce(Standing { phase: Phase::Serving, vouches: vec![true, false, true] });
+    for series in store.reader().read(&everything()).unwrap().series {
+        let (Column::Input(number) | Column::Output(number)) = series.column;
+        assert_eq!(series.next.is_some(), number >= 20);
+    }
+}
+
+#[test]
+fn a_skipped_tick_stalls_its_log_and_is_never_served_as_the_next() {
+    let root = tempfile::tempdir().unwrap();
+    let mut store = created(&settings(root.path(), 0));
+    let entry = |(index, tick)| {
+        let mut encoder = Encoder::default();
+        encoder.push(Record::Output { output: 10, tick, bits: 100 + tick });
+        Entry { replay_from: index, payload: encoder.bytes().into() }
+    };
+    let entries = (0..).zip([0, 1, 3, 4]).map(entry).collect();
+    let meta = LogMeta { length: 4, settled: 4, ..LogMeta::default() };
+    store
+        .commit(&Batch { disk: None, changes: vec![Change { log: 1, keep: 0, entries, meta }] })
+        .unwrap();
+    store.checkpoint().unwrap();
+    let spans = vec![Span { column: Column::Output(10), from: 0, to: None }];
+    let series = store.reader().read(&Read { spans, times: false }).unwrap().series.remove(0);
+    assert_eq!((series.first, series.values, series.next), (0, vec![100, 101], Some(2)));
+}
+
+#[test]
+fn only_a_created_disk_is_whole_and_it_is_created_once() {
+    let root = tempfile::tempdir().unwrap();
+    let (first, second) = (settings(root.path(), 0), settings(root.path(), 1));
+    assert!(created(&first).disk().unwrap().whole);
+    assert!(!serving(&second).disk().unwrap().whole);
+    assert!(matches!(Store::create(&second), Err(Error::Foreign { .. })));
+    assert!(!serving(&second).disk().unwrap().whole);
+}
+
+#[test]
+fn a_store_in_use_or_of_another_run_or_seat_is_refused_and_left_alone() {
+    let root = tempfile::tempdir().unwrap();
+    let settings = settings(root.path(), 0);
+    let store = created(&settings);
+    assert!(matches!(Store::open(&settings), Err(Error::InUse(_))));
+    drop(store);
+    let (before, ours) = (files(&settings), settings.identity);
+    for identity in [Identity { run: 8, ..ours }, Identity { seat: 1, ..ours }] {
+        assert!(matches!(
+            Store::open(&Settings { identity, ..settings.clone() }),
+            Err(Error::Foreign { .. })
+        ));
+    }
+    assert!(files(&settings) == before);
+}

@@ -1,0 +1,9 @@
+//! The store and its readers, on real files.
+
+mod crashes;
+mod damage;
+mod http;
+mod journal;
+mod logs;
+mod stopped;
+mod traffic;

@@ -1,0 +1,87 @@
+use crate::traffic::*;
+use recorder::api::{Column, History};
+use recorder::store::Settings;
+use recorder::{Error, Stopped};
+use std::fs;
+use std::path::Path;
+
+/// A stopped zone, its traffic, and an old disk for seat 0.
+fn zone(root: &Path) -> ([Settings; 3], Traffic, Files) {
+    let seats =
+        [0, 1, 2].map(|seat| Settings { checkpoint_bytes: 64 << 10, ..settings(root, seat) });
+    let mut traffic = Traffic::new(8);
+    traffic.feed(&mut seats.each_ref().map(created).each_mut(), 3);
+    let old = files(&seats[0]);
+    traffic.feed(&mut seats.each_ref().map(serving).each_mut(), 60);
+    traffic.settle();
+    (seats, traffic, old)
+}
+
+fn open(seats: &[Settings; 3]) -> Stopped {
+    Stopped::with(seats.clone()).unwrap()
+}
+
+#[test]
+fn any_one_disk_may_be_lost_old_or_damaged_again_and_again() {
+    let root = tempfile::tempdir().unwrap();
+    let (seats, traffic, old) = zone(root.path());
+    restore(&seats[0], &old);
+    traffic.check_served(&open(&seats), 0);
+    for seat in &seats {
+        fs::remove_dir_all(&seat.dir).unwrap();
+        traffic.check_served(&open(&seats), 0);
+    }
+    serving(&seats[0]).checkpoint().unwrap();
+    let mut disk = files(&seats[0]);
+    disk.get_mut("blocks-0").unwrap().fill(1);
+    restore(&seats[0], &disk);
+    for _ in 0..2 {
+        traffic.check_served(&open(&seats), 0);
+    }
+    assert!(seats[0].dir.join("damaged-1").exists());
+}
+
+#[test]
+fn two_lost_disks_are_refused_every_time() {
+    let root = tempfile::tempdir().unwrap();
+    let (seats, ..) = zone(root.path());
+    seats[1..].iter().for_each(|seat| fs::remove_dir_all(&seat.dir).unwrap());
+    for _ in 0..2 {
+        assert!(matches!(Stopped::with(seats.clone()), Err(Error::TooFewDisks { whole: 1, .. })));
+    }
+}
+
+#[test]
+fn a_prune_frees_space_keeps_every_input_and_can_be_copied_to_an_empty_or_old_disk() {
+    let root = tempfile::tempdir().unwrap();
+    let (seats, traffic, old) = zone(root.path());
+    drop(open(&seats));
+    serving(&seats[0]).checkpoint().unwrap();
+    let before = files(&seats[0])["blocks-0"].len();
+    let pruned = open(&seats).prune(600).unwrap();
+    traffic.check_served(&pruned, 600);
+    let firsts = |zone: &Stopped| -> Vec<_> {
+        let columns = zone.status().unwrap().columns;
+        let outputs =
+            columns.iter().filter(|progress| matches!(progress.column, Column::Output(_)));
+        outputs.map(|progress| progress.first).collect()
+    };
+    // The last output stopped at tick 40.
+    let expected = [600, 600, 600, 600, 600, 39];
+    assert_eq!(firsts(&pruned), expected);
+    drop(pruned);
+    assert!(files(&seats[0])["blocks-1"].len() < before * 3 / 4);
+
+    for disk in [Some(old), None] {
+        fs::remove_dir_all(&seats[0].dir).unwrap();
+        disk.inspect(|old| restore(&seats[0], old));
+        drop(open(&seats));
+        let mut copy = serving(&seats[0]);
+        traffic.check_served(&**copy.reader(), 600);
+        copy.checkpoint().unwrap();
+        traffic.check_served(&**copy.reader(), 600);
+    }
+    let again = open(&seats).prune(10).unwrap();
+    assert_eq!(firsts(&again), expected);
+    traffic.check_served(&again.prune(u64::MAX).unwrap(), u64::MAX);
+}
