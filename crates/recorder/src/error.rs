@@ -24,6 +24,8 @@ pub enum Error {
         "zone {zone} has {whole} usable disks of 3 and needs 2, so what it saved cannot be known"
     )]
     TooFewDisks { zone: u32, whole: usize },
+    #[error("the disks of zone {zone} contradict each other: more than one is old or damaged")]
+    Contradiction { zone: u32 },
     #[error("{0}")]
     BadRequest(String),
     #[error("the recorder is {0}")]

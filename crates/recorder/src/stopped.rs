@@ -48,6 +48,7 @@ fn recover(settings: &[Settings; SEATS]) -> Result<Vec<Store>> {
     let mut stores = [Store::open(a)?, Store::open(b)?, Store::open(c)?];
     match quorum::recover(stores.each_mut(), a.columns.len(), rand::random()) {
         Ok(_) => Ok(stores.map(serving).into()),
+        Err(RecoverError::Contradiction) => Err(Error::Contradiction { zone: a.identity.zone }),
         Err(RecoverError::Store { error, .. }) => Err(error),
         Err(RecoverError::TooFewDisks { whole }) => {
             Err(Error::TooFewDisks { zone: a.identity.zone, whole: whole.len() })
