@@ -59,5 +59,6 @@ fn standing(core: &Recorder, logs: usize) -> Standing {
         RecorderPhase::Serving => Phase::Serving,
         other => Phase::Starting { why: other.to_string() },
     };
-    Standing { phase, vouches: (0..logs).map(|log| core.vouches(log)).collect() }
+    let settled = (0..logs).filter_map(|log| core.servable(log)).collect();
+    Standing { phase, vouches: (0..logs).map(|log| core.vouches(log)).collect(), settled }
 }

@@ -57,7 +57,11 @@ fn recover(settings: &[Settings; SEATS]) -> Result<Vec<Store>> {
 }
 
 fn serving(store: Store) -> Store {
-    store.announce(Standing { phase: Phase::Serving, vouches: vec![true; store.logs()] });
+    store.announce(Standing {
+        phase: Phase::Serving,
+        vouches: vec![true; store.logs()],
+        settled: Vec::new(),
+    });
     store
 }
 

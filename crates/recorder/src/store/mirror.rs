@@ -22,6 +22,9 @@ pub struct Standing {
     pub phase: Phase,
     /// By log: whether its settled entries include all that has ever been served.
     pub vouches: Vec<bool>,
+    /// By log, where known: how many entries are settled. The journal hears of a mark only with
+    /// the log's next change, which never comes while its controller is stalled or done.
+    pub settled: Vec<u64>,
 }
 
 pub struct Mirror {
@@ -53,7 +56,7 @@ impl Mirror {
         };
         let views: Vec<_> = checkpoint.tallies.iter().zip(&state.logs).map(view).collect();
         let phase = Phase::Starting { why: "opening its store".into() };
-        let standing = Standing { phase, vouches: vec![false; views.len()] };
+        let standing = Standing { phase, vouches: vec![false; views.len()], settled: Vec::new() };
         Self { updates, state, standing, views, bytes_per_day: None }
     }
 
@@ -65,7 +68,9 @@ impl Mirror {
             }
         }
         for (number, (view, log)) in self.views.iter_mut().zip(&self.state.logs).enumerate() {
-            let end = if view.stuck { view.counted } else { log.meta.settled };
+            let announced = self.standing.settled.get(number).copied().unwrap_or_default();
+            let settled = log.meta.settled.max(announced).max(view.counted);
+            let end = if view.stuck { view.counted } else { settled };
             for stored in log.entries(view.counted..end) {
                 let keep = |slot: usize, bits| view.recent[slot].push_back((bits, stored.time_ms));
                 if let Err(unsound) = view.tally.add(stored, keep) {
