@@ -36,6 +36,8 @@ pub struct Pacing {
     pub snapshot_interval: u32,
     /// Triggers for which a consumer must stand still before its producers ride through.
     pub patience: u32,
+    /// Triggers after a start in which nothing rides through, since consumers are still starting.
+    pub warm_up: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,8 @@ use machine::program::Pacing;
 /// Ticks, and then hops, for which a reader may stand still by mere bad luck.
 const PATIENT_TICKS: i64 = 3;
 const PATIENT_HOPS: i64 = 2;
+/// How much later than a controller its consumers may start.
+const START_MS: f64 = 2000.0;
 
 pub fn allow(stages: &mut StageGraph, ride: u32) {
     let knots = components(stages.stages.len(), stages.pairs());
@@ -55,12 +57,14 @@ pub fn allow(stages: &mut StageGraph, ride: u32) {
 /// Each controller's pacing. Its patience outlasts the gaps that are normal in its regions.
 pub fn pacing(stages: &StageGraph, tempos: &[Tempo], options: &Options) -> Vec<Pacing> {
     let hop = Latencies::new(&options.conditions).hop;
+    let fill_ms = tempos.first().map_or(0.0, |tempo| tempo.fill as f64 / 1e3);
     let mut pacing = vec![
         Pacing {
             triggers_per_tick: options.conditions.triggers_per_tick,
             bank: options.bank,
             snapshot_interval: options.snapshot_interval,
             patience: 1,
+            warm_up: ((START_MS + fill_ms) / options.conditions.trigger_ms()) as u32,
         };
         stages.controllers as usize
     ];

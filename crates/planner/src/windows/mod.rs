@@ -53,12 +53,15 @@ pub struct Tempo {
     /// The longest that a value takes round a cycle that is slower than the clocks. When its
     /// delays have bunched up, that is also the longest gap between two ticks.
     pub lap: i64,
+    /// From the plan's first firing of a tick to its last. Known once windows are sized.
+    pub fill: i64,
 }
 
 /// The tempo of each stage's region.
 pub fn tempos(stages: &StageGraph, latencies: &Latencies) -> Vec<Tempo> {
     let regions = stages.regions();
-    let mut tempos = vec![Tempo { period: TICK_US, quick_period: TICK_US, lap: 0 }; regions.count];
+    let mut tempos =
+        vec![Tempo { period: TICK_US, quick_period: TICK_US, lap: 0, fill: 0 }; regions.count];
     let arcs = stages.hop_arcs();
     for critical in critical_cycles(stages.stages.len(), &arcs) {
         let cycle = critical.cycle;
@@ -80,8 +83,11 @@ pub fn size(stages: &mut StageGraph, options: &Options) -> Vec<Tempo> {
     if matches!(options.windows, Windows::Sized { .. }) {
         leashes::add(stages, &prompt);
     }
-    let tempos = tempos(stages, &latencies);
+    let mut tempos = tempos(stages, &latencies);
     let offsets = solve_offsets(stages, &latencies, &tempos, &prompt);
+    let fill =
+        offsets.iter().max().zip(offsets.iter().min()).map_or(0, |(last, first)| last - first);
+    tempos.iter_mut().for_each(|tempo| tempo.fill = fill);
 
     for to in stages.ids() {
         let mut inputs = std::mem::take(&mut stages.stages[to as usize].inputs);

@@ -12,6 +12,8 @@ use machine::program::{self, BufferRef, Pacing, Program};
 
 /// A lead taken during a stall shrinks by one tick for this many that the consumer advances.
 const TICKS_PER_SHRINK: Tick = 10;
+/// Ticks of allowance left above the lead after a stall, since a consumer resumes unevenly.
+const RIDE_SLACK: Tick = 2;
 
 /// What a mirror shows the buffer that it copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -65,8 +67,6 @@ struct Ride {
     most: Tick,
     /// The highest `due` seen, since a consumer's restart takes its `due` back for a moment.
     due: Option<Tick>,
-    /// How far `due` has advanced in this boot. A consumer that is still starting is no stall.
-    advanced: Tick,
     /// Triggers for which the producer has been held back while `due` stood still.
     held: u32,
     /// In units of 1 / `TICKS_PER_SHRINK` ticks.
@@ -77,15 +77,17 @@ impl Ride {
     fn observe(&mut self, due: Tick, head: Tick, held_back: bool, patience: u32) {
         let advance = due - *self.due.get_or_insert(due);
         if advance > 0 {
+            if self.held >= patience {
+                // The stall is over, and only the lead that was really taken needs to drain.
+                let taken = head + RIDE_SLACK - (due - advance);
+                self.allowance = self.allowance.min(taken * TICKS_PER_SHRINK);
+            }
             (self.due, self.held) = (Some(due), 0);
-            self.advanced += advance;
-            // Only the lead that was really taken needs to drain.
-            let taken = (head + 1 - (due - advance)) * TICKS_PER_SHRINK;
-            self.allowance = (self.allowance.min(taken) - advance).max(0);
+            self.allowance = (self.allowance - advance).max(0);
         } else if held_back {
             self.held = self.held.saturating_add(1);
             if self.held >= patience {
-                self.allowance = self.most.min(self.advanced) * TICKS_PER_SHRINK;
+                self.allowance = self.most * TICKS_PER_SHRINK;
             }
         }
     }
@@ -184,6 +186,10 @@ impl Engine {
 
     /// Grants and shrinks the ride-through allowances, once a trigger.
     pub(super) fn watch_for_stalls(&mut self) {
+        if self.pacing.warm_up > 0 {
+            self.pacing.warm_up -= 1;
+            return;
+        }
         for buffer in 0..self.flows.len() {
             let Flow { due, ride, .. } = self.flows[buffer];
             if ride.most > 0 && due < Tick::MAX {
