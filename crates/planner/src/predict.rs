@@ -4,15 +4,19 @@
 //! trigger after the rows that it reads, the acknowledgements that give it room, and its pace. So
 //! the cost is ticks times channels, however slowly the model runs.
 
+use crate::cycles::{Cycle, critical_cycles};
 use crate::stages::{StageGraph, StageId};
 use crate::{Conditions, Options};
 use std::ops::RangeInclusive;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Steps for a report, where a step is one stage or one end of a channel at one tick.
-pub const THOROUGH: usize = 120_000_000;
+/// Steps for a report. A step is the work for one end of a channel at one tick.
+pub const THOROUGH: usize = 200_000_000;
 
+const STEPS_PER_FIRING: usize = 10;
 const TICKS: RangeInclusive<usize> = 300..=2_000;
+const FEW_DRAWS: usize = 4;
+const MAX_TICKS_PER_LAP: u64 = 2_000;
 const DRAWS: RangeInclusive<usize> = 1..=16;
 /// From a trigger, or a medium's refresh, until what it writes can be read.
 const HANDLING_MS: f64 = 0.15;
@@ -35,9 +39,10 @@ pub struct Prediction {
 /// Simulates about `steps` steps of a graph whose windows are set.
 pub fn rates(stages: &StageGraph, options: &Options, steps: usize) -> Prediction {
     let network = Network::new(stages);
-    let per_tick = network.firers.len() + network.waits.len() + 1;
-    let ticks = (steps / per_tick).clamp(*TICKS.start(), *TICKS.end());
+    let per_tick = STEPS_PER_FIRING * network.firers.len() + network.waits.len() + 1;
+    let ticks = (steps / per_tick / FEW_DRAWS).clamp(*TICKS.start(), *TICKS.end());
     let draws = (steps / per_tick / ticks).clamp(*DRAWS.start(), *DRAWS.end());
+    let ticks = ticks.next_multiple_of(5 * ticks_per_lap(stages));
 
     let regions = stages.regions();
     let zeros = vec![0.0; regions.count];
@@ -63,6 +68,14 @@ pub fn rates(stages: &StageGraph, options: &Options, steps: usize) -> Prediction
         }
     }
     prediction
+}
+
+/// The delays on the worst cycle that is slower than the clocks. Its ticks repeat a pattern that
+/// long, which may be one burst and one pause, so the spans that are measured are whole laps.
+fn ticks_per_lap(stages: &StageGraph) -> usize {
+    let cycles = critical_cycles(stages.stages.len(), &stages.hop_arcs()).into_iter();
+    let slow = cycles.map(|it| it.cycle).filter(|cycle| cycle.cost > cycle.delays);
+    slow.max_by(Cycle::compare).map_or(1, |cycle| cycle.delays.min(MAX_TICKS_PER_LAP) as usize)
 }
 
 /// A stage's latest firings, in a part of one long array.

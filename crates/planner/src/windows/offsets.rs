@@ -3,7 +3,8 @@
 //! The earliest schedule is feasible, but latches every sensor at the start, however late its
 //! value is needed. So vertices are gathered into rigid groups, smallest first. Each group slides
 //! the way that its constraints pull until one of them is tight, and joins the group at its other
-//! end. No step adds weighted slack.
+//! end. No step adds weighted slack. Groups that join too soon can hold each other back, so the
+//! same is tried from the latest schedule, and the better result kept.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -20,8 +21,26 @@ pub struct Constraint {
     pub weight: i64,
 }
 
+impl Constraint {
+    fn slack(&self, offsets: &[i64]) -> i64 {
+        offsets[self.to as usize] - offsets[self.from as usize] - self.gap
+    }
+}
+
 /// No cycle may have a positive gap. `order` lists all vertices, and is quickest upstream first.
 pub fn solve(order: &[u32], constraints: &[Constraint]) -> Vec<i64> {
+    let early = settle(order, constraints);
+    let backwards: Vec<u32> = order.iter().rev().copied().collect();
+    let reversed = constraints.iter().map(|&at| Constraint { from: at.to, to: at.from, ..at });
+    let late = settle(&backwards, &Vec::from_iter(reversed)).iter().map(|offset| -offset).collect();
+    let cost = |offsets: &Vec<i64>| -> i128 {
+        constraints.iter().map(|at| i128::from(at.weight) * i128::from(at.slack(offsets))).sum()
+    };
+    std::cmp::min_by_key(early, late, cost)
+}
+
+/// Starts from the earliest schedule.
+fn settle(order: &[u32], constraints: &[Constraint]) -> Vec<i64> {
     let mut touching = vec![Vec::new(); order.len()];
     for constraint in constraints {
         touching[constraint.from as usize].push(*constraint);
@@ -71,7 +90,7 @@ fn gather(offsets: &mut [i64], touching: &[Vec<Constraint>]) -> bool {
         let border = members[group].iter().flat_map(|&vertex| &touching[vertex]).filter_map(|at| {
             let (from, to) = (at.from as usize, at.to as usize);
             let (way, other) = if group_of[from] == group { (1, to) } else { (-1, from) };
-            let slack = offsets[to] - offsets[from] - at.gap;
+            let slack = at.slack(offsets);
             (group_of[other] != group).then_some((slack, Reverse(at.weight), way, group_of[other]))
         });
         let pull = border.clone().map(|(_, weight, way, _)| weight.0 * way).sum::<i64>().signum();
