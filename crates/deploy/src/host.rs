@@ -150,7 +150,7 @@ impl HostBundle {
     }
 
     /// Their ports are not to be used.
-    fn recorders(&self) -> impl Iterator<Item = (&Node, recorder::Config)> {
+    pub fn recorders(&self) -> impl Iterator<Item = (&Node, recorder::Config)> {
         let members = self.share.members.iter().filter(|it| matches!(it.job, Job::Recorder { .. }));
         members.filter_map(|member| match self.config(member, Path::new("")) {
             Config::Recorder(config) => Some((&member.node, config)),

@@ -16,7 +16,7 @@ pub use http::routes;
 pub use process::run;
 pub use stopped::Stopped;
 
-use api::Column;
+use api::{Column, History};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -62,4 +62,18 @@ impl Config {
 /// disk that replaces a lost one.
 pub fn create(config: &Config) -> Result<(), Error> {
     store::Store::create(&config.settings())
+}
+
+/// Deletes a stopped recorder's outputs of ticks below `before`, except those since each
+/// controller's last snapshot. Inputs stay, so every remaining output can still be verified.
+/// Its peers may be running. Returns its status before and after, or None if its disk is empty.
+pub fn prune(config: &Config, before: u64) -> Result<Option<[api::Status; 2]>, Error> {
+    if !config.data_dir.exists() {
+        return Ok(None);
+    }
+    let settings = config.settings();
+    let mut store = store::Store::open(&settings)?;
+    store.checkpoint()?;
+    let whole = store.reader().status()?;
+    Ok(Some([whole, store.prune(&settings, before)?.reader().status()?]))
 }

@@ -8,8 +8,7 @@ use quorum::{RecoverError, SEATS};
 
 /// It holds the three disks, so no recorder of the zone can start until it is dropped.
 pub struct Stopped {
-    settings: [Settings; SEATS],
-    stores: Vec<Store>,
+    stores: [Store; SEATS],
 }
 
 impl Stopped {
@@ -25,29 +24,15 @@ impl Stopped {
             Err(Error::Damaged(_)) => recover(&settings),
             first => first,
         };
-        Ok(Self { stores: stores?, settings })
-    }
-
-    /// Deletes the outputs of ticks below `before` from all three disks, except those since each
-    /// controller's last snapshot. Inputs stay, so every remaining output can still be verified.
-    pub fn prune(self, before: u64) -> Result<Self> {
-        let prune = |(store, settings): (Store, _)| store.prune(settings, before).map(serving);
-        let stores =
-            self.stores.into_iter().zip(&self.settings).map(prune).collect::<Result<_>>()?;
-        Ok(Self { stores, settings: self.settings })
-    }
-
-    /// The space that the three stores take together.
-    pub fn used_bytes(&self) -> Result<u64> {
-        self.stores.iter().map(|store| Ok(store.reader().status()?.disk.used_bytes)).sum()
+        Ok(Self { stores: stores? })
     }
 }
 
-fn recover(settings: &[Settings; SEATS]) -> Result<Vec<Store>> {
+fn recover(settings: &[Settings; SEATS]) -> Result<[Store; SEATS]> {
     let [a, b, c] = settings;
     let mut stores = [Store::open(a)?, Store::open(b)?, Store::open(c)?];
     match quorum::recover(stores.each_mut(), a.columns.len(), rand::random()) {
-        Ok(_) => Ok(stores.map(serving).into()),
+        Ok(_) => Ok(stores.map(serving)),
         Err(RecoverError::Contradiction) => Err(Error::Contradiction { zone: a.identity.zone }),
         Err(RecoverError::Store { error, .. }) => Err(error),
         Err(RecoverError::TooFewDisks { whole }) => {

@@ -27,6 +27,7 @@ mod reference;
 // Running.
 mod demo;
 pub mod node;
+mod prune;
 mod restart;
 mod run;
 mod status;
@@ -56,6 +57,7 @@ commands! {
     Status => status,
     Restart => restart,
     Stop => stop,
+    Prune => prune,
     Node => node,
 
     // Clients.

@@ -21,6 +21,11 @@ fn open(seats: &[Settings; 3]) -> Stopped {
     Stopped::with(seats.clone()).unwrap()
 }
 
+fn prune(seats: &[Settings; 3], before: u64) -> Stopped {
+    seats.iter().for_each(|seat| drop(serving(seat).prune(seat, before).unwrap()));
+    open(seats)
+}
+
 #[test]
 fn any_one_disk_may_be_lost_old_or_damaged_again_and_again() {
     let root = tempfile::tempdir().unwrap();
@@ -58,7 +63,7 @@ fn a_prune_frees_space_keeps_every_input_and_can_be_copied_to_an_empty_or_old_di
     drop(open(&seats));
     serving(&seats[0]).checkpoint().unwrap();
     let before = files(&seats[0])["blocks-0"].len();
-    let pruned = open(&seats).prune(600).unwrap();
+    let pruned = prune(&seats, 600);
     traffic.check_served(&pruned, 600);
     let firsts = |zone: &Stopped| -> Vec<_> {
         let columns = zone.status().unwrap().columns;
@@ -81,7 +86,8 @@ fn a_prune_frees_space_keeps_every_input_and_can_be_copied_to_an_empty_or_old_di
         copy.checkpoint().unwrap();
         traffic.check_served(&**copy.reader(), 600);
     }
-    let again = open(&seats).prune(10).unwrap();
+    let again = prune(&seats, 10);
     assert_eq!(firsts(&again), expected);
-    traffic.check_served(&again.prune(u64::MAX).unwrap(), u64::MAX);
+    drop(again);
+    traffic.check_served(&prune(&seats, u64::MAX), u64::MAX);
 }

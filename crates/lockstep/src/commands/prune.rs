@@ -1,0 +1,59 @@
+use anyhow::Context;
+use deploy::{Cluster, DirLock, HostBundle};
+use indicatif::DecimalBytes;
+use recorder::api::{Column, Status};
+use std::path::PathBuf;
+
+/// Delete old saved outputs from a stopped run or host, for good.
+///
+/// Every input is kept, so `verify` still checks all the outputs that remain. So are the outputs
+/// since each controller's last snapshot. In a deployment, prune one stopped host at a time while
+/// the others run. A prune needs free space for a copy of what one recorder keeps.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  lockstep prune --dir run --before 4320000\n  \
+    lockstep prune --dir bundles/hosts/north --data /var/lib/lockstep --before 4320000")]
+pub struct Args {
+    /// A run's directory, or a host's bundle.
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+    /// The first tick to keep.
+    #[arg(long, value_name = "TICK")]
+    before: u64,
+    /// The host's `--data`, if it was given one.
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let is_local = match Cluster::open(&args.dir) {
+        Ok(cluster) => cluster.manifest.local,
+        Err(error) if !args.dir.is_dir() => return Err(error.into()),
+        Err(_) => false,
+    };
+    let data = args.data.unwrap_or_else(|| args.dir.join(if is_local { "" } else { "data" }));
+    let bundle = HostBundle::open(&args.dir, &data)?;
+    if !data.is_dir() {
+        crate::exit::refuse!("{} does not exist; name the host's data with --data", data.display());
+    }
+    let _lock = DirLock::take(&data).context("stop the run before pruning it")?;
+    for (node, config) in bundle.recorders() {
+        let name = &node.name;
+        match recorder::prune(&config, args.before).with_context(|| name.clone())? {
+            Some([whole, pruned]) => {
+                let [was, is] = [&whole, &pruned].map(|it| DecimalBytes(it.disk.used_bytes));
+                println!(
+                    "{name}: {was} -> {is}; its streams start by tick {}",
+                    first_tick(&pruned)
+                );
+            }
+            None => println!("{name}: its disk is empty"),
+        }
+    }
+    Ok(())
+}
+
+/// The first tick of which every stream is kept.
+fn first_tick(status: &Status) -> u64 {
+    let streams = status.columns.iter().filter(|it| matches!(it.column, Column::Output(_)));
+    streams.map(|stream| stream.first).max().unwrap_or(0)
+}
