@@ -11,7 +11,7 @@ const BYPASS_HOPS: usize = 32;
 const MESH_MEAN_DEGREE: usize = 8;
 const LARGEST_CLIQUE: usize = 200;
 /// Later groups shrink in a large railway, to keep the model within the front end's size limit.
-const CLIQUE_LINKS: usize = 80_000;
+const CLIQUE_LINKS: usize = 64_000;
 const SECTIONS_PER_JUNCTION: usize = 40;
 /// Junctions shrink by a fifth from the largest, and start again after this many.
 const JUNCTION_SIZES: usize = 16;
@@ -82,8 +82,13 @@ impl Kind {
             Kind::Clique => {
                 links.line(all);
                 let later = (CLIQUE_LINKS / sections).min(64);
-                let size =
-                    |start| if start == 0 { LARGEST_CLIQUE } else { rng.random_range(8..=later) };
+                let size = |start| {
+                    if start == 0 {
+                        LARGEST_CLIQUE
+                    } else {
+                        rng.random_range(later.div_ceil(8)..=later)
+                    }
+                };
                 for group in groups(sections, size) {
                     links.clique(group);
                 }

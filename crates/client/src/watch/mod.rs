@@ -15,6 +15,7 @@ use followers::Followers;
 use recorder::api::{Column, Progress, Series, Span, Stop};
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
 use std::time::{Duration, Instant};
 
 /// How long [`Watch::poll`] waits for news, and so how late a stall may be reported.
@@ -68,7 +69,7 @@ pub enum Event {
 pub struct Watch<'a> {
     cluster: &'a Cluster,
     cursors: Arc<Mutex<Cursors>>,
-    /// None if the run had ended before the watch began.
+    /// None once they have no more use. They keep an ended run's recorders up.
     followers: Option<Followers>,
     archive: Archive<'a>,
     /// Once the run has ended: where each stream that still has events to come ends.
@@ -117,15 +118,35 @@ impl<'a> Watch<'a> {
         Ok(Some(events))
     }
 
+    /// Where each open stream ends. A run that is cut short may leave values on a disk that become
+    /// saved only when its zone is recovered, so a local run's disks have the last word.
+    fn final_progress(&mut self) -> Result<Vec<Progress>, Error> {
+        let open: Vec<_> =
+            lock(&self.cursors).open().map(|(stream, _)| Column::Output(stream)).collect();
+        let cluster = self.cluster;
+        if cluster.manifest.local && !cluster.is_stopped() {
+            if let Some(limit) = cluster.settings.tick_limit {
+                let ends = self.archive.progress(&open)?;
+                if ends.iter().all(|end| end.stop.is_some() || rows::length(end) >= limit) {
+                    return Ok(ends);
+                }
+            }
+            self.followers = None;
+            let began = Instant::now();
+            while !cluster.is_stopped() && began.elapsed() < 2 * deploy::api::LINGER {
+                thread::sleep(POLL);
+            }
+        }
+        self.archive.progress(&open)
+    }
+
     /// A page of what is saved but not yet delivered.
     fn read_the_rest(&mut self) -> Result<Option<Vec<Series>>, Error> {
         let ends = match &mut self.ends {
             Some(ends) => ends,
             None => {
-                let open: Vec<_> =
-                    lock(&self.cursors).open().map(|(stream, _)| Column::Output(stream)).collect();
-                let progress = self.archive.progress(&open)?;
-                self.ends.insert(open.into_iter().zip(progress).collect())
+                let ends = self.final_progress()?.into_iter().map(|end| (end.column, end));
+                self.ends.insert(ends.collect())
             }
         };
         let page = rows::page_ticks(ends.len());
