@@ -53,6 +53,31 @@ pub struct TimingArgs {
     /// How often a controller wakes in each tick of 20 ms.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=20))]
     pub triggers_per_tick: u32,
+    #[command(flatten)]
+    pub tuning: TuningArgs,
+}
+
+const TUNING: &str = "Tuning the plan (a resumed run keeps its first plan)";
+
+/// None of these can change a value.
+#[derive(clap::Args, Clone, Debug)]
+
+pub struct TuningArgs {
+    /// Size windows for this one-way delay between hosts.
+    #[arg(long, help_heading = TUNING, value_name = "MS", default_value_t = 0.0, value_parser = within(0.0, 10_000.0))]
+    pub network_ms: f64,
+    /// Give every read this many rows beyond its delay, instead of sizing each.
+    #[arg(long, help_heading = TUNING, value_name = "ROWS", value_parser = clap::value_parser!(u32).range(1..=1_000))]
+    pub uniform_windows: Option<u32>,
+    /// Ticks that a stage may have earned and not used [default: 4].
+    #[arg(long, help_heading = TUNING, value_name = "TICKS", value_parser = clap::value_parser!(u32).range(1..=1_000))]
+    pub bank: Option<u32>,
+    /// Ticks that a stage may run past a stalled reader [default: 64].
+    #[arg(long, help_heading = TUNING, value_name = "TICKS", value_parser = clap::value_parser!(u32).range(0..=1_000))]
+    pub ride: Option<u32>,
+    /// Triggers between a controller's snapshots [default: 50].
+    #[arg(long, help_heading = TUNING, value_name = "TRIGGERS", value_parser = clap::value_parser!(u32).range(1..=1_000))]
+    pub snapshot_interval: Option<u32>,
 }
 
 #[derive(clap::Args, Clone, Debug)]

@@ -1,11 +1,11 @@
 //! `lockstep plan`, and the way from the shared arguments to a plan.
 
-use crate::arguments::{ModelArgs, PlacementArgs, TimingArgs};
+use crate::arguments::{ModelArgs, PlacementArgs, TimingArgs, TuningArgs};
 use crate::exit::{BadInput, refuse};
 use anyhow::{Context, Result};
 use flatten::Graph;
 use planner::report::{Drawing, Subject};
-use planner::{Conditions, Options, Placement, Plan};
+use planner::{Conditions, Options, Placement, Plan, Windows};
 use std::io::{self, BufWriter, Write};
 use trace::Hint;
 
@@ -58,10 +58,16 @@ pub fn place(graph: &Graph, args: &PlacementArgs) -> Result<Placement> {
 
 pub fn options(timing: &TimingArgs) -> Options {
     let &TimingArgs { drift_ppm, jitter_ms, medium_ms, triggers_per_tick, .. } = timing;
+    let TuningArgs { network_ms, uniform_windows, bank, ride, snapshot_interval } = timing.tuning;
     let standard = Options::default();
-    let conditions =
-        Conditions { drift_ppm, jitter_ms, medium_ms, triggers_per_tick, ..standard.conditions };
-    Options { conditions, shadows: standard.shadows && !timing.no_shadows, ..standard }
+    Options {
+        conditions: Conditions { drift_ppm, jitter_ms, medium_ms, network_ms, triggers_per_tick },
+        shadows: standard.shadows && !timing.no_shadows,
+        windows: uniform_windows.map_or(standard.windows, Windows::Uniform),
+        bank: bank.unwrap_or(standard.bank),
+        ride: ride.unwrap_or(standard.ride),
+        snapshot_interval: snapshot_interval.unwrap_or(standard.snapshot_interval),
+    }
 }
 
 pub fn run(args: Args) -> Result<()> {
