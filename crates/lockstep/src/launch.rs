@@ -57,7 +57,7 @@ impl LaunchArgs {
     pub fn plan(&self, (model, graph): (ModelText, Graph), network_ms: f64) -> Result<Planned> {
         let placement = self.place(&graph)?;
         let mut options = plan::options(&self.timing);
-        options.conditions.network_ms = network_ms;
+        options.conditions.network_ms = options.conditions.network_ms.max(network_ms);
         let plan = planner::plan(&graph, &placement, &options)?;
         Ok(Planned { model, graph, placement, options, plan })
     }

@@ -80,9 +80,7 @@ impl Options {
             snapshot_interval: 50,
         }
     }
-}
 
-impl Options {
     /// Sized windows, a bank, ride-through and shadows.
     pub fn tuned() -> Self {
         let windows = Windows::Sized { spare: 2, sensor_spare: 1 };
@@ -92,6 +90,6 @@ impl Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self::textbook()
+        Self::tuned()
     }
 }
