@@ -1,0 +1,165 @@
+//! A deployment on several hosts, each with a loopback address of its own and the default ports.
+
+use crate::support::{Job, Site, assert_watched_all, copy, until};
+use std::fs;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+
+const HOSTS: [&str; 3] = ["east", "north", "west"];
+const CLIENT: &str = "client";
+
+struct Deployment {
+    site: Site,
+    /// Three numbers of an address that no other test on this machine has.
+    subnet: String,
+}
+
+impl Deployment {
+    fn new(inputs: &str) -> Self {
+        static NEXT: AtomicU8 = AtomicU8::new(0);
+        let [low, high, ..] = std::process::id().to_le_bytes();
+        let (site, test) = (Site::new(), NEXT.fetch_add(1, Relaxed));
+        let subnet = format!("127.{}.{low}", 1 + high % 16 * 15 + test);
+        let host =
+            |(name, number)| format!("[[host]]\nname = '{name}'\naddress = '{subnet}.{number}'\n");
+        site.write("hosts.toml", &HOSTS.iter().zip(1..).map(host).collect::<String>());
+        site.ok(&format!("bundle model.lus --placement placement.csv --hosts hosts.toml --out bundles --seed 1{inputs}"));
+        copy(&site.path("bundles/client"), &site.path(CLIENT));
+        Self { site, subnet }
+    }
+
+    /// Starts a machine, on whatever its disk holds.
+    fn boot(&self, bundle: &str) -> Job {
+        if !self.site.path(bundle).exists() {
+            copy(&self.site.path("bundles/hosts").join(bundle), &self.site.path(bundle));
+        }
+        self.site.start(&format!("host {bundle}"))
+    }
+
+    fn wipe(&self, machine: Job, bundle: &str) {
+        let nodes = machine.children();
+        drop(machine);
+        until("its nodes to die", || {
+            (!nodes.iter().any(|&pid| crate::support::is_alive(pid))).then_some(())
+        });
+        fs::remove_dir_all(self.site.path(bundle)).unwrap();
+    }
+
+    fn await_recorders(&self) {
+        until("every recorder to serve", || {
+            let status = self.site.status(CLIENT);
+            let mut recorders =
+                status["nodes"].as_array()?.iter().filter(|node| node["role"] == "recorder");
+            recorders
+                .all(|node| node.get("disk").is_some() && node.get("starting").is_none())
+                .then_some(())
+        });
+    }
+
+    fn await_refusal(&self) {
+        until("the zone to refuse", || {
+            self.site.ok("status --dir client").contains("refusing to start").then_some(())
+        });
+        assert_eq!(self.site.saved(CLIENT), None);
+    }
+}
+
+#[test]
+fn hosts_start_in_any_order_and_every_client_command_works_from_the_client_bundle() {
+    let deployment = Deployment::new("");
+    let site = &deployment.site;
+    let west = deployment.boot("west");
+    until("west to answer", || site.pid(CLIENT, "c2"));
+    let watch = site.start("watch --dir client --json");
+    let machines = [west, deployment.boot("east"), deployment.boot("north")];
+    site.await_more(CLIENT, 10);
+
+    let tick: u64 = site.ok("set --dir client step 7").trim().parse().unwrap();
+    assert!(site.ok("export --dir client --inputs").contains(&format!("\n{tick},7\n")));
+    let before = site.pid(CLIENT, "c1");
+    site.ok("restart --dir client c1");
+    assert_ne!(site.pid(CLIENT, "c1"), before);
+    site.await_more(CLIENT, 20);
+    site.ok("verify --dir client");
+
+    site.ok("stop --dir client");
+    machines.into_iter().for_each(|machine| drop(machine.wait().expect(0, "")));
+    let watched = watch.wait().expect(0, "");
+    let _machines = HOSTS.map(|name| deployment.boot(name));
+    site.await_more(CLIENT, 10);
+    let ticks =
+        watched.lines().filter(|line| line.contains("\"c\"") && line.contains("value")).count();
+    let only_c: String = watched
+        .lines()
+        .filter(|line| line.contains("\"c\""))
+        .map(|line| format!("{line}\n"))
+        .collect();
+    assert!(ticks >= 30);
+    assert_watched_all(&only_c, &site.ok(&format!("export --dir client c --to {ticks}")));
+}
+
+#[test]
+fn an_input_file_is_shared_out_and_gives_the_reference() {
+    let deployment = Deployment::new(" --inputs inputs.csv");
+    let site = &deployment.site;
+    let _machines = HOSTS.map(|name| deployment.boot(name));
+    until("the last tick", || (site.saved(CLIENT) == Some(60)).then_some(()));
+    site.assert_equals_reference(CLIENT);
+    site.call("bundle model.lus --controllers 3 --hosts hosts.toml --out bundles")
+        .expect(2, "is not empty");
+    let secrets = fs::read_to_string(site.path("client/network.json")).unwrap();
+    assert!(secrets.contains("\"member\": null") && !secrets.contains("PRIVATE KEY"));
+}
+
+#[test]
+fn a_blank_machine_at_a_new_address_replaces_a_host_and_the_old_one_is_fenced_off() {
+    let deployment = Deployment::new(" --random-inputs");
+    let site = &deployment.site;
+    let [east, _north, west] = HOSTS.map(|name| deployment.boot(name));
+    site.await_more(CLIENT, 60);
+    let saved = site.ok("export --dir client c");
+    drop(east);
+
+    site.ok(&format!("replace east --bundles bundles --address {}.9", deployment.subnet));
+    let _new = deployment.boot("east@1");
+    site.await_more(CLIENT, 60);
+    deployment.await_recorders();
+    assert_eq!(site.status(CLIENT)["hosts"][0]["generation"], 1);
+    deployment.boot("east").wait().expect(2, "has been replaced");
+    deployment.boot("east").wait().expect(2, "has been replaced");
+
+    // The replacement's disk now counts, and a wiped neighbour finds it from its original bundle.
+    deployment.wipe(west, "west");
+    let _west = deployment.boot("west");
+    site.await_more(CLIENT, 20);
+    deployment.await_recorders();
+    assert!(site.ok("export --dir client c").starts_with(&saved));
+    site.ok("verify --dir client");
+}
+
+#[test]
+fn original_bundles_on_wiped_machines_never_count_as_whole_disks() {
+    let deployment = Deployment::new(" --random-inputs");
+    let [east, north, west] = HOSTS.map(|name| deployment.boot(name));
+    deployment.site.await_more(CLIENT, 10);
+    drop(west);
+    deployment.wipe(east, "east");
+    deployment.wipe(north, "north");
+
+    // The two blank machines vouch for each other, so they must wait for the third.
+    let blank = ["east", "north"].map(|name| deployment.boot(name));
+    until("the reminder", || blank[0].stderr().contains("wait to hear from west").then_some(()));
+    assert_eq!(deployment.site.pid(CLIENT, "rec-0a"), None);
+    let _west = deployment.boot("west");
+    deployment.await_refusal();
+}
+
+#[test]
+fn wiping_every_hosts_data_does_not_begin_the_run_again() {
+    let deployment = Deployment::new(" --random-inputs");
+    let machines = HOSTS.map(|name| deployment.boot(name));
+    deployment.site.await_more(CLIENT, 10);
+    drop(machines);
+    let _machines =
+        HOSTS.map(|name| deployment.site.start(&format!("host {name} --data blank-{name}")));
+    deployment.await_refusal();
+}

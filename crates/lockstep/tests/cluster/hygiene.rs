@@ -1,0 +1,147 @@
+//! A run leaves nothing behind, and keeps out of the way of others.
+
+use crate::support::{BINARY, Job, RUN, Site, is_alive, signal, until};
+use rustix::process::Signal;
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+/// Three each of controllers, media and recorders, a feeder, and the janitor.
+const PROCESSES: usize = 11;
+
+struct Traces {
+    pids: Vec<u32>,
+    ports: PathBuf,
+}
+
+fn start(site: &Site) -> (Job, Traces) {
+    let run = site.start(&format!("{RUN} --seed 1"));
+    site.await_more("run", 1);
+    let line =
+        fs::read_to_string(format!("/proc/{}/cmdline", site.pid("run", "c0").unwrap())).unwrap();
+    let file = PathBuf::from(line.split('\0').nth(3).unwrap());
+    let traces = Traces { pids: run.children(), ports: file.parent().unwrap().into() };
+    assert!(traces.pids.len() == PROCESSES && traces.ports.is_dir());
+    (run, traces)
+}
+
+impl Traces {
+    fn are_gone(&self) -> bool {
+        !self.pids.iter().any(|&pid| is_alive(pid)) && !self.ports.exists()
+    }
+}
+
+#[test]
+fn ctrl_c_sigterm_and_stop_end_every_process_before_run_returns() {
+    let site = Site::new();
+    for how in [Some(Signal::INT), Some(Signal::TERM), None] {
+        let (run, traces) = start(&site);
+        signal(site.pid("run", "c2").unwrap(), Signal::STOP);
+        match how {
+            Some(how) => signal(run.pid(), how),
+            None => drop(site.ok("stop --dir run")),
+        }
+        assert!(run.wait().expect(0, "").contains("ticks saved"));
+        assert!(traces.are_gone());
+    }
+    site.call("stop --dir run").expect(0, "already stopped");
+}
+
+#[test]
+fn a_sigkill_of_run_leaves_no_process_and_no_port_file() {
+    let site = Site::new();
+    let (run, traces) = start(&site);
+    signal(site.pid("run", "rec-0c").unwrap(), Signal::STOP);
+    signal(run.pid(), Signal::KILL);
+    until("the nodes and ports to go", || traces.are_gone().then_some(()));
+}
+
+#[test]
+fn the_next_run_removes_the_ports_of_one_whose_every_process_was_killed() {
+    let site = Site::new();
+    let (run, traces) = start(&site);
+    signal(run.pid(), Signal::STOP);
+    traces.pids.iter().for_each(|&pid| signal(pid, Signal::KILL));
+    drop(run);
+    let _next = start(&site);
+    assert!(traces.are_gone());
+}
+
+#[test]
+fn a_node_that_cannot_start_fails_the_run_and_leaves_nothing() {
+    let site = Site::new();
+    site.ok(&format!("{RUN} --inputs inputs.csv --ticks 1 --seed 1"));
+    // Only the feeder reads this far into its copy of the inputs.
+    let spool = fs::read_dir(site.path("run/feed")).unwrap().next().unwrap().unwrap().path();
+    let mut bytes = fs::read(&spool).unwrap();
+    let damaged = bytes.len() - 230;
+    bytes[damaged] ^= 1;
+    fs::write(spool, bytes).unwrap();
+
+    let run = site.start(&format!("{RUN} --inputs inputs.csv --seed 1"));
+    let mut pids = BTreeSet::new();
+    until("the run to fail", || {
+        pids.extend(run.children());
+        (!is_alive(run.pid())).then_some(())
+    });
+    run.wait().expect(1, "feed-0 cannot start");
+    assert!(pids.len() >= PROCESSES - 1 && !pids.into_iter().any(is_alive));
+}
+
+#[test]
+fn two_runs_go_side_by_side_but_not_in_one_directory() {
+    let sites = [Site::new(), Site::new()];
+    let _runs = sites.each_ref().map(start);
+    sites[0].call(RUN).expect(2, "is in use");
+    for site in &sites {
+        site.await_more("run", 10);
+        site.ok("verify --dir run");
+    }
+}
+
+#[test]
+fn a_node_costs_its_supervisor_no_open_file() {
+    let site = Site::empty();
+    site.ok("generate line --controllers 70 --ticks 3 --out .");
+    let script = format!("ulimit -n 64 && exec \"$0\" {RUN} --inputs inputs.csv --seed 1");
+    site.start_command(Command::new("sh").args(["-c", &script, BINARY])).wait().expect(0, "");
+    site.assert_equals_reference("run");
+}
+
+#[test]
+fn every_socket_is_on_loopback_and_every_secret_is_private() {
+    let site = Site::new();
+    let (run, traces) = start(&site);
+    let files = traces
+        .pids
+        .iter()
+        .chain([&run.pid()])
+        .flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd")).unwrap())
+        .collect::<Vec<_>>();
+    let files: Vec<_> =
+        files.into_iter().filter_map(|file| fs::read_link(file.ok()?.path()).ok()).collect();
+    let tables = ["tcp", "udp", "tcp6", "udp6"]
+        .map(|table| fs::read_to_string(format!("/proc/net/{table}")).unwrap_or_default());
+    let sockets = tables
+        .iter()
+        .flat_map(|table| table.lines().skip(1))
+        .map(|line| line.split_whitespace().collect::<Vec<_>>());
+    let ours: Vec<_> = sockets
+        .filter(|socket| files.contains(&format!("socket:[{}]", socket[9]).into()))
+        .collect();
+    assert!(
+        ours.len() >= 8 && ours.iter().all(|socket| socket[1].starts_with("0100007F:")),
+        "{ours:?}"
+    );
+
+    for path in [site.path("run/network.json"), site.path("run/share.bin"), traces.ports] {
+        assert_eq!(
+            fs::metadata(&path).unwrap().permissions().mode() & 0o077,
+            0,
+            "{}",
+            path.display()
+        );
+    }
+}

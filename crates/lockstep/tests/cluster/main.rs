@@ -1,0 +1,7 @@
+//! The `lockstep` binary on real processes. Time limits here only turn a hang into a failure.
+
+mod hosts;
+mod hygiene;
+mod resume;
+mod streams;
+mod support;
