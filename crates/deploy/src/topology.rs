@@ -1,14 +1,16 @@
 //! Segments, zones and feeders.
 //!
-//! A segment lies on one host and has its own feeder, so the loss of a medium or a feeder touches
-//! one segment's controllers and no others. A zone is a run of whole segments. Its recorders sit on
-//! three different segments, its own where possible, and on as many different hosts as there are.
+//! A segment lies on one host and has its own feeder. A zone is a run of whole segments. Its
+//! recorders sit on three different segments, its own or the nearest, and on as many different hosts
+//! as there are. So a lost medium costs any zone one recorder at most, and a lost medium or feeder
+//! stops only its own segment's controllers.
 
 use machine::program::Program;
 use std::{cmp::Reverse, collections::BinaryHeap};
 
-const SEGMENT_SIZE: usize = 80;
-const ZONE_SIZE: usize = 220;
+/// The most controllers. Media cost by the pair that share cells, so few large segments are cheap.
+const SEGMENT_SIZE: usize = 220;
+const ZONE_SIZE: usize = 240;
 pub(crate) const SEATS: usize = 3;
 
 /// What a host is given to run.
@@ -105,17 +107,17 @@ impl Topology {
             }));
         }
 
-        let total = neighbours.0.len().max(1);
-        let zones = total.div_ceil(ZONE_SIZE);
         let mut segment_of = vec![0; neighbours.0.len()];
-        let mut before = 0;
+        let (mut zone, mut size) = (0, 0);
         for (segment, number) in segments.iter_mut().zip(0..) {
-            let middle = before + segment.controllers.len() / 2;
-            segment.zone = (middle * zones / total).min(zones - 1) as u32;
-            before += segment.controllers.len();
+            size += segment.controllers.len();
+            if size > ZONE_SIZE {
+                (zone, size) = (zone + 1, segment.controllers.len());
+            }
+            segment.zone = zone;
             segment.controllers.iter().for_each(|&it| segment_of[it as usize] = number);
         }
-        let seats = seat_recorders(&segments, hosts, zones as u32);
+        let seats = seat_recorders(&segments, hosts, zone + 1);
         Self { segments, seats, segment_of }
     }
 
@@ -124,13 +126,9 @@ impl Topology {
     }
 }
 
-/// A host with several zones gives each three segments, and the hosts that take recorders have
-/// three at least between them.
+/// Every host has one at least, and the hosts that take recorders have three between them.
 fn segment_counts(hosts: &[Allotment]) -> Vec<usize> {
-    let count = |host: &Allotment| match host.controllers.len() {
-        many if many > ZONE_SIZE => SEATS * many.div_ceil(ZONE_SIZE),
-        few => few.div_ceil(SEGMENT_SIZE).max(1),
-    };
+    let count = |host: &Allotment| host.controllers.len().div_ceil(SEGMENT_SIZE).max(1);
     let mut counts: Vec<usize> = hosts.iter().map(count).collect();
     let keepers = || (0..hosts.len()).filter(|&host| hosts[host].recorders);
     let seats: usize = keepers().map(|host| counts[host]).sum();
@@ -189,7 +187,7 @@ mod tests {
         let segment = |controller: u32| topology.segment_of[controller as usize];
         let cuts = line.iter().filter(|&&(from, to)| segment(from) != segment(to)).count();
         assert!(cuts <= 2 * topology.segments.len(), "{cuts} cuts");
-        assert_eq!(topology.seats, [[0, 1, 2], [3, 4, 5], [6, 7, 8]]);
+        assert_eq!(topology.seats, [[0, 1, 2], [1, 0, 2], [2, 1, 0]]);
     }
 
     proptest! {
@@ -212,7 +210,7 @@ mod tests {
                 prop_assert_eq!(on.len(), keepers.min(SEATS));
                 prop_assert!(on.iter().all(|&host| hosts[host as usize].recorders));
                 let size = (0..total as u32).filter(|&it| topology.zone_of(it) == zone).count();
-                prop_assert!((1..=ZONE_SIZE + SEGMENT_SIZE).contains(&size));
+                prop_assert!((1..=ZONE_SIZE).contains(&size));
             }
             for (host, allotment) in (0..).zip(&hosts) {
                 let own = topology.segments.iter().filter(|segment| segment.host == host);
