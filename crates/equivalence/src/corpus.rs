@@ -41,18 +41,35 @@ pub fn cases() -> Result<Vec<Case>> {
     Ok(cases)
 }
 
+/// What running a case must give.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Matches,
+    /// It has a construct that is refused by name.
+    Refused,
+    /// It matches for this many ticks, and then every output is undefined.
+    StopsAfter(usize),
+}
+
 impl Case {
-    /// Whether the model has a construct that is refused by design.
-    pub fn is_refused(&self) -> bool {
-        self.name.starts_with("kind2-frame-block-")
+    pub fn verdict(&self) -> Verdict {
+        match self.name.as_str() {
+            "kind2-frame-block-mult-assign-test" | "kind2-array-eq" => Verdict::Refused,
+            // Its inputs index outside an array, for which JKind makes up a value.
+            "jkind-tower-of-hanoi" => Verdict::StopsAfter(2),
+            _ => Verdict::Matches,
+        }
     }
 
     /// Checks an output trace against the prover's, in which `*` stands for any value.
     pub fn check(&self, trace: &str) -> Result<()> {
         let expected = fs::read_to_string(&self.expected)?;
         let cells = |line: &str| line.split(',').map(str::to_owned).collect::<Vec<_>>();
-        let (rows, expected_rows) = (trace.lines().count(), expected.lines().count());
-        ensure!(rows == expected_rows, "{rows} lines, not {expected_rows}");
+        let lines = match self.verdict() {
+            Verdict::StopsAfter(ticks) => 1 + ticks,
+            _ => expected.lines().count(),
+        };
+        ensure!(trace.lines().count() == lines, "{} lines, not {lines}", trace.lines().count());
         for (line, expected_line) in trace.lines().zip(expected.lines()) {
             let (row, expected_row) = (cells(line), cells(expected_line));
             let agrees = row.len() == expected_row.len()

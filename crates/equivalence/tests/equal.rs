@@ -23,13 +23,16 @@ fn distributed_random_models_equal_the_reference() -> Result<()> {
 
 #[test]
 fn the_corpus_equals_the_reference_flattened_and_distributed() -> Result<()> {
-    corpus::cases()?.par_iter().filter(|case| !case.is_refused()).try_for_each(|case| {
-        let check = || -> Result<()> {
-            let subject = Subject::from_corpus(case)?;
-            subject.check_flattened()?;
-            subject.check_distributed(Spread::Random, 1)?;
-            subject.check_distributed(Spread::Automatic(3), 1).map(drop)
-        };
-        check().with_context(|| case.name.clone())
-    })
+    corpus::cases()?
+        .par_iter()
+        .filter(|case| case.verdict() != corpus::Verdict::Refused)
+        .try_for_each(|case| {
+            let check = || -> Result<()> {
+                let subject = Subject::from_corpus(case)?;
+                subject.check_flattened()?;
+                subject.check_distributed(Spread::Random, 1)?;
+                subject.check_distributed(Spread::Automatic(3), 1).map(drop)
+            };
+            check().with_context(|| case.name.clone())
+        })
 }

@@ -1,6 +1,6 @@
 //! Bounds the inlined model before any of it is built.
 
-use lustre::{Diagnostic, Expr, Form, Model};
+use lustre::{Diagnostic, Expr, Form, Model, Var};
 
 /// The most scalar variables and operations that a model may have once it is inlined.
 pub const MAX_SCALARS: u64 = 20_000_000;
@@ -8,7 +8,10 @@ pub const MAX_SCALARS: u64 = 20_000_000;
 pub fn check(model: &Model) -> Result<(), Diagnostic> {
     let mut sizes: Vec<u64> = Vec::with_capacity(model.nodes.len());
     for node in &model.nodes {
-        let vars = node.vars.iter().map(|var| (u64::from(var.ty.width()), var.span));
+        // A callee's inputs are its caller's signals, however wide they are.
+        let borrowed = if sizes.len() + 1 == model.nodes.len() { 0 } else { node.input_count };
+        let width = |id, var: &Var| if id < borrowed { 1 } else { var.ty.width().max(1).into() };
+        let vars = (0..).zip(&node.vars).map(|(id, var)| (width(id, var), var.span));
         let exprs = node.exprs.iter().map(|expr| (scalars(expr, &sizes), expr.span));
         let mut size = 0u64;
         for (scalars, span) in vars.chain(exprs) {
