@@ -1,57 +1,80 @@
-//! Every case of the corpus, through `reference` and on a real cluster.
+//! Every case of the corpus and some random models, through `reference` and on a real cluster.
 
 mod support;
 
 use equivalence::corpus::{self, Case, Verdict};
+use lustre::Model;
 use rayon::prelude::*;
+use std::fs::File;
 use std::os::unix::fs::symlink;
+use std::panic::{RefUnwindSafe, catch_unwind};
 use std::process::Stdio;
 use support::{Background, Sandbox};
+use trace::TraceWriter;
 
 const CONTROLLERS: usize = 3;
 /// A cluster mostly sleeps, so many more can run at once than there are cores.
 const CLUSTERS_AT_ONCE: usize = 16;
+const RANDOM_MODELS: u64 = 16;
 
 #[test]
 fn every_corpus_case_gives_the_provers_trace_in_the_reference_and_on_a_cluster() {
-    let cases = corpus::cases().unwrap();
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(CLUSTERS_AT_ONCE).build().unwrap();
-    let fails = |case: &&Case| std::panic::catch_unwind(|| check(case)).is_err();
-    let failed: Vec<_> = pool.install(|| {
-        cases.par_iter().with_max_len(1).filter(fails).map(|case| &case.name).collect()
-    });
-    assert!(failed.is_empty(), "{failed:?}");
+    let failed = failures(corpus::cases().unwrap(), check_case);
+    assert!(failed.is_empty(), "{:?}", failed.iter().map(|case| &case.name).collect::<Vec<_>>());
 }
 
-fn check(case: &Case) {
+#[test]
+fn random_models_export_what_the_reference_prints_even_where_streams_stop() {
+    assert_eq!(failures((0..RANDOM_MODELS).collect(), check_seed), [0u64; 0]);
+}
+
+/// The items for which `check` panics.
+fn failures<T: Send + RefUnwindSafe>(items: Vec<T>, check: fn(&T)) -> Vec<T> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(CLUSTERS_AT_ONCE).build().unwrap();
+    let fails = |item: &T| catch_unwind(|| check(item)).is_err();
+    pool.install(|| items.into_par_iter().with_max_len(1).filter(fails).collect())
+}
+
+fn check_case(case: &Case) {
     let sandbox = Sandbox::new();
     symlink(case.model.parent().unwrap(), sandbox.path("case")).unwrap();
-    let model = format!("case/model.lus --main {} --inputs case/inputs.csv", case.main);
-    let code = match case.verdict() {
-        Verdict::Matches => 0,
-        Verdict::StopsAfter(_) => 1,
-        Verdict::Refused => {
-            return assert!(
-                sandbox.stderr(2, &format!("reference {model}")).contains("not supported")
-            );
-        }
-    };
-    let reference = sandbox.output(&format!("reference {model}"));
-    assert_eq!(reference.status.code(), Some(code), "{}", case.name);
-    let reference = String::from_utf8(reference.stdout).unwrap();
-    case.check(&reference).unwrap();
+    let files = format!("case/model.lus --main {} --inputs case/inputs.csv", case.main);
+    if case.verdict() == Verdict::Refused {
+        return assert!(sandbox.stderr(2, &format!("reference {files}")).contains("not supported"));
+    }
+    let model = lustre::load(&case.model, Some(&case.main)).unwrap();
+    case.check(&run_both_ways(&sandbox, &files, &model)).unwrap();
+}
 
-    sandbox.write("placement.csv", &dealt_placement(case));
+fn check_seed(&seed: &u64) {
+    let (sandbox, case) = (Sandbox::new(), random_models::Case::new(seed));
+    sandbox.write("model.lus", &case.text);
+    let model = lustre::load(&sandbox.path("model.lus"), None).unwrap();
+    let file = File::create(sandbox.path("inputs.csv")).unwrap();
+    let mut writer = TraceWriter::new(file, &model.inputs()).unwrap();
+    for row in case.inputs(&model.inputs(), 30) {
+        writer.write_row(row.into_iter().map(Some)).unwrap();
+    }
+    writer.finish().unwrap();
+    run_both_ways(&sandbox, "model.lus --inputs inputs.csv", &model);
+}
+
+/// The trace that `reference` prints. A cluster must export the same bytes, and exit alike.
+fn run_both_ways(sandbox: &Sandbox, files: &str, model: &Model) -> String {
+    let reference = sandbox.output(&format!("reference {files}"));
+    let trace = String::from_utf8(reference.stdout).unwrap();
+    sandbox.write("placement.csv", &dealt_placement(model));
     let mut run =
-        sandbox.command(&format!("run {model} --placement placement.csv --seed 1 --dir run"));
+        sandbox.command(&format!("run {files} --placement placement.csv --seed 1 --dir run"));
     run.stderr(Stdio::null());
-    assert_eq!(Background::spawn(run).exit_code(), Some(code), "{}", case.name);
-    assert_eq!(sandbox.ok("export --dir run"), reference, "{}", case.name);
+    assert_eq!(Background::spawn(run).exit_code(), reference.status.code());
+    assert_eq!(sandbox.ok("export --dir run"), trace);
+    trace
 }
 
 /// Deals inputs and blocks to the controllers in turn, so that most signals cross the medium.
-fn dealt_placement(case: &Case) -> String {
-    let graph = flatten::flatten(&lustre::load(&case.model, Some(&case.main)).unwrap()).unwrap();
+fn dealt_placement(model: &Model) -> String {
+    let graph = flatten::flatten(model).unwrap();
     let names = graph.blocks.iter().filter_map(|block| block.names.first());
     let rows = names.enumerate().map(|(turn, name)| format!("{name},c{}\n", turn % CONTROLLERS));
     format!("signal,controller\n{}", rows.collect::<String>())

@@ -182,12 +182,12 @@ impl Scope<'_> {
     fn infix(self, of: Ty, operators: &[&str]) -> String {
         // A line break now and then, so that two causes in one equation have different lines.
         let gap = if self.dice.chance(0.15) { "\n    " } else { " " };
-        format!(
-            "({}{gap}{} {})",
-            self.expression(of),
-            self.dice.pick(operators),
-            self.expression(of)
-        )
+        let mut left = self.expression(of);
+        // Two literals in braces are sets to newer versions of Kind 2, so comparing them is refused.
+        if left.trim_start_matches('(').starts_with('{') {
+            left = format!("([{left}][0])");
+        }
+        format!("({left}{gap}{} {})", self.dice.pick(operators), self.expression(of))
     }
 
     fn number_type(self) -> Ty {
