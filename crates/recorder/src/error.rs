@@ -9,8 +9,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("the disk that holds {} is full; free some space and start the recorder again", .0.display())]
     Full(PathBuf),
-    #[error("{}: {source}", path.display())]
-    Io { path: PathBuf, source: io::Error },
+    #[error("cannot use {}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
     /// What is on disk is not what was written. The store must be set aside, never read as far as it goes.
     #[error("the store is damaged: {0}")]
     Damaged(String),
@@ -45,9 +45,9 @@ pub(crate) trait At<T> {
 
 impl<T> At<T> for io::Result<T> {
     fn at(self, path: &Path) -> Result<T> {
-        self.map_err(|source| match source.kind() {
+        self.map_err(|cause| match cause.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Error::Full(path.into()),
-            _ => Error::Io { path: path.into(), source },
+            _ => Error::Io { path: path.into(), cause },
         })
     }
 }

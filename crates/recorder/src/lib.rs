@@ -23,7 +23,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 /// The period to give a recorder's clock, with no jitter.
-pub const STEP: Duration = Duration::from_millis(4);
+pub const STEP: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Config {

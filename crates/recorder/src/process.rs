@@ -4,7 +4,7 @@
 use crate::api::Phase;
 use crate::error::{Error, Result};
 use crate::peers::{Message, Peers};
-use crate::store::{Standing, Store};
+use crate::store::{Reach, Standing, Store};
 use crate::{Config, http};
 use node::clock::Timer;
 use quorum::{Recorder, RecorderPhase, Tuning};
@@ -59,6 +59,7 @@ fn standing(core: &Recorder, logs: usize) -> Standing {
         RecorderPhase::Serving => Phase::Serving,
         other => Phase::Starting { why: other.to_string() },
     };
-    let settled = (0..logs).filter_map(|log| core.servable(log)).collect();
-    Standing { phase, vouches: (0..logs).map(|log| core.vouches(log)).collect(), settled }
+    let reach =
+        |log| Reach { settled: core.servable(log).unwrap_or(0), vouches: core.vouches(log) };
+    Standing { phase, logs: (0..logs).map(reach).collect() }
 }

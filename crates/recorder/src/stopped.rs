@@ -1,7 +1,7 @@
 //! A zone whose recorders are not running, read straight from their disks (rule 10).
 
 use crate::Config;
-use crate::api::{Batch, History, Phase, Read, Status};
+use crate::api::{Batch, History, Read, Status};
 use crate::error::{Error, Result};
 use crate::store::{Settings, Standing, Store};
 use quorum::{RecoverError, SEATS};
@@ -29,25 +29,23 @@ impl Stopped {
 }
 
 fn recover(settings: &[Settings; SEATS]) -> Result<[Store; SEATS]> {
-    let [a, b, c] = settings;
-    let mut stores = [Store::open(a)?, Store::open(b)?, Store::open(c)?];
-    match quorum::recover(stores.each_mut(), a.columns.len(), rand::random()) {
-        Ok(_) => Ok(stores.map(serving)),
-        Err(RecoverError::Contradiction) => Err(Error::Contradiction { zone: a.identity.zone }),
+    let [a, b, c] = std::thread::scope(|scope| {
+        let opening = settings.each_ref().map(|seat| scope.spawn(|| Store::open(seat)));
+        opening.map(|thread| thread.join().expect("opening a store does not panic"))
+    });
+    let (zone, logs) = (settings[0].identity.zone, settings[0].columns.len());
+    let mut stores = [a?, b?, c?];
+    match quorum::recover(stores.each_mut(), logs, rand::random()) {
+        Ok(_) => {
+            stores.iter().for_each(|store| store.announce(Standing::recovered(logs)));
+            Ok(stores)
+        }
+        Err(RecoverError::Contradiction) => Err(Error::Contradiction { zone }),
         Err(RecoverError::Store { error, .. }) => Err(error),
         Err(RecoverError::TooFewDisks { whole }) => {
-            Err(Error::TooFewDisks { zone: a.identity.zone, whole: whole.len() })
+            Err(Error::TooFewDisks { zone, whole: whole.len() })
         }
     }
-}
-
-fn serving(store: Store) -> Store {
-    store.announce(Standing {
-        phase: Phase::Serving,
-        vouches: vec![true; store.logs()],
-        settled: Vec::new(),
-    });
-    store
 }
 
 impl History for Stopped {

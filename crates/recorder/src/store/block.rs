@@ -283,6 +283,3 @@ mod tests {
         }
     }
 }
-
-#[cfg(test)]
-mod layouts;

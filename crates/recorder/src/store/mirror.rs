@@ -20,11 +20,23 @@ pub enum Update {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Standing {
     pub phase: Phase,
-    /// By log: whether its settled entries include all that has ever been served.
-    pub vouches: Vec<bool>,
-    /// By log, where known: how many entries are settled. The journal hears of a mark only with
-    /// the log's next change, which never comes while its controller is stalled or done.
-    pub settled: Vec<u64>,
+    pub logs: Vec<Reach>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reach {
+    /// At least this many entries are settled. The journal hears of a mark only with the log's next
+    /// change, which never comes while its controller is stalled or done.
+    pub settled: u64,
+    /// Whether the settled entries include all that has ever been served.
+    pub vouches: bool,
+}
+
+impl Standing {
+    /// Of a store whose journal knows of every committed entry, as after a zone's recovery.
+    pub fn recovered(logs: usize) -> Self {
+        Self { phase: Phase::Serving, logs: vec![Reach { settled: 0, vouches: true }; logs] }
+    }
 }
 
 pub struct Mirror {
@@ -56,7 +68,7 @@ impl Mirror {
         };
         let views: Vec<_> = checkpoint.tallies.iter().zip(&state.logs).map(view).collect();
         let phase = Phase::Starting { why: "opening its store".into() };
-        let standing = Standing { phase, vouches: vec![false; views.len()], settled: Vec::new() };
+        let standing = Standing { phase, logs: vec![Reach::default(); views.len()] };
         Self { updates, state, standing, views, bytes_per_day: None }
     }
 
@@ -68,8 +80,8 @@ impl Mirror {
             }
         }
         for (number, (view, log)) in self.views.iter_mut().zip(&self.state.logs).enumerate() {
-            let announced = self.standing.settled.get(number).copied().unwrap_or_default();
-            let settled = log.meta.settled.max(announced).max(view.counted);
+            let settled =
+                log.meta.settled.max(self.standing.logs[number].settled).max(view.counted);
             let end = if view.stuck { view.counted } else { settled };
             for stored in log.entries(view.counted..end) {
                 let keep = |slot: usize, bits| view.recent[slot].push_back((bits, stored.time_ms));

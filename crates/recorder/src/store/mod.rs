@@ -19,7 +19,7 @@ mod tally;
 
 pub use directory::Identity;
 pub use journal::Journal;
-pub use mirror::Standing;
+pub use mirror::{Reach, Standing};
 pub use reader::Reader;
 
 use crate::api::Column;
@@ -125,10 +125,6 @@ impl Store {
             compacting: false,
             directory,
         })
-    }
-
-    pub fn logs(&self) -> usize {
-        self.state.logs.len()
     }
 
     pub fn reader(&self) -> &Arc<Reader> {
@@ -250,7 +246,7 @@ impl quorum::Store for Store {
     fn commit(&mut self, batch: &Batch) -> Result<()> {
         self.tend()?;
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
-        let record = state::record(batch, now_ms as u64);
+        let record = self.state.record(batch, now_ms as u64);
         // A record that could not be replayed must not reach the disk.
         self.state.apply(&record).expect("a batch keeps every settled entry and leaves no gap");
         self.journal.append(&record)?;

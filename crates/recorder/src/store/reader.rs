@@ -5,7 +5,7 @@
 
 use super::Report;
 use super::archive::{Archive, Key, Place};
-use super::mirror::Mirror;
+use super::mirror::{Mirror, Reach};
 use crate::api::{self, Batch, Column, Disk, Phase, Progress, Read, Series, Status};
 use crate::error::{At, Error, Result};
 use std::collections::{BTreeMap, HashMap};
@@ -103,7 +103,7 @@ impl Reader {
                 first,
                 values: Vec::new(),
                 times_ms: Vec::new(),
-                next: mirror.standing.vouches[log].then_some(count.next),
+                next: mirror.standing.logs[log].vouches.then_some(count.next),
                 stop: count.stop,
             };
             if first < end {
@@ -204,7 +204,7 @@ impl api::History for Reader {
     fn status(&self) -> Result<Status> {
         let mirror = self.mirror();
         let mut columns = Vec::new();
-        for (view, &vouches) in mirror.views.iter().zip(&mirror.standing.vouches) {
+        for (view, &Reach { vouches, .. }) in mirror.views.iter().zip(&mirror.standing.logs) {
             columns.extend(view.tally.counts.iter().map(|count| Progress {
                 column: count.column,
                 first: count.first,

@@ -3,7 +3,7 @@
 //! Committing and replaying both go through [`State::apply`], so they cannot disagree.
 
 use crate::error::{Error, Result};
-use quorum::{Batch, DiskMeta, Entry, LogMeta};
+use quorum::{Batch, DiskMeta, Entry, Epoch, LogMeta};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -14,32 +14,16 @@ pub struct Stored<'a> {
     pub time_ms: u64,
 }
 
-/// One journal record.
+/// A journal record is its time and any new [`DiskMeta`], then each change followed by its entries.
 #[derive(Serialize, Deserialize)]
-struct Commit<'a> {
-    time_ms: u64,
-    disk: Option<DiskMeta>,
-    #[serde(borrow)]
-    changes: Vec<Change<'a>>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Change<'a> {
+struct Change {
     log: usize,
-    meta: LogMeta,
-    #[serde(borrow)]
-    entries: Vec<Entry<&'a [u8]>>,
-}
-
-/// The journal record of a batch.
-pub fn record<'a>(batch: &'a Batch, time_ms: u64) -> Vec<u8> {
-    let change = |change: &'a quorum::Change| {
-        assert_eq!(change.meta.length, change.keep + change.entries.len() as u64);
-        let entries = change.entries.iter().map(Entry::borrowed).collect();
-        Change { log: change.log, meta: change.meta, entries }
-    };
-    let changes = batch.changes.iter().map(change).collect();
-    super::checked::encode(&Commit { time_ms, disk: batch.disk, changes })
+    /// The promised epoch and the log's, if either is new. They are as long as a usual entry.
+    epochs: Option<[Epoch; 2]>,
+    partial: bool,
+    keep: u64,
+    length: u64,
+    settled: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -77,28 +61,57 @@ impl State {
         Err(Error::Damaged(format!("journal record {} does not fit the logs", self.record)))
     }
 
-    fn try_apply(&mut self, record: &[u8]) -> Option<()> {
-        let Commit { time_ms, disk, changes } = postcard::from_bytes(record).ok()?;
+    fn try_apply(&mut self, mut record: &[u8]) -> Option<()> {
+        let (time_ms, disk): (u64, Option<DiskMeta>) = take(&mut record)?;
         self.disk = disk.unwrap_or(self.disk);
-        for Change { log, meta, entries } in changes {
+        while !record.is_empty() {
+            let Change { log, epochs, partial, keep, length, settled } = take(&mut record)?;
             let log = self.logs.get_mut(log)?;
-            let keep = meta.length.checked_sub(entries.len() as u64)?;
-            let settled = log.meta.settled;
-            if !(settled..=log.meta.length).contains(&keep)
-                || !(settled..=meta.length).contains(&meta.settled)
+            let old = log.meta;
+            if !(old.settled..=old.length.min(length)).contains(&keep)
+                || !(old.settled..=length).contains(&settled)
             {
                 return None;
             }
             log.payloads.truncate(log.start(keep));
             log.heads.truncate((keep - log.sealed) as usize);
-            for Entry { replay_from, payload } in entries {
+            for _ in keep..length {
+                let (replay_from, payload): (u64, &[u8]) = take(&mut record)?;
                 log.payloads.extend_from_slice(payload);
                 log.heads.push(Head { end: log.payloads.len(), replay_from, time_ms });
             }
-            log.meta = meta;
+            let [promised, epoch] = epochs.unwrap_or([old.promised, old.epoch]);
+            log.meta = LogMeta { promised, epoch, length, settled, partial };
         }
         Some(())
     }
+
+    /// The journal record that makes a batch's changes to this state.
+    pub fn record(&self, batch: &Batch, time_ms: u64) -> Vec<u8> {
+        let mut record = put(Vec::with_capacity(4096), &(time_ms, batch.disk));
+        for &quorum::Change { log, keep, ref entries, meta } in &batch.changes {
+            let LogMeta { promised, epoch, length, settled, partial } = meta;
+            assert_eq!(length, keep + entries.len() as u64);
+            let old = self.logs[log].meta;
+            let epochs = Some([promised, epoch]).filter(|&new| new != [old.promised, old.epoch]);
+            record = put(record, &Change { log, epochs, partial, keep, length, settled });
+            for Entry { replay_from, payload } in entries {
+                record = put(record, &(replay_from, payload.len()));
+                record.extend_from_slice(payload);
+            }
+        }
+        record
+    }
+}
+
+fn put(bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, bytes).expect("a vector has room")
+}
+
+fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
+    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+    *bytes = rest;
+    Some(value)
 }
 
 impl Log {
@@ -135,5 +148,38 @@ impl Log {
     fn start(&self, index: u64) -> usize {
         let before = (index - self.sealed).checked_sub(1);
         before.map_or(0, |before| self.heads[before as usize].end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 5000, ..Default::default() })]
+
+        #[test]
+        fn a_changed_record_is_refused_or_leaves_whole_logs_with_their_settled_entries(
+            changes in prop::collection::vec((any::<prop::sample::Index>(), prop_oneof![0..8u8, any::<u8>()]), 1..4),
+        ) {
+            let batch = |keep: u64| {
+                let meta = LogMeta { length: keep + 3, settled: keep + 1, ..LogMeta::default() };
+                let entries = vec![Entry { replay_from: keep, payload: vec![keep as u8; 2] }; 3];
+                Batch { disk: None, changes: vec![quorum::Change { log: 0, keep, entries, meta }] }
+            };
+            let mut state = State { logs: vec![Log::default(); 2], ..State::default() };
+            state.apply(&state.record(&batch(0), 1)).unwrap();
+            let mut record = state.record(&batch(2), 2);
+            changes.iter().for_each(|(at, byte)| *at.get_mut(&mut record) = *byte);
+            if state.apply(&record).is_ok() {
+                prop_assert_eq!(state.logs[0].entries(0..1).next().unwrap().entry.payload, [0; 2]);
+                for log in &state.logs {
+                    prop_assert_eq!(log.entries(0..log.meta.length).count(), log.heads.len());
+                    prop_assert!(log.sealable() <= log.meta.settled);
+                }
+            }
+        }
     }
 }

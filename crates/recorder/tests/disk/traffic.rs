@@ -3,7 +3,7 @@
 use protocol::entry::{Encoder, Record, SetId, StopCause, decode};
 use quorum::{Batch, Change, Entry, Epoch, LogMeta, Store as _};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use recorder::api::{Column, History, Phase, Read, Span, Stop};
+use recorder::api::{Column, History, Read, Span, Stop};
 use recorder::store::{Identity, Settings, Standing, Store};
 use std::collections::BTreeMap;
 use std::fs;
@@ -34,7 +34,7 @@ pub fn created(settings: &Settings) -> Store {
 
 pub fn serving(settings: &Settings) -> Store {
     let store = Store::open(settings).unwrap();
-    store.announce(Standing { phase: Phase::Serving, vouches: vec![true; LOGS] });
+    store.announce(Standing::recovered(LOGS));
     store
 }
 
