@@ -1,4 +1,4 @@
-//! The connections of a watch: one to a recorder of each zone, and one to each of their hosts.
+//! The connections of a watch: one to every recorder of each zone, and one to each of their hosts.
 //!
 //! They share one thread, which blocks while the watch's queue is full. A connection that breaks or
 //! falls silent is made again, from the streams' cursors as they are then.
@@ -20,8 +20,8 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 const RECONNECT: Duration = Duration::from_millis(50);
-/// About three heartbeats.
-const SILENCE: Duration = Duration::from_millis(50);
+/// Far above the heartbeat: the other two recorders cover the wait.
+const SILENCE: Duration = Duration::from_secs(3);
 const QUEUE: usize = 2;
 
 enum News {
@@ -58,18 +58,19 @@ impl Followers {
         let (queue, news) = sync_channel(QUEUE);
         let mut hosts = BTreeMap::new();
         for (&zone, streams) in &zones {
-            let seats = cluster.manifest.zones[zone as usize].each_ref().map(|seat| seat.endpoint);
-            hosts.extend(seats.map(|seat| (seat.host, Host::Running)));
-            for streams in streams.chunks(api::MAX_SPANS) {
-                let follower = Follower {
-                    client: client.clone(),
-                    seats,
-                    streams: streams.iter().copied().collect(),
-                    to,
-                    cursors: cursors.clone(),
-                    queue: queue.clone(),
-                };
-                runtime.spawn(follower.run());
+            for seat in &cluster.manifest.zones[zone as usize] {
+                hosts.insert(seat.endpoint.host, Host::Running);
+                for streams in streams.chunks(api::MAX_SPANS) {
+                    let follower = Follower {
+                        client: client.clone(),
+                        recorder: seat.endpoint,
+                        streams: streams.iter().copied().collect(),
+                        to,
+                        cursors: cursors.clone(),
+                        queue: queue.clone(),
+                    };
+                    runtime.spawn(follower.run());
+                }
             }
         }
         for &host in hosts.keys() {
@@ -105,7 +106,7 @@ impl Followers {
 
 struct Follower {
     client: Client,
-    seats: [Endpoint; 3],
+    recorder: Endpoint,
     streams: BTreeSet<u32>,
     to: Option<u64>,
     cursors: Arc<Mutex<Cursors>>,
@@ -115,15 +116,13 @@ struct Follower {
 impl Follower {
     async fn run(self) {
         loop {
-            for seat in self.seats {
-                self.follow(seat).await;
-            }
+            self.follow().await;
             sleep(RECONNECT).await;
         }
     }
 
     /// Passes on one connection's batches. Why it ends makes no difference to what comes next.
-    async fn follow(&self, recorder: Endpoint) -> Option<()> {
+    async fn follow(&self) -> Option<()> {
         let spans: Vec<_> = (super::lock(&self.cursors).open())
             .filter(|(stream, _)| self.streams.contains(stream))
             .map(|(stream, from)| Span { column: Column::Output(stream), from, to: self.to })
@@ -132,7 +131,7 @@ impl Follower {
         let request =
             serde_json::to_vec(&Read { spans, times: false }).expect("a request serializes");
         let mut reply =
-            self.client.post_stream(recorder, api::FOLLOW, request, SILENCE).await.ok()?;
+            self.client.post_stream(self.recorder, api::FOLLOW, request, SILENCE).await.ok()?;
         let mut received = Vec::new();
         loop {
             received.extend_from_slice(&timeout(SILENCE, reply.chunk()).await.ok()?.ok()??);
@@ -154,7 +153,7 @@ async fn await_ending(
 ) -> Option<()> {
     let report = |state| queue.send(News::Host(host, state)).ok();
     loop {
-        if let Ok(mut reply) = client.stream(endpoint, ENDING, Duration::from_secs(3)).await {
+        if let Ok(mut reply) = client.stream(endpoint, ENDING, SILENCE).await {
             report(Host::Running)?;
             if let Ok(Some(_)) = reply.chunk().await {
                 report(Host::Ended)?;
