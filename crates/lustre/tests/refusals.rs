@@ -62,6 +62,19 @@ fn an_unsupported_construct_that_no_output_needs_is_no_refusal() {
 }
 
 #[test]
+fn each_output_of_a_call_is_needed_or_not_by_itself() {
+    let text = |needed: &str| {
+        format!(
+            "node f(x: int) returns (good, chosen, missing: int); let good = x; chosen = any@<int>; tel
+             node m(x: int) returns (y: int); var a, b, c: int; let a, b, c = f(x); y = 0 -> pre {needed}; tel"
+        )
+    };
+    assert!(lustre::load_text("m.lus", &text("a"), None).is_ok());
+    assert_refused(&text("b"), "`any`");
+    assert_refused(&text("c"), "`missing` has no equation");
+}
+
+#[test]
 fn a_syntax_error_in_an_unused_node_is_only_a_warning() {
     let broken = "node f() returns (y: int); let y = 1 +; tel const K = 2;";
     let model = lustre::load_text("m.lus", &with(broken, "K"), None).unwrap();

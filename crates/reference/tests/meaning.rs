@@ -99,6 +99,7 @@ fn reals_are_ieee_and_always_finite() {
     assert_eq!(value("real", "-1.5", "int", "floor(x) + int(x)"), "-4");
     assert_eq!(value("real", "1e19", "int", "floor(x)"), "!Overflow@1");
     assert_eq!(value("int", "3", "real", "real(x) / 2. + .25"), "1.75");
+    assert_eq!(value("real", "1.0", "real", "x * 0x1.8p-2"), "0.375");
 }
 
 #[test]

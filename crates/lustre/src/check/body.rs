@@ -1,5 +1,6 @@
 //! Builds a node's expressions from typed values, and folds what is constant.
 
+use crate::diagnostic::Failure;
 use crate::{Binary, Cause, Expr, ExprId, Form, Span, Type, Unary};
 use std::rc::Rc;
 
@@ -37,6 +38,8 @@ impl Value {
 #[derive(Default)]
 pub struct Body {
     pub exprs: Vec<Expr>,
+    /// The expressions that stand in for what cannot be executed, in order.
+    pub unsupported: Vec<(ExprId, Failure)>,
     /// Leaves of everything so far, with calls inlined.
     pub size: u64,
     /// The longest chain of calls so far.
@@ -61,6 +64,18 @@ impl Body {
 
     pub fn add(&mut self, form: Form, ty: Type, span: Span) -> Value {
         Value { leaves: Leaves::Expr(self.push(form, ty.width(), span)), ty }
+    }
+
+    /// A value in place of one that cannot be computed.
+    pub fn stand_in(&mut self, failure: Failure, ty: Type, span: Span) -> Value {
+        self.unsupported.push((self.next_id(), failure));
+        self.add(Form::Undefined(Cause::Unsupported), ty, span)
+    }
+
+    /// Forgets the expressions from `start` on.
+    pub fn truncate(&mut self, start: ExprId) {
+        self.exprs.truncate(start as usize);
+        self.unsupported.truncate(self.unsupported.partition_point(|(id, _)| *id < start));
     }
 
     /// The expression that has this value.

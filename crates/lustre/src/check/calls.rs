@@ -113,14 +113,17 @@ impl<'a> Checker<'a> {
             clock: clock.map(|clock| self.body.id(clock, span)),
             restart: restart.map(|restart| self.body.id(&restart, span)),
         };
-        if let [only] = &callee.outputs[..] {
+        if let ([only], [None]) = (&callee.outputs[..], &callee.failures[..]) {
             return Ok(vec![self.body.add(form, only.clone(), span)]);
         }
         let all = self.body.add(form, Type::Tuple(callee.outputs.clone()), span);
         let mut offset = 0;
-        let outputs = callee.outputs.iter().map(|ty| {
+        let outputs = callee.outputs.iter().zip(callee.failures.iter()).map(|(ty, failure)| {
             offset += ty.width();
-            self.body.part(&all, offset - ty.width(), ty.clone(), span)
+            match failure {
+                Some(failure) => self.body.stand_in(failure.clone(), ty.clone(), span),
+                None => self.body.part(&all, offset - ty.width(), ty.clone(), span),
+            }
         });
         Ok(outputs.collect())
     }

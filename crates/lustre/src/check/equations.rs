@@ -4,15 +4,14 @@
 //! the model in the end; something unsupported does so only if an output depends on the equation.
 
 use super::Checker;
-use super::body::Value;
+use super::body::{Leaves, Value};
 use super::expressions::count;
 use super::names::{Local, unknown};
 use super::types::agree;
 use crate::diagnostic::{Failure, Result};
 use crate::syntax::tree::{self, Id, Item, Kind, Name};
-use crate::{Assert, Cause, Diagnostic, Equation, Expr, Form, Span, Type, Var, VarId};
+use crate::{Assert, Diagnostic, Equation, ExprId, Span, Type, Var, VarId};
 use rustc_hash::FxHashMap;
-use std::ops::Range;
 
 /// What becomes one equation of the model.
 pub enum Definition<'a> {
@@ -48,36 +47,10 @@ pub struct Draft<'a> {
     pub asserts: Vec<Assert>,
     written_asserts: Vec<(Id, Span)>,
     pub input_count: usize,
-    /// For each variable, its equation and its name there.
-    defined: FxHashMap<VarId, (usize, Name<'a>)>,
-    /// Why an equation has no value.
-    failures: FxHashMap<usize, Failure>,
-}
-
-impl Draft<'_> {
-    /// The failure of an equation that one of these variables depends on, at any tick.
-    pub fn needed_failure(&self, mut pending: Vec<VarId>, exprs: &[Expr]) -> Option<Failure> {
-        if self.failures.is_empty() {
-            return None;
-        }
-        let mut is_seen = vec![false; self.equations.len()];
-        while let Some(var) = pending.pop() {
-            let Some(&(equation, _)) = self.defined.get(&var) else { continue };
-            if let Some(failure) = self.failures.get(&equation) {
-                return Some(failure.clone());
-            }
-            if !std::mem::replace(&mut is_seen[equation], true) {
-                let Range { start, end } = self.equations[equation].exprs;
-                pending.extend(variables(&exprs[start as usize..end as usize]));
-            }
-        }
-        None
-    }
-}
-
-/// The variables that these expressions name.
-fn variables(exprs: &[Expr]) -> impl Iterator<Item = VarId> {
-    exprs.iter().filter_map(|expr| if let Form::Var(var) = expr.form { Some(var) } else { None })
+    /// Where each variable is a target.
+    claimed: FxHashMap<VarId, Name<'a>>,
+    /// The expression of each variable, once it has an equation.
+    pub definitions: Vec<Option<ExprId>>,
 }
 
 fn defined_twice(name: Name, first: Name) -> Diagnostic {
@@ -209,39 +182,43 @@ impl<'a> Checker<'a> {
                 .collect(),
             Err(failure) => {
                 let failure = self.survive(failure)?;
-                self.body.exprs.truncate(start as usize);
-                if !targets.is_empty() {
-                    draft.failures.insert(draft.equations.len(), failure);
-                }
+                self.body.truncate(start);
                 let types = targets.iter().map(|&var| draft.vars[var as usize].ty.clone());
-                types
-                    .map(|ty| self.body.add(Form::Undefined(Cause::Unsupported), ty, span))
-                    .collect()
+                types.map(|ty| self.body.stand_in(failure.clone(), ty, span)).collect()
             }
         };
         // With no targets it is no block, but the assertions of its calls still count.
         if !targets.is_empty() {
-            let value = self.body.id_of_all(&values, span);
-            draft.equations.push(Equation {
-                targets,
-                value,
-                exprs: start..self.body.next_id(),
-                span,
-            });
+            self.add_equation(targets, values, start, span, draft);
         }
         self.afford(0, span)
+    }
+
+    /// Adds an equation whose expressions began at `start`.
+    pub(super) fn add_equation(
+        &mut self,
+        targets: Vec<VarId>,
+        mut values: Vec<Value>,
+        start: ExprId,
+        span: Span,
+        draft: &mut Draft<'a>,
+    ) {
+        for (&var, value) in targets.iter().zip(&mut values) {
+            let id = self.body.id(value, span);
+            draft.definitions[var as usize] = Some(id);
+            value.leaves = Leaves::Expr(id);
+        }
+        let value = self.body.id_of_all(&values, span);
+        draft.equations.push(Equation { targets, value, exprs: start..self.body.next_id(), span });
     }
 
     /// Claims a variable for the next equation. There is none for `_`, or for one that cannot be used.
     fn target(&mut self, name: Name<'a>, draft: &mut Draft<'a>) -> Result<Option<VarId>> {
         match self.scope.locals.get(name.text) {
             Some(&Local::Var(var, _)) if var as usize >= draft.input_count => {
-                match draft.defined.get(&var) {
-                    Some((_, first)) => Err(defined_twice(name, *first).into()),
-                    None => {
-                        draft.defined.insert(var, (draft.equations.len(), name));
-                        Ok(Some(var))
-                    }
+                match draft.claimed.insert(var, name) {
+                    Some(first) => Err(defined_twice(name, first).into()),
+                    None => Ok(Some(var)),
                 }
             }
             Some(Local::Unusable(_)) => Ok(None),
@@ -371,13 +348,12 @@ impl<'a> Checker<'a> {
     }
 
     pub(super) fn assertions(&mut self, draft: &mut Draft<'a>) -> Result<()> {
-        let first = self.body.exprs.len();
         for (holds, span) in std::mem::take(&mut draft.written_asserts) {
             let start = self.body.next_id();
             match self.value_of(holds, &Type::Bool) {
                 Ok(holds) => draft.asserts.push(Assert { holds: self.body.id(&holds, span), span }),
                 Err(failure) => {
-                    self.body.exprs.truncate(start as usize);
+                    self.body.truncate(start);
                     let cause = self.survive(failure)?.into_diagnostic();
                     let (file, line) = self.sources.locate(span);
                     self.warn(cause.into_warning(format!(
@@ -385,14 +361,6 @@ impl<'a> Checker<'a> {
                     )));
                 }
             }
-        }
-        let read = variables(&self.body.exprs[first..]).collect();
-        if let Some(failure) = draft.needed_failure(read, &self.body.exprs) {
-            self.warn(
-                failure
-                    .into_diagnostic()
-                    .into_warning("assertions that depend on it will not be checked"),
-            );
         }
         Ok(())
     }

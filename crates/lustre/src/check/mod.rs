@@ -10,6 +10,7 @@ mod composites;
 mod equations;
 mod expressions;
 mod names;
+mod needs;
 mod nodes;
 mod operators;
 mod types;

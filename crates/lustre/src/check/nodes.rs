@@ -4,6 +4,7 @@ use super::Checker;
 use super::body::{Leaves, Value};
 use super::equations::{Definition, Draft};
 use super::names::Local;
+use super::needs;
 use super::types::{agree, distinct};
 use crate::diagnostic::{Failure, Result};
 use crate::syntax::tree::{self, Group, Name};
@@ -26,6 +27,8 @@ pub struct Checked {
     /// Those with known values too.
     pub inputs: Arc<[Type]>,
     pub outputs: Arc<[Type]>,
+    /// For each output, why it cannot be computed, if it cannot.
+    pub failures: Rc<[Option<Failure>]>,
     pub size: u64,
     pub call_depth: u32,
     pub is_stateful: bool,
@@ -36,7 +39,7 @@ fn each<'a>(groups: &'a [Group<'a>]) -> impl Iterator<Item = (Name<'a>, &'a Grou
 }
 
 impl<'a> Checker<'a> {
-    pub(super) fn main(&mut self, name: Name<'a>) -> Result<Checked> {
+    pub(super) fn main(&mut self, name: Name<'a>) -> Result<()> {
         let declaration = self.globals.nodes.get(name).map_err(|failure| match failure {
             Failure::Unsupported(mut cause) => {
                 cause.labels.pop();
@@ -44,11 +47,9 @@ impl<'a> Checker<'a> {
             }
             other => other,
         })?;
-        self.variant(
-            name,
-            declaration,
-            Variant { node: name.text, known: vec![None; each(&declaration.inputs).count()] },
-        )
+        let known = vec![None; each(&declaration.inputs).count()];
+        let checked = self.variant(name, declaration, Variant { node: name.text, known })?;
+        checked.failures.iter().flatten().next().cloned().map_or(Ok(()), Err)
     }
 
     /// Checks a variant of the node that is called at `name`, unless that has been done.
@@ -129,6 +130,7 @@ impl<'a> Checker<'a> {
                 }
             }
         }
+        draft.definitions = vec![None; draft.vars.len()];
         for definition in &definitions {
             self.define(definition, &mut draft)?;
         }
@@ -136,15 +138,30 @@ impl<'a> Checker<'a> {
         if self.callers.len() == 1 {
             self.assume_constant_inputs(node, &mut draft)?;
         }
-        if let Some((name, _)) = each(&node.outputs).find(|(name, _)| !defined.contains(name.text))
+        let output_ids = input_count..input_count + outputs.len();
+        for (var, (name, _)) in output_ids
+            .clone()
+            .zip(each(&node.outputs))
+            .filter(|(_, (name, _))| !defined.contains(name.text))
         {
-            return Err(undefined(name));
+            let start = self.body.next_id();
+            let value = self.body.stand_in(undefined(name), draft.vars[var].ty.clone(), name.span);
+            self.add_equation(vec![var as VarId], vec![value], start, name.span, &mut draft);
         }
-        if let Some(failure) = draft.needed_failure(
-            (input_count as VarId..(input_count + outputs.len()) as VarId).rev().collect(),
-            &self.body.exprs,
-        ) {
-            return Err(failure);
+
+        let reached = needs::unsupported(&self.body, &draft.definitions);
+        let failures = draft.definitions[output_ids]
+            .iter()
+            .map(|id| reached[(*id)? as usize].cloned())
+            .collect();
+        if let Some(failure) =
+            draft.asserts.iter().find_map(|assert| reached[assert.holds as usize].cloned())
+        {
+            self.warn(
+                failure
+                    .into_diagnostic()
+                    .into_warning("assertions that depend on it will not be checked"),
+            );
         }
         self.nodes.push(Node {
             name: name.text.to_owned(),
@@ -159,6 +176,7 @@ impl<'a> Checker<'a> {
             node: self.nodes.len() as NodeId - 1,
             inputs,
             outputs,
+            failures,
             size: self.body.size + 1,
             call_depth: self.body.call_depth,
             is_stateful: self.body.stateful > 0,

@@ -4,12 +4,22 @@ use super::tree::{Call, Id, Kind};
 use super::{Parser, T};
 use crate::diagnostic::{Failure, Result};
 
+/// Reads what follows the `0x` of `0x3.1f4p-5`.
+fn hexadecimal_real(text: &str) -> Option<f64> {
+    let (digits, exponent) = text.split_once('p').unwrap_or((text, "0"));
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let mantissa = u128::from_str_radix(&format!("{whole}{fraction}"), 16).ok()?;
+    let exponent = i32::from(exponent.parse::<i16>().ok()?) - 4 * fraction.len() as i32;
+    Some(mantissa as f64 * 2f64.powi(exponent))
+        .filter(|real| real.is_normal() || (mantissa == 0 && *real == 0.0))
+}
+
 impl<'a> Parser<'a> {
     pub(super) fn operand(&mut self) -> Result<Id> {
         let start = self.span();
         let kind = match self.peek() {
             T::True | T::False => Kind::Bool(self.take().kind == T::True),
-            T::Integer | T::Decimal => self.number()?,
+            T::Integer | T::Decimal | T::HexDecimal => self.number()?,
             T::Name => self.named()?,
             T::Open if matches!(self.ahead(1), T::Activate | T::Restart) => {
                 Kind::Call(Box::new(self.call()?))
@@ -37,7 +47,7 @@ impl<'a> Parser<'a> {
             T::Forall | T::Exists => return self.unsupported("quantifiers"),
             T::Map | T::OpenCurly => return self.unsupported("maps and sets"),
             T::Colons => return self.unsupported("references to a contract's modes"),
-            T::HexDecimal => return self.unsupported("hexadecimal reals"),
+
             _ => return Err(self.expected("an expression")),
         };
         Ok(self.add(start, kind))
@@ -49,7 +59,9 @@ impl<'a> Parser<'a> {
         // `2.` is no token, or `2..3` would be misread.
         let has_point =
             token.kind == T::Integer && self.span().start == token.span.end && self.eat(T::Dot);
-        let number = if token.kind == T::Decimal || has_point {
+        let number = if token.kind == T::HexDecimal {
+            hexadecimal_real(&text[2..]).map(Kind::Real)
+        } else if token.kind == T::Decimal || has_point {
             text.parse().ok().filter(|real: &f64| real.is_finite()).map(Kind::Real)
         } else {
             text.strip_prefix("0x")

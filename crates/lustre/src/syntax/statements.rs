@@ -21,6 +21,9 @@ impl<'a> Parser<'a> {
                 T::If => items.push(self.level(Self::if_block)?),
                 T::Frame => items.push(Item::Equation(self.frame()?)),
                 T::When | T::Cond => return self.unsupported("`when` and `cond` blocks"),
+                T::Name if self.ahead(1) == T::Name && self.sources.text(start) == "automaton" => {
+                    return self.unsupported("automata");
+                }
                 T::Name | T::Open => items.push(Item::Equation(self.equation()?)),
                 _ => return Ok(items),
             }
