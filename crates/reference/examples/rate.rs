@@ -25,11 +25,5 @@ fn main() -> Result<(), Box<dyn Error>> {
         black_box(interpreter.step(row));
     }
     println!("{:.0} ticks/s", rows.len() as f64 / start.elapsed().as_secs_f64());
-    let mut on_demand = reference::demand::OnDemand::new(&model);
-    let start = Instant::now();
-    for row in &rows {
-        black_box(on_demand.step(row));
-    }
-    println!("on demand: {:.0} ticks/s", rows.len() as f64 / start.elapsed().as_secs_f64());
     Ok(())
 }

@@ -6,7 +6,6 @@
 //!
 //! Nothing is simplified or shared: each rule is what the model's form says of one leaf.
 
-pub mod demand;
 mod rule;
 mod schedule;
 mod unfold;
