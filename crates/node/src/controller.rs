@@ -28,6 +28,7 @@ pub fn run(config: Config) -> Result<(), Error> {
     let mut timer = Timer::new(clock);
     loop {
         timer.wait();
+        port.cells().warm();
         controller.trigger(&mut port);
     }
 }
