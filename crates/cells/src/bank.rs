@@ -1,7 +1,7 @@
 //! Where each cell lies in a port file, in words.
 //!
 //! ```text
-//! | fingerprint, tallies | states out | states in | heads out | heads in | tails ... |
+//! | fingerprint, dirty bits | states out | states in | heads out | heads in | tails ... |
 //! ```
 //!
 //! Everything that an ordinary trigger touches is at the front, so it takes few pages and cache
@@ -17,8 +17,7 @@ const LINE_WORDS: usize = 8;
 const HEAD_WORDS: usize = 2 * LINE_WORDS;
 
 pub const FINGERPRINT: usize = 0;
-/// So many outgoing cells share a tally.
-pub const GROUP: usize = 64;
+pub const BITS: usize = u64::BITS as usize;
 
 /// The first of a cell's two heads and of its two tails. The second follows at once.
 #[derive(Clone, Copy)]
@@ -36,12 +35,16 @@ pub struct Bank {
 }
 
 impl Bank {
-    #[inline]
-    pub fn states<'a>(&self, words: &'a [AtomicU64]) -> &'a [AtomicU64] {
-        &words[self.states..][..self.places.len()]
+    pub fn len(&self) -> usize {
+        self.places.len()
     }
 
-    #[inline(always)]
+    #[inline]
+    pub fn state<'a>(&self, words: &'a [AtomicU64], cell: usize) -> &'a AtomicU64 {
+        &words[self.states..][..self.len()][cell]
+    }
+
+    #[inline]
     pub fn cell<'a>(&self, words: &'a [AtomicU64], cell: usize) -> Cell<'a> {
         let place = self.places[cell];
         let pair = |start: u32, length: u16| {
@@ -49,14 +52,14 @@ impl Bank {
         };
         let (heads, tails) =
             (pair(place.head, place.head_words), pair(place.tail, place.tail_words));
-        Cell { state: &self.states(words)[cell], slots: [[heads.0, tails.0], [heads.1, tails.1]] }
+        Cell { state: self.state(words, cell), slots: [[heads.0, tails.0], [heads.1, tails.1]] }
     }
 }
 
 /// The map of a whole file.
 pub struct Banks {
-    /// For each group of outgoing cells, a word that the node changes after every write to one.
-    pub tallies: Range<usize>,
+    /// One bit for each outgoing cell, set by the node and cleared by the medium.
+    pub dirty: Range<usize>,
     pub outgoing: Bank,
     pub incoming: Bank,
     pub words: usize,
@@ -65,8 +68,8 @@ pub struct Banks {
 impl Banks {
     pub fn of(layout: &Layout) -> Self {
         let mut end = FINGERPRINT + 1;
-        let tallies = end..end + layout.outgoing.len().div_ceil(GROUP);
-        end = tallies.end;
+        let dirty = end..end + layout.outgoing.len().div_ceil(BITS);
+        end = dirty.end;
         // The two sides write different banks, so each bank starts on a cache line of its own.
         let mut banks = [&layout.outgoing, &layout.incoming].map(|cells| {
             let states = end.next_multiple_of(LINE_WORDS);
@@ -88,7 +91,7 @@ impl Banks {
             place.tail = reserve(&mut end, place.tail_words);
         }
         let [outgoing, incoming] = banks;
-        Self { tallies, outgoing, incoming, words: end }
+        Self { dirty, outgoing, incoming, words: end }
     }
 }
 

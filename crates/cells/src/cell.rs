@@ -64,16 +64,6 @@ impl Cell<'_> {
         (head.len() + tail.len()) * WORD_BYTES
     }
 
-    /// Touches the start of the contents. Nothing depends on the load, so it holds nothing up.
-    #[inline]
-    pub fn warm(&self) {
-        let state = State::unpack(self.state.load(Relaxed));
-        let [head, _] = self.slots[state.shown()];
-        if let Some(word) = head.first().filter(|_| state.lengths[state.shown()] > 0) {
-            std::hint::black_box(word.load(Relaxed));
-        }
-    }
-
     /// Replaces the contents. Only the cell's one writer may call this.
     #[inline]
     pub fn write(&self, bytes: &[u8]) {

@@ -1,6 +1,6 @@
 //! The three ways to hold a port: as its node, as its medium, or only to look.
 
-use crate::bank::GROUP;
+use crate::bank::BITS;
 use crate::cell::{self, Version};
 use crate::file::{Error, Mapping, Side};
 use port::Layout;
@@ -21,34 +21,23 @@ impl NodeSide {
     pub fn open(path: &Path, layout: &Layout) -> Result<Self, Error> {
         let mapping = Mapping::open(path, layout, Some(Side::Node))?;
         let side = Self { mapping, seen: vec![UNREAD; layout.incoming.len()] };
-        // The last holder may have died between a write and its tally.
-        (0..layout.outgoing.len()).step_by(GROUP).for_each(|cell| side.tally(cell));
+        // The last holder may have died between a write and its dirty bit.
+        (0..layout.outgoing.len()).for_each(|cell| side.mark_dirty(cell));
         Ok(side)
     }
 
-    /// Starts to fetch every changed cell into the processor's cache, so that the misses overlap.
-    pub fn warm(&self) {
-        let (words, bank) = (self.mapping.words(), &self.mapping.banks.incoming);
-        for (cell, (state, &seen)) in bank.states(words).iter().zip(&self.seen).enumerate() {
-            if seen != UNREAD && cell::version(state) != seen {
-                bank.cell(words, cell).warm();
-            }
-        }
-    }
-
-    /// A plain store, as there is one writer. A locked instruction would wait for the write's misses.
     #[inline]
-    fn tally(&self, cell: usize) {
-        let tally = &self.mapping.words()[self.mapping.banks.tallies.clone()][cell / GROUP];
-        // Release: a medium that sees the new tally sees the write before it.
-        tally.store(tally.load(Relaxed).wrapping_add(1), Release);
+    fn mark_dirty(&self, cell: usize) {
+        let dirty = &self.mapping.words()[self.mapping.banks.dirty.clone()];
+        // Release: a medium that takes the bit sees the write before it.
+        dirty[cell / BITS].fetch_or(1 << (cell % BITS), Release);
     }
 }
 
 impl port::Cells for NodeSide {
     #[inline]
     fn changed(&self, cell: usize) -> bool {
-        let state = &self.mapping.banks.incoming.states(self.mapping.words())[cell];
+        let state = self.mapping.banks.incoming.state(self.mapping.words(), cell);
         cell::version(state) != self.seen[cell]
     }
 
@@ -63,46 +52,33 @@ impl port::Cells for NodeSide {
     #[inline]
     fn write(&mut self, cell: usize, bytes: &[u8]) {
         self.mapping.banks.outgoing.cell(self.mapping.words(), cell).write(bytes);
-        self.tally(cell);
+        self.mark_dirty(cell);
     }
 }
 
 /// The medium's side: it collects the outgoing cells and delivers to the incoming ones.
-pub struct MediumSide {
-    port: Observer,
-    /// Each group's tally, and each outgoing cell's version, at the last look.
-    tallies: Vec<u64>,
-    seen: Vec<Version>,
-}
+pub struct MediumSide(Observer);
 
 impl MediumSide {
     pub fn open(path: &Path, layout: &Layout) -> Result<Self, Error> {
         let mapping = Mapping::open(path, layout, Some(Side::Medium))?;
-        let (tallies, seen) =
-            (vec![0; mapping.banks.tallies.len()], vec![UNREAD; layout.outgoing.len()]);
-        Ok(Self { port: Observer(mapping), tallies, seen })
+        Ok(Self(Observer(mapping)))
     }
 
-    /// Names each outgoing cell that has been written since the last call, and starts to fetch it
-    /// into the processor's cache. Once a node has opened the port, the first call names them all.
+    /// Names each outgoing cell written since the last call by any medium. One that died may have
+    /// taken names with it, so a new medium first treats every cell as written.
     #[inline]
     pub fn take_written(&mut self, mut written: impl FnMut(usize)) {
-        let (words, banks) = (self.port.0.words(), &self.port.0.banks);
-        for (group, (tally, last)) in
-            words[banks.tallies.clone()].iter().zip(&mut self.tallies).enumerate()
-        {
-            // Acquire: pairs with `NodeSide::tally`.
-            let tally = tally.load(Acquire);
-            if std::mem::replace(last, tally) == tally {
-                continue;
-            }
-            let states = banks.outgoing.states(words);
-            for cell in group * GROUP..states.len().min((group + 1) * GROUP) {
-                let version = cell::version(&states[cell]);
-                if std::mem::replace(&mut self.seen[cell], version) != version {
-                    banks.outgoing.cell(words, cell).warm();
+        let mapping = &self.0.0;
+        for (index, word) in mapping.words()[mapping.banks.dirty.clone()].iter().enumerate() {
+            // The load leaves an idle port's cache line shared. Acquire pairs with `mark_dirty`.
+            let mut bits = if word.load(Relaxed) == 0 { 0 } else { word.swap(0, Acquire) };
+            while bits != 0 {
+                let cell = index * BITS + bits.trailing_zeros() as usize;
+                if cell < mapping.banks.outgoing.len() {
                     written(cell);
                 }
+                bits &= bits - 1;
             }
         }
     }
@@ -110,13 +86,13 @@ impl MediumSide {
     /// As [`Observer::read`]. A writer that overtakes the read also marks the cell as written.
     #[inline]
     pub fn read(&self, cell: usize, into: &mut [u8]) -> usize {
-        self.port.read(cell, into)
+        self.0.read(cell, into)
     }
 
     /// Writes incoming `cell`. Returns false, and writes nothing, if `bytes` do not fit.
     #[inline]
     pub fn deliver(&mut self, cell: usize, bytes: &[u8]) -> bool {
-        let mapping = &self.port.0;
+        let mapping = &self.0.0;
         let cell = mapping.banks.incoming.cell(mapping.words(), cell);
         let fits = bytes.len() <= cell.capacity();
         if fits {

@@ -28,7 +28,6 @@ pub fn run(config: Config) -> Result<(), Error> {
     let mut timer = Timer::new(clock);
     loop {
         timer.wait();
-        port.cells().warm();
         controller.trigger(&mut port);
     }
 }
