@@ -28,8 +28,18 @@ pub struct Origin {
     pub placement: Placement,
     /// Whether the planner chose the placement.
     pub automatic: bool,
-    pub shadows: bool,
-    pub triggers_per_tick: u32,
+    /// The planner's options, as text, so that a later version can still read this file.
+    options: String,
+}
+
+impl Origin {
+    pub fn has_options(&self, options: &Options) -> bool {
+        self.options == Self::describe(options)
+    }
+
+    fn describe(options: &Options) -> String {
+        serde_json::to_string(options).expect("options serialize")
+    }
 }
 
 /// Holds the directory, and the run's ports, until it is dropped.
@@ -75,13 +85,10 @@ impl RunDir {
         };
         let settings = wishes.settle(wishes.file.as_deref().map(spool).transpose()?);
 
-        let Options { shadows, conditions, .. } = planned.options;
-        let placement = planned.placement.clone();
         let origin = Origin {
-            placement,
+            placement: planned.placement.clone(),
             automatic,
-            shadows,
-            triggers_per_tick: conditions.triggers_per_tick,
+            options: Origin::describe(&planned.options),
         };
         stored::write(&self.path.join(names::ORIGIN), &origin)?;
         stored::write(&self.path.join(names::MODEL), &planned.model)?;

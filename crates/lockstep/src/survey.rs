@@ -11,6 +11,8 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 const LIMIT: Duration = Duration::from_millis(500);
+/// For opening a stopped run's disks.
+const DISK_LIMIT: Duration = Duration::from_millis(750);
 /// How long a zone's other recorders get once one has vouched for everything.
 const STRAGGLERS: Duration = Duration::from_millis(40);
 
@@ -52,15 +54,10 @@ impl Saved {
     /// From the disks of a local run that has stopped, as far as they can be read in time.
     pub fn read(cluster: &Cluster) -> Self {
         let (sender, statuses) = std::sync::mpsc::channel();
-        let deadline = std::time::Instant::now() + LIMIT;
+        let deadline = std::time::Instant::now() + DISK_LIMIT;
         for zone in 0..cluster.manifest.zones.len() as u32 {
             let (sender, cluster) = (sender.clone(), cluster.clone());
-            std::thread::spawn(move || {
-                let disks = recorder::Stopped::open(&cluster.recorder_configs(zone).ok()?).ok()?;
-                let status = disks.status().ok();
-                drop(disks);
-                sender.send(status?).ok()
-            });
+            std::thread::spawn(move || sender.send(read_zone(&cluster, zone)?).ok());
         }
         drop(sender);
         let next = || {
@@ -85,6 +82,18 @@ impl Saved {
 
 pub fn recorder_name<'a>(manifest: &'a Manifest, status: &Status) -> &'a str {
     &manifest.zones[status.zone as usize][usize::from(status.seat)].name
+}
+
+/// Outwaits a recorder that is still dying, or another reader, but gives way to a new `run`.
+fn read_zone(cluster: &Cluster, zone: u32) -> Option<Status> {
+    let configs = cluster.recorder_configs(zone).ok()?;
+    while cluster.is_stopped() {
+        match recorder::Stopped::open(&configs) {
+            Err(recorder::Error::InUse(_)) => std::thread::sleep(Duration::from_millis(10)),
+            disks => return disks.ok()?.status().ok(),
+        }
+    }
+    None
 }
 
 async fn ask_zone(client: &Client, seats: &[Service]) -> Vec<Status> {

@@ -109,15 +109,8 @@ fn check_same(
             "{dir} holds a run with a different placement; give that placement to resume it, or choose another --dir"
         );
     }
-    let options = plan::options(&launch.timing);
-    if (options.shadows, options.conditions.triggers_per_tick)
-        != (origin.shadows, origin.triggers_per_tick)
-    {
-        notice::post(format!(
-            "note: a run keeps its first plan, which has shadows {} and {} triggers a tick",
-            if origin.shadows { "on" } else { "off" },
-            origin.triggers_per_tick,
-        ));
+    if !origin.has_options(&plan::options(&launch.timing)) {
+        notice::post("note: these options are not the first start's; clocks follow them, but the plan, with its shadows, windows and triggers a tick, stays as it was".into());
     }
     Ok(())
 }

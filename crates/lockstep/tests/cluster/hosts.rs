@@ -1,6 +1,7 @@
 //! A deployment on several hosts, each with a loopback address of its own and the default ports.
 
-use crate::support::{Job, Site, assert_watched_all, copy, until};
+use crate::fixture::{assert_watched_all, copy, sandbox};
+use crate::support::{Background, Sandbox, eventually, is_alive};
 use std::fs;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
@@ -8,7 +9,7 @@ const HOSTS: [&str; 3] = ["east", "north", "west"];
 const CLIENT: &str = "client";
 
 struct Deployment {
-    site: Site,
+    site: Sandbox,
     /// Three numbers of an address that no other test on this machine has.
     subnet: String,
 }
@@ -17,7 +18,7 @@ impl Deployment {
     fn new(inputs: &str) -> Self {
         static NEXT: AtomicU8 = AtomicU8::new(0);
         let [low, high, ..] = std::process::id().to_le_bytes();
-        let (site, test) = (Site::new(), NEXT.fetch_add(1, Relaxed));
+        let (site, test) = (sandbox(), NEXT.fetch_add(1, Relaxed));
         let subnet = format!("127.{}.{low}", 1 + high % 16 * 15 + test);
         let host =
             |(name, number)| format!("[[host]]\nname = '{name}'\naddress = '{subnet}.{number}'\n");
@@ -28,25 +29,25 @@ impl Deployment {
     }
 
     /// Starts a machine, on whatever its disk holds.
-    fn boot(&self, bundle: &str) -> Job {
+    fn boot(&self, bundle: &str) -> Background {
         if !self.site.path(bundle).exists() {
             copy(&self.site.path("bundles/hosts").join(bundle), &self.site.path(bundle));
         }
-        self.site.start(&format!("host {bundle}"))
+        self.site.spawn(&format!("host {bundle}"))
     }
 
-    fn wipe(&self, machine: Job, bundle: &str) {
+    fn wipe(&self, machine: Background, bundle: &str) {
         let nodes = machine.children();
         drop(machine);
-        until("its nodes to die", || {
-            (!nodes.iter().any(|&pid| crate::support::is_alive(pid))).then_some(())
+        eventually("its nodes are dead", || {
+            (!nodes.iter().any(|&pid| is_alive(pid))).then_some(())
         });
         fs::remove_dir_all(self.site.path(bundle)).unwrap();
     }
 
     fn await_recorders(&self) {
-        until("every recorder to serve", || {
-            let status = self.site.status(CLIENT);
+        eventually("every recorder serves", || {
+            let status = self.site.status_of(CLIENT).unwrap();
             let mut recorders =
                 status["nodes"].as_array()?.iter().filter(|node| node["role"] == "recorder");
             recorders
@@ -56,7 +57,7 @@ impl Deployment {
     }
 
     fn await_refusal(&self) {
-        until("the zone to refuse", || {
+        eventually("the zone refuses", || {
             self.site.ok("status --dir client").contains("refusing to start").then_some(())
         });
         assert_eq!(self.site.saved(CLIENT), None);
@@ -68,8 +69,8 @@ fn hosts_start_in_any_order_and_every_client_command_works_from_the_client_bundl
     let deployment = Deployment::new("");
     let site = &deployment.site;
     let west = deployment.boot("west");
-    until("west to answer", || site.pid(CLIENT, "c2"));
-    let watch = site.start("watch --dir client --json");
+    eventually("west answers", || site.pid(CLIENT, "c2"));
+    let watch = site.spawn("watch --dir client --json");
     let machines = [west, deployment.boot("east"), deployment.boot("north")];
     site.await_more(CLIENT, 10);
 
@@ -82,8 +83,8 @@ fn hosts_start_in_any_order_and_every_client_command_works_from_the_client_bundl
     site.ok("verify --dir client");
 
     site.ok("stop --dir client");
-    machines.into_iter().for_each(|machine| drop(machine.wait().expect(0, "")));
-    let watched = watch.wait().expect(0, "");
+    machines.into_iter().for_each(|machine| drop(machine.expect(0, "")));
+    let watched = watch.expect(0, "");
     let _machines = HOSTS.map(|name| deployment.boot(name));
     site.await_more(CLIENT, 10);
     let ticks =
@@ -102,10 +103,13 @@ fn an_input_file_is_shared_out_and_gives_the_reference() {
     let deployment = Deployment::new(" --inputs inputs.csv");
     let site = &deployment.site;
     let _machines = HOSTS.map(|name| deployment.boot(name));
-    until("the last tick", || (site.saved(CLIENT) == Some(60)).then_some(()));
+    eventually("the last tick is saved", || (site.saved(CLIENT) == Some(60)).then_some(()));
     site.assert_equals_reference(CLIENT);
-    site.call("bundle model.lus --controllers 3 --hosts hosts.toml --out bundles")
-        .expect(2, "is not empty");
+    site.expect(
+        2,
+        "is not empty",
+        "bundle model.lus --controllers 3 --hosts hosts.toml --out bundles",
+    );
     let secrets = fs::read_to_string(site.path("client/network.json")).unwrap();
     assert!(secrets.contains("\"member\": null") && !secrets.contains("PRIVATE KEY"));
 }
@@ -123,9 +127,9 @@ fn a_blank_machine_at_a_new_address_replaces_a_host_and_the_old_one_is_fenced_of
     let _new = deployment.boot("east@1");
     site.await_more(CLIENT, 60);
     deployment.await_recorders();
-    assert_eq!(site.status(CLIENT)["hosts"][0]["generation"], 1);
-    deployment.boot("east").wait().expect(2, "has been replaced");
-    deployment.boot("east").wait().expect(2, "has been replaced");
+    assert_eq!(site.status_of(CLIENT).unwrap()["hosts"][0]["generation"], 1);
+    deployment.boot("east").expect(2, "has been replaced");
+    deployment.boot("east").expect(2, "has been replaced");
 
     // The replacement's disk now counts, and a wiped neighbour finds it from its original bundle.
     deployment.wipe(west, "west");
@@ -147,7 +151,9 @@ fn original_bundles_on_wiped_machines_never_count_as_whole_disks() {
 
     // The two blank machines vouch for each other, so they must wait for the third.
     let blank = ["east", "north"].map(|name| deployment.boot(name));
-    until("the reminder", || blank[0].stderr().contains("wait to hear from west").then_some(()));
+    eventually("east says whom it waits for", || {
+        blank[0].stderr().contains("wait to hear from west").then_some(())
+    });
     assert_eq!(deployment.site.pid(CLIENT, "rec-0a"), None);
     let _west = deployment.boot("west");
     deployment.await_refusal();
@@ -160,6 +166,6 @@ fn wiping_every_hosts_data_does_not_begin_the_run_again() {
     deployment.site.await_more(CLIENT, 10);
     drop(machines);
     let _machines =
-        HOSTS.map(|name| deployment.site.start(&format!("host {name} --data blank-{name}")));
+        HOSTS.map(|name| deployment.site.spawn(&format!("host {name} --data blank-{name}")));
     deployment.await_refusal();
 }

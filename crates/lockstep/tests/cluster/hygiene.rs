@@ -1,6 +1,7 @@
 //! A run leaves nothing behind, and keeps out of the way of others.
 
-use crate::support::{BINARY, Job, RUN, Site, is_alive, signal, until};
+use crate::fixture::{RUN, sandbox};
+use crate::support::{Background, Sandbox, eventually, is_alive, signal};
 use rustix::process::Signal;
 use std::collections::BTreeSet;
 use std::fs;
@@ -16,8 +17,8 @@ struct Traces {
     ports: PathBuf,
 }
 
-fn start(site: &Site) -> (Job, Traces) {
-    let run = site.start(&format!("{RUN} --seed 1"));
+fn start(site: &Sandbox) -> (Background, Traces) {
+    let run = site.spawn(&format!("{RUN} --seed 1"));
     site.await_more("run", 1);
     let line =
         fs::read_to_string(format!("/proc/{}/cmdline", site.pid("run", "c0").unwrap())).unwrap();
@@ -35,7 +36,7 @@ impl Traces {
 
 #[test]
 fn ctrl_c_sigterm_and_stop_end_every_process_before_run_returns() {
-    let site = Site::new();
+    let site = sandbox();
     for how in [Some(Signal::INT), Some(Signal::TERM), None] {
         let (run, traces) = start(&site);
         signal(site.pid("run", "c2").unwrap(), Signal::STOP);
@@ -43,24 +44,24 @@ fn ctrl_c_sigterm_and_stop_end_every_process_before_run_returns() {
             Some(how) => signal(run.pid(), how),
             None => drop(site.ok("stop --dir run")),
         }
-        assert!(run.wait().expect(0, "").contains("ticks saved"));
+        assert!(run.expect(0, "").contains("ticks saved"));
         assert!(traces.are_gone());
     }
-    site.call("stop --dir run").expect(0, "already stopped");
+    site.expect(0, "already stopped", "stop --dir run");
 }
 
 #[test]
 fn a_sigkill_of_run_leaves_no_process_and_no_port_file() {
-    let site = Site::new();
+    let site = sandbox();
     let (run, traces) = start(&site);
     signal(site.pid("run", "rec-0c").unwrap(), Signal::STOP);
     signal(run.pid(), Signal::KILL);
-    until("the nodes and ports to go", || traces.are_gone().then_some(()));
+    eventually("the nodes and ports are gone", || traces.are_gone().then_some(()));
 }
 
 #[test]
 fn the_next_run_removes_the_ports_of_one_whose_every_process_was_killed() {
-    let site = Site::new();
+    let site = sandbox();
     let (run, traces) = start(&site);
     signal(run.pid(), Signal::STOP);
     traces.pids.iter().for_each(|&pid| signal(pid, Signal::KILL));
@@ -71,7 +72,7 @@ fn the_next_run_removes_the_ports_of_one_whose_every_process_was_killed() {
 
 #[test]
 fn a_node_that_cannot_start_fails_the_run_and_leaves_nothing() {
-    let site = Site::new();
+    let site = sandbox();
     site.ok(&format!("{RUN} --inputs inputs.csv --ticks 1 --seed 1"));
     // Only the feeder reads this far into its copy of the inputs.
     let spool = fs::read_dir(site.path("run/feed")).unwrap().next().unwrap().unwrap().path();
@@ -80,21 +81,21 @@ fn a_node_that_cannot_start_fails_the_run_and_leaves_nothing() {
     bytes[damaged] ^= 1;
     fs::write(spool, bytes).unwrap();
 
-    let run = site.start(&format!("{RUN} --inputs inputs.csv --seed 1"));
+    let run = site.spawn(&format!("{RUN} --inputs inputs.csv --seed 1"));
     let mut pids = BTreeSet::new();
-    until("the run to fail", || {
+    eventually("the run fails", || {
         pids.extend(run.children());
         (!is_alive(run.pid())).then_some(())
     });
-    run.wait().expect(1, "feed-0 cannot start");
+    run.expect(1, "feed-0 cannot start");
     assert!(pids.len() >= PROCESSES - 1 && !pids.into_iter().any(is_alive));
 }
 
 #[test]
 fn two_runs_go_side_by_side_but_not_in_one_directory() {
-    let sites = [Site::new(), Site::new()];
+    let sites = [sandbox(), sandbox()];
     let _runs = sites.each_ref().map(start);
-    sites[0].call(RUN).expect(2, "is in use");
+    sites[0].expect(2, "is in use", RUN);
     for site in &sites {
         site.await_more("run", 10);
         site.ok("verify --dir run");
@@ -103,16 +104,18 @@ fn two_runs_go_side_by_side_but_not_in_one_directory() {
 
 #[test]
 fn a_node_costs_its_supervisor_no_open_file() {
-    let site = Site::empty();
+    let site = Sandbox::new();
     site.ok("generate line --controllers 70 --ticks 3 --out .");
     let script = format!("ulimit -n 64 && exec \"$0\" {RUN} --inputs inputs.csv --seed 1");
-    site.start_command(Command::new("sh").args(["-c", &script, BINARY])).wait().expect(0, "");
+    let mut shell = Command::new("sh");
+    shell.current_dir(site.path(".")).args(["-c", &script, env!("CARGO_BIN_EXE_lockstep")]);
+    Background::spawn(shell).expect(0, "");
     site.assert_equals_reference("run");
 }
 
 #[test]
 fn every_socket_is_on_loopback_and_every_secret_is_private() {
-    let site = Site::new();
+    let site = sandbox();
     let (run, traces) = start(&site);
     let files = traces
         .pids

@@ -1,7 +1,9 @@
 //! The `lockstep` binary on real processes. Time limits here only turn a hang into a failure.
 
+mod fixture;
 mod hosts;
 mod hygiene;
 mod resume;
 mod streams;
+#[path = "../support/mod.rs"]
 mod support;

@@ -1,11 +1,12 @@
 //! A run's directory is resumed at the next index, or refused, and never begun again.
 
-use crate::support::{MODEL, PLACEMENT, RUN, Site, copy, signal, steps};
+use crate::fixture::{MODEL, PLACEMENT, RUN, copy, sandbox, steps};
+use crate::support::{Sandbox, is_alive, signal};
 use rustix::process::Signal;
 use std::fs;
 
-fn site_with_20_ticks() -> Site {
-    let site = Site::new();
+fn site_with_20_ticks() -> Sandbox {
+    let site = sandbox();
     site.ok(&format!("{RUN} --inputs inputs.csv --ticks 20 --seed 1"));
     assert_eq!(site.saved("run"), Some(20));
     site
@@ -16,17 +17,20 @@ fn a_finished_run_goes_on_with_a_longer_file_also_after_being_moved() {
     let site = site_with_20_ticks();
     fs::rename(site.path("run"), site.path("moved")).unwrap();
     site.write("inputs.csv", &steps(70));
-    site.call("run model.lus --placement placement.csv --dir moved --inputs inputs.csv --seed 1")
-        .expect(0, "resuming");
+    site.expect(
+        0,
+        "resuming",
+        "run model.lus --placement placement.csv --dir moved --inputs inputs.csv --seed 1",
+    );
     site.assert_equals_reference("moved");
 }
 
 #[test]
 fn a_killed_run_keeps_what_it_saved_from_inputs_that_never_repeat() {
-    let site = Site::new();
+    let site = sandbox();
     let mut saved = String::new();
     for _ in 0..2 {
-        let run = site.start(&format!("{RUN} --random-inputs --seed 1"));
+        let run = site.spawn(&format!("{RUN} --random-inputs --seed 1"));
         site.await_more("run", 60);
         let now = site.ok("export --dir run c");
         assert!(now.starts_with(&saved) && now.len() > saved.len());
@@ -41,14 +45,17 @@ fn a_killed_run_keeps_what_it_saved_from_inputs_that_never_repeat() {
 fn another_model_placement_or_history_is_refused_and_harms_nothing() {
     let site = site_with_20_ticks();
     site.write("other.lus", &MODEL.replace("31", "37"));
-    site.call("run other.lus --placement placement.csv --dir run").expect(2, "a different model");
+    site.expect(2, "a different model", "run other.lus --placement placement.csv --dir run");
     site.write("other.csv", &PLACEMENT.replace("c,c2", "c,c1"));
-    site.call("run model.lus --placement other.csv --dir run").expect(2, "a different placement");
+    site.expect(2, "a different placement", "run model.lus --placement other.csv --dir run");
     site.write("edited.csv", &steps(60).replace("\n19,4\n", "\n19,5\n"));
-    site.call(&format!("{RUN} --inputs edited.csv"))
-        .expect(2, "at tick 19, `step` is 5 there, but 4 was committed");
+    site.expect(
+        2,
+        "at tick 19, `step` is 5 there, but 4 was committed",
+        &format!("{RUN} --inputs edited.csv"),
+    );
     site.write("broken.csv", &steps(60).replace("\n59,2\n", "\n59,10\n"));
-    site.call(&format!("{RUN} --inputs broken.csv")).expect(2, "broken.csv");
+    site.expect(2, "broken.csv", &format!("{RUN} --inputs broken.csv"));
 
     assert_eq!(site.saved("run"), Some(20));
     site.ok(&format!("{RUN} --inputs inputs.csv --seed 1"));
@@ -59,7 +66,7 @@ fn another_model_placement_or_history_is_refused_and_harms_nothing() {
 fn a_file_is_compared_again_after_a_start_with_other_inputs() {
     let site = site_with_20_ticks();
     site.ok(&format!("{RUN} --ticks 30 --seed 1"));
-    site.call(&format!("{RUN} --inputs inputs.csv")).expect(2, "differs from the committed inputs");
+    site.expect(2, "differs from the committed inputs", &format!("{RUN} --inputs inputs.csv"));
 }
 
 #[test]
@@ -75,29 +82,29 @@ fn one_lost_or_old_disk_is_repaired_and_two_lost_disks_never_mean_tick_0() {
     site.assert_equals_reference("run");
 
     ["a", "c"].iter().for_each(|seat| fs::remove_dir_all(disk(seat)).unwrap());
-    site.call(&format!("{RUN} --inputs inputs.csv")).expect(1, "1 usable disks of 3");
+    site.expect(1, "1 usable disks of 3", &format!("{RUN} --inputs inputs.csv"));
     fs::remove_dir_all(site.path("run/recorders")).unwrap();
-    site.call(&format!("{RUN} --inputs inputs.csv")).expect(1, "0 usable disks of 3");
+    site.expect(1, "0 usable disks of 3", &format!("{RUN} --inputs inputs.csv"));
 }
 
 #[test]
 fn a_run_that_has_lost_its_manifest_is_not_overwritten() {
     let site = site_with_20_ticks();
     fs::rename(site.path("run/manifest.bin"), site.path("aside")).unwrap();
-    site.call(RUN).expect(2, "is in the way of a new run");
+    site.expect(2, "is in the way of a new run", RUN);
     fs::rename(site.path("aside"), site.path("run/manifest.bin")).unwrap();
     assert_eq!(site.saved("run"), Some(20));
 }
 
 #[test]
 fn a_kill_at_any_step_of_creating_a_directory_does_not_wedge_it() {
-    let site = Site::new();
+    let site = sandbox();
     let command = format!("{RUN} --inputs inputs.csv --ticks 3 --seed 1");
     for file in
         ["creating", "origin.bin", "share.bin", "recorders", "settings.json", "manifest.bin"]
     {
-        let run = site.start(&command);
-        while !site.path("run").join(file).exists() && crate::support::is_alive(run.pid()) {
+        let run = site.spawn(&command);
+        while !site.path("run").join(file).exists() && is_alive(run.pid()) {
             std::thread::yield_now();
         }
         drop(run);

@@ -1,10 +1,11 @@
 //! What a run saves equals the reference, whatever the model's shape and the clocks do.
 
-use crate::support::{RUN, Site, assert_watched_all, signal, steps, until};
+use crate::fixture::{RUN, assert_watched_all, sandbox, steps};
+use crate::support::{Sandbox, eventually, signal};
 use rustix::process::Signal;
 
 fn run_to_the_end(model: &str, placement: &str) {
-    let site = Site::new();
+    let site = sandbox();
     site.write("model.lus", model);
     site.write("placement.csv", placement);
     site.write("inputs.csv", &steps(30));
@@ -14,7 +15,7 @@ fn run_to_the_end(model: &str, placement: &str) {
 
 #[test]
 fn a_generated_railway_equals_the_reference() {
-    let site = Site::empty();
+    let site = Sandbox::new();
     site.ok("generate junctions --controllers 12 --ticks 60 --out .");
     let summary = site.ok(&format!("{RUN} --inputs inputs.csv --seed 1"));
     assert!(summary.contains("ticks saved:  60,"), "{summary}");
@@ -23,7 +24,7 @@ fn a_generated_railway_equals_the_reference() {
 
 #[test]
 fn wild_clocks_and_a_slow_medium_change_no_value() {
-    let site = Site::new();
+    let site = sandbox();
     site.write("inputs.csv", &steps(12));
     site.ok(&format!(
         "{RUN} --inputs inputs.csv --seed 2 --drift-ppm 300000 --jitter-ms 60 --medium-ms 100"
@@ -52,45 +53,44 @@ fn feedback_may_pass_through_a_pre_inside_a_called_node() {
 
 #[test]
 fn an_undefined_output_stops_alone_and_is_reported_with_its_line() {
-    let site = Site::new();
+    let site = sandbox();
     site.write("model.lus", "node main(step: int) returns (fine, bad: int);\nlet\n  fine = step;\n  bad = 8 div (step - 2);\ntel\n");
     let run = site
-        .call("run model.lus --controllers 2 --dir run --inputs inputs.csv --ticks 20 --seed 1");
-    assert!(run.stderr.contains("model.lus:4"), "{}", run.stderr);
-    run.expect(1, "bad stopped before tick 3");
-    let streams = &site.status("run")["streams"];
+        .spawn("run model.lus --controllers 2 --dir run --inputs inputs.csv --ticks 20 --seed 1");
+    run.expect(1, "bad stopped before tick 3: division by zero at model.lus:4");
+    let streams = &site.status_of("run").unwrap()["streams"];
     assert_eq!((streams[0]["saved"].as_u64(), streams[1]["saved"].as_u64()), (Some(20), Some(3)));
 }
 
 #[test]
 fn every_kind_of_node_is_restarted_and_a_watch_misses_nothing() {
-    let site = Site::new();
-    let run = site.start(&format!("{RUN} --random-inputs --seed 1"));
+    let site = sandbox();
+    let run = site.spawn(&format!("{RUN} --random-inputs --seed 1"));
     site.await_more("run", 1);
-    let watch = site.start("watch --dir run --json");
+    let watch = site.spawn("watch --dir run --json");
     for name in ["c1", "med-0", "rec-0b", "feed-0"] {
         let pid = site.pid("run", name).unwrap();
         signal(pid, Signal::KILL);
-        until("a restart", || site.pid("run", name).filter(|&new| new != pid));
+        eventually("it is restarted", || site.pid("run", name).filter(|&new| new != pid));
         site.await_more("run", 10);
     }
     site.ok("stop --dir run");
-    run.wait().expect(0, "c1 was ended by signal 9; restarting it");
-    assert_watched_all(&watch.wait().expect(0, ""), &site.ok("export --dir run"));
+    run.expect(0, "c1 was ended by signal 9; restarting it");
+    assert_watched_all(&watch.expect(0, ""), &site.ok("export --dir run"));
     site.ok("verify --dir run");
 }
 
 #[test]
 fn without_restarts_a_dead_node_stays_down_until_it_is_restarted() {
-    let site = Site::new();
-    let _run = site.start(&format!("{RUN} --no-restart --seed 1"));
+    let site = sandbox();
+    let _run = site.spawn(&format!("{RUN} --no-restart --seed 1"));
     site.await_more("run", 1);
     signal(site.pid("run", "c1").unwrap(), Signal::KILL);
     signal(site.pid("run", "rec-0a").unwrap(), Signal::STOP);
-    until("the death to show", || site.pid("run", "c1").is_none().then_some(()));
-    until("the pause to show", || (site.node("run", "rec-0a")["paused"] == true).then_some(()));
+    eventually("the death shows", || site.pid("run", "c1").is_none().then_some(()));
+    eventually("the pause shows", || (site.node("run", "rec-0a")?["paused"] == true).then_some(()));
     assert!(site.ok("status --dir run").contains("c1 is down"));
-    site.call("restart --dir run c11").expect(2, "did you mean `c1`?");
+    site.expect(2, "did you mean `c1`?", "restart --dir run c11");
     assert_eq!(site.pid("run", "c1"), None);
 
     site.ok("restart --dir run c1");
@@ -100,6 +100,6 @@ fn without_restarts_a_dead_node_stays_down_until_it_is_restarted() {
 
 #[test]
 fn the_demo_runs_and_verifies_a_railway() {
-    let report = Site::new().ok("demo --controllers 6 --ticks 30");
+    let report = sandbox().ok("demo --controllers 6 --ticks 30");
     assert!(report.contains("equal the reference"), "{report}");
 }

@@ -1,11 +1,14 @@
 //! Drives the binary as a user would. Waits have a generous limit, which is no claim about speed.
 #![allow(dead_code, reason = "each test file uses a part of this")]
 
+mod process;
+
+#[allow(unused_imports, reason = "each test file uses a part of this")]
+pub use process::{Background, is_alive, signal};
+
 use serde_json::Value;
-use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Output, Stdio};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
+use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -75,28 +78,58 @@ impl Sandbox {
     }
 
     pub fn status(&self) -> Option<Value> {
-        serde_json::from_slice(&self.output("status --dir run --json").stdout).ok()
+        self.status_of("run")
+    }
+
+    pub fn status_of(&self, dir: &str) -> Option<Value> {
+        serde_json::from_slice(&self.output(&format!("status --dir {dir} --json")).stdout).ok()
+    }
+
+    /// The least that any stream has saved.
+    pub fn saved(&self, dir: &str) -> Option<u64> {
+        self.status_of(dir)?["streams"].as_array()?.iter().map(|it| it["saved"].as_u64()).min()?
     }
 
     pub fn await_saved(&self, ticks: u64) {
         eventually(&format!("every stream saves {ticks} ticks"), || {
-            let status = self.status()?;
-            status["streams"]
-                .as_array()?
-                .iter()
-                .all(|it| it["saved"].as_u64() >= Some(ticks))
-                .then_some(())
+            self.saved("run").filter(|&saved| saved >= ticks)
         });
     }
 
-    /// Sends a signal to one node of this sandbox's run.
-    pub fn signal(&self, node: &str, signal: rustix::process::Signal) {
-        let pid = eventually(&format!("{node} is up"), || {
-            self.status()?["nodes"].as_array()?.iter().find(|it| it["name"] == node)?["pid"]
-                .as_i64()
+    /// Waits until every stream has saved `more` ticks beyond the present.
+    pub fn await_more(&self, dir: &str, more: u64) {
+        let before = eventually("the recorders vouch", || self.saved(dir));
+        eventually("more ticks are saved", || {
+            self.saved(dir).filter(|&saved| saved >= before + more)
         });
-        rustix::process::kill_process(rustix::process::Pid::from_raw(pid as i32).unwrap(), signal)
-            .unwrap();
+    }
+
+    pub fn node(&self, dir: &str, name: &str) -> Option<Value> {
+        self.status_of(dir)?["nodes"].as_array()?.iter().find(|it| it["name"] == name).cloned()
+    }
+
+    pub fn pid(&self, dir: &str, node: &str) -> Option<u32> {
+        self.node(dir, node)?["pid"].as_u64().map(|pid| pid as u32)
+    }
+
+    /// Sends a signal to one node of this sandbox's run.
+    pub fn signal(&self, node: &str, how: rustix::process::Signal) {
+        signal(eventually(&format!("{node} is up"), || self.pid("run", node)), how);
+    }
+
+    /// Checks the exit code and a part of stderr.
+    #[track_caller]
+    pub fn expect(&self, code: i32, message: &str, arguments: &str) {
+        self.spawn(arguments).expect(code, message);
+    }
+
+    /// For a run of `model.lus` to the end of `inputs.csv`.
+    #[track_caller]
+    pub fn assert_equals_reference(&self, dir: &str) {
+        assert_eq!(
+            self.ok(&format!("export --dir {dir}")),
+            self.ok("reference model.lus --inputs inputs.csv")
+        );
     }
 }
 
@@ -108,40 +141,5 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
         }
         assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
         thread::sleep(Duration::from_millis(50));
-    }
-}
-
-/// A process whose stdout is read line by line. Dropping it kills the process.
-pub struct Background {
-    pub child: Child,
-    lines: Receiver<String>,
-}
-
-impl Background {
-    pub fn spawn(mut command: Command) -> Self {
-        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
-        let (stdout, (sender, lines)) = (BufReader::new(child.stdout.take().unwrap()), channel());
-        thread::spawn(move || {
-            stdout.lines().map_while(Result::ok).try_for_each(|line| sender.send(line))
-        });
-        Self { child, lines }
-    }
-
-    /// `None` once the process has closed its stdout.
-    pub fn line(&self) -> Option<String> {
-        let line = self.lines.recv_timeout(PATIENCE);
-        assert_ne!(line, Err(RecvTimeoutError::Timeout), "gave up waiting for a line");
-        line.ok()
-    }
-
-    pub fn exit_code(&mut self) -> Option<i32> {
-        eventually("the process ends", || self.child.try_wait().unwrap()).code()
-    }
-}
-
-impl Drop for Background {
-    fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
     }
 }
