@@ -30,7 +30,6 @@ pub struct Args {
 }
 
 pub struct Planned {
-    pub model: lustre::Model,
     pub graph: Graph,
     pub placement: Placement,
     pub options: Options,
@@ -43,7 +42,7 @@ pub fn load(model: &ModelArgs, placement: &PlacementArgs, timing: &TimingArgs) -
     let placement = place(&graph, placement).bad_input()?;
     let options = options(timing);
     let plan = planner::plan(&graph, &placement, &options)?;
-    Ok(Planned { model, graph, placement, options, plan })
+    Ok(Planned { graph, placement, options, plan })
 }
 
 pub fn place(graph: &Graph, args: &PlacementArgs) -> Result<Placement> {
@@ -71,7 +70,7 @@ pub fn options(timing: &TimingArgs) -> Options {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Planned { graph, placement, options, plan, .. } =
+    let Planned { graph, placement, options, plan } =
         &load(&args.model, &args.placement, &args.timing)?;
     let down = args.down.map(|name| controller_named(placement, &name)).transpose()?;
     let subject = Subject { graph, placement, options, plan };
