@@ -8,14 +8,18 @@ use crate::store::{Reach, Standing, Store};
 use crate::{Config, http};
 use node::clock::Timer;
 use quorum::{Recorder, RecorderPhase, Tuning};
-use std::time::Instant;
+use std::time::{Duration, Instant};
+
+/// A client that reads a stopped run holds its disks, and lets go soon after the run resumes.
+const LOCK_PATIENCE: Duration = Duration::from_secs(10);
+const LOCK_POLL: Duration = Duration::from_millis(10);
 
 /// Runs until the process is killed or its disk fails. There is nothing to tidy at the end.
 pub fn run(config: Config) -> Result<()> {
     let layout = &config.image.layout;
     let mut port =
         port::Sealed::new(cells::NodeSide::open(&config.port, layout)?, layout, config.run);
-    let mut store = Store::open(&config.settings())?;
+    let mut store = open_when_free(&config)?;
     let mut core =
         Recorder::new(&config.image.wiring, Tuning::default(), rand::random(), &mut store)?;
 
@@ -51,6 +55,18 @@ pub fn run(config: Config) -> Result<()> {
         }
         store.tend()?;
         timer.wait();
+    }
+}
+
+fn open_when_free(config: &Config) -> Result<Store> {
+    let (settings, start) = (config.settings(), Instant::now());
+    loop {
+        match Store::open(&settings) {
+            Err(Error::InUse(_)) if start.elapsed() < LOCK_PATIENCE => {
+                std::thread::sleep(LOCK_POLL)
+            }
+            opened => return opened,
+        }
     }
 }
 

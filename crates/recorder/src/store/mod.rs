@@ -39,8 +39,6 @@ use tally::Tally;
 
 /// Journal bytes between checkpoints. More gives larger blocks, and takes more memory.
 pub const CHECKPOINT_BYTES: u64 = 16 << 20;
-/// Commits wait when they are this many intervals ahead of a checkpoint, as a catch-up can be.
-const MOST_INTERVALS_AHEAD: u64 = 2;
 
 /// The end of a checkpoint, or a failure that another thread met.
 type Report = Result<Covered>;
@@ -141,10 +139,9 @@ impl Store {
         while let Ok(report) = self.reports.try_recv() {
             self.take(report)?;
         }
-        if self.journal.written() > MOST_INTERVALS_AHEAD * self.checkpoint_bytes {
+        if self.journal.written() >= self.checkpoint_bytes {
+            // Only a catch-up gets this far ahead of the last checkpoint. Waiting bounds its memory.
             self.await_checkpoint()?;
-        }
-        if !self.compacting && self.journal.written() >= self.checkpoint_bytes {
             self.start_checkpoint()?;
         }
         Ok(())
