@@ -106,6 +106,8 @@ struct Firer {
     ring: Ring,
     /// How many of `Network::waits` are its own: those on its controller, then the others.
     waits: [usize; 2],
+    /// The hops on its longest same-tick path.
+    depth: u32,
 }
 
 struct Network {
@@ -137,7 +139,15 @@ impl Network {
         };
         let rings: Vec<Ring> = furthest_back.into_iter().map(ring).collect();
         let mut waits = Vec::new();
+        let order = stages.same_tick_order();
+        let mut depths = vec![0; order.len()];
+        for &to in &order {
+            let undelayed = stages.stage(to).inputs.iter().filter(|channel| channel.delay == 0);
+            let depth = |from| depths[from as usize] + u32::from(stages.is_hop(from, to));
+            depths[to as usize] = undelayed.map(|channel| depth(channel.from)).max().unwrap_or(0);
+        }
         let firer = |stage: StageId| Firer {
+            depth: depths[stage as usize],
             stage,
             controller: stages.stage(stage).controller,
             is_sensor: stages.is_sensor(stage),
@@ -150,7 +160,7 @@ impl Network {
                 waits.len() - before
             }),
         };
-        let firers = stages.same_tick_order().into_iter().map(firer).collect();
+        let firers = order.into_iter().map(firer).collect();
         Self { firers, waits, slots: slots as usize, controllers: stages.controllers }
     }
 
@@ -164,7 +174,10 @@ impl Network {
         let banked = f64::from(options.bank.saturating_sub(1)) * per_tick;
         // For each firing, its trigger's number and the time when other controllers can see it.
         let mut history = [vec![0.0; self.slots], vec![0.0; self.slots]];
-        let mut tallies = vec![Tally::default(); self.firers.len()];
+        // A deep path takes thousands of ticks to stretch to its full latency, and looks slow until
+        // it has. Starting each stage a trigger late for each hop skips that.
+        let start = |firer: &Firer| Tally { earned_at: firer.depth.into(), ..Tally::default() };
+        let mut tallies: Vec<Tally> = self.firers.iter().map(start).collect();
         let (warm_up, half) = (ticks as u32 / 5, ticks as u32 * 2 / 5);
         for tick in 0..warm_up + 2 * half {
             let sign = tick.checked_sub(warm_up).map_or(0.0, |t| if t < half { -1.0 } else { 1.0 });

@@ -37,8 +37,7 @@ pub struct Planned {
 }
 
 pub fn load(model: &ModelArgs, placement: &PlacementArgs, timing: &TimingArgs) -> Result<Planned> {
-    let model = model.load()?;
-    let graph = flatten::flatten(&model).bad_input()?;
+    let graph = flatten::flatten(&model.load()?).bad_input()?;
     let placement = place(&graph, placement).bad_input()?;
     let options = options(timing);
     let plan = planner::plan(&graph, &placement, &options)?;

@@ -3,24 +3,27 @@
 
 use super::search::Link;
 
-/// No piece is heavier than this many shares, unless the blocks allow nothing else.
-pub const MAX_SHARES: f64 = 1.5;
+/// No piece is ever heavier than this many even shares, or this many times the heaviest block.
+const MAX_SHARES: f64 = 2.0;
 /// What a piece that is off by a whole share costs, in link weight.
 const UNEVEN_COST: f64 = 16.0;
-const OVERLOAD_COST: f64 = 1e15;
+const OVERLOAD_COST: f64 = 1e12;
 /// How many places are tried for each cut.
 const CANDIDATES: usize = 64;
 
-/// The controller of each block. No controller is empty while there are blocks enough.
-pub fn cut(line: &[usize], loads: &[f64], links: &[Link], count: usize) -> Vec<u32> {
+/// The controller of each block. A piece weighs at most `shares` even shares and one block. None
+/// is empty while there are blocks enough.
+pub fn cut(line: &[usize], loads: &[f64], links: &[Link], count: usize, shares: f64) -> Vec<u32> {
     let count = count.min(line.len());
     let share = share(loads, count);
-    // In shares, before each place in the line. A block of more than a share counts as one.
-    let mut before = vec![0.0];
-    for &block in line {
-        before.push(before[before.len() - 1] + (loads[block] / share).min(1.0));
-    }
-    let crossing = crossing_weights(line, links, &before);
+    let heaviest = loads.iter().copied().fold(0.0, f64::max);
+    let limit = (shares * share + heaviest).min(MAX_SHARES * share.max(heaviest));
+    let load_before = running_sums(line.iter().map(|&block| loads[block]));
+    // A block of more than a share counts as one, since nothing can even it out.
+    let before = running_sums(line.iter().map(|&block| (loads[block] / share).min(1.0)));
+    let crossing = crossing_weights(line, links, |first, last| {
+        load_before[last + 1] - load_before[first] <= limit
+    });
 
     // For each cut, its candidates as `(place, least cost, candidate of the cut before)`.
     let mut cuts: Vec<Vec<(usize, f64, usize)>> = vec![vec![(0, 0.0, 0)]];
@@ -39,9 +42,10 @@ pub fn cut(line: &[usize], loads: &[f64], links: &[Link], count: usize) -> Vec<u
         let cheapest = |&place: &usize| {
             let earlier = cuts[piece - 1].iter().enumerate().filter(|(_, from)| from.0 < place);
             let ways = earlier.map(|(index, &(start, cost, _))| {
-                let shares = before[place] - before[start];
-                let overload = OVERLOAD_COST * (shares - MAX_SHARES).max(0.0);
-                let uneven = UNEVEN_COST * (shares - 1.0) * (shares - 1.0);
+                let off = before[place] - before[start] - 1.0;
+                let overload =
+                    OVERLOAD_COST * (load_before[place] - load_before[start] - limit).max(0.0);
+                let uneven = UNEVEN_COST * off * off;
                 (place, cost + crossing[place] + uneven + overload, index)
             });
             ways.min_by(|a, b| a.1.total_cmp(&b.1))
@@ -74,20 +78,28 @@ fn share(loads: &[f64], count: usize) -> f64 {
 }
 
 /// The weight of the links over each place. A link too long for any piece is cut anyway.
-fn crossing_weights(line: &[usize], links: &[Link], before: &[f64]) -> Vec<f64> {
+fn crossing_weights(
+    line: &[usize],
+    links: &[Link],
+    fit_a_piece: impl Fn(usize, usize) -> bool,
+) -> Vec<f64> {
     let mut position = vec![0; line.len()];
     line.iter().enumerate().for_each(|(index, &block)| position[block] = index);
-    let mut crossing = vec![0.0; line.len() + 1];
+    let mut crossing = vec![0.0; line.len()];
     for link in links {
         let [a, b] = link.ends.map(|end| position[end]);
         let (first, last) = (a.min(b), a.max(b));
-        if before[last + 1] - before[first] <= MAX_SHARES {
-            crossing[first + 1] += link.weight;
-            crossing[last + 1] -= link.weight;
+        if fit_a_piece(first, last) {
+            crossing[first] += link.weight;
+            crossing[last] -= link.weight;
         }
     }
-    for place in 1..crossing.len() {
-        crossing[place] += crossing[place - 1];
-    }
-    crossing
+    running_sums(crossing.into_iter())
+}
+
+/// The sum before each place, from 0 to the whole.
+fn running_sums(terms: impl Iterator<Item = f64>) -> Vec<f64> {
+    let mut sums = vec![0.0];
+    terms.for_each(|term| sums.push(sums[sums.len() - 1] + term));
+    sums
 }

@@ -1,5 +1,6 @@
 //! Automatic placement: line the blocks up, cut the line, and make the critical cycles' links
-//! dearer to cut, again and again. The placement with the best cycle ratio wins.
+//! dearer to cut, again and again. Loads may get less even as the rounds go on, and the first
+//! placement with the best cycle ratio wins.
 
 use super::{Placement, cut, line};
 use crate::cycles::{TimedArc, component_of, components, critical_cycles};
@@ -15,9 +16,12 @@ const SAME_TICK_ON_CYCLE: f64 = 16.0;
 const FROM_SENSOR: f64 = 4.0;
 const SAME_TICK: f64 = 2.0;
 const DELAYED: f64 = 1.0;
-/// Rounds are limited so that rounds times links stays under this, but never to fewer than 3.
-const LINK_ROUNDS: usize = 400_000;
-const MAX_ROUNDS: usize = 24;
+/// Rounds are limited so that rounds times links stays under this.
+const LINK_ROUNDS: usize = 300_000;
+const MIN_ROUNDS: usize = 3;
+const MAX_ROUNDS: usize = 16;
+/// How far over an even share a controller may go in the first round. It grows fourfold a round.
+const FIRST_SLACK: f64 = 1.0 / 16.0;
 
 /// Two blocks that exchange values, and the cost of parting them.
 #[derive(Clone, Copy)]
@@ -39,8 +43,10 @@ pub fn place(graph: &Graph, count: u32) -> Vec<u32> {
     let mut arcs = stages.hop_arcs();
     let mut links = first_links(&stages, &arcs);
     let mut best: Option<(f64, Vec<u32>)> = None;
-    for _ in 0..(LINK_ROUNDS / links.len().max(1)).clamp(3, MAX_ROUNDS) {
-        let of_block = cut::cut(&line::line_up(&loads, &links), &loads, &links, count as usize);
+    for round in 0..(LINK_ROUNDS / links.len().max(1)).clamp(MIN_ROUNDS, MAX_ROUNDS) {
+        let shares = 1.0 + FIRST_SLACK * 4f64.powi(round as i32);
+        let of_block =
+            cut::cut(&line::line_up(&loads, &links), &loads, &links, count as usize, shares);
         for (arc, link) in arcs.iter_mut().zip(&links) {
             arc.cost = u32::from(of_block[link.ends[0]] != of_block[link.ends[1]]);
         }

@@ -6,6 +6,8 @@ use crate::stages::{Channel, Regions, StageGraph, StageId};
 use crate::windows::{prompt_stages, sensors_behind};
 use crate::{Conditions, SignalCycle, bound};
 use flatten::Def;
+use petgraph::algo::dijkstra;
+use petgraph::graph::DiGraph;
 use serde::Serialize;
 use std::collections::BTreeSet;
 
@@ -99,6 +101,9 @@ pub(super) fn describe<'a>(
 
     let prompt = prompt_stages(stages);
     let leads = sensor_leads(stages);
+    let undelayed = stages.channels().filter(|(channel, _)| channel.delay == 0);
+    let mut upstream = DiGraph::from_edges(undelayed.map(|(it, to)| (to, it.from, it.window)));
+    upstream.extend_with_edges(stages.ids().last().map(|last| (last, last, 0)));
     let Conditions { jitter_ms, medium_ms, network_ms, .. } = options.conditions;
     let fixed_ms = 2.0 * jitter_ms + medium_ms + network_ms + SAVING_MS;
     let describe = |(region, members): (usize, &Vec<StageId>)| {
@@ -106,12 +111,16 @@ pub(super) fn describe<'a>(
         let controllers: BTreeSet<u32> =
             members.iter().map(|&id| stages.stage(id).controller).collect();
         let predicted_hz = prediction.regions[region];
-        let reaction = |&id: &StageId| {
-            let lead_ms = f64::from(leads[id as usize]?) * 1e3 / predicted_hz;
+        let reaction = |id: StageId, lead: Option<u32>| {
+            let lead_ms = f64::from(lead?) * 1e3 / predicted_hz;
             let ms = prediction.gaps_ms[region] + lead_ms + fixed_ms;
             Some(Reaction { stream: subject.stream(*stages.streams(id).first()?), ms })
         };
-        let local = members.iter().filter(|&&id| prompt[id as usize]);
+        let saving = members.iter().copied().filter(|&id| !stages.streams(id).is_empty());
+        let furthest = |stages: &mut dyn Iterator<Item = StageId>| {
+            let id = stages.max_by_key(|&id| leads[id as usize])?;
+            reaction(id, exact_lead(&plan.stages, &upstream, id))
+        };
         let cycle_ratio = bound::ratio(worst[region]);
         Some(Region {
             first_stream: subject.stream(*streams.clone().min()?),
@@ -121,8 +130,8 @@ pub(super) fn describe<'a>(
             bound_hz: bound::hertz(cycle_ratio, &options.conditions),
             predicted_hz,
             critical_cycle: worst[region].map(|cycle| Cycle::new(subject, cycle)),
-            local_reaction: local.filter_map(reaction).max_by(Reaction::compare),
-            longest_reaction: members.iter().filter_map(reaction).max_by(Reaction::compare),
+            local_reaction: furthest(&mut saving.clone().filter(|&id| prompt[id as usize])),
+            longest_reaction: furthest(&mut saving.clone()),
         })
     };
     let mut regions: Vec<Region> = members.iter().enumerate().filter_map(describe).collect();
@@ -130,7 +139,14 @@ pub(super) fn describe<'a>(
     regions
 }
 
-/// The most rows by which a sensor with a same-tick path to each stage can be ahead of it.
+/// The most rows by which a sensor with a same-tick path to the stage can be ahead of it. Where
+/// several paths join the two, the one with the least room sets that.
+fn exact_lead(stages: &StageGraph, upstream: &DiGraph<(), u32>, id: StageId) -> Option<u32> {
+    let rooms = dijkstra(upstream, id.into(), None, |channel| *channel.weight()).into_iter();
+    rooms.filter(|(from, _)| stages.is_sensor(from.index() as u32)).map(|(_, rows)| rows).max()
+}
+
+/// An upper bound on every stage's lead, which is quick enough to find the furthest by.
 fn sensor_leads(stages: &StageGraph) -> Vec<Option<u32>> {
     let sensors = sensors_behind(stages);
     let mut leads = vec![None; stages.stages.len()];
