@@ -10,7 +10,7 @@ use super::{Cluster, PlanError, reads_of, require};
 use crate::Placement;
 use flatten::{Def, Graph, SignalId};
 use machine::Value;
-use machine::program::{BufferRef, Source, Stage};
+use machine::program::{Buffer, BufferRef, Export, Program, Source, Stage};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -33,6 +33,13 @@ enum Writer {
     Update { from: u32 },
 }
 
+#[derive(Clone, Copy, Default)]
+struct Register {
+    writer: Option<Writer>,
+    /// Few registers get a second claim, so this spares most a hash.
+    first_claim: Option<Option<SignalId>>,
+}
+
 /// None stands for the constant `false`, which is what `First` is after tick 0.
 type Claim = (BufferRef, Slot, Option<SignalId>);
 
@@ -40,28 +47,42 @@ struct Prover<'a> {
     graph: &'a Graph,
     placement: &'a Placement,
     cluster: Cluster<'a>,
-    writers: FxHashMap<BufferRef, Vec<Option<Writer>>>,
+    /// By controller, buffer and register.
+    registers: Vec<Vec<Vec<Register>>>,
+    /// By their mirror.
+    exports: FxHashMap<BufferRef, &'a Export>,
     open: Vec<Claim>,
+    /// The claims met so far, but for each register's first.
+    assumed: FxHashSet<Claim>,
     /// For each signal that some output needs, whether its own controller was seen to produce it.
     at_home: Vec<Option<bool>>,
 }
 
 pub(super) fn check(graph: &Graph, placed: &Placement, cluster: Cluster) -> Result<(), PlanError> {
-    let stages = cluster.buffers().filter_map(|(at, buffer)| match &buffer.source {
-        Source::Stage(stage) => Some((at, writers(stage))),
-        _ => None,
-    });
-    let (writers, at_home) = (stages.collect(), vec![None; graph.signals.len()]);
-    let mut prover = Prover { graph, placement: placed, cluster, writers, open: vec![], at_home };
+    let registers = |buffer: &Buffer| match &buffer.source {
+        Source::Stage(stage) => registers(stage),
+        _ => Vec::new(),
+    };
+    let program = |program: &Program| program.buffers.iter().map(registers).collect();
+    let exports = cluster.buffers().flat_map(|(_, buffer)| &buffer.exports);
+    let mut prover = Prover {
+        graph,
+        placement: placed,
+        cluster,
+        registers: cluster.0.iter().map(program).collect(),
+        exports: exports.map(|export| (export.mirror, export)).collect(),
+        open: Vec::new(),
+        assumed: FxHashSet::default(),
+        at_home: vec![None; graph.signals.len()],
+    };
     for (program, controller) in cluster.0.iter().zip(0..) {
         prover.open.extend(program.streams.iter().map(|stream| {
             let (at, column) = (BufferRef { controller, buffer: stream.buffer }, stream.column);
             (at, Slot::Column(column), Some(graph.outputs[stream.output as usize].signal))
         }));
     }
-    let mut assumed = FxHashSet::default();
     while let Some(claim) = prover.open.pop() {
-        if assumed.insert(claim) {
+        if prover.is_new(claim) {
             require(prover.unfold(claim), claim.0, "it does not compute what the model does")?;
         }
     }
@@ -75,23 +96,41 @@ pub(super) fn check(graph: &Graph, placed: &Placement, cluster: Cluster) -> Resu
     }
 }
 
-fn writers(stage: &Stage) -> Vec<Option<Writer>> {
-    let mut writers = vec![None; stage.registers.len()];
+fn registers(stage: &Stage) -> Vec<Register> {
+    let mut registers = vec![Register::default(); stage.registers.len()];
     for (loads, read) in stage.reads.iter().map(|read| &read.loads).zip(0..) {
         for (&(_, register), load) in loads.iter().zip(0..) {
-            writers[register as usize] = Some(Writer::Load { read, load });
+            registers[register as usize].writer = Some(Writer::Load { read, load });
         }
     }
     for (instruction, step) in stage.code.iter().zip(0..) {
-        writers[instruction.result as usize] = Some(Writer::Step(step));
+        registers[instruction.result as usize].writer = Some(Writer::Step(step));
     }
     for &(state, from) in &stage.updates {
-        writers[state as usize] = Some(Writer::Update { from });
+        registers[state as usize].writer = Some(Writer::Update { from });
     }
-    writers
+    registers
 }
 
 impl Prover<'_> {
+    fn register(&mut self, at: BufferRef, register: u32) -> &mut Register {
+        &mut self.registers[at.controller as usize][at.buffer as usize][register as usize]
+    }
+
+    /// Every loop of claims passes a register or a stage's column, so only those are remembered.
+    fn is_new(&mut self, claim @ (at, slot, signal): Claim) -> bool {
+        match slot {
+            Slot::Register(register) => match &mut self.register(at, register).first_claim {
+                Some(first) => *first != signal && self.assumed.insert(claim),
+                unclaimed => unclaimed.replace(signal).is_none(),
+            },
+            Slot::Column(_) if !reads_of(self.cluster.buffer(at)).is_empty() => {
+                self.assumed.insert(claim)
+            }
+            Slot::Column(_) | Slot::Load { .. } => true,
+        }
+    }
+
     /// Replaces a claim by those that it rests on. False if it cannot hold.
     fn unfold(&mut self, (at, slot, signal): Claim) -> bool {
         let (def, id) = self.definition(signal, at.controller);
@@ -100,8 +139,7 @@ impl Prover<'_> {
             (Source::Stage(stage), _) => stage,
             (&Source::Sensor { input, .. }, _) => return def == Def::Input(input),
             (&Source::Mirror(producer), Slot::Column(column)) => {
-                let mut exports = self.cluster.buffer(producer).exports.iter();
-                let export = exports.find(|export| export.mirror == at).expect("shape checked");
+                let export = self.exports[&at];
                 self.open.push((producer, Slot::Column(export.columns[column as usize]), signal));
                 return true;
             }
@@ -128,7 +166,7 @@ impl Prover<'_> {
                 let column = Slot::Column(read.loads[load as usize].0);
                 self.open.push((beside(read.buffer), column, signal));
             }
-            Slot::Register(register) => match self.writers[&at][register as usize] {
+            Slot::Register(register) => match self.register(at, register).writer {
                 None => return def == Def::Const(stage.registers[register as usize]),
                 Some(Writer::Load { read, load }) => {
                     self.open.push((at, Slot::Load { read, load, skipped: 0 }, signal));

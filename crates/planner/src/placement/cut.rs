@@ -5,19 +5,21 @@ use super::search::Link;
 
 /// No piece is ever heavier than this many even shares, or this many times the heaviest block.
 const MAX_SHARES: f64 = 2.0;
+/// Without room for a few more blocks, small pieces would part what belongs together.
+const SPARE_BLOCKS: f64 = 3.0;
 /// What a piece that is off by a whole share costs, in link weight.
 const UNEVEN_COST: f64 = 16.0;
 const OVERLOAD_COST: f64 = 1e12;
 /// How many places are tried for each cut.
 const CANDIDATES: usize = 64;
 
-/// The controller of each block. A piece weighs at most `shares` even shares and one block. None
+/// The controller of each block. A piece weighs at most `shares` even shares and a few blocks. None
 /// is empty while there are blocks enough.
 pub fn cut(line: &[usize], loads: &[f64], links: &[Link], count: usize, shares: f64) -> Vec<u32> {
     let count = count.min(line.len());
     let share = share(loads, count);
     let heaviest = loads.iter().copied().fold(0.0, f64::max);
-    let limit = (shares * share + heaviest).min(MAX_SHARES * share.max(heaviest));
+    let limit = (shares * share + SPARE_BLOCKS * heaviest).min(MAX_SHARES * share.max(heaviest));
     let load_before = running_sums(line.iter().map(|&block| loads[block]));
     // A block of more than a share counts as one, since nothing can even it out.
     let before = running_sums(line.iter().map(|&block| (loads[block] / share).min(1.0)));

@@ -1,0 +1,82 @@
+//! The rate of each region, from a seeded simulation of firing times. No value is computed.
+//!
+//! A marked graph needs no event queue: tick `k` of a stage fires at its controller's first
+//! trigger after the rows that it reads, the acknowledgements that give it room, and its pace. So
+//! the cost is ticks times channels, however slowly the model runs.
+
+mod clock;
+mod network;
+
+use crate::Options;
+use crate::cycles::{Cycle, critical_cycles};
+use crate::stages::StageGraph;
+use network::Network;
+use std::ops::RangeInclusive;
+
+/// Steps for a report. A step is the work for one end of a channel at one tick.
+pub const THOROUGH: usize = 200_000_000;
+
+const TICKS: RangeInclusive<usize> = 300..=2_000;
+const FEW_DRAWS: usize = 4;
+const MAX_TICKS_PER_LAP: u64 = 2_000;
+const DRAWS: RangeInclusive<usize> = 1..=8;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Prediction {
+    /// The slowest stream's rate, as a mean over draws of the clocks.
+    pub hertz: f64,
+    /// The lowest and highest of the draws. They differ where a few phases decide the rate.
+    pub range: (f64, f64),
+    /// The mean rate of each region's slowest stage, numbered as in [`StageGraph::regions`].
+    pub regions: Vec<f64>,
+    /// For each region, the length of the gap between two ticks that a random moment falls in, at
+    /// the stage where that is longest. It exceeds the period where ticks come in bursts.
+    pub gaps_ms: Vec<f64>,
+}
+
+/// Simulates about `steps` steps of a graph whose windows are set.
+pub fn rates(stages: &StageGraph, options: &Options, steps: usize) -> Prediction {
+    let network = Network::new(stages);
+    let per_tick = network.steps_per_tick();
+    let ticks = (steps / per_tick / FEW_DRAWS).clamp(*TICKS.start(), *TICKS.end());
+    let draws = (steps / per_tick / ticks).clamp(*DRAWS.start(), *DRAWS.end());
+    let ticks = ticks.next_multiple_of(5 * ticks_per_lap(stages));
+
+    let regions = stages.regions();
+    let zeros = vec![0.0; regions.count];
+    let mut prediction =
+        Prediction { hertz: 0.0, range: (f64::MAX, 0.0), regions: zeros.clone(), gaps_ms: zeros };
+    let runs: Vec<_> = std::thread::scope(|scope| {
+        let network = &network;
+        let start = |seed| scope.spawn(move || network.run(options, ticks, seed));
+        let threads: Vec<_> = (0..draws as u64).map(start).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a simulation panicked")).collect()
+    });
+    for run in runs {
+        let mut in_region = vec![(f64::MAX, 0.0f64); regions.count];
+        let mut slowest = None::<f64>;
+        for (stage, hertz, gap_ms) in run {
+            let region = &mut in_region[regions.of_stage[stage as usize]];
+            *region = (region.0.min(hertz), region.1.max(gap_ms));
+            if !stages.streams(stage).is_empty() {
+                slowest = Some(slowest.map_or(hertz, |slowest| slowest.min(hertz)));
+            }
+        }
+        let slowest = slowest.unwrap_or(crate::TICK_HZ);
+        prediction.hertz += slowest / draws as f64;
+        prediction.range = (prediction.range.0.min(slowest), prediction.range.1.max(slowest));
+        for (region, (hertz, gap_ms)) in in_region.into_iter().enumerate() {
+            prediction.regions[region] += hertz / draws as f64;
+            prediction.gaps_ms[region] += gap_ms / draws as f64;
+        }
+    }
+    prediction
+}
+
+/// The delays on the worst cycle that is slower than the clocks. Its ticks repeat a pattern that
+/// long, which may be one burst and one pause, so the spans that are measured are whole laps.
+fn ticks_per_lap(stages: &StageGraph) -> usize {
+    let cycles = critical_cycles(stages.stages.len(), &stages.hop_arcs()).into_iter();
+    let slow = cycles.map(|it| it.cycle).filter(|cycle| cycle.cost > cycle.delays);
+    slow.max_by(Cycle::compare).map_or(1, |cycle| cycle.delays.min(MAX_TICKS_PER_LAP) as usize)
+}

@@ -1,0 +1,167 @@
+//! The marked graph laid out for speed, and one run of it.
+
+use super::clock::{Clock, later};
+use crate::Options;
+use crate::cycles::{component_of, components};
+use crate::stages::{Channel, StageGraph, StageId};
+
+const STEPS_PER_FIRING: usize = 10;
+
+/// A stage's latest firings, in a part of one long array.
+#[derive(Clone, Copy, Default)]
+struct Ring {
+    first: u32,
+    mask: u32,
+}
+
+impl Ring {
+    /// Ticks before 0 wrap round to slots that are still unwritten, and so hold nothing back.
+    fn slot(self, tick: u32) -> usize {
+        (self.first + (tick & self.mask)) as usize
+    }
+}
+
+/// Tick `k` waits for tick `k - back` of the stage with this ring.
+#[derive(Clone, Copy)]
+struct Wait {
+    ring: Ring,
+    back: u32,
+}
+
+struct Firer {
+    stage: StageId,
+    controller: u32,
+    is_sensor: bool,
+    ring: Ring,
+    /// How many of `Network::waits` are its own: those on its controller, then the others.
+    waits: [usize; 2],
+    depth: u32,
+}
+
+pub struct Network {
+    /// In same-tick order.
+    firers: Vec<Firer>,
+    waits: Vec<Wait>,
+    slots: usize,
+    controllers: u32,
+}
+
+impl Network {
+    pub fn new(stages: &StageGraph) -> Self {
+        let mut awaited = vec![Vec::new(); stages.stages.len()];
+        let mut furthest_back = vec![0; stages.stages.len()];
+        for (channel, to) in stages.channels() {
+            let room = channel.window - channel.delay;
+            for (waiter, other, back) in
+                [(to, channel.from, channel.delay), (channel.from, to, room)]
+            {
+                awaited[waiter as usize].push((other, back));
+                furthest_back[other as usize] = back.max(furthest_back[other as usize]);
+            }
+        }
+        let mut slots = 0;
+        let ring = |back: u32| {
+            let ring = Ring { first: slots, mask: (back + 1).next_power_of_two() - 1 };
+            slots += ring.mask + 1;
+            ring
+        };
+        let rings: Vec<Ring> = furthest_back.into_iter().map(ring).collect();
+        let mut waits = Vec::new();
+        let depths = depths(stages);
+        let firer = |stage: StageId| Firer {
+            depth: depths[stage as usize],
+            stage,
+            controller: stages.stage(stage).controller,
+            is_sensor: stages.is_sensor(stage),
+            ring: rings[stage as usize],
+            waits: [false, true].map(|remote| {
+                let before = waits.len();
+                let own = awaited[stage as usize].iter();
+                let own = own.filter(|&&(other, _)| stages.is_hop(stage, other) == remote);
+                waits.extend(own.map(|&(other, back)| Wait { ring: rings[other as usize], back }));
+                waits.len() - before
+            }),
+        };
+        let firers = stages.same_tick_order().into_iter().map(firer).collect();
+        Self { firers, waits, slots: slots as usize, controllers: stages.controllers }
+    }
+
+    pub fn steps_per_tick(&self) -> usize {
+        STEPS_PER_FIRING * self.firers.len() + self.waits.len() + 1
+    }
+
+    /// Each stage's rate and gap. The rate compares the mean times of two long runs of ticks,
+    /// which evens out the bursts of a ring whose delays have bunched up.
+    pub fn run(&self, options: &Options, ticks: usize, seed: u64) -> Vec<(StageId, f64, f64)> {
+        let conditions = &options.conditions;
+        let clock = |controller| Clock::new(conditions, seed << 32 | u64::from(controller));
+        let mut clocks: Vec<Clock> = (0..self.controllers).map(clock).collect();
+        let per_tick = f64::from(conditions.triggers_per_tick);
+        let banked = f64::from(options.bank.saturating_sub(1)) * per_tick;
+        // For each firing, its trigger's number and the time when other controllers can see it.
+        let mut history = [vec![0.0; self.slots], vec![0.0; self.slots]];
+        // A deep path takes thousands of ticks to stretch to its full latency, and looks slow until
+        // it has. Starting each stage a trigger late for each hop skips that.
+        let start = |firer: &Firer| Tally { earned_at: firer.depth.into(), ..Tally::default() };
+        let mut tallies: Vec<Tally> = self.firers.iter().map(start).collect();
+        let (warm_up, half) = (ticks as u32 / 5, ticks as u32 * 2 / 5);
+        for tick in 0..warm_up + 2 * half {
+            let sign = tick.checked_sub(warm_up).map_or(0.0, |t| if t < half { -1.0 } else { 1.0 });
+            let mut waits = self.waits.as_slice();
+            for (firer, tally) in self.firers.iter().zip(&mut tallies) {
+                let [trigger, time] = [0, 1].map(|side| {
+                    let own = waits.split_off(..firer.waits[side]).expect("counted with the waits");
+                    let slot = |wait: &Wait| wait.ring.slot(tick.wrapping_sub(wait.back));
+                    own.iter().map(|wait| history[side][slot(wait)]).fold(0.0, later)
+                });
+                let clock = &mut clocks[firer.controller as usize];
+                let mut fired = clock.first_after(later(trigger, tally.earned_at), time);
+                tally.earned_at = later(tally.earned_at, fired.number - banked) + per_tick;
+                if firer.is_sensor {
+                    fired = clock.first_after(fired.number + 1.0, fired.committed);
+                }
+                let slot = firer.ring.slot(tick);
+                (history[0][slot], history[1][slot]) = (fired.number, fired.seen);
+                let gap = sign * (fired.time - std::mem::replace(&mut tally.last_ms, fired.time));
+                tally.squared_gaps += gap * gap;
+                tally.elapsed += sign * fired.time;
+            }
+        }
+        let half = f64::from(half);
+        let measure = |(firer, tally): (&Firer, &Tally)| {
+            let period_ms = tally.elapsed / (half * half);
+            (firer.stage, 1e3 / period_ms, tally.squared_gaps / (2.0 * half * period_ms))
+        };
+        self.firers.iter().zip(&tallies).map(measure).collect()
+    }
+}
+
+/// One stage's pace, and what is measured of it.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    /// The trigger that earns its next tick.
+    earned_at: f64,
+    last_ms: f64,
+    squared_gaps: f64,
+    /// The sum of its times in the second half, less that in the first.
+    elapsed: f64,
+}
+
+/// For each stage, the most hops beyond delays on a path to it that goes round no cycle.
+fn depths(stages: &StageGraph) -> Vec<u32> {
+    let count = stages.stages.len();
+    let knot = component_of(&components(count, stages.pairs()), count);
+    let mut order = stages.same_tick_order();
+    order.sort_by_key(|&stage| std::cmp::Reverse(knot[stage as usize]));
+    let mut depths = vec![0u32; count];
+    for to in order {
+        let onward = |it: &&Channel| it.delay == 0 || knot[it.from as usize] != knot[to as usize];
+        let through = |it: &Channel| {
+            (depths[it.from as usize] + u32::from(stages.is_hop(it.from, to)))
+                .saturating_sub(it.delay)
+        };
+        depths[to as usize] =
+            stages.stage(to).inputs.iter().filter(onward).map(through).max().unwrap_or(0);
+    }
+    depths
+}
