@@ -63,3 +63,75 @@ fn what_recovery_shows_stays_when_the_run_resumes() {
 fn superseded_boots_may_start_again() {
     holds(Scenario::of(&[1, 1]).with_retries());
 }
+
+#[test]
+#[ignore = "deep"]
+fn three_overlapping_boots_agree() {
+    holds(Scenario::of(&[2, 1, 1]));
+}
+
+#[test]
+#[ignore = "deep"]
+fn the_higher_epoch_wins_among_three_boots() {
+    holds(Scenario::of(&[2, 1, 0]));
+}
+
+#[test]
+#[ignore = "deep"]
+fn three_boots_agree_with_marks_and_catch_up() {
+    holds(Scenario::of(&[1, 1, 1]).with_peers());
+}
+
+#[test]
+#[ignore = "deep"]
+fn marks_and_catch_up_agree_on_three_entries() {
+    holds(Scenario::of(&[2, 1]).with_peers());
+}
+
+#[test]
+#[ignore = "deep"]
+fn an_empty_disk_under_two_writing_boots_loses_nothing() {
+    holds(Scenario::of(&[1, 1]).with(&[Empty]));
+}
+
+#[test]
+#[ignore = "deep"]
+fn an_old_disk_under_two_writing_boots_loses_nothing() {
+    holds(Scenario::of(&[1, 1]).with(&[Old]));
+}
+
+#[test]
+#[ignore = "deep"]
+fn marks_hold_across_an_empty_disk() {
+    holds(Scenario::of(&[1, 1]).with_peers().with(&[Empty]));
+}
+
+#[test]
+#[ignore = "deep"]
+fn a_merge_in_pieces_loses_nothing() {
+    holds(Scenario::of(&[2, 0]).with_short_tail().with(&[Empty]));
+}
+
+#[test]
+#[ignore = "deep"]
+fn two_empty_disks_in_turn_under_two_boots_lose_nothing() {
+    holds(Scenario::of(&[1, 0]).with(&[Empty, Empty]));
+}
+
+#[test]
+#[ignore = "deep"]
+fn two_old_disks_in_turn_lose_nothing() {
+    holds(Scenario::of(&[1]).with(&[Old, Old]));
+}
+
+#[test]
+#[ignore = "deep"]
+fn a_disk_lost_during_another_recorders_merge_loses_nothing() {
+    holds(Scenario::of(&[1]).with(&[Restart, Empty]));
+}
+
+#[test]
+#[ignore = "deep"]
+fn recovery_during_a_merge_loses_nothing() {
+    holds(Scenario::of(&[1, 0]).with(&[Empty, Recover]));
+}
