@@ -148,6 +148,9 @@ impl Cells {
                     if std::mem::replace(heard, (starts, holding)) != (starts, holding) {
                         catch_up.note(peer, log, holding.rank);
                         changed.push(log);
+                        if starts[ledger.seat] == ledger.disk.starts[ledger.seat] {
+                            ledger.replicas[log].compare(holding.rank);
+                        }
                     }
                 }
             }

@@ -311,6 +311,7 @@ impl Recorder {
     pub(crate) fn forget_samples(&mut self, wiring: &RecorderWiring) {
         self.cells = Cells::new(wiring);
         self.cells.revisit_all();
+        self.ledger.replicas.iter_mut().for_each(Replica::forget_comparison);
         match self.start {
             Some(_) => self.catch_up.forget_requests(),
             None => self.catch_up = CatchUp::new(wiring.logs.len()),

@@ -24,8 +24,8 @@ pub(super) struct Replica {
     unsaved: Option<Splice>,
     /// A later epoch's log, while it is gathered.
     gathering: Option<(Epoch, Splice)>,
-    /// The length when the merge ended. Any of it may have been served before the restart.
-    owed: u64,
+    /// A log with all that any recorder served before this one started, once one is known.
+    owed: Option<Rank>,
 }
 
 /// A log made of the first `keep` stored entries, and then these.
@@ -109,8 +109,8 @@ impl Replica {
             self.replace(splice);
             self.meta = meta;
         }
-        if complete {
-            self.owed = self.owed.min(meta.length);
+        if let Some(owed) = self.owed.as_mut().filter(|owed| complete && owed.epoch < meta.epoch) {
+            *owed = Rank { epoch: meta.epoch, length: owed.length.min(meta.length) };
         }
         self.settle(Rank { epoch: offer.epoch, length: offer.settled });
     }
@@ -138,22 +138,25 @@ impl Replica {
         }
     }
 
-    /// `best` is the best log of the zone, so it has every committed entry. A copy of a later
-    /// epoch's log can never be finished: its source is lost. What was settled of it still holds.
+    /// `best` is the best log of the zone, so it has every committed entry. A partial copy that
+    /// goes beyond it has lost its source, and falls back to what was settled.
     pub fn begin_merge(&mut self, best: Rank) {
         self.gathering = None;
-        if self.meta.partial && self.meta.epoch > best.epoch && self.meta.settled <= best.length {
+        if self.meta.partial && self.gathered() > best && self.meta.settled <= best.length {
             self.replace(Splice::at(self.meta.settled));
             (self.meta.epoch, self.meta.length) = (best.epoch, self.meta.settled);
         }
     }
 
-    pub fn end_merge(&mut self) {
-        self.owed = self.meta.length;
+    /// Takes note of a serving peer's log, as it was after this recorder started. One of the two
+    /// has every entry that was committed by then. A merge cannot tell as much: if it is slow, it
+    /// may meet each peer in turn on a disk that has just been lost.
+    pub fn compare(&mut self, peers: Rank) {
+        self.owed.get_or_insert(self.meta.rank().max(peers));
     }
 
     pub fn vouches(&self) -> bool {
-        !self.meta.partial && self.meta.settled >= self.owed
+        self.owed.is_some_and(|owed| self.meta.settled >= owed.length)
     }
 
     fn unsaved(&mut self) -> &mut Splice {
@@ -167,5 +170,12 @@ impl Replica {
     pub fn take_change(&mut self, log: usize) -> Option<Change> {
         let Splice { keep, entries } = self.unsaved.take()?;
         Some(Change { log, keep, entries, meta: self.meta })
+    }
+}
+
+#[cfg(test)]
+impl Replica {
+    pub fn forget_comparison(&mut self) {
+        self.owed = None;
     }
 }

@@ -96,7 +96,6 @@ impl Start {
             for (_, logs) in self.heard.iter().flatten() {
                 replica.settle(Rank { epoch: logs[log].epoch, length: logs[log].settled });
             }
-            replica.end_merge();
         }
         ledger.touched.extend(0..ledger.replicas.len());
         ledger.disk.whole = true;

@@ -170,6 +170,14 @@ fn no_fault_changes_or_loses_a_committed_entry_and_every_log_moves_again() {
     run_seeds(0..200);
 }
 
+/// In these, a partial copy is longer than any log that is left, or a merge meets two lost disks.
+#[test]
+fn the_same_holds_for_seeds_that_once_failed() {
+    for seed in [29_518, 37_504, 61_450, 64_783, 75_147, 90_081, 102_928] {
+        Chaos::new(seed).run();
+    }
+}
+
 #[test]
 #[ignore = "takes minutes"]
 fn the_same_holds_for_many_more_seeds() {

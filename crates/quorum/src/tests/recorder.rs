@@ -1,7 +1,9 @@
 use super::disk::Disk;
 use super::wires::End;
-use super::zone::{Load, Zone};
-use crate::{DiskFault, RecorderPhase, SEATS};
+use super::zone::{Load, Message, Zone};
+use crate::message::Answer;
+use crate::{DiskFault, RecorderPhase, Reply, SEATS};
+use std::time::Duration;
 
 fn has_caught_up(zone: &Zone, seat: usize) -> bool {
     let mut logs = zone.committed.iter().enumerate();
@@ -177,4 +179,47 @@ fn a_failed_commit_stops_the_recorder_before_it_shows_anything() {
         let writers = zone.writes.iter().map(|(cell, _)| zone.wires.cells[*cell].from);
         assert!(!Vec::from_iter(writers).contains(&End::Recorder(0)));
     }
+}
+
+#[test]
+fn a_merge_that_meets_each_peer_on_an_old_disk_in_turn_reports_no_lower_count() {
+    let mut zone = Zone::running(1, 1);
+    fill(&mut zone, 0);
+    let old = zone.disks.clone();
+    zone.processes[0] = None;
+    fill(&mut zone, 100);
+    let saved = zone.recorder(1).servable(0);
+    zone.controllers[0] = None;
+    zone.cells.fill(Default::default());
+    let mut late = Vec::new();
+    zone.boot_recorder(0);
+    for seat in [1, 2] {
+        zone.disks[seat] = old[seat].clone();
+        zone.boot_recorder(seat);
+        // Seat 0 gets this peer's survey while the disk is old, and the peer then merges.
+        while !late.iter().any(|reply: &Reply| usize::from(reply.route.to) == seat) {
+            zone.now += Duration::from_secs(1);
+            zone.step(0);
+            while let Some(message) = zone.messages.pop() {
+                match message {
+                    Message::Reply(reply @ Reply { answer: Answer::Survey(..), .. }) => {
+                        late.extend((usize::from(reply.route.to) == seat).then_some(reply));
+                    }
+                    message => zone.deliver(message),
+                }
+            }
+        }
+        while !zone.is_serving(seat) {
+            zone.step(seat);
+            while let Some(message) = zone.messages.pop() {
+                zone.deliver(message);
+            }
+        }
+    }
+    late.into_iter().for_each(|reply| zone.deliver(Message::Reply(reply)));
+    zone.step(0);
+    assert!(zone.is_serving(0) && zone.recorder(0).servable(0) < saved);
+    assert!(!zone.recorder(0).vouches(0));
+    zone.run_until(20, |zone| zone.recorder(0).vouches(0));
+    assert_eq!(zone.recorder(0).servable(0), saved);
 }
