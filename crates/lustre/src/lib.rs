@@ -21,7 +21,7 @@ pub use diagnostic::{Diagnostic, Error};
 pub use model::{Assert, Equation, Expr, ExprId, Form, Model, Node, NodeId, Var, VarId};
 pub use ops::{Binary, Cause, Num, Unary, Word};
 pub use source::{File, Sources, Span};
-pub use types::Type;
+pub use types::{Layout, Type};
 
 use std::path::Path;
 use syntax::files::{Disk, Origin, Saved};

@@ -13,6 +13,8 @@ pub const LEVELS: u32 = 200;
 pub const LEAVES: u64 = 1_000_000;
 /// Leaves of all variables and expressions, once calls are inlined and arrays unrolled.
 pub const INLINED_SIZE: u64 = 16_000_000;
+/// Bytes in a name.
+pub const NAME_BYTES: u32 = 4_096;
 /// Errors shown at once.
 pub const ERRORS: usize = 20;
 

@@ -1,7 +1,7 @@
 //! The types of variables, and how each is laid out as leaves.
 
 use crate::{Num, Word};
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeMap, fmt, sync::Arc};
 use trace::{Column, Kind};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -25,20 +25,36 @@ pub enum Type {
     Record {
         name: Arc<str>,
         fields: Arc<[(String, Type)]>,
+        layout: Arc<Layout>,
     },
     Tuple(Arc<[Type]>),
+}
+
+/// Where a record's fields are, so that finding one does not take a walk past the others.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct Layout {
+    width: u32,
+    /// Each field's position, and its first leaf.
+    pub(crate) places: BTreeMap<String, (usize, u32)>,
 }
 
 impl Type {
     pub(crate) const INT: Type = Type::Int { min: i64::MIN, max: i64::MAX };
 
+    pub(crate) fn record(name: Arc<str>, fields: Arc<[(String, Type)]>) -> Type {
+        let mut layout = Layout { width: 0, places: BTreeMap::new() };
+        for (position, (field, ty)) in fields.iter().enumerate() {
+            layout.places.insert(field.clone(), (position, layout.width));
+            layout.width = layout.width.saturating_add(ty.width());
+        }
+        Type::Record { name, fields, layout: layout.into() }
+    }
+
     /// How many leaves a value has.
     pub fn width(&self) -> u32 {
         match self {
             Type::Array { element, length } => element.width().saturating_mul(*length),
-            Type::Record { fields, .. } => {
-                fields.iter().map(|(_, ty)| ty.width()).fold(0, u32::saturating_add)
-            }
+            Type::Record { layout, .. } => layout.width,
             Type::Tuple(members) => members.iter().map(Type::width).fold(0, u32::saturating_add),
             _ => 1,
         }
@@ -74,7 +90,7 @@ impl Type {
     }
 
     /// The types of a record's fields or a tuple's members.
-    pub(crate) fn members(&self) -> impl Iterator<Item = &Type> {
+    fn members(&self) -> impl Iterator<Item = &Type> {
         let (fields, members): (&[(String, Type)], &[Type]) = match self {
             Type::Record { fields, .. } => (fields, &[]),
             Type::Tuple(members) => (&[], members),
@@ -96,6 +112,18 @@ impl Type {
                 .fold((0, 0), |sum, next| (sum.0 + next.0, sum.1.max(next.1))),
         };
         (leaves.max(1), levels + 1)
+    }
+
+    /// About how much the longest name of a leaf adds to its variable's name.
+    pub(crate) fn longest_suffix(&self) -> usize {
+        let longest = match self {
+            Type::Array { element, .. } => Some(element.longest_suffix()),
+            Type::Record { fields, .. } => {
+                fields.iter().map(|(field, ty)| field.len() + ty.longest_suffix()).max()
+            }
+            _ => self.members().map(Type::longest_suffix).max(),
+        };
+        longest.map_or(0, |longest| longest + 4)
     }
 
     /// How arithmetic reads a value of this type, if it is a number.
@@ -155,13 +183,13 @@ impl Type {
             {
                 Some(Type::Array { element: Arc::new(element.join(other)?), length: *length })
             }
-            (Type::Record { name, fields }, Type::Record { fields: others, .. })
+            (Type::Record { name, fields, .. }, Type::Record { fields: others, .. })
                 if fields.len() == others.len() =>
             {
                 let joined = fields.iter().zip(others.iter()).map(|((field, a), (same, b))| {
                     a.join(b).filter(|_| field == same).map(|ty| (field.clone(), ty))
                 });
-                Some(Type::Record { name: name.clone(), fields: joined.collect::<Option<_>>()? })
+                Some(Type::record(name.clone(), joined.collect::<Option<_>>()?))
             }
             (Type::Tuple(members), Type::Tuple(others)) if members.len() == others.len() => members
                 .iter()

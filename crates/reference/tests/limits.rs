@@ -115,6 +115,11 @@ fn a_short_text_cannot_ask_for_unbounded_memory() {
         "j * x + ".repeat(20)
     );
     assert_too_large(&unrolled, "too many values");
+    let tables = format!("pre ({}T)", "T, ".repeat(3_000));
+    assert_too_large(&with("const T = 0^1000000;", &tables), "too many values");
+    let long_columns = format!("node m({}: int^1000000) returns (); let tel", "a".repeat(4_000));
+    assert_too_large(&long_columns, "too many values");
+    assert_too_large(&with("", &"a".repeat(1_000_000)), "name is too long");
     assert_too_large(&" ".repeat(lustre::limits::SOURCE_BYTES + 1), "the model is too large");
 }
 

@@ -1,7 +1,7 @@
 //! Builds a node's expressions from typed values, and folds what is constant.
 
 use crate::diagnostic::Failure;
-use crate::{Binary, Cause, Expr, ExprId, Form, Span, Type, Unary};
+use crate::{Binary, Cause, Expr, ExprId, Form, Span, Type, Unary, limits};
 use std::rc::Rc;
 
 #[derive(Clone)]
@@ -53,6 +53,15 @@ impl Body {
         self.exprs.len() as ExprId
     }
 
+    /// Whether the model will be refused for its size, so that nothing large need be built any more.
+    fn is_full(&self) -> bool {
+        self.size > limits::INLINED_SIZE
+    }
+
+    fn zero(&self, ty: &Type) -> Vec<u64> {
+        if self.is_full() { Vec::new() } else { ty.zero() }
+    }
+
     fn push(&mut self, form: Form, width: u32, span: Span) -> ExprId {
         // Naming a large array, or a part of one, makes no new leaves.
         self.size +=
@@ -84,6 +93,9 @@ impl Body {
             Leaves::Expr(id) => *id,
             Leaves::Known(leaves) if leaves.len() == 1 => {
                 self.push(Form::Const(leaves[0]), 1, span)
+            }
+            Leaves::Known(leaves) if self.is_full() => {
+                self.push(Form::Undefined(Cause::Unsupported), leaves.len() as u32, span)
             }
             Leaves::Known(leaves) => {
                 let members =
@@ -144,7 +156,7 @@ impl Body {
     }
 
     pub fn pre(&mut self, value: &Value, span: Span) -> Value {
-        let form = Form::Pre { of: self.id(value, span), initial: value.ty.zero() };
+        let form = Form::Pre { of: self.id(value, span), initial: self.zero(&value.ty) };
         self.add(form, value.ty.clone(), span)
     }
 
@@ -156,12 +168,12 @@ impl Body {
     pub fn hold(&mut self, clock: &Value, value: &Value, default: &Value, span: Span) -> Value {
         let ty = &value.ty;
         let memory = self.next_id();
-        let previous = self.add(Form::Pre { of: memory, initial: ty.zero() }, ty.clone(), span);
+        let previous = self.add(Form::Pre { of: memory, initial: self.zero(ty) }, ty.clone(), span);
         let first = self.first(span);
         let idle = self.choose(&first, default, &previous, ty.clone(), span);
         let held = self.choose(clock, value, &idle, ty.clone(), span);
         self.exprs[memory as usize].form =
-            Form::Pre { of: self.id(&held, span), initial: ty.zero() };
+            Form::Pre { of: self.id(&held, span), initial: self.zero(ty) };
         held
     }
 

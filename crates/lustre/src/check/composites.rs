@@ -114,21 +114,21 @@ impl<'a> Checker<'a> {
                 _ => None,
             },
         };
-        let position = match (&of.ty, field, selector) {
-            (Type::Record { fields, .. }, Some(name), _) => {
-                let names = fields.iter().map(|(field, _)| field.as_str());
-                names
-                    .clone()
-                    .position(|field| field == name.text)
-                    .ok_or_else(|| unknown("field", name, names))?
+        let (offset, ty) = match (&of.ty, field, selector) {
+            (Type::Record { fields, layout, .. }, Some(name), _) => {
+                let known = || fields.iter().map(|(field, _)| field.as_str());
+                let &(position, offset) =
+                    layout.places.get(name.text).ok_or_else(|| unknown("field", name, known()))?;
+                (offset, fields[position].1.clone())
             }
             (Type::Tuple(members), None, Selector::Index(index)) => {
                 let position = self.known_int(index, "a tuple's index")?;
                 let within =
                     usize::try_from(position).ok().filter(|&position| position < members.len());
-                within.ok_or_else(|| {
+                let position = within.ok_or_else(|| {
                     Failure::invalid(span, format!("`{}` has no member {position}", of.ty))
-                })?
+                })?;
+                (members[..position].iter().map(Type::width).sum(), members[position].clone())
             }
             (Type::Array { element, length }, None, Selector::Index(index)) => {
                 let index = self.value(index).and_then(|value| match value.ty {
@@ -153,8 +153,6 @@ impl<'a> Checker<'a> {
             }
             (ty, ..) => return Err(Failure::invalid(span, format!("`{ty}` is not an array"))),
         };
-        let offset = of.ty.members().take(position).map(Type::width).sum();
-        let ty = of.ty.members().nth(position).cloned().expect("the position is a member's");
         self.spend(of.known().map_or(0, |_| ty.width().into()), span)?;
         Ok(Place { ty, at: Position::Offset(offset) })
     }

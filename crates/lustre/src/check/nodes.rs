@@ -224,7 +224,8 @@ impl<'a> Checker<'a> {
         leaves: u64,
         vars: &mut Vec<Var>,
     ) -> Result<()> {
-        self.body.size += leaves;
+        // Each leaf may become a column with a name of its own, so long names count too.
+        self.body.size += leaves * (1 + (name.text.len() + ty.longest_suffix()) as u64 / 128);
         self.spend(1, name.span)?;
         self.scope.locals.insert(name.text, Local::Var(vars.len() as VarId, ty.clone()));
         vars.push(Var { name: name.text.to_owned(), ty, span: name.span });

@@ -111,7 +111,7 @@ impl<'a> Checker<'a> {
             let mut offset = 0;
             ty.each_leaf(&mut |leaf| {
                 let [a, b] = [a, b].map(|of| {
-                    if *leaf == ty {
+                    if std::ptr::eq(leaf, &ty) {
                         of.clone()
                     } else {
                         self.body.part(of, offset, leaf.clone(), span)

@@ -88,7 +88,7 @@ impl<'a> Checker<'a> {
                         ));
                     }
                 }
-                bounded(Type::Record { name: name.text.into(), fields: fields.into() }, name.span)
+                bounded(Type::record(name.text.into(), fields.into()), name.span)
             }
             tree::Type::Enum(name, constructors) => {
                 distinct(constructors)?;

@@ -1,7 +1,7 @@
 //! Text to tokens. Comments, properties and contracts in comments go no further.
 
-use crate::Span;
 use crate::diagnostic::{Failure, Result};
+use crate::{Span, limits};
 use logos::{FilterResult, Lexer, Logos};
 
 #[derive(Clone, Copy, Debug)]
@@ -121,6 +121,13 @@ pub fn tokenize(text: &str, base: u32) -> Result<Vec<Token>> {
     let mut tokens = Vec::new();
     while let Some(token) = all.next() {
         let (closed, what) = match token.kind {
+            T::Name if token.span.end - token.span.start > limits::NAME_BYTES => {
+                return Err(Failure::too_large(
+                    token.span,
+                    "this name is too long",
+                    limits::NAME_BYTES,
+                ));
+            }
             T::Comment => (false, "comment"),
             T::BlockAnnotation => (ends(&mut all, |kind| kind == T::BlockEnd), "contract"),
             T::Annotation => {
