@@ -92,6 +92,8 @@ fn print(
     }
 }
 
+/// A long history is millions of these lines, so they are joined from pieces rather than formatted.
+/// Names need no escaping, and a trace writes booleans and numbers as JSON does.
 fn print_values(
     out: &mut impl Write,
     column: &trace::Column,
@@ -100,16 +102,21 @@ fn print_values(
     as_json: bool,
 ) -> io::Result<()> {
     let trace::Column { name, kind } = column;
-    for (tick, &bits) in (first..).zip(values) {
-        if as_json {
-            writeln!(
-                out,
-                r#"{{"stream": "{name}", "tick": {tick}, "value": {}}}"#,
-                kind.to_json(bits)
-            )?;
-        } else {
-            writeln!(out, "{name} {tick} {}", kind.format(bits))?;
+    let (head, middle, tail): (&[&str], _, _) = match (as_json, kind) {
+        (false, _) => (&[name, " "], " ", "\n"),
+        (true, trace::Kind::Enum(_)) => {
+            (&[r#"{"stream": ""#, name, r#"", "tick": "#], r#", "value": ""#, "\"}\n")
         }
+        (true, _) => (&[r#"{"stream": ""#, name, r#"", "tick": "#], r#", "value": "#, "}\n"),
+    };
+    let mut line = head.concat();
+    let head_bytes = line.len();
+    for (tick, &bits) in (first..).zip(values) {
+        line.truncate(head_bytes);
+        line.extend([itoa::Buffer::new().format(tick), middle]);
+        kind.format_into(bits, &mut line);
+        line.push_str(tail);
+        out.write_all(line.as_bytes())?;
     }
     Ok(())
 }
