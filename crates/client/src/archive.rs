@@ -42,7 +42,7 @@ impl<'a> Archive<'a> {
         self.by_zone(columns, |&column| column, |zone, columns| zone.progress(columns))
     }
 
-    /// Every value of each span that has not been pruned. Each span must end within [`Self::progress`].
+    /// Every value of each span. Each span must lie within [`Self::progress`], or be empty.
     pub fn read(&mut self, spans: &[Span], times: bool) -> Result<Vec<Series>, Error> {
         self.by_zone(spans, |span| span.column, |zone, spans| zone.read(spans, times))
     }
@@ -132,7 +132,10 @@ impl<'a> Zone<'a> {
                 |disks| Ok(useful(&request, disks.read(&request)?)),
             )?;
             for (series, more) in unfinished.into_iter().zip(batch.series) {
-                if series.values.is_empty() || more.first != end(series) {
+                if more.first != end(series) {
+                    let name = look_up(&self.cluster.manifest, series.column).0.name.clone();
+                    return Err(Error::Pruned { name, wanted: end(series), first: more.first });
+                } else if series.values.is_empty() {
                     *series = more;
                 } else {
                     series.values.extend(more.values);
@@ -248,7 +251,8 @@ impl Recorders {
     }
 }
 
-/// For each column, the furthest progress that any recorder has vouched for.
+/// For each column, the furthest progress that any recorder has vouched for. A tick that any of them
+/// has pruned counts as pruned.
 #[derive(Default)]
 struct Furthest(HashMap<Column, Progress>);
 
@@ -256,9 +260,11 @@ impl Furthest {
     fn add(&mut self, status: Status) {
         for progress in status.columns.into_iter().filter(|progress| progress.next.is_some()) {
             let known = self.0.entry(progress.column).or_insert(progress);
+            let first = known.first.max(progress.first);
             if (progress.next, progress.stop.is_some()) > (known.next, known.stop.is_some()) {
                 *known = progress;
             }
+            known.first = first;
         }
     }
 

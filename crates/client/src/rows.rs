@@ -61,7 +61,7 @@ pub fn for_each(
             for ticks in pages {
                 let span = |progress: &Progress| {
                     let to = Some(length(progress).clamp(ticks.start, ticks.end));
-                    Span { column: progress.column, from: ticks.start, to }
+                    Span { column: progress.column, from: ticks.start.max(progress.first), to }
                 };
                 let page = archive.read(&columns.iter().map(span).collect::<Vec<_>>(), times);
                 let failed = page.is_err();

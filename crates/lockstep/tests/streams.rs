@@ -90,6 +90,19 @@ fn a_finished_run_reads_like_the_reference_through_every_command() {
     assert_eq!(sandbox.ok("watch --dir run west_home --latest"), "west_home 99 Yellow\n");
     assert_eq!(sandbox.ok("watch --dir run --from 100"), "");
 
+    sandbox.ok("prune --dir run --before 20");
+    let kept = sandbox.ok("export --dir run west_home");
+    assert!(kept.starts_with("tick,west_home\n20,Red\n"), "{kept}");
+    assert!(sandbox.ok("watch --dir run west_home").starts_with("west_home 20 Red\n"));
+    assert!(sandbox.ok("verify --dir run").starts_with("560 saved values"));
+    for command in ["watch", "export"] {
+        assert!(
+            sandbox
+                .stderr(2, &format!("{command} --dir run --from 19"))
+                .contains("tick 19 is gone")
+        );
+    }
+
     assert!(sandbox.stderr(2, "watch --dir run west_hom").contains("did you mean `west_home`"));
     assert!(sandbox.stderr(2, "export --dir run --from 2 --to 1").contains("--from is after --to"));
     assert!(sandbox.stderr(2, "set --dir run main_track true").contains("from a file"));

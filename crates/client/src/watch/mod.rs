@@ -152,6 +152,8 @@ impl<'a> Watch<'a> {
         let page = rows::page_ticks(ends.len());
         let span = |(stream, from): (u32, u64)| {
             let end = ends.get(&Column::Output(stream))?;
+            // If that passes over ticks which were asked for, the cursor refuses the series.
+            let from = from.max(end.first);
             Some(Span {
                 column: end.column,
                 from,
