@@ -14,6 +14,11 @@ pub enum Error {
     /// What is on disk is not what was written. The store must be set aside, never read as far as it goes.
     #[error("the store is damaged: {0}")]
     Damaged(String),
+    /// The bytes are as they were written, so all three disks may be alike, and none is set aside.
+    #[error(
+        "{0} passes its checksum, but this version cannot read it; the store was left as it is"
+    )]
+    Unintelligible(String),
     #[error("{} is in use by another process", .0.display())]
     InUse(PathBuf),
     #[error("{} {what}; it was left as it is", path.display())]
@@ -21,9 +26,9 @@ pub enum Error {
     #[error("the history's index: {0}")]
     Index(Box<redb::Error>),
     #[error(
-        "zone {zone} has {whole} usable disks of 3 and needs 2, so what it saved cannot be known"
+        "zone {zone} has {whole} usable disks of 3 and needs 2, so what it saved cannot be known{causes}"
     )]
-    TooFewDisks { zone: u32, whole: usize },
+    TooFewDisks { zone: u32, whole: usize, causes: String },
     #[error("the disks of zone {zone} contradict each other: more than one is old or damaged")]
     Contradiction { zone: u32 },
     #[error("{0}")]

@@ -72,7 +72,7 @@ pub fn prune(config: &Config, before: u64) -> Result<Option<[api::Status; 2]>, E
         return Ok(None);
     }
     let settings = config.settings();
-    let mut store = store::Store::open(&settings)?;
+    let mut store = store::Store::open_unless_damaged(&settings)?;
     store.checkpoint()?;
     let whole = store.reader().status()?;
     Ok(Some([whole, store.prune(&settings, before)?.reader().status()?]))

@@ -4,7 +4,7 @@ use crate::Config;
 use crate::api::{Batch, History, Read, Status};
 use crate::error::{Error, Result};
 use crate::store::{Settings, Standing, Store};
-use quorum::{RecoverError, SEATS};
+use quorum::{RecoverError, SEATS, Store as _};
 
 /// It holds the three disks, so no recorder of the zone can start until it is dropped.
 pub struct Stopped {
@@ -28,13 +28,41 @@ impl Stopped {
     }
 }
 
-fn recover(settings: &[Settings; SEATS]) -> Result<[Store; SEATS]> {
-    let [a, b, c] = std::thread::scope(|scope| {
-        let opening = settings.each_ref().map(|seat| scope.spawn(|| Store::open(seat)));
+/// Sets a damaged store aside only if the other two are whole, and so can fill its place.
+fn open(settings: &[Settings; SEATS]) -> Result<[Store; SEATS]> {
+    let mut opened = std::thread::scope(|scope| {
+        let opening =
+            settings.each_ref().map(|seat| scope.spawn(|| Store::open_unless_damaged(seat)));
         opening.map(|thread| thread.join().expect("opening a store does not panic"))
     });
+    let (mut whole, mut causes) = (0, String::new());
+    for (store, seat) in opened.iter_mut().zip(settings) {
+        match store {
+            Ok(store) => whole += usize::from(store.disk()?.whole),
+            Err(error @ Error::Damaged(_)) => {
+                causes += &format!("; {}: {error}", seat.dir.display())
+            }
+            Err(_) => {
+                return Err(opened.into_iter().find_map(other_than_damage).expect("this is one"));
+            }
+        }
+    }
+    if whole < 2 {
+        return Err(Error::TooFewDisks { zone: settings[0].identity.zone, whole, causes });
+    }
+    let [a, b, c] = opened;
+    let repaired =
+        |store: Result<Store>, seat: usize| store.or_else(|_| Store::open(&settings[seat]));
+    Ok([repaired(a, 0)?, repaired(b, 1)?, repaired(c, 2)?])
+}
+
+fn other_than_damage(opened: Result<Store>) -> Option<Error> {
+    opened.err().filter(|error| !matches!(error, Error::Damaged(_)))
+}
+
+fn recover(settings: &[Settings; SEATS]) -> Result<[Store; SEATS]> {
     let (zone, logs) = (settings[0].identity.zone, settings[0].columns.len());
-    let mut stores = [a?, b?, c?];
+    let mut stores = open(settings)?;
     match quorum::recover(stores.each_mut(), logs, rand::random()) {
         Ok(_) => {
             stores.iter().for_each(|store| store.announce(Standing::recovered(logs)));
@@ -43,7 +71,7 @@ fn recover(settings: &[Settings; SEATS]) -> Result<[Store; SEATS]> {
         Err(RecoverError::Contradiction) => Err(Error::Contradiction { zone }),
         Err(RecoverError::Store { error, .. }) => Err(error),
         Err(RecoverError::TooFewDisks { whole }) => {
-            Err(Error::TooFewDisks { zone, whole: whole.len() })
+            Err(Error::TooFewDisks { zone, whole: whole.len(), causes: String::new() })
         }
     }
 }

@@ -219,18 +219,17 @@ impl BlockFile {
 
     /// A block's bytes, once they have passed their check.
     pub fn bytes(&self, place: &Place) -> Result<Vec<u8>> {
+        let damaged = || Error::Damaged(format!("{} is unreadable", place.name()));
         let mut bytes = vec![0; place.bytes];
         match self.file.read_exact_at(&mut bytes, place.offset) {
-            Err(error) if error.kind() == UnexpectedEof => return Err(place.damaged()),
+            Err(error) if error.kind() == UnexpectedEof => return Err(damaged()),
             read => read.at(&self.path)?,
         }
-        checked::unwrap(&bytes, self.seed_of(place.key))
-            .map(<[u8]>::to_vec)
-            .ok_or_else(|| place.damaged())
+        checked::unwrap(&bytes, self.seed_of(place.key)).map(<[u8]>::to_vec).ok_or_else(damaged)
     }
 
     pub fn read(&self, place: &Place) -> Result<Block> {
-        Block::decode(&self.bytes(place)?).ok_or_else(|| place.damaged())
+        Block::decode(&self.bytes(place)?).ok_or_else(|| place.unintelligible())
     }
 
     fn seed_of(&self, key: Key) -> u64 {
@@ -239,12 +238,12 @@ impl BlockFile {
 }
 
 impl Place {
-    pub fn damaged(&self) -> Error {
-        let (log, end) = self.key;
-        Error::Damaged(format!(
-            "the block with entries {}..{end} of log {log} is unreadable",
-            self.first
-        ))
+    pub fn unintelligible(&self) -> Error {
+        Error::Unintelligible(self.name())
+    }
+
+    fn name(&self) -> String {
+        format!("the block with entries {}..{} of log {}", self.first, self.key.1, self.key.0)
     }
 }
 

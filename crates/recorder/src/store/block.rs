@@ -126,8 +126,13 @@ impl Builder {
         number
     }
 
+    /// The block before it is compressed.
+    pub fn plain(&self) -> Vec<u8> {
+        super::checked::encode(&self.block)
+    }
+
     pub fn finish(self) -> Vec<u8> {
-        let plain = super::checked::encode(&self.block);
+        let plain = self.plain();
         let mut bytes = Vec::new();
         bytes.put(plain.len());
         bytes.extend(zstd::bulk::compress(&plain, ZSTD_LEVEL).expect("the level is valid"));
@@ -269,7 +274,7 @@ mod tests {
             changes in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4),
         ) {
             let builder = built(&payloads);
-            let (mut plain, mut packed) = (super::super::checked::encode(&builder.block), builder.finish());
+            let (mut plain, mut packed) = (builder.plain(), builder.finish());
             for (at, byte) in changes {
                 *at.get_mut(&mut plain) = byte;
                 *at.get_mut(&mut packed) = byte;

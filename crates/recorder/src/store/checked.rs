@@ -19,6 +19,7 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 /// `what` names the bytes in the error.
 pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8], seed: u64, what: &str) -> Result<T> {
-    let value = unwrap(bytes, seed).and_then(|bytes| postcard::from_bytes(bytes).ok());
-    value.ok_or_else(|| Error::Damaged(format!("{what} is unreadable")))
+    let bytes =
+        unwrap(bytes, seed).ok_or_else(|| Error::Damaged(format!("{what} is unreadable")))?;
+    postcard::from_bytes(bytes).map_err(|_| Error::Unintelligible(what.into()))
 }

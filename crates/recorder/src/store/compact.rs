@@ -84,7 +84,7 @@ pub fn prune(archive: &Archive, mut checkpoint: Checkpoint, before: u64) -> Resu
                 builder.push(stored, |column, tick| tally.keeps(column, tick));
                 ControlFlow::Continue(())
             });
-            rewritten.ok_or_else(|| place.damaged())?;
+            rewritten.ok_or_else(|| place.unintelligible())?;
             entry = place.key.1;
             let block = builder.finish();
             transaction.name(&pruned.append(

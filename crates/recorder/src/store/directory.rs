@@ -3,6 +3,7 @@
 //! A store appears and disappears by renaming its directory, so it is there whole or not at all.
 
 use super::checked;
+use super::format::FORMAT;
 use crate::error::{At, Error, Result};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, TryLockError};
@@ -10,8 +11,6 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Covers every file of a store.
-const FORMAT: u32 = 1;
 const STORE: &str = "store";
 const IDENTITY: &str = "identity";
 /// Left by a process that found damage while it was using the store. It holds the cause.

@@ -11,6 +11,7 @@ mod checked;
 mod compact;
 mod compactor;
 mod directory;
+mod format;
 mod journal;
 mod mirror;
 mod reader;
@@ -95,6 +96,11 @@ impl Store {
             }
             loaded => loaded,
         }
+    }
+
+    /// Like [`Self::open`], but damage is an error and nothing is moved.
+    pub fn open_unless_damaged(settings: &Settings) -> Result<Self> {
+        Self::load(settings, Arc::new(Directory::lock(&settings.dir)?))
     }
 
     fn load(settings: &Settings, directory: Arc<Directory>) -> Result<Self> {
@@ -212,7 +218,7 @@ impl Store {
         });
         visited
             .filter(|()| range.is_empty() || range.start == place.key.1)
-            .ok_or_else(|| place.damaged())
+            .ok_or_else(|| place.unintelligible())
     }
 }
 

@@ -173,7 +173,7 @@ impl Reader {
                     }
                     Some(())
                 });
-                copied.ok_or_else(|| place.damaged())?;
+                copied.ok_or_else(|| place.unintelligible())?;
                 part.ticks.start = ticks.end;
             }
             parts.retain(|part| !part.ticks.is_empty());

@@ -58,7 +58,7 @@ impl State {
         if record.is_empty() || self.try_apply(record).is_some() {
             return Ok(());
         }
-        Err(Error::Damaged(format!("journal record {} does not fit the logs", self.record)))
+        Err(Error::Unintelligible(format!("journal record {}", self.record)))
     }
 
     fn try_apply(&mut self, mut record: &[u8]) -> Option<()> {

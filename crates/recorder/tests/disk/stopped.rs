@@ -57,6 +57,19 @@ fn two_lost_disks_are_refused_every_time() {
 }
 
 #[test]
+fn a_damaged_disk_is_not_moved_while_a_second_is_damaged_too() {
+    let root = tempfile::tempdir().unwrap();
+    let (seats, traffic, _) = zone(root.path());
+    let sound = files(&seats[1]);
+    seats[1..].iter().for_each(|seat| fs::write(seat.dir.join("store/identity"), "?").unwrap());
+    let message = Stopped::with(seats.clone()).err().unwrap().to_string();
+    assert!(message.contains("seat-2: the store is damaged: its identity"), "{message}");
+    assert!(seats.iter().all(|seat| !seat.dir.join("damaged-1").exists()));
+    restore(&seats[1], &sound);
+    traffic.check_served(&open(&seats), 0);
+}
+
+#[test]
 fn a_prune_frees_space_keeps_every_input_and_can_be_copied_to_an_empty_or_old_disk() {
     let root = tempfile::tempdir().unwrap();
     let (seats, traffic, old) = zone(root.path());
