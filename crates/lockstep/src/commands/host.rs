@@ -1,6 +1,6 @@
 use crate::notice;
 use crate::supervisor::neighbours::Neighbours;
-use crate::supervisor::{Policy, Supervisor};
+use crate::supervisor::{End, Policy, Supervisor};
 use deploy::{Disk, HostBundle};
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -39,9 +39,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let policy = Policy { restart: !args.no_restart, fail_fast: false };
         let mut supervisor = Supervisor::new(bundle, policy, |host| neighbours.routes(host))?;
         let host = supervisor.host();
-        supervisor.during(neighbours.keep_in_touch(&host)).await?;
-        supervisor.halt().await;
-        supervisor.finish().await;
+        if supervisor.during(neighbours.keep_in_touch(&host)).await? == End::Run {
+            supervisor.halt().await;
+            supervisor.finish().await;
+        }
         Ok(())
     });
     // A name look-up that hangs must not hold up the end.

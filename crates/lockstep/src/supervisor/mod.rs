@@ -32,6 +32,15 @@ pub struct Supervisor {
     _memory: Memory,
 }
 
+/// What is to end.
+#[derive(PartialEq, Eq)]
+pub enum End {
+    /// The whole run: its work is done, or `stop` was called.
+    Run,
+    /// This host's share, on Ctrl-C or SIGTERM. Any other hosts go on.
+    Host,
+}
+
 /// What the supervisor's tasks and routes share.
 pub struct Host {
     pub bundle: HostBundle,
@@ -105,16 +114,13 @@ impl Supervisor {
         self.host.clone()
     }
 
-    /// Supervises until `work` ends, the run fails, or `stop`, Ctrl-C or SIGTERM asks for its end.
-    pub async fn during(
-        &mut self,
-        work: impl Future<Output = anyhow::Result<()>>,
-    ) -> anyhow::Result<()> {
+    /// Supervises until `work` ends, the run fails, or someone asks for its end.
+    pub async fn during(&mut self, work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<End> {
         tokio::select! {
-            outcome = work => outcome,
-            Some(failure) = self.tasks.join_next() => failure?,
-            () = self.host.stop.notified() => Ok(()),
-            () = interrupted(&mut self.interrupts) => Ok(()),
+            outcome = work => outcome.map(|()| End::Run),
+            Some(failure) = self.tasks.join_next() => failure?.map(|()| End::Run),
+            () = self.host.stop.notified() => Ok(End::Run),
+            () = interrupted(&mut self.interrupts) => Ok(End::Host),
         }
     }
 

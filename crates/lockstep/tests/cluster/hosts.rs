@@ -1,7 +1,8 @@
 //! A deployment on several hosts, each with a loopback address of its own and the default ports.
 
 use crate::fixture::{assert_watched_all, copy, sandbox};
-use crate::support::{Background, Sandbox, eventually, is_alive};
+use crate::support::{Background, Sandbox, eventually, is_alive, signal};
+use rustix::process::Signal;
 use std::fs;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
@@ -96,6 +97,28 @@ fn hosts_start_in_any_order_and_every_client_command_works_from_the_client_bundl
         .collect();
     assert!(ticks >= 30);
     assert_watched_all(&only_c, &site.ok(&format!("export --dir client c --to {ticks}")));
+}
+
+#[test]
+fn a_watch_outlives_a_restart_of_every_host_in_turn() {
+    let deployment = Deployment::new(" --random-inputs");
+    let site = &deployment.site;
+    let machines = HOSTS.map(|name| (name, deployment.boot(name)));
+    site.await_more(CLIENT, 10);
+    let mut watch = site.spawn("watch --dir client c --json");
+    let _machines = machines.map(|(name, machine)| {
+        signal(machine.pid(), Signal::TERM);
+        machine.expect(0, "");
+        let machine = deployment.boot(name);
+        deployment.await_recorders();
+        site.await_more(CLIENT, 10);
+        machine
+    });
+    let ticks = eventually("the recorders vouch", || site.saved(CLIENT)) as usize;
+    let values = std::iter::from_fn(|| watch.line()).filter(|line| line.contains("value"));
+    let watched: String = values.take(ticks).map(|line| line + "\n").collect();
+    assert_watched_all(&watched, &site.ok(&format!("export --dir client c --to {ticks}")));
+    assert_eq!(watch.child.try_wait().unwrap(), None);
 }
 
 #[test]
