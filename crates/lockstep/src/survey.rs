@@ -10,7 +10,7 @@ use recorder::api::{self, Column, History, Phase, Progress, Status};
 use std::time::Duration;
 use tokio::time::timeout;
 
-const LIMIT: Duration = Duration::from_millis(500);
+const LIMIT: Duration = Duration::from_millis(400);
 /// For opening a stopped run's disks.
 const DISK_LIMIT: Duration = Duration::from_millis(750);
 /// How long a zone's other recorders get once one has vouched for everything.

@@ -115,7 +115,10 @@ impl Supervisor {
     }
 
     /// Supervises until `work` ends, the run fails, or someone asks for its end.
-    pub async fn during(&mut self, work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<End> {
+    pub async fn during(
+        &mut self,
+        work: impl Future<Output = anyhow::Result<()>>,
+    ) -> anyhow::Result<End> {
         tokio::select! {
             outcome = work => outcome.map(|()| End::Run),
             Some(failure) = self.tasks.join_next() => failure?.map(|()| End::Run),
