@@ -44,12 +44,17 @@ pub struct Disk {
 
 impl Disk {
     pub fn open(bundle: &HostBundle) -> Result<Self, Error> {
+        if let Some(dir) =
+            [&bundle.dir, &bundle.data].into_iter().find(|dir| dir.join(names::MANIFEST).exists())
+        {
+            return Err(Error::Refused(format!(
+                "{} holds a local run or a client bundle, not a host's files",
+                dir.display()
+            )));
+        }
         let lock = DirLock::take(&bundle.data)?;
         let (run, host, generation) = (bundle.share.run, bundle.number(), bundle.host().generation);
         let (path, data) = (bundle.data.join(names::DISK), bundle.data.display());
-        if bundle.data.join(names::MANIFEST).exists() {
-            return Err(Error::Refused(format!("{data} holds a local run or a client bundle")));
-        }
         let mut record = if path.exists() {
             stored::read_json(&path)?
         } else {

@@ -16,7 +16,10 @@ pub struct DirLock {
 impl DirLock {
     /// Creates the directory if need be.
     pub fn take(path: &Path) -> Result<Self, Error> {
-        net::files::create_private_dir(path).at(path)?;
+        let unfit = |cause| {
+            Error::Refused(format!("cannot use {} as a directory: {cause}", path.display()))
+        };
+        net::files::create_private_dir(path).map_err(unfit)?;
         let (dir, began) = (File::open(path).at(path)?, Instant::now());
         loop {
             match dir.try_lock() {

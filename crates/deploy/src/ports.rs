@@ -6,10 +6,12 @@
 use crate::Error;
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::ops::Range;
+use std::time::Duration;
 
 const RANGE: Range<u16> = 16_384..32_768;
 /// A medium's port is never a multiple of this.
 pub(crate) const BLOCK: u16 = 32;
+const RETRIES: usize = 10;
 const ATTEMPTS: usize = 2_000;
 
 /// Held for as long as the run lasts.
@@ -24,8 +26,15 @@ impl PortClaim {
         let last = (RANGE.end - count) / BLOCK;
         let random =
             std::iter::repeat_with(|| BLOCK * rand::random_range(RANGE.start / BLOCK..=last));
-        let mut bases = preferred.into_iter().chain(random).take(ATTEMPTS);
-        bases.find_map(|base| Self::at(base, count)).ok_or(Error::NoPorts(count))
+        // The last start's nodes may still be dying, and its clients still know these ports.
+        let again = preferred.into_iter().cycle().take(RETRIES).find_map(|base| {
+            Self::at(base, count).or_else(|| {
+                std::thread::sleep(Duration::from_millis(20));
+                None
+            })
+        });
+        let elsewhere = || random.take(ATTEMPTS).find_map(|base| Self::at(base, count));
+        again.or_else(elsewhere).ok_or(Error::NoPorts(count))
     }
 
     fn at(base: u16, count: u16) -> Option<Self> {

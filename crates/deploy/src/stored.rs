@@ -42,3 +42,26 @@ pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
 fn damaged(path: &Path, cause: impl ToString) -> Error {
     Error::Damaged { path: path.into(), cause: cause.to_string() }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_flipped_bit_or_cut_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, value) = (dir.path().join("file"), vec![("track_1".to_owned(), 7u64); 3]);
+        write(&path, &value).unwrap();
+        let whole = fs::read(&path).unwrap();
+        let decode = |bytes: &[u8]| {
+            fs::write(&path, bytes).map(|()| read::<Vec<(String, u64)>>(&path)).unwrap()
+        };
+        assert_eq!(decode(&whole).unwrap(), value);
+        for bit in 0..8 * whole.len() {
+            let mut flipped = whole.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(matches!(decode(&flipped).unwrap_err(), Error::Format { .. }), bit < 32);
+            assert!(matches!(decode(&whole[..bit / 8]), Err(Error::Damaged { .. })));
+        }
+    }
+}

@@ -30,7 +30,9 @@ pub enum Mistake {
          those, spaces, `_`, `-` or `.`, and use at most {MAX_NAME_BYTES} bytes"
     )]
     BadName { row: u64, name: String },
-    #[error("row {row}: `{name}` cannot name a controller: `rec-` and `med-` are for other nodes")]
+    #[error(
+        "row {row}: `{name}` cannot name a controller: `rec-`, `med-` and `feed-` are for other nodes"
+    )]
     ReservedName { row: u64, name: String },
     #[error(
         "row {row}: controller `{name}` differs only in letter case from `{other}` in row \
@@ -149,7 +151,7 @@ fn check_controller<'r>(
         Some(Mistake::NoController { row })
     } else if !is_plain {
         Some(Mistake::BadName { row, name: name.chars().take(2 * MAX_NAME_BYTES).collect() })
-    } else if name.starts_with("rec-") || name.starts_with("med-") {
+    } else if ["rec-", "med-", "feed-"].iter().any(|prefix| name.starts_with(prefix)) {
         Some(Mistake::ReservedName { row, name: name.clone() })
     } else {
         let first = *spellings.entry(name.to_lowercase()).or_insert(placed);

@@ -180,7 +180,9 @@ impl fmt::Display for Summary {
         let Self { controllers, streams, seconds, bound_hz, .. } = self;
         writeln!(out, "ran:          {controllers} controllers for {seconds:.1} s")?;
         match self.ticks_saved {
-            Some(ticks) => writeln!(out, "ticks saved:  {ticks}, on each of {streams} streams")?,
+            Some(ticks) => {
+                writeln!(out, "ticks saved:  {ticks}, the least among {streams} streams")?
+            }
             None => writeln!(out, "ticks saved:  not known")?,
         }
         writeln!(out, "bound:        {bound_hz:.2} Hz")?;

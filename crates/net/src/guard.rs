@@ -67,3 +67,26 @@ pub(crate) fn is_loopback_authority(authority: &str) -> bool {
         host == "localhost" || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reading_from_another_machine_needs_a_token_whatever_host_it_names() {
+        let network = Network::loopback();
+        let read = || {
+            Request::get("/")
+                .header(header::HOST, "localhost")
+                .extension(Caller([192, 0, 2, 1].into()))
+        };
+        let admitted = |request: axum::http::request::Builder| {
+            admit(&network, &request.body(Default::default()).unwrap()).is_ok()
+        };
+        assert!(!admitted(read()));
+        assert!(!admitted(read().header(header::AUTHORIZATION, "Bearer ")));
+        assert!(admitted(
+            read().header(header::AUTHORIZATION, format!("Bearer {}", network.credentials.token))
+        ));
+    }
+}

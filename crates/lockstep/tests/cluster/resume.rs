@@ -48,6 +48,7 @@ fn another_model_placement_or_history_is_refused_and_harms_nothing() {
     site.expect(2, "a different model", "run other.lus --placement placement.csv --dir run");
     site.write("other.csv", &PLACEMENT.replace("c,c2", "c,c1"));
     site.expect(2, "a different placement", "run model.lus --placement other.csv --dir run");
+    site.expect(2, "holds a local run", "host run");
     site.write("edited.csv", &steps(60).replace("\n19,4\n", "\n19,5\n"));
     site.expect(
         2,
