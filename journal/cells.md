@@ -32,7 +32,23 @@ mapping keeps that description alive, so the descriptor is closed at once, and a
 supervisor can hold a thousand ports under the usual limit of 1,024 open files. `flock` cannot tell
 two sides apart, and a POSIX record lock is lost when its process closes any descriptor of the file.
 
-Only this design was built. Its cost is in [segment-size.md](segment-size.md).
+## Dirty bits against tallies
+
+Profiles of real runs showed cache misses on cells, and setting a dirty bit is a locked instruction
+that waits for the write's misses. So a second design was built (`ee15db4`): the node bumps a tally
+with a plain store, the medium then compares the versions of that group of 64 cells, and both sides
+touch all changed cells first so that the misses overlap. Both builds ran side by side on a loaded
+machine, with three segments. Figures are microseconds of CPU a controller-tick.
+
+| Load | Counted | Dirty bits | Tallies |
+|---|---|---|---|
+| `medium_load`, 640 controllers, 10 cells each | media | 11.8 | 10.0 |
+| `medium_load`, 200 all to all | media | 121 | 110 |
+| a real line of 128, two runs | media | 35.3, 24.2 | 37.6, 28.1 |
+| | all processes | 146.0, 128.2 | 150.3, 132.3 |
+
+The synthetic load flattered it: there, every cell is busy. A real port is mostly idle cells kept for
+restarts, and the likely cause of the loss is that tallies have to scan them. Dirty bits stayed.
 
 ## How it is checked
 
