@@ -178,7 +178,17 @@ impl CatchUp {
             self.logs[log].wants(peer, &ledger.replicas[log])
                 && !self.peers[1 - peer].is_fetching(log)
         };
-        let logs: Vec<usize> = (0..self.logs.len()).filter(wanted).collect();
+        let mut logs: Vec<usize> = (0..self.logs.len()).filter(wanted).collect();
+        // An idle peer is left every second log that it can supply, so that both send at once.
+        if self.peers[1 - peer] == Supplier::default() {
+            let mut shared = 0;
+            logs.retain(|&log| {
+                let either = self.logs[log].wants(1 - peer, &ledger.replicas[log]);
+                shared += usize::from(either);
+                !either || shared % 2 == 1
+            });
+            self.urgent |= shared > 1;
+        }
         if logs.is_empty() {
             return None;
         }

@@ -78,6 +78,19 @@ fn an_empty_disk_is_filled_in_bounded_commits_while_the_logs_go_on() {
 }
 
 #[test]
+fn both_peers_share_the_filling_of_an_empty_disk() {
+    let mut zone = Zone::running(8, 4);
+    fill(&mut zone, 20_000);
+    zone.disks.iter_mut().for_each(|disk| disk.entries_read = 0);
+    zone.disks[0] = Disk::default();
+    zone.boot_recorder(0);
+    zone.run_until(100, |zone| zone.is_serving(0));
+    let entries: usize = zone.committed.iter().map(Vec::len).sum();
+    let read = [1, 2].map(|seat| zone.disks[seat].entries_read);
+    assert!(read[0] + read[1] == entries && read[0].min(read[1]) > entries / 3, "{read:?}");
+}
+
+#[test]
 fn a_recorder_cut_off_from_a_controller_follows_its_peers() {
     let mut zone = Zone::running(1, 1);
     zone.cuts.push((End::Writer(0), End::Recorder(0)));
