@@ -7,7 +7,11 @@ use proptest::test_runner::RngSeed;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Mutex;
 use tempfile::TempDir;
+
+/// A child that is being started briefly shares this process's open files, and so their locks.
+static NO_SPAWNING: Mutex<()> = Mutex::new(());
 
 fn layout(sizes: &[u16]) -> Layout {
     let cells: Vec<_> =
@@ -70,6 +74,7 @@ proptest! {
 
 #[test]
 fn a_side_has_one_holder_until_it_lets_go() {
+    let _alone = NO_SPAWNING.lock();
     let ((_dir, path), layout) = (place(), layout(&[8]));
     let sides =
         (NodeSide::open(&path, &layout).unwrap(), MediumSide::open(&path, &layout).unwrap());
@@ -130,7 +135,7 @@ fn a_writer_killed_at_any_moment_leaves_a_whole_value_and_a_free_lock() {
             (1..=u8::MAX).for_each(|value| node.write(0, &[value; 1_128]));
         }
     }
-    let (_dir, path) = place();
+    let (_alone, (_dir, path)) = (NO_SPAWNING.lock(), place());
     let mut medium = MediumSide::open(&path, &layout).unwrap();
     let is_whole = |bytes: &[u8]| bytes.len() == 1_128 && bytes.iter().all(|&it| it == bytes[0]);
     for _ in 0..20 {
