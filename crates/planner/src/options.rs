@@ -83,7 +83,7 @@ impl Options {
 
     /// Sized windows, a bank, ride-through and shadows.
     pub fn tuned() -> Self {
-        let windows = Windows::Sized { spare: 2, sensor_spare: 1 };
+        let windows = Windows::Sized { spare: 1, sensor_spare: 1 };
         Self { shadows: true, windows, bank: 4, ride: 64, ..Self::textbook() }
     }
 }

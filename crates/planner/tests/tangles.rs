@@ -4,8 +4,10 @@ mod support;
 
 use flatten::{Def, Graph};
 use planner::cycles::{TimedArc, critical_cycles};
+use planner::report::Subject;
 use planner::{Options, Placement, plan};
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::collections::HashSet;
 use support::{run_graph, run_programs, tangle};
 
 const SEEDS: u64 = 3_000;
@@ -100,5 +102,31 @@ fn howard_finds_the_cycle_that_trying_all_finds() {
             .into_iter()
             .map(|critical| critical.cycle.cost as f64 / critical.cycle.delays as f64);
         assert_eq!(found.fold(0.0, f64::max), searched.fold(0.0, f64::max), "{seed}");
+    }
+}
+
+#[test]
+fn automatic_placement_uses_every_controller_that_it_can() {
+    for seed in 0..SEEDS / 4 {
+        let (graph, _) = tangle(seed);
+        let count = 1 + seed as usize % 24;
+        let placement = Placement::automatic(&graph, count as u32).unwrap();
+        let used: HashSet<u32> = placement.of_block.iter().copied().collect();
+        assert_eq!(used.len(), count.min(graph.blocks.len()), "{seed}");
+        plan(&graph, &placement, &Options::default()).unwrap();
+    }
+}
+
+#[test]
+fn every_plan_can_be_reported() {
+    for seed in 0..40 {
+        let (graph, placement) = &tangle(seed);
+        let options = &Options::default();
+        let plan = &plan(graph, placement, options).unwrap();
+        let report = Subject { graph, placement, options, plan }.report(Some(0));
+        let down = report.down.as_ref().unwrap();
+        let listed = down.downstream.len() + down.held_back.len() + down.unaffected.len();
+        assert_eq!(listed, graph.outputs.len(), "{seed}");
+        assert!(report.keeps_promise && report.predicted_hz < 50.5, "{seed}: {report}");
     }
 }
