@@ -7,7 +7,9 @@ use crate::commands::node;
 use anyhow::bail;
 use deploy::api::NodeStatus;
 use deploy::{Node, Role};
-use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, kill_process, wait, waitpid};
+use rustix::process::{
+    Pid, Signal, WaitOptions, WaitStatus, kill_process, setpriority_process, wait, waitpid,
+};
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -20,6 +22,9 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// A node that has never been sound and fails this often in a row cannot start.
 const HOPELESS: u32 = 7;
+/// With more controllers to a core, their timers starve the media and recorders that they wait for.
+const CROWDED: isize = 160;
+const LOWEST_PRIORITY: i32 = 19;
 
 #[derive(Clone, Copy)]
 pub struct Policy {
@@ -53,6 +58,8 @@ struct Process {
 pub struct Processes {
     policy: Policy,
     halted: bool,
+    /// How many more controllers the cores have room for. Below zero, all run at low priority.
+    room: isize,
     all: Vec<Process>,
     by_name: HashMap<String, usize>,
     by_pid: HashMap<Pid, usize>,
@@ -63,6 +70,7 @@ impl Processes {
         Self {
             policy,
             halted: false,
+            room: CROWDED * std::thread::available_parallelism().map_or(1, usize::from) as isize,
             all: Vec::new(),
             by_name: HashMap::new(),
             by_pid: HashMap::new(),
@@ -71,6 +79,12 @@ impl Processes {
 
     pub fn add(&mut self, node: &Node, file: PathBuf, data_dir: Option<PathBuf>) {
         self.by_name.insert(node.name.clone(), self.all.len());
+        self.room -= isize::from(node.role == Role::Controller);
+        if self.room == -1 && node.role == Role::Controller {
+            crate::notice::post(format!(
+                "note: over {CROWDED} controllers to a core, so the rate will be low; no value is affected"
+            ));
+        }
         let status = NodeStatus::down(node, data_dir);
         self.all.push(Process {
             status,
@@ -166,6 +180,10 @@ impl Processes {
             process.fate = Fate::FollowPolicy;
             match node::spawn(process.status.role, &process.file) {
                 Ok(pid) => {
+                    if self.room < 0 && process.status.role == Role::Controller {
+                        // It only helps the rate, so a refusal is no failure.
+                        let _ = setpriority_process(Some(pid), LOWEST_PRIORITY);
+                    }
                     process.pid = Some(pid);
                     self.by_pid.insert(pid, index);
                 }
