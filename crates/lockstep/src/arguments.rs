@@ -78,6 +78,9 @@ pub struct TuningArgs {
     /// Triggers between a controller's snapshots [default: 50].
     #[arg(long, help_heading = TUNING, value_name = "TRIGGERS", value_parser = clap::value_parser!(u32).range(1..=1_000))]
     pub snapshot_interval: Option<u32>,
+    /// Work that a controller may take on as shadows, in multiples of the mean [default: 8].
+    #[arg(long, help_heading = TUNING, value_name = "TIMES", value_parser = clap::value_parser!(u32).range(1..=1_000))]
+    pub shadow_budget: Option<u32>,
 }
 
 #[derive(clap::Args, Clone, Debug)]

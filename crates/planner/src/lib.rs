@@ -12,6 +12,7 @@ mod placement;
 pub mod predict;
 pub mod report;
 mod ride;
+mod shadows;
 pub mod stages;
 mod windows;
 
@@ -19,6 +20,7 @@ pub use bound::SignalCycle;
 pub use check::{PlanError, check};
 pub use options::{Conditions, Options, TICK_HZ, TICK_MS, Windows};
 pub use placement::{MAX_CONTROLLERS, Placement, PlacementError};
+pub use shadows::Recipe;
 
 use flatten::Graph;
 use machine::program::Program;
@@ -51,6 +53,9 @@ pub fn plan(graph: &Graph, placement: &Placement, options: &Options) -> Result<P
     let groups = grouping::group(&netlist);
     let stages = StageGraph::new(&netlist, groups, placement.controllers.len() as u32);
     let mut stages = forwarding::forward(&mut netlist, stages);
+    if options.shadows {
+        stages = shadows::add(stages, options);
+    }
     let tempos = windows::size(&mut stages, options);
     ride::allow(&mut stages, options.ride);
     let pacing = ride::pacing(&stages, &tempos, options);

@@ -59,6 +59,10 @@ pub struct Options {
     pub conditions: Conditions,
     /// Whether stages may be copied to other controllers.
     pub shadows: bool,
+    /// The work that a controller may take on as shadows, in multiples of the mean.
+    pub shadow_budget: u32,
+    /// Gives every knot this recipe, where the planner would otherwise choose.
+    pub shadow_recipe: Option<crate::Recipe>,
     pub windows: Windows,
     /// The most ticks that a stage may have earned and not used.
     pub bank: u32,
@@ -74,6 +78,8 @@ impl Options {
         Self {
             conditions: Conditions::default(),
             shadows: false,
+            shadow_budget: 8,
+            shadow_recipe: None,
             windows: Windows::Uniform(1),
             bank: 1,
             ride: 0,

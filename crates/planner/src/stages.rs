@@ -147,22 +147,13 @@ impl StageGraph {
     }
 
     /// Copies a home stage that is no sensor to `controller`. The shadow reads what the home reads
-    /// now, and nothing reads it until [`Self::redirect`].
+    /// now, and nothing reads it yet.
     pub fn add_shadow(&mut self, home: StageId, controller: u32) -> StageId {
         assert!(!self.is_shadow(home) && !self.is_sensor(home));
         let mut inputs = self.stage(home).inputs.clone();
         inputs.push(Channel::new(home, Role::Tether, 1));
         self.stages.push(Stage { controller, home, inputs, ride: 0 });
         self.stages.len() as StageId - 1
-    }
-
-    /// Makes `reader` take from `copy` what it reads of that body, if anything.
-    pub fn redirect(&mut self, reader: StageId, copy: StageId) {
-        let body = self.stage(copy).home;
-        let reads_body = |at: &Channel| at.role == Role::Data && self.stage(at.from).home == body;
-        if let Some(position) = self.stage(reader).inputs.iter().position(reads_body) {
-            self.stages[reader as usize].inputs[position].from = copy;
-        }
     }
 
     /// Every stage after those that it reads undelayed.

@@ -27,6 +27,11 @@ struct Args {
     triggers_per_tick: u32,
     #[arg(long)]
     no_shadows: bool,
+    #[arg(long)]
+    shadow_budget: Option<u32>,
+    /// The percent of the budget for cores, and for cores with their halos.
+    #[arg(long, num_args = 2)]
+    recipe: Option<Vec<u32>>,
     /// Gives every read this window beyond its delay.
     #[arg(long)]
     uniform: Option<u32>,
@@ -60,6 +65,11 @@ fn main() -> Result<(), Box<dyn Error>> {
             ..tuned.conditions
         },
         shadows: !args.no_shadows,
+        shadow_budget: args.shadow_budget.unwrap_or(tuned.shadow_budget),
+        shadow_recipe: args
+            .recipe
+            .as_ref()
+            .map(|it| planner::Recipe { core: it[0], with_halo: it[1] }),
         windows: args.uniform.map_or(tuned.windows, Windows::Uniform),
         bank: args.bank.unwrap_or(tuned.bank),
         ride: args.ride.unwrap_or(tuned.ride),

@@ -103,6 +103,9 @@ fn options(random: &mut SmallRng) -> Options {
         bank: pick(random, &[1, 4, 4]),
         ride: pick(random, &[0, 8, 64]),
         snapshot_interval: pick(random, &[2, 10, 50, 50]),
+        shadow_budget: pick(random, &[1, 2, 8]),
+        shadow_recipe: pick(random, &[None, Some((100, 0)), Some((50, 100)), Some((0, 100))])
+            .map(|(core, with_halo)| planner::Recipe { core, with_halo }),
     }
 }
 

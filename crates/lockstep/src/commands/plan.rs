@@ -61,6 +61,8 @@ pub fn options(timing: &TimingArgs) -> Options {
     Options {
         conditions: Conditions { drift_ppm, jitter_ms, medium_ms, network_ms, triggers_per_tick },
         shadows: standard.shadows && !timing.no_shadows,
+        shadow_budget: timing.tuning.shadow_budget.unwrap_or(standard.shadow_budget),
+        shadow_recipe: None,
         windows: uniform_windows.map_or(standard.windows, Windows::Uniform),
         bank: bank.unwrap_or(standard.bank),
         ride: ride.unwrap_or(standard.ride),

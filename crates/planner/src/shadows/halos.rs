@@ -1,0 +1,32 @@
+//! Surrounds each core with copies of the stages that it reads.
+//!
+//! The most urgent stage comes first: the one with the fewest delays, and then the fewest stages,
+//! on its way to the core. Every hop into the controller then has more delays behind it.
+
+use super::layout::Copies;
+use crate::stages::StageId;
+use rustc_hash::FxHashSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+pub fn grow(copies: &mut Copies, knot: &[StageId], percent: u32) {
+    if percent == 0 {
+        return;
+    }
+    let layout = copies.layout;
+    let mut cores: BTreeMap<u32, Vec<StageId>> = BTreeMap::new();
+    for &stage in knot {
+        cores.entry(copies.core_of[stage as usize]).or_default().push(stage);
+    }
+    for (host, core) in cores {
+        let mut seen = FxHashSet::default();
+        let mut frontier: BinaryHeap<_> =
+            core.into_iter().map(|stage| Reverse((0, 0, stage))).collect();
+        while let Some(Reverse((delays, depth, stage))) = frontier.pop() {
+            if seen.insert(stage) && copies.try_hold(host, stage, percent) {
+                let further = layout.cyclic_inputs(stage);
+                frontier.extend(further.map(|it| Reverse((delays + it.delay, depth + 1, it.from))));
+            }
+        }
+    }
+}
