@@ -5,7 +5,7 @@
 
 use super::layout::Copies;
 use crate::stages::StageId;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
@@ -18,14 +18,20 @@ pub fn grow(copies: &mut Copies, knot: &[StageId], percent: u32) {
     for &stage in knot {
         cores.entry(copies.core_of[stage as usize]).or_default().push(stage);
     }
+    let width = |stage| layout.homes.stage(stage).inputs.len();
+    let reach =
+        |&stage| (stage, layout.cyclic_inputs(stage).map(|it| width(it.from).ilog2().pow(2)).sum());
+    let reach: FxHashMap<StageId, u32> = knot.iter().map(reach).collect();
     for (host, core) in cores {
         let mut seen = FxHashSet::default();
         let mut frontier: BinaryHeap<_> =
-            core.into_iter().map(|stage| Reverse((0, 0, stage))).collect();
-        while let Some(Reverse((delays, depth, stage))) = frontier.pop() {
-            if seen.insert(stage) && copies.try_hold(host, stage, percent) {
+            core.into_iter().map(|stage| Reverse((0, 0, Reverse(0), stage))).collect();
+        while let Some(Reverse((delays, depth, _, stage))) = frontier.pop() {
+            if seen.insert(stage) && copies.try_hold(host, &[stage], percent) {
                 let further = layout.cyclic_inputs(stage);
-                frontier.extend(further.map(|it| Reverse((delays + it.delay, depth + 1, it.from))));
+                frontier.extend(further.map(|it| {
+                    Reverse((delays + it.delay, depth + 1, Reverse(reach[&it.from]), it.from))
+                }));
             }
         }
     }

@@ -79,17 +79,16 @@ impl Copies<'_> {
         self.layout.home_of(stage) == controller || self.held.contains(&(controller, stage))
     }
 
-    /// Gives a controller a stage, if it then uses at most `percent` of its budget.
-    pub fn try_hold(&mut self, controller: u32, stage: StageId, percent: u32) -> bool {
-        if self.holds(controller, stage) {
-            return true;
-        }
-        let spent =
-            self.spent[controller as usize] + self.layout.homes.body(stage).nodes.len() as u64;
-        let fits = spent * 100 <= self.layout.budgets[controller as usize] * u64::from(percent);
+    /// Gives a controller all of `stages`, if it then uses at most `percent` of its budget.
+    pub fn try_hold(&mut self, controller: u32, stages: &[StageId], percent: u32) -> bool {
+        let new: Vec<_> = stages.iter().filter(|&&stage| !self.holds(controller, stage)).collect();
+        let work = new.iter().map(|&&stage| self.layout.homes.body(stage).nodes.len() as u64);
+        let spent = self.spent[controller as usize] + work.sum::<u64>();
+        let budget = self.layout.budgets[controller as usize];
+        let fits = new.is_empty() || spent * 100 <= budget * u64::from(percent);
         if fits {
             self.spent[controller as usize] = spent;
-            self.held.insert((controller, stage));
+            self.held.extend(new.into_iter().map(|&stage| (controller, stage)));
         }
         fits
     }
