@@ -1,7 +1,8 @@
 //! Surrounds each core with copies of the stages that it reads.
 //!
 //! The most urgent stage comes first: the one with the fewest delays, and then the fewest stages,
-//! on its way to the core. Every hop into the controller then has more delays behind it.
+//! on its way to the core. Every hop into the controller then has more delays behind it. Among
+//! equals, a stage that reads busy ones goes first, since a hop between two junctions is the worst.
 
 use super::layout::Copies;
 use crate::stages::StageId;

@@ -93,19 +93,18 @@ impl Copies<'_> {
         fits
     }
 
-    /// Makes the copies that some home comes to read, directly or not. A reader in a knot takes
-    /// the copy on its own controller if there is one, and else the core's.
+    /// Makes the copies that some home comes to read, directly or not. A reader takes the
+    /// copy on its own controller if there is one, and else the core's.
     fn into_stages(self) -> StageGraph {
-        let Layout { homes, knot_of, .. } = self.layout;
-        let mut stages = (*homes).clone();
+        let mut stages = self.layout.homes.clone();
         let mut shadows: FxHashMap<(u32, StageId), StageId> = FxHashMap::default();
         let mut reader = 0;
         while reader < stages.stages.len() {
-            let (controller, body) = (stages.stages[reader].controller, stages.stages[reader].home);
+            let controller = stages.stages[reader].controller;
             for position in 0..stages.stages[reader].inputs.len() {
                 let Channel { from, role, .. } = stages.stages[reader].inputs[position];
                 let from = stages.stage(from).home;
-                if role != Role::Data || knot_of[from as usize] != knot_of[body as usize] {
+                if role != Role::Data {
                     continue;
                 }
                 let holder = if self.holds(controller, from) {
