@@ -4,6 +4,7 @@ mod fixture;
 mod hosts;
 mod hygiene;
 mod resume;
+mod storage;
 mod streams;
 #[path = "../support/mod.rs"]
 mod support;
