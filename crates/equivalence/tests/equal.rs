@@ -18,7 +18,9 @@ fn flattened_random_models_equal_the_reference() -> Result<()> {
 
 #[test]
 fn distributed_random_models_equal_the_reference() -> Result<()> {
-    check_seeds(200, true).map(drop)
+    let tally = check_seeds(200, true)?;
+    assert!(tally.models_with_shadows >= 5, "{tally:?}");
+    Ok(())
 }
 
 #[test]
