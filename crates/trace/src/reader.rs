@@ -58,12 +58,6 @@ impl<R: Read> InputReader<R> {
         self.ticks
     }
 
-    /// Checks every remaining row, and gives the length of the whole trace in ticks.
-    pub fn check_to_end(mut self) -> Result<u64, FileError> {
-        while self.next_row()?.is_some() {}
-        Ok(self.ticks)
-    }
-
     fn read_row(&mut self) -> Result<bool, Problem> {
         if !self.table.advance()? {
             return Ok(false);

@@ -1,10 +1,9 @@
-//! Values as text and as JSON.
+//! Values as text.
 //!
 //! Parsing what was formatted gives the same bits, and only bits that the kind contains are parsed.
 
 use crate::suggest::{excerpt, some_of};
 use crate::{Hint, Kind};
-use serde_json::Value as Json;
 use std::fmt::Write;
 use std::num::IntErrorKind;
 
@@ -94,25 +93,6 @@ impl Kind {
                 None => digits.format(bits),
             },
         });
-    }
-
-    /// Booleans and numbers are JSON's own, and a constructor is a string.
-    pub fn to_json(&self, bits: u64) -> Json {
-        match *self {
-            Kind::Bool => Json::Bool(bits != 0),
-            Kind::Int { max, .. } if is_unsigned(max) => bits.into(),
-            Kind::Int { .. } => (bits as i64).into(),
-            Kind::Real => f64::from_bits(bits).into(),
-            Kind::Enum(_) => self.format(bits).into(),
-        }
-    }
-
-    /// Reads what [`Kind::to_json`] gives, or a string that [`Kind::parse`] accepts.
-    pub fn parse_json(&self, json: &Json) -> Result<u64, ValueError> {
-        match json {
-            Json::String(text) => self.parse(text),
-            other => self.parse(&other.to_string()),
-        }
     }
 }
 

@@ -139,8 +139,6 @@ proptest! {
         for kind in [Kind::Bool, Kind::INT, unsigned, Kind::Real, aspect()] {
             if kind.contains(bits) {
                 prop_assert_eq!(kind.parse(&kind.format(bits)), Ok(bits));
-                let json = serde_json::from_str(&kind.to_json(bits).to_string()).unwrap();
-                prop_assert_eq!(kind.parse_json(&json), Ok(bits));
             }
         }
     }
