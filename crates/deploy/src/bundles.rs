@@ -9,8 +9,8 @@ use crate::error::{At, Error};
 use crate::share::Share;
 use crate::topology::Neighbours;
 use crate::{
-    Cluster, Deployment, HostBundle, InputMode, Manifest, Planned, Settings, Wishes, feed, names,
-    stored,
+    Atlas, Cluster, Deployment, HostBundle, InputMode, Manifest, Planned, Settings, Wishes, feed,
+    names, stored,
 };
 use net::{Credentials, Directory, Host, Network};
 use std::collections::BTreeMap;
@@ -78,6 +78,7 @@ pub fn write(
         let client = client_dir(draft);
         write_common(&client, &settings, credentials.of_client(), hosts.clone())?;
         stored::write(&client.join(names::MODEL), &planned.model)?;
+        stored::write(&client.join(names::ATLAS), &Atlas::new(planned))?;
         stored::write(&client.join(names::MANIFEST), &manifest)
     })?;
     let written = |(host, share): (Host, Share)| Written {

@@ -1,7 +1,9 @@
 //! What a client opens with `--dir`, which is a run's directory or a client bundle.
 
-use crate::api::{self, Moves};
-use crate::{DirLock, Error, HostBundle, Manifest, ModelText, Node, Role, Settings, names, stored};
+use crate::api::{self, Action, Moves, NodeStatus, Order};
+use crate::{
+    Atlas, DirLock, Error, HostBundle, Manifest, ModelText, Node, Role, Settings, names, stored,
+};
 use net::{Client, Network};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -69,6 +71,10 @@ impl Cluster {
         stored::read(&self.dir.join(names::MODEL))
     }
 
+    pub fn atlas(&self) -> Result<Atlas, Error> {
+        stored::read(&self.dir.join(names::ATLAS))
+    }
+
     /// Whether this is a local run with no `run` on it now. Asking disturbs nothing.
     pub fn is_stopped(&self) -> bool {
         self.manifest.local && !DirLock::is_held(&self.dir)
@@ -83,6 +89,19 @@ impl Cluster {
     /// A zone's recorders, for [`recorder::Stopped::open`]. Only a local run has them.
     pub fn recorder_configs(&self, zone: u32) -> Result<[recorder::Config; 3], Error> {
         Ok(HostBundle::open(&self.dir, &self.dir)?.zone(zone))
+    }
+
+    /// Has a node's supervisor carry out an order, and returns how the node then is.
+    pub async fn order(&self, action: Action, name: &str) -> Result<NodeStatus, Error> {
+        let nodes = &self.manifest.nodes;
+        let Some(node) = nodes.iter().find(|node| node.name == name) else {
+            let hint = trace::Hint::new(name, nodes.iter().map(|node| node.name.as_str()));
+            return Err(Error::Refused(format!("there is no node `{name}`{hint}")));
+        };
+        let (client, order) = (self.client()?, Order { action, nodes: vec![name.into()] });
+        let (supervisor, limit) = (api::supervisor(node.host), 2 * api::ORDER_LIMIT);
+        let [status] = client.post_json(supervisor, api::ORDER, &order, limit).await?;
+        Ok(status)
     }
 
     fn follow_moves(&mut self) -> Result<(), Error> {

@@ -9,6 +9,7 @@
 //! apart, for the hosts of a [`Deployment`].
 
 pub mod api;
+pub mod atlas;
 mod blueprint;
 pub mod bundles;
 mod cluster;
@@ -27,6 +28,7 @@ mod share;
 mod stored;
 mod topology;
 
+pub use atlas::Atlas;
 pub use blueprint::Planned;
 pub use cluster::Cluster;
 pub use deployment::Deployment;

@@ -9,7 +9,7 @@ use crate::error::{At, Error};
 use crate::host::in_parallel;
 use crate::ports::PortClaim;
 use crate::topology::Allotment;
-use crate::{Cluster, DirLock, HostBundle, InputMode, Planned, Wishes, feed, names, stored};
+use crate::{Atlas, Cluster, DirLock, HostBundle, InputMode, Planned, Wishes, feed, names, stored};
 use net::Network;
 use node::feeder::spool::Spool;
 use planner::{Options, Placement};
@@ -92,6 +92,7 @@ impl RunDir {
         };
         stored::write(&self.path.join(names::ORIGIN), &origin)?;
         stored::write(&self.path.join(names::MODEL), &planned.model)?;
+        stored::write(&self.path.join(names::ATLAS), &Atlas::new(planned))?;
         stored::write(&self.path.join(names::SHARE), &share)?;
         let mut bundle =
             HostBundle::new(&self.path, &self.path, share, settings, Network::loopback())?;
@@ -167,9 +168,9 @@ impl RunDir {
 
     /// Makes room for a new run. It deletes only what an unfinished creation left.
     fn clear(&self) -> Result<(), Error> {
-        use names::{FEED, MODEL, NETWORK, ORIGIN, RECORDERS, SETTINGS, SHARE};
+        use names::{ATLAS, FEED, MODEL, NETWORK, ORIGIN, RECORDERS, SETTINGS, SHARE};
         let mark = self.path.join(names::CREATING);
-        let ours = [RECORDERS, FEED, SHARE, ORIGIN, MODEL, NETWORK, SETTINGS]
+        let ours = [RECORDERS, FEED, SHARE, ORIGIN, MODEL, ATLAS, NETWORK, SETTINGS]
             .map(|name| self.path.join(name));
         for path in ours.iter().filter(|path| path.exists()) {
             if !mark.exists() {

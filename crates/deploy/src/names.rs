@@ -2,13 +2,14 @@
 //!
 //! | File | Run | Client bundle | Host bundle |
 //! |---|---|---|---|
-//! | manifest, model | yes | yes | |
+//! | manifest, model, atlas | yes | yes | |
 //! | network, settings, moves | yes | yes | yes |
 //! | share, feed, recorders | yes | | yes |
 //! | origin | yes | | |
 
 pub const MANIFEST: &str = "manifest.bin";
 pub const MODEL: &str = "model.bin";
+pub const ATLAS: &str = "atlas.bin";
 /// Credentials and addresses.
 pub const NETWORK: &str = "network.json";
 pub const SETTINGS: &str = "settings.json";

@@ -7,7 +7,6 @@ mod launch;
 mod notice;
 mod progress;
 mod supervisor;
-mod survey;
 
 use clap::Parser;
 use std::process::ExitCode;

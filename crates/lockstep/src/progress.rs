@@ -4,8 +4,8 @@
 //! last look before it reached the run's limit. Stalls within that time count.
 
 use crate::notice;
-use crate::survey::Saved;
 use deploy::Cluster;
+use monitor::Saved;
 use recorder::api::{Progress, Stop};
 use serde::Serialize;
 use std::collections::VecDeque;

@@ -32,6 +32,7 @@ mod restart;
 mod run;
 mod status;
 mod stop;
+mod why;
 
 // Clients.
 mod export;
@@ -55,6 +56,7 @@ commands! {
     Demo => demo,
     Run => run,
     Status => status,
+    Why => why,
     Restart => restart,
     Stop => stop,
     Prune => prune,

@@ -1,8 +1,7 @@
 use crate::arguments::DirArgs;
-use crate::exit::refuse;
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use deploy::Cluster;
-use deploy::api::{self, Action, NodeStatus, Order};
+use deploy::api::Action;
 
 /// End a node if it is running, and start it.
 #[derive(clap::Args)]
@@ -16,29 +15,14 @@ pub struct Args {
 
 pub fn run(Args { run, node: name }: Args) -> anyhow::Result<()> {
     let cluster = Cluster::open(&run.dir)?;
-    let nodes = &cluster.manifest.nodes;
-    let Some(node) = nodes.iter().find(|node| node.name == name) else {
-        refuse!(
-            "there is no node `{name}`{}",
-            trace::Hint::new(&name, nodes.iter().map(|node| node.name.as_str()))
-        );
+    let status = match net::runtime()?.block_on(cluster.order(Action::Restart, &name)) {
+        Err(deploy::Error::Net(_)) if cluster.is_stopped() => {
+            bail!("the run has stopped; `lockstep run` resumes it")
+        }
+        outcome => outcome.with_context(|| format!("cannot restart {name}"))?,
     };
-    ensure!(!cluster.is_stopped(), "the run has stopped; `lockstep run` resumes it");
-    let (client, order) =
-        (cluster.client()?, Order { action: Action::Restart, nodes: vec![name.clone()] });
-    let reply = client.post_json::<Vec<NodeStatus>>(
-        api::supervisor(node.host),
-        api::ORDER,
-        &order,
-        2 * api::ORDER_LIMIT,
-    );
-    for status in
-        net::runtime()?.block_on(reply).with_context(|| format!("cannot restart {name}"))?
-    {
-        let pid = status
-            .pid
-            .with_context(|| format!("{name} {}", status.last_exit.unwrap_or_default()))?;
-        eprintln!("{name} is running as process {pid}");
-    }
+    let pid =
+        status.pid.with_context(|| format!("{name} {}", status.last_exit.unwrap_or_default()))?;
+    eprintln!("{name} is running as process {pid}");
     Ok(())
 }

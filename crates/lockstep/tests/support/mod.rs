@@ -6,6 +6,7 @@ mod process;
 #[allow(unused_imports, reason = "each test file uses a part of this")]
 pub use process::{Background, is_alive, signal};
 
+use deploy::api::Action;
 use serde_json::Value;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -115,6 +116,13 @@ impl Sandbox {
     /// Sends a signal to one node of this sandbox's run.
     pub fn signal(&self, node: &str, how: rustix::process::Signal) {
         signal(eventually(&format!("{node} is up"), || self.pid("run", node)), how);
+    }
+
+    /// Has a supervisor inject a fault, or end one.
+    pub fn order(&self, dir: &str, action: Action, node: &str) {
+        let cluster = deploy::Cluster::open(&self.path(dir)).unwrap();
+        let order = cluster.order(action, node);
+        net::runtime().unwrap().block_on(order).unwrap();
     }
 
     /// Checks the exit code and a part of stderr.

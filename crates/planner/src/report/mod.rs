@@ -11,7 +11,7 @@ pub use dot::Drawing;
 pub use outage::{Outage, Stall};
 pub use regions::{Cycle, Reaction, Region, Step};
 
-use crate::stages::{Role, StageId};
+use crate::stages::{Regions, Role, StageId};
 use crate::{Options, Placement, Plan, TICK_HZ, predict};
 use flatten::Graph;
 use serde::Serialize;
@@ -135,6 +135,12 @@ impl<'a> Subject<'a> {
             per_controller,
             windows,
         }
+    }
+
+    /// Each region's critical cycle, without the cost of a whole report.
+    pub fn critical_cycles(self, membership: &Regions) -> Vec<Option<Cycle<'a>>> {
+        let worst = regions::worst_cycles(self, membership).into_iter();
+        worst.map(|cycle| Some(Cycle::new(self, cycle?))).collect()
     }
 
     fn name(self, id: StageId) -> StageName<'a> {

@@ -77,19 +77,13 @@ impl<'a> Cycle<'a> {
     }
 }
 
-/// The regions that have streams, slowest first.
-pub(super) fn describe<'a>(
-    subject: Subject<'a>,
+/// Each region's critical cycle.
+pub(super) fn worst_cycles<'a>(
+    Subject { graph, plan, .. }: Subject<'a>,
     membership: &Regions,
-    prediction: &Prediction,
-) -> Vec<Region<'a>> {
-    let Subject { graph, plan, options, .. } = subject;
-    let stages = &plan.stages;
-    let mut members = vec![Vec::new(); membership.count];
-    stages.ids().for_each(|id| members[membership.of_stage[id as usize]].push(id));
-
+) -> Vec<Option<&'a SignalCycle>> {
     let mut region_of_signal = vec![None; graph.signals.len()];
-    for (node, &body) in plan.netlist.nodes.iter().zip(&stages.body_of_node) {
+    for (node, &body) in plan.netlist.nodes.iter().zip(&plan.stages.body_of_node) {
         region_of_signal[node.signal as usize] = Some(membership.of_stage[body as usize]);
     }
     let mut worst = vec![None; membership.count];
@@ -98,7 +92,21 @@ pub(super) fn describe<'a>(
             worst[region].get_or_insert(cycle);
         }
     }
+    worst
+}
 
+/// The regions that have streams, slowest first.
+pub(super) fn describe<'a>(
+    subject: Subject<'a>,
+    membership: &Regions,
+    prediction: &Prediction,
+) -> Vec<Region<'a>> {
+    let Subject { plan, options, .. } = subject;
+    let stages = &plan.stages;
+    let mut members = vec![Vec::new(); membership.count];
+    stages.ids().for_each(|id| members[membership.of_stage[id as usize]].push(id));
+
+    let worst = worst_cycles(subject, membership);
     let prompt = prompt_stages(stages);
     let leads = sensor_leads(stages);
     let undelayed = stages.channels().filter(|(channel, _)| channel.delay == 0);

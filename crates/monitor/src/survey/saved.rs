@@ -1,7 +1,6 @@
-//! One quick look at a cluster: every supervisor and recorder is asked at once, and none may keep
-//! the asker waiting.
+//! What the recorders say: how far each column is saved, and how they are.
 
-use deploy::api::HostStatus;
+use super::LIMIT;
 use deploy::{Cluster, Manifest, Service};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -10,13 +9,12 @@ use recorder::api::{self, Column, History, Phase, Progress, Status};
 use std::time::Duration;
 use tokio::time::timeout;
 
-const LIMIT: Duration = Duration::from_millis(400);
 /// For opening a stopped run's disks.
 const DISK_LIMIT: Duration = Duration::from_millis(750);
 /// How long a zone's other recorders get once one has vouched for everything.
 const STRAGGLERS: Duration = Duration::from_millis(40);
 
-/// What the recorders say.
+#[derive(Clone, Debug)]
 pub struct Saved {
     /// The furthest that any vouches for, in the order of the model's columns.
     pub streams: Vec<Option<Progress>>,
@@ -26,7 +24,7 @@ pub struct Saved {
 }
 
 impl Saved {
-    fn of(manifest: &Manifest, statuses: impl IntoIterator<Item = Status>) -> Self {
+    pub(crate) fn of(manifest: &Manifest, statuses: impl IntoIterator<Item = Status>) -> Self {
         let (streams, inputs) =
             (vec![None; manifest.streams.len()], vec![None; manifest.inputs.len()]);
         let mut saved = Self { streams, inputs, recorders: Vec::new() };
@@ -80,7 +78,7 @@ impl Saved {
     }
 }
 
-pub fn recorder_name<'a>(manifest: &'a Manifest, status: &Status) -> &'a str {
+pub(crate) fn recorder_name<'a>(manifest: &'a Manifest, status: &Status) -> &'a str {
     &manifest.zones[status.zone as usize][usize::from(status.seat)].name
 }
 
@@ -110,10 +108,4 @@ async fn ask_zone(client: &Client, seats: &[Service]) -> Vec<Status> {
         statuses.push(status);
     }
     statuses
-}
-
-/// Each host's processes, by host number.
-pub async fn hosts(client: &Client, manifest: &Manifest) -> Vec<Result<HostStatus, net::Error>> {
-    let ask = |host| client.get_json(deploy::api::supervisor(host), deploy::api::NODES, LIMIT);
-    join_all((0..manifest.hosts).map(ask)).await
 }

@@ -1,0 +1,100 @@
+//! What an operator needs of the plan: names for buffers, who hears whom, and the critical cycles.
+//!
+//! It is a file of its own, so that clients which only read streams never load it.
+
+use crate::Planned;
+use machine::program::{Program, Source};
+use planner::report::{self, Subject};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Atlas {
+    /// The names of stages and sensors, taken from the model.
+    pub names: Vec<String>,
+    pub controllers: Vec<Controller>,
+    /// In the order of the model's columns.
+    pub streams: Vec<Stream>,
+    /// The critical cycle of each region, which is a part of the model that shares no signal.
+    pub cycles: Vec<Option<Cycle>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Controller {
+    /// For each buffer, a position in [`Atlas::names`].
+    pub buffers: Vec<u32>,
+    /// The controllers that it reads from.
+    pub hears: Vec<u32>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stream {
+    /// The buffer of its controller that it is saved from.
+    pub buffer: u32,
+    pub region: u32,
+    /// An input of the same controller that reaches it within a tick.
+    pub input: Option<u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cycle {
+    pub hops: u64,
+    pub delays: u64,
+    /// Each signal and its controller's name, in the order in which values flow.
+    pub steps: Vec<(String, String)>,
+}
+
+impl Atlas {
+    pub fn new(Planned { graph, placement, options, plan, .. }: &Planned) -> Self {
+        let regions = plan.stages.regions();
+        let (mut controllers, mut streams) = (Vec::new(), Vec::new());
+        for (program, contents) in plan.programs.iter().zip(&plan.contents) {
+            let hears = program.buffers.iter().filter_map(|buffer| match buffer.source {
+                Source::Mirror(of) => Some(of.controller),
+                _ => None,
+            });
+            controllers.push(Controller {
+                buffers: contents.iter().map(|&stage| plan.stages.stage(stage).home).collect(),
+                hears: Vec::from_iter(hears.collect::<BTreeSet<_>>()),
+            });
+            let inputs = local_inputs(program);
+            streams.extend(program.streams.iter().map(|stream| {
+                let (buffer, at) = (stream.buffer, stream.buffer as usize);
+                let region = regions.of_stage[contents[at] as usize] as u32;
+                (stream.output, Stream { buffer, region, input: inputs[at] })
+            }));
+        }
+        streams.sort_by_key(|&(output, _)| output);
+        let cycles = Subject { graph, placement, options, plan }.critical_cycles(&regions);
+        Self {
+            names: plan.names.clone(),
+            controllers,
+            streams: streams.into_iter().map(|(_, stream)| stream).collect(),
+            cycles: cycles.into_iter().map(|cycle| cycle.map(Cycle::new)).collect(),
+        }
+    }
+}
+
+impl Cycle {
+    fn new(report::Cycle { hops, delays, steps }: report::Cycle) -> Self {
+        let steps = steps.iter().map(|step| (step.signal.into(), step.controller.into()));
+        Self { hops, delays, steps: steps.collect() }
+    }
+}
+
+/// For each buffer, an input that reaches it with no delay and no hop.
+fn local_inputs(program: &Program) -> Vec<Option<u32>> {
+    let mut inputs = vec![None; program.buffers.len()];
+    for (input, buffer) in inputs.iter_mut().zip(&program.buffers) {
+        if let Source::Sensor { input: number, .. } = buffer.source {
+            *input = Some(number);
+        }
+    }
+    for (at, buffer) in program.buffers.iter().enumerate() {
+        if let Source::Stage(stage) = &buffer.source {
+            let mut undelayed = stage.reads.iter().filter(|read| read.delay == 0);
+            inputs[at] = undelayed.find_map(|read| inputs[read.buffer as usize]);
+        }
+    }
+    inputs
+}

@@ -1,0 +1,26 @@
+use crate::arguments::DirArgs;
+use crate::exit::blame;
+use deploy::Cluster;
+use monitor::{Diagnosis, Surveyor, Why};
+
+/// Follow a stream's waits to their root cause.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  lockstep why --dir run aspect_17
+  lockstep why --dir run aspect_17 --json | jq .cause")]
+pub struct Args {
+    #[command(flatten)]
+    run: DirArgs,
+    /// An output stream, such as `aspect_17` or `lamps[2]`.
+    stream: String,
+    /// Print the whole chain as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let cluster = Cluster::open(&args.run.dir)?;
+    let stream = client::find_stream(&cluster.manifest, &args.stream).map_err(blame)?;
+    let survey = Surveyor::new(&cluster)?.once()?;
+    super::status::print(&Why::of(&Diagnosis::of(&survey), stream), args.json)
+}

@@ -1,0 +1,176 @@
+//! The root causes that a stream can wait on, and how each is put to an operator.
+
+use crate::survey::Survey;
+use machine::program::BufferRef;
+use serde::Serialize;
+
+/// Nodes are positions in the manifest's nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Cause {
+    /// Its supervisor does not answer, and nothing else shows that its nodes live.
+    HostSilent(u32),
+    Down(usize),
+    Paused(usize),
+    CutOff(usize),
+    /// A controller's process exists, and its triggers have stopped.
+    Hung(usize),
+    /// Two media, of which one or both do not hear the other.
+    LinkDown(usize, usize),
+    Starting(usize),
+    /// A controller has restarted, and replays.
+    CatchingUp(usize),
+    /// With what keeps each of its missing recorders away, where that is known.
+    NoQuorum {
+        zone: u32,
+        because: Vec<Cause>,
+    },
+    NoInput(u32),
+    /// Rows made on one controller do not reach another, on a path with no known fault.
+    Undelivered {
+        from: usize,
+        to: usize,
+    },
+    NoSnapshot(usize),
+    ShadowDiffers {
+        shadow: BufferRef,
+        home: BufferRef,
+    },
+    /// Buffers wait for one another. It names the least of them.
+    Deadlock(BufferRef),
+}
+
+/// A cause as users and their scripts see it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Described {
+    pub kind: &'static str,
+    /// The nodes to look at.
+    pub nodes: Vec<String>,
+    pub text: String,
+    /// What a node has said of itself, or how it ended.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub detail: Option<String>,
+}
+
+impl Cause {
+    pub fn describe(&self, survey: &Survey) -> Described {
+        let names = self.nodes(survey).into_iter().map(|node| survey.name(node).to_owned());
+        let (kind, text) = self.words(survey);
+        let detail = match *self {
+            Self::HostSilent(host) => survey.hosts[host as usize].answer.clone().err(),
+            Self::Down(node) => {
+                survey.nodes[node].last_exit.as_ref().map(|how| format!("it {how}"))
+            }
+            Self::Starting(node) => survey.why_starting(node).map(String::from),
+            _ => None,
+        };
+        Described { kind, nodes: names.collect(), text, detail }
+    }
+
+    fn words(&self, survey: &Survey) -> (&'static str, String) {
+        let name = |&node: &usize| survey.name(node);
+        match self {
+            &Self::HostSilent(host) => {
+                let host = &survey.hosts[host as usize].host.name;
+                ("host_silent", format!("host {host} does not answer"))
+            }
+            Self::Down(node) => ("down", format!("{} is down", name(node))),
+            Self::Paused(node) => ("paused", format!("{} is paused", name(node))),
+            Self::CutOff(node) => ("cut_off", format!("{} is cut off", name(node))),
+            Self::Hung(node) => ("hung", format!("{} has stopped triggering", name(node))),
+            Self::LinkDown(a, b) => {
+                ("link_down", format!("the link between {} and {} is down", name(a), name(b)))
+            }
+            Self::Starting(node) => ("starting", format!("{} is starting", name(node))),
+            Self::CatchingUp(node) => {
+                ("catching_up", format!("{} has restarted and is catching up", name(node)))
+            }
+            Self::NoQuorum { zone, because } => {
+                let reasons: Vec<_> = because.iter().map(|cause| cause.words(survey).1).collect();
+                let reasons = match reasons.len() {
+                    0 => "its recorders are up, but commit nothing".into(),
+                    _ => reasons.join(", "),
+                };
+                ("no_quorum", format!("zone {zone} has no quorum ({reasons})"))
+            }
+            &Self::NoInput(input) => {
+                let input = &survey.manifest.inputs[input as usize];
+                let feeder = &survey.manifest.feeders[input.feeder as usize].name;
+                ("no_input", format!("input {} is not coming from {feeder}", input.column.name))
+            }
+            Self::Undelivered { from, to } => {
+                ("undelivered", format!("values from {} do not reach {}", name(from), name(to)))
+            }
+            Self::NoSnapshot(node) => {
+                ("no_snapshot", format!("{} commits no snapshot", name(node)))
+            }
+            &Self::ShadowDiffers { shadow, home } => {
+                let (shadow, home) = (survey.place(shadow), name(&(home.controller as usize)));
+                (
+                    "shadow_differs",
+                    format!("the shadow of {shadow} differs from its home on {home}"),
+                )
+            }
+            &Self::Deadlock(buffer) => {
+                ("deadlock", format!("stages wait for one another, round {}", survey.place(buffer)))
+            }
+        }
+    }
+
+    pub fn nodes(&self, survey: &Survey) -> Vec<usize> {
+        let all = survey.manifest.nodes.iter().enumerate();
+        match self {
+            &Self::HostSilent(host) => all.filter(|it| it.1.host == host).map(|it| it.0).collect(),
+            &Self::Down(node)
+            | &Self::Paused(node)
+            | &Self::CutOff(node)
+            | &Self::Hung(node)
+            | &Self::Starting(node)
+            | &Self::CatchingUp(node)
+            | &Self::NoSnapshot(node) => vec![node],
+            &Self::LinkDown(from, to) | &Self::Undelivered { from, to } => vec![from, to],
+            Self::NoQuorum { zone, because } if because.is_empty() => {
+                let seats = survey.manifest.zones[*zone as usize].iter();
+                seats.map(|seat| survey.node_named(&seat.name)).collect()
+            }
+            Self::NoQuorum { because, .. } => {
+                because.iter().flat_map(|cause| cause.nodes(survey)).collect()
+            }
+            &Self::NoInput(input) => {
+                let feeder = survey.manifest.inputs[input as usize].feeder;
+                vec![survey.node_named(&survey.manifest.feeders[feeder as usize].name)]
+            }
+            Self::ShadowDiffers { shadow, home } => {
+                vec![shadow.controller as usize, home.controller as usize]
+            }
+            Self::Deadlock(buffer) => vec![buffer.controller as usize],
+        }
+    }
+}
+
+/// Names for the numbers in a survey.
+impl Survey {
+    pub(crate) fn name(&self, node: usize) -> &str {
+        &self.manifest.nodes[node].name
+    }
+
+    /// Searches from the end, where all nodes but the controllers are.
+    pub(crate) fn node_named(&self, name: &str) -> usize {
+        let found = self.manifest.nodes.iter().rposition(|node| node.name == name);
+        found.expect("the manifest lists every node that it names")
+    }
+
+    pub(crate) fn label(&self, BufferRef { controller, buffer }: BufferRef) -> &str {
+        let name = self.atlas.controllers[controller as usize].buffers[buffer as usize];
+        &self.atlas.names[name as usize]
+    }
+
+    /// "aspect_17 on c017".
+    pub(crate) fn place(&self, buffer: BufferRef) -> String {
+        format!("{} on {}", self.label(buffer), self.name(buffer.controller as usize))
+    }
+
+    pub(crate) fn why_starting(&self, node: usize) -> Option<&str> {
+        let mut starting = self.saved.starting(&self.manifest);
+        starting.find(|&(name, _)| name == self.name(node)).map(|(_, why)| why)
+    }
+}

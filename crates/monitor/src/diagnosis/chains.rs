@@ -1,0 +1,159 @@
+//! Following waits. Each buffer waits for one thing, so every chain has one end, and the chains of
+//! all streams together take one visit to each buffer.
+//!
+//! Controllers report at different moments, so a chain may join waits that never held together.
+//! It therefore ends at the first buffer that has just moved, and an end that no known fault
+//! explains counts only once it has lasted [`LONG_WAIT`].
+
+use super::{Cause, LONG_WAIT, faults::Faults};
+use crate::survey::Survey;
+use machine::program::BufferRef;
+use protocol::health::{BufferHealth, Wait};
+use std::collections::HashMap;
+
+/// Triggers after a restart in which a controller that others wait for counts as catching up.
+const RECOVERY: u64 = 150;
+
+/// How a chain ends.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum End {
+    Moving,
+    /// The controller is on a host that lives, and whose supervisor does not answer.
+    Unseen,
+    Blocked(Cause),
+}
+
+#[derive(Clone, Debug)]
+pub struct Chain {
+    pub end: End,
+    /// Whether some buffer on it waits for room rather than for a value.
+    pub back_pressure: bool,
+}
+
+pub struct Chains<'a> {
+    survey: &'a Survey,
+    pub faults: Faults<'a>,
+    /// By controller.
+    blocked: Vec<Option<Cause>>,
+    known: HashMap<BufferRef, Chain>,
+}
+
+impl<'a> Chains<'a> {
+    pub fn new(survey: &'a Survey) -> Self {
+        let faults = Faults::new(survey);
+        let blocked = (0..survey.health.len()).map(|it| faults.of_controller(it)).collect();
+        Self { survey, faults, blocked, known: HashMap::new() }
+    }
+
+    pub fn health(&self, BufferRef { controller, buffer }: BufferRef) -> Option<&'a BufferHealth> {
+        let buffers = &self.survey.health[controller as usize].as_ref()?.buffers;
+        buffers.get(buffer as usize).filter(|health| health.buffer == buffer)
+    }
+
+    pub fn is_blocked(&self, buffer: BufferRef) -> bool {
+        self.blocked[buffer.controller as usize].is_some()
+    }
+
+    pub fn from(&mut self, start: BufferRef) -> Chain {
+        let (path, mut chain) = self.walk(start, &self.known);
+        for &buffer in path.iter().rev() {
+            chain.back_pressure |= self.lacks_room(buffer);
+            self.known.insert(buffer, chain.clone());
+        }
+        chain
+    }
+
+    /// Every buffer from `start` to the chain's end.
+    pub fn path(&self, start: BufferRef) -> Vec<BufferRef> {
+        self.walk(start, &HashMap::new()).0
+    }
+
+    /// The buffers up to the end or to a known chain, and what lies there.
+    fn walk(&self, start: BufferRef, known: &HashMap<BufferRef, Chain>) -> (Vec<BufferRef>, Chain) {
+        let (mut path, mut positions, mut at) = (Vec::new(), HashMap::new(), start);
+        let end = loop {
+            if let Some(chain) = known.get(&at) {
+                return (path, chain.clone());
+            }
+            if let Some(first) = positions.insert(at, path.len()) {
+                let circle = &path[first..];
+                let back_pressure = circle.iter().any(|&buffer| self.lacks_room(buffer));
+                let end = self.end_of_circle(circle);
+                return (path, Chain { end, back_pressure });
+            }
+            path.push(at);
+            match self.next(at) {
+                Ok(next) => at = next,
+                Err(end) => break end,
+            }
+        };
+        (path, Chain { end, back_pressure: false })
+    }
+
+    fn end_of_circle(&self, circle: &[BufferRef]) -> End {
+        let lasts = circle.iter().all(|&buffer| self.has_waited_long(buffer));
+        let least = circle.iter().min().filter(|_| lasts);
+        least.map_or(End::Moving, |&buffer| End::Blocked(Cause::Deadlock(buffer)))
+    }
+
+    fn lacks_room(&self, buffer: BufferRef) -> bool {
+        let wait = self.health(buffer).filter(|_| !self.is_blocked(buffer)).map(|it| it.wait);
+        matches!(wait, Some(Wait::Room(_) | Wait::Release(_)))
+    }
+
+    fn has_waited_long(&self, buffer: BufferRef) -> bool {
+        self.health(buffer).is_some_and(|health| health.idle >= LONG_WAIT)
+    }
+
+    /// The buffer that this one waits for, or the chain's end.
+    fn next(&self, at: BufferRef) -> Result<BufferRef, End> {
+        let here = at.controller as usize;
+        let blame = |cause: Option<Cause>| cause.map_or(Ok(()), |cause| Err(End::Blocked(cause)));
+        let once_long =
+            |is_long: bool, cause| if is_long { End::Blocked(cause) } else { End::Moving };
+        blame(self.blocked[here].clone())?;
+        let &BufferHealth { idle, wait, .. } = self.health(at).ok_or(End::Unseen)?;
+        let next = match wait {
+            Wait::Differs(home) => {
+                return Err(End::Blocked(Cause::ShadowDiffers { shadow: at, home }));
+            }
+            _ if idle == 0 => return Err(self.moving(here)),
+            Wait::Pace | Wait::Log | Wait::Done => return Err(self.moving(here)),
+            Wait::Sensor(input) => {
+                blame(self.faults.of_input(input))?;
+                return Err(once_long(idle >= LONG_WAIT, Cause::NoInput(input)));
+            }
+            Wait::Row { from: next, .. } | Wait::Room(next) | Wait::Release(next) => next,
+        };
+        let there = next.controller as usize;
+        if self.is_blocked(next) {
+            return Ok(next);
+        }
+        blame(self.faults.of_path(here, there).filter(|_| here != there))?;
+        match wait {
+            Wait::Row { row, .. } if self.health(next).is_some_and(|it| it.tick > row) => {
+                let is_long = self.has_waited_long(at) && self.has_waited_long(next);
+                Err(once_long(is_long, Cause::Undelivered { from: there, to: here }))
+            }
+            // Snapshots are seconds apart, and a mirror that waits for a reader is not released.
+            Wait::Release(_) if !self.waits_for_a_reader(next) => {
+                Err(once_long(idle >= 10 * LONG_WAIT, Cause::NoSnapshot(there)))
+            }
+            _ => Ok(next),
+        }
+    }
+
+    fn waits_for_a_reader(&self, mirror: BufferRef) -> bool {
+        matches!(self.health(mirror), Some(&BufferHealth { wait: Wait::Room(reader), .. })
+            if self.health(reader).is_some_and(|reader| reader.idle > 0))
+    }
+
+    fn moving(&self, controller: usize) -> End {
+        let triggers = self.survey.health[controller].as_ref().map(|it| it.summary.triggers);
+        if self.survey.nodes[controller].restarts > 0 && triggers < Some(RECOVERY) {
+            End::Blocked(Cause::CatchingUp(controller))
+        } else {
+            End::Moving
+        }
+    }
+}

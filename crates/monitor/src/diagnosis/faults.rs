@@ -1,0 +1,172 @@
+//! What is wrong with nodes, links and zones, before any wait is followed.
+//!
+//! A path is blamed whichever way it is broken: values need it one way, acknowledgements the other.
+
+use super::{Cause, LONG_WAIT};
+use crate::survey::Survey;
+use deploy::Role;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A medium hears from each of its peers at least 25 times a second.
+const LINK_SILENCE_MS: u64 = 400;
+
+pub struct Faults<'a> {
+    survey: &'a Survey,
+    /// Each node's own fault.
+    own: Vec<Option<Cause>>,
+    /// Each segment's medium.
+    media: BTreeMap<u32, usize>,
+    /// By the two segments, the lesser first.
+    links: BTreeMap<(u32, u32), Cause>,
+    zones: Vec<[usize; 3]>,
+    feeders: Vec<usize>,
+}
+
+impl<'a> Faults<'a> {
+    pub fn new(survey: &'a Survey) -> Self {
+        let manifest = &survey.manifest;
+        let media = manifest.nodes.iter().zip(0..).filter(|(node, _)| node.role == Role::Medium);
+        let find = |service: &deploy::Service| survey.node_named(&service.name);
+        let alive: Vec<bool> = (0..manifest.hosts).map(|host| shows_life(survey, host)).collect();
+        let mut faults = Self {
+            survey,
+            own: (0..manifest.nodes.len()).map(|node| own_fault(survey, &alive, node)).collect(),
+            media: media.map(|(node, at)| (node.segment, at)).collect(),
+            links: BTreeMap::new(),
+            zones: manifest.zones.iter().map(|seats| seats.each_ref().map(find)).collect(),
+            feeders: manifest.feeders.iter().map(find).collect(),
+        };
+        faults.find_silent_links();
+        faults
+    }
+
+    /// A medium with several peers and no working link is cut off, which is one fault, not many.
+    fn find_silent_links(&mut self) {
+        let is_sound = |segment: u32| self.own[self.media[&segment]].is_none();
+        let (mut all, mut silent) = (BTreeSet::new(), BTreeSet::new());
+        for (&segment, report) in self.survey.media.iter().filter(|it| is_sound(*it.0)) {
+            for (&peer, &silence) in report.silent_ms.iter().filter(|it| is_sound(*it.0)) {
+                all.insert(pair(segment, peer));
+                silent.extend(is_silent(silence).then_some(pair(segment, peer)));
+            }
+        }
+        let count = |links: &BTreeSet<(u32, u32)>, segment| {
+            links.iter().filter(|link| link.0 == segment || link.1 == segment).count()
+        };
+        let is_isolated = |&segment: &u32| {
+            let broken = count(&silent, segment);
+            broken > 1 && broken == count(&all, segment)
+        };
+        for &(a, b) in &silent {
+            match [a, b].into_iter().find(is_isolated).map(|segment| self.media[&segment]) {
+                Some(medium) => self.own[medium] = Some(Cause::CutOff(medium)),
+                None => {
+                    self.links.insert((a, b), Cause::LinkDown(self.media[&a], self.media[&b]));
+                }
+            }
+        }
+    }
+
+    /// Every fault, whether or not a stream waits on it. One may come several times.
+    pub fn all(&self) -> impl Iterator<Item = &Cause> {
+        self.own.iter().flatten().chain(self.links.values())
+    }
+
+    /// What keeps a controller from running and saving, whatever its buffers say. A start comes
+    /// last, as a lack of recorders is what makes one slow.
+    pub fn of_controller(&self, controller: usize) -> Option<Cause> {
+        let own = self.own[controller].clone();
+        let hard = own.clone().filter(|fault| !matches!(fault, Cause::Starting(_)));
+        hard.or_else(|| self.of_log(controller)).or(own)
+    }
+
+    fn of_log(&self, controller: usize) -> Option<Cause> {
+        let zone = self.survey.manifest.nodes[controller].zone?;
+        let reach =
+            |&seat: &usize| self.own[seat].clone().or_else(|| self.of_path(controller, seat));
+        let mut because: Vec<Cause> = self.zones[zone as usize].iter().filter_map(reach).collect();
+        if because.len() < 2 {
+            let summary = self.survey.health[controller].as_ref()?.summary;
+            return (summary.log_silence >= LONG_WAIT).then_some(Cause::NoQuorum { zone, because });
+        }
+        // One fault that takes two recorders away is the cause by itself.
+        because.sort();
+        match because.windows(2).find(|pair| pair[0] == pair[1]) {
+            Some(pair) => Some(pair[0].clone()),
+            None => Some(Cause::NoQuorum { zone, because }),
+        }
+    }
+
+    /// What keeps a controller from its feeder's offers.
+    pub fn of_input(&self, input: u32) -> Option<Cause> {
+        let input = &self.survey.manifest.inputs[input as usize];
+        let feeder = self.feeders[input.feeder as usize];
+        self.own[feeder].clone().or_else(|| self.of_path(input.controller as usize, feeder))
+    }
+
+    /// What keeps the media from carrying cells between two nodes.
+    pub fn of_path(&self, from: usize, to: usize) -> Option<Cause> {
+        let [a, b] = [from, to].map(|node| self.survey.manifest.nodes[node].segment);
+        let of_medium = |segment| {
+            let fault = self.own[self.media[&segment]].as_ref();
+            fault.filter(|fault| a != b || !matches!(fault, Cause::CutOff(_)))
+        };
+        of_medium(a).or_else(|| of_medium(b)).or_else(|| self.links.get(&pair(a, b))).cloned()
+    }
+}
+
+fn pair(a: u32, b: u32) -> (u32, u32) {
+    (a.min(b), a.max(b))
+}
+
+fn is_silent(silence_ms: Option<u64>) -> bool {
+    silence_ms.is_none_or(|ms| ms > LINK_SILENCE_MS)
+}
+
+/// Whether a host's recorders answer or its media are heard. Nodes outlive a paused supervisor.
+fn shows_life(survey: &Survey, host: u32) -> bool {
+    let manifest = &survey.manifest;
+    let mut answered = survey.saved.recorders.iter();
+    let mut segments =
+        manifest.nodes.iter().filter(|it| it.host == host && it.role == Role::Medium);
+    let is_heard = |medium: &deploy::Node| {
+        let listens = |segment| {
+            let mut media = manifest.nodes.iter().zip(&survey.nodes).rev();
+            media.any(|(node, now)| {
+                (node.role, node.segment) == (Role::Medium, segment)
+                    && now.pid.is_some()
+                    && !now.paused
+            })
+        };
+        survey.media.values().any(|report| {
+            report.silent_ms.get(&medium.segment).is_some_and(|&ms| !is_silent(ms))
+                && listens(report.segment)
+        })
+    };
+    survey.hosts[host as usize].answer.is_ok()
+        || answered
+            .any(|it| manifest.zones[it.zone as usize][it.seat as usize].endpoint.host == host)
+        || segments.any(is_heard)
+}
+
+fn own_fault(survey: &Survey, alive: &[bool], node: usize) -> Option<Cause> {
+    let (&deploy::Node { host, role, .. }, now) =
+        (&survey.manifest.nodes[node], &survey.nodes[node]);
+    if survey.hosts[host as usize].answer.is_err() {
+        return (!alive[host as usize]).then_some(Cause::HostSilent(host));
+    }
+    let is_starting = || match role {
+        Role::Controller => !survey.health[node].as_ref().is_some_and(|it| it.summary.running),
+        Role::Recorder => survey.why_starting(node).is_some(),
+        Role::Medium | Role::Feeder => false,
+    };
+    Some(match now.pid {
+        // In the first second of a run, most nodes are still to be started.
+        None if now.last_exit.is_none() => Cause::Starting(node),
+        None => Cause::Down(node),
+        _ if now.paused => Cause::Paused(node),
+        _ if now.cut => Cause::CutOff(node),
+        _ if survey.hung.get(node) == Some(&true) => Cause::Hung(node),
+        _ => is_starting().then_some(Cause::Starting(node))?,
+    })
+}

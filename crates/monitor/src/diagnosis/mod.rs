@@ -1,0 +1,252 @@
+//! From a survey to the root cause of each stream's wait. It is a pure function of the survey.
+
+mod cause;
+mod chains;
+mod faults;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use cause::{Cause, Described};
+pub(crate) use chains::Chains;
+
+use crate::counted;
+use crate::survey::{Survey, recorder_name};
+use chains::End;
+use machine::program::BufferRef;
+use protocol::health::Wait;
+use serde::Serialize;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Triggers after which a wait is no longer put down to chance.
+const LONG_WAIT: u32 = 50;
+/// Triggers of standing still that a busy cluster's streams do not reach.
+const NOTICEABLE_WAIT: u32 = 10;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Moving,
+    /// It has reached the run's last tick.
+    Finished,
+    /// It has ended for good, for this reason.
+    Stopped(String),
+    /// Nothing tells how it is.
+    Unknown,
+    Waiting {
+        cause: Cause,
+        back_pressure: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Healthy,
+    /// There is a fault or an alarm, and no stream waits.
+    Degraded,
+    Stalled,
+    Stopped,
+}
+
+/// A cause with the streams that wait on it.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Finding {
+    #[serde(flatten)]
+    pub cause: Described,
+    pub streams_waiting: usize,
+    pub streams_held_back: usize,
+}
+
+/// Something that needs a person, and that no restart mends.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Alarm {
+    pub kind: &'static str,
+    pub text: String,
+}
+
+/// The answer that `status` leads with.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Verdict {
+    pub state: State,
+    pub summary: String,
+    /// Those with the most streams first.
+    pub causes: Vec<Finding>,
+    pub alarms: Vec<Alarm>,
+}
+
+pub struct Diagnosis<'a> {
+    pub(crate) survey: &'a Survey,
+    pub(crate) chains: Chains<'a>,
+    /// By stream.
+    pub(crate) fates: Vec<Fate>,
+}
+
+impl<'a> Diagnosis<'a> {
+    pub fn of(survey: &'a Survey) -> Self {
+        let mut chains = Chains::new(survey);
+        let streams = 0..survey.manifest.streams.len();
+        let fates = streams.map(|stream| fate(survey, &mut chains, stream)).collect();
+        Self { survey, chains, fates }
+    }
+
+    /// Whether some stream has stood still for a while though its chain ends at nothing wrong.
+    pub(crate) fn has_unexplained_wait(&self) -> bool {
+        let mut streams = self.fates.iter().enumerate();
+        streams.any(|(stream, fate)| {
+            *fate == Fate::Moving && idle(self.survey, &self.chains, stream) >= 2 * NOTICEABLE_WAIT
+        })
+    }
+
+    pub(crate) fn verdict(&self) -> Verdict {
+        let alarms = self.alarms();
+        if self.survey.stopped {
+            let summary = "the run has stopped".into();
+            return Verdict { state: State::Stopped, summary, causes: Vec::new(), alarms };
+        }
+        let causes = self.findings();
+        let state = match causes.first() {
+            Some(first) if first.streams() > 0 => State::Stalled,
+            None if alarms.is_empty() => State::Healthy,
+            _ => State::Degraded,
+        };
+        let summary = match (causes.split_first(), alarms.first()) {
+            (Some((first, [])), _) => first.to_string(),
+            (Some((first, others)), _) => {
+                format!("{first} (and {})", counted(others.len(), "other fault"))
+            }
+            (None, Some(alarm)) => alarm.text.clone(),
+            (None, None) => "healthy".into(),
+        };
+        Verdict { state, summary, causes, alarms }
+    }
+
+    fn findings(&self) -> Vec<Finding> {
+        let mut counts: BTreeMap<&Cause, [usize; 2]> = BTreeMap::new();
+        for fate in &self.fates {
+            if let Fate::Waiting { cause, back_pressure } = fate {
+                counts.entry(cause).or_default()[usize::from(*back_pressure)] += 1;
+            }
+        }
+        let parts = counts.keys().flat_map(|cause| match cause {
+            Cause::NoQuorum { because, .. } => because.as_slice(),
+            _ => &[],
+        });
+        let told: BTreeSet<&Cause> = parts.collect();
+        for fault in self.chains.faults.all().filter(|fault| !told.contains(fault)) {
+            counts.entry(fault).or_default();
+        }
+        let finding = |(cause, [waiting, held_back]): (&Cause, [usize; 2])| Finding {
+            cause: cause.describe(self.survey),
+            streams_waiting: waiting,
+            streams_held_back: held_back,
+        };
+        let mut findings: Vec<Finding> = counts.into_iter().map(finding).collect();
+        findings.sort_by_key(|finding| Reverse(finding.streams()));
+        findings
+    }
+
+    fn alarms(&self) -> Vec<Alarm> {
+        let survey = self.survey;
+        let mut alarms = Vec::new();
+        let mut raise = |kind, text| alarms.push(Alarm { kind, text });
+        for (health, controller) in survey.health.iter().zip(0..) {
+            for buffer in health.iter().flat_map(|health| &health.buffers) {
+                if let Wait::Differs(home) = buffer.wait {
+                    let shadow = BufferRef { controller, buffer: buffer.buffer };
+                    let cause = Cause::ShadowDiffers { shadow, home }.describe(survey);
+                    raise(cause.kind, cause.text);
+                }
+            }
+        }
+        for (fate, stream) in self.fates.iter().zip(&survey.manifest.streams) {
+            if let Fate::Stopped(why) = fate {
+                raise("stream_stopped", format!("{} has ended: {why}", stream.column.name));
+            }
+        }
+        for status in survey.saved.recorders.iter().filter(|status| status.disk.low) {
+            let (name, free) = (recorder_name(&survey.manifest, status), status.disk.free_bytes);
+            let days = status
+                .disk
+                .bytes_per_day
+                .filter(|&growth| growth > 0)
+                .map(|growth| format!(", enough for {:.1} days", free as f64 / growth as f64));
+            let text = format!("{name} has only {} MiB of disk left", free >> 20);
+            raise("low_disk", text + &days.unwrap_or_default());
+        }
+        for (host, number) in survey.hosts.iter().zip(0..).filter(|_| !survey.stopped) {
+            if let Err(error) = &host.answer
+                && !self.chains.faults.all().any(|fault| *fault == Cause::HostSilent(number))
+            {
+                let name = &host.host.name;
+                let text = format!("host {name} runs, but its supervisor does not answer: {error}");
+                raise("supervisor_silent", text);
+            }
+        }
+        alarms
+    }
+}
+
+impl Fate {
+    pub fn word(&self) -> &'static str {
+        match self {
+            Self::Moving => "moving",
+            Self::Finished => "finished",
+            Self::Stopped(_) => "stopped",
+            Self::Unknown => "unknown",
+            Self::Waiting { back_pressure: false, .. } => "waiting",
+            Self::Waiting { back_pressure: true, .. } => "held_back",
+        }
+    }
+}
+
+impl Finding {
+    fn streams(&self) -> usize {
+        self.streams_waiting + self.streams_held_back
+    }
+}
+
+impl std::fmt::Display for Finding {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let wait = |count| counted(count, "stream") + if count == 1 { " waits" } else { " wait" };
+        write!(out, "{}; ", self.cause.text)?;
+        match (self.streams_waiting, self.streams_held_back) {
+            (0, 0) => write!(out, "no stream waits on it"),
+            (0, held) => write!(out, "{} on it by back-pressure", wait(held)),
+            (waiting, 0) => write!(out, "{} on it", wait(waiting)),
+            (waiting, held) => write!(out, "{} on it, {held} more by back-pressure", wait(waiting)),
+        }
+    }
+}
+
+/// The buffer that a stream is saved from.
+pub(crate) fn source(survey: &Survey, stream: usize) -> BufferRef {
+    let controller = survey.manifest.streams[stream].controller;
+    BufferRef { controller, buffer: survey.atlas.streams[stream].buffer }
+}
+
+fn idle(survey: &Survey, chains: &Chains, stream: usize) -> u32 {
+    chains.health(source(survey, stream)).map_or(0, |health| health.idle)
+}
+
+fn fate(survey: &Survey, chains: &mut Chains, stream: usize) -> Fate {
+    let progress = survey.saved.streams[stream];
+    if let Some(stop) = progress.and_then(|progress| progress.stop) {
+        return Fate::Stopped(client::describe_stop(&survey.manifest, stop));
+    }
+    let saved = progress.and_then(|progress| progress.next);
+    if survey.tick_limit.is_some_and(|limit| saved >= Some(limit)) {
+        return Fate::Finished;
+    }
+    if survey.stopped {
+        return Fate::Unknown;
+    }
+    let chain = chains.from(source(survey, stream));
+    match chain.end {
+        End::Moving => Fate::Moving,
+        End::Blocked(Cause::CatchingUp(_)) if idle(survey, chains, stream) < NOTICEABLE_WAIT => {
+            Fate::Moving
+        }
+        End::Unseen => Fate::Unknown,
+        End::Blocked(cause) => Fate::Waiting { cause, back_pressure: chain.back_pressure },
+    }
+}

@@ -1,0 +1,201 @@
+//! Surveys made by hand, for what real processes cannot be made to do.
+
+use super::*;
+use crate::survey::{HostSurvey, Saved};
+use crate::{Status, Why};
+use deploy::api::{MediumReport, NodeStatus};
+use deploy::{Atlas, Input, Manifest, Node, Role, Service, atlas};
+use proptest::prelude::*;
+use protocol::health::{BufferHealth, Health, Summary};
+use recorder::api::{Disk, Phase};
+
+const CONTROLLERS: u32 = 6;
+const LONG: u32 = LONG_WAIT;
+
+fn on(controller: u32) -> BufferRef {
+    BufferRef { controller, buffer: 0 }
+}
+
+fn row(controller: u32) -> Wait {
+    Wait::Row { from: on(controller), row: 100 }
+}
+
+/// Controller `cN` has one stage, `sN`, at tick 100, and is on segment N mod 3. All is well.
+fn healthy() -> Survey {
+    let node = |name, role, segment| Node { name, role, host: 0, segment, zone: Some(0) };
+    let mut nodes: Vec<_> =
+        (0..CONTROLLERS).map(|n| node(format!("c{n}"), Role::Controller, n % 3)).collect();
+    nodes.push(node("feed-0".into(), Role::Feeder, 0));
+    nodes.extend((0..3).map(|n| node(format!("rec-{n}"), Role::Recorder, n)));
+    nodes.extend((0..3).map(|n| node(format!("med-{n}"), Role::Medium, n)));
+    let service = |name: &str| Service { name: name.into(), endpoint: deploy::api::supervisor(0) };
+    let column = |name| trace::Column { name, kind: trace::Kind::Bool };
+    let stream = |n| deploy::Stream { column: column(format!("s{n}")), controller: n, zone: 0 };
+    let manifest = Manifest {
+        run: 0,
+        local: true,
+        inputs: vec![Input { column: column("track".into()), controller: 0, zone: 0, feeder: 0 }],
+        streams: (0..CONTROLLERS).map(stream).collect(),
+        sites: Vec::new(),
+        nodes,
+        zones: vec![["rec-0", "rec-1", "rec-2"].map(service)],
+        feeders: vec![service("feed-0")],
+        hosts: 1,
+        blocks: CONTROLLERS,
+        bound_hz: 50.0,
+    };
+    let atlas = Atlas {
+        names: (0..CONTROLLERS).map(|n| format!("s{n}")).collect(),
+        controllers: (0..CONTROLLERS)
+            .map(|n| atlas::Controller { buffers: vec![n], hears: Vec::new() })
+            .collect(),
+        streams: vec![atlas::Stream { buffer: 0, region: 0, input: None }; CONTROLLERS as usize],
+        cycles: vec![None],
+    };
+    let health = Health {
+        summary: Summary { triggers: 1000, running: true, log_silence: 0 },
+        buffers: vec![BufferHealth { buffer: 0, tick: 100, idle: 0, wait: Wait::Pace }],
+        streams: Vec::new(),
+    };
+    let medium = |segment| {
+        let silent_ms = (0..3).filter(|&peer| peer != segment).map(|peer| (peer, Some(10)));
+        let counts = Default::default();
+        (segment, MediumReport { segment, counts, silent_ms: silent_ms.collect() })
+    };
+    let up = |node| NodeStatus { pid: Some(1), ..NodeStatus::down(node, None) };
+    let host = net::Network::loopback().directory.hosts[&0].clone();
+    Survey {
+        stopped: false,
+        tick_limit: None,
+        hosts: vec![HostSurvey { host, answer: Ok(1) }],
+        nodes: manifest.nodes.iter().map(up).collect(),
+        health: vec![Some(health); CONTROLLERS as usize],
+        hung: vec![false; CONTROLLERS as usize],
+        media: (0..3).map(medium).collect(),
+        saved: Saved::of(&manifest, []),
+        manifest: manifest.into(),
+        atlas: atlas.into(),
+    }
+}
+
+impl Survey {
+    fn waiting(mut self, controller: u32, idle: u32, wait: Wait) -> Self {
+        let buffer = &mut self.health[controller as usize].as_mut().unwrap().buffers[0];
+        (buffer.idle, buffer.wait) = (idle, wait);
+        self
+    }
+
+    fn killed(mut self, name: &str) -> Self {
+        let node = self.node_named(name);
+        (self.nodes[node].pid, self.nodes[node].last_exit) = (None, Some("was killed".into()));
+        self
+    }
+
+    fn deaf(mut self, segment: u32, peer: u32) -> Self {
+        self.media.get_mut(&segment).unwrap().silent_ms.insert(peer, Some(5000));
+        self
+    }
+
+    fn summary(&self) -> String {
+        Diagnosis::of(self).verdict().summary
+    }
+}
+
+#[test]
+fn waits_for_values_and_for_room_are_counted_apart() {
+    let survey = healthy().killed("c0").waiting(1, 5, row(0)).waiting(2, 5, row(1));
+    let survey = survey.waiting(3, 5, Wait::Room(on(2))).waiting(4, 5, row(3));
+    assert_eq!(survey.summary(), "c0 is down; 3 streams wait on it, 2 more by back-pressure");
+    assert_eq!(
+        Why::of(&Diagnosis::of(&survey), 3).to_string(),
+        "s3 is held back, because c0 is down
+  s3 on c3, at tick 100, has no room until c2 reads
+  s2 on c2, at tick 100, needs tick 100 of s1 on c1
+  s1 on c1, at tick 100, needs tick 100 of s0 on c0
+  c0 is down: it was killed
+"
+    );
+}
+
+#[test]
+fn a_circle_of_waits_is_a_deadlock_only_once_it_lasts() {
+    let circle = |idle| healthy().waiting(1, idle, row(2)).waiting(2, LONG, row(1)).summary();
+    assert_eq!(circle(LONG - 1), "healthy");
+    assert_eq!(circle(LONG), "stages wait for one another, round s1 on c1; 2 streams wait on it");
+}
+
+#[test]
+fn a_row_that_is_made_and_does_not_arrive_is_blamed_on_its_path_only_once_that_lasts() {
+    let made = Wait::Row { from: on(2), row: 99 };
+    let lost = |idle| healthy().waiting(1, LONG, made).waiting(2, idle, Wait::Done).summary();
+    assert_eq!(lost(5), "healthy");
+    assert_eq!(lost(LONG), "values from c2 do not reach c1; 1 stream waits on it");
+}
+
+#[test]
+fn a_link_that_is_silent_one_way_is_blamed_both_ways() {
+    for (segment, peer) in [(1, 2), (2, 1)] {
+        assert_eq!(
+            healthy().deaf(segment, peer).waiting(1, 5, row(2)).summary(),
+            "the link between med-1 and med-2 is down; 1 stream waits on it"
+        );
+    }
+}
+
+#[test]
+fn a_medium_that_hears_nobody_is_one_fault() {
+    let summary = healthy().deaf(1, 0).deaf(1, 2).summary();
+    assert_eq!(summary, "med-1 is cut off; 2 streams wait on it");
+}
+
+#[test]
+fn an_input_that_a_live_feeder_withholds_is_named() {
+    let summary = healthy().waiting(0, LONG, Wait::Sensor(0)).summary();
+    assert_eq!(summary, "input track is not coming from feed-0; 1 stream waits on it");
+}
+
+#[test]
+fn a_shadow_that_differs_and_a_low_disk_raise_alarms() {
+    let mut survey = healthy().waiting(4, 0, Wait::Differs(on(1)));
+    let disk = Disk { used_bytes: 0, free_bytes: 3 << 30, bytes_per_day: Some(2 << 30), low: true };
+    let (phase, columns) = (Phase::Serving, Vec::new());
+    survey.saved.recorders.push(recorder::api::Status { zone: 0, seat: 1, phase, columns, disk });
+    let text = Status::of(&Diagnosis::of(&survey)).to_string();
+    assert!(text.contains("ALARM        the shadow of s4 on c4 differs from its home on c1\n"));
+    assert!(
+        text.contains("ALARM        rec-1 has only 3072 MiB of disk left, enough for 1.5 days")
+    );
+}
+
+fn any_waits(idle: std::ops::Range<u32>) -> impl Strategy<Value = Survey> {
+    let other = || (0..CONTROLLERS).prop_map(on);
+    let wait = prop_oneof![
+        (other(), 98..102u64).prop_map(|(from, row)| Wait::Row { from, row }),
+        other().prop_map(Wait::Room),
+        other().prop_map(Wait::Release),
+        Just(Wait::Sensor(0)),
+        Just(Wait::Log),
+        Just(Wait::Pace),
+    ];
+    prop::collection::vec((idle, wait), CONTROLLERS as usize).prop_map(|waits| {
+        let waits = (0..).zip(waits);
+        waits.fold(healthy(), |survey, (at, (idle, wait))| survey.waiting(at, idle, wait))
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn no_mix_of_short_waits_looks_like_a_fault(survey in any_waits(0..LONG)) {
+        prop_assert_eq!(survey.summary(), "healthy");
+    }
+
+    #[test]
+    fn a_streams_fate_does_not_depend_on_the_chains_followed_before(survey in any_waits(0..3 * LONG)) {
+        let survey = survey.killed("c5");
+        for (stream, together) in Diagnosis::of(&survey).fates.iter().enumerate() {
+            prop_assert_eq!(&fate(&survey, &mut Chains::new(&survey), stream), together);
+        }
+    }
+}

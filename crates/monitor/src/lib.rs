@@ -1,0 +1,22 @@
+//! What an operator sees: the cause of a stall, the live page, and the public HTTP API.
+//!
+//! ```text
+//! supervisors, recorders --Surveyor--> Survey --Diagnosis--> Status, Why --> CLI, HTTP, page
+//! ```
+//!
+//! It is a client like any other. It reads what controllers write anyway, so none ever waits for it.
+
+mod diagnosis;
+mod status;
+mod survey;
+mod why;
+
+pub use diagnosis::Diagnosis;
+pub use status::Status;
+pub use survey::{Saved, Survey, Surveyor};
+pub use why::Why;
+
+/// "1 stream", "2 streams".
+fn counted(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}

@@ -1,0 +1,150 @@
+//! The whole cluster at one moment. It serializes as `status --json`, and displays as `status`.
+
+use crate::diagnosis::{Diagnosis, Fate, Verdict};
+use crate::survey::{HostSurvey, recorder_name};
+use deploy::Role;
+use deploy::api::NodeStatus;
+use serde::Serialize;
+use std::collections::HashMap;
+use std::fmt;
+
+/// How many causes or alarms the text lists.
+const LISTED: usize = 10;
+
+#[derive(Serialize)]
+pub struct Status<'a> {
+    #[serde(flatten)]
+    verdict: Verdict,
+    /// Whether any host answers.
+    running: bool,
+    hosts: Vec<Host<'a>>,
+    nodes: Vec<Node<'a>>,
+    streams: Vec<Stream<'a>>,
+    /// The names of the recorders that are starting, with their reasons.
+    #[serde(skip)]
+    starting: Vec<(&'a str, &'a str)>,
+}
+
+#[derive(Serialize)]
+struct Host<'a> {
+    #[serde(flatten)]
+    host: &'a net::Host,
+    /// The supervisor's.
+    pid: Option<u32>,
+    /// Why it does not answer. Its nodes then have no `pid`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<&'a String>,
+}
+
+#[derive(Serialize)]
+struct Node<'a> {
+    #[serde(flatten)]
+    status: &'a NodeStatus,
+    host: &'a str,
+    segment: u32,
+    /// Why a recorder does not serve yet.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    starting: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    disk: Option<recorder::api::Disk>,
+}
+
+#[derive(Serialize)]
+struct Stream<'a> {
+    name: &'a str,
+    saved: Option<u64>,
+    state: &'static str,
+    /// Why it has ended for good.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stopped: Option<&'a str>,
+}
+
+impl<'a> Status<'a> {
+    pub fn of(diagnosis: &'a Diagnosis) -> Self {
+        let survey = diagnosis.survey;
+        let (manifest, saved) = (&*survey.manifest, &survey.saved);
+        let host = |HostSurvey { host, answer }: &'a HostSurvey| Host {
+            host,
+            pid: answer.as_ref().ok().copied(),
+            error: answer.as_ref().err(),
+        };
+        let starting: Vec<_> = saved.starting(manifest).collect();
+        let disks: HashMap<_, _> =
+            saved.recorders.iter().map(|it| (recorder_name(manifest, it), it.disk)).collect();
+        let nodes = manifest.nodes.iter().zip(&survey.nodes).map(|(node, status)| Node {
+            status,
+            host: &survey.hosts[node.host as usize].host.name,
+            segment: node.segment,
+            starting: starting.iter().find(|it| it.0 == node.name).map(|it| it.1),
+            disk: disks.get(node.name.as_str()).copied(),
+        });
+        let streams = manifest.streams.iter().zip(&saved.streams).zip(&diagnosis.fates);
+        let streams = streams.map(|((stream, progress), fate)| Stream {
+            name: &stream.column.name,
+            saved: progress.and_then(|progress| progress.next),
+            state: fate.word(),
+            stopped: if let Fate::Stopped(why) = fate { Some(why) } else { None },
+        });
+        Self {
+            verdict: diagnosis.verdict(),
+            running: survey.hosts.iter().any(|host| host.answer.is_ok()),
+            hosts: survey.hosts.iter().map(host).collect(),
+            nodes: nodes.collect(),
+            streams: streams.collect(),
+            starting,
+        }
+    }
+
+    fn write_counts(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        for role in Role::ALL {
+            let nodes = self.nodes.iter().filter(|node| node.status.role == role);
+            let up = nodes.clone().filter(|node| node.status.pid.is_some()).count();
+            writeln!(out, "{:<12} {up} of {} up", role.plural(), nodes.count())?;
+        }
+        let saved = self.streams.iter().filter_map(|stream| Some((stream.saved?, stream.name)));
+        if let (Some((least, last)), Some((most, _))) = (saved.clone().min(), saved.clone().max()) {
+            let range = if least == most {
+                least.to_string()
+            } else {
+                format!("{least} ({last}) to {most}")
+            };
+            writeln!(out, "{:<12} {} with {range} ticks saved", "streams", saved.clone().count())?;
+        }
+        if let unknown @ 1.. = self.streams.len() - saved.count() {
+            writeln!(out, "{:<12} {unknown} that no recorder can vouch for now", "streams")?;
+        }
+        let disks = self.nodes.iter().filter_map(|node| Some((node.disk?, &node.status.name)));
+        if let Some((disk, name)) = disks.min_by_key(|(disk, _)| disk.free_bytes) {
+            let gib = disk.free_bytes as f64 / f64::from(1 << 30);
+            writeln!(out, "{:<12} {gib:.1} GiB free on the fullest, {name}", "disks")?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Status<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Verdict { summary, causes, alarms, .. } = &self.verdict;
+        writeln!(out, "{summary}\n")?;
+        self.write_counts(out)?;
+        list(out, "ALARM", alarms.iter().map(|alarm| alarm.text.clone()))?;
+        let causes = causes.iter().map(|finding| match &finding.cause.detail {
+            Some(detail) if finding.cause.kind != "starting" => format!("{finding} ({detail})"),
+            _ => finding.to_string(),
+        });
+        list(out, "fault", causes)?;
+        list(out, "starting", self.starting.iter().map(|(name, why)| format!("{name}: {why}")))
+    }
+}
+
+fn list(
+    out: &mut fmt::Formatter,
+    heading: &str,
+    mut lines: impl Iterator<Item = String>,
+) -> fmt::Result {
+    lines.by_ref().take(LISTED).try_for_each(|line| writeln!(out, "{heading:<12} {line}"))?;
+    match lines.count() {
+        0 => Ok(()),
+        more => writeln!(out, "{heading:<12} and {more} more"),
+    }
+}

@@ -1,0 +1,157 @@
+//! One quick look at a cluster: every supervisor and recorder is asked at once, and none may keep
+//! the asker waiting.
+
+mod saved;
+
+pub use saved::Saved;
+pub(crate) use saved::recorder_name;
+
+use deploy::api::{self, ControllerHealth, HostStatus, MediumReport, NodeStatus};
+use deploy::{Atlas, Cluster, Manifest, Settings};
+use futures_util::future::join_all;
+use net::Client;
+use protocol::health::{HEALTH_INTERVAL, Health};
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+const LIMIT: Duration = Duration::from_millis(400);
+/// A look takes a second sample only if it can have that by then.
+const SECOND_SAMPLE_BY: Duration = Duration::from_millis(500);
+
+/// Everything that a diagnosis is made from.
+#[derive(Clone, Debug)]
+pub struct Survey {
+    pub(crate) manifest: Arc<Manifest>,
+    pub(crate) atlas: Arc<Atlas>,
+    /// Whether this is a local run that has stopped.
+    pub(crate) stopped: bool,
+    pub(crate) tick_limit: Option<u64>,
+    pub(crate) hosts: Vec<HostSurvey>,
+    /// In the manifest's order. A silent host's nodes count as down.
+    pub(crate) nodes: Vec<NodeStatus>,
+    /// By controller.
+    pub(crate) health: Vec<Option<Health>>,
+    /// By controller: whether it has missed several triggers since an earlier look.
+    pub(crate) hung: Vec<bool>,
+    /// By segment.
+    pub(crate) media: BTreeMap<u32, MediumReport>,
+    pub(crate) saved: Saved,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct HostSurvey {
+    pub host: net::Host,
+    /// Its supervisor's process, or why that does not answer.
+    pub answer: Result<u32, String>,
+}
+
+/// Takes surveys, and remembers enough of each to tell a hung controller in the next.
+pub struct Surveyor {
+    cluster: Cluster,
+    manifest: Arc<Manifest>,
+    atlas: Arc<Atlas>,
+    client: Client,
+    /// Each controller's process and trigger count, and since when it has surely had them.
+    pulses: Vec<Option<(Pulse, Instant)>>,
+}
+
+type Pulse = (Option<u32>, u64);
+type HostAnswer = (HostStatus, Vec<ControllerHealth>, Vec<MediumReport>);
+
+impl Surveyor {
+    pub fn new(cluster: &Cluster) -> Result<Self, deploy::Error> {
+        let atlas = Arc::new(cluster.atlas()?);
+        Ok(Self {
+            cluster: cluster.clone(),
+            manifest: Arc::new(cluster.manifest.clone()),
+            client: cluster.client()?,
+            pulses: vec![None; atlas.controllers.len()],
+            atlas,
+        })
+    }
+
+    /// For a command that looks once. A hung controller still shows its last, healthy report, so
+    /// if streams stand still for no reason that one survey shows, it takes another.
+    pub fn once(mut self) -> std::io::Result<Survey> {
+        let (runtime, began) = (net::runtime()?, Instant::now());
+        let survey = runtime.block_on(async {
+            let (first, pause) = (self.look().await, hang_limit(&self.cluster.settings));
+            if began.elapsed() + pause < SECOND_SAMPLE_BY
+                && crate::Diagnosis::of(&first).has_unexplained_wait()
+            {
+                tokio::time::sleep(pause).await;
+                return self.look().await;
+            }
+            first
+        });
+        // A name look-up that hangs must not hold up the answer.
+        runtime.shutdown_background();
+        Ok(survey)
+    }
+
+    pub(crate) async fn look(&mut self) -> Survey {
+        let (cluster, began) = (&self.cluster, Instant::now());
+        let stopped = cluster.is_stopped();
+        let (answers, saved) = if stopped {
+            (vec![Err("the run has stopped".to_owned())], Saved::read(cluster))
+        } else {
+            let hosts = (0..self.manifest.hosts).map(|host| ask_host(&self.client, host));
+            tokio::join!(join_all(hosts), Saved::ask(&self.client, &self.manifest))
+        };
+
+        let (mut hosts, mut nodes, mut media) = (Vec::new(), HashMap::new(), BTreeMap::new());
+        let mut health = vec![None; self.pulses.len()];
+        for (host, answer) in cluster.network.directory.all().into_values().zip(answers) {
+            let answer = answer.map(|(status, controllers, reports)| {
+                nodes.extend(status.nodes.into_iter().map(|node| (node.name.clone(), node)));
+                controllers.into_iter().for_each(|it| health[it.controller as usize] = it.health);
+                media.extend(reports.into_iter().map(|report| (report.segment, report)));
+                status.pid
+            });
+            hosts.push(HostSurvey { host, answer });
+        }
+        let known = |node: &deploy::Node| {
+            let down = || NodeStatus::down(node, cluster.data_dir(node));
+            nodes.remove(&node.name).unwrap_or_else(down)
+        };
+        let nodes: Vec<_> = self.manifest.nodes.iter().map(known).collect();
+        let hung = self.feel_pulses(began, &nodes, &health);
+        let (manifest, atlas) = (self.manifest.clone(), self.atlas.clone());
+        let tick_limit = self.cluster.settings.tick_limit;
+        Survey { manifest, atlas, stopped, tick_limit, hosts, nodes, health, hung, media, saved }
+    }
+
+    /// The samples were taken between `began` and now.
+    fn feel_pulses(
+        &mut self,
+        began: Instant,
+        nodes: &[NodeStatus],
+        health: &[Option<Health>],
+    ) -> Vec<bool> {
+        let (now, limit) = (Instant::now(), hang_limit(&self.cluster.settings));
+        for ((last, node), health) in self.pulses.iter_mut().zip(nodes).zip(health) {
+            let pulse = health.as_ref().map(|health| (node.pid, health.summary.triggers));
+            *last = pulse.map(|pulse| last.filter(|it| it.0 == pulse).unwrap_or((pulse, now)));
+        }
+        let is_old = |(_, since)| began.saturating_duration_since(since) >= limit;
+        self.pulses.iter().map(|pulse| pulse.is_some_and(is_old)).collect()
+    }
+}
+
+/// Three times the longest that the slowest clock takes between two health reports.
+fn hang_limit(settings: &Settings) -> Duration {
+    let period_ms = planner::TICK_MS / (1.0 - settings.drift_ppm / 1e6);
+    let between_reports_ms = HEALTH_INTERVAL as f64 * period_ms + 2.0 * settings.jitter_ms;
+    Duration::from_secs_f64(3.0 * between_reports_ms / 1e3)
+}
+
+async fn ask_host(client: &Client, host: u32) -> Result<HostAnswer, String> {
+    let supervisor = api::supervisor(host);
+    let answer = tokio::try_join!(
+        client.get_json(supervisor, api::NODES, LIMIT),
+        client.get_json(supervisor, api::HEALTH, LIMIT),
+        client.get_json(supervisor, api::MEDIA, LIMIT),
+    );
+    answer.map_err(|error| error.to_string())
+}
