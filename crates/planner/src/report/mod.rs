@@ -19,6 +19,10 @@ use serde::Serialize;
 /// The share of the bound that every stream is promised.
 pub const PROMISED_SHARE: f64 = 0.8;
 
+const SECONDS_PER_DAY: f64 = 86_400.0;
+/// How many times smaller the recorders make a generated railway's log.
+const COMPRESSION: f64 = 7.0;
+
 /// A plan, with all that it was made from.
 #[derive(Clone, Copy)]
 pub struct Subject<'a> {
@@ -50,7 +54,9 @@ pub struct Report<'a> {
     pub local_reaction: Option<Reaction<'a>>,
     /// The slowest over all same-tick paths from a sensor to a stream.
     pub longest_reaction: Option<Reaction<'a>>,
-    /// What each of a zone's three recorders would write, summed over zones, before compression.
+    /// One copy of every controller's inputs and outputs, as they are sent.
+    pub log_bytes_per_day: u64,
+    /// The same once stored, if they compress as a generated railway's do.
     pub disk_bytes_per_day: u64,
     pub options: Options,
     /// Slowest first.
@@ -127,7 +133,8 @@ impl<'a> Subject<'a> {
             critical_cycle: plan.cycles.first().map(|cycle| Cycle::new(self, cycle)),
             local_reaction: slowest(|region| region.local_reaction),
             longest_reaction: slowest(|region| region.longest_reaction),
-            disk_bytes_per_day: (log_bytes * 86_400.0) as u64,
+            log_bytes_per_day: (log_bytes * SECONDS_PER_DAY) as u64,
+            disk_bytes_per_day: (log_bytes * SECONDS_PER_DAY / COMPRESSION) as u64,
             options: *options,
             shadows: shadows.collect(),
             down: down.map(|controller| outage::of(self, controller)),

@@ -162,8 +162,8 @@ impl Report<'_> {
         row("buffers and code", |it| it.memory_bytes, bytes)?;
         row("to neighbours, a second", |it| it.link_bytes_per_second, bytes)?;
         row("to its log, a second", |it| it.log_bytes_per_second, bytes)?;
-        let disk = ByteSize(self.disk_bytes_per_day);
-        writeln!(out, "\nDisk: about {disk} a day before compression, for each of three copies")
+        let [disk, log] = [self.disk_bytes_per_day, self.log_bytes_per_day].map(ByteSize);
+        writeln!(out, "\nDisk: about {disk} a day for each of three copies, from {log} of log")
     }
 }
 
