@@ -45,11 +45,14 @@ pub fn line_up(loads: &[f64], links: &[Link]) -> Vec<usize> {
     for &link in links {
         runs.bind(link.ends[0], link.ends[1], Bond { total: link.weight, heaviest: link });
     }
+    for a in 0..loads.len() {
+        let later: Vec<usize> = runs.runs[a].bonds.keys().copied().filter(|&b| b > a).collect();
+        later.into_iter().for_each(|b| runs.enqueue(a, b));
+    }
     while let Some((queued, a, b)) = runs.queue.pop() {
         match runs.appeal(a, b) {
             Some(appeal) if appeal >= STALE * f64::from_bits(queued) => runs.join(a, b),
-            Some(appeal) => runs.queue.push((appeal.to_bits(), a, b)),
-            None => {}
+            _ => runs.enqueue(a, b),
         }
     }
     runs.runs.into_iter().flat_map(|run| run.blocks).collect()
@@ -73,6 +76,9 @@ impl Runs {
         }
         self.runs[a].bonds.insert(b, bond);
         self.runs[b].bonds.insert(a, bond);
+    }
+
+    fn enqueue(&mut self, a: usize, b: usize) {
         self.queue.extend(self.appeal(a, b).map(|appeal| (appeal.to_bits(), a, b)));
     }
 
@@ -102,6 +108,7 @@ impl Runs {
         for (other, bond) in bonds {
             self.runs[other].bonds.remove(&small);
             self.bind(large, other, bond);
+            self.enqueue(large, other);
         }
     }
 
