@@ -46,7 +46,7 @@ impl Latencies {
 /// The steady schedule of one region, in microseconds.
 #[derive(Clone, Copy, Debug)]
 pub struct Tempo {
-    /// The time of a tick when every hop is slow. The offsets are solved for this.
+    /// The time of a tick when every hop is slow.
     pub period: i64,
     /// The time of a tick when hops take their mean. Windows must keep up with this.
     pub quick_period: i64,
@@ -84,7 +84,19 @@ pub fn size(stages: &mut StageGraph, options: &Options) -> Vec<Tempo> {
         leashes::add(stages, &prompt);
     }
     let mut tempos = tempos(stages, &latencies);
-    let offsets = solve_offsets(stages, &latencies, &tempos, &prompt);
+    let solve = |hop, period: fn(&Tempo) -> i64| {
+        solve_offsets(
+            stages,
+            Latencies { hop, ..latencies },
+            |id| period(&tempos[id as usize]),
+            &prompt,
+        )
+    };
+    let offsets = solve(latencies.hop, |tempo| tempo.period);
+    // A region that beats its bound keeps another schedule, in which delays are worth less.
+    let is_slow = |tempo: &Tempo| tempo.period > TICK_US;
+    let quick =
+        tempos.iter().any(is_slow).then(|| solve(latencies.mean_hop, |tempo| tempo.quick_period));
     let fill =
         offsets.iter().max().zip(offsets.iter().min()).map_or(0, |(last, first)| last - first);
     tempos.iter_mut().for_each(|tempo| tempo.fill = fill);
@@ -96,7 +108,9 @@ pub fn size(stages: &mut StageGraph, options: &Options) -> Vec<Tempo> {
         for channel in &mut inputs {
             let from = channel.from;
             let hop = if stages.is_hop(from, to) { latencies.hop } else { 0 };
-            let behind = offsets[to as usize] - offsets[from as usize];
+            let quick = quick.as_ref().filter(|_| is_slow(&tempos[to as usize]));
+            let [slow_lag, quick_lag] = [&offsets, quick.unwrap_or(&offsets)]
+                .map(|offsets| offsets[to as usize] - offsets[from as usize]);
             let spare = match options.windows {
                 Windows::Sized { sensor_spare, .. } if hop == 0 && stages.is_sensor(from) => {
                     sensor_spare
@@ -106,11 +120,11 @@ pub fn size(stages: &mut StageGraph, options: &Options) -> Vec<Tempo> {
             };
             let margin = hop + i64::from(spare) * TICK_US;
             if channel.role == Role::Tether {
-                channel.delay = ticks(margin - behind) as u32;
+                channel.delay = ticks(margin - slow_lag.min(quick_lag)) as u32;
             }
             let rows = match options.windows {
                 Windows::Uniform(rows) => rows.max(1),
-                Windows::Sized { .. } => ticks(margin + behind) as u32,
+                Windows::Sized { .. } => ticks(margin + slow_lag.max(quick_lag)) as u32,
             };
             channel.window = channel.delay + rows;
         }
@@ -121,15 +135,15 @@ pub fn size(stages: &mut StageGraph, options: &Options) -> Vec<Tempo> {
 
 fn solve_offsets(
     stages: &StageGraph,
-    latencies: &Latencies,
-    tempos: &[Tempo],
+    latencies: Latencies,
+    period: impl Fn(StageId) -> i64,
     prompt: &[bool],
 ) -> Vec<i64> {
     let constraint = |from: StageId, to: StageId, delay: u32| {
         let hop = if stages.is_hop(from, to) { latencies.hop } else { 0 };
         let commit = if stages.is_sensor(from) { latencies.commit } else { 0 };
         let is_prompt = commit > 0 && hop == 0 && prompt[to as usize];
-        let gap = commit + hop - i64::from(delay) * tempos[to as usize].period;
+        let gap = commit + hop - i64::from(delay) * period(to);
         Constraint { from, to, gap, weight: if is_prompt { PROMPT_WEIGHT } else { 1 } }
     };
     let binding = stages.channels().filter(|(channel, _)| channel.role != Role::Tether);
