@@ -26,7 +26,7 @@ pub const BLOCKS_PER_CONTROLLER: usize = 5;
 /// The sizes that can be generated.
 pub const CONTROLLERS: RangeInclusive<usize> = 2..=10_000;
 /// How a generated model begins, which marks it as safe to replace.
-const BANNER: &str = "-- A generated railway";
+pub const BANNER: &str = "-- A generated railway";
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -48,6 +48,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         seed: Some(seed),
         timing,
     };
-    run::run(run::Args { launch, dir: dir.clone(), no_restart: false, json: false })?;
+    run::run(run::Args { launch, dir: dir.clone(), no_restart: false, json: false, parent: None })?;
     verify::check(&Cluster::open(&dir)?)
 }

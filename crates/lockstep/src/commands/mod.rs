@@ -25,6 +25,7 @@ pub mod plan;
 mod reference;
 
 // Running.
+mod chaos;
 mod demo;
 pub mod node;
 mod prune;
@@ -60,6 +61,7 @@ commands! {
     Restart => restart,
     Stop => stop,
     Prune => prune,
+    Chaos => chaos,
     Node => node,
 
     // Clients.

@@ -32,10 +32,7 @@ enum Kind {
 }
 
 pub fn run(Args { kind, file, parent }: Args) -> anyhow::Result<()> {
-    if parent.is_some() {
-        set_parent_process_death_signal(Some(Signal::KILL))?;
-        ensure!(getppid().map(Pid::as_raw_pid) == parent, "the supervisor has ended");
-    }
+    end_with(parent)?;
     rustix::thread::set_name(c"lockstep")?;
     let be = || match kind {
         Kind::Controller => anyhow::Ok(node::controller::run(load(&file)?)?),
@@ -45,6 +42,15 @@ pub fn run(Args { kind, file, parent }: Args) -> anyhow::Result<()> {
         Kind::Janitor => Ok(memory::remove_when_orphaned(&file)?),
     };
     be().with_context(|| file.file_stem().unwrap_or_default().display().to_string())
+}
+
+/// Has this process killed when `parent` ends.
+pub fn end_with(parent: Option<i32>) -> anyhow::Result<()> {
+    if parent.is_some() {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        ensure!(getppid().map(Pid::as_raw_pid) == parent, "the supervisor has ended");
+    }
+    Ok(())
 }
 
 fn load<T: DeserializeOwned>(file: &Path) -> anyhow::Result<T> {

@@ -30,9 +30,13 @@ pub struct Args {
     /// Print the summary as JSON.
     #[arg(long)]
     pub json: bool,
+    /// End as soon as this parent process does.
+    #[arg(long, hide = true, value_name = "PID")]
+    pub parent: Option<i32>,
 }
 
 pub fn run(args: Args) -> Result<()> {
+    super::node::end_with(args.parent)?;
     let summary = supervise(&args);
     notice::flush();
     let summary = summary?;

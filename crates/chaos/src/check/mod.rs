@@ -1,0 +1,188 @@
+//! Checks a record against each promise.
+//!
+//! Values are streamed through tables on disk. Memory grows only with the number of `set`s.
+
+mod outage;
+mod sets;
+mod table;
+mod values;
+mod verdicts;
+mod watch;
+
+pub use verdicts::{Promise, Verdict, Verdicts};
+
+use crate::record::{self, About, Answer, Event, Set, Time, read_lines};
+use crate::report::{Figures, Reaction, Report};
+use crate::shape::Shape;
+use crate::{Error, Result};
+use deploy::InputMode;
+use std::path::Path;
+use values::Oracle;
+use watch::{Phase, Questions, Recovery};
+
+struct Checker<'a> {
+    dir: &'a Path,
+    about: &'a About,
+    graph: flatten::Graph,
+    oracle: Oracle,
+    verdicts: Verdicts,
+    figures: Figures,
+    questions: Questions,
+    /// By input.
+    sets: Vec<Vec<Set>>,
+    /// For each stream, the most ticks that a `status` or an `export` has shown so far.
+    floors: Vec<u64>,
+}
+
+pub fn check(dir: &Path) -> Result<Report> {
+    let about = read_about(dir)?;
+    let model = lustre::load_files(&about.model.files, Some(&about.model.main))?;
+    let mut verdicts = Verdicts::new();
+    let oracle = Oracle::new(dir, &about, &model, &mut verdicts)?;
+    let mut checker = Checker {
+        dir,
+        about: &about,
+        graph: flatten::flatten(&model)?,
+        sets: oracle.inputs.iter().map(|_| Vec::new()).collect(),
+        floors: vec![0; oracle.streams.len()],
+        oracle,
+        verdicts,
+        figures: Figures::default(),
+        questions: Questions::default(),
+    };
+    read_lines(&dir.join(record::EVENTS), |line| Ok(checker.take(serde_json::from_str(line)?)?))?;
+    checker.finish()
+}
+
+fn read_about(dir: &Path) -> Result<About> {
+    let (path, mut about) = (dir.join(record::ABOUT), None);
+    read_lines(&path, |line| {
+        about = Some(serde_json::from_str::<About>(line)?);
+        Ok(())
+    })?;
+    let cause = format!("it is not a record of format {}", record::FORMAT);
+    about.filter(|about| about.format == record::FORMAT).ok_or(Error::Unreadable { path, cause })
+}
+
+impl Checker<'_> {
+    fn take(&mut self, event: Event) -> Result<()> {
+        let Self { about, oracle, verdicts, figures, questions, .. } = self;
+        match event {
+            Event::Set(set) => {
+                match set.answer {
+                    Answer::Tick(tick) => {
+                        figures.sets.accepted += 1;
+                        questions.sets.insert((set.input, tick), set.sent);
+                    }
+                    Answer::NotSet(_) => figures.sets.refused += 1,
+                    Answer::Unconfirmed(_) => figures.sets.unconfirmed += 1,
+                }
+                self.sets[set.input].push(set);
+            }
+            Event::Status { asked, answered, saved } => {
+                figures.statuses += 1;
+                figures.slowest_status_ms =
+                    figures.slowest_status_ms.max((answered - asked) / 1000);
+                for (stream, count) in saved.into_iter().enumerate() {
+                    count.inspect(|&count| {
+                        self.judge_count("status", asked, stream, count, u64::MAX)
+                    });
+                }
+            }
+            Event::Export { asked, inputs, from, to, file } => {
+                figures.exports += 1;
+                let ends = oracle.judge_export(self.dir, &file, inputs, from, verdicts)?;
+                for (stream, end) in ends.into_iter().enumerate().filter(|_| !inputs) {
+                    // An empty column says only that the stream ends at `from` or before.
+                    if end > from || self.floors[stream] > from {
+                        self.judge_count(&file, asked, stream, end, to);
+                    }
+                }
+            }
+            Event::Unanswered { .. } => figures.unanswered += 1,
+            // Others may stop their own cluster, and a `watch` ends with it.
+            Event::WatchEnded { .. } if about.placement.is_none() => figures.unanswered += 1,
+            Event::WatchEnded { at, message } => verdicts.judge(Promise::InOrder, false, || {
+                format!("watch ended at {:.1} s while its run went on: {message}", seconds(at))
+            }),
+            Event::Fault { fault, nodes, .. } => {
+                let row = figures.faults.entry(fault).or_default();
+                (row.count, row.nodes) = (row.count + 1, row.nodes + nodes.len());
+                verdicts.judge(Promise::NoCrash, true, String::new);
+            }
+            Event::Phase { from, to, fault } => questions.phases.push(Phase { from, to, fault }),
+            Event::Recovery { from, to, ticks } => {
+                questions.recoveries.push(Recovery { from, to, ticks })
+            }
+            Event::Outage(held) => {
+                let placement = about.placement.as_deref().unwrap_or_default();
+                let shape = Shape { graph: &self.graph, placement };
+                let is_over = |stream, saved| oracle.saved.len(stream) == saved;
+                figures.outage = Some(outage::judge(&held, &shape, about.ride, is_over, verdicts));
+            }
+            Event::Crash { at, message } => verdicts
+                .judge(Promise::NoCrash, false, || format!("at {:.1} s: {message}", seconds(at))),
+            Event::Verify { passed, message } => {
+                verdicts.judge(Promise::Verify, passed, || message)
+            }
+        }
+        Ok(())
+    }
+
+    /// `source` showed `count` ticks of a stream, when asked for no more than `most`.
+    fn judge_count(&mut self, source: &str, at: Time, stream: usize, count: u64, most: u64) {
+        let (name, floor) = (&self.oracle.streams[stream].name, &mut self.floors[stream]);
+        let (kept, at) = (self.oracle.saved.len(stream), seconds(at));
+        self.verdicts.judge(Promise::Durable, count <= kept, || {
+            format!("{source} showed {count} ticks of {name} at {at:.1} s, and the last export has {kept}")
+        });
+        self.verdicts.judge(Promise::Counts, count >= most.min(*floor), || {
+            format!(
+                "{source} showed {count} ticks of {name} at {at:.1} s, after {floor} had been shown"
+            )
+        });
+        *floor = count.max(*floor);
+    }
+
+    fn finish(self) -> Result<Report> {
+        let Self { dir, about, mut oracle, mut verdicts, mut figures, questions, .. } = self;
+        if about.inputs == InputMode::Manual {
+            for (input, sets) in self.sets.iter().enumerate() {
+                sets::judge(input, sets, about, &mut oracle, &mut verdicts)?;
+            }
+        }
+        let answers = watch::judge(dir, &mut oracle, &questions, &mut verdicts)?;
+        for ((end, floor), column) in answers.ends.iter().zip(&self.floors).zip(&oracle.streams) {
+            verdicts.judge(Promise::InOrder, end >= floor, || {
+                format!("watch ended at tick {end} of {}, though {floor} were saved", column.name)
+            });
+        }
+        for (phase, (gap, stream)) in answers.gaps {
+            let Phase { from, to, fault } = questions.phases[phase];
+            let Some(fault) = fault else {
+                figures.calm_gap_ms = gap / 1000;
+                figures.calm_hz = answers.calm_ticks as f64 / seconds(to - from);
+                continue;
+            };
+            let row = figures.faults.entry(fault).or_default();
+            row.gaps_ms.push(gap / 1000);
+            if row.gaps_ms.iter().max() == row.gaps_ms.last() {
+                row.worst_stream = Some(oracle.streams[stream].name.clone());
+            }
+        }
+        figures.reaction = Reaction::of(answers.reactions);
+        Ok(Report {
+            seed: about.seed,
+            controllers: about.controllers,
+            streams: oracle.streams.len(),
+            ticks: answers.ends.into_iter().min().unwrap_or(0),
+            bound_hz: about.bound_hz,
+            figures,
+            promises: verdicts,
+        })
+    }
+}
+
+fn seconds(time: Time) -> f64 {
+    time as f64 / 1e6
+}

@@ -1,0 +1,75 @@
+//! The promises, and the count of evidence for and against each.
+
+use serde::Serialize;
+
+/// How many breaches of one promise are described.
+const EXAMPLES: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Promise {
+    Equal,
+    InOrder,
+    Durable,
+    Counts,
+    Sets,
+    Pace,
+    Stalls,
+    RunsOn,
+    Resumes,
+    NoCrash,
+    Invariant,
+    Verify,
+}
+
+impl Promise {
+    pub const ALL: [(Self, &str); 12] = [
+        (Self::Equal, "every value seen equals the reference's"),
+        (Self::InOrder, "no gap, repeat or reordering"),
+        (Self::Durable, "all that was seen is there at the end"),
+        (Self::Counts, "counts of saved ticks never fall"),
+        (Self::Sets, "sets are latched once, in order, and hold"),
+        (Self::Pace, "no input outruns its clock"),
+        (Self::Stalls, "dependants of a dead controller stall"),
+        (Self::RunsOn, "other streams run until buffers fill"),
+        (Self::Resumes, "every stream moves again once healed"),
+        (Self::NoCrash, "no node ends without a fault"),
+        (Self::Invariant, "occupied_N equals track_N"),
+        (Self::Verify, "`verify` passes"),
+    ];
+}
+
+#[derive(Debug, Serialize)]
+pub struct Verdict {
+    pub promise: Promise,
+    pub claim: &'static str,
+    pub checked: u64,
+    pub broken: u64,
+    pub examples: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Verdicts(pub [Verdict; Promise::ALL.len()]);
+
+impl Verdicts {
+    pub(super) fn new() -> Self {
+        Self(Promise::ALL.map(|(promise, claim)| Verdict {
+            promise,
+            claim,
+            checked: 0,
+            broken: 0,
+            examples: Vec::new(),
+        }))
+    }
+
+    pub(super) fn judge(&mut self, promise: Promise, holds: bool, breach: impl FnOnce() -> String) {
+        let verdict = &mut self.0[promise as usize];
+        verdict.checked += 1;
+        if !holds {
+            verdict.broken += 1;
+            if verdict.examples.len() < EXAMPLES {
+                verdict.examples.push(breach());
+            }
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Judges what `watch` printed, and times it.
+
+use super::values::Oracle;
+use super::{Promise, Verdicts};
+use crate::record::{self, Time, WatchLine, read_lines};
+use crate::{Fault, Result};
+use std::collections::{BTreeMap, HashMap};
+use std::path::Path;
+
+/// What the events say to look for among the watched values. Both lists are in order of time.
+#[derive(Default)]
+pub struct Questions {
+    pub phases: Vec<Phase>,
+    pub recoveries: Vec<Recovery>,
+    /// For an input and a tick: when the `set` that was latched there was sent.
+    pub sets: HashMap<(usize, u64), Time>,
+}
+
+pub struct Phase {
+    pub from: Time,
+    pub to: Time,
+    pub fault: Option<Fault>,
+}
+
+pub struct Recovery {
+    pub from: Time,
+    pub to: Time,
+    pub ticks: u64,
+}
+
+#[derive(Default)]
+pub struct Answers {
+    /// Each stream's first tick that no `watch` showed.
+    pub ends: Vec<u64>,
+    /// For each phase, the longest wait for a value that came in it, and that value's stream.
+    pub gaps: BTreeMap<usize, (Time, usize)>,
+    /// The values of the slowest stream in the phase with no injected fault.
+    pub calm_ticks: u64,
+    /// For `set`s sent in that phase, the time until their echo was seen.
+    pub reactions: Vec<Time>,
+}
+
+#[derive(Clone, Default)]
+struct Stream {
+    /// In the present `watch`.
+    due: u64,
+    /// In any.
+    end: u64,
+    arrived: Time,
+    is_stopped: bool,
+    calm_ticks: u64,
+    /// In the present recovery.
+    recovered_ticks: u64,
+}
+
+pub fn judge(
+    dir: &Path,
+    oracle: &mut Oracle,
+    questions: &Questions,
+    verdicts: &mut Verdicts,
+) -> Result<Answers> {
+    let columns = oracle.streams.clone();
+    let numbers: HashMap<_, _> = columns.iter().map(|it| it.name.as_str()).zip(0..).collect();
+    let mut streams = vec![Stream::default(); columns.len()];
+    let mut recoveries = questions.recoveries.iter().peekable();
+    let calm = questions.phases.iter().find(|phase| phase.fault.is_none());
+    let (mut answers, mut now, mut phase) = (Answers::default(), 0, None);
+
+    read_lines(&dir.join(record::WATCH), |text| {
+        if let Some(from) = text.strip_prefix('+') {
+            let from = from.parse()?;
+            streams.iter_mut().for_each(|stream| stream.due = from);
+            return Ok(());
+        }
+        if let Some(time) = text.strip_prefix('@') {
+            now = time.parse()?;
+            while let Some(recovery) = recoveries.next_if(|recovery| recovery.to < now) {
+                recovery.judge(&mut streams, &columns, verdicts);
+            }
+            phase = questions.phases.iter().position(|it| (it.from..it.to).contains(&now));
+            return Ok(());
+        }
+        let WatchLine { stream: name, tick, value, event } = serde_json::from_str(text)?;
+        let &number: &usize = numbers.get(name).ok_or("it has a stream that the model lacks")?;
+        let stream = &mut streams[number];
+        stream.is_stopped |= event == Some("stopped");
+        let Some(value) = value else { return Ok(()) };
+
+        let due = std::mem::replace(&mut stream.due, tick + 1);
+        verdicts.judge(Promise::InOrder, tick == due, || {
+            format!("watch shows tick {tick} of {name} where {due} is due")
+        });
+        let bits = columns[number].kind.parse(value.get().trim_matches('"'))?;
+        oracle.judge_seen("watch", number, tick, bits, verdicts)?;
+        if tick < stream.end {
+            return Ok(());
+        }
+
+        let gap = now - std::mem::replace(&mut stream.arrived, now);
+        stream.end = tick + 1;
+        stream.recovered_ticks += u64::from(recoveries.peek().is_some_and(|it| it.from <= now));
+        if let Some(phase) = phase {
+            stream.calm_ticks += u64::from(questions.phases[phase].fault.is_none());
+            let worst = answers.gaps.entry(phase).or_default();
+            *worst = (gap, number).max(*worst);
+        }
+        let sent = oracle.echoes[number].and_then(|input| questions.sets.get(&(input, tick)));
+        let is_calm = |sent: &&Time| calm.is_some_and(|calm| (calm.from..calm.to).contains(sent));
+        answers.reactions.extend(sent.filter(is_calm).map(|&sent| now.saturating_sub(sent)));
+        Ok(())
+    })?;
+    recoveries.for_each(|recovery| recovery.judge(&mut streams, &columns, verdicts));
+
+    let running = streams.iter().filter(|stream| !stream.is_stopped);
+    answers.calm_ticks = running.map(|stream| stream.calm_ticks).min().unwrap_or(0);
+    answers.ends = streams.iter().map(|stream| stream.end).collect();
+    Ok(answers)
+}
+
+impl Recovery {
+    fn judge(&self, streams: &mut [Stream], columns: &[trace::Column], verdicts: &mut Verdicts) {
+        for (stream, column) in streams.iter_mut().zip(columns) {
+            let ticks = std::mem::take(&mut stream.recovered_ticks);
+            verdicts.judge(Promise::Resumes, stream.is_stopped || ticks >= self.ticks, || {
+                let (from, to) = (super::seconds(self.from), super::seconds(self.to));
+                format!(
+                    "{} gained {ticks} ticks from {from:.1} s to {to:.1} s, and stood at {}",
+                    column.name, stream.end
+                )
+            });
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! The load: one `watch` of every stream, many `set`s, and `status` and `export` in turn.
+
+mod auditor;
+mod setter;
+mod watcher;
+
+use crate::program::Program;
+use crate::record::{Event, Record, Time};
+use crate::session::{Options, await_some};
+use crate::{Error, Result};
+use deploy::{Cluster, InputMode, Manifest};
+use std::process::Child;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
+use std::time::{Duration, Instant};
+
+const POLL: Duration = Duration::from_millis(10);
+/// Start-up is over once every stream has saved what its bound allows in this time.
+const WARM_UP: Duration = Duration::from_secs(2);
+/// Stands for the next tick of a stream that has stopped for good.
+const STOPPED: u64 = u64::MAX;
+
+pub struct Clients<'a> {
+    pub program: &'a Program,
+    pub record: &'a Arc<Record>,
+    pub manifest: Manifest,
+    /// The controller that the latest fault hit. Some `set`s go there.
+    pub focus: AtomicU32,
+    /// The present start of the run; none between two.
+    cluster: Mutex<Option<Arc<Cluster>>>,
+    /// For each stream, the first tick that no `watch` has shown.
+    next: Vec<AtomicU64>,
+    /// When some stream last came back from a stall.
+    last_stall: AtomicU64,
+    watch: Mutex<Option<Child>>,
+    is_watching: AtomicBool,
+    /// How many clients other than the watcher are still at work.
+    busy: AtomicUsize,
+    is_ending: AtomicBool,
+}
+
+impl<'a> Clients<'a> {
+    pub fn new(
+        program: &'a Program,
+        record: &'a Arc<Record>,
+        cluster: Arc<Cluster>,
+        from: u64,
+    ) -> Self {
+        let manifest = cluster.manifest.clone();
+        Self {
+            program,
+            record,
+            next: manifest.streams.iter().map(|_| from.into()).collect(),
+            manifest,
+            focus: 0.into(),
+            cluster: Some(cluster).into(),
+            last_stall: 0.into(),
+            watch: None.into(),
+            is_watching: true.into(),
+            busy: 0.into(),
+            is_ending: false.into(),
+        }
+    }
+
+    /// Runs the clients for as long as `act` takes.
+    pub fn during(&self, options: &Options, act: impl FnOnce() -> Result<()>) -> Result<()> {
+        let takes_sets = self.cluster().is_some_and(|it| it.settings.inputs == InputMode::Manual);
+        let setters =
+            if takes_sets && !self.manifest.inputs.is_empty() { options.setters } else { 0 };
+        let held: Vec<_> =
+            self.manifest.inputs.iter().map(|it| it.column.kind.zero().into()).collect();
+        self.busy.store(setters as usize + 1, SeqCst);
+        thread::scope(|scope| {
+            let work = |number| {
+                let (seed, held) = (options.seed ^ u64::from(number + 1) << 32, &held);
+                scope.spawn(move || {
+                    let outcome = match number {
+                        0 => auditor::run(self, seed),
+                        _ => setter::run(self, held, seed, number % 4 == 0),
+                    };
+                    self.busy.fetch_sub(1, SeqCst);
+                    outcome
+                })
+            };
+            let mut threads: Vec<_> = (0..=setters).map(work).collect();
+            threads.push(scope.spawn(|| {
+                let outcome = watcher::run(self);
+                self.is_watching.store(false, SeqCst);
+                outcome
+            }));
+            let outcome = act();
+            self.is_ending.store(true, SeqCst);
+            let _ = lock(&self.watch).as_mut().map(Child::kill);
+            let joined: Result<Vec<()>> =
+                threads.into_iter().map(|it| it.join().expect("no client panics")).collect();
+            joined.and(outcome)
+        })
+    }
+
+    /// Tells the clients that the run is about to end, or has started again.
+    pub fn announce(&self, cluster: Option<Arc<Cluster>>) {
+        *lock(&self.cluster) = cluster;
+    }
+
+    /// Waits out the start-up, and then leaves the cluster alone. False if it never started.
+    pub fn calm(&self, time: Duration) -> Result<bool> {
+        if !self.recover(WARM_UP)? {
+            return Ok(false);
+        }
+        eprintln!("recording for {} s", time.as_secs_f64());
+        let from = self.record.now();
+        thread::sleep(time);
+        self.record.note(&Event::Phase { from, to: self.record.now(), fault: None })?;
+        Ok(true)
+    }
+
+    /// Waits until every stream has saved what its bound allows in `time`. False if one never does.
+    pub fn recover(&self, time: Duration) -> Result<bool> {
+        let ticks = (self.manifest.bound_hz * time.as_secs_f64()).ceil() as u64;
+        let from = self.record.now();
+        // The watcher may be in the midst of lines that came before `from`.
+        thread::sleep(POLL);
+        let goals: Vec<_> = self.next().map(|next| next.saturating_add(ticks + 1)).collect();
+        let has_moved = || self.next().zip(&goals).all(|(next, &goal)| next >= goal);
+        let moved = await_some("the streams move", || Ok(has_moved().then_some(()))).is_ok();
+        self.record.note(&Event::Recovery { from, to: self.record.now(), ticks })?;
+        Ok(moved)
+    }
+
+    /// Waits, up to `limit`, until no stall has been seen for `quiet`. Stalls travel along a model.
+    pub fn settle(&self, quiet: Duration, limit: Duration) {
+        let began = Instant::now();
+        let since_stall = || self.record.now().saturating_sub(self.last_stall.load(SeqCst));
+        while since_stall() < quiet.as_micros() as Time && began.elapsed() < limit {
+            thread::sleep(POLL);
+        }
+    }
+
+    /// Ends all but the `watch`, which is free to end with its run.
+    pub fn wind_down(&self) {
+        self.is_ending.store(true, SeqCst);
+        while self.busy.load(SeqCst) > 0 {
+            thread::sleep(POLL);
+        }
+    }
+
+    pub fn await_watch(&self) -> Result<()> {
+        await_some("`watch` ends with its run", || {
+            Ok((!self.is_watching.load(SeqCst)).then_some(()))
+        })
+    }
+
+    fn cluster(&self) -> Option<Arc<Cluster>> {
+        lock(&self.cluster).clone()
+    }
+
+    /// The present start, once there is one; none when the clients are to end.
+    fn await_cluster(&self) -> Option<Arc<Cluster>> {
+        while !self.is_ending.load(SeqCst) {
+            match self.cluster() {
+                Some(cluster) => return Some(cluster),
+                None => thread::sleep(POLL),
+            }
+        }
+        None
+    }
+
+    fn goes_on(&self, start: &Arc<Cluster>) -> bool {
+        !self.is_ending.load(SeqCst) && self.cluster().is_some_and(|it| Arc::ptr_eq(&it, start))
+    }
+
+    fn next(&self) -> impl Iterator<Item = u64> {
+        self.next.iter().map(|next| next.load(SeqCst))
+    }
+
+    /// The first tick that some stream has not shown; none once all have stopped.
+    fn slowest(&self) -> Option<u64> {
+        self.next().filter(|&next| next != STOPPED).min()
+    }
+
+    /// Notes a command's refusal, and passes on any other error.
+    fn excuse(&self, error: Error) -> Result<()> {
+        let Error::Command { .. } = error else { return Err(error) };
+        self.record.note(&Event::Unanswered { at: self.record.now(), message: error.to_string() })
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no client panics")
+}

@@ -1,0 +1,145 @@
+//! A campaign of faults: each kind alone, then one long outage, then storms of many at once.
+//!
+//! The seed fixes the faults, their victims and their spacing. Where they land in the protocol is
+//! up to the machine.
+
+mod disks;
+mod kinds;
+mod outage;
+mod strikes;
+
+pub use kinds::Fault;
+
+use crate::Result;
+use crate::clients::Clients;
+use crate::record::Event;
+use crate::session::Options;
+use crate::shape::Shape;
+use crate::subject::Subject;
+use deploy::api::Action;
+use rand::prelude::*;
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// How long a pause or a cut lasts when it is timed alone.
+pub const ALONE: Duration = Duration::from_millis(500);
+/// The faults in one storm, the longest time between two, and the longest that one lasts.
+const STORM: u32 = 30;
+const STORM_GAP: Duration = Duration::from_millis(60);
+const STORM_FAULT: Duration = Duration::from_millis(400);
+/// After a fault or a storm, every stream must save what its bound allows in this time.
+const STRETCH: Duration = Duration::from_millis(300);
+const SETTLING: Duration = Duration::from_millis(1_500);
+
+pub struct Campaign {
+    pub kinds: Vec<Fault>,
+    /// How often each kind is timed alone.
+    pub rounds: u32,
+    /// How long one controller is held down; zero for no outage.
+    pub outage: Duration,
+    /// How many faults come in storms.
+    pub faults: u32,
+}
+
+pub struct Injector<'a> {
+    pub subject: Subject,
+    clients: &'a Clients<'a>,
+    arguments: &'a [OsString],
+    neighbours: Vec<BTreeSet<u32>>,
+    /// Where old copies of disks are kept.
+    attic: PathBuf,
+    rng: StdRng,
+    /// Orders that end a pause or a cut, and when each is due.
+    remedies: Vec<(Instant, Action, Vec<String>)>,
+    /// For each zone, the recorder whose disk was swapped, until it is seen to serve.
+    merging: Vec<Option<String>>,
+}
+
+impl<'a> Injector<'a> {
+    pub fn new(
+        subject: Subject,
+        clients: &'a Clients<'a>,
+        arguments: &'a [OsString],
+        shape: &Shape,
+        options: &Options,
+    ) -> Self {
+        let manifest = &clients.manifest;
+        let controllers = manifest.nodes.iter().filter(|it| it.role == deploy::Role::Controller);
+        Self {
+            subject,
+            clients,
+            arguments,
+            neighbours: shape.neighbours(controllers.count()),
+            attic: options.out.join("old-disks"),
+            rng: StdRng::seed_from_u64(options.seed),
+            remedies: Vec::new(),
+            merging: vec![None; manifest.zones.len()],
+        }
+    }
+
+    /// False if the cluster got stuck, which ends the campaign.
+    pub fn conduct(&mut self, campaign: &Campaign) -> Result<bool> {
+        let record = self.clients.record;
+        for &fault in campaign.kinds.iter().filter(|_| campaign.rounds > 0) {
+            eprintln!("alone: {fault}");
+            for _ in 0..campaign.rounds {
+                let from = record.now();
+                self.strike(fault, ALONE)?;
+                if !self.heal()? {
+                    return Ok(false);
+                }
+                self.clients.settle(STRETCH, SETTLING);
+                record.note(&Event::Phase { from, to: record.now(), fault: Some(fault) })?;
+            }
+        }
+        if !campaign.outage.is_zero() && !self.outage(campaign.outage)? {
+            return Ok(false);
+        }
+        for done in 1..=campaign.faults {
+            let &fault = campaign
+                .kinds
+                .choose_weighted(&mut self.rng, |fault| fault.weight())
+                .expect("a campaign has a kind");
+            let [lasts, gap] = [STORM_FAULT, STORM_GAP].map(|most| most.mul_f64(self.rng.random()));
+            self.strike(fault, lasts)?;
+            self.wait(gap)?;
+            if done % (10 * STORM) == 0 {
+                eprintln!("storms: {done} of {} faults", campaign.faults);
+            }
+            if (done % STORM == 0 || done == campaign.faults) && !self.heal()? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Lets time pass, and ends the faults that are due.
+    fn wait(&mut self, time: Duration) -> Result<()> {
+        let end = Instant::now() + time;
+        self.remedies.sort_by_key(|&(due, ..)| std::cmp::Reverse(due));
+        while let Some((due, action, nodes)) = self.remedies.pop_if(|(due, ..)| *due <= end) {
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+            self.subject.order(action, &nodes)?;
+        }
+        thread::sleep(end.saturating_duration_since(Instant::now()));
+        Ok(())
+    }
+
+    fn await_remedies(&mut self) -> Result<()> {
+        let last = self.remedies.iter().map(|&(due, ..)| due).max();
+        last.map_or(Ok(()), |last| self.wait(last.saturating_duration_since(Instant::now())))
+    }
+
+    /// Lets every fault end, and waits for the recorders and the streams.
+    fn heal(&mut self) -> Result<bool> {
+        self.await_remedies()?;
+        let moved = self.clients.recover(STRETCH)?;
+        if moved {
+            self.await_recorders()?;
+        }
+        Ok(moved)
+    }
+}

@@ -1,0 +1,95 @@
+//! Carrying out one fault.
+
+use super::Injector;
+use super::kinds::{Blow, Fault};
+use crate::Result;
+use crate::record::Event;
+use crate::subject::Subject;
+use deploy::{Role, api::Action};
+use rand::prelude::*;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+/// The most neighbours that die with a controller.
+const NEIGHBOURS: usize = 8;
+/// A kill during recovery comes up to this long after the one before.
+const RECOVERING: Duration = Duration::from_millis(120);
+
+impl Injector<'_> {
+    /// A pause or a cut ends after `lasts`, in a later [`Injector::wait`].
+    pub(super) fn strike(&mut self, fault: Fault, lasts: Duration) -> Result<()> {
+        let at = self.clients.record.now();
+        let victims = self.victims(fault);
+        let all = &self.clients.manifest.nodes;
+        let nodes: Vec<_> = victims.iter().map(|&node| all[node].name.clone()).collect();
+        let Some(&first) = victims.first() else { return Ok(()) };
+        if all[first].role == Role::Controller {
+            self.clients.focus.store(first as u32, SeqCst);
+        }
+        self.clients.record.note(&Event::Fault { at, fault, nodes: nodes.clone() })?;
+        match fault {
+            Fault::EmptyDisk | Fault::OldDisk => self.swap_disk(first, fault == Fault::OldDisk),
+            Fault::FullDisk => self.fill_disk(&nodes[0], lasts),
+            Fault::KillRun => self.kill_run(),
+            Fault::KillInRecovery => nodes.chunks(1).try_for_each(|node| {
+                self.subject.order(Action::Kill, node)?;
+                let pause = RECOVERING.mul_f64(self.rng.random());
+                self.wait(pause)
+            }),
+            _ => self.deal(fault.single().map_or(Blow::Kill, |(_, blow)| blow), nodes, lasts),
+        }
+    }
+
+    fn deal(&mut self, blow: Blow, nodes: Vec<String>, lasts: Duration) -> Result<()> {
+        let action = match blow {
+            Blow::Kill => Action::Kill,
+            Blow::Pause => Action::Pause,
+            Blow::Cut => {
+                let ways = self.rng.random_range(1..=3);
+                Action::Cut { outgoing: ways & 1 != 0, incoming: ways & 2 != 0 }
+            }
+        };
+        self.subject.order(action, &nodes)?;
+        self.remedies.extend(blow.remedy().map(|remedy| (Instant::now() + lasts, remedy, nodes)));
+        Ok(())
+    }
+
+    fn kill_run(&mut self) -> Result<()> {
+        self.clients.announce(None);
+        self.subject.kill()?;
+        self.remedies.clear();
+        self.subject = Subject::start(self.clients.program, self.arguments, self.clients.record)?;
+        self.clients.announce(Some(self.subject.cluster.clone()));
+        Ok(())
+    }
+
+    /// Positions among the manifest's nodes.
+    fn victims(&mut self, fault: Fault) -> Vec<usize> {
+        let (nodes, neighbours, rng) =
+            (&self.clients.manifest.nodes, &self.neighbours, &mut self.rng);
+        let of = |role| (0..nodes.len()).filter(move |&node| nodes[node].role == role);
+        if let Some((role, _)) = fault.single() {
+            return of(role).choose(rng).into_iter().collect();
+        }
+        let controller = rng.random_range(0..neighbours.len());
+        let near = neighbours[controller].iter().map(|&neighbour| neighbour as usize);
+        let zone = of(Role::Recorder).filter(|&node| nodes[node].zone == nodes[controller].zone);
+        match fault {
+            Fault::KillBusiest => {
+                of(Role::Controller).max_by_key(|&it| neighbours[it].len()).into_iter().collect()
+            }
+            Fault::KillNeighbours => {
+                [vec![controller], near.choose_multiple(rng, NEIGHBOURS)].concat()
+            }
+            Fault::KillHundred => of(Role::Controller).choose_multiple(rng, 100),
+            Fault::KillInRecovery => {
+                let helpers = near.choose(rng).into_iter().chain(zone.choose(rng));
+                let second = helpers.chain([controller]).choose(rng).expect("there is one");
+                vec![controller, second, controller]
+            }
+            Fault::KillZone => zone.collect(),
+            Fault::KillAll | Fault::KillRun => (0..nodes.len()).collect(),
+            _ => zone.choose(rng).into_iter().collect(),
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Breaks a real cluster under load, records what its clients sent and saw, and checks that record.
+//!
+//! ```text
+//! faults --> cluster <--> clients --> record (files) --> check --> Report
+//! ```
+//!
+//! The check reads the record and nothing else, so it can be repeated later or elsewhere. It knows
+//! the model and the reference, and nothing of the plan or the protocol. No verdict depends on
+//! speed, except that streams must move again within [`PATIENCE`].
+
+pub mod check;
+mod clients;
+mod faults;
+mod program;
+pub mod record;
+mod report;
+mod session;
+mod shape;
+mod subject;
+
+pub use check::{Promise, check};
+pub use faults::{Campaign, Fault};
+pub use report::Report;
+pub use session::{Launch, Options, observe, torment};
+
+use std::{io, path::PathBuf, time::Duration};
+
+/// How long a healed cluster may stand still before that counts as a deadlock.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{} is not empty; choose another directory", .0.display())]
+    Occupied(PathBuf),
+    #[error("cannot read {}: {cause}", path.display())]
+    Unreadable { path: PathBuf, cause: String },
+    #[error("`lockstep {command}` failed: {message}")]
+    Command { command: String, message: String },
+    #[error("the supervisor did not carry out an order: {0}")]
+    Order(#[from] net::Error),
+    #[error("gave up waiting until {0}")]
+    Impatient(String),
+    #[error(transparent)]
+    Model(#[from] lustre::Error),
+    #[error(transparent)]
+    Cluster(#[from] deploy::Error),
+    #[error(transparent)]
+    Client(#[from] client::Error),
+    #[error(transparent)]
+    Json(#[from] serde_json::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+type Result<T, E = Error> = std::result::Result<T, E>;

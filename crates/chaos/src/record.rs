@@ -1,0 +1,198 @@
+//! The files of a record. Times are microseconds since it began, all on one clock.
+
+use crate::{Error, Fault, Result};
+use deploy::{InputMode, ModelText};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::Instant;
+
+pub const FORMAT: u32 = 1;
+/// An [`About`].
+pub const ABOUT: &str = "about.json";
+/// An [`Event`] on each line.
+pub const EVENTS: &str = "events.jsonl";
+/// What `watch --json` printed. A line `@TIME` says when the lines after it came, and a line
+/// `+TICK` that a new `watch` began there.
+pub const WATCH: &str = "watch.txt.zst";
+/// The last exports, from tick 0.
+pub const OUTPUTS: &str = "outputs.csv.zst";
+pub const INPUTS: &str = "inputs.csv.zst";
+
+pub type Time = u64;
+/// Each stream's `saved`, as `status` gave it.
+pub type Counts = Vec<Option<u64>>;
+
+#[derive(Serialize, Deserialize)]
+pub struct About {
+    pub format: u32,
+    pub seed: u64,
+    pub model: ModelText,
+    pub inputs: InputMode,
+    pub controllers: usize,
+    pub bound_hz: f64,
+    pub drift_ppm: f64,
+    pub jitter_ms: f64,
+    pub bank: u32,
+    pub ride: u32,
+    /// The controller of each block, if the run began with this record and has no other clients.
+    pub placement: Option<Vec<u32>>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    Set(Set),
+    Status {
+        asked: Time,
+        answered: Time,
+        saved: Counts,
+    },
+    /// `file` holds the ticks `from..to`, as far as they were saved.
+    Export {
+        asked: Time,
+        inputs: bool,
+        from: u64,
+        to: u64,
+        file: String,
+    },
+    /// A `status` or `export` that gave no answer, as it may while nodes are down.
+    Unanswered {
+        at: Time,
+        message: String,
+    },
+    /// A `watch` ended, though its run had not.
+    WatchEnded {
+        at: Time,
+        message: String,
+    },
+    Fault {
+        at: Time,
+        fault: Fault,
+        nodes: Vec<String>,
+    },
+    /// A time in which nothing else was done to the cluster.
+    Phase {
+        from: Time,
+        to: Time,
+        fault: Option<Fault>,
+    },
+    /// All was healed at `from`, and every stream had until `to` to save `ticks` more.
+    Recovery {
+        from: Time,
+        to: Time,
+        ticks: u64,
+    },
+    Outage(Outage),
+    /// A node or the run ended with no fault to cause it.
+    Crash {
+        at: Time,
+        message: String,
+    },
+    Verify {
+        passed: bool,
+        message: String,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Set {
+    pub sent: Time,
+    pub answered: Time,
+    pub input: usize,
+    pub bits: u64,
+    pub answer: Answer,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    Tick(u64),
+    NotSet(String),
+    Unconfirmed(String),
+}
+
+/// One controller was held down.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Outage {
+    pub controller: u32,
+    pub midway: Sample,
+    pub end: Sample,
+    /// Each of its inputs with its count of committed ticks, read after `end`.
+    pub committed: Vec<(usize, u64)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Sample {
+    pub at: Time,
+    pub saved: Counts,
+    /// Of all nodes together, without what they share.
+    pub memory_bytes: u64,
+}
+
+/// A line of `watch --json`.
+#[derive(Deserialize)]
+pub(crate) struct WatchLine<'a> {
+    pub stream: &'a str,
+    pub tick: u64,
+    #[serde(borrow)]
+    pub value: Option<&'a RawValue>,
+    pub event: Option<&'a str>,
+}
+
+/// A record that is being written.
+pub(crate) struct Record {
+    pub dir: PathBuf,
+    began: Instant,
+    events: Mutex<File>,
+}
+
+impl Record {
+    pub fn create(dir: PathBuf) -> Result<Self> {
+        fs::create_dir_all(&dir)?;
+        let events = Mutex::new(File::create_new(dir.join(EVENTS))?);
+        Ok(Self { dir, began: Instant::now(), events })
+    }
+
+    pub fn now(&self) -> Time {
+        self.began.elapsed().as_micros() as Time
+    }
+
+    pub fn note(&self, event: &Event) -> Result<()> {
+        let line = serde_json::to_string(event)? + "\n";
+        Ok(self.events.lock().expect("no writer panics").write_all(line.as_bytes())?)
+    }
+
+    pub fn describe(&self, about: &About) -> Result<()> {
+        Ok(fs::write(self.dir.join(ABOUT), serde_json::to_vec(about)?)?)
+    }
+
+    /// The caller finishes the encoder.
+    pub fn compressed(&self, name: &str) -> io::Result<zstd::Encoder<'static, File>> {
+        zstd::Encoder::new(File::create(self.dir.join(name))?, 1)
+    }
+}
+
+/// Calls `each` on every line of a file, which is decompressed if its name says so.
+pub(crate) fn read_lines(
+    path: &Path,
+    mut each: impl FnMut(&str) -> Result<(), Box<dyn std::error::Error>>,
+) -> Result<()> {
+    let mut read = || -> Result<(), Box<dyn std::error::Error>> {
+        let file = File::open(path)?;
+        let source: Box<dyn io::Read> = match path.extension() {
+            Some(extension) if extension == "zst" => Box::new(zstd::Decoder::new(file)?),
+            _ => Box::new(file),
+        };
+        let (mut source, mut line) = (BufReader::with_capacity(1 << 16, source), String::new());
+        while source.read_line(&mut line)? > 0 {
+            each(line.trim_end_matches('\n'))?;
+            line.clear();
+        }
+        Ok(())
+    };
+    read().map_err(|cause| Error::Unreadable { path: path.into(), cause: cause.to_string() })
+}

@@ -1,0 +1,174 @@
+//! What a check found, as JSON and as text.
+
+use crate::check::{Verdict, Verdicts};
+use crate::faults::{ALONE, Fault};
+use crate::record::Time;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::fmt::{self, Display, Formatter};
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub seed: u64,
+    pub controllers: usize,
+    pub streams: usize,
+    /// Of the slowest stream.
+    pub ticks: u64,
+    pub bound_hz: f64,
+    #[serde(flatten)]
+    pub figures: Figures,
+    pub promises: Verdicts,
+}
+
+/// Counts and times. None of them is a verdict.
+#[derive(Debug, Default, Serialize)]
+pub struct Figures {
+    pub faults: BTreeMap<Fault, FaultFigures>,
+    pub sets: SetCounts,
+    pub statuses: u64,
+    pub exports: u64,
+    pub unanswered: u64,
+    pub slowest_status_ms: u64,
+    /// The slowest stream's rate, the longest gap and the reaction time, with no injected fault.
+    pub calm_hz: f64,
+    pub calm_gap_ms: u64,
+    pub reaction: Option<Reaction>,
+    pub outage: Option<OutageFigures>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct FaultFigures {
+    pub count: u64,
+    pub nodes: usize,
+    /// The longest gap in any stream, each time that it came alone.
+    pub gaps_ms: Vec<u64>,
+    pub worst_stream: Option<String>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct SetCounts {
+    pub accepted: u64,
+    pub refused: u64,
+    pub unconfirmed: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Reaction {
+    pub count: usize,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub max_ms: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct OutageFigures {
+    pub downstream: usize,
+    pub linked: usize,
+    pub separate: usize,
+    /// The fewest ticks that a linked stream got past the dead controller.
+    pub least_lead: Option<u64>,
+    /// The slowest separate stream's rate, in the outage's second half.
+    pub separate_hz: Option<f64>,
+    /// Of all nodes, midway and at the end.
+    pub memory_bytes: [u64; 2],
+}
+
+impl Reaction {
+    pub(crate) fn of(mut times: Vec<Time>) -> Option<Self> {
+        times.sort_unstable();
+        let count = times.len();
+        let at = |percent: usize| {
+            Some(times[(count * percent).div_ceil(100).checked_sub(1)?] as f64 / 1e3)
+        };
+        Some(Self { count, p50_ms: at(50)?, p99_ms: at(99)?, max_ms: at(100)? })
+    }
+}
+
+impl Report {
+    pub fn broken(&self) -> impl Iterator<Item = &Verdict> {
+        self.promises.0.iter().filter(|verdict| verdict.broken > 0)
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        let Self { seed, controllers, streams, ticks, bound_hz, figures, promises } = self;
+        let Figures { faults, sets, statuses, exports, unanswered, slowest_status_ms, .. } =
+            figures;
+        if !faults.is_empty() {
+            writeln!(
+                out,
+                "{:<18}{:>6}{:>8}  gap when alone (pauses and cuts last {ALONE:?})",
+                "fault", "count", "nodes"
+            )?;
+            for (&fault, row) in faults {
+                writeln!(out, "{fault:<18}{:>6}{:>8}{}", row.count, row.nodes, row.gaps(fault))?;
+            }
+            let (count, nodes) =
+                faults.values().fold((0, 0), |sum, row| (sum.0 + row.count, sum.1 + row.nodes));
+            writeln!(out, "{:<18}{count:>6}{nodes:>8}\n", "all")?;
+        }
+        for Verdict { claim, checked, broken, examples, .. } in &promises.0 {
+            match (checked, broken) {
+                (0, _) => writeln!(out, "{:<8}{claim}", "untried")?,
+                (_, 0) => writeln!(out, "{:<8}{claim} ({checked} checks)", "kept")?,
+                _ => writeln!(out, "{:<8}{claim} ({broken} of {checked} checks)", "BROKEN")?,
+            }
+            examples.iter().try_for_each(|example| writeln!(out, "          {example}"))?;
+        }
+        writeln!(
+            out,
+            "\nran:       {controllers} controllers, {streams} streams, {ticks} ticks or more, seed {seed}"
+        )?;
+        let SetCounts { accepted, refused, unconfirmed } = sets;
+        writeln!(
+            out,
+            "sets:      {accepted} accepted, {refused} refused, {unconfirmed} unconfirmed"
+        )?;
+        writeln!(
+            out,
+            "reads:     {statuses} statuses (slowest {slowest_status_ms} ms), {exports} exports, {unanswered} unanswered"
+        )?;
+        figures.outage.iter().try_for_each(|outage| outage.fmt(out))?;
+        let Figures { calm_hz, calm_gap_ms, .. } = figures;
+        let share = 100.0 * calm_hz / bound_hz;
+        writeln!(
+            out,
+            "left alone: {calm_hz:.1} Hz on the slowest stream ({share:.0}% of the bound), longest gap {calm_gap_ms} ms"
+        )?;
+        figures.reaction.iter().try_for_each(|Reaction { count, p50_ms, p99_ms, max_ms }| {
+            writeln!(out, "reaction:  p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms, worst {max_ms:.1} ms, of {count} sets")
+        })
+    }
+}
+
+impl FaultFigures {
+    fn gaps(&self, fault: Fault) -> String {
+        let mut gaps = self.gaps_ms.clone();
+        gaps.sort_unstable();
+        let Some(&worst) = gaps.last() else { return String::new() };
+        let target = fault.target_ms().map(|target| {
+            format!("; target {target} ms {}", if worst <= target { "met" } else { "MISSED" })
+        });
+        let (median, count) = (gaps[(gaps.len() - 1) / 2], gaps.len());
+        format!("  median {median} ms, worst {worst} ms of {count}{}", target.unwrap_or_default())
+    }
+}
+
+impl Display for OutageFigures {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        let Self { downstream, linked, separate, least_lead, separate_hz, memory_bytes } = self;
+        write!(out, "outage:    {downstream} streams downstream")?;
+        least_lead
+            .iter()
+            .try_for_each(|lead| write!(out, "; {linked} linked, {lead} ticks further or more"))?;
+        separate_hz
+            .iter()
+            .try_for_each(|rate| write!(out, "; {separate} separate, at {rate:.1} Hz or more"))?;
+        let [midway, end] = memory_bytes.map(|bytes| bytes >> 20);
+        writeln!(
+            out,
+            "\nmemory:    {midway} MiB in all nodes midway through the outage, {end} MiB at its end"
+        )
+    }
+}

@@ -1,0 +1,140 @@
+//! One recording from start to end: the clients run while something happens to the cluster.
+
+use crate::clients::Clients;
+use crate::faults::{Campaign, Injector};
+use crate::program::Program;
+use crate::record::{self, About, Event, Record};
+use crate::shape::Shape;
+use crate::subject::Subject;
+use crate::{Error, PATIENCE, Result};
+use deploy::{Cluster, Role};
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// After the last fault, every stream must save what its bound allows in this time.
+const LAST_STRETCH: Duration = Duration::from_secs(2);
+/// Lets every recorder of a live cluster hear of what one of them has shown.
+const SPREAD: Duration = Duration::from_secs(1);
+
+pub struct Options {
+    /// The `lockstep` binary.
+    pub binary: PathBuf,
+    /// Gets `record`, and the run's own directory.
+    pub out: PathBuf,
+    pub seed: u64,
+    /// How long to record with no injected fault.
+    pub calm: Duration,
+    /// How many clients send `set`s, each one after another.
+    pub setters: u32,
+    /// As the run was planned.
+    pub bank: u32,
+    pub ride: u32,
+}
+
+/// A run to start.
+pub struct Launch {
+    /// Of `lockstep run`, without `--dir`.
+    pub arguments: Vec<OsString>,
+    pub graph: flatten::Graph,
+    /// The controller of each block.
+    pub placement: Vec<u32>,
+}
+
+impl Options {
+    pub fn record_dir(&self) -> PathBuf {
+        self.out.join("record")
+    }
+
+    /// Makes `out`, which must hold nothing.
+    pub fn claim(&self) -> Result<()> {
+        std::fs::create_dir_all(&self.out)?;
+        self.out.read_dir()?.next().map_or(Ok(()), |_| Err(Error::Occupied(self.out.clone())))
+    }
+
+    fn about(&self, cluster: &Cluster, placement: Option<Vec<u32>>) -> Result<About> {
+        let Cluster { manifest, settings, .. } = cluster;
+        Ok(About {
+            format: record::FORMAT,
+            seed: self.seed,
+            model: cluster.model()?,
+            inputs: settings.inputs,
+            controllers: manifest.nodes.iter().filter(|it| it.role == Role::Controller).count(),
+            bound_hz: manifest.bound_hz,
+            drift_ppm: settings.drift_ppm,
+            jitter_ms: settings.jitter_ms,
+            bank: self.bank,
+            ride: self.ride,
+            placement,
+        })
+    }
+}
+
+/// Starts a run, records it through a campaign of faults, and stops it.
+pub fn torment(options: &Options, launch: &Launch, campaign: &Campaign) -> Result<()> {
+    let program = Program { binary: options.binary.clone(), dir: options.out.join("run") };
+    let record = Arc::new(Record::create(options.record_dir())?);
+    let subject = Subject::start(&program, &launch.arguments, &record)?;
+    record.describe(&options.about(&subject.cluster, Some(launch.placement.clone()))?)?;
+    let clients = Clients::new(&program, &record, subject.cluster.clone(), 0);
+    clients.during(options, || {
+        let shape = Shape { graph: &launch.graph, placement: &launch.placement };
+        let mut injector = Injector::new(subject, &clients, &launch.arguments, &shape, options);
+        if clients.calm(options.calm)? && injector.conduct(campaign)? {
+            clients.recover(LAST_STRETCH)?;
+        }
+        clients.wind_down();
+        program.text("stop", &[])?;
+        injector.subject.finish()?;
+        clients.await_watch()
+    })?;
+    conclude(&program, &record, Duration::ZERO)
+}
+
+/// Records a cluster that others run, and may break. It is left running.
+pub fn observe(options: &Options, dir: &Path) -> Result<()> {
+    let program = Program { binary: options.binary.clone(), dir: dir.into() };
+    let cluster = Arc::new(Cluster::open(dir)?);
+    let record = Arc::new(Record::create(options.record_dir())?);
+    record.describe(&options.about(&cluster, None)?)?;
+    let from = await_some("the recorders vouch for every stream", || {
+        Ok(program.status()?.saved().into_iter().min().unwrap_or(Some(0)))
+    })?;
+    let clients = Clients::new(&program, &record, cluster, from);
+    clients.during(options, || {
+        if clients.calm(options.calm)? {
+            clients.recover(LAST_STRETCH)?;
+        }
+        clients.wind_down();
+        thread::sleep(SPREAD);
+        Ok(())
+    })?;
+    conclude(&program, &record, SPREAD)
+}
+
+/// Takes the last exports. Inputs come last, so that they cover every output.
+fn conclude(program: &Program, record: &Record, pause: Duration) -> Result<()> {
+    eprintln!("exporting");
+    for (file, arguments) in [(record::OUTPUTS, &[][..]), (record::INPUTS, &["--inputs"])] {
+        thread::sleep(pause);
+        let mut out = record.compressed(file)?;
+        program.call("export", arguments, &mut out)?;
+        out.finish()?;
+    }
+    let verdict = program.text("verify", &[]);
+    let passed = verdict.is_ok();
+    record.note(&Event::Verify { passed, message: verdict.unwrap_or_else(|it| it.to_string()) })
+}
+
+pub fn await_some<T>(what: &str, mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+    let began = Instant::now();
+    while began.elapsed() < PATIENCE {
+        if let Some(outcome) = attempt()? {
+            return Ok(outcome);
+        }
+        thread::sleep(Duration::from_millis(10));
+    }
+    Err(Error::Impatient(what.into()))
+}

@@ -1,0 +1,120 @@
+//! The `run` process under test, and orders to its supervisor.
+
+use crate::program::Program;
+use crate::record::{Event, Record};
+use crate::session::await_some;
+use crate::{Error, Result};
+use deploy::Cluster;
+use deploy::api::{self, Action, HostStatus, NodeStatus, Order};
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+/// All that `run` and its nodes said, with times.
+pub const LOG: &str = "run.log";
+/// A write past a limit on file size must fail as on a full disk, not raise a signal.
+const WRAPPER: &str = r#"trap '' XFSZ; exec "$0" "$@""#;
+/// How a write fails under that limit.
+const DISK_FULL: &str = "File too large";
+
+/// One start of the run. Dropping it kills the run.
+pub struct Subject {
+    pub cluster: Arc<Cluster>,
+    process: Process,
+    client: net::Client,
+    runtime: tokio::runtime::Runtime,
+}
+
+struct Process {
+    child: Child,
+    scribe: Option<JoinHandle<Result<()>>>,
+}
+
+impl Subject {
+    /// Starts or resumes the run, and returns once its supervisor answers.
+    pub fn start(program: &Program, arguments: &[OsString], record: &Arc<Record>) -> Result<Self> {
+        let mut command = Command::new("sh");
+        command.args(["-c", WRAPPER]).arg(&program.binary).arg("run").args(arguments);
+        command.arg("--dir").arg(&program.dir).arg(format!("--parent={}", std::process::id()));
+        let mut child =
+            command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
+        let (said, log) = (child.stderr.take().expect("it is piped"), record.clone());
+        let scribe = Some(thread::spawn(move || transcribe(BufReader::new(said), &log)));
+        let (mut process, runtime) = (Process { child, scribe }, net::runtime()?);
+        let (cluster, client) = await_some("the run answers", || {
+            if let Some(status) = process.child.try_wait()? {
+                let message = format!("{status}; see {}", record.dir.join(LOG).display());
+                return Err(Error::Command { command: "run".into(), message });
+            }
+            let Ok(cluster) = Cluster::open(&program.dir) else { return Ok(None) };
+            let client = cluster.client()?;
+            let answers = !cluster.is_stopped()
+                && runtime.block_on(host(&client)).is_ok_and(|it| it.pid == process.child.id());
+            Ok(answers.then_some((Arc::new(cluster), client)))
+        })?;
+        Ok(Self { cluster, process, client, runtime })
+    }
+
+    pub fn order(&self, action: Action, nodes: &[String]) -> Result<Vec<NodeStatus>> {
+        let order = Order { action, nodes: nodes.into() };
+        let limit = crate::PATIENCE;
+        Ok(self.runtime.block_on(self.client.post_json(
+            api::supervisor(0),
+            api::ORDER,
+            &order,
+            limit,
+        ))?)
+    }
+
+    pub fn pid_of(&self, node: &str) -> Result<Option<u32>> {
+        let nodes = self.runtime.block_on(host(&self.client))?.nodes;
+        Ok(nodes.into_iter().find(|it| it.name == node).and_then(|it| it.pid))
+    }
+
+    /// SIGKILL, which takes every node with it.
+    pub fn kill(&mut self) -> Result<()> {
+        self.process.child.kill()?;
+        self.process.child.wait()?;
+        Ok(())
+    }
+
+    /// Waits for the end of a run that has been told to stop.
+    pub fn finish(mut self) -> Result<()> {
+        self.process.child.wait()?;
+        self.process.scribe.take().map_or(Ok(()), |it| it.join().expect("it does not panic"))
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+async fn host(client: &net::Client) -> Result<HostStatus, net::Error> {
+    client.get_json(api::supervisor(0), api::NODES, api::ORDER_LIMIT).await
+}
+
+/// Copies the run's messages to the log, and notes each error that no fault explains.
+fn transcribe(said: impl BufRead, record: &Record) -> Result<()> {
+    let mut log = File::options().create(true).append(true).open(record.dir.join(LOG))?;
+    for line in said.lines() {
+        let (at, message) = (record.now(), line?);
+        log.write_all(format!("{:9.3} {message}\n", at as f64 / 1e6).as_bytes())?;
+        let is_provoked = [DISK_FULL, "the supervisor has ended", "streams stopped early"]
+            .iter()
+            .any(|cause| message.contains(cause));
+        let is_signalled = message.contains("ended by signal") && !message.contains("signal 9");
+        if is_signalled
+            || message.contains("panicked")
+            || message.starts_with("error") && !is_provoked
+        {
+            record.note(&Event::Crash { at, message })?;
+        }
+    }
+    Ok(())
+}

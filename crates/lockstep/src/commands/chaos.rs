@@ -1,0 +1,162 @@
+//! `lockstep chaos`: the arguments, and the way from them to a run.
+
+use crate::arguments::{ModelArgs, PlacementArgs, within};
+use crate::commands::plan;
+use crate::exit::{BadInput, refuse};
+use anyhow::{Result, ensure};
+use chaos::{Campaign, Fault, Launch, Options};
+use clap::{Parser, ValueEnum};
+use railway::{Kind, Railway};
+use std::ffi::OsString;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// Break a real cluster under load, record what its clients see, and check every promise.
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("subject").required(true), after_help = "Examples:
+  lockstep chaos --kind junctions --controllers 640 --faults 2000 --out trial
+  lockstep chaos --model model.lus --placement placement.csv --out trial -- --random-inputs
+  lockstep chaos --kind junctions --controllers 640 --no-faults --seconds 30 --out trial
+  lockstep chaos --dir bundles/client --no-faults --seconds 300 --out trial
+  lockstep chaos --check trial")]
+pub struct Args {
+    /// Run a generated railway.
+    #[arg(long, group = "subject", requires = "controllers")]
+    kind: Option<Kind>,
+    /// Run this model.
+    #[arg(long, group = "subject", requires = "place", value_name = "MODEL")]
+    model: Option<PathBuf>,
+    /// Use a cluster that is running, and sets its inputs: never one in service.
+    #[arg(long, group = "subject", requires = "no_faults", value_name = "DIR")]
+    dir: Option<PathBuf>,
+    /// Only check the record that an earlier --out holds.
+    #[arg(long, group = "subject", value_name = "DIR")]
+    check: Option<PathBuf>,
+    /// As for `run`.
+    #[arg(long, group = "place", conflicts_with_all = ["kind", "dir", "check"], value_name = "CSV")]
+    placement: Option<PathBuf>,
+    /// As for `generate` or `run`.
+    #[arg(long, group = "place", conflicts_with_all = ["dir", "check"], value_name = "N")]
+    controllers: Option<u32>,
+    /// An empty or new directory, for the run and the record.
+    #[arg(long, required_unless_present = "check", value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// Fixes the railway, the clocks and the faults [default: a random one].
+    #[arg(long, value_name = "S")]
+    seed: Option<u64>,
+    /// How long to record before the first fault.
+    #[arg(long, default_value_t = 5.0, value_parser = within(0.1, 86_400.0))]
+    seconds: f64,
+    /// Inject nothing: only send `set`s, record for --seconds, and check.
+    #[arg(long, conflicts_with_all = ["rounds", "outage", "faults", "only"])]
+    no_faults: bool,
+    /// How often each kind of fault is timed alone.
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    rounds: u32,
+    /// How long one controller is then held down.
+    #[arg(long, value_name = "SECONDS", default_value_t = 6.0, value_parser = within(0.0, 86_400.0))]
+    outage: f64,
+    /// How many faults then come in storms, overlapping.
+    #[arg(long, value_name = "N", default_value_t = 300)]
+    faults: u32,
+    /// Only these kinds of fault.
+    #[arg(long, value_name = "FAULT", value_delimiter = ',')]
+    only: Vec<Fault>,
+    /// How many clients send `set`s at once.
+    #[arg(long, value_name = "N", default_value_t = 16, value_parser = clap::value_parser!(u32).range(..=256))]
+    setters: u32,
+    /// Print the report as JSON.
+    #[arg(long)]
+    json: bool,
+    /// Options of `run`, such as --no-shadows, --random-inputs or --main.
+    #[arg(last = true, value_name = "RUN OPTIONS")]
+    run: Vec<OsString>,
+}
+
+/// What may follow `--`. A run under test has no limit and restarts its nodes.
+#[derive(Parser)]
+#[command(name = "lockstep chaos --", no_binary_name = true)]
+struct RunOptions {
+    /// The main node.
+    #[arg(long, value_name = "NAME")]
+    main: Option<String>,
+    /// Sensors that change by themselves, instead of `set`s.
+    #[arg(long)]
+    random_inputs: bool,
+    #[command(flatten)]
+    timing: crate::arguments::TimingArgs,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let run = RunOptions::parse_from(&args.run);
+    let planned = plan::options(&run.timing);
+    let options = Options {
+        binary: std::env::current_exe()?,
+        out: args.check.clone().or(args.out.clone()).expect("clap wants one of the two"),
+        seed: args.seed.unwrap_or_else(|| rand::random::<u32>().into()),
+        calm: Duration::from_secs_f64(args.seconds),
+        setters: args.setters,
+        bank: planned.bank,
+        ride: planned.ride,
+    };
+    if args.check.is_none() {
+        options.claim().bad_input()?;
+        eprintln!("recording in {}, with seed {}", options.out.display(), options.seed);
+        match &args.dir {
+            Some(dir) => {
+                deploy::Cluster::open(dir)?;
+                chaos::observe(&options, dir)?
+            }
+            None => chaos::torment(&options, &args.launch(&options, run.main)?, &args.campaign())?,
+        }
+        eprintln!("checking");
+    }
+    let report = match chaos::check(&options.record_dir()) {
+        Err(error @ chaos::Error::Unreadable { .. }) if args.check.is_some() => refuse!("{error}"),
+        checked => checked?,
+    };
+    let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
+    let printed = io::stdout().write_all(text.as_bytes());
+    let broken: Vec<_> = report.broken().map(|verdict| verdict.claim).collect();
+    ensure!(broken.is_empty(), "these promises were broken: {}", broken.join("; "));
+    Ok(printed?)
+}
+
+impl Args {
+    fn campaign(&self) -> Campaign {
+        let kinds = if self.only.is_empty() { Fault::value_variants() } else { &self.only }.into();
+        match self.no_faults {
+            true => Campaign { kinds, rounds: 0, outage: Duration::ZERO, faults: 0 },
+            false => {
+                let outage = Duration::from_secs_f64(self.outage);
+                Campaign { kinds, rounds: self.rounds, outage, faults: self.faults }
+            }
+        }
+    }
+
+    fn launch(&self, options: &Options, main: Option<String>) -> Result<Launch> {
+        let (model, placement) = self.files(&options.out, options.seed)?;
+        let mut arguments = vec![model.clone().into(), format!("--seed={}", options.seed).into()];
+        arguments
+            .extend(placement.placement.iter().flat_map(|it| ["--placement".into(), it.into()]));
+        arguments
+            .extend(placement.controllers.map(|count| format!("--controllers={count}").into()));
+        arguments.extend(self.run.iter().cloned());
+        let graph = flatten::flatten(&ModelArgs { model, main }.load()?).bad_input()?;
+        let placement = plan::place(&graph, &placement).bad_input()?.of_block;
+        Ok(Launch { arguments, graph, placement })
+    }
+
+    /// The user's model, or a railway that is written into `out`.
+    fn files(&self, out: &Path, seed: u64) -> Result<(PathBuf, PlacementArgs)> {
+        let (Some(kind), Some(count)) = (self.kind, self.controllers) else {
+            let (placement, controllers) = (self.placement.clone(), self.controllers);
+            let model = self.model.clone().expect("clap wants a subject");
+            return Ok((model, PlacementArgs { placement, controllers }));
+        };
+        let files =
+            Railway::new(kind, count as usize, seed).bad_input()?.write(&out.join("railway"), 0)?;
+        Ok((files.model, PlacementArgs { placement: Some(files.placement), controllers: None }))
+    }
+}
