@@ -3,7 +3,6 @@
 use clap::Parser;
 use planner::{Conditions, Options, Placement, Recipe, predict};
 use railway::{Kind, Railway};
-use std::collections::BTreeSet;
 use std::error::Error;
 
 #[derive(Parser)]
@@ -52,13 +51,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         let work =
             |ids: std::ops::Range<u32>| ids.map(|it| stages.body(it).nodes.len()).sum::<usize>();
         let times = work(stages.ids()) as f64 / work(0..stages.bodies.len() as u32) as f64;
-        let ends =
-            stages.pairs().map(|pair| [pair.0, pair.1].map(|it| stages.stage(it).controller));
-        let links: BTreeSet<_> =
-            ends.filter(|[a, b]| a != b).map(|[a, b]| (a.min(b), a.max(b))).collect();
         println!(
             "{name:>10}: {hertz:5.1} Hz, {times:.1} times the work, {} links, planned in {seconds:.1} s",
-            links.len()
+            stages.links()
         );
     }
     Ok(())

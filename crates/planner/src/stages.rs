@@ -134,6 +134,13 @@ impl StageGraph {
         self.channels().map(|(channel, to)| (channel.from, to))
     }
 
+    /// How many pairs of controllers exchange cells.
+    pub fn links(&self) -> usize {
+        let ends = self.pairs().map(|(from, to)| [from, to].map(|it| self.stage(it).controller));
+        let links = ends.filter(|[a, b]| a != b).map(|[a, b]| (a.min(b), a.max(b)));
+        links.collect::<rustc_hash::FxHashSet<_>>().len()
+    }
+
     /// The data channels, each costing its hops.
     pub fn hop_arcs(&self) -> Vec<TimedArc> {
         let data = self.channels().filter(|(channel, _)| channel.role == Role::Data);

@@ -22,6 +22,9 @@ use serde::{Deserialize, Serialize};
 const ENOUGH_HZ: f64 = 49.3;
 /// A dearer recipe must be faster by this factor, since copies cost CPU and a prediction can err.
 const WORTHWHILE: f64 = 1.02;
+/// What each link of the mean controller adds to a hop, in controllers and media together. It keeps
+/// a recipe from winning by traffic that would cost more time than it saves.
+const MS_PER_LINK: f64 = 0.04;
 const STEPS_PER_TRIAL: usize = 8_000_000;
 
 /// Shares of a controller's budget, in percent.
@@ -95,5 +98,8 @@ fn trials(
 /// Shadows join their homes' regions, so the regions keep their numbers.
 fn predicted(mut stages: StageGraph, options: &Options) -> Vec<f64> {
     windows::size(&mut stages, options);
-    predict::rates(&stages, options, STEPS_PER_TRIAL).regions
+    let mut loaded = *options;
+    loaded.conditions.network_ms +=
+        MS_PER_LINK * stages.links() as f64 / f64::from(stages.controllers);
+    predict::rates(&stages, &loaded, STEPS_PER_TRIAL).regions
 }
