@@ -53,12 +53,12 @@ fn damage(programs: &mut [Program], rng: &mut StdRng) -> Option<()> {
 #[test]
 fn no_damage_that_changes_a_stream_gets_through() {
     let mut refused = 0;
-    for seed in 0..1_500 {
+    for seed in 0..500 {
         let (graph, placement) = tangle(seed);
         let sound = plan(&graph, &placement, &Options::default()).unwrap().programs;
         let expected = run_graph(&graph, TICKS);
         let mut rng = StdRng::seed_from_u64(seed);
-        for _ in 0..20 {
+        for _ in 0..60 {
             let mut programs = sound.clone();
             damage(&mut programs, &mut rng);
             match check(&graph, &placement, &programs) {

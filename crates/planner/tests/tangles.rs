@@ -17,7 +17,9 @@ const TICKS: usize = 24;
 fn programs_compute_what_the_graph_does() {
     for seed in 0..SEEDS {
         let (graph, placement) = tangle(seed);
-        for options in [Options::textbook(), Options::tuned()] {
+        // Choosing shadows takes simulations, so fewer plans have them.
+        let tuned = Options { shadows: seed % 5 == 0, ..Options::tuned() };
+        for options in [Options::textbook(), tuned] {
             let plan = plan(&graph, &placement, &options).unwrap_or_else(|e| panic!("{seed}: {e}"));
             assert_eq!(
                 run_programs(&plan.programs, TICKS, None),
@@ -113,7 +115,7 @@ fn automatic_placement_uses_every_controller_that_it_can() {
         let placement = Placement::automatic(&graph, count as u32).unwrap();
         let used: HashSet<u32> = placement.of_block.iter().copied().collect();
         assert_eq!(used.len(), count.min(graph.blocks.len()), "{seed}");
-        plan(&graph, &placement, &Options::default()).unwrap();
+        plan(&graph, &placement, &Options::textbook()).unwrap();
     }
 }
 

@@ -1,0 +1,90 @@
+# Predicting the rate by simulating firing times
+
+## Problem
+
+`plan` should predict the rate within 5%. The critical cycle with a mean hop time is right for a long
+ring, but says 50 Hz for every model whose ratio is 1. Those run at anything from 40 to 50 Hz, since
+each tick waits for the unluckiest of many hops.
+
+## Choice
+
+Simulate the marked graph, by tick instead of by time: a stage's tick fires at its controller's first
+trigger after its rows, its acknowledgements and its pace. That needs no event queue, and a 5 Hz ring
+costs no more than a 50 Hz line. The full simulator runs the real protocol and is too slow for a
+report. Only `plan`, and the choice of shadows, pay for a prediction.
+
+The predictor's constants (0.15 ms to handle a cell, 2 to 10 ms at a recorder) were set before any
+comparison and not tuned afterwards.
+
+## Against the full simulator
+
+Both columns are **simulated**: no shadows, 640 controllers, 20 s after 20 s to settle. Reaction is
+from a track circuit to its section's aspect: the prediction for the slowest stream, and the 99th
+percentile over all.
+
+| Model | Predicted Hz | Simulator Hz | Predicted ms | Simulator ms |
+|---|---|---|---|---|
+| line | 49.96 | 49.95 | 86 | 64 |
+| line, windows of delay + 1, bank 1 | 26.53 | 26.65 | 101 | 103 |
+| junctions | 45.71 | 46.14 | 93 | 90 |
+| junctions, jitter 5 ms | 41.97 | 42.38 | 104 | 95 |
+| junctions, medium 10 ms | 35.70 | 35.88 | 149 | 155 |
+| mesh | 45.64 | 46.18 | 90 | 87 |
+| clique of 200 | 40.07 | 40.73 | 94 | 87 |
+| pairs | 30.63 | 31.58 | 122 | 143 |
+| routes | 16.95 | 17.25 | 142 | 161 |
+| routes, two triggers a tick | 33.06 | 34.55 | 111 | 115 |
+| ring | 5.39 | 5.41 | 519 | 718 |
+| bunched-ring | 5.38 | 4.62 | 650 | 3,359 |
+
+The bunched ring saves its ticks in bursts, and a lap takes 7 s, so the slowest stream over 20 s is
+a noisy figure: a 15 s run gave 5.26 Hz. Its reaction time is a real miss. The predictor measures
+after the bursts have spread out.
+
+## Against real processes
+
+One run each, without shadows, on a loaded machine (load 30 to 110 on 32 cores).
+
+| Model | Controllers | Predicted Hz | Measured Hz |
+|---|---|---|---|
+| mesh | 96 | 46.53 | 46.79 |
+| clique | 96 | 41.20 | 41.14 |
+| pairs | 96 | 31.73 | 31.80 |
+| routes | 96 | 17.62 | 17.59 |
+| ring | 96 | 5.37 | 5.44 |
+| reconvergent | 96 | 49.96 | 49.73 |
+| search seed 427 | 100 | 45.94 | 46.06 |
+| search seed 1535 | 100 | 45.21 | 45.15 |
+| search seed 464 | 640 | 49.96 | 44.73 |
+| search seed 3426 | 640 | 44.05 | 21.49 |
+
+Seed 464 is a deep path, run for 1,000 ticks; see below. Seed 3426 has some 30,000 reads between
+controllers, and the machine had more to run than it had cores. We take missed triggers to be the
+cause, but did not confirm that on an idle machine.
+
+## What went wrong
+
+**Deep paths looked slow.** A chain of 10,000 hops was predicted at 30.8 Hz. Its first tick meets
+average luck at each hop, but later ticks queue behind the worst luck so far, so the latency grows
+for thousands of ticks and the far end is slow meanwhile. The predictor now starts each stage one
+trigger late for each hop, and gives the sustained rate, 49.8 Hz. The slow start is real, and no
+window removes it: a short run of such a model measures less than `plan` says.
+
+**The longest reaction was four times too long** on `reconvergent` (64 s for 16 s), because we added
+up the windows of the longest path. A bypass bounds the lead of the path beside it, so the path with
+the least room is the one that counts.
+
+## The search for slow graphs
+
+`examples/search.rs` predicts random graphs of 2 to 640 controllers, with hubs, scattered placements
+and delays of up to 4. **Simulated**, 4,000 graphs, no shadows:
+
+| Jitter | Under 80% of the bound | Under 90% | Worst |
+|---|---|---|---|
+| 3 ms | 0 | 2 | 87.7%, seed 3426 |
+| 5 ms | 0 | 37 | 80.9%, seed 3426 |
+
+The worst are dense, with one delay on every hop, and are as slow with windows of 200 rows: the limit
+is the model's own. Before the predictor skipped the slow start, one graph was under 80% at 3 ms
+(seed 464, 76% over its first 300 ticks) and three at 5 ms. The generated clique is worse than any
+that the search found: 80% at 3 ms and 72% at 5 ms.
