@@ -9,7 +9,7 @@ two re-imaged hosts counted as whole, they would outvote the third and save othe
 
 ## Options
 
-Weighed by argument; only the last was built.
+Weighed by argument. The last was built first, and the one-time step was added later.
 
 | Option | Why not |
 |---|---|
@@ -17,7 +17,7 @@ Weighed by argument; only the last was built.
 | `host --init`, once | It ends up in the service unit or the provisioning script, and is then a wrong default. |
 | A one-time `start` from a client | An extra step. To survive a crash halfway it needs disk numbers and a stored roll anyway, and a rerun after a total wipe begins at tick 0 just the same. |
 | Begin when all three recorders are blank | Three wiped recorder hosts would begin again under controllers that are still running elsewhere. |
-| Neighbours as witnesses | Chosen. |
+| Neighbours as witnesses | Chosen, but not enough. |
 
 ## Choice
 
@@ -31,9 +31,20 @@ number, any one of them with its data is a witness. A replacement has a generati
 asks. The greeting that carries the number also carries a replacement's address, and its refusal fences
 the old host, so there is one message between supervisors.
 
-The price is that a first start waits for all neighbours. What is left: if a host and all its neighbours
-are wiped together and get fresh copies of their bundles, nothing anywhere remembers the run. A mark in
-the bundle covers the case where only the data directories are wiped.
+The price is that a first start waits for all neighbours.
+
+## Witnesses were not enough
+
+If a host and all its neighbours were wiped together and got fresh copies of their bundles, nothing
+remembered the run, and their zone began at tick 0 with new inputs. With three hosts that is one
+provisioning script run twice. It was documented as a limit, but it re-emits saved ticks with other
+values, by default and in silence.
+
+No scheme among the hosts can close it: their state is then bit for bit that of the first day. So the
+memory has to be elsewhere, and `begin` keeps it beside the bundles. The objection in the table, that a
+rerun begins again, was wrong: the stored roll names the first disks, so a rerun invites no new one,
+and a finished roll invites none. `begin` may therefore sit in a provisioning script. The witnesses
+stay, because they are what lets a wiped host rejoin with no command.
 
 ## Seen
 

@@ -1,6 +1,6 @@
 //! What a host's supervisor answers. Bodies are JSON.
 
-use crate::{Node, Role};
+use crate::{Node, Role, Standing};
 use net::Endpoint;
 use protocol::health::Health;
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,8 @@ pub const ENDING: &str = "/v1/ending";
 
 /// `GET`: the [`Moves`] that the host knows of.
 pub const MOVES: &str = "/v1/moves";
+/// `POST` an [`Invitation`] to a deployment's host: answers with a [`DiskStatus`].
+pub const BEGIN: &str = "/v1/begin";
 /// `POST` a [`Hello`], between neighbouring hosts: answers with a [`Welcome`].
 pub const HELLO: &str = "/peer/hello";
 
@@ -130,8 +132,23 @@ pub struct Hello {
     pub disk: u64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Welcome {
+    /// All that the receiver knows of.
+    pub moves: Moves,
     /// Whether the receiver has never known the sender by another disk.
     pub first_disk: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Invitation {
+    /// The disk that may begin at tick 0, if any.
+    pub disk: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DiskStatus {
+    pub host: u32,
+    pub disk: u64,
+    pub standing: Standing,
 }

@@ -44,6 +44,17 @@ pub fn client_dir(out: &Path) -> PathBuf {
     out.join(CLIENT)
 }
 
+/// The deployment that was written into `out`.
+pub(crate) fn cluster(out: &Path) -> Result<Cluster, Error> {
+    if !out.join(HOSTS).is_dir() {
+        return Err(Error::Refused(format!(
+            "{} is not a directory that `lockstep bundle` wrote",
+            out.display()
+        )));
+    }
+    Cluster::open(&client_dir(out))
+}
+
 fn host_dir(out: &Path, Host { name, generation, .. }: &Host) -> PathBuf {
     out.join(HOSTS).join(if *generation == 0 {
         name.clone()
@@ -96,14 +107,8 @@ pub fn replace(
     address: Option<String>,
     base_port: Option<u16>,
 ) -> Result<Written, Error> {
-    if !out.join(HOSTS).is_dir() {
-        return Err(Error::Refused(format!(
-            "{} is not a directory that `lockstep bundle` wrote",
-            out.display()
-        )));
-    }
     // Opening it asks the running hosts, who may know of a generation made from another copy.
-    let cluster = Cluster::open(&client_dir(out))?;
+    let cluster = cluster(out)?;
     let mut hosts = cluster.network.directory.all();
     let Some((&number, old)) = hosts.iter().find(|(_, host)| host.name == name) else {
         let hint = trace::Hint::new(name, hosts.values().map(|host| host.name.as_str()));

@@ -1,9 +1,10 @@
 //! Telling a host's first start from a start on a wiped disk, which look the same from inside.
 //!
 //! An empty data directory gets a random number. Every host keeps, durably, the first number that
-//! it hears from each neighbour. A host marks its recorders' disks whole only once *all* its
-//! neighbours have kept its present number. After a wipe its number is new, so any one neighbour
-//! with its memory intact denies it, and the recorders start empty and catch up from their peers.
+//! it hears from each neighbour. A host marks its recorders' disks whole only once `begin` has
+//! invited its present number, and *all* its neighbours have kept that. After a wipe its number is
+//! new, so nobody invites it. Any one neighbour with its memory intact denies it, and then the
+//! recorders start empty and catch up from their peers.
 
 use crate::error::{At, Error};
 use crate::{DirLock, HostBundle, names, stored};
@@ -15,7 +16,7 @@ use std::path::PathBuf;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Standing {
-    /// The neighbours have yet to say, and the recorders must not start.
+    /// `begin` or the neighbours have yet to say, and the recorders must not start.
     Unknown,
     /// The host's first disk.
     First,
@@ -39,6 +40,7 @@ struct Record {
 pub struct Disk {
     path: PathBuf,
     record: Record,
+    invited: bool,
     _lock: DirLock,
 }
 
@@ -81,7 +83,7 @@ impl Disk {
             return Err(replaced(bundle));
         }
         stored::write_json(&path, &record)?;
-        Ok(Self { path, record, _lock: lock })
+        Ok(Self { path, record, invited: false, _lock: lock })
     }
 
     pub fn number(&self) -> u64 {
@@ -90,6 +92,15 @@ impl Disk {
 
     pub fn standing(&self) -> Standing {
         self.record.standing
+    }
+
+    /// Takes in `begin`'s leave for one disk, which holds until this process ends.
+    pub fn invite(&mut self, number: Option<u64>) {
+        self.invited |= number == Some(self.number());
+    }
+
+    pub fn is_invited(&self) -> bool {
+        self.invited
     }
 
     /// Whether `number` is the first disk that we know of a neighbour. A yes is durable.
@@ -108,7 +119,7 @@ impl Disk {
         self.update(|record| {
             record.standing = if first { Standing::First } else { Standing::Later }
         })?;
-        // One more witness, for the day when every host's data is wiped at once.
+        // One more witness, against a `begin` from an old copy of the bundles.
         let mark = bundle.dir.join(names::STARTED);
         match net::files::write_private(&mark, b"") {
             Err(cause) if matches!(cause.kind(), PermissionDenied | ReadOnlyFilesystem) => Ok(()),

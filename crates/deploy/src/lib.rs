@@ -10,6 +10,7 @@
 
 pub mod api;
 pub mod atlas;
+mod begin;
 mod blueprint;
 pub mod bundles;
 mod cluster;
@@ -29,6 +30,7 @@ mod stored;
 mod topology;
 
 pub use atlas::Atlas;
+pub use begin::begin;
 pub use blueprint::Planned;
 pub use cluster::Cluster;
 pub use deployment::Deployment;

@@ -26,3 +26,5 @@ pub const CREATING: &str = "creating";
 pub const DISK: &str = "disk.json";
 /// In a host bundle that has had its first start.
 pub const STARTED: &str = "started";
+/// Beside the bundles: how far `begin` has come.
+pub const ROLL: &str = "roll.json";

@@ -53,6 +53,11 @@ impl Directory {
         self.hosts.keys().filter_map(|&host| Some((host, self.latest(host, &moved)?))).collect()
     }
 
+    /// The hosts that are known to be replacements.
+    pub fn replacements(&self) -> BTreeMap<u32, Host> {
+        self.all().into_iter().filter(|(_, host)| host.generation > 0).collect()
+    }
+
     /// Durably records a replacement, and says whether it was news.
     pub fn learn(&self, number: u32, host: &Host) -> io::Result<bool> {
         let mut moved = self.moved();

@@ -42,6 +42,7 @@ mod verify;
 mod watch;
 
 // Several hosts.
+mod begin;
 mod bundle;
 mod host;
 mod replace;
@@ -73,5 +74,6 @@ commands! {
     // Several hosts.
     Bundle => bundle,
     Host => host,
+    Begin => begin,
     Replace => replace,
 }

@@ -2,17 +2,18 @@
 //!
 //! Each host greets each of its neighbours, again and again. A greeting makes a replacement's
 //! address known, and its answer says whether this is the sender's first disk, or that the sender
-//! has itself been replaced. No host talks to all others.
+//! has itself been replaced. It also passes on the replacements that are known. No host talks to all others.
 
 use super::Host;
 use crate::notice;
 use axum::{Json, Router, http::StatusCode, routing::post};
-use deploy::api::{self, Hello, Welcome};
+use deploy::api::{self, DiskStatus, Hello, Invitation, Welcome};
 use deploy::{Disk, Role, Standing};
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
-use tokio::{sync::mpsc, task::JoinSet, time};
+use tokio::sync::{Notify, mpsc};
+use tokio::{task::JoinSet, time};
 
 const LIMIT: Duration = Duration::from_secs(2);
 const AFTER_SUCCESS: Duration = Duration::from_secs(2);
@@ -21,18 +22,28 @@ const AFTER_FAILURE: Duration = Duration::from_millis(200);
 const REMINDER: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
-pub struct Neighbours(Arc<Mutex<Disk>>);
+pub struct Neighbours {
+    disk: Arc<Mutex<Disk>>,
+    invitation: Arc<Notify>,
+}
 
 impl Neighbours {
     pub fn new(disk: Disk) -> Self {
-        Self(Arc::new(Mutex::new(disk)))
+        Self { disk: Arc::new(Mutex::new(disk)), invitation: Arc::default() }
     }
 
     fn disk(&self) -> MutexGuard<'_, Disk> {
-        self.0.lock().expect("a panic ends the process")
+        self.disk.lock().expect("a panic ends the process")
     }
 
     pub fn routes(&self, host: &Arc<Host>) -> Router {
+        let (neighbours, number) = (self.clone(), host.bundle.number());
+        let begin = async move |Json(invitation): Json<Invitation>| {
+            let mut disk = neighbours.disk();
+            disk.invite(invitation.disk);
+            neighbours.invitation.notify_one();
+            Json(DiskStatus { host: number, disk: disk.number(), standing: disk.standing() })
+        };
         let (neighbours, host) = (self.clone(), host.clone());
         let hello = async move |Json(hello): Json<Hello>| {
             let welcome = neighbours.welcome(&host, &hello);
@@ -40,17 +51,13 @@ impl Neighbours {
                 .map(Json)
                 .map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))
         };
-        Router::new().route(api::HELLO, post(hello))
+        Router::new().route(api::HELLO, post(hello)).route(api::BEGIN, post(begin))
     }
 
     fn welcome(&self, host: &Host, hello: &Hello) -> anyhow::Result<Welcome> {
-        if host.bundle.network.directory.learn(hello.number, &hello.host)? {
-            let net::Host { name, generation, address, .. } = &hello.host;
-            notice::post(format!(
-                "host {name} has been replaced by generation {generation}, at {address}"
-            ));
-        }
-        Ok(Welcome { first_disk: self.disk().witness(hello.number, hello.disk)? })
+        learn(host, hello.number, &hello.host)?;
+        let first_disk = self.disk().witness(hello.number, hello.disk)?;
+        Ok(Welcome { moves: host.bundle.network.directory.replacements(), first_disk })
     }
 
     /// Releases the host's nodes when they may start, and ends only with an error.
@@ -71,7 +78,8 @@ impl Neighbours {
         let mut reminders = time::interval_at(time::Instant::now() + REMINDER, REMINDER);
         let mut denied = false;
         loop {
-            if self.disk().standing() == Standing::Unknown && (denied || unheard.is_empty()) {
+            let first = unheard.is_empty() && self.disk().is_invited();
+            if self.disk().standing() == Standing::Unknown && (denied || first) {
                 self.disk().settle(bundle, !denied)?;
             }
             let waiting = self.disk().standing() == Standing::Unknown;
@@ -82,13 +90,18 @@ impl Neighbours {
             if !replaced {
                 tokio::select! {
                     Some((neighbour, answer)) = answers.recv() => match answer {
-                        Ok(Welcome { first_disk }) => {
+                        Ok(Welcome { moves, first_disk }) => {
+                            for (&number, news) in &moves {
+                                // The next greeting tries again, and a full disk must not end the host.
+                                let _ = learn(host, number, news);
+                            }
                             denied |= !first_disk;
                             unheard.remove(&neighbour);
                         }
                         Err(net::Error::Refused { status, .. }) => replaced = status == StatusCode::GONE,
                         Err(_) => {}
                     },
+                    () = self.invitation.notified() => {}
                     _ = reminders.tick(), if waiting => remind(host, &unheard),
                 }
             }
@@ -97,6 +110,16 @@ impl Neighbours {
             }
         }
     }
+}
+
+fn learn(host: &Host, number: u32, news: &net::Host) -> std::io::Result<()> {
+    if host.bundle.network.directory.learn(number, news)? {
+        let net::Host { name, generation, address, .. } = news;
+        notice::post(format!(
+            "host {name} has been replaced by generation {generation}, at {address}"
+        ));
+    }
+    Ok(())
 }
 
 async fn greet(
@@ -117,8 +140,8 @@ fn remind(host: &Host, unheard: &BTreeSet<u32>) {
     let hosts = unheard.iter().filter_map(|&number| host.bundle.network.directory.find(number));
     let names: Vec<_> =
         hosts.map(|host| format!("{} ({})", host.name, host.authority(0))).collect();
-    notice::post(format!(
-        "this disk is empty, so its recorders wait to hear from {}",
-        names.join(", ")
-    ));
+    notice::post(match names[..] {
+        [] => "this disk is empty and no neighbour knows of an earlier one, so its recorders wait for `lockstep begin`, which works only for a new deployment".into(),
+        _ => format!("this disk is empty, so its recorders wait to hear from {}", names.join(", ")),
+    });
 }

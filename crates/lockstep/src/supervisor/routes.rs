@@ -41,8 +41,7 @@ async fn nodes(host: Shared) -> Json<HostStatus> {
 }
 
 async fn moves(host: Shared) -> Json<Moves> {
-    let known = host.bundle.network.directory.all();
-    Json(known.into_iter().filter(|(_, host)| host.generation > 0).collect())
+    Json(host.bundle.network.directory.replacements())
 }
 
 /// The body keeps its receiver, and so the recorders, until the client closes the connection.

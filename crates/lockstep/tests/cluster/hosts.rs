@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 const HOSTS: [&str; 3] = ["east", "north", "west"];
 const CLIENT: &str = "client";
+const BEGIN: &str = "begin --bundles bundles";
 
 struct Deployment {
     site: Sandbox,
@@ -35,6 +36,13 @@ impl Deployment {
             copy(&self.site.path("bundles/hosts").join(bundle), &self.site.path(bundle));
         }
         self.site.spawn(&format!("host {bundle}"))
+    }
+
+    /// The first start of all.
+    fn begin(&self) -> [Background; 3] {
+        let machines = HOSTS.map(|name| self.boot(name));
+        self.site.ok(BEGIN);
+        machines
     }
 
     fn wipe(&self, machine: Background, bundle: &str) {
@@ -72,7 +80,9 @@ fn hosts_start_in_any_order_and_every_client_command_works_from_the_client_bundl
     let west = deployment.boot("west");
     eventually("west answers", || site.pid(CLIENT, "c2"));
     let watch = site.spawn("watch --dir client --json");
+    let begin = site.spawn(BEGIN);
     let machines = [west, deployment.boot("east"), deployment.boot("north")];
+    begin.expect(0, "has begun");
     site.await_more(CLIENT, 10);
 
     let tick: u64 = site.ok("set --dir client step 7").trim().parse().unwrap();
@@ -104,6 +114,7 @@ fn a_watch_outlives_a_restart_of_every_host_in_turn() {
     let deployment = Deployment::new(" --random-inputs");
     let site = &deployment.site;
     let machines = HOSTS.map(|name| (name, deployment.boot(name)));
+    site.ok(BEGIN);
     site.await_more(CLIENT, 10);
     let mut watch = site.spawn("watch --dir client c --json");
     let _machines = machines.map(|(name, machine)| {
@@ -125,7 +136,7 @@ fn a_watch_outlives_a_restart_of_every_host_in_turn() {
 fn an_input_file_is_shared_out_and_gives_the_reference() {
     let deployment = Deployment::new(" --inputs inputs.csv");
     let site = &deployment.site;
-    let _machines = HOSTS.map(|name| deployment.boot(name));
+    let _machines = deployment.begin();
     eventually("the last tick is saved", || (site.saved(CLIENT) == Some(60)).then_some(()));
     site.assert_equals_reference(CLIENT);
     site.expect(
@@ -141,7 +152,7 @@ fn an_input_file_is_shared_out_and_gives_the_reference() {
 fn a_blank_machine_at_a_new_address_replaces_a_host_and_the_old_one_is_fenced_off() {
     let deployment = Deployment::new(" --random-inputs");
     let site = &deployment.site;
-    let [east, _north, west] = HOSTS.map(|name| deployment.boot(name));
+    let [east, _north, west] = deployment.begin();
     site.await_more(CLIENT, 60);
     let saved = site.ok("export --dir client c");
     drop(east);
@@ -166,7 +177,7 @@ fn a_blank_machine_at_a_new_address_replaces_a_host_and_the_old_one_is_fenced_of
 #[test]
 fn original_bundles_on_wiped_machines_never_count_as_whole_disks() {
     let deployment = Deployment::new(" --random-inputs");
-    let [east, north, west] = HOSTS.map(|name| deployment.boot(name));
+    let [east, north, west] = deployment.begin();
     deployment.site.await_more(CLIENT, 10);
     drop(west);
     deployment.wipe(east, "east");
@@ -185,10 +196,32 @@ fn original_bundles_on_wiped_machines_never_count_as_whole_disks() {
 #[test]
 fn wiping_every_hosts_data_does_not_begin_the_run_again() {
     let deployment = Deployment::new(" --random-inputs");
-    let machines = HOSTS.map(|name| deployment.boot(name));
+    let machines = deployment.begin();
     deployment.site.await_more(CLIENT, 10);
     drop(machines);
     let _machines =
         HOSTS.map(|name| deployment.site.spawn(&format!("host {name} --data blank-{name}")));
     deployment.await_refusal();
+}
+
+#[test]
+fn fresh_bundles_on_all_machines_do_not_begin_the_run_again_even_when_told_to() {
+    let deployment = Deployment::new(" --random-inputs");
+    let (site, machines) = (&deployment.site, deployment.begin());
+    site.await_more(CLIENT, 10);
+    machines.into_iter().zip(HOSTS).for_each(|(machine, name)| deployment.wipe(machine, name));
+
+    let blank = HOSTS.map(|name| deployment.boot(name));
+    site.expect(0, "never begins again", BEGIN);
+    for machine in &blank {
+        eventually("the host says why it waits", || {
+            machine.stderr().contains("wait for `lockstep begin`").then_some(())
+        });
+    }
+    assert_eq!(site.saved(CLIENT), None);
+
+    // As if `begin` had been cut short on the first day.
+    site.write("bundles/roll.json", r#"{"Inviting": {"0": 1, "1": 2, "2": 3}}"#);
+    site.expect(2, "cannot begin", BEGIN);
+    assert_eq!(site.pid(CLIENT, "rec-0a"), None);
 }

@@ -1,0 +1,106 @@
+//! The one step that lets a deployment begin at tick 0.
+//!
+//! Blank machines cannot tell the first day from the day after all of them were wiped, so the
+//! directory of bundles remembers. It stores every host's disk number before it invites any, and
+//! invites no other disk ever. Once all have begun, it invites none.
+
+use crate::api::{self, DiskStatus, Invitation};
+use crate::{DirLock, Error, Standing, bundles, names, stored};
+use net::Client;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::{Duration, Instant};
+use tokio::task::JoinSet;
+
+const LIMIT: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(100);
+const REMINDER: Duration = Duration::from_secs(3);
+
+#[derive(Serialize, Deserialize)]
+enum Roll {
+    /// The disks that may count as first ones, by host.
+    Inviting(BTreeMap<u32, u64>),
+    Begun,
+}
+
+/// Returns once no host waits to begin, and says whether the deployment had begun before. It may
+/// be cut short and run again. `remind` hears now and then whom it waits for.
+pub async fn begin(out: &Path, remind: impl Fn(String)) -> Result<bool, Error> {
+    let client = bundles::cluster(out)?.client()?;
+    let _lock = DirLock::take(out)?;
+    let path = out.join(names::ROLL);
+    let disks = match path.try_exists().unwrap_or(true).then(|| stored::read_json(&path)) {
+        Some(roll) => match roll? {
+            Roll::Inviting(disks) => disks,
+            Roll::Begun => return Ok(true),
+        },
+        None => {
+            let found = call(&client, &BTreeMap::new(), |_| true, &remind).await;
+            // Then this directory is a copy from before the beginning.
+            if found.values().any(|host| host.standing == Standing::First) {
+                return stored::write_json(&path, &Roll::Begun).map(|()| true);
+            }
+            let disks: BTreeMap<_, _> = found.iter().map(|(&host, it)| (host, it.disk)).collect();
+            stored::write_json(&path, &Roll::Inviting(disks.clone()))?;
+            disks
+        }
+    };
+    let settled = |host: &DiskStatus| host.standing != Standing::Unknown;
+    let strangers = |host: &DiskStatus| disks.get(&host.host) != Some(&host.disk);
+    let found = call(&client, &disks, |host| settled(host) || strangers(host), &remind).await;
+    stored::write_json(&path, &Roll::Begun)?;
+    if found.values().all(|host| host.standing != Standing::First) {
+        return Err(Error::Refused(
+            "no host has its first disk, so this deployment cannot begin; make a new one".into(),
+        ));
+    }
+    Ok(false)
+}
+
+/// Asks every host until its answer is `enough`, and invites those of `disks`.
+async fn call(
+    client: &Client,
+    disks: &BTreeMap<u32, u64>,
+    enough: impl Fn(&DiskStatus) -> bool,
+    remind: impl Fn(String),
+) -> BTreeMap<u32, DiskStatus> {
+    let (mut found, mut reminded) = (BTreeMap::new(), Instant::now());
+    loop {
+        let mut hosts = client.network().directory.all();
+        hosts.retain(|host, _| !found.contains_key(host));
+        let ask = |&host: &u32| {
+            let (client, invitation) =
+                (client.clone(), Invitation { disk: disks.get(&host).copied() });
+            async move {
+                let answer =
+                    client.post_json(api::supervisor(host), api::BEGIN, &invitation, LIMIT);
+                (host, answer.await)
+            }
+        };
+        let mut late = Vec::new();
+        for (host, answer) in hosts.keys().map(ask).collect::<JoinSet<_>>().join_all().await {
+            let why = match answer {
+                Ok(DiskStatus { host: other, .. }) if other != host => {
+                    "its address runs another host's bundle".into()
+                }
+                Ok(status) if enough(&status) => {
+                    found.insert(host, status);
+                    continue;
+                }
+                Ok(_) => "it has yet to hear from all its neighbours".into(),
+                Err(error) => error.to_string(),
+            };
+            late.push(format!("waiting for host {}: {why}", hosts[&host].name));
+        }
+        if late.is_empty() {
+            return found;
+        }
+        if reminded.elapsed() >= REMINDER {
+            late.sort();
+            remind(late.join("\n"));
+            reminded = Instant::now();
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}

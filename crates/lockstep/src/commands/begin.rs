@@ -1,0 +1,25 @@
+use std::path::PathBuf;
+
+/// Let a new deployment begin at tick 0, once all its hosts are up for the first time.
+///
+/// Without it, hosts with empty disks save nothing, so a deployment whose machines were wiped never
+/// begins again. It works once for a deployment, and repeating it does no harm.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  lockstep begin --bundles bundles")]
+pub struct Args {
+    /// The directory that `bundle` wrote.
+    #[arg(long, value_name = "DIR")]
+    bundles: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let runtime = net::runtime()?;
+    let before = runtime.block_on(deploy::begin(&args.bundles, |late| eprintln!("{late}")));
+    // A name look-up that hangs must not hold up the end.
+    runtime.shutdown_background();
+    match before? {
+        true => eprintln!("the deployment has begun before, and never begins again"),
+        false => eprintln!("the deployment has begun"),
+    }
+    Ok(())
+}
