@@ -4,7 +4,7 @@
 
 use crate::{Error, find_input};
 use deploy::{Cluster, InputMode};
-use node::feeder::api::{SET_PATH, SetReply, SetRequest};
+use node::feeder::api::{FATE_HIDDEN, SET_PATH, SetReply, SetRequest};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -58,7 +58,9 @@ impl<'a> Setter<'a> {
                 Err(cause @ net::Error::Unreachable { .. }) => {
                     return Err(not_set(format!("{}: {cause}", feeder.name)));
                 }
-                Err(net::Error::Refused { status: 400..500, message }) => {
+                Err(net::Error::Refused { status: status @ 400..500, message })
+                    if status != FATE_HIDDEN =>
+                {
                     return Err(not_set(message));
                 }
                 Err(cause) => return Err(Error::Unconfirmed { input: name.into(), cause }),

@@ -4,12 +4,15 @@
 //! |---|---|
 //! | 200 | committed; the body is a [`SetReply`] |
 //! | 400 | not an input of this feeder, or a value outside its type; nothing was queued |
+//! | 409 | another boot of the feeder took requests too; the value may or may not be latched |
 //! | 429 | the queue is full; nothing was queued |
 
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU64;
 
 pub const SET_PATH: &str = "/set";
+/// The one status from 400 to 499 after which a value may be latched.
+pub const FATE_HIDDEN: u16 = axum::http::StatusCode::CONFLICT.as_u16();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SetRequest {

@@ -1,0 +1,46 @@
+//! What `set` makes of a feeder's refusals.
+
+use axum::{Router, http::StatusCode, routing::post};
+use client::{Error, Setter};
+use deploy::{Cluster, Input, InputMode, Manifest, Service, Settings};
+use net::{Endpoint, Network, Server};
+use node::feeder::api::SET_PATH;
+use std::time::Duration;
+use trace::{Column, Kind};
+
+fn error_after(status: StatusCode) -> Error {
+    let network = Network::loopback();
+    let server = Server::bind(&network, ([127, 0, 0, 1], 0).into()).unwrap();
+    let endpoint = Endpoint { host: 0, port: server.port() };
+    server.spawn(Router::new().route(SET_PATH, post(move || async move { status }))).unwrap();
+    let column = Column { name: "track".into(), kind: Kind::Bool };
+    let manifest = Manifest {
+        run: 1,
+        local: false,
+        inputs: vec![Input { column, controller: 0, zone: 0, feeder: 0 }],
+        streams: Vec::new(),
+        sites: Vec::new(),
+        nodes: Vec::new(),
+        zones: Vec::new(),
+        feeders: vec![Service { name: "feed-0".into(), endpoint }],
+        hosts: 1,
+        blocks: 1,
+        bound_hz: 50.0,
+    };
+    let settings = Settings {
+        inputs: InputMode::Manual,
+        tick_limit: None,
+        seed: 1,
+        drift_ppm: 0.0,
+        jitter_ms: 0.0,
+        medium_ms: 2.0,
+    };
+    let cluster = Cluster { dir: Default::default(), manifest, settings, network };
+    Setter::new(&cluster).unwrap().set("track", "true", Duration::from_secs(60)).unwrap_err()
+}
+
+#[test]
+fn a_value_that_may_be_latched_is_never_reported_as_not_set() {
+    assert!(matches!(error_after(StatusCode::CONFLICT), Error::Unconfirmed { .. }));
+    assert!(matches!(error_after(StatusCode::TOO_MANY_REQUESTS), Error::NotSet { .. }));
+}
