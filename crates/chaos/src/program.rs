@@ -17,6 +17,12 @@ pub struct Program {
 pub struct Status {
     pub nodes: Vec<NodeStatus>,
     streams: Vec<StreamStatus>,
+    causes: Vec<Cause>,
+}
+
+#[derive(Deserialize)]
+struct Cause {
+    nodes: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -35,6 +41,10 @@ struct StreamStatus {
 impl Status {
     pub fn saved(&self) -> Counts {
         self.streams.iter().map(|stream| stream.saved).collect()
+    }
+
+    pub fn blames(&self, node: &String) -> bool {
+        self.causes.iter().any(|cause| cause.nodes.contains(node))
     }
 
     /// Whether a recorder answers, and has finished its merge.

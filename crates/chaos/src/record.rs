@@ -129,6 +129,8 @@ pub struct Outage {
 pub struct Sample {
     pub at: Time,
     pub saved: Counts,
+    /// Whether `status` names the controller as a cause.
+    pub is_blamed: bool,
     /// Of all nodes together, without what they share.
     pub memory_bytes: u64,
 }

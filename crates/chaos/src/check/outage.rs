@@ -43,6 +43,7 @@ pub fn judge(
             });
         }
     }
+    verdicts.judge(Promise::Named, end.is_blamed, || "it is among none of the causes".into());
     let time = seconds(end.at - midway.at);
     OutageFigures {
         downstream: of(Relation::Downstream).count(),

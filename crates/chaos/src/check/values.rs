@@ -40,7 +40,7 @@ impl Oracle {
 
         let (mut interpreter, mut reference) =
             (Interpreter::new(model)?, Table::new(streams.len())?);
-        for tick in 0..saved.longest() {
+        for tick in 0..saved.longest().max(committed.longest()) {
             let row = (0..inputs.len()).map(|input| committed.get(input, tick));
             let step = interpreter.step(&row.collect::<io::Result<Vec<_>>>()?);
             for (stream, value) in step.outputs.iter().enumerate() {

@@ -16,6 +16,7 @@ pub enum Promise {
     Pace,
     Stalls,
     RunsOn,
+    Named,
     Resumes,
     NoCrash,
     Invariant,
@@ -23,7 +24,7 @@ pub enum Promise {
 }
 
 impl Promise {
-    pub const ALL: [(Self, &str); 12] = [
+    pub const ALL: [(Self, &str); 13] = [
         (Self::Equal, "every value seen equals the reference's"),
         (Self::InOrder, "no gap, repeat or reordering"),
         (Self::Durable, "all that was seen is there at the end"),
@@ -32,6 +33,7 @@ impl Promise {
         (Self::Pace, "no input outruns its clock"),
         (Self::Stalls, "dependants of a dead controller stall"),
         (Self::RunsOn, "other streams run until buffers fill"),
+        (Self::Named, "`status` names the dead controller"),
         (Self::Resumes, "every stream moves again once healed"),
         (Self::NoCrash, "no node ends without a fault"),
         (Self::Invariant, "occupied_N equals track_N"),

@@ -22,7 +22,7 @@ impl Injector<'_> {
         self.subject.order(Action::Hold, slice::from_ref(name))?;
         let [midway, end] = [(); 2].map(|()| {
             thread::sleep(time / 2);
-            self.sample()
+            self.sample(name)
         });
         let mut committed = Vec::new();
         for (number, input) in manifest.inputs.iter().enumerate() {
@@ -38,13 +38,18 @@ impl Injector<'_> {
         self.heal()
     }
 
-    fn sample(&self) -> Result<Sample> {
+    fn sample(&self, held: &String) -> Result<Sample> {
         await_some("the recorders vouch for every stream", || {
             let (at, status) = (self.clients.record.now(), self.clients.program.status()?);
             let pages = status.nodes.iter().filter_map(|node| private_pages(node.pid?));
             let memory_bytes = pages.sum::<u64>() * rustix::param::page_size() as u64;
-            let saved = status.saved();
-            Ok(saved.iter().all(Option::is_some).then_some(Sample { at, saved, memory_bytes }))
+            let (saved, is_blamed) = (status.saved(), status.blames(held));
+            Ok(saved.iter().all(Option::is_some).then_some(Sample {
+                at,
+                saved,
+                is_blamed,
+                memory_bytes,
+            }))
         })
     }
 }

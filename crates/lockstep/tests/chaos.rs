@@ -1,0 +1,193 @@
+//! `lockstep chaos` on real processes, and its checkers on doctored records.
+
+mod support;
+
+use serde_json::{Value, json};
+use std::fs;
+use std::sync::Mutex;
+use support::Sandbox;
+
+/// A run at full size would starve the others on a small machine.
+static MACHINE: Mutex<()> = Mutex::new(());
+
+/// The report, and the promises that it finds broken.
+fn chaos(sandbox: &Sandbox, arguments: &str) -> (Value, Vec<String>) {
+    let output = sandbox.output(&format!("chaos --json {arguments}"));
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    let report: Value = serde_json::from_slice(&output.stdout).expect(&stderr);
+    let broken = report["promises"].as_array().unwrap().iter().filter(|it| it["broken"] != 0);
+    let broken: Vec<_> = broken.map(|it| it["promise"].as_str().unwrap().to_owned()).collect();
+    assert_eq!(output.status.code(), Some(i32::from(!broken.is_empty())), "{stderr}");
+    (report, broken)
+}
+
+fn keeps_every_promise(sandbox: &Sandbox, arguments: &str) -> Value {
+    let _alone = MACHINE.lock();
+    let (report, broken) = chaos(sandbox, &format!("--seed 1 --out trial --seconds 1 {arguments}"));
+    assert!(broken.is_empty(), "{:#}", report["promises"]);
+    report
+}
+
+fn checks_of(report: &Value, promise: &str) -> u64 {
+    let promises = report["promises"].as_array().unwrap();
+    promises.iter().find(|it| it["promise"] == promise).unwrap()["checked"].as_u64().unwrap()
+}
+
+#[test]
+fn every_promise_holds_through_a_storm_at_full_size() {
+    let arguments = "--kind junctions --controllers 640 --rounds 0 --outage 0 --faults 30";
+    let report = keeps_every_promise(&Sandbox::new(), arguments);
+    assert_eq!(checks_of(&report, "no-crash"), 30);
+    assert!(checks_of(&report, "equal") > 500_000 && checks_of(&report, "sets") > 0);
+}
+
+#[test]
+fn a_users_model_with_random_inputs_survives_lost_disks_and_cold_starts() {
+    let report = keeps_every_promise(
+        &Sandbox::with_passing_loop(),
+        "--model model.lus --placement placement.csv --rounds 1 --outage 0 --faults 6 \
+         --only empty-disk,old-disk,full-disk,kill-run -- --random-inputs",
+    );
+    assert_eq!(report["faults"].as_object().unwrap().len(), 4);
+    assert!(checks_of(&report, "durable") > 0 && checks_of(&report, "sets") == 0);
+}
+
+#[test]
+fn a_cluster_that_others_run_is_checked_and_left_running() {
+    let sandbox = Sandbox::with_passing_loop();
+    let _run = sandbox.start("model.lus --placement placement.csv");
+    sandbox.ok("set --dir run west_approach true");
+    let report = keeps_every_promise(&sandbox, "--dir run --no-faults");
+    assert!(checks_of(&report, "sets") > 0);
+    sandbox.await_more("run", 5);
+    sandbox.stderr(2, "chaos --dir run --out other");
+    assert!(sandbox.stderr(2, "chaos --dir run --no-faults --out trial").contains("is not empty"));
+    assert!(sandbox.stderr(2, "chaos --check run").contains("about.json"));
+}
+
+/// A true record, which is altered for one check at a time.
+struct Surgery(Sandbox);
+
+impl Surgery {
+    #[track_caller]
+    fn lines(&self, file: &str, expected: &[&str], edit: impl FnOnce(&mut Vec<String>)) {
+        let path = self.0.path("trial/record").join(file);
+        let (original, is_packed) = (fs::read(&path).unwrap(), file.ends_with(".zst"));
+        let text = if is_packed { zstd::decode_all(&*original).unwrap() } else { original.clone() };
+        let mut lines = String::from_utf8(text).unwrap().lines().map(String::from).collect();
+        edit(&mut lines);
+        let text = (lines.join("\n") + "\n").into_bytes();
+        let bytes = if is_packed { zstd::encode_all(&*text, 1).unwrap() } else { text };
+        fs::write(&path, bytes).unwrap();
+        let (report, broken) = chaos(&self.0, "--check trial");
+        assert_eq!(broken, expected, "{:#}", report["promises"]);
+        fs::write(path, original).unwrap();
+    }
+
+    /// Edits the last event of a kind that `edit` accepts.
+    #[track_caller]
+    fn event(&self, kind: &str, expected: &[&str], mut edit: impl FnMut(&mut Value) -> Option<()>) {
+        self.lines("events.jsonl", expected, |lines| {
+            let edited = lines.iter_mut().rev().find_map(|line| {
+                let mut event: Value = serde_json::from_str(line).unwrap();
+                edit(event.get_mut(kind)?)?;
+                *line = event.to_string();
+                Some(())
+            });
+            edited.expect("the record has such an event");
+        });
+    }
+
+    #[track_caller]
+    fn cell(
+        &self,
+        file: &str,
+        column: &str,
+        tick: usize,
+        expected: &[&str],
+        edit: fn(&str) -> String,
+    ) {
+        self.lines(file, expected, |lines| {
+            let column = lines[0].split(',').position(|name| name == column).unwrap();
+            let mut cells: Vec<_> = lines[tick + 1].split(',').map(String::from).collect();
+            cells[column] = edit(&cells[column]);
+            lines[tick + 1] = cells.join(",");
+        });
+    }
+
+    /// `edit` gets the position of the line for tick 40 of `stream`.
+    #[track_caller]
+    fn watched(&self, stream: &str, expected: &[&str], edit: impl FnOnce(&mut Vec<String>, usize)) {
+        self.lines("watch.txt.zst", expected, |lines| {
+            let wanted = format!(r#"{{"stream": "{stream}", "tick": 40, "value""#);
+            let line = lines.iter().position(|line| line.starts_with(&wanted)).unwrap();
+            edit(lines, line)
+        });
+    }
+}
+
+fn negated(text: &str) -> String {
+    if text.contains("true") {
+        text.replace("true", "false")
+    } else {
+        text.replace("false", "true")
+    }
+}
+
+fn add(number: &mut Value, more: u64) -> Option<()> {
+    *number = (number.as_u64()? + more).into();
+    Some(())
+}
+
+fn put(place: &mut Value, value: Value) -> Option<()> {
+    *place = value;
+    Some(())
+}
+
+#[test]
+fn each_checker_fails_on_a_doctored_record() {
+    let sandbox = Sandbox::new();
+    let arguments =
+        "--kind regions --controllers 12 --rounds 0 --outage 6 --faults 1 --only kill-feeder";
+    let report = keeps_every_promise(&sandbox, arguments);
+    assert!(report["promises"].as_array().unwrap().iter().all(|it| it["checked"] != 0));
+    let record = Surgery(sandbox);
+
+    record.watched("occupied_3", &["equal", "durable", "invariant"], |all, it| {
+        all[it] = negated(&all[it])
+    });
+    record.watched("check_3", &["in-order"], |all, it| all.insert(it, all[it].clone()));
+    record.watched("check_3", &["in-order"], |all, it| all[it] = all[it].replace("value", "lost"));
+    record.cell("outputs.csv.zst", "check_3", 40, &["equal", "durable"], |it| format!("{it}1"));
+    record.cell("outputs.csv.zst", "check_3", 40, &["in-order", "durable"], |_| String::new());
+    record.lines("outputs.csv.zst", &["durable"], |lines| lines.truncate(lines.len() - 50));
+    record.cell("export-1.csv.zst", "occupied_3", 0, &["equal", "durable", "invariant"], negated);
+    record.cell("export-2.csv.zst", "track_3", 0, &["durable"], negated);
+    record.event("status", &["counts"], |status| put(&mut status["saved"][0], json!(1)));
+
+    // A value that is not at its tick, one that came though it was refused, and one out of turn.
+    let is_accepted = |set: &Value| set["answer"].get("tick").map(drop);
+    record.event("set", &["sets"], |set| is_accepted(set).and_then(|()| add(&mut set["bits"], 1)));
+    record.lines("events.jsonl", &["sets"], |lines| {
+        lines.retain(|line| !line.contains(r#""answer":{"unconfirmed""#));
+        let refuse = |line: &mut String| {
+            *line = line.replace(r#"{"tick":"#, r#"{"not_set":"full"},"was":{"tick":"#)
+        };
+        lines.iter_mut().for_each(refuse);
+    });
+    record.event("set", &["sets", "pace"], |set| {
+        is_accepted(set).and_then(|()| put(&mut set["answered"], json!(0)))
+    });
+
+    record.event("outage", &["stalls"], |outage| put(&mut outage["committed"][0][1], json!(5)));
+    record.event("outage", &["runs-on"], |outage| {
+        let stood_still = outage["end"]["saved"].clone();
+        put(&mut outage["midway"]["saved"], stood_still)
+    });
+    record.event("outage", &["named"], |outage| put(&mut outage["end"]["is_blamed"], json!(false)));
+    record.event("recovery", &["resumes"], |recovery| add(&mut recovery["ticks"], 10_000));
+    record.event("verify", &["verify"], |verify| put(&mut verify["passed"], json!(false)));
+    let noted = |kind: &str| json!({kind: {"at": 1, "message": "doctored"}}).to_string();
+    record.lines("events.jsonl", &["no-crash"], |lines| lines.push(noted("crash")));
+    record.lines("events.jsonl", &["in-order"], |lines| lines.push(noted("watch_ended")));
+}
