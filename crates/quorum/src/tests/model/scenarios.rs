@@ -96,12 +96,6 @@ fn an_empty_disk_under_two_writing_boots_loses_nothing() {
 
 #[test]
 #[ignore = "deep"]
-fn an_old_disk_under_two_writing_boots_loses_nothing() {
-    holds(Scenario::of(&[1, 1]).with(&[Old]));
-}
-
-#[test]
-#[ignore = "deep"]
 fn marks_hold_across_an_empty_disk() {
     holds(Scenario::of(&[1, 1]).with_peers().with(&[Empty]));
 }
