@@ -12,6 +12,9 @@ use crate::snapshots::{self, Snapshots};
 use port::{MAX_PAYLOAD, Port};
 use quorum::{Event, Writer};
 
+/// Bounds one trigger's work while a long replay is under way.
+const MAX_REFILLS: usize = 64;
+
 #[derive(Clone, Debug)]
 pub struct Controller {
     image: ControllerImage,
@@ -29,6 +32,8 @@ struct Running {
     snapshots: Snapshots,
     /// For each incoming link cell: whether to sample it even if it has not changed.
     unread: Vec<bool>,
+    /// Whether the last sample left rows in a cell for lack of room.
+    rows_left: bool,
     /// Whether the feeder's cells have been sampled once.
     fed: bool,
     scratch: Vec<u8>,
@@ -59,7 +64,14 @@ impl Controller {
         if let Some(running) = &mut self.running {
             running.sample(&self.image, port);
             self.log.count_room();
-            running.engine.advance(&mut self.log);
+            running.engine.begin_trigger(&self.log);
+            // In a replay, a cell holds more rows than a mirror does.
+            for _ in 0..MAX_REFILLS {
+                if !running.engine.advance(&mut self.log) || !running.rows_left {
+                    break;
+                }
+                running.sample(&self.image, port);
+            }
             self.log.flush();
             running.snapshots.step(&mut running.engine, &mut self.log);
             running.show(&self.image, port);
@@ -78,6 +90,7 @@ impl Controller {
             engine,
             snapshots: Snapshots::new(image, self.nonce),
             unread: vec![true; image.links.incoming.len()],
+            rows_left: false,
             fed: false,
             scratch: Vec::with_capacity(MAX_PAYLOAD),
         }
@@ -97,11 +110,13 @@ impl Controller {
 
 impl Running {
     fn sample(&mut self, image: &ControllerImage, port: &mut impl Port) {
+        self.rows_left = false;
         for (link, unread) in image.links.incoming.iter().zip(&mut self.unread) {
             if (*unread || port.changed(link.cell))
                 && let Some(payload) = port.sample(link.cell)
             {
                 *unread = link.apply(&mut self.engine, payload).expect("a sealed cell is whole");
+                self.rows_left |= *unread;
             }
         }
         for cells in &image.feed {

@@ -80,8 +80,8 @@ impl Engine {
         }
     }
 
-    /// The work of one trigger, between sampling and showing.
-    pub fn advance(&mut self, log: &mut Entries) {
+    /// Call it once a trigger, after sampling.
+    pub fn begin_trigger(&mut self, log: &Entries) {
         for (source, flow) in self.sources.iter_mut().zip(&mut self.flows) {
             flow.earn(&self.pacing);
             if let Source::Sensor(sensor) = source {
@@ -90,16 +90,21 @@ impl Engine {
         }
         while self.pass_demand_upstream() {}
         self.watch_for_stalls();
-        for _ in 0..MAX_SWEEPS {
+    }
+
+    /// Fires all that can fire, and returns whether anything did.
+    pub fn advance(&mut self, log: &mut Entries) -> bool {
+        for sweep in 0..MAX_SWEEPS {
             let mut fired = false;
             for buffer in 0..self.rings.len() {
                 fired |= self.run_buffer(buffer, log);
             }
             if !fired {
-                break;
+                return sweep > 0;
             }
             self.moved = true;
         }
+        true
     }
 
     /// Makes as many rows of one buffer as it can, and logs its streams.
