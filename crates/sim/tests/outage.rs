@@ -86,3 +86,31 @@ fn a_restart_replays_faster_than_the_clock() {
         assert!(gaps.max().unwrap() <= 250 * MILLISECOND);
     }
 }
+
+#[test]
+fn a_sensor_beside_a_cycle_rides_through_after_a_cold_start_too() {
+    let text = "
+node main(x: int) returns (a, b, c, echo: int);
+let
+  a = x + (0 -> pre b mod 7);
+  b = 0 -> pre a + pre c mod 7;
+  c = 0 -> pre b;
+  echo = x;
+tel";
+    let graph = flatten::flatten(&lustre::load_text("cycle.lus", text, None).unwrap()).unwrap();
+    let placement = Placement::numbered(3, vec![0, 0, 1, 2, 0]);
+    let options = Options { shadows: false, ..Options::tuned() };
+    let plan = planner::plan(&graph, &placement, &options).unwrap();
+    let mut cluster = Cluster::new(plan.programs, Setup::standard(7, vec![vec![1]; 5_000]));
+    cluster.run_for(60 * SECOND).unwrap();
+    for node in cluster.nodes() {
+        cluster.kill(node);
+        cluster.wipe_port(node);
+    }
+    cluster.nodes().into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(5 * SECOND).unwrap();
+    cluster.kill(VICTIM);
+    cluster.run_for(5 * SECOND).unwrap();
+    let [a, .., echo] = saved(&cluster)[..] else { panic!("there are four streams") };
+    assert!(echo >= a + 60, "{echo} {a}");
+}

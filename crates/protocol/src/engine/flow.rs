@@ -135,6 +135,12 @@ impl Flow {
         }
     }
 
+    /// Guesses each mirror's `due` until it is heard. Round a cycle a low `due` feeds on itself and
+    /// rises by only a few ticks a lap, so a guess of 0 would end ride-through for much of the run.
+    pub fn resume_at(&mut self, head: Tick) {
+        self.exports.iter_mut().for_each(|export| export.ack.due = head);
+    }
+
     /// Notes that the rows below `tick` have been made once already.
     pub fn replay_up_to(&mut self, tick: Tick) {
         self.replay_to = self.replay_to.max(tick);

@@ -93,6 +93,9 @@ impl Engine {
                 fault => Some(StopCause::Undefined(fault.try_into().ok()?)),
             };
         }
+        for (flow, ring) in self.flows.iter_mut().zip(&self.rings) {
+            flow.resume_at(ring.head());
+        }
         self.snapshot_committed();
         bytes.is_empty().then_some(())
     }
