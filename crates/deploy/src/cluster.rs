@@ -63,6 +63,13 @@ impl Cluster {
         })
     }
 
+    /// For a client that may outlive one start of a run. It keeps what it has if the file is gone.
+    pub fn reread_settings(&mut self) {
+        if let Ok(settings) = stored::read_json(&self.dir.join(names::SETTINGS)) {
+            self.settings = settings;
+        }
+    }
+
     pub fn client(&self) -> Result<Client, Error> {
         Ok(Client::new(&self.network)?)
     }

@@ -14,6 +14,13 @@ use std::process::ExitCode;
 /// Runs a verified Lustre model on free-running controllers, identical to lockstep.
 #[derive(Parser)]
 #[command(name = "lockstep", version)]
+#[command(after_help = "Examples:
+  lockstep demo --keep-running
+  lockstep run model.lus --controllers 12 --inputs inputs.csv --dir run
+  lockstep status --dir run
+  lockstep why --dir run aspect_17
+
+`lockstep COMMAND --help` has each command's options and examples.")]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,

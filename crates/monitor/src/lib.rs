@@ -1,17 +1,24 @@
 //! What an operator sees: the cause of a stall, the live page, and the public HTTP API.
 //!
 //! ```text
-//! supervisors, recorders --Surveyor--> Survey --Diagnosis--> Status, Why --> CLI, HTTP, page
+//! supervisors, recorders --Surveyor--> Survey --Diagnosis--> Status, Why --> CLI, HTTP
+//!                                                   \--> Frame, metrics --> HTTP, page
 //! ```
 //!
 //! It is a client like any other. It reads what controllers write anyway, so none ever waits for it.
 
 mod diagnosis;
+mod frame;
+mod http;
+mod map;
+mod metrics;
+mod readings;
 mod status;
 mod survey;
 mod why;
 
 pub use diagnosis::Diagnosis;
+pub use http::Console;
 pub use status::Status;
 pub use survey::{Saved, Survey, Surveyor};
 pub use why::Why;

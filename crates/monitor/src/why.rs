@@ -68,7 +68,7 @@ impl<'a> Why<'a> {
         let (survey, stream) = (diagnosis.survey, stream as usize);
         let (fate, start) = (&diagnosis.fates[stream], source(survey, stream));
         let name = &survey.manifest.streams[stream].column.name;
-        let saved = survey.saved.streams[stream].and_then(|progress| progress.next);
+        let saved = survey.saved.count(stream);
         let region = survey.atlas.streams[stream].region as usize;
         let critical_cycle = survey.atlas.cycles[region].as_ref().map(Cycle::new);
         let at = saved.map(|tick| format!(" at tick {tick}")).unwrap_or_default();

@@ -6,6 +6,9 @@
 
 mod cursors;
 mod followers;
+mod lines;
+
+pub use lines::print;
 
 use crate::columns::select_streams;
 use crate::{Archive, Error, rows};

@@ -9,6 +9,9 @@ use std::path::PathBuf;
 
 /// Check a model, and optionally its placement, without running it.
 #[derive(clap::Args)]
+#[command(after_help = "Examples:
+  lockstep check model.lus
+  lockstep check model.lus --main Station --placement placement.csv")]
 pub struct Args {
     #[command(flatten)]
     model: ModelArgs,

@@ -26,6 +26,7 @@ mod reference;
 
 // Running.
 mod chaos;
+pub mod console;
 mod demo;
 pub mod node;
 mod prune;
@@ -47,6 +48,8 @@ mod bundle;
 mod host;
 mod replace;
 
+mod completions;
+
 commands! {
     // Models.
     Generate => generate,
@@ -59,6 +62,7 @@ commands! {
     Run => run,
     Status => status,
     Why => why,
+    Console => console,
     Restart => restart,
     Stop => stop,
     Prune => prune,
@@ -76,4 +80,6 @@ commands! {
     Host => host,
     Begin => begin,
     Replace => replace,
+
+    Completions => completions,
 }

@@ -73,15 +73,17 @@ pub fn spawn_janitor(dir: &Path) -> io::Result<Child> {
     command(Kind::Janitor, dir).stdin(Stdio::piped()).stderr(Stdio::null()).spawn()
 }
 
-/// `/proc/self/exe` stays the running version when the binary is replaced on disk. A process group
-/// of its own keeps the terminal's Ctrl-C from a node, so that the supervisor can end it in order.
 fn command(kind: Kind, file: &Path) -> Command {
-    let mut command = Command::new("/proc/self/exe");
+    let mut command = this_binary();
     let kind = kind.to_possible_value().expect("no kind is skipped");
+    command.args(["node", kind.get_name()]).arg(file).stdout(Stdio::null());
     command
-        .arg0(std::env::args_os().next().unwrap_or_default())
-        .args(["node", kind.get_name()])
-        .arg(file);
-    command.stdout(Stdio::null()).process_group(0);
+}
+
+/// `/proc/self/exe` stays the running version when the binary is replaced on disk. A process group
+/// of its own keeps the terminal's Ctrl-C from a child, so that the supervisor can end it in order.
+pub fn this_binary() -> Command {
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(std::env::args_os().next().unwrap_or_default()).process_group(0);
     command
 }

@@ -10,6 +10,8 @@ use trace::{InputReader, TraceWriter};
 
 /// Print the model's lockstep outputs for a file of inputs, as a trace.
 #[derive(clap::Args)]
+#[command(after_help = "Example:
+  lockstep reference model.lus --inputs inputs.csv > expected.csv")]
 pub struct Args {
     #[command(flatten)]
     model: ModelArgs,

@@ -1,3 +1,4 @@
+use crate::commands::console::ConsoleArgs;
 use crate::commands::plan;
 use crate::exit::refuse;
 use crate::launch::LaunchArgs;
@@ -9,6 +10,7 @@ use deploy::{Cluster, HostBundle, ModelText, Origin, RunDir};
 use flatten::Graph;
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::time::Duration;
 
 /// How many stopped streams are listed.
 const LISTED: usize = 20;
@@ -30,6 +32,11 @@ pub struct Args {
     /// Print the summary as JSON.
     #[arg(long)]
     pub json: bool,
+    #[command(flatten)]
+    pub console: ConsoleArgs,
+    /// Ends the run after this long, as `stop` would.
+    #[arg(skip)]
+    pub time_limit: Option<Duration>,
     /// End as soon as this parent process does.
     #[arg(long, hide = true, value_name = "PID")]
     pub parent: Option<i32>,
@@ -56,10 +63,12 @@ fn supervise(args: &Args) -> Result<Summary> {
     net::runtime()?.block_on(async {
         let policy = Policy { restart: !args.no_restart, fail_fast: true };
         let mut supervisor = Supervisor::new(bundle, policy, |_| axum::Router::new())?;
+        let _console = args.console.attach(&args.dir)?;
         supervisor.host().release(|_| true);
         let mut tracker = Tracker::new(&cluster)?;
         let follow = async {
-            tracker.follow().await;
+            let limit = args.time_limit.unwrap_or(Duration::MAX);
+            let _ = tokio::time::timeout(limit, tracker.follow()).await;
             Ok(())
         };
         supervisor.during(follow).await?;

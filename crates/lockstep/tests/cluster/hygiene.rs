@@ -9,8 +9,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
 
-/// Three each of controllers, media and recorders, a feeder, and the janitor.
-const PROCESSES: usize = 11;
+/// Three each of controllers, media and recorders, a feeder, the janitor and the console.
+const PROCESSES: usize = 12;
 
 struct Traces {
     pids: Vec<u32>,

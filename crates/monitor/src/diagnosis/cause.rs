@@ -66,6 +66,10 @@ impl Cause {
         Described { kind, nodes: names.collect(), text, detail }
     }
 
+    pub fn kind(&self, survey: &Survey) -> &'static str {
+        self.words(survey).0
+    }
+
     fn words(&self, survey: &Survey) -> (&'static str, String) {
         let name = |&node: &usize| survey.name(node);
         match self {

@@ -72,6 +72,10 @@ impl<'a> Faults<'a> {
         self.own.iter().flatten().chain(self.links.values())
     }
 
+    pub fn of_node(&self, node: usize) -> Option<&Cause> {
+        self.own[node].as_ref()
+    }
+
     /// What keeps a controller from running and saving, whatever its buffers say. A start comes
     /// last, as a lack of recorders is what makes one slow.
     pub fn of_controller(&self, controller: usize) -> Option<Cause> {

@@ -40,7 +40,7 @@ pub(crate) enum Fate {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum State {
+pub(crate) enum State {
     Healthy,
     /// There is a fault or an alarm, and no stream waits.
     Degraded,
@@ -200,7 +200,7 @@ impl Fate {
 }
 
 impl Finding {
-    fn streams(&self) -> usize {
+    pub fn streams(&self) -> usize {
         self.streams_waiting + self.streams_held_back
     }
 }
@@ -233,7 +233,7 @@ fn fate(survey: &Survey, chains: &mut Chains, stream: usize) -> Fate {
     if let Some(stop) = progress.and_then(|progress| progress.stop) {
         return Fate::Stopped(client::describe_stop(&survey.manifest, stop));
     }
-    let saved = progress.and_then(|progress| progress.next);
+    let saved = survey.saved.count(stream);
     if survey.tick_limit.is_some_and(|limit| saved >= Some(limit)) {
         return Fate::Finished;
     }

@@ -50,8 +50,8 @@ pub(crate) struct HostSurvey {
 pub struct Surveyor {
     cluster: Cluster,
     manifest: Arc<Manifest>,
-    atlas: Arc<Atlas>,
-    client: Client,
+    pub(crate) atlas: Arc<Atlas>,
+    pub(crate) client: Client,
     /// Each controller's process and trigger count, and since when it has surely had them.
     pulses: Vec<Option<(Pulse, Instant)>>,
 }
@@ -91,6 +91,7 @@ impl Surveyor {
     }
 
     pub(crate) async fn look(&mut self) -> Survey {
+        self.cluster.reread_settings();
         let (cluster, began) = (&self.cluster, Instant::now());
         let stopped = cluster.is_stopped();
         let (answers, saved) = if stopped {

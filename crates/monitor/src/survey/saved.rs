@@ -6,6 +6,7 @@ use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use net::Client;
 use recorder::api::{self, Column, History, Phase, Progress, Status};
+use std::collections::HashMap;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -21,14 +22,18 @@ pub struct Saved {
     pub inputs: Vec<Option<Progress>>,
     /// Of those that answered, without their columns.
     pub recorders: Vec<Status>,
+    /// By zone and seat: the ticks that each of them vouches for, summed over its columns.
+    pub(crate) reach: HashMap<(u32, u8), u64>,
 }
 
 impl Saved {
     pub(crate) fn of(manifest: &Manifest, statuses: impl IntoIterator<Item = Status>) -> Self {
         let (streams, inputs) =
             (vec![None; manifest.streams.len()], vec![None; manifest.inputs.len()]);
-        let mut saved = Self { streams, inputs, recorders: Vec::new() };
+        let mut saved = Self { streams, inputs, recorders: Vec::new(), reach: HashMap::new() };
         for mut status in statuses {
+            let reach = status.columns.iter().filter_map(|progress| progress.next).sum();
+            saved.reach.insert((status.zone, status.seat), reach);
             for progress in status.columns.drain(..).filter(|progress| progress.next.is_some()) {
                 let known = match progress.column {
                     Column::Input(input) => &mut saved.inputs[input as usize],
@@ -64,6 +69,11 @@ impl Saved {
                 .ok()
         };
         Self { recorders: Vec::new(), ..Self::of(&cluster.manifest, std::iter::from_fn(next)) }
+    }
+
+    /// How many ticks of a stream are saved, if any recorder vouches for that.
+    pub(crate) fn count(&self, stream: usize) -> Option<u64> {
+        self.streams[stream]?.next
     }
 
     /// Each recorder that is still starting, by name, with its reason.

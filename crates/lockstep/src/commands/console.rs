@@ -1,0 +1,92 @@
+//! `lockstep console`, and how `run` keeps one beside it.
+//!
+//! It is a process of its own, so that no model value passes through the supervisor, and nothing
+//! that a browser does can delay a restart.
+
+use super::node;
+use crate::arguments::DirArgs;
+use crate::notice;
+use deploy::Cluster;
+use monitor::Console;
+use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions};
+use std::io::{self, BufRead, BufReader, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::Path;
+use std::process::Stdio;
+
+/// Below the nodes, which keep the processor when there is too little of it.
+const NICENESS: i32 = 10;
+
+/// Serve the live page, the HTTP API and metrics on loopback, and print the page's address.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  lockstep console --dir bundles/client --port 7480
+  lockstep console --dir run --controls")]
+pub struct Args {
+    #[command(flatten)]
+    run: DirArgs,
+    /// The port on 127.0.0.1 [default: a free one].
+    #[arg(long, value_name = "PORT")]
+    port: Option<u16>,
+    /// Put the run's token in the address, which gives the page buttons that inject faults.
+    #[arg(long)]
+    controls: bool,
+    /// End as soon as this parent process does.
+    #[arg(long, hide = true)]
+    parent: Option<i32>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    node::end_with(args.parent)?;
+    rustix::thread::set_name(c"lockstep")?;
+    let _ = process::nice(NICENESS);
+    let console = Console::bind(Cluster::open(&args.run.dir)?, args.port.unwrap_or(0))?;
+    writeln!(io::stdout(), "{}", console.address(args.controls))?;
+    Ok(net::runtime()?.block_on(console.serve())?)
+}
+
+#[derive(clap::Args)]
+pub struct ConsoleArgs {
+    /// The port of the live page and the HTTP API, on 127.0.0.1 [default: a free one].
+    #[arg(long, value_name = "PORT")]
+    pub console_port: Option<u16>,
+    /// Serve no live page.
+    #[arg(long, conflicts_with = "console_port")]
+    pub no_console: bool,
+    #[arg(skip)]
+    pub controls: bool,
+}
+
+/// Dropping it ends the console. The supervisor reaps any child, so this holds no bare process id.
+pub struct Attached(OwnedFd);
+
+impl ConsoleArgs {
+    /// A console that fails says why, and the run goes on without it.
+    pub fn attach(&self, dir: &Path) -> io::Result<Option<Attached>> {
+        if self.no_console {
+            return Ok(None);
+        }
+        let mut command = node::this_binary();
+        command.args(["console", &format!("--parent={}", std::process::id())]);
+        command.args(self.console_port.map(|port| format!("--port={port}")));
+        command.args(self.controls.then_some("--controls"));
+        command.arg("--dir").arg(std::path::absolute(dir)?);
+        let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).spawn()?;
+        let output = BufReader::new(child.stdout.take().expect("it is piped"));
+        std::thread::spawn(move || {
+            notice::post(match output.lines().next() {
+                Some(Ok(address)) => format!("live page: {address}"),
+                _ => "the run goes on without a live page".into(),
+            })
+        });
+        // A kernel without pidfds still ends the console, when this process ends.
+        Ok(process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty()).ok().map(Attached))
+    }
+}
+
+impl Drop for Attached {
+    fn drop(&mut self) {
+        let _ = process::pidfd_send_signal(&self.0, Signal::KILL);
+        let _ = process::waitid(WaitId::PidFd(self.0.as_fd()), WaitIdOptions::EXITED);
+    }
+}

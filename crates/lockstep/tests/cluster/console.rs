@@ -1,0 +1,148 @@
+//! The public HTTP API, on a real run. The page has its own test, in a browser.
+
+use crate::fixture::{assert_watched_all, sandbox};
+use crate::support::{Background, Sandbox, eventually};
+use serde_json::Value;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::process::Command;
+
+struct Console {
+    authority: String,
+    token: String,
+}
+
+impl Console {
+    fn of(site: &Sandbox, run: &Background) -> Self {
+        let authority = eventually("run prints the address", || {
+            Some(run.stderr().split_once("live page: http://")?.1.split_once('/')?.0.to_owned())
+        });
+        Self {
+            authority,
+            token: deploy::Cluster::open(&site.path("run")).unwrap().network.credentials.token,
+        }
+    }
+
+    /// The status, and the body's lines. HTTP/1.0 has no chunks, and ends a body by closing.
+    fn send(
+        &self,
+        request: &str,
+        headers: &str,
+        body: &str,
+    ) -> (u16, impl Iterator<Item = String> + use<>) {
+        let (host, length) = (&self.authority, body.len());
+        let mut stream = TcpStream::connect(host).unwrap();
+        stream.set_read_timeout(Some(crate::support::PATIENCE)).unwrap();
+        let head = format!("{request} HTTP/1.0\r\nhost: {host}\r\ncontent-length: {length}\r\n");
+        stream.write_all(format!("{head}{headers}\r\n{body}").as_bytes()).unwrap();
+        let mut lines = BufReader::new(stream).lines().map(Result::unwrap);
+        let status = lines.next().unwrap().split(' ').nth(1).unwrap().parse().unwrap();
+        (status, lines.skip_while(|line| !line.is_empty()).skip(1))
+    }
+
+    fn get(&self, path: &str) -> (u16, String) {
+        let (status, lines) = self.send(&format!("GET {path}"), "", "");
+        (status, lines.map(|line| line + "\n").collect())
+    }
+
+    fn post(&self, path: &str, body: &str) -> (u16, String) {
+        let token = format!("authorization: Bearer {}\r\n", self.token);
+        let (status, lines) = self.send(&format!("POST {path}"), &token, body);
+        (status, lines.collect())
+    }
+
+    fn events(&self, path: &str, headers: &str) -> impl Iterator<Item = Value> + use<> {
+        let (status, lines) = self.send(&format!("GET {path}"), headers, "");
+        assert_eq!(status, 200);
+        lines.filter_map(|line| serde_json::from_str(line.strip_prefix("data: ")?).ok())
+    }
+}
+
+fn start() -> (Sandbox, Console, Background) {
+    let site = sandbox();
+    let run = site.start("model.lus --placement placement.csv");
+    let console = Console::of(&site, &run);
+    (site, console, run)
+}
+
+#[test]
+fn values_come_with_no_gap_across_a_crash_and_resume_after_the_last_event_id() {
+    let (site, console, _run) = start();
+    let values = console.events("/v1/values?from=0&to=100", "");
+    assert_eq!(console.post("/v1/nodes/c1/crash", "").0, 200);
+    let values: String = values.map(|value| format!("{value}\n")).collect();
+    assert_watched_all(&values, &site.ok("export --dir run --to 100"));
+
+    let mut resumed = console.events("/v1/values?streams=b&from=0", "last-event-id: 41\r\n");
+    assert_eq!(resumed.next().unwrap()["tick"], 42);
+}
+
+#[test]
+fn a_change_needs_the_token_and_bad_requests_name_their_cause() {
+    let (site, console, _run) = start();
+    let pid = site.pid("run", "c1");
+    for path in ["/v1/nodes/c1/kill", "/v1/inputs/step"] {
+        assert_eq!(console.send(&format!("POST {path}"), "", "1").0, 401);
+    }
+    assert_eq!(site.pid("run", "c1"), pid);
+    for ((status, text), expected, cause) in [
+        (console.post("/v1/nodes/c9/kill", ""), 404, "there is no node `c9`"),
+        (console.post("/v1/nodes/c1/explode", ""), 400, "explode"),
+        (console.post("/v1/inputs/step", "10"), 400, "outside the range"),
+        (console.get("/v1/why/aa"), 404, "no output stream `aa`"),
+        (console.get("/v1/values?streams=aa"), 404, "no output stream `aa`"),
+        (console.get("/v1/values?stream=a"), 400, "unknown field"),
+    ] {
+        assert!(status == expected && text.contains(cause), "{status} {text}");
+    }
+    let latched: Value = serde_json::from_str(&console.post("/v1/inputs/step", "7").1).unwrap();
+    let row = format!("\n{},7\n", latched["tick"]);
+    assert!(site.ok("export --dir run --inputs").contains(&row));
+}
+
+#[test]
+fn frames_status_why_and_metrics_agree_on_a_fault() {
+    let (_site, console, _run) = start();
+    assert_eq!(console.post("/v1/nodes/c1/kill", "").0, 200);
+    let summary = "c1 is down; 3 streams wait on it";
+    let frame = console.events("/v1/events", "").take(200).find(|it| it["summary"] == summary);
+    assert_eq!(frame.unwrap()["nodes"][1]["fault"], "down");
+    assert!(console.get("/v1/status").1.contains(summary));
+    assert!(console.get("/v1/why/a").1.contains("because c1 is down"));
+    let metrics = console.get("/metrics").1;
+    for line in [
+        "lockstep_state{state=\"stalled\"} 1\n",
+        "lockstep_node_up{node=\"c1\"} 0\n",
+        "lockstep_fault_streams{cause=\"c1 is down\"} 3\n",
+        "lockstep_saved_ticks_total{stream=\"a\"} ",
+        "lockstep_disk_free_bytes{node=\"rec-0a\"} ",
+    ] {
+        assert!(metrics.contains(line), "{line} in {metrics}");
+    }
+}
+
+#[test]
+fn a_run_goes_on_when_its_consoles_port_is_taken() {
+    let (site, taken) = (sandbox(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let port = taken.local_addr().unwrap().port();
+    let run = format!("{} --inputs inputs.csv --console-port {port}", crate::fixture::RUN);
+    site.expect(0, "the run goes on without a live page", &run);
+}
+
+#[test]
+fn every_command_has_an_example_and_is_completed() {
+    let site = Sandbox::new();
+    let (help, script) = (site.ok("--help"), site.ok("completions bash"));
+    let lines = help.lines().skip_while(|line| *line != "Commands:").skip(1);
+    let commands: Vec<_> = lines.map_while(|line| line.split_whitespace().next()).collect();
+    assert!(commands.contains(&"why"));
+    for command in commands.into_iter().filter(|&command| command != "help") {
+        let help = site.ok(&format!("{command} --help"));
+        assert!(help.contains("Example"), "{command} has no example");
+    }
+    site.write("completions", &script);
+    let complete = "source \"$0\"; COMP_WORDS=(lockstep wh); COMP_CWORD=1
+        _lockstep lockstep wh lockstep; echo \"${COMPREPLY[@]}\"";
+    let output = Command::new("bash").args(["-c", complete]).arg(site.path("completions")).output();
+    assert_eq!(output.unwrap().stdout, b"why\n");
+}

@@ -1,0 +1,147 @@
+//! What changes on the page: the verdict, and each node's state, rate and lag.
+
+use crate::diagnosis::{Diagnosis, Fate, Verdict};
+use crate::map;
+use crate::readings::Readings;
+use crate::survey::Survey;
+use serde::Serialize;
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+/// Rates and reaction times are taken over this long.
+const WINDOW: Duration = Duration::from_secs(2);
+/// A rate over less would be mostly rounding.
+const LEAST_WINDOW: Duration = Duration::from_millis(700);
+/// The most causes, and alarms, in a frame.
+const LISTED: usize = 20;
+
+#[derive(Serialize)]
+pub struct Frame {
+    run: String,
+    #[serde(flatten)]
+    verdict: Verdict,
+    /// Over the streams that have not ended.
+    slowest_hz: Option<f32>,
+    median_hz: Option<f32>,
+    reaction_p50_ms: Option<u64>,
+    reaction_p99_ms: Option<u64>,
+    nodes: Vec<Node>,
+    /// None for a stream that does not move, whose last value must not be believed.
+    aspects: Vec<Option<String>>,
+}
+
+/// A controller's figures are those of its worst stream.
+#[derive(Clone, Default, Serialize)]
+struct Node {
+    /// The kind of the node's own fault.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fault: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    state: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hz: Option<f32>,
+    /// Ticks behind the furthest stream of its region.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    lag: Option<u64>,
+    /// That stream, for `why`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stream: Option<String>,
+}
+
+/// The recent past, from which rates come.
+#[derive(Default)]
+pub struct History(VecDeque<Moment>);
+
+struct Moment {
+    at: Instant,
+    saved: Vec<Option<u64>>,
+    reactions_ms: Vec<u64>,
+}
+
+impl History {
+    /// `survey` was taken `at` that time.
+    pub async fn frame(&mut self, client: &net::Client, survey: &Survey, at: Instant) -> Frame {
+        self.0.retain(|moment| at - moment.at <= WINDOW);
+        let saved: Vec<_> =
+            (0..survey.saved.streams.len()).map(|it| survey.saved.count(it)).collect();
+        let has_moved = |it: usize| self.0.back().is_some_and(|last| last.saved[it] < saved[it]);
+        let Readings { aspects, reactions_ms } = Readings::take(client, survey, has_moved).await;
+        self.0.push_back(Moment { at, saved, reactions_ms });
+
+        let diagnosis = Diagnosis::of(survey);
+        let rates: Vec<_> =
+            (0..diagnosis.fates.len()).map(|it| self.rate(&diagnosis, it)).collect();
+        let mut sorted_rates: Vec<f32> = rates.iter().flatten().copied().collect();
+        sorted_rates.sort_by(f32::total_cmp);
+        let mut reactions: Vec<u64> =
+            self.0.iter().flat_map(|moment| &moment.reactions_ms).copied().collect();
+        reactions.sort_unstable();
+        let aspect = |stream: usize| {
+            let bits = aspects.get(&stream).filter(|_| diagnosis.fates[stream] == Fate::Moving)?;
+            Some(survey.manifest.streams[stream].column.kind.format(*bits))
+        };
+        let mut verdict = diagnosis.verdict();
+        verdict.causes.truncate(LISTED);
+        verdict.alarms.truncate(LISTED);
+        Frame {
+            run: map::run_id(&survey.manifest),
+            verdict,
+            slowest_hz: quantile(&sorted_rates, 0),
+            median_hz: quantile(&sorted_rates, 50),
+            reaction_p50_ms: quantile(&reactions, 50),
+            reaction_p99_ms: quantile(&reactions, 99),
+            nodes: nodes(&diagnosis, &rates),
+            aspects: map::aspects(&survey.manifest).map(aspect).collect(),
+        }
+    }
+
+    fn rate(&self, diagnosis: &Diagnosis, stream: usize) -> Option<f32> {
+        if matches!(diagnosis.fates[stream], Fate::Finished | Fate::Stopped(_)) {
+            return None;
+        }
+        let mut known = self.0.iter().filter_map(|it| Some((it.at, it.saved[stream]?)));
+        let (first, last) = (known.next()?, known.next_back()?);
+        let hz = last.1.saturating_sub(first.1) as f32 / (last.0 - first.0).as_secs_f32();
+        (last.0 - first.0 >= LEAST_WINDOW).then(|| (10.0 * hz).round() / 10.0)
+    }
+}
+
+fn quantile<T: Copy>(sorted: &[T], percent: usize) -> Option<T> {
+    sorted.get(sorted.len() * percent / 100).copied()
+}
+
+fn nodes(diagnosis: &Diagnosis, rates: &[Option<f32>]) -> Vec<Node> {
+    let survey = diagnosis.survey;
+    let region = |stream: usize| survey.atlas.streams[stream].region as usize;
+    let mut furthest = vec![None; survey.atlas.cycles.len()];
+    for stream in 0..rates.len() {
+        furthest[region(stream)] = furthest[region(stream)].max(survey.saved.count(stream));
+    }
+    let lag = |stream| Some(furthest[region(stream)]? - survey.saved.count(stream)?);
+    let badness = |&stream: &usize| {
+        let rank = match diagnosis.fates[stream] {
+            Fate::Finished => 0,
+            Fate::Moving => 1,
+            Fate::Unknown => 2,
+            Fate::Stopped(_) => 3,
+            Fate::Waiting { back_pressure, .. } => 5 - u8::from(back_pressure),
+        };
+        (rank, lag(stream))
+    };
+    let mut streams = vec![Vec::new(); survey.nodes.len()];
+    for (at, stream) in survey.manifest.streams.iter().enumerate() {
+        streams[stream.controller as usize].push(at);
+    }
+    let node = |(at, streams): (usize, Vec<usize>)| {
+        let fault = diagnosis.chains.faults.of_node(at).filter(|_| !survey.stopped);
+        let worst = streams.iter().copied().max_by_key(badness);
+        Node {
+            fault: fault.map(|fault| fault.kind(survey)),
+            state: worst.map(|stream| diagnosis.fates[stream].word()),
+            hz: streams.iter().filter_map(|&stream| rates[stream]).min_by(f32::total_cmp),
+            lag: worst.and_then(lag),
+            stream: worst.map(|stream| survey.manifest.streams[stream].column.name.clone()),
+        }
+    };
+    streams.into_iter().enumerate().map(node).collect()
+}

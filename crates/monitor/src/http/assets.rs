@@ -1,0 +1,29 @@
+//! The page's files, which are part of the binary.
+
+use axum::{Router, http::header, routing::get};
+
+/// The page loads nothing from elsewhere, runs no inline script, and cannot be framed.
+const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+
+const FILES: [(&str, &str, &str); 8] = [
+    ("/", "text/html; charset=utf-8", include_str!("../../web/index.html")),
+    ("/icon.svg", "image/svg+xml", include_str!("../../web/icon.svg")),
+    ("/style.css", "text/css; charset=utf-8", include_str!("../../web/style.css")),
+    ("/app.js", SCRIPT, include_str!("../../web/app.js")),
+    ("/dom.js", SCRIPT, include_str!("../../web/dom.js")),
+    ("/map.js", SCRIPT, include_str!("../../web/map.js")),
+    ("/panel.js", SCRIPT, include_str!("../../web/panel.js")),
+    ("/plot.js", SCRIPT, include_str!("../../web/plot.js")),
+];
+
+pub fn routes() -> Router {
+    FILES.into_iter().fold(Router::new(), |routes, (path, content_type, text)| {
+        let headers = [
+            (header::CONTENT_TYPE, content_type),
+            (header::CONTENT_SECURITY_POLICY, POLICY),
+            (header::CACHE_CONTROL, "no-cache"),
+        ];
+        routes.route(path, get((headers, text)))
+    })
+}

@@ -1,0 +1,60 @@
+//! The requests that change something, and so need the token.
+
+use super::{Refusal, Shared, refusal};
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use deploy::api::{Action, NodeStatus};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::oneshot;
+
+const SET_LIMIT: Duration = Duration::from_secs(30);
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verb {
+    Restart,
+    Kill,
+    Crash,
+    Pause,
+    Resume,
+    Cut,
+    Heal,
+}
+
+pub async fn order(
+    shared: State<Arc<Shared>>,
+    Path((node, verb)): Path<(String, Verb)>,
+) -> Result<Json<NodeStatus>, Refusal> {
+    let action = match verb {
+        Verb::Restart => Action::Restart,
+        Verb::Kill => Action::Hold,
+        Verb::Crash => Action::Kill,
+        Verb::Pause => Action::Pause,
+        Verb::Resume => Action::Resume,
+        Verb::Cut => Action::Cut { outgoing: true, incoming: true },
+        Verb::Heal => Action::Heal,
+    };
+    shared.cluster.order(action, &node).await.map(Json).map_err(|error| match error {
+        deploy::Error::Refused(message) => (StatusCode::NOT_FOUND, message),
+        error => (StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
+    })
+}
+
+/// The body is the value, as a trace holds it.
+pub async fn set(
+    State(shared): State<Arc<Shared>>,
+    Path(input): Path<String>,
+    value: String,
+) -> Result<Json<Value>, Refusal> {
+    let (sender, outcome) = oneshot::channel();
+    shared.spawn(move |cluster| {
+        let set = |setter: client::Setter| setter.set(&input, value.trim(), SET_LIMIT);
+        let _ = sender.send(client::Setter::new(cluster).and_then(set));
+    })?;
+    let tick = outcome.await.expect("the thread answers").map_err(refusal)?;
+    Ok(Json(json!({ "tick": tick })))
+}

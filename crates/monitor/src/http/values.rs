@@ -1,0 +1,111 @@
+//! Saved values as server-sent events: each message is one line of `watch --json`.
+//!
+//! A client that reads slowly holds up its own follower and nothing else.
+
+use super::{Refusal, Shared, refusal};
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::IntoResponse;
+use axum::response::sse::{self, KeepAlive, Sse};
+use client::watch::{self, Event, Options, Start, Watch};
+use deploy::Manifest;
+use futures_util::{StreamExt, stream};
+use serde::Deserialize;
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{mpsc, oneshot};
+
+/// Messages that wait for a client.
+const BACKLOG: usize = 4096;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    /// Names or patterns, with commas between. None means every stream.
+    streams: Option<String>,
+    from: Option<u64>,
+    to: Option<u64>,
+    stall_ms: Option<NonZeroU64>,
+    /// Leave out a value that equals the one before.
+    #[serde(default)]
+    changes: bool,
+}
+
+pub async fn follow(
+    State(shared): State<Arc<Shared>>,
+    Query(parameters): Query<Parameters>,
+    headers: HeaderMap,
+) -> Result<impl IntoResponse, Refusal> {
+    let Parameters { streams, from, to, stall_ms, changes } = parameters;
+    let streams: Vec<String> =
+        streams.iter().flat_map(|it| it.split(',')).map(Into::into).collect();
+    // One number can say where to resume only if there is one stream.
+    let manifest = &shared.cluster.manifest;
+    let numbered = matches!(&streams[..], [name] if client::find_stream(manifest, name).is_ok());
+    let last_seen = headers.get("last-event-id").filter(|_| numbered);
+    let resumed = last_seen.and_then(|id| id.to_str().ok()?.parse::<u64>().ok()?.checked_add(1));
+    if to.is_some() && from > to {
+        return Err((StatusCode::BAD_REQUEST, "`from` is after `to`".into()));
+    }
+    let stall_after = Duration::from_millis(stall_ms.map_or(Options::STALL_AFTER_MS, Into::into));
+    let from = resumed.or(from).map_or(Start::Latest, Start::Tick);
+    let options = Options { streams, from, to, stall_after };
+
+    let ((accept, accepted), (sender, mut messages)) = (oneshot::channel(), mpsc::channel(BACKLOG));
+    shared.spawn(move |cluster| match Watch::new(cluster, &options) {
+        Err(error) => drop(accept.send(Err(error))),
+        Ok(watch) => {
+            let _ = accept.send(Ok(()));
+            let last = changes.then(HashMap::new);
+            Relay { manifest: &cluster.manifest, sender, numbered, last }.run(watch);
+        }
+    })?;
+    accepted.await.expect("the thread answers").map_err(refusal)?;
+    let messages = stream::poll_fn(move |context| messages.poll_recv(context));
+    Ok(Sse::new(messages.map(Ok::<_, Infallible>)).keep_alive(KeepAlive::default()))
+}
+
+struct Relay<'a> {
+    manifest: &'a Manifest,
+    sender: mpsc::Sender<sse::Event>,
+    numbered: bool,
+    /// Each stream's last value, if only changes are wanted.
+    last: Option<HashMap<u32, u64>>,
+}
+
+impl Relay<'_> {
+    fn run(mut self, mut watch: Watch) {
+        let (name, text) = loop {
+            match watch.poll() {
+                _ if self.sender.is_closed() => return,
+                Ok(Some(events)) => events.into_iter().for_each(|event| self.relay(event)),
+                Ok(None) => break ("end", "nothing more will come".into()),
+                Err(error) => break ("failed", error.to_string()),
+            }
+        };
+        let _ = self.sender.blocking_send(sse::Event::default().event(name).data(text));
+    }
+
+    fn relay(&mut self, event: Event) {
+        let Event::Values { stream, first, values, behind } = event else {
+            return self.send(&event, None);
+        };
+        for (tick, bits) in (first..).zip(values) {
+            if self.last.as_mut().is_none_or(|last| last.insert(stream, bits) != Some(bits)) {
+                let value = Event::Values { stream, first: tick, values: vec![bits], behind };
+                self.send(&value, self.numbered.then_some(tick));
+            }
+        }
+    }
+
+    fn send(&self, event: &Event, id: Option<u64>) {
+        let mut line = Vec::new();
+        watch::print(&mut line, self.manifest, event, true).expect("a vector takes any bytes");
+        let message = sse::Event::default().data(String::from_utf8_lossy(&line).trim_end());
+        let message = id.into_iter().fold(message, |message, id| message.id(id.to_string()));
+        let _ = self.sender.blocking_send(message);
+    }
+}

@@ -1,0 +1,82 @@
+//! What the page draws once: nodes, who hears whom, and the critical cycles.
+
+use crate::why::Cycle;
+use deploy::{Atlas, Cluster, Manifest, Role};
+use serde::Serialize;
+use trace::Kind;
+
+#[derive(Serialize)]
+pub struct Map<'a> {
+    /// Tells one run from another on the same port.
+    run: String,
+    nominal_hz: f64,
+    bound_hz: f64,
+    /// Controllers first. A frame's nodes are in the same order.
+    nodes: Vec<Node<'a>>,
+    /// The streams whose values a frame's `aspects` holds, in the same order.
+    aspects: Vec<Aspect<'a>>,
+    /// One for each region that has a cycle, the tightest first.
+    critical_cycles: Vec<Cycle<'a>>,
+}
+
+#[derive(Serialize)]
+struct Node<'a> {
+    name: &'a str,
+    role: Role,
+    host: String,
+    segment: u32,
+    zone: Option<u32>,
+    /// The controllers that it reads from, as positions in `nodes`.
+    hears: &'a [u32],
+    streams: Vec<&'a str>,
+}
+
+#[derive(Serialize)]
+struct Aspect<'a> {
+    stream: &'a str,
+    node: u32,
+}
+
+pub fn run_id(manifest: &Manifest) -> String {
+    format!("{:016x}", manifest.run)
+}
+
+/// The streams that are signal aspects: those of an enum with a `Red` and a `Green`.
+pub fn aspects(manifest: &Manifest) -> impl Iterator<Item = usize> {
+    let is_aspect = |kind: &Kind| {
+        let Kind::Enum(names) = kind else { return false };
+        ["red", "green"].iter().all(|colour| names.iter().any(|it| it.eq_ignore_ascii_case(colour)))
+    };
+    (0..manifest.streams.len()).filter(move |&at| is_aspect(&manifest.streams[at].column.kind))
+}
+
+impl<'a> Map<'a> {
+    pub fn of(cluster: &'a Cluster, atlas: &'a Atlas) -> Self {
+        let (manifest, hosts) = (&cluster.manifest, cluster.network.directory.all());
+        let node = |(at, node): (usize, &'a deploy::Node)| Node {
+            name: &node.name,
+            role: node.role,
+            host: hosts[&node.host].name.clone(),
+            segment: node.segment,
+            zone: node.zone,
+            hears: atlas.controllers.get(at).map_or(&[], |controller| &controller.hears),
+            streams: Vec::new(),
+        };
+        let mut nodes: Vec<Node> = manifest.nodes.iter().enumerate().map(node).collect();
+        for stream in &manifest.streams {
+            nodes[stream.controller as usize].streams.push(&stream.column.name);
+        }
+        let aspects = aspects(manifest).map(|at| &manifest.streams[at]);
+        let aspects = aspects.map(|it| Aspect { stream: &it.column.name, node: it.controller });
+        let mut cycles: Vec<_> = atlas.cycles.iter().flatten().collect();
+        cycles.sort_by(|a, b| (a.delays * b.hops).cmp(&(b.delays * a.hops)));
+        Self {
+            run: run_id(manifest),
+            nominal_hz: planner::TICK_HZ,
+            bound_hz: manifest.bound_hz,
+            nodes,
+            aspects: aspects.collect(),
+            critical_cycles: cycles.into_iter().map(Cycle::new).collect(),
+        }
+    }
+}

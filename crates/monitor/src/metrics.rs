@@ -1,0 +1,109 @@
+//! A diagnosis in the OpenMetrics text format, for Prometheus.
+
+use crate::diagnosis::{Diagnosis, State};
+use crate::survey::{Survey, recorder_name};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
+use prometheus_client::metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge};
+use prometheus_client::registry::Registry;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub fn render(survey: Arc<Survey>) -> String {
+    let (mut registry, mut text) = (Registry::with_prefix("lockstep"), String::new());
+    registry.register_collector(Box::new(Metrics(survey)));
+    text::encode(&mut text, &registry).expect("a string takes any text");
+    text
+}
+
+#[derive(Debug)]
+struct Metrics(Arc<Survey>);
+
+struct Families<'a>(DescriptorEncoder<'a>);
+
+impl Families<'_> {
+    /// A family with one label, and a sample for each of its values.
+    fn add<'a>(
+        &mut self,
+        (kind, name, label): (MetricType, &str, &str),
+        help: &str,
+        samples: impl IntoIterator<Item = (&'a str, u64)>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, kind)?;
+        samples.into_iter().try_for_each(|(value, number)| {
+            let labels = [(label, value)];
+            let sample = family.encode_family(&labels)?;
+            match kind {
+                MetricType::Counter => ConstCounter::new(number).encode(sample),
+                _ => ConstGauge::new(number).encode(sample),
+            }
+        })
+    }
+}
+
+impl Collector for Metrics {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let mut out = Families(encoder);
+        of_diagnosis(&mut out, &Diagnosis::of(&self.0))?;
+        of_survey(&mut out, &self.0)
+    }
+}
+
+fn of_diagnosis(out: &mut Families, diagnosis: &Diagnosis) -> fmt::Result {
+    use MetricType::Gauge;
+    let verdict = diagnosis.verdict();
+    let states = [
+        ("healthy", State::Healthy),
+        ("degraded", State::Degraded),
+        ("stalled", State::Stalled),
+        ("stopped", State::Stopped),
+    ];
+    let states = states.map(|(word, state)| (word, u64::from(state == verdict.state)));
+    out.add((Gauge, "state", "state"), "1 for the state that the cluster is in.", states)?;
+    let fates = tally(diagnosis.fates.iter().map(|fate| (fate.word(), 1)));
+    out.add((Gauge, "streams", "state"), "Streams in each state.", fates)?;
+    let causes = verdict.causes.iter().map(|it| (it.cause.text.as_str(), it.streams() as u64));
+    out.add((Gauge, "fault_streams", "cause"), "Streams that wait on each fault.", tally(causes))?;
+    let alarms = tally(verdict.alarms.iter().map(|alarm| (alarm.kind, 1)));
+    out.add((Gauge, "alarms", "kind"), "Alarms of each kind.", alarms)
+}
+
+fn of_survey(out: &mut Families, survey: &Survey) -> fmt::Result {
+    use MetricType::{Counter, Gauge};
+    let streams = survey.manifest.streams.iter().enumerate();
+    let saved = streams.filter_map(|(at, it)| Some((&*it.column.name, survey.saved.count(at)?)));
+    out.add((Counter, "saved_ticks", "stream"), "Ticks that a stream has saved.", saved)?;
+
+    let nodes = || survey.nodes.iter();
+    let up = nodes().map(|node| (&*node.name, u64::from(node.pid.is_some())));
+    out.add((Gauge, "node_up", "node"), "1 while a node's process exists.", up)?;
+    let restarts = nodes().map(|node| (&*node.name, node.restarts.into()));
+    out.add((Counter, "node_restarts", "node"), "Restarts since its host began.", restarts)?;
+
+    let disks =
+        || survey.saved.recorders.iter().map(|it| (recorder_name(&survey.manifest, it), it.disk));
+    let used = disks().map(|(name, disk)| (name, disk.used_bytes));
+    out.add((Gauge, "disk_used_bytes", "node"), "What a recorder stores.", used)?;
+    let free = disks().map(|(name, disk)| (name, disk.free_bytes));
+    out.add((Gauge, "disk_free_bytes", "node"), "What is left on its disk.", free)?;
+    let growth = disks().filter_map(|(name, disk)| Some((name, disk.bytes_per_day?)));
+    out.add((Gauge, "disk_daily_growth_bytes", "node"), "How fast its history grows.", growth)?;
+
+    let media = survey.manifest.nodes.iter().filter(|node| node.role == deploy::Role::Medium);
+    let media = media.filter_map(|it| Some((&*it.name, survey.media.get(&it.segment)?.counts)));
+    let sent = media.clone().map(|(name, counts)| (name, counts.bytes_sent));
+    out.add((Counter, "medium_sent_bytes", "node"), "What a medium has sent.", sent)?;
+    let resent = media.clone().map(|(name, counts)| (name, counts.cells_resent));
+    out.add((Counter, "medium_resent_cells", "node"), "Cells sent again after a loss.", resent)?;
+    let refused = media.map(|(name, it)| (name, it.forged + it.foreign + it.replayed + it.fenced));
+    out.add((Counter, "medium_refused_datagrams", "node"), "Forged, foreign or replayed.", refused)
+}
+
+fn tally<'a>(samples: impl Iterator<Item = (&'a str, u64)>) -> BTreeMap<&'a str, u64> {
+    let mut sums = BTreeMap::new();
+    samples.for_each(|(label, number)| *sums.entry(label).or_default() += number);
+    sums
+}

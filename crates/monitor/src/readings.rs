@@ -1,0 +1,96 @@
+//! The few saved values that a frame needs: each aspect's latest, and times for reaction.
+//!
+//! One recorder of each zone is asked for single ticks, which costs far less than following streams.
+
+use crate::map;
+use crate::survey::Survey;
+use futures_util::future::join_all;
+use recorder::api::{self, Batch, Column, Phase, Read, Series, Span};
+use std::collections::HashMap;
+use std::time::Duration;
+
+const LIMIT: Duration = Duration::from_millis(200);
+/// Reaction is sampled on at most this many streams, spread evenly.
+const MAX_PAIRS: usize = 200;
+/// A stream's latest tick may be on only one recorder, so times are read this far back.
+const BACK: u64 = 2;
+
+#[derive(Default)]
+pub struct Readings {
+    /// By stream.
+    pub aspects: HashMap<usize, u64>,
+    /// From the saving of an input's tick to that of the *next* tick of a stream that it reaches.
+    /// That is the time that a change takes if it has just missed a latch, less one commit.
+    pub reactions_ms: Vec<u64>,
+}
+
+/// A request for one zone. Its spans are one for each of `aspects`, and then pairs.
+#[derive(Clone, Default)]
+struct Question {
+    aspects: Vec<usize>,
+    spans: Vec<Span>,
+}
+
+impl Readings {
+    /// `has_moved` says whether a stream has saved anything since the last readings.
+    pub async fn take(
+        client: &net::Client,
+        survey: &Survey,
+        has_moved: impl Fn(usize) -> bool,
+    ) -> Self {
+        let questions = questions(survey, has_moved);
+        let ask = |(question, zone)| ask(client, survey, zone, question);
+        let answers = join_all(questions.iter().zip(0..).map(ask)).await;
+
+        let mut readings = Self::default();
+        for (question, series) in questions.iter().zip(answers) {
+            let (aspects, pairs) = series.split_at(question.aspects.len().min(series.len()));
+            let latest = |(&stream, series): (_, &Series)| Some((stream, *series.values.last()?));
+            readings.aspects.extend(question.aspects.iter().zip(aspects).filter_map(latest));
+            let reaction = |[input, output]: &[Series; 2]| {
+                output.times_ms.first()?.checked_sub(*input.times_ms.first()?)
+            };
+            readings.reactions_ms.extend(pairs.as_chunks().0.iter().filter_map(reaction));
+        }
+        readings
+    }
+}
+
+fn questions(survey: &Survey, has_moved: impl Fn(usize) -> bool) -> Vec<Question> {
+    let manifest = &survey.manifest;
+    let mut questions = vec![Question::default(); manifest.zones.len()];
+    let zone = |stream: usize| manifest.streams[stream].zone as usize;
+    let output = |stream: usize| Column::Output(stream as u32);
+    for stream in map::aspects(manifest) {
+        if let Some(saved @ 1..) = survey.saved.count(stream) {
+            let (from, to) = (saved.saturating_sub(1 + BACK), Some(saved));
+            questions[zone(stream)].aspects.push(stream);
+            questions[zone(stream)].spans.push(Span { column: output(stream), from, to });
+        }
+    }
+    let pairs = survey.atlas.streams.iter().enumerate();
+    let pairs: Vec<_> = pairs.filter_map(|(stream, it)| Some((stream, it.input?))).collect();
+    for &(stream, input) in pairs.iter().step_by(pairs.len().div_ceil(MAX_PAIRS).max(1)) {
+        let before = survey.saved.count(stream).and_then(|saved| saved.checked_sub(2 + BACK));
+        if let Some(before) = before.filter(|_| has_moved(stream)) {
+            let one = |column, from| Span { column, from, to: Some(from + 1) };
+            let pair = [one(Column::Input(input), before), one(output(stream), before + 1)];
+            questions[zone(stream)].spans.extend(pair);
+        }
+    }
+    questions
+}
+
+/// Nothing, if no recorder of the zone gives an answer in time.
+async fn ask(client: &net::Client, survey: &Survey, zone: u32, question: &Question) -> Vec<Series> {
+    let answer = async {
+        let serving = survey.saved.recorders.iter();
+        let serving = serving.filter(|it| it.zone == zone && it.phase == Phase::Serving);
+        let seat = serving.max_by_key(|it| survey.saved.reach[&(it.zone, it.seat)])?.seat;
+        let endpoint = survey.manifest.zones[zone as usize][usize::from(seat)].endpoint;
+        let body = serde_json::to_vec(&Read { spans: question.spans.clone(), times: true }).ok()?;
+        postcard::from_bytes::<Batch>(&client.post(endpoint, api::READ, body, LIMIT).await.ok()?)
+            .ok()
+    };
+    answer.await.unwrap_or_default().series
+}

@@ -1,0 +1,69 @@
+// The shapes of the HTTP API that the page uses.
+
+export interface MapNode {
+  name: string;
+  role: "controller" | "medium" | "recorder" | "feeder";
+  host: string;
+  segment: number;
+  zone: number | null;
+  hears: number[];
+  streams: string[];
+}
+
+export interface Cycle {
+  hops: number;
+  delays: number;
+  bound_hz: number;
+  steps: { signal: string; controller: string }[];
+}
+
+export interface Layout {
+  run: string;
+  nominal_hz: number;
+  bound_hz: number;
+  nodes: MapNode[];
+  aspects: { stream: string; node: number }[];
+  critical_cycles: Cycle[];
+}
+
+export interface FrameNode {
+  fault?: string;
+  state?: "moving" | "finished" | "stopped" | "unknown" | "waiting" | "held_back";
+  hz?: number;
+  lag?: number;
+  stream?: string;
+}
+
+export interface Cause {
+  kind: string;
+  nodes: string[];
+  text: string;
+  detail?: string;
+}
+
+export interface Frame {
+  run: string;
+  state: "healthy" | "degraded" | "stalled" | "stopped";
+  summary: string;
+  causes: (Cause & { streams_waiting: number; streams_held_back: number })[];
+  alarms: { kind: string; text: string }[];
+  slowest_hz: number | null;
+  median_hz: number | null;
+  reaction_p50_ms: number | null;
+  reaction_p99_ms: number | null;
+  nodes: FrameNode[];
+  aspects: (string | null)[];
+}
+
+export interface Why {
+  summary: string;
+  chain: { stage: string; controller: string; tick: number; waits: string; on: string | null }[];
+  cause: Cause | null;
+}
+
+export interface Value {
+  stream: string;
+  tick: number;
+  value?: string | number | boolean;
+  event?: "stalled" | "resumed" | "stopped";
+}

@@ -1,0 +1,182 @@
+// The map. Controllers lie in the order of their names along one winding line, as on a track
+// diagram, so a controller is always in the same place and a stall spreads to its neighbours.
+
+/** @import { Frame, FrameNode, Layout } from "./api.d.ts" */
+import { byId, find, make, shape } from "./dom.js";
+
+const MAX_PITCH = 190;
+const TILE_SHARE = 0.82;
+/** The least tile, in pixels, that has room for a name. */
+const NAMED_TILE = 34;
+const MAX_LAMPS = 4;
+/** The lag, in ticks, at which the scale ends. */
+const FULL_LAG = 100;
+/** A rate over two seconds wanders by this share of the bound, which is not worth a colour. */
+const RATE_NOISE = 0.05;
+
+export class ClusterMap {
+  /** @type {{ x: number, y: number }[]} */
+  #places = [];
+  /** @type {number | undefined} */
+  #chosen;
+  /** @type {number[]} */
+  #chain = [];
+  #colouring = find("#colouring", HTMLSelectElement);
+
+  /**
+   * @param {Layout} layout
+   * @param {(node: number) => void} choose
+   */
+  constructor(layout, choose) {
+    this.layout = layout;
+    this.numbers = new Map(layout.nodes.map((node, number) => [node.name, number]));
+    this.controllers = layout.nodes.filter((node) => node.role === "controller");
+    this.cycle = this.numbered(layout.critical_cycles[0]?.steps.map((it) => it.controller) ?? []);
+    this.buttons = layout.nodes.map(({ name, role }, number) => {
+      const button = make(
+        "button",
+        role === "controller" ? "tile" : "service",
+        make("span", "", name),
+      );
+      button.ariaLabel = button.title = name;
+      button.classList.toggle("critical", this.cycle.includes(number));
+      // A thousand tab stops would bury the rest of the page. The search box reaches every node.
+      if (role === "controller" && this.controllers.length > 50) button.tabIndex = -1;
+      button.onclick = () => choose(number);
+      byId(role === "controller" ? "tiles" : "services").append(button);
+      return button;
+    });
+    this.lamps = layout.aspects.map(({ node }) => {
+      const tile = this.buttons[node];
+      return tile.children.length <= MAX_LAMPS ? tile.appendChild(make("i", "lamp")) : undefined;
+    });
+    new ResizeObserver(() => this.#arrange()).observe(byId("map"));
+  }
+
+  /** @param {string[]} names */
+  numbered(names) {
+    return names.flatMap((name) => this.numbers.get(name) ?? []);
+  }
+
+  /** @param {Frame} frame */
+  update(frame) {
+    const byRate = this.#colouring.value === "rate";
+    byId("scale-from").textContent = byRate ? `${this.layout.bound_hz.toFixed(1)} Hz` : "0";
+    byId("scale-to").textContent = byRate ? "0" : `${FULL_LAG} ticks`;
+    const named = frame.causes.filter((cause) => cause.kind !== "starting");
+    const roots = new Set(this.numbered(named.flatMap((cause) => cause.nodes)));
+    frame.nodes.forEach((node, number) => {
+      const { dataset, style } = this.buttons[number];
+      const grade = byRate ? this.#rateGrade(node) : lagGrade(node);
+      const look = roots.has(number) ? "root" : lookOf(node, byRate, grade);
+      const percent = `${5 * Math.round(20 * (grade ?? 0))}%`;
+      if (dataset.look !== look) dataset.look = look;
+      if (style.getPropertyValue("--grade") !== percent) style.setProperty("--grade", percent);
+    });
+    this.showAspects(frame.aspects);
+  }
+
+  /** @param {(string | null)[]} aspects */
+  showAspects(aspects) {
+    this.lamps.forEach((lamp, number) => {
+      const aspect = aspects[number]?.toLowerCase() ?? "";
+      if (lamp && lamp.dataset.aspect !== aspect) lamp.dataset.aspect = aspect;
+    });
+  }
+
+  /**
+   * Marks a node, its links, and the controllers that its wait leads through.
+   * @param {number | undefined} chosen
+   * @param {number[]} chain
+   */
+  highlight(chosen, chain) {
+    if (this.#chosen !== undefined) this.buttons[this.#chosen].classList.remove("chosen");
+    if (chosen !== undefined) this.buttons[chosen].classList.add("chosen");
+    [this.#chosen, this.#chain] = [chosen, chain];
+    this.#drawOverlay();
+  }
+
+  /** @param {FrameNode} node */
+  #rateGrade({ hz }) {
+    return hz === undefined ? undefined : Math.max(0, 1 - RATE_NOISE - hz / this.layout.bound_hz);
+  }
+
+  #arrange() {
+    const map = byId("map");
+    const { clientWidth: width, clientHeight: height } = map;
+    const count = this.controllers.length;
+    let [columns, pitch] = [1, 0];
+    for (let tried = 1; tried <= count; tried++) {
+      const fits = Math.min(width / tried, height / Math.ceil(count / tried), MAX_PITCH);
+      if (fits >= pitch) [columns, pitch] = [tried, fits];
+    }
+    const rows = Math.ceil(count / columns);
+    const [across, down] = [width / columns, height / rows].map((room) =>
+      Math.min(room, 1.6 * pitch),
+    );
+    map.style.setProperty("--tile", `${Math.floor(pitch * TILE_SHARE)}px`);
+    map.classList.toggle("named", pitch * TILE_SHARE >= NAMED_TILE);
+    this.#places = this.controllers.map((_, number) => {
+      const row = Math.floor(number / columns);
+      const column = row % 2 ? columns - 1 - (number % columns) : number % columns;
+      const x = Math.round(width / 2 + (column - (columns - 1) / 2) * across);
+      const y = Math.round(height / 2 + (row - (rows - 1) / 2) * down);
+      Object.assign(this.buttons[number].style, { left: `${x}px`, top: `${y}px` });
+      return { x, y };
+    });
+    const track = this.controllers.flatMap(({ hears }, to) =>
+      hears.filter((from) => Math.abs(from - to) === 1).map((from) => this.#line(from, to, 0)),
+    );
+    find("#tracks", SVGElement).replaceChildren(
+      shape("path", { class: "track", d: track.join("") }),
+    );
+    this.#drawOverlay();
+  }
+
+  #drawOverlay() {
+    const chosen = this.#chosen;
+    const heard = chosen === undefined ? [] : this.layout.nodes[chosen].hears;
+    /** @param {number[]} stops */
+    const through = (stops) => stops.slice(1).map((to, at) => this.#line(stops[at], to, 0.12));
+    const paths = {
+      links: heard.map((from) => this.#line(from, chosen ?? from, 0.12)),
+      cycle: through([...this.cycle, ...this.cycle.slice(0, 1)]),
+      chain: through(this.#chain),
+    };
+    find("#overlay", SVGElement).replaceChildren(
+      ...Object.entries(paths).map(([name, lines]) =>
+        shape("path", { class: name, d: lines.join("") }),
+      ),
+    );
+  }
+
+  /**
+   * A path between two controllers, bowed to its left by a share of its length.
+   * @param {number} from
+   * @param {number} to
+   * @param {number} bow
+   */
+  #line(from, to, bow) {
+    const [a, b] = [this.#places.at(from), this.#places.at(to)];
+    if (!a || !b || from === to) return "";
+    const [x, y] = [(a.x + b.x) / 2 + bow * (b.y - a.y), (a.y + b.y) / 2 - bow * (b.x - a.x)];
+    return `M${a.x} ${a.y}Q${x} ${y} ${b.x} ${b.y}`;
+  }
+}
+
+/** @param {FrameNode} node */
+function lagGrade({ lag }) {
+  return lag === undefined ? undefined : Math.min(1, lag / FULL_LAG);
+}
+
+/**
+ * @param {FrameNode} node
+ * @param {boolean} byRate
+ * @param {number | undefined} grade
+ */
+function lookOf({ fault, state }, byRate, grade) {
+  if (fault) return fault === "starting" ? "starting" : "root";
+  if (state === "stopped" || (byRate && (state === "waiting" || state === "held_back")))
+    return state;
+  return grade === undefined && state !== "moving" ? "unknown" : "graded";
+}
