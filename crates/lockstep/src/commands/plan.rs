@@ -11,6 +11,10 @@ use trace::Hint;
 
 /// Plan a model, and report its rate, its critical cycle and its costs.
 #[derive(clap::Args)]
+#[command(after_help = "Examples:
+  lockstep plan model.lus --placement placement.csv
+  lockstep plan model.lus --placement placement.csv --down c017
+  lockstep plan model.lus --controllers 12 --dot | dot -Tsvg > stages.svg")]
 pub struct Args {
     #[command(flatten)]
     model: ModelArgs,

@@ -12,11 +12,23 @@ import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
 const CONTROLLERS = 12;
-const binary = process.env.LOCKSTEP ?? fileURLToPath(new URL("../../../../target/debug/lockstep", import.meta.url));
-const executablePath = process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
+const binary =
+  process.env.LOCKSTEP ??
+  fileURLToPath(new URL("../../../../target/debug/lockstep", import.meta.url));
+const executablePath =
+  process.env.CHROMIUM ??
+  execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
 
-const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
-const demo = spawn(binary, ["demo", "--keep-running", "--kind=pairs", `--controllers=${CONTROLLERS}`]);
+const browser = await chromium.launch({
+  executablePath,
+  args: ["--disable-gpu", "--disable-quic"],
+});
+const demo = spawn(binary, [
+  "demo",
+  "--keep-running",
+  "--kind=pairs",
+  `--controllers=${CONTROLLERS}`,
+]);
 let address = "";
 
 before(async () => {
@@ -42,7 +54,10 @@ async function open(context, url = address) {
   /** @type {string[]} */
   const mishaps = [];
   page.on("pageerror", (error) => mishaps.push(error.message));
-  page.on("request", (it) => new URL(it.url()).origin === new URL(url).origin || mishaps.push(it.url()));
+  page.on(
+    "request",
+    (it) => new URL(it.url()).origin === new URL(url).origin || mishaps.push(it.url()),
+  );
   context.after(async () => {
     await page.close();
     assert.deepEqual(mishaps, []);
@@ -61,7 +76,9 @@ test("a healthy railway shows its controllers, aspects, critical cycle and plots
   await page.locator("#reaction output.main", { hasText: /\d ms/ }).waitFor();
 
   await page.locator("#find").fill("check_3");
-  const value = page.locator("#values tr", { hasText: "check_3" }).locator("td", { hasText: /^-?\d+$/ });
+  const value = page
+    .locator("#values tr", { hasText: "check_3" })
+    .locator("td", { hasText: /^-?\d+$/ });
   const first = await value.innerText();
   await value.filter({ hasNotText: first }).waitFor();
 });
