@@ -124,7 +124,10 @@ impl Report<'_> {
         }
         let leashes = self.windows.iter().filter(|it| it.role == Role::Leash).count();
         let reads = count(self.windows.len(), "read");
-        writeln!(out, "\nWindows of {reads} ({leashes} only keep a sensor close to an output)")?;
+        writeln!(out, "\nWindows of {reads}")?;
+        if leashes > 0 {
+            writeln!(out, "  leashes    {leashes}, which keep a sensor close to an output")?;
+        }
         let sizes = by_size.iter().map(|(rows, reads)| format!("{reads} up to {rows}"));
         writeln!(out, "  rows       {}", sizes.collect::<Vec<_>>().join(", "))?;
         let (from, to) = (widest.from, widest.to);
