@@ -139,6 +139,7 @@ pub fn replace(
         net::files::create_private_dir(&draft.join(names::FEED)).at(draft)?;
         fs::copy(feed::path(&first.dir, checksum), &copy)
             .and_then(|_| File::open(&copy)?.sync_all())
+            .and_then(|()| File::open(draft.join(names::FEED))?.sync_all())
             .at(&copy)
     })?;
     write_common(&cluster.dir, &cluster.settings, cluster.network.credentials, hosts)?;

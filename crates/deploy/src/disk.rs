@@ -10,6 +10,7 @@ use crate::error::{At, Error};
 use crate::{DirLock, HostBundle, names, stored};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::path::PathBuf;
 
@@ -26,7 +27,7 @@ pub enum Standing {
     Replaced,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Record {
     run: u64,
     host: u32,
@@ -57,8 +58,12 @@ impl Disk {
         let lock = DirLock::take(&bundle.data)?;
         let (run, host, generation) = (bundle.share.run, bundle.number(), bundle.host().generation);
         let (path, data) = (bundle.data.join(names::DISK), bundle.data.display());
-        let mut record = if path.exists() {
-            stored::read_json(&path)?
+        let found: Option<Record> = match path.try_exists().at(&path)? {
+            true => Some(stored::read_json(&path)?),
+            false => None,
+        };
+        let mut record = if let Some(record) = &found {
+            record.clone()
         } else {
             let has_run = bundle.dir.join(names::STARTED).exists();
             let standing = if has_run { Standing::Later } else { Standing::Unknown };
@@ -82,7 +87,12 @@ impl Disk {
         if record.generation > generation || record.standing == Standing::Replaced {
             return Err(replaced(bundle));
         }
-        stored::write_json(&path, &record)?;
+        if found.as_ref() == Some(&record) {
+            // A full disk must not keep the controllers down. The last write may lack its sync.
+            File::open(&bundle.data).and_then(|dir| dir.sync_all()).at(&bundle.data)?;
+        } else {
+            stored::write_json(&path, &record)?;
+        }
         Ok(Self { path, record, invited: false, _lock: lock })
     }
 

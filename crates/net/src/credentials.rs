@@ -42,11 +42,15 @@ impl Credentials {
 
     /// Fresh credentials, with a certificate, for host 0 of a deployment.
     pub fn for_deployment() -> Result<Self, Error> {
-        let made =
-            rcgen::generate_simple_self_signed([SERVER_NAME.to_owned()]).map_err(unusable)?;
-        let private_key = Some(made.signing_key.serialize_pem());
+        let mut wanted =
+            rcgen::CertificateParams::new([SERVER_NAME.to_owned()]).map_err(unusable)?;
+        // A machine with no battery for its clock boots in 1970, before the default of 1975.
+        wanted.not_before = rcgen::date_time_ymd(1970, 1, 1);
+        let key = rcgen::KeyPair::generate().map_err(unusable)?;
+        let certificate = Some(wanted.self_signed(&key).map_err(unusable)?.pem());
+        let private_key = Some(key.serialize_pem());
         let member = Member { host: 0, generation: 0, token: fresh_token(), private_key };
-        Ok(Self { token: fresh_token(), certificate: Some(made.cert.pem()), member: Some(member) })
+        Ok(Self { token: fresh_token(), certificate, member: Some(member) })
     }
 
     /// The same deployment's credentials for another host.
@@ -109,4 +113,27 @@ fn fresh_token() -> String {
 
 fn unusable(cause: impl fmt::Display) -> Error {
     Error::Credentials(cause.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustls::client::{WebPkiServerVerifier, danger::ServerCertVerifier};
+    use rustls::pki_types::UnixTime;
+    use std::time::Duration;
+
+    #[test]
+    fn the_certificate_holds_whatever_the_wall_clock_says() {
+        let certificate =
+            Credentials::for_deployment().unwrap().certificate_der().unwrap().unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate.clone()).unwrap();
+        let verifier =
+            WebPkiServerVerifier::builder_with_provider(roots.into(), provider()).build().unwrap();
+        for seconds in [0, 1 << 31, 1 << 34] {
+            let now = UnixTime::since_unix_epoch(Duration::from_secs(seconds));
+            let name = SERVER_NAME.try_into().unwrap();
+            verifier.verify_server_cert(&certificate, &[], &name, &[], now).unwrap();
+        }
+    }
 }

@@ -2,15 +2,29 @@
 
 use std::{
     fs::{DirBuilder, File},
+    io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem},
     io::{self, Write},
     os::unix::fs::DirBuilderExt,
     path::Path,
 };
 use tempfile::NamedTempFile;
 
-/// Creates a directory, and any missing parents, for the owner alone.
+/// Creates a directory, and any missing parents, durably and for the owner alone.
 pub fn create_private_dir(path: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path)
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|dir| !dir.exists()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+    // One that exists may have been made only a moment ago.
+    for parent in path.ancestors().skip(1).take(missing.max(1)) {
+        match File::open(parent).and_then(|parent| parent.sync_all()) {
+            // Above a mount point, or in a directory that is not ours to read.
+            Err(error)
+                if matches!(error.kind(), PermissionDenied | InvalidInput | ReadOnlyFilesystem) => {
+            }
+            synced => synced?,
+        }
+    }
+    Ok(())
 }
 
 /// Replaces `path` in one durable step by a file that only its owner can read.

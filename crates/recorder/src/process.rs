@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 /// A client that reads a stopped run holds its disks, and lets go soon after the run resumes.
 const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 const LOCK_POLL: Duration = Duration::from_millis(10);
+/// Longer than the gap between two commits of a zone that is moving.
+const IDLE: Duration = Duration::from_millis(30);
 
 /// Runs until the process is killed or its disk fails. There is nothing to tidy at the end.
 pub fn run(config: Config) -> Result<()> {
@@ -24,7 +26,7 @@ pub fn run(config: Config) -> Result<()> {
         Recorder::new(&config.image.wiring, Tuning::default(), rand::random(), &mut store)?;
 
     let runtime = net::runtime().map_err(Error::Thread)?;
-    let peers = Peers::new(&config.network, config.peers, runtime.handle().clone())?;
+    let peers = Peers::new(&config, runtime.handle().clone())?;
     let routes = http::routes(store.reader().clone()).merge(peers.routes());
     let server = net::Server::bind(&config.network, config.listen)?;
     let serve = move || runtime.block_on(server.serve(routes));
@@ -54,6 +56,7 @@ pub fn run(config: Config) -> Result<()> {
             }
         }
         store.tend()?;
+        store.close_journal(IDLE)?;
         timer.wait();
     }
 }

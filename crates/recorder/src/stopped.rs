@@ -5,6 +5,7 @@ use crate::api::{Batch, History, Read, Status};
 use crate::error::{Error, Result};
 use crate::store::{Settings, Standing, Store};
 use quorum::{RecoverError, SEATS, Store as _};
+use std::time::Duration;
 
 /// It holds the three disks, so no recorder of the zone can start until it is dropped.
 pub struct Stopped {
@@ -65,7 +66,10 @@ fn recover(settings: &[Settings; SEATS]) -> Result<[Store; SEATS]> {
     let mut stores = open(settings)?;
     match quorum::recover(stores.each_mut(), logs, rand::random()) {
         Ok(_) => {
-            stores.iter().for_each(|store| store.announce(Standing::recovered(logs)));
+            for store in &mut stores {
+                store.close_journal(Duration::ZERO)?;
+                store.announce(Standing::recovered(logs));
+            }
             Ok(stores)
         }
         Err(RecoverError::Contradiction) => Err(Error::Contradiction { zone }),

@@ -225,3 +225,29 @@ fn fresh_bundles_on_all_machines_do_not_begin_the_run_again_even_when_told_to() 
     site.expect(2, "cannot begin", BEGIN);
     assert_eq!(site.pid(CLIENT, "rec-0a"), None);
 }
+
+#[test]
+fn each_host_is_pruned_in_turn_while_the_others_run() {
+    let deployment = Deployment::new(" --random-inputs");
+    let (site, machines) = (&deployment.site, deployment.begin());
+    site.await_more(CLIENT, 150);
+    let kept = site.ok("export --dir client --from 40 --to 150");
+    assert!(site.stderr(2, "prune --dir east --before 40").contains("stop the"));
+    let prune = |(machine, name): (Background, &str)| {
+        signal(machine.pid(), Signal::TERM);
+        machine.expect(0, "");
+        assert!(site.ok(&format!("prune --dir {name} --before 40")).contains("start by tick 40"));
+        let machine = deployment.boot(name);
+        deployment.await_recorders();
+        assert_eq!(site.ok("export --dir client --from 40 --to 150"), kept);
+        site.ok("verify --dir client");
+        machine
+    };
+    let mut machines: Vec<_> = machines.into_iter().zip(HOSTS).map(prune).collect();
+    deployment.wipe(machines.remove(0), "east");
+    let _east = deployment.boot("east");
+    deployment.await_recorders();
+    site.await_more(CLIENT, 10);
+    assert_eq!(site.ok("export --dir client --to 150"), kept);
+    site.ok("verify --dir client");
+}

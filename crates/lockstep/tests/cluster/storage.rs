@@ -1,8 +1,10 @@
-//! What happens to the recorders' disks: a prune, and damage.
+//! What happens to the recorders' disks: a prune, damage, and calls that fail.
 
 use crate::fixture::{RUN, sandbox, steps};
+use crate::support::{Background, eventually};
 use rustix::process::Signal;
 use std::fs;
+use std::process::Command;
 
 #[test]
 fn a_pruned_run_still_verifies_resumes_and_fills_an_empty_disk() {
@@ -39,9 +41,7 @@ fn a_running_run_is_not_pruned_and_its_damaged_recorder_is_mended_from_its_peers
     bytes[2 * 4096 + 30] ^= 1;
     fs::write(&journal, bytes).unwrap();
     site.signal("rec-0a", Signal::KILL);
-    crate::support::eventually("the damage to be reported", || {
-        run.stderr().contains("damaged-1").then_some(())
-    });
+    eventually("the damage to be reported", || run.stderr().contains("damaged-1").then_some(()));
     site.await_more("run", 20);
     // From here on, no tick is saved without the mended recorder.
     site.signal("rec-0b", Signal::STOP);
@@ -49,4 +49,57 @@ fn a_running_run_is_not_pruned_and_its_damaged_recorder_is_mended_from_its_peers
     site.ok("stop --dir run");
     assert!(site.ok("export --dir run c").starts_with(&saved));
     site.ok("verify --dir run");
+}
+
+/// Has strace fail one of each recorder's calls on its journal, at every start, while a client
+/// watches. Each failure must end the recorder with its cause, and cost nothing but time.
+fn survives_failing(call: &str, errno: &str, cause: &str) {
+    if !Command::new("strace")
+        .args(["-o", "/dev/null", "true"])
+        .status()
+        .is_ok_and(|it| it.success())
+    {
+        return eprintln!("skipped: strace is absent, or may not trace here");
+    }
+    let site = sandbox();
+    site.ok(&format!("{RUN} --random-inputs --ticks 5"));
+    let mut traced = Command::new("strace");
+    traced.current_dir(site.path(".")).args(["-D", "-f", "-o", "/dev/null"]);
+    for seat in ["a", "b", "c"] {
+        traced.arg("-P").arg(site.path(&format!("run/recorders/rec-0{seat}/store/journal-0")));
+    }
+    traced.args([format!("--trace={call}"), format!("--inject={call}:error={errno}:when=50")]);
+    traced.arg(env!("CARGO_BIN_EXE_lockstep")).args(RUN.split(' ')).arg("--random-inputs");
+    let run = Background::spawn(traced);
+    eventually("the run has resumed", || site.pid("run", "c0"));
+    let watch = site.spawn("watch --dir run --json --from 0");
+    eventually("each recorder has failed twice", || {
+        let said = run.stderr();
+        let failures =
+            |name| said.lines().filter(|it| it.contains(name) && it.contains(cause)).count();
+        ["rec-0a", "rec-0b", "rec-0c"].into_iter().all(|name| failures(name) >= 2).then_some(())
+    });
+    site.await_more("run", 10);
+    site.ok("stop --dir run");
+    let (watched, saved) = (std::iter::from_fn(|| watch.line()), site.ok("export --dir run"));
+    let rows: Vec<Vec<_>> = saved.lines().map(|row| row.split(',').collect()).collect();
+    let mut compared = 0;
+    for line in watched.map(|line| serde_json::from_str::<serde_json::Value>(&line).unwrap()) {
+        let Some(value) = line.get("value") else { continue };
+        let column = rows[0].iter().position(|name| line["stream"] == *name).unwrap();
+        assert_eq!(rows[line["tick"].as_u64().unwrap() as usize + 1][column], value.to_string());
+        compared += 1;
+    }
+    assert!(compared > 30 && !run.stderr().contains("damaged"), "{compared}");
+    site.ok("verify --dir run");
+}
+
+#[test]
+fn a_failed_fsync_of_the_journal_ends_the_recorder_and_loses_nothing() {
+    survives_failing("fdatasync", "EIO", "Input/output error");
+}
+
+#[test]
+fn a_full_disk_under_the_journal_ends_the_recorder_and_loses_nothing() {
+    survives_failing("pwrite64", "ENOSPC", "is full");
 }

@@ -38,6 +38,8 @@ pub struct Directory {
 impl Directory {
     pub fn lock(root: &Path) -> Result<Self> {
         net::files::create_private_dir(root).at(root)?;
+        // The last holder may have died between a rename and its sync.
+        sync(root)?;
         let path = root.join("lock");
         let lock = File::create(&path).at(&path)?;
         match lock.try_lock() {
@@ -67,8 +69,7 @@ impl Directory {
         let bytes = checked::wrap(&checked::encode(&(FORMAT, identity)), 0);
         net::files::write_private(&new.join(IDENTITY), &bytes).at(&new)?;
         fs::rename(&new, self.store()).at(&new)?;
-        sync(&self.root)?;
-        sync(&self.root.join(".."))
+        sync(&self.root)
     }
 
     /// Refuses a store that is another recorder's, or that was found damaged.

@@ -35,7 +35,7 @@ use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 use tally::Tally;
 
 /// Journal bytes between checkpoints. More gives larger blocks, and takes more memory.
@@ -65,6 +65,8 @@ pub struct Store {
     /// The last journal record that is in a durable checkpoint.
     covered: u64,
     compacting: bool,
+    /// When the journal's last record was written, if it holds a commit.
+    exposed: Option<Instant>,
     /// Last, so that its lock outlives the open files.
     directory: Arc<Directory>,
 }
@@ -127,6 +129,7 @@ impl Store {
             checkpoint_bytes: settings.checkpoint_bytes / 16 * (16 + u64::from(identity.seat)),
             covered,
             compacting: false,
+            exposed: None,
             directory,
         })
     }
@@ -153,6 +156,16 @@ impl Store {
         Ok(())
     }
 
+    /// Puts an empty record behind a commit that has been the last for `idle`. Damage to the last
+    /// record cannot be told from a torn write, so a journal at rest ends with one that holds nothing.
+    pub fn close_journal(&mut self, idle: Duration) -> Result<()> {
+        if self.exposed.is_some_and(|since| since.elapsed() >= idle) {
+            self.journal.append(&[])?;
+            self.note_empty_record()?;
+        }
+        Ok(())
+    }
+
     /// Writes a checkpoint of all that has been committed, and waits for it.
     pub fn checkpoint(&mut self) -> Result<()> {
         self.await_checkpoint()?;
@@ -174,11 +187,16 @@ impl Store {
 
     fn start_checkpoint(&mut self) -> Result<()> {
         self.journal.mark(self.covered)?;
-        self.state.apply(&[])?;
-        self.send(Update::Record(Vec::new()));
+        self.note_empty_record()?;
         self.compactor.request();
         self.compacting = true;
         Ok(())
+    }
+
+    fn note_empty_record(&mut self) -> Result<()> {
+        self.exposed = None;
+        self.send(Update::Record(Vec::new()));
+        self.state.apply(&[])
     }
 
     fn await_checkpoint(&mut self) -> Result<()> {
@@ -253,6 +271,7 @@ impl quorum::Store for Store {
         // A record that could not be replayed must not reach the disk.
         self.state.apply(&record).expect("a batch keeps every settled entry and leaves no gap");
         self.journal.append(&record)?;
+        self.exposed = Some(Instant::now());
         self.send(Update::Record(record));
         Ok(())
     }

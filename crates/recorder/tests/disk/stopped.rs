@@ -104,3 +104,28 @@ fn a_prune_frees_space_keeps_every_input_and_can_be_copied_to_an_empty_or_old_di
     drop(again);
     traffic.check_served(&prune(&seats, u64::MAX), u64::MAX);
 }
+
+/// The last commit is on two disks. One of them is lost, and the other's copy is damaged.
+#[test]
+fn damage_to_the_last_commit_of_a_resting_journal_counts_as_a_lost_disk() {
+    let root = tempfile::tempdir().unwrap();
+    let seats = [0, 1, 2].map(|seat| settings(root.path(), seat));
+    let (mut stores, mut traffic) = (seats.each_ref().map(created), Traffic::new(9));
+    traffic.feed(&mut stores.each_mut(), 3);
+    let before = files(&seats[0])["journal-0"].clone();
+    traffic.feed(&mut stores.each_mut()[..2], 1);
+    stores[0].close_journal(std::time::Duration::ZERO).unwrap();
+    drop(stores);
+
+    let mut disk = files(&seats[0]);
+    let journal = disk.get_mut("journal-0").unwrap();
+    *journal.iter_mut().zip(before).find(|(now, before)| *now != before).unwrap().0 ^= 1;
+    restore(&seats[0], &disk);
+    let lost = files(&seats[1]);
+    fs::remove_dir_all(&seats[1].dir).unwrap();
+    assert!(matches!(Stopped::with(seats.clone()), Err(Error::TooFewDisks { whole: 1, .. })));
+
+    restore(&seats[1], &lost);
+    traffic.settle();
+    traffic.check_served(&open(&seats), 0);
+}
