@@ -7,7 +7,7 @@
 
 use crate::error::{At, Error, Result};
 use std::fs::File;
-use std::io::{ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -61,31 +61,30 @@ impl Journal {
         first: u64,
         mut replay: impl FnMut(&[u8]) -> Result<()>,
     ) -> Result<Self> {
-        let (mut a, a_bytes) = Half::open(dir.join(NAMES[0]))?;
-        let (mut b, b_bytes) = Half::open(dir.join(NAMES[1]))?;
-        let mut records = a.scan(&a_bytes, seed, first);
-        records.extend(b.scan(&b_bytes, seed, first));
+        let (mut a, mut b) = (Half::open(dir.join(NAMES[0]))?, Half::open(dir.join(NAMES[1]))?);
+        let mut records = a.scan(seed, first)?;
+        records.extend(b.scan(seed, first)?);
         records.sort_by_key(|&(number, _)| number);
         let missing = |number| Error::Damaged(format!("journal record {number} is unreadable"));
         if records.is_empty() {
             return Err(missing(first));
         }
-        let mut written = 0;
-        for (expected, &(number, record)) in (first..).zip(&records) {
+        let (mut written, mut last) = (0, Vec::new());
+        for (expected, (number, bytes)) in (first..).zip(records) {
             if number != expected {
                 return Err(missing(expected));
             }
-            written += padded(record.len()) as u64;
+            written += padded(bytes.len() - HEADER) as u64;
             if number > first {
-                replay(record)?;
+                replay(&bytes[HEADER..])?;
             }
+            last = bytes;
         }
-        let (halves, bytes) = if a.end > b.end { ([a, b], &a_bytes) } else { ([b, a], &b_bytes) };
-        // After a kill or a failed fsync, the last record may be only in the kernel's cache.
+        let halves = if a.end > b.end { [a, b] } else { [b, a] };
+        // After a kill, the last record may be only in the kernel's cache. After a failed fsync the
+        // kernel even takes it for written, so it is written again and not only synced.
         let Half { file, path, offset, .. } = &halves[0];
-        let length = records[records.len() - 1].1.len();
-        let start = offset - padded(length);
-        file.write_all_at(&bytes[start..][..HEADER + length], start as u64).at(path)?;
+        file.write_all_at(&last, (offset - padded(last.len() - HEADER)) as u64).at(path)?;
         file.sync_data().at(path)?;
         Ok(Self { next: halves[0].end, halves, seed, written, buffer: Vec::new() })
     }
@@ -129,41 +128,50 @@ impl Journal {
 }
 
 impl Half {
-    fn open(path: PathBuf) -> Result<(Self, Vec<u8>)> {
-        let mut file = match File::options().read(true).write(true).open(&path) {
+    fn open(path: PathBuf) -> Result<Self> {
+        let file = match File::options().read(true).write(true).open(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 return Err(Error::Damaged(format!("{} is missing", path.display())));
             }
             opened => opened.at(&path)?,
         };
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes).at(&path)?;
-        Ok((Self { file, path, size: bytes.len(), offset: 0, end: 0 }, bytes))
+        let size = file.metadata().at(&path)?.len() as usize;
+        Ok(Self { file, path, size, offset: 0, end: 0 })
     }
 
-    /// Finds every whole record numbered `first` or more, and moves behind the last.
-    fn scan<'a>(&mut self, bytes: &'a [u8], seed: u64, first: u64) -> Vec<(u64, &'a [u8])> {
+    /// Finds every whole record numbered `first` or more, with its header, and moves behind the
+    /// last. Only those take memory.
+    fn scan(&mut self, seed: u64, first: u64) -> Result<Vec<(u64, Vec<u8>)>> {
         let mut records = Vec::new();
         let mut offset = 0;
-        while offset < bytes.len() {
-            let Some((number, record)) = record_at(&bytes[offset..], seed, first) else {
+        while offset + HEADER <= self.size {
+            let Some((number, bytes)) = self.record_at(offset, seed, first).at(&self.path)? else {
                 offset += PAGE;
                 continue;
             };
-            records.push((number, record));
-            offset += padded(record.len());
+            offset += padded(bytes.len() - HEADER);
             (self.offset, self.end) = (offset, number + 1);
+            records.push((number, bytes));
         }
-        records
+        Ok(records)
     }
-}
 
-fn record_at(bytes: &[u8], seed: u64, first: u64) -> Option<(u64, &[u8])> {
-    let word = |index: usize| Some(u64::from_le_bytes(*bytes.get(8 * index..)?.first_chunk()?));
-    let (checksum, number, length) = (word(0)?, word(1)?, word(2)?);
-    let checked = bytes.get(8..HEADER.checked_add(length.try_into().ok()?)?)?;
-    (number >= first && xxh3_64_with_seed(checked, seed) == checksum)
-        .then(|| (number, &checked[HEADER - 8..]))
+    fn record_at(
+        &self,
+        offset: usize,
+        seed: u64,
+        first: u64,
+    ) -> io::Result<Option<(u64, Vec<u8>)>> {
+        let mut header = [[0; 8]; HEADER / 8];
+        self.file.read_exact_at(header.as_flattened_mut(), offset as u64)?;
+        let [checksum, number, length] = header.map(u64::from_le_bytes);
+        if number < first || length > (self.size - offset - HEADER) as u64 {
+            return Ok(None);
+        }
+        let mut bytes = vec![0; HEADER + length as usize];
+        self.file.read_exact_at(&mut bytes, offset as u64)?;
+        Ok((xxh3_64_with_seed(&bytes[8..], seed) == checksum).then_some((number, bytes)))
+    }
 }
 
 fn padded(length: usize) -> usize {
