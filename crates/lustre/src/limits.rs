@@ -2,6 +2,8 @@
 
 /// Bytes in the model's file and its includes together.
 pub const SOURCE_BYTES: usize = 32 << 20;
+/// Names, numbers and signs in all files together. Parsing and checking take memory for each.
+pub const TOKENS: u32 = 8_000_000;
 /// Files in one model.
 pub const FILES: usize = 1_000;
 /// Expressions inside one another, and constants defined from one another. A chain of operators

@@ -120,6 +120,8 @@ fn a_short_text_cannot_ask_for_unbounded_memory() {
     let long_columns = format!("node m({}: int^1000000) returns (); let tel", "a".repeat(4_000));
     assert_too_large(&long_columns, "too many values");
     assert_too_large(&with("", &"a".repeat(1_000_000)), "name is too long");
+    let sum = "x+".repeat(lustre::limits::TOKENS as usize / 2) + "x";
+    assert_too_large(&with("", &sum), "too many names, numbers and signs");
     assert_too_large(&" ".repeat(lustre::limits::SOURCE_BYTES + 1), "the model is too large");
 }
 

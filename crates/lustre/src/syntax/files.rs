@@ -59,8 +59,8 @@ impl Origin for Saved<'_> {
 
 /// Reads the file at `path` into `sources`, with each `include` replaced by that file's tokens.
 pub fn read(path: &Path, origin: &mut dyn Origin, sources: &mut Sources) -> Result<Vec<Token>> {
-    let mut tokens = Vec::new();
-    splice(path, None, origin, sources, &mut tokens)?;
+    let (mut tokens, mut room) = (Vec::new(), limits::TOKENS);
+    splice(path, None, origin, sources, &mut tokens, &mut room)?;
     let end = sources.files.first().map_or(0, |file| file.text.trim_end().len() as u32);
     tokens.push(Token { kind: T::End, span: Span { start: end, end } });
     token::free_declared_keywords(&mut tokens);
@@ -73,6 +73,7 @@ fn splice(
     origin: &mut dyn Origin,
     sources: &mut Sources,
     tokens: &mut Vec<Token>,
+    room: &mut u32,
 ) -> Result<()> {
     let refuse = |cause: String| {
         let labels = included_at.map(|span| (span, String::new())).into_iter().collect();
@@ -102,13 +103,15 @@ fn splice(
         ));
     }
     let file = sources.add(path.to_string_lossy().into_owned(), text);
-    let mut own = token::tokenize(&file.text, file.base)?.into_iter().peekable();
+    let mut own = token::tokenize(&file.text, file.base, room)?.into_iter().peekable();
     while let Some(token) = own.next() {
         match own.next_if(|next| token.kind == T::Include && next.kind == T::String) {
             Some(name) => {
                 let included =
                     path.parent().unwrap_or(path).join(sources.text(name.span).trim_matches('"'));
-                limits::with_stack(|| splice(&included, Some(name.span), origin, sources, tokens))?;
+                limits::with_stack(|| {
+                    splice(&included, Some(name.span), origin, sources, tokens, room)
+                })?;
             }
             None => tokens.push(token),
         }

@@ -112,8 +112,8 @@ impl T {
     }
 }
 
-/// The tokens of a file whose first byte has the offset `base`.
-pub fn tokenize(text: &str, base: u32) -> Result<Vec<Token>> {
+/// The tokens of a file whose first byte has the offset `base`. They are taken from `room`.
+pub fn tokenize(text: &str, base: u32, room: &mut u32) -> Result<Vec<Token>> {
     let mut all = T::lexer(text).spanned().map(|(kind, bytes)| Token {
         kind: kind.unwrap_or(T::Unknown),
         span: Span { start: base + bytes.start as u32, end: base + bytes.end as u32 },
@@ -139,6 +139,10 @@ pub fn tokenize(text: &str, base: u32) -> Result<Vec<Token>> {
                 (ends(&mut all, is_end), "annotation")
             }
             _ => {
+                let what = "the model has too many names, numbers and signs";
+                *room = room
+                    .checked_sub(1)
+                    .ok_or_else(|| Failure::too_large(token.span, what, limits::TOKENS))?;
                 tokens.push(token);
                 continue;
             }
