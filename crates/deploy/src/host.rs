@@ -28,15 +28,14 @@ pub enum Config {
 }
 
 impl Config {
-    /// The contents of the node's file.
+    /// The contents of the node's file, with a checksum: a changed image would compute wrong values.
     pub fn bytes(&self) -> Vec<u8> {
-        let bytes = match self {
-            Self::Controller(config) => postcard::to_stdvec(config),
-            Self::Medium(config) => postcard::to_stdvec(config),
-            Self::Feeder(config) => postcard::to_stdvec(config),
-            Self::Recorder(config) => postcard::to_stdvec(config),
-        };
-        bytes.expect("paths were checked to be UTF-8")
+        match self {
+            Self::Controller(config) => stored::encode(config),
+            Self::Medium(config) => stored::encode(config),
+            Self::Feeder(config) => stored::encode(config),
+            Self::Recorder(config) => stored::encode(config),
+        }
     }
 }
 
@@ -101,6 +100,13 @@ impl HostBundle {
     pub fn census(&self) -> String {
         let count = |role| self.share.members.iter().filter(|it| it.node.role == role).count();
         Role::ALL.map(|role| format!("{} {}", count(role), role.plural())).join(", ")
+    }
+
+    /// About how large the ports are if every cell is filled: two slots each.
+    pub fn port_bytes(&self) -> u64 {
+        let layouts = self.share.members.iter().filter_map(|member| member.job.cells());
+        let cells = layouts.flat_map(|(_, layout)| layout.outgoing.iter().chain(&layout.incoming));
+        cells.map(|cell| 2 * u64::from(cell.bytes)).sum()
     }
 
     /// The other hosts that this one talks to.

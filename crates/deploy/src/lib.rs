@@ -41,3 +41,4 @@ pub use local::{Origin, RunDir};
 pub use lock::DirLock;
 pub use manifest::{Input, Manifest, ModelText, Node, Role, Service, Site, Stream};
 pub use settings::{InputMode, Settings, Wishes};
+pub use stored::read;

@@ -9,13 +9,17 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) const FORMAT: u32 = 1;
 
-pub(crate) fn write(path: &Path, value: &impl Serialize) -> Result<(), Error> {
-    let body = postcard::to_stdvec(value).expect("stored types serialize");
-    let bytes = [&FORMAT.to_le_bytes()[..], &xxh3_64(&body).to_le_bytes(), &body].concat();
-    net::files::write_private(path, &bytes).at(path)
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    let body = postcard::to_stdvec(value).expect("stored types serialize, and paths are UTF-8");
+    [&FORMAT.to_le_bytes()[..], &xxh3_64(&body).to_le_bytes(), &body].concat()
 }
 
-pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+pub(crate) fn write(path: &Path, value: &impl Serialize) -> Result<(), Error> {
+    net::files::write_private(path, &encode(value)).at(path)
+}
+
+/// Reads a binary file, such as one that holds [`crate::Config::bytes`].
+pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     let bytes = fs::read(path).at(path)?;
     let parts = bytes
         .split_first_chunk()

@@ -1,12 +1,14 @@
 //! What is in a host's bundle.
 
-use deploy::{Config, Deployment, HostBundle, ModelText, Planned, Wishes, bundles};
+use deploy::{Config, Deployment, Disk, HostBundle, ModelText, Planned, Wishes, bundles};
 use planner::{Options, Placement};
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use serde::de::DeserializeOwned;
 use std::fmt::Write;
 use std::fs;
 use std::path::Path;
 use tempfile::TempDir;
+use xxhash_rust::xxh3::xxh3_64;
 
 const PER_HOST: u32 = 60;
 
@@ -60,32 +62,77 @@ fn a_host_does_not_grow_with_the_cluster() {
     assert!(large.0 < small.0 * 11 / 10 && large.1 == small.1, "{small:?} {large:?}");
 }
 
+/// `whole` with a byte changed, dropped, or replaced by several.
+fn mutated(whole: &[u8], random: &mut StdRng) -> Vec<u8> {
+    let (mut bytes, at) = (whole.to_vec(), random.random_range(0..whole.len()));
+    let noise = random.random::<[u8; 9]>();
+    bytes.splice(at..=at, noise.into_iter().take([0, 1, 1, 2, 9][random.random_range(0..5)]));
+    bytes
+}
+
+/// A binary file with its checksum made right again, so that the decoder behind it is reached.
+fn resealed(mut bytes: Vec<u8>) -> Vec<u8> {
+    let checksum = xxh3_64(&bytes[12..]);
+    bytes[4..12].copy_from_slice(&checksum.to_le_bytes());
+    bytes
+}
+
 #[test]
-fn a_damaged_node_file_never_panics_its_decoder() {
+fn a_changed_node_file_is_refused_and_never_panics_its_decoder() {
+    fn loads<T: DeserializeOwned>(file: &Path, bytes: &[u8]) -> bool {
+        fs::write(file, bytes).unwrap();
+        deploy::read::<T>(file).is_ok()
+    }
     let dir = bundle_line(1);
-    let path = dir.path().join("out/hosts/h0");
+    let (path, file) = (dir.path().join("out/hosts/h0"), dir.path().join("node"));
     let bundle = HostBundle::open(&path, &path).unwrap();
     let (mut random, mut refused) = (StdRng::seed_from_u64(1), 0);
     for (_, _, config) in bundle.nodes(Path::new("ports")) {
-        let decodes = |bytes: &[u8]| match config {
-            Config::Controller(_) => {
-                postcard::from_bytes::<node::controller::Config>(bytes).is_ok()
-            }
-            Config::Medium(_) => postcard::from_bytes::<node::medium::Config>(bytes).is_ok(),
-            Config::Feeder(_) => postcard::from_bytes::<node::feeder::Config>(bytes).is_ok(),
-            Config::Recorder(_) => postcard::from_bytes::<recorder::Config>(bytes).is_ok(),
+        let loads = match config {
+            Config::Controller(_) => loads::<node::controller::Config>,
+            Config::Medium(_) => loads::<node::medium::Config>,
+            Config::Feeder(_) => loads::<node::feeder::Config>,
+            Config::Recorder(_) => loads::<recorder::Config>,
         };
         let whole = config.bytes();
-        assert!(decodes(&whole));
-        for _ in 0..200 {
-            let mut bytes = whole.clone();
-            let at = random.random_range(0..bytes.len());
-            bytes.splice(
-                at..=at,
-                random.random::<[u8; 9]>().into_iter().take(random.random_range(0..9)),
-            );
-            refused += u32::from(!decodes(&bytes));
+        assert!(loads(&file, &whole));
+        for _ in 0..50 {
+            let bytes = mutated(&whole, &mut random);
+            assert_eq!(loads(&file, &bytes), bytes == whole);
+            refused += u32::from(!loads(&file, &resealed(bytes)));
         }
     }
-    assert!(refused > 1000, "{refused}");
+    assert!(refused > 250, "{refused}");
+}
+
+#[test]
+fn no_changed_file_of_a_deployment_panics_its_reader() {
+    let dir = bundle_line(3);
+    let [file, host, client] =
+        ["hosts.toml", "out/hosts/h0", "out/client"].map(|it| dir.path().join(it));
+    let loads = |path: &Path| match path {
+        _ if path == file => Deployment::load(&file).is_ok(),
+        _ if path.ends_with("atlas.bin") => deploy::read::<deploy::Atlas>(path).is_ok(),
+        _ if path.ends_with("manifest.bin") => deploy::read::<deploy::Manifest>(path).is_ok(),
+        _ if path.ends_with("disk.json") => {
+            Disk::open(&HostBundle::open(&host, &host).unwrap()).is_ok()
+        }
+        _ => HostBundle::open(&host, &host).is_ok_and(|it| net::Client::new(&it.network).is_ok()),
+    };
+    assert!(loads(Path::new("disk.json")));
+    let of_host =
+        ["share.bin", "network.json", "settings.json", "disk.json"].map(|it| host.join(it));
+    let of_client = ["manifest.bin", "atlas.bin"].map(|it| client.join(it));
+    let mut random = StdRng::seed_from_u64(2);
+    for path in of_host.iter().chain(&of_client).chain([&file]) {
+        let (whole, mut refused) = (fs::read(path).unwrap(), 0);
+        for _ in 0..300 {
+            let bytes = mutated(&whole, &mut random);
+            let binary = path.extension().is_some_and(|it| it == "bin");
+            fs::write(path, if binary { resealed(bytes) } else { bytes }).unwrap();
+            refused += u32::from(!loads(path));
+        }
+        fs::write(path, whole).unwrap();
+        assert!(loads(path) && refused > 30, "{}: {refused}", path.display());
+    }
 }

@@ -5,7 +5,6 @@ use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use deploy::Role;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
-use serde::de::DeserializeOwned;
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -35,10 +34,10 @@ pub fn run(Args { kind, file, parent }: Args) -> anyhow::Result<()> {
     end_with(parent)?;
     rustix::thread::set_name(c"lockstep")?;
     let be = || match kind {
-        Kind::Controller => anyhow::Ok(node::controller::run(load(&file)?)?),
-        Kind::Medium => Ok(node::medium::run(load(&file)?)?),
-        Kind::Feeder => Ok(node::feeder::run(load(&file)?)?),
-        Kind::Recorder => Ok(recorder::run(load(&file)?)?),
+        Kind::Controller => anyhow::Ok(node::controller::run(deploy::read(&file)?)?),
+        Kind::Medium => Ok(node::medium::run(deploy::read(&file)?)?),
+        Kind::Feeder => Ok(node::feeder::run(deploy::read(&file)?)?),
+        Kind::Recorder => Ok(recorder::run(deploy::read(&file)?)?),
         Kind::Janitor => Ok(memory::remove_when_orphaned(&file)?),
     };
     be().with_context(|| file.file_stem().unwrap_or_default().display().to_string())
@@ -51,10 +50,6 @@ pub fn end_with(parent: Option<i32>) -> anyhow::Result<()> {
         ensure!(getppid().map(Pid::as_raw_pid) == parent, "the supervisor has ended");
     }
     Ok(())
-}
-
-fn load<T: DeserializeOwned>(file: &Path) -> anyhow::Result<T> {
-    Ok(postcard::from_bytes(&std::fs::read(file)?)?)
 }
 
 /// The caller reaps the child.

@@ -10,8 +10,11 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::Duration;
+use tempfile::TempDir;
 
 const SHARED_MEMORY: &str = "/dev/shm";
+/// For the node files, and for the pages of which a port uses only a part.
+const SPARE_BYTES: u64 = 16 << 20;
 const PREFIX: &str = "lockstep-ports-";
 /// Made once the directory is locked, so that a sweep spares one that is only just being made.
 const OWNED: &str = "owned";
@@ -23,10 +26,9 @@ pub struct Memory {
 }
 
 impl Memory {
-    pub fn create() -> io::Result<Self> {
-        let mut builder = tempfile::Builder::new();
-        builder.prefix(PREFIX).permissions(Permissions::from_mode(0o700));
-        let dir = builder.tempdir_in(SHARED_MEMORY).or_else(|_| builder.tempdir())?;
+    /// For ports that take `port_bytes` if every cell is filled.
+    pub fn create(port_bytes: u64) -> io::Result<Self> {
+        let dir = draft(port_bytes)?;
         let lock = File::open(dir.path())?;
         lock.lock()?;
         File::create(dir.path().join(OWNED))?;
@@ -47,6 +49,27 @@ impl Drop for Memory {
             let _ = self.janitor.kill().and_then(|()| self.janitor.wait());
         }
     }
+}
+
+/// A store to a mapped page for which a tmpfs has no room raises SIGBUS, so one that is plainly too
+/// small is passed over. Ports are sparse, and a run touches about a third of them.
+fn draft(port_bytes: u64) -> io::Result<TempDir> {
+    let mut builder = tempfile::Builder::new();
+    builder.prefix(PREFIX).permissions(Permissions::from_mode(0o700));
+    let free = rustix::fs::statvfs(SHARED_MEMORY).map_or(0, |it| it.f_bavail * it.f_frsize);
+    let wanted = SPARE_BYTES + port_bytes / 3;
+    if free >= wanted
+        && let Ok(dir) = builder.tempdir_in(SHARED_MEMORY)
+    {
+        return Ok(dir);
+    }
+    let dir = builder.tempdir()?;
+    crate::notice::post(format!(
+        "note: {SHARED_MEMORY} cannot take {} MiB, so the ports are in {}, which may lower the rate",
+        wanted >> 20,
+        dir.path().display(),
+    ));
+    Ok(dir)
 }
 
 /// The janitor's whole life.
@@ -76,4 +99,15 @@ fn is_ours(path: &Path) -> bool {
         |found: fs::Metadata| found.is_dir() && found.uid() == rustix::process::geteuid().as_raw();
     path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(PREFIX))
         && path.symlink_metadata().is_ok_and(owned)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ports_that_shared_memory_has_no_room_for_go_to_the_temporary_directory() {
+        let dir = draft(u64::MAX).unwrap();
+        assert_eq!(dir.path().parent(), Some(&*std::env::temp_dir()));
+    }
 }

@@ -82,7 +82,8 @@ impl Supervisor {
             &bundle.network,
             bundle.socket(api::supervisor(bundle.number()).port),
         )?;
-        let memory = Memory::create().context("cannot make a directory for the ports")?;
+        let memory =
+            Memory::create(bundle.port_bytes()).context("cannot make a directory for the ports")?;
         let (mut processes, mut instruments) = (Processes::new(policy), Instruments::default());
         for (node, id, config) in bundle.nodes(memory.path()) {
             let file = memory.path().join(format!("{}.node", node.name));

@@ -228,6 +228,9 @@ impl Process {
 
 fn describe(end: WaitStatus) -> String {
     match end.terminating_signal() {
+        Some(signal) if signal == Signal::BUS.as_raw() => {
+            "was ended by SIGBUS, as happens when /dev/shm is full".into()
+        }
         Some(signal) => format!("was ended by signal {signal}"),
         None => format!("exited with code {}", end.exit_status().unwrap_or_default()),
     }
