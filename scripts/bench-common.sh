@@ -1,0 +1,96 @@
+# shellcheck shell=bash
+# What the benchmarks share: their arguments, a scratch directory, and one run of a generated railway.
+# They need jq.
+#
+#   SEED            of the model and the clocks (default: a fresh one, which is printed)
+#   SECONDS_TO_RUN  how long the cluster runs (default 20)
+#   LOCKSTEP        the binary (default: this checkout's release build, which is brought up to date)
+#   TMPDIR          where the run goes (default: target/); it must be a real disk, or fsync is free
+set -euo pipefail
+export LC_ALL=C
+
+fail() {
+    echo "bench: $1" >&2
+    exit "${2:-1}"
+}
+
+[[ ${1:--} != -* ]] || fail "usage: $0 KIND [CONTROLLERS] [run options]" 2
+kind=$1
+shift
+controllers=640
+if [[ ${1:-} =~ ^[0-9]+$ ]]; then
+    controllers=$1
+    shift
+fi
+options=("$@")
+seed=${SEED:-$((RANDOM << 15 | RANDOM))}
+seconds=${SECONDS_TO_RUN:-20}
+[[ $seconds =~ ^[1-9][0-9]*$ ]] || fail "SECONDS_TO_RUN must be a whole number above 0" 2
+command -v jq >/dev/null || fail "jq is not installed" 2
+
+root=$(cd "$(dirname "$0")/.." && pwd)
+lockstep=${LOCKSTEP:-$root/target/release/lockstep}
+[[ -n ${LOCKSTEP:-} ]] || cargo build --quiet --release --manifest-path "$root/Cargo.toml"
+
+mkdir -p "${TMPDIR:-$root/target}"
+work=$(mktemp -d "${TMPDIR:-$root/target}/bench.XXXXXX")
+run_pid=
+finish() {
+    local code=$?
+    if [[ -n $run_pid ]]; then
+        kill "$run_pid" 2>/dev/null || true
+        wait "$run_pid" || true
+    fi
+    if [[ $code -ne 0 && -e $work/run.log ]]; then
+        tail -n 20 "$work/run.log" >&2
+        echo "bench: failed on seed $seed; the files are in $work" >&2
+    else
+        rm -rf "$work"
+    fi
+}
+trap finish EXIT
+
+now_ms() { echo $((${EPOCHREALTIME/./} / 1000)); }
+
+sleep_until() {
+    local left=$(($1 - $(now_ms)))
+    ((left <= 0)) || sleep "${left}e-3"
+}
+
+# Writes the railway, with this many ticks of inputs.
+generate() {
+    "$lockstep" generate "$kind" --controllers "$controllers" --seed "$seed" --out "$work" --ticks "$1" 2>"$work/run.log"
+    echo "$kind, $controllers controllers, seed $seed${options[*]:+, ${options[*]}}"
+}
+
+plan() { "$lockstep" plan "$work/model.lus" --placement "$work/placement.csv" "${options[@]}" "$@"; }
+
+status() { "$lockstep" status --dir "$work/run" --json || true; }
+
+# Waits until a jq condition holds of the status.
+await() {
+    until status 2>/dev/null | jq -en "input | $1" >/dev/null 2>&1; do
+        kill -0 "$run_pid" 2>/dev/null || fail "the run ended early"
+        (($(now_ms) - began < 1500 * seconds + 30000)) || fail "gave up waiting for $1"
+        sleep 0.05
+    done
+}
+
+# Starts the run, and returns once every stream has saved a tick.
+start() {
+    began=$(now_ms)
+    "$lockstep" run "$work/model.lus" --placement "$work/placement.csv" --dir "$work/run" \
+        --seed "$seed" "${options[@]}" "$@" >"$work/run.log" 2>&1 &
+    run_pid=$!
+    await 'any(.streams[]; .saved > 0)'
+    local first=$(($(now_ms) - began))
+    await 'all(.streams[]; .saved > 0)'
+    echo "first saved tick: $first ms, and $(($(now_ms) - began)) ms in every stream"
+}
+
+stop_and_verify() {
+    "$lockstep" stop --dir "$work/run" >&2
+    wait "$run_pid" || fail "the run failed"
+    run_pid=
+    "$lockstep" verify --dir "$work/run"
+}
