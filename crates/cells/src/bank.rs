@@ -8,8 +8,9 @@
 //! lines. A tail is touched only by a value longer than the head, and until then the sparse file
 //! has no memory behind it.
 
-use crate::cell::{Cell, WORD_BYTES};
+use crate::cell::{Cell, WORD_BYTES, shown_slot};
 use port::Layout;
+use port::cache::{warm, warm_at};
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 
@@ -44,7 +45,29 @@ impl Bank {
         &words[self.states..][..self.len()][cell]
     }
 
+    /// Asks the cache for every cell's place and state.
+    pub fn warm_states(&self, words: &[AtomicU64]) {
+        warm(&self.places);
+        warm(&words[self.states..][..self.len()]);
+    }
+
     #[inline]
+    pub fn warm_state(&self, words: &[AtomicU64], cell: usize) {
+        warm_at(&self.places, cell);
+        warm_at(words, self.states + cell);
+    }
+
+    /// Asks the cache for the start of the slot that the next read, or the next write, uses.
+    #[inline]
+    pub fn warm_slot(&self, words: &[AtomicU64], cell: usize, for_write: bool) {
+        let Place { head, head_words, .. } = self.places[cell];
+        let slot = shown_slot(self.state(words, cell)) ^ usize::from(for_write);
+        let start = head as usize + slot * usize::from(head_words);
+        warm_at(words, start);
+        warm_at(words, start + LINE_WORDS - 1);
+    }
+
+    #[inline(always)]
     pub fn cell<'a>(&self, words: &'a [AtomicU64], cell: usize) -> Cell<'a> {
         let place = self.places[cell];
         let pair = |start: u32, length: u16| {

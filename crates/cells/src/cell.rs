@@ -47,9 +47,16 @@ impl State {
     }
 }
 
+#[inline]
 pub fn version(state: &AtomicU64) -> Version {
     // Relaxed: this is a hint, and `read` orders what it copies.
     State::unpack(state.load(Relaxed)).version()
+}
+
+/// The slot that a read would copy. A write fills the other.
+#[inline]
+pub fn shown_slot(state: &AtomicU64) -> usize {
+    State::unpack(state.load(Relaxed)).shown()
 }
 
 pub struct Cell<'a> {

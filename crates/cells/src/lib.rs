@@ -11,7 +11,7 @@ mod file;
 mod sides;
 
 pub use file::Error;
-pub use sides::{MediumSide, NodeSide, Observer};
+pub use sides::{Depth, MediumSide, NodeSide, Observer};
 
 /// The atomics under [`cell`]. The loom test supplies its own.
 mod sync {

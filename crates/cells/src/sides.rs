@@ -1,9 +1,10 @@
 //! The three ways to hold a port: as its node, as its medium, or only to look.
 
-use crate::bank::BITS;
+use crate::bank::{BITS, Bank};
 use crate::cell::{self, Version};
 use crate::file::{Error, Mapping, Side};
 use port::Layout;
+use port::cache::{warm, warm_at};
 use std::path::Path;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
@@ -12,6 +13,9 @@ pub struct NodeSide {
     mapping: Mapping,
     /// The version at which each incoming cell was last read.
     seen: Vec<Version>,
+    /// A bit for each outgoing cell that the latest batch wrote.
+    batch: Vec<u64>,
+    in_batch: bool,
 }
 
 /// No cell has this version, so each counts as changed until its first read.
@@ -20,17 +24,55 @@ const UNREAD: Version = Version::MAX;
 impl NodeSide {
     pub fn open(path: &Path, layout: &Layout) -> Result<Self, Error> {
         let mapping = Mapping::open(path, layout, Some(Side::Node))?;
-        let side = Self { mapping, seen: vec![UNREAD; layout.incoming.len()] };
+        let (seen, batch) =
+            (vec![UNREAD; layout.incoming.len()], vec![0; mapping.banks.dirty.len()]);
+        let side = Self { mapping, seen, batch, in_batch: false };
         // The last holder may have died between a write and its dirty bit.
-        (0..layout.outgoing.len()).for_each(|cell| side.mark_dirty(cell));
+        (0..layout.outgoing.len())
+            .for_each(|cell| side.mark_dirty(cell / BITS, 1 << (cell % BITS)));
         Ok(side)
     }
 
+    /// Asks the cache for the tables that [`Self::begin_batch`] goes through.
+    pub fn warm(&self) {
+        let (words, banks) = (self.mapping.words(), &self.mapping.banks);
+        warm(&words[banks.dirty.clone()]);
+        banks.incoming.warm_states(words);
+        banks.outgoing.warm_states(words);
+        warm(&self.seen);
+        warm(&self.batch);
+    }
+
+    /// Until [`Self::end_batch`], the medium is not told of writes. Telling it takes a locked
+    /// instruction, which would wait for each write's cache misses in turn.
+    ///
+    /// Also asks the cache for the cells that have changed, and for those of the last batch.
+    pub fn begin_batch(&mut self) {
+        self.end_batch();
+        let (words, banks) = (self.mapping.words(), &self.mapping.banks);
+        for cell in (0..self.seen.len()).filter(|&cell| port::Cells::changed(self, cell)) {
+            banks.incoming.warm_slot(words, cell, false);
+        }
+        for (index, bits) in self.batch.iter_mut().enumerate() {
+            let cells = cells_of(index, std::mem::take(bits));
+            cells.for_each(|cell| banks.outgoing.warm_slot(words, cell, true));
+        }
+        self.in_batch = true;
+    }
+
+    pub fn end_batch(&mut self) {
+        if std::mem::take(&mut self.in_batch) {
+            for (index, &bits) in self.batch.iter().enumerate().filter(|(_, bits)| **bits != 0) {
+                self.mark_dirty(index, bits);
+            }
+        }
+    }
+
     #[inline]
-    fn mark_dirty(&self, cell: usize) {
+    fn mark_dirty(&self, index: usize, bits: u64) {
         let dirty = &self.mapping.words()[self.mapping.banks.dirty.clone()];
         // Release: a medium that takes the bit sees the write before it.
-        dirty[cell / BITS].fetch_or(1 << (cell % BITS), Release);
+        dirty[index].fetch_or(bits, Release);
     }
 }
 
@@ -52,8 +94,27 @@ impl port::Cells for NodeSide {
     #[inline]
     fn write(&mut self, cell: usize, bytes: &[u8]) {
         self.mapping.banks.outgoing.cell(self.mapping.words(), cell).write(bytes);
-        self.mark_dirty(cell);
+        let (index, bit) = (cell / BITS, 1 << (cell % BITS));
+        if self.in_batch { self.batch[index] |= bit } else { self.mark_dirty(index, bit) }
     }
+}
+
+/// The cells that `bits` name in word number `index` of a set.
+#[inline]
+fn cells_of(index: usize, mut bits: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let lowest = std::num::NonZero::new(bits)?.trailing_zeros();
+        bits &= bits - 1;
+        Some(index * BITS + lowest as usize)
+    })
+}
+
+/// What to ask the cache for. A cell's slot is found from its state, so ask for the states of many
+/// cells, and then for their slots.
+#[derive(Clone, Copy)]
+pub enum Depth {
+    State,
+    Slot,
 }
 
 /// The medium's side: it collects the outgoing cells and delivers to the incoming ones.
@@ -72,14 +133,33 @@ impl MediumSide {
         let mapping = &self.0.0;
         for (index, word) in mapping.words()[mapping.banks.dirty.clone()].iter().enumerate() {
             // The load leaves an idle port's cache line shared. Acquire pairs with `mark_dirty`.
-            let mut bits = if word.load(Relaxed) == 0 { 0 } else { word.swap(0, Acquire) };
-            while bits != 0 {
-                let cell = index * BITS + bits.trailing_zeros() as usize;
-                if cell < mapping.banks.outgoing.len() {
-                    written(cell);
-                }
-                bits &= bits - 1;
-            }
+            let bits = if word.load(Relaxed) == 0 { 0 } else { word.swap(0, Acquire) };
+            let cells = cells_of(index, bits).filter(|&cell| cell < mapping.banks.outgoing.len());
+            cells.for_each(&mut written);
+        }
+    }
+
+    /// Asks the cache for what [`Self::take_written`] looks at.
+    #[inline]
+    pub fn warm_written(&self) {
+        warm_at(self.0.0.words(), self.0.0.banks.dirty.start);
+    }
+
+    #[inline]
+    pub fn warm_read(&self, cell: usize, depth: Depth) {
+        self.warm(&self.0.0.banks.outgoing, cell, depth, false);
+    }
+
+    #[inline]
+    pub fn warm_delivery(&self, cell: usize, depth: Depth) {
+        self.warm(&self.0.0.banks.incoming, cell, depth, true);
+    }
+
+    #[inline]
+    fn warm(&self, bank: &Bank, cell: usize, depth: Depth, for_write: bool) {
+        match depth {
+            Depth::State => bank.warm_state(self.0.0.words(), cell),
+            Depth::Slot => bank.warm_slot(self.0.0.words(), cell, for_write),
         }
     }
 

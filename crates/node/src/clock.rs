@@ -48,6 +48,7 @@ pub struct Schedule {
     origin_ns: u64,
     period_ns: f64,
     phase_ns: f64,
+    jitter_ns: f64,
     trigger: u64,
 }
 
@@ -58,19 +59,19 @@ impl Schedule {
         let nominal_ns = (clock.period.as_nanos() as u64).max(1);
         let period_ns = (1e9 / clock.rate_hz()).max(1.0);
         let phase_ns = period_ns * (clock.draw(PHASE_DRAW) + 1.0) / 2.0;
-        Self { clock, origin_ns: now_ns - now_ns % nominal_ns, period_ns, phase_ns, trigger: 0 }
+        let (origin_ns, jitter_ns) = (now_ns - now_ns % nominal_ns, clock.jitter.as_nanos() as f64);
+        Self { clock, origin_ns, period_ns, phase_ns, jitter_ns, trigger: 0 }
     }
 
     /// When the next trigger is due: `now_ns` or later. Triggers that no displacement could have
     /// put after `now_ns` are dropped, so a pause is not followed by a burst.
     pub fn next_ns(&mut self, now_ns: u64) -> u64 {
-        let jitter_ns = self.clock.jitter.as_nanos() as f64;
         let elapsed_ns = now_ns.saturating_sub(self.origin_ns) as f64;
-        let first_open = ((elapsed_ns - self.phase_ns - jitter_ns) / self.period_ns).ceil();
+        let first_open = ((elapsed_ns - self.phase_ns - self.jitter_ns) / self.period_ns).ceil();
         let trigger = self.trigger.max(first_open as u64);
         self.trigger = trigger + 1;
         let centre_ns = self.phase_ns + trigger as f64 * self.period_ns;
-        let due_ns = centre_ns + jitter_ns * self.clock.draw(trigger);
+        let due_ns = centre_ns + self.jitter_ns * self.clock.draw(trigger);
         self.origin_ns.saturating_add(due_ns as u64).max(now_ns)
     }
 }

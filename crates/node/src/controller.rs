@@ -28,6 +28,11 @@ pub fn run(config: Config) -> Result<(), Error> {
     let mut timer = Timer::new(clock);
     loop {
         timer.wait();
+        port.cells().warm();
+        port.warm();
+        controller.warm();
+        port.cells().begin_batch();
         controller.trigger(&mut port);
+        port.cells().end_batch();
     }
 }

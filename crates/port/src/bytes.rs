@@ -15,7 +15,8 @@ impl Put for Vec<u8> {
     fn put(&mut self, number: impl VarInt) {
         let mut bytes = [0; MAX_VARINT];
         let length = number.encode_var(&mut bytes);
-        self.extend_from_slice(&bytes[..length]);
+        // Most are one byte, for which a call of `memcpy` is slow.
+        bytes[..length].iter().for_each(|&byte| self.push(byte));
     }
 }
 

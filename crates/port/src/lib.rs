@@ -1,6 +1,7 @@
 //! What a state machine sees of its cells, and the bytes in them.
 
 pub mod bytes;
+pub mod cache;
 mod layout;
 mod sealed;
 

@@ -1,9 +1,11 @@
 //! The end-to-end check on every cell: a 64-bit hash of the run, the cell and the payload.
 
+use crate::cache::warm;
 use crate::{Cells, Layout, MAX_PAYLOAD, Port};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub const SEAL_BYTES: usize = 8;
+const USUAL_SAMPLE: usize = 128;
 
 /// Turns raw [`Cells`] into a [`Port`].
 #[derive(Clone, Debug)]
@@ -38,6 +40,13 @@ impl<C: Cells> Sealed<C> {
         &mut self.cells
     }
 
+    /// Asks the cache for what sampling and showing use.
+    pub fn warm(&self) {
+        warm(&self.incoming_keys);
+        warm(&self.outgoing);
+        warm(&self.scratch[..USUAL_SAMPLE]);
+    }
+
     /// How many samples failed the check.
     pub fn rejected(&self) -> u64 {
         self.rejected
@@ -45,6 +54,7 @@ impl<C: Cells> Sealed<C> {
 }
 
 impl<C: Cells> Port for Sealed<C> {
+    #[inline]
     fn changed(&self, cell: usize) -> bool {
         self.cells.changed(cell)
     }

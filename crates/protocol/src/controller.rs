@@ -9,6 +9,7 @@ use crate::feed::Offer;
 use crate::health::{self, HEALTH_INTERVAL, Item, Summary};
 use crate::image::ControllerImage;
 use crate::snapshots::{self, Snapshots};
+use port::cache::{warm, warm_at};
 use port::{MAX_PAYLOAD, Port};
 use quorum::{Event, Writer};
 
@@ -45,6 +46,20 @@ impl Controller {
         let log = Entries::new(Writer::new(&image.log.writer, nonce));
         let summary = Summary::default();
         Self { image: image.clone(), nonce, tick_limit, log, running: None, summary }
+    }
+
+    /// Asks the processor's cache for what the next trigger uses.
+    pub fn warm(&self) {
+        warm(std::slice::from_ref(self));
+        self.image.links.warm();
+        warm(&self.image.feed);
+        self.log.writer.warm();
+        if let Some(running) = &self.running {
+            warm(&running.unread);
+            warm_at(&running.scratch, 0);
+            running.engine.warm();
+        }
+        self.image.links.warm_lists();
     }
 
     /// # Panics

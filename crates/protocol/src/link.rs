@@ -12,7 +12,9 @@ use crate::engine::{Ack, Engine};
 use crate::ring::Tick;
 use crate::scalar::{MAX_VALUE, put_value, take_value};
 use port::bytes::{MAX_VARINT, Put, Take};
+use port::cache::warm;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 const RESERVED_ROWS: usize = 4;
 /// The count of a run's rows is one byte.
@@ -30,6 +32,27 @@ pub struct Links {
     pub incoming: Vec<Incoming>,
 }
 
+impl Links {
+    pub fn warm(&self) {
+        warm(&self.incoming);
+        warm(&self.outgoing);
+    }
+
+    /// Asks the cache for the lists that are too long to lie within their link.
+    pub fn warm_lists(&self) {
+        for link in &self.incoming {
+            warm(&link.acks);
+            warm(&link.runs);
+        }
+        for link in &self.outgoing {
+            warm(&link.acks);
+            warm(&link.runs);
+        }
+    }
+}
+
+type Columns = SmallVec<[u32; 4]>;
+
 /// One export of a buffer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExportAt {
@@ -43,17 +66,17 @@ pub struct Outgoing {
     /// The most that the cell may hold.
     pub bytes: usize,
     /// The mirrors that acknowledge here.
-    pub acks: Vec<usize>,
+    pub acks: SmallVec<[usize; 2]>,
     /// Each with the buffer's columns that it carries.
-    pub runs: Vec<(ExportAt, Vec<u32>)>,
+    pub runs: SmallVec<[(ExportAt, Columns); 1]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incoming {
     pub cell: usize,
-    pub acks: Vec<ExportAt>,
+    pub acks: SmallVec<[ExportAt; 1]>,
     /// The mirrors that are filled from here.
-    pub runs: Vec<usize>,
+    pub runs: SmallVec<[usize; 2]>,
 }
 
 impl Outgoing {
@@ -68,7 +91,7 @@ impl Outgoing {
             let end = out.len() + (self.bytes - out.len()) * own / reserved;
             reserved -= own;
 
-            let (ring, first) = (engine.ring(at.buffer), engine.wanted(at.buffer, at.export));
+            let first = engine.wanted(at.buffer, at.export);
             out.put(first);
             let count = out.len();
             out.push(0);
@@ -76,7 +99,7 @@ impl Outgoing {
                 if out.len() + columns.len() * MAX_VALUE > end {
                     break;
                 }
-                let row = ring.row(tick);
+                let row = engine.rings().row(at.buffer, tick);
                 columns.iter().for_each(|&column| put_value(out, row[column as usize]));
                 out[count] += 1;
             }
@@ -97,19 +120,20 @@ impl Incoming {
         }
         let mut rows_left = false;
         for &mirror in &self.runs {
-            let ring = engine.mirror_ring(mirror);
+            let rings = engine.make_room(mirror);
             let first: Tick = bytes.number()?;
             let end = first + Tick::from(bytes.run(1)?[0]);
             for tick in first..end {
+                let ring = &rings[mirror];
                 if tick == ring.head() && !ring.is_full() {
-                    for value in ring.push() {
+                    for value in rings.push(mirror) {
                         *value = take_value(bytes).expect("a sealed cell holds whole rows");
                     }
                 } else {
                     (0..ring.width()).try_for_each(|_| take_value(bytes).map(drop))?;
                 }
             }
-            rows_left |= (first..end).contains(&ring.head());
+            rows_left |= (first..end).contains(&rings[mirror].head());
         }
         Some(rows_left)
     }

@@ -1,29 +1,43 @@
-//! A bounded FIFO of rows, addressed by tick.
+//! Bounded FIFOs of rows, addressed by tick.
 //!
 //! ```text
 //!   forgotten | tail .. kept .. head | not made yet          head - tail <= capacity
 //! ```
+//!
+//! A controller's rings are all near the same tick. Those of like capacity therefore share one
+//! table, with a line for each tick, and a trigger touches a few short stretches of memory.
+//!
+//! ```text
+//!   tick k      | ring 0 | ring 1    | ring 4 |
+//!   tick k + 1  | ring 0 | ring 1    | ring 4 |
+//! ```
 
 use machine::Value;
+use port::cache::{warm, warm_at};
+use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut};
 
 /// A tick index. Signed, because a reader with a delay starts below zero.
 pub type Tick = i64;
 
+/// Capacities are rounded up to a multiple of this, so that tables are few.
+const LINES_STEP: u32 = 8;
+
+/// Which rows of one buffer are kept, and where.
 #[derive(Clone, Debug)]
 pub struct Ring {
-    values: Box<[Value]>,
-    width: usize,
-    capacity: Tick,
     tail: Tick,
     head: Tick,
+    /// Where its row of the table's first line starts.
+    start: usize,
+    /// The values in a line of its table.
+    stride: usize,
+    lines: u32,
+    capacity: u32,
+    width: u32,
 }
 
 impl Ring {
-    pub fn new(width: u32, capacity: u32) -> Self {
-        let values = vec![Value::default(); width as usize * capacity as usize].into();
-        Self { values, width: width as usize, capacity: capacity.into(), tail: 0, head: 0 }
-    }
-
     pub fn tail(&self) -> Tick {
         self.tail
     }
@@ -33,24 +47,11 @@ impl Ring {
     }
 
     pub fn width(&self) -> usize {
-        self.width
+        self.width as usize
     }
 
     pub fn is_full(&self) -> bool {
-        self.head - self.tail == self.capacity
-    }
-
-    pub fn row(&self, tick: Tick) -> &[Value] {
-        assert!(self.tail <= tick && tick < self.head, "row {tick} is not kept");
-        &self.values[self.start(tick)..][..self.width]
-    }
-
-    /// Adds a row, for the caller to fill.
-    pub fn push(&mut self) -> &mut [Value] {
-        assert!(!self.is_full(), "a row would be overwritten");
-        let start = self.start(self.head);
-        self.head += 1;
-        &mut self.values[start..][..self.width]
+        self.head - self.tail == Tick::from(self.capacity)
     }
 
     pub fn forget_below(&mut self, tick: Tick) {
@@ -62,7 +63,103 @@ impl Ring {
         (self.tail, self.head) = (tick, tick);
     }
 
-    fn start(&self, tick: Tick) -> usize {
-        (tick % self.capacity) as usize * self.width
+    fn place(&self, tick: Tick) -> usize {
+        self.start + tick.rem_euclid(self.lines.into()) as usize * self.stride
+    }
+}
+
+/// A slice of rings, with their rows.
+#[derive(Clone, Debug)]
+pub struct Rings {
+    rings: Box<[Ring]>,
+    values: Box<[Value]>,
+}
+
+impl Rings {
+    /// One ring for each `(width, capacity)`.
+    pub fn new(shapes: impl Iterator<Item = (u32, u32)>) -> Self {
+        let ring = |(width, capacity): (u32, u32)| {
+            let lines = capacity.max(1).next_multiple_of(LINES_STEP);
+            Ring { tail: 0, head: 0, start: 0, stride: 0, lines, capacity, width }
+        };
+        let mut rings: Box<[Ring]> = shapes.map(ring).collect();
+        let mut tables = BTreeMap::<u32, Vec<&mut Ring>>::new();
+        rings.iter_mut().for_each(|ring| tables.entry(ring.lines).or_default().push(ring));
+        let mut end = 0;
+        for (lines, table) in tables {
+            let stride: usize = table.iter().map(|ring| ring.width()).sum();
+            let mut start = end;
+            for ring in table {
+                (ring.start, ring.stride) = (start, stride);
+                start += ring.width();
+            }
+            end += lines as usize * stride;
+        }
+        Self { rings, values: vec![Value::default(); end].into() }
+    }
+
+    #[inline]
+    pub fn row(&self, ring: usize, tick: Tick) -> &[Value] {
+        let ring = &self.rings[ring];
+        assert!(ring.tail <= tick && tick < ring.head, "row {tick} is not kept");
+        &self.values[ring.place(tick)..][..ring.width()]
+    }
+
+    /// Adds a row, for the caller to fill.
+    #[inline]
+    pub fn push(&mut self, ring: usize) -> &mut [Value] {
+        let ring = &mut self.rings[ring];
+        assert!(!ring.is_full(), "a row would be overwritten");
+        ring.head += 1;
+        &mut self.values[ring.place(ring.head - 1)..][..ring.width()]
+    }
+
+    /// Asks the cache for each ring's last row and its next.
+    pub fn warm_rows(&self) {
+        for ring in &self.rings {
+            warm_at(&self.values, ring.place(ring.head - 1));
+            warm(&self.values[ring.place(ring.head)..][..ring.width()]);
+        }
+    }
+}
+
+impl Deref for Rings {
+    type Target = [Ring];
+
+    fn deref(&self) -> &[Ring] {
+        &self.rings
+    }
+}
+
+impl DerefMut for Rings {
+    fn deref_mut(&mut self) -> &mut [Ring] {
+        &mut self.rings
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_rings_that_share_a_table_keep_their_own_rows() {
+        let shapes = [(2, 3), (0, 3), (3, 8), (1, 9), (5, 1), (4, 16)];
+        let mut rings = Rings::new(shapes.into_iter());
+        let row = |ring: usize, tick: Tick| {
+            let value = |column| Value::defined(tick as u64 * 100 + ring as u64 * 10 + column);
+            (0..u64::from(shapes[ring].0)).map(value).collect::<Vec<_>>()
+        };
+        for (ring, (_, capacity)) in shapes.into_iter().enumerate() {
+            for tick in 0..40 + ring as Tick {
+                rings[ring].forget_below(tick + 1 - Tick::from(capacity));
+                rings.push(ring).copy_from_slice(&row(ring, tick));
+            }
+        }
+        for ring in 0..rings.len() {
+            assert!(rings[ring].is_full());
+            for tick in rings[ring].tail()..rings[ring].head() {
+                assert_eq!(rings.row(ring, tick), row(ring, tick));
+            }
+        }
     }
 }

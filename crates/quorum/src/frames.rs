@@ -96,6 +96,10 @@ impl Scribe {
         Self(Vec::with_capacity(RUN_BYTES))
     }
 
+    pub fn warm(&self) {
+        port::cache::warm_at(&self.0, 0);
+    }
+
     pub fn put(&mut self, value: &impl Serialize) -> &mut Self {
         postcard::to_io(value, &mut self.0).expect("a frame encodes into memory");
         self

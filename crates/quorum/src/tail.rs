@@ -3,6 +3,7 @@
 use crate::entry::{Entry, MAX_FRAMED};
 use crate::epoch::Epoch;
 use crate::wiring::Limits;
+use port::cache::warm_at;
 use std::collections::VecDeque;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -31,6 +32,11 @@ impl Tail {
         (self.epoch, self.first, self.settled) = (epoch, first, settled);
         self.offsets.clear();
         self.bytes.clear();
+    }
+
+    pub fn warm(&self) {
+        warm_at(self.offsets.as_slices().0, 0);
+        warm_at(&self.bytes, self.bytes.len());
     }
 
     pub fn first(&self) -> u64 {

@@ -70,6 +70,12 @@ impl Writer {
         }
     }
 
+    /// Asks the processor's cache for the end of the log.
+    pub fn warm(&self) {
+        self.tail.warm();
+        self.scribe.warm();
+    }
+
     pub fn phase(&self) -> WriterPhase {
         self.phase
     }

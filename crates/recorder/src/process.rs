@@ -42,9 +42,12 @@ pub fn run(config: Config) -> Result<()> {
                 Message::Request(request, asker) => questions.push((request, asker)),
             }
         }
-        core.step(&mut port, &mut store, start.elapsed())?
-            .into_iter()
-            .for_each(|request| peers.send(request));
+        port.cells().warm();
+        port.warm();
+        port.cells().begin_batch();
+        let requests = core.step(&mut port, &mut store, start.elapsed())?;
+        port.cells().end_batch();
+        requests.into_iter().for_each(|request| peers.send(request));
         let standing = standing(&core, config.image.logs.len());
         if announced.as_ref() != Some(&standing) {
             store.announce(announced.insert(standing).clone());

@@ -57,6 +57,7 @@ pub struct Greeting {
 }
 
 /// The cells of a datagram, as (slot, bytes).
+#[derive(Clone)]
 pub struct Samples<'a>(&'a [u8]);
 
 impl<'a> Iterator for Samples<'a> {

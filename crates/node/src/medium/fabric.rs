@@ -2,9 +2,13 @@
 
 use super::{Config, Cut, Cuts};
 use crate::Error;
-use cells::MediumSide;
+use cells::{Depth, MediumSide};
 use port::NodeId;
+use port::cache::{warm, warm_at};
 use std::collections::{BTreeMap, HashMap};
+
+/// Cells are fetched into the cache this many at a time, and then copied.
+const CELLS_AT_ONCE: usize = 128;
 
 /// A cell of one of the segment's ports.
 #[derive(Clone, Copy)]
@@ -103,22 +107,59 @@ impl Fabric {
     /// Copies each written cell whose reader is here, and hands the others' (link, slot) on.
     pub fn collect(&mut self, mut remote: impl FnMut(usize, u32)) {
         let mut written = std::mem::take(&mut self.written);
+        warm(&self.ports);
+        self.ports.iter().for_each(|port| port.side.warm_written());
         self.first_port = (self.first_port + 1) % self.ports.len().max(1);
         for port in (self.first_port..self.ports.len()).chain(0..self.first_port) {
             let end = |cell| End { port: port as u32, cell: cell as u32 };
             self.ports[port].side.take_written(|cell| written.push(end(cell)));
         }
-        for from in written.drain(..) {
-            match self.ports[from.port as usize].routes[from.cell as usize] {
-                Route::Nowhere => {}
-                Route::Remote { link, slot } => remote(link as usize, slot),
-                Route::Local(to) => {
-                    let length = self.read(from).len();
-                    self.ports[to.port as usize].deliver(to, &self.sample[..length]);
+        for cells in written.chunks(CELLS_AT_ONCE) {
+            self.warm_copies(cells);
+            for &from in cells {
+                match self.route(from) {
+                    Route::Nowhere => {}
+                    Route::Remote { link, slot } => remote(link as usize, slot),
+                    Route::Local(to) => {
+                        let length = self.read(from).len();
+                        self.ports[to.port as usize].deliver(to, &self.sample[..length]);
+                    }
                 }
             }
         }
+        written.clear();
         self.written = written;
+    }
+
+    #[inline]
+    fn route(&self, from: End) -> Route {
+        self.ports[from.port as usize].routes[from.cell as usize]
+    }
+
+    /// Asks the cache for outgoing cells, and for the local cells that they go to.
+    fn warm_copies(&self, cells: &[End]) {
+        for from in cells {
+            let port = &self.ports[from.port as usize];
+            warm_at(&port.routes, from.cell as usize);
+            port.side.warm_read(from.cell as usize, Depth::State);
+        }
+        for from in cells {
+            self.ports[from.port as usize].side.warm_read(from.cell as usize, Depth::Slot);
+        }
+        self.warm_deliveries(cells.iter().filter_map(|&from| match self.route(from) {
+            Route::Local(to) => Some(to),
+            _ => None,
+        }));
+    }
+
+    /// Asks the cache for incoming cells.
+    #[inline]
+    pub fn warm_deliveries(&self, cells: impl Iterator<Item = End> + Clone) {
+        for depth in [Depth::State, Depth::Slot] {
+            for to in cells.clone() {
+                self.ports[to.port as usize].side.warm_delivery(to.cell as usize, depth);
+            }
+        }
     }
 
     /// The contents of an outgoing cell. Empty if there is nothing to carry.

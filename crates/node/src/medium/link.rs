@@ -194,6 +194,8 @@ impl Link {
     }
 
     fn apply(&mut self, number: u64, samples: Samples, context: &mut Context) {
+        let ends = samples.clone().filter_map(|(slot, _)| self.cells.incoming.get(slot).copied());
+        context.fabric.warm_deliveries(ends);
         let mut fits = true;
         for (slot, sample) in samples {
             match self.written_by.get_mut(slot) {

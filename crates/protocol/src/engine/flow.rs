@@ -9,6 +9,8 @@ use super::{Engine, Source};
 use crate::health::Wait;
 use crate::ring::Tick;
 use machine::program::{self, BufferRef, Pacing, Program};
+use port::cache::warm;
+use smallvec::SmallVec;
 
 /// A lead taken during a stall shrinks by one tick for this many that the consumer advances.
 const TICKS_PER_SHRINK: Tick = 10;
@@ -30,10 +32,10 @@ pub struct Ack {
 
 #[derive(Clone, Debug, Default)]
 pub struct Flow {
-    readers: Vec<Reader>,
-    exports: Vec<Export>,
+    readers: SmallVec<[Reader; 1]>,
+    exports: Box<[Export]>,
     /// Positions in `Engine::streams`.
-    pub streams: Vec<usize>,
+    pub streams: SmallVec<[usize; 2]>,
     /// Rows that a shadow keeps, to compare with its home's.
     tether: Tick,
     /// Triggers earned and not spent.
@@ -103,9 +105,8 @@ impl Flow {
         let mut flows = vec![Flow::default(); program.buffers.len()];
         for (index, buffer) in program.buffers.iter().enumerate() {
             flows[index].ride.most = buffer.ride.into();
-            for export in &buffer.exports {
-                flows[index].exports.push(Export { mirror: export.mirror, ack: Ack::default() });
-            }
+            let export = |to: &program::Export| Export { mirror: to.mirror, ack: Ack::default() };
+            flows[index].exports = buffer.exports.iter().map(export).collect();
             let program::Source::Stage(stage) = &buffer.source else { continue };
             for read in &stage.reads {
                 let (delay, window) = (read.delay.into(), read.window.into());
@@ -119,6 +120,11 @@ impl Flow {
             flows[stream.buffer as usize].streams.push(index);
         }
         flows
+    }
+
+    pub fn warm(&self) {
+        warm(&self.readers);
+        warm(&self.exports);
     }
 
     pub fn earn(&mut self, pacing: &Pacing) {

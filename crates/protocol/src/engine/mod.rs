@@ -16,11 +16,13 @@ pub use flow::Ack;
 
 use crate::entries::Entries;
 use crate::health::Wait;
-use crate::ring::{Ring, Tick};
+use crate::ring::{Ring, Rings, Tick};
 use flow::Flow;
 use machine::program::{self, BufferRef, Pacing, Program};
+use port::cache::warm;
 use sensor::Sensor;
 use stage::Stage;
+use std::slice::from_ref;
 use stream::Stream;
 
 /// Bounds one trigger's work while a long replay is under way.
@@ -32,7 +34,7 @@ pub struct Engine {
     controller: u32,
     pacing: Pacing,
     tick_limit: Tick,
-    rings: Vec<Ring>,
+    rings: Rings,
     flows: Vec<Flow>,
     sources: Vec<Source>,
     streams: Vec<Stream>,
@@ -43,7 +45,7 @@ pub struct Engine {
 #[derive(Clone, Debug)]
 enum Source {
     Sensor(Box<Sensor>),
-    Stage(Stage),
+    Stage(Box<Stage>),
     Mirror(Mirror),
 }
 
@@ -62,22 +64,47 @@ impl Engine {
             &program::Source::Sensor { input, zero } => {
                 Source::Sensor(Box::new(Sensor::new(input, zero, buffer.capacity)))
             }
-            program::Source::Stage(stage) => Source::Stage(Stage::new(stage)),
+            program::Source::Stage(stage) => Source::Stage(Box::new(Stage::new(stage))),
             &program::Source::Mirror(of) => {
                 Source::Mirror(Mirror { of, in_snapshot: 0, released: 0 })
             }
         };
-        let ring = |buffer: &program::Buffer| Ring::new(buffer.width, buffer.capacity);
         Self {
             controller,
             pacing: program.pacing,
             tick_limit: tick_limit.and_then(|limit| limit.try_into().ok()).unwrap_or(Tick::MAX),
-            rings: program.buffers.iter().map(ring).collect(),
+            rings: Rings::new(program.buffers.iter().map(|it| (it.width, it.capacity))),
             flows: Flow::for_each_buffer(program),
             sources: program.buffers.iter().map(source).collect(),
             streams: program.streams.iter().map(Stream::new).collect(),
             moved: false,
         }
+    }
+
+    /// Asks the cache for what a trigger uses, one level of pointers at a time.
+    pub fn warm(&self) {
+        warm(&self.sources);
+        warm(&self.rings);
+        warm(&self.flows);
+        warm(&self.streams);
+        for source in &self.sources {
+            match source {
+                Source::Sensor(sensor) => warm(from_ref(&**sensor)),
+                Source::Stage(stage) => warm(from_ref(&**stage)),
+                Source::Mirror(_) => {}
+            }
+        }
+        self.rings.warm_rows();
+        self.flows.iter().for_each(Flow::warm);
+        self.stages().for_each(Stage::warm);
+        self.stages().flat_map(Stage::reads).for_each(|read| warm(&read.loads));
+    }
+
+    fn stages(&self) -> impl Iterator<Item = &Stage> {
+        self.sources.iter().filter_map(|source| match source {
+            Source::Stage(stage) => Some(&**stage),
+            _ => None,
+        })
     }
 
     /// Call it once a trigger, after sampling.
@@ -126,7 +153,7 @@ impl Engine {
                 return moved;
             }
             match &mut self.sources[buffer] {
-                Source::Sensor(sensor) => sensor.latch(&mut self.rings[buffer], log),
+                Source::Sensor(sensor) => self.rings.push(buffer)[0] = sensor.latch(head, log),
                 Source::Stage(stage) => {
                     if !stage.fire(buffer, &mut self.rings) {
                         return moved;
@@ -188,14 +215,14 @@ impl Engine {
         BufferRef { controller: self.controller, buffer: buffer as u32 }
     }
 
-    pub fn ring(&self, buffer: usize) -> &Ring {
-        &self.rings[buffer]
+    pub fn rings(&self) -> &Rings {
+        &self.rings
     }
 
-    /// A mirror's ring, with as much room as can be made, for rows that have arrived.
-    pub fn mirror_ring(&mut self, buffer: usize) -> &mut Ring {
-        self.forget_unneeded(buffer);
-        &mut self.rings[buffer]
+    /// The rings, with as much room as can be made in one mirror's, for rows that have arrived.
+    pub fn make_room(&mut self, mirror: usize) -> &mut Rings {
+        self.forget_unneeded(mirror);
+        &mut self.rings
     }
 
     pub fn sensor(&mut self, buffer: usize) -> (&mut Sensor, &Ring) {

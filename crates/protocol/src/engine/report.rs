@@ -7,7 +7,7 @@ use crate::health::{BufferHealth, HEALTH_INTERVAL, Item, StreamHealth, Wait};
 impl Engine {
     /// Call it once every `HEALTH_INTERVAL` triggers.
     pub(crate) fn health(&mut self, log: &Entries) -> impl Iterator<Item = Item> {
-        for (flow, ring) in self.flows.iter_mut().zip(&self.rings) {
+        for (flow, ring) in self.flows.iter_mut().zip(self.rings.iter()) {
             let idle = flow.idle.1.saturating_add(HEALTH_INTERVAL as u32);
             flow.idle = (ring.head(), if flow.idle.0 == ring.head() { idle } else { 0 });
         }

@@ -75,10 +75,11 @@ impl Sensor {
         }
     }
 
-    pub(super) fn latch(&mut self, ring: &mut Ring, log: &mut Entries) {
+    /// The value of the ring's next row, `tick`.
+    pub(super) fn latch(&mut self, tick: Tick, log: &mut Entries) -> Value {
         let bits = self.backlog.pop_front().unwrap_or_else(|| {
-            let (bits, set) = self.reading(ring.head()).expect("there is no obstacle");
-            let tick = ring.head() as u64;
+            let (bits, set) = self.reading(tick).expect("there is no obstacle");
+            let tick = tick as u64;
             let entry = log.record(Record::Input { input: self.input, tick, bits, set });
             self.pending.push_back(entry);
             self.held = bits;
@@ -87,7 +88,7 @@ impl Sensor {
             }
             bits
         });
-        ring.push()[0] = Value::defined(bits);
+        Value::defined(bits)
     }
 
     /// How many of its values the log holds.

@@ -5,7 +5,7 @@
 use super::{Engine, Source};
 use crate::entry::{Record, StopCause};
 use crate::feed::Latched;
-use crate::ring::{Ring, Tick};
+use crate::ring::{Rings, Tick};
 use crate::scalar::{put_value, take_value};
 use port::bytes::{Put, Take};
 use std::collections::VecDeque;
@@ -18,7 +18,7 @@ impl Engine {
 
     /// The most rows that any mirror has consumed since the last snapshot.
     pub fn consumed_since_snapshot(&self) -> Tick {
-        let consumed = self.sources.iter().zip(&self.rings).map(|pair| match pair {
+        let consumed = self.sources.iter().zip(self.rings.iter()).map(|pair| match pair {
             (Source::Mirror(mirror), ring) => ring.tail() - mirror.in_snapshot,
             _ => 0,
         });
@@ -34,11 +34,11 @@ impl Engine {
             match &mut self.sources[buffer] {
                 Source::Mirror(mirror) => mirror.in_snapshot = ring.tail(),
                 Source::Stage(stage) => {
-                    put_rows(out, ring);
+                    put_rows(out, &self.rings, buffer);
                     stage.state().for_each(|value| put_value(out, value));
                 }
                 Source::Sensor(sensor) => {
-                    put_rows(out, ring);
+                    put_rows(out, &self.rings, buffer);
                     put_queue(out, &sensor.backlog);
                     out.put(sensor.held);
                     sensor.last_set.put(out);
@@ -68,16 +68,17 @@ impl Engine {
     /// Loads a committed snapshot into a new engine. `None` if it is not one of this program.
     pub fn restore(&mut self, mut snapshot: &[u8]) -> Option<()> {
         let bytes = &mut snapshot;
-        for (source, ring) in self.sources.iter_mut().zip(&mut self.rings) {
+        for (buffer, source) in self.sources.iter_mut().enumerate() {
+            let ring = &mut self.rings[buffer];
             ring.restart_at(bytes.number::<Tick>().filter(|&tail| tail >= 0)?);
             match source {
                 Source::Mirror(mirror) => mirror.in_snapshot = ring.tail(),
                 Source::Stage(stage) => {
-                    take_rows(bytes, ring)?;
+                    take_rows(bytes, &mut self.rings, buffer)?;
                     stage.restore_state(|| take_value(bytes))?;
                 }
                 Source::Sensor(sensor) => {
-                    take_rows(bytes, ring)?;
+                    take_rows(bytes, &mut self.rings, buffer)?;
                     sensor.backlog = take_queue(bytes)?;
                     sensor.held = bytes.number()?;
                     sensor.last_set = Latched::take(bytes)?;
@@ -93,7 +94,7 @@ impl Engine {
                 fault => Some(StopCause::Undefined(fault.try_into().ok()?)),
             };
         }
-        for (flow, ring) in self.flows.iter_mut().zip(&self.rings) {
+        for (flow, ring) in self.flows.iter_mut().zip(self.rings.iter()) {
             flow.resume_at(ring.head());
         }
         self.snapshot_committed();
@@ -104,7 +105,7 @@ impl Engine {
     /// not the next of a column of this program.
     pub fn replay<'a>(&mut self, records: impl Iterator<Item = Record<'a>>) -> Option<()> {
         let mut sensors = std::collections::BTreeMap::new();
-        for (source, ring) in self.sources.iter_mut().zip(&self.rings) {
+        for (source, ring) in self.sources.iter_mut().zip(self.rings.iter()) {
             if let Source::Sensor(sensor) = source {
                 sensors.insert(sensor.input, (sensor, ring));
             }
@@ -144,19 +145,20 @@ impl Engine {
     }
 }
 
-fn put_rows(out: &mut Vec<u8>, ring: &Ring) {
+fn put_rows(out: &mut Vec<u8>, rings: &Rings, buffer: usize) {
+    let ring = &rings[buffer];
     out.put(ring.head() - ring.tail());
     for tick in ring.tail()..ring.head() {
-        ring.row(tick).iter().for_each(|&value| put_value(out, value));
+        rings.row(buffer, tick).iter().for_each(|&value| put_value(out, value));
     }
 }
 
-fn take_rows(bytes: &mut &[u8], ring: &mut Ring) -> Option<()> {
+fn take_rows(bytes: &mut &[u8], rings: &mut Rings, buffer: usize) -> Option<()> {
     for _ in 0..bytes.number::<Tick>()? {
-        if ring.is_full() {
+        if rings[buffer].is_full() {
             return None;
         }
-        for value in ring.push() {
+        for value in rings.push(buffer) {
             *value = take_value(bytes)?;
         }
     }

@@ -1,8 +1,9 @@
 //! One firing of one stage.
 
-use crate::ring::{Ring, Tick};
+use crate::ring::{Rings, Tick};
 use machine::Value;
 use machine::program::{self, Read};
+use port::cache::warm;
 
 #[derive(Clone, Debug)]
 pub struct Stage {
@@ -20,6 +21,16 @@ impl Stage {
         Self { program: program.clone(), next_state, differs_from: None }
     }
 
+    pub fn warm(&self) {
+        let program::Stage { registers, reads, code, row, updates } = &self.program;
+        warm(reads);
+        warm(registers);
+        warm(code);
+        warm(row);
+        warm(updates);
+        warm(&self.next_state);
+    }
+
     pub fn reads(&self) -> &[Read] {
         &self.program.reads
     }
@@ -30,7 +41,7 @@ impl Stage {
 
     /// Appends a row to `rings[own]`, unless the tether shows a difference. The caller has seen
     /// that every read is there and that there is room.
-    pub fn fire(&mut self, own: usize, rings: &mut [Ring]) -> bool {
+    pub fn fire(&mut self, own: usize, rings: &mut Rings) -> bool {
         let program::Stage { registers, reads, code, row, updates } = &mut self.program;
         let tick = rings[own].head();
         for read in reads.iter() {
@@ -42,19 +53,19 @@ impl Stage {
                 }
                 continue;
             }
-            let values = rings[read.buffer as usize].row(wanted);
+            let values = rings.row(read.buffer as usize, wanted);
             for &(column, register) in &read.loads {
                 registers[register as usize] = values[column as usize];
             }
             if read.compares.iter().any(|&(column, own_column)| {
-                values[column as usize] != rings[own].row(wanted)[own_column as usize]
+                values[column as usize] != rings.row(own, wanted)[own_column as usize]
             }) {
                 self.differs_from = Some(read.buffer as usize);
                 return false;
             }
         }
         machine::execute(code, registers);
-        for (value, &register) in rings[own].push().iter_mut().zip(row.iter()) {
+        for (value, &register) in rings.push(own).iter_mut().zip(row.iter()) {
             *value = registers[register as usize];
         }
         for (value, &(_, from)) in self.next_state.iter_mut().zip(updates.iter()) {

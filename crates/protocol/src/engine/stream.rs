@@ -41,7 +41,7 @@ impl Engine {
         for &stream in &self.flows[buffer].streams {
             let stream = &mut self.streams[stream];
             while stream.next_row().is_some_and(|row| row < usable) && log.has_room() {
-                let value = self.rings[buffer].row(stream.next)[stream.program.column as usize];
+                let value = self.rings.row(buffer, stream.next)[stream.program.column as usize];
                 let (output, tick) = (stream.program.output, stream.next as u64);
                 stream.stopped = match stream.expected.pop_front() {
                     Some(bits) if value.is_defined() && bits == value.bits => None,

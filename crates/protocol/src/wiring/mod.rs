@@ -163,7 +163,10 @@ fn wire_links(board: &mut Board, programs: &[Program]) -> Vec<link::Links> {
                 cell: outgoing,
                 bytes,
                 acks: acks.iter().map(|channel| channel.mirror).collect(),
-                runs: runs.into_iter().map(|channel| (channel.export, channel.columns)).collect(),
+                runs: runs
+                    .into_iter()
+                    .map(|channel| (channel.export, channel.columns.into()))
+                    .collect(),
             });
         }
     }

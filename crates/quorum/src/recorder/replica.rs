@@ -123,7 +123,11 @@ impl Replica {
         let unsaved = self.unsaved();
         unsaved.keep = unsaved.keep.min(splice.keep);
         unsaved.entries.truncate((splice.keep - unsaved.keep) as usize);
-        unsaved.entries.append(&mut splice.entries);
+        if unsaved.entries.is_empty() {
+            unsaved.entries = splice.entries;
+        } else {
+            unsaved.entries.append(&mut splice.entries);
+        }
     }
 
     /// Takes note of a mark (rule 6). It reaches the disk with the log's next change, unless no
