@@ -2,6 +2,7 @@
 //! allows, with writers that die after any number of stores.
 
 #[path = "../src/cell.rs"]
+#[expect(dead_code, reason = "hints to the cache are not modelled")]
 mod cell;
 
 mod sync {
