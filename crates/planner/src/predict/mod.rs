@@ -36,11 +36,21 @@ pub struct Prediction {
 
 /// Simulates about `steps` steps of a graph whose windows are set.
 pub fn rates(stages: &StageGraph, options: &Options, steps: usize) -> Prediction {
+    rates_over_laps(stages, options, steps, ticks_per_lap(stages))
+}
+
+/// With `lap` 1 it is quick, but may take one burst of a long, slow cycle for its rate.
+pub(crate) fn rates_over_laps(
+    stages: &StageGraph,
+    options: &Options,
+    steps: usize,
+    lap: usize,
+) -> Prediction {
     let network = Network::new(stages);
     let per_tick = network.steps_per_tick();
     let ticks = (steps / per_tick / FEW_DRAWS).clamp(*TICKS.start(), *TICKS.end());
     let draws = (steps / per_tick / ticks).clamp(*DRAWS.start(), *DRAWS.end());
-    let ticks = ticks.next_multiple_of(5 * ticks_per_lap(stages));
+    let ticks = ticks.next_multiple_of(5 * lap);
 
     let regions = stages.regions();
     let zeros = vec![0.0; regions.count];

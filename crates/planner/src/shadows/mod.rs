@@ -58,7 +58,9 @@ pub fn add(stages: StageGraph, options: &Options) -> StageGraph {
     let mut chosen = vec![options.shadow_recipe; layout.regions.count];
     if options.shadow_recipe.is_none() {
         let mut rates = predicted(stages.clone(), options);
-        for recipes in RECIPES {
+        // Halos cannot surround controllers that have far more neighbours than the budget copies.
+        let dense = stages.links() > options.shadow_budget as usize * stages.controllers as usize;
+        for recipes in &RECIPES[..if dense { 1 } else { 2 }] {
             let wanting: Vec<bool> = rates.iter().map(|&hertz| hertz < ENOUGH_HZ).collect();
             for (recipe, trial) in trials(&layout, recipes, &wanting, options) {
                 for (region, hertz) in trial.into_iter().enumerate() {
@@ -97,9 +99,14 @@ fn trials(
 
 /// Shadows join their homes' regions, so the regions keep their numbers.
 fn predicted(mut stages: StageGraph, options: &Options) -> Vec<f64> {
-    windows::size(&mut stages, options);
+    let tempos = windows::size(&mut stages, options);
     let mut loaded = *options;
     loaded.conditions.network_ms +=
         MS_PER_LINK * stages.links() as f64 / f64::from(stages.controllers);
-    predict::rates(&stages, &loaded, STEPS_PER_TRIAL).regions
+    let mut rates = predict::rates_over_laps(&stages, &loaded, STEPS_PER_TRIAL, 1).regions;
+    // No region outruns its worst cycle at the mean hop, whatever a short trial shows.
+    for (region, tempo) in stages.regions().of_stage.into_iter().zip(tempos) {
+        rates[region] = rates[region].min(1e6 / tempo.quick_period as f64);
+    }
+    rates
 }
