@@ -78,7 +78,7 @@ fn of_survey(out: &mut Families, survey: &Survey) -> fmt::Result {
     out.add((Counter, "saved_ticks", "stream"), "Ticks that a stream has saved.", saved)?;
 
     let nodes = || survey.nodes.iter();
-    let up = nodes().map(|node| (&*node.name, u64::from(node.pid.is_some())));
+    let up = nodes().enumerate().filter_map(|(at, it)| Some((&*it.name, survey.is_up(at)?.into())));
     out.add((Gauge, "node_up", "node"), "1 while a node's process exists.", up)?;
     let restarts = nodes().map(|node| (&*node.name, node.restarts.into()));
     out.add((Counter, "node_restarts", "node"), "Restarts since its host began.", restarts)?;

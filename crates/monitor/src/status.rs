@@ -40,6 +40,8 @@ struct Host<'a> {
 struct Node<'a> {
     #[serde(flatten)]
     status: &'a NodeStatus,
+    /// Unknown while its host does not answer.
+    up: Option<bool>,
     host: &'a str,
     segment: u32,
     /// Why a recorder does not serve yet.
@@ -71,13 +73,15 @@ impl<'a> Status<'a> {
         let starting: Vec<_> = saved.starting(manifest).collect();
         let disks: HashMap<_, _> =
             saved.recorders.iter().map(|it| (recorder_name(manifest, it), it.disk)).collect();
-        let nodes = manifest.nodes.iter().zip(&survey.nodes).map(|(node, status)| Node {
-            status,
-            host: &survey.hosts[node.host as usize].host.name,
-            segment: node.segment,
-            starting: starting.iter().find(|it| it.0 == node.name).map(|it| it.1),
-            disk: disks.get(node.name.as_str()).copied(),
-        });
+        let nodes =
+            manifest.nodes.iter().zip(&survey.nodes).enumerate().map(|(at, (node, status))| Node {
+                status,
+                up: survey.is_up(at),
+                host: &survey.hosts[node.host as usize].host.name,
+                segment: node.segment,
+                starting: starting.iter().find(|it| it.0 == node.name).map(|it| it.1),
+                disk: disks.get(node.name.as_str()).copied(),
+            });
         let streams = manifest.streams.iter().zip(&saved.streams).zip(&diagnosis.fates);
         let streams = streams.map(|((stream, progress), fate)| Stream {
             name: &stream.column.name,
@@ -98,8 +102,18 @@ impl<'a> Status<'a> {
     fn write_counts(&self, out: &mut fmt::Formatter) -> fmt::Result {
         for role in Role::ALL {
             let nodes = self.nodes.iter().filter(|node| node.status.role == role);
-            let up = nodes.clone().filter(|node| node.status.pid.is_some()).count();
-            writeln!(out, "{:<12} {up} of {} up", role.plural(), nodes.count())?;
+            let count = |up| nodes.clone().filter(|node| node.up == up).count();
+            write!(
+                out,
+                "{:<12} {} of {} up",
+                role.plural(),
+                count(Some(true)),
+                nodes.clone().count()
+            )?;
+            match count(None) {
+                0 => writeln!(out)?,
+                unknown => writeln!(out, ", {unknown} unknown")?,
+            }
         }
         let saved = self.streams.iter().filter_map(|stream| Some((stream.saved?, stream.name)));
         if let (Some((least, last)), Some((most, _))) = (saved.clone().min(), saved.clone().max()) {

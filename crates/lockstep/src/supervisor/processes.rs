@@ -14,8 +14,9 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-/// Starts between two looks at everything else.
-const STARTS_PER_STEP: usize = 16;
+/// How long starts may keep the supervisor from its clients. A start waits until its child has run,
+/// which on an overloaded host takes longer than this.
+const STARTING: Duration = Duration::from_millis(3);
 /// A node that has lived this long is not in a crash loop.
 const SOUND: Duration = Duration::from_secs(5);
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
@@ -175,7 +176,7 @@ impl Processes {
             .iter_mut()
             .enumerate()
             .filter(|(_, it)| it.due().is_some_and(|due| due <= now));
-        for (index, process) in due.take(STARTS_PER_STEP) {
+        for (index, process) in due {
             process.status.restarts += u32::from(process.started.replace(now).is_some());
             process.fate = Fate::FollowPolicy;
             match node::spawn(process.status.role, &process.file) {
@@ -190,6 +191,9 @@ impl Processes {
                 Err(error) => {
                     process.ended(format!("could not be started: {error}"), true, self.policy)?
                 }
+            }
+            if now.elapsed() >= STARTING {
+                break;
             }
         }
         Ok(self.all.iter().filter_map(Process::due).min())

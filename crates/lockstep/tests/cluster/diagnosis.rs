@@ -138,7 +138,9 @@ fn a_slow_stream_is_traced_to_the_critical_cycle() {
 fn a_paused_supervisor_and_a_stopped_run_are_not_taken_for_dead_nodes() {
     let (site, run) = start(LINE, "--random-inputs");
     signal(run.pid(), Signal::STOP);
-    await_summary(&site, "host local runs, but its supervisor does not answer");
+    let status = await_summary(&site, "host local runs, but its supervisor does not answer");
+    assert_eq!(status["nodes"][0].get("up"), Some(&Value::Null));
+    assert!(site.ok("status --dir run").contains("controllers  0 of 3 up, 3 unknown"));
     signal(run.pid(), Signal::CONT);
     site.ok("stop --dir run");
     assert_eq!(await_summary(&site, "the run has stopped")["state"], "stopped");

@@ -39,6 +39,14 @@ pub struct Survey {
     pub(crate) saved: Saved,
 }
 
+impl Survey {
+    /// Whether a node's process exists. Nobody knows while its host does not answer.
+    pub(crate) fn is_up(&self, node: usize) -> Option<bool> {
+        let host = &self.hosts[self.manifest.nodes[node].host as usize];
+        (self.stopped || host.answer.is_ok()).then(|| self.nodes[node].pid.is_some())
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct HostSurvey {
     pub host: net::Host,
