@@ -27,7 +27,7 @@ pub trait Take<'a> {
 }
 
 impl<'a> Take<'a> for &'a [u8] {
-    #[inline]
+    #[inline(always)]
     fn number<N: VarInt>(&mut self) -> Option<N> {
         let (number, length) = N::decode_var(self)?;
         *self = &self[length..];

@@ -107,7 +107,11 @@ impl Scribe {
 
     /// Shows all that was put since the last call.
     pub fn show(&mut self, port: &mut impl Port, cell: usize) {
-        port.show(cell, &self.0);
+        self.show_in_each(port, [cell]);
+    }
+
+    pub fn show_in_each<const N: usize>(&mut self, port: &mut impl Port, cells: [usize; N]) {
+        cells.into_iter().for_each(|cell| port.show(cell, &self.0));
         self.0.clear();
     }
 }

@@ -16,7 +16,7 @@ pub const READ: &str = "/v1/read";
 pub const FOLLOW: &str = "/v1/follow";
 
 /// A follow stream sends a frame at least this often, empty if need be.
-pub const HEARTBEAT: Duration = Duration::from_millis(15);
+pub const HEARTBEAT: Duration = Duration::from_millis(50);
 /// The most values in one batch. They are shared evenly among the spans, so ask again for the rest.
 pub const MAX_VALUES: usize = 1 << 21;
 /// The most spans in one request.

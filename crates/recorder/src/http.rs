@@ -17,8 +17,11 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 
-/// How often a follow stream that is up to date looks for news.
-const POLL: Duration = Duration::from_millis(5);
+/// A follow stream that is up to date looks for news after this long for each of its spans, within
+/// the two limits. A look costs as much as it has spans, whether or not they have news.
+const POLL_PER_SPAN: Duration = Duration::from_micros(50);
+const SHORTEST_POLL: Duration = Duration::from_millis(5);
+const LONGEST_POLL: Duration = Duration::from_millis(30);
 const FRAME_VALUES: usize = 1 << 19;
 /// How many large answers are made at once. The others wait, and hold no memory meanwhile.
 const DISK_READERS: usize = 2;
@@ -110,6 +113,7 @@ async fn send_frames(
     // What the client has been told of each span, besides its values.
     let mut told = vec![None; request.spans.len()];
     let mut sent = Instant::now();
+    let poll = (POLL_PER_SPAN * request.spans.len() as u32).clamp(SHORTEST_POLL, LONGEST_POLL);
     loop {
         let draft = shared.reader.draft(&request, FRAME_VALUES)?;
         let behind = draft.needs_disk();
@@ -120,7 +124,7 @@ async fn send_frames(
                 shared.in_turn(move |reader| reader.finish(reader.draft(&request, FRAME_VALUES)?))
             );
             loop {
-                match timeout(api::HEARTBEAT - POLL, &mut slow).await {
+                match timeout(api::HEARTBEAT - poll, &mut slow).await {
                     Ok(batch) => break batch?,
                     // Waiting for this client here would hold a turn that others need.
                     Err(_) => drop(frames.try_send(Ok(api::frame(&Batch::default())))),
@@ -136,7 +140,7 @@ async fn send_frames(
             told.replace((next.is_some(), *stop)) != Some((next.is_some(), *stop))
                 || !values.is_empty()
         });
-        if !batch.series.is_empty() || sent.elapsed() >= api::HEARTBEAT - POLL {
+        if !batch.series.is_empty() || sent.elapsed() >= api::HEARTBEAT - poll {
             if !send(&batch).await {
                 return Ok(());
             }
@@ -148,7 +152,7 @@ async fn send_frames(
             return Ok(());
         }
         if !behind {
-            sleep(POLL).await;
+            sleep(poll).await;
         }
     }
 }

@@ -13,6 +13,7 @@ use crate::store::Store;
 use crate::tail::Tail;
 use crate::wiring::{LOGS_PER_CELL, Link, PeerLink, RUN_BYTES, RecorderWiring};
 use port::Port;
+use port::cache::warm;
 use std::ops::{ControlFlow, Range};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -76,6 +77,8 @@ impl Cells {
         ledger: &mut Ledger,
         catch_up: &mut CatchUp,
     ) {
+        warm(&self.logs);
+        warm(&ledger.replicas);
         for (log, cells) in self.logs.iter_mut().enumerate() {
             let mut watched = cells.link.entries.clone().take(cells.watched);
             if std::mem::take(&mut cells.revisit)
@@ -111,13 +114,11 @@ impl Cells {
             if shown_row.replace(row) == Some(row) {
                 continue;
             }
-            for peer in &self.peers {
-                self.scribe.put(&ledger.disk.starts);
-                for replica in &ledger.replicas[logs_in(row, self.logs.len())] {
-                    self.scribe.put(&holding(replica));
-                }
-                self.scribe.show(port, peer.outgoing.start + row);
+            self.scribe.put(&ledger.disk.starts);
+            for replica in &ledger.replicas[logs_in(row, self.logs.len())] {
+                self.scribe.put(&holding(replica));
             }
+            self.scribe.show_in_each(port, self.peers.each_ref().map(|to| to.outgoing.start + row));
         }
         Ok(())
     }

@@ -4,9 +4,10 @@
 //! So no reader holds anything that a commit needs. Only settled entries are counted (rule 6).
 
 use super::archive::Checkpoint;
-use super::state::State;
+use super::state::{Log, State};
 use super::tally::Tally;
 use crate::api::Phase;
+use port::cache::{warm, warm_at};
 use std::collections::VecDeque;
 use std::sync::mpsc::Receiver;
 
@@ -57,10 +58,22 @@ pub struct View {
     pub recent: Vec<VecDeque<(u64, u64)>>,
 }
 
+impl View {
+    /// Asks the cache for where each column's next value goes.
+    fn warm(&self) {
+        warm(&self.tally.counts);
+        for recent in &self.recent {
+            let (front, back) = recent.as_slices();
+            let last = if back.is_empty() { front } else { back };
+            warm_at(last, last.len());
+        }
+    }
+}
+
 impl Mirror {
     /// `state` is the checkpoint's after the journal has been replayed.
     pub fn new(checkpoint: &Checkpoint, state: State, updates: Receiver<Update>) -> Self {
-        let view = |(tally, log): (&Tally, &super::state::Log)| View {
+        let view = |(tally, log): (&Tally, &Log)| View {
             counted: log.sealed,
             stuck: false,
             tally: tally.clone(),
@@ -73,7 +86,11 @@ impl Mirror {
     }
 
     pub fn refresh(&mut self) {
-        for update in self.updates.try_iter() {
+        let mut updates = self.updates.try_iter().peekable();
+        if updates.peek().is_some() {
+            self.state.logs.iter().for_each(Log::warm_end);
+        }
+        for update in updates {
             match update {
                 Update::Record(record) => self.state.apply(&record).expect("the store applied it"),
                 Update::Standing(standing) => self.standing = standing,
@@ -83,6 +100,9 @@ impl Mirror {
             let settled =
                 log.meta.settled.max(self.standing.logs[number].settled).max(view.counted);
             let end = if view.stuck { view.counted } else { settled };
+            if view.counted < end {
+                view.warm();
+            }
             for stored in log.entries(view.counted..end) {
                 let keep = |slot: usize, bits| view.recent[slot].push_back((bits, stored.time_ms));
                 if let Err(unsound) = view.tally.add(stored, keep) {

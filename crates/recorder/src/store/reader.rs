@@ -8,7 +8,8 @@ use super::archive::{Archive, Key, Place};
 use super::mirror::{Mirror, Reach};
 use crate::api::{self, Batch, Column, Disk, Phase, Progress, Read, Series, Status};
 use crate::error::{At, Error, Result};
-use std::collections::{BTreeMap, HashMap};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::mpsc::Sender;
 use std::sync::{Mutex, MutexGuard};
@@ -22,7 +23,7 @@ pub struct Reader {
     pub(super) archive: Archive,
     mirror: Mutex<Mirror>,
     /// Each column's log and slot.
-    homes: HashMap<Column, (usize, usize)>,
+    homes: FxHashMap<Column, (usize, usize)>,
     reports: Sender<Report>,
 }
 
@@ -55,7 +56,7 @@ impl Reader {
         mirror: Mirror,
         reports: Sender<Report>,
     ) -> Self {
-        let mut homes = HashMap::new();
+        let mut homes = FxHashMap::default();
         for (log, view) in mirror.views.iter().enumerate() {
             homes.extend(
                 view.tally

@@ -3,9 +3,12 @@
 //! Committing and replaying both go through [`State::apply`], so they cannot disagree.
 
 use crate::error::{Error, Result};
+use port::cache::warm_at;
 use quorum::{Batch, DiskMeta, Entry, Epoch, LogMeta};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+
+const USUAL_PAYLOAD: usize = 48;
 
 /// An entry, and when this recorder stored it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +95,7 @@ impl State {
         for &quorum::Change { log, keep, ref entries, meta } in &batch.changes {
             let LogMeta { promised, epoch, length, settled, partial } = meta;
             assert_eq!(length, keep + entries.len() as u64);
+            self.logs[log].warm_end();
             let old = self.logs[log].meta;
             let epochs = Some([promised, epoch]).filter(|&new| new != [old.promised, old.epoch]);
             record = put(record, &Change { log, epochs, partial, keep, length, settled });
@@ -115,6 +119,14 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
 }
 
 impl Log {
+    /// Asks the cache for where the next entry goes.
+    pub fn warm_end(&self) {
+        warm_at(&self.heads, self.heads.len().saturating_sub(1));
+        warm_at(&self.heads, self.heads.len() + 1);
+        warm_at(&self.payloads, self.payloads.len());
+        warm_at(&self.payloads, self.payloads.len() + USUAL_PAYLOAD);
+    }
+
     /// `range` lies between `sealed` and the log's length.
     pub fn entries(&self, range: Range<u64>) -> impl Iterator<Item = Stored<'_>> {
         range.map(|index| {
