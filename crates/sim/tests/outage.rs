@@ -89,6 +89,21 @@ fn a_restart_replays_faster_than_the_clock() {
 
 #[test]
 fn a_sensor_beside_a_cycle_rides_through_after_a_cold_start_too() {
+    let mut cluster = cycles();
+    for node in cluster.nodes() {
+        cluster.kill(node);
+        cluster.wipe_port(node);
+    }
+    cluster.nodes().into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(5 * SECOND).unwrap();
+    cluster.kill(VICTIM);
+    cluster.run_for(5 * SECOND).unwrap();
+    let [a, .., echo] = saved(&cluster)[..] else { panic!("there are four streams") };
+    assert!(echo >= a + 60, "{echo} {a}");
+}
+
+/// Controller 0 has a sensor and its echo, and is on a cycle with 1, which is on one with 2.
+fn cycles() -> Cluster {
     let text = "
 node main(x: int) returns (a, b, c, echo: int);
 let
@@ -103,14 +118,22 @@ tel";
     let plan = planner::plan(&graph, &placement, &options).unwrap();
     let mut cluster = Cluster::new(plan.programs, Setup::standard(7, vec![vec![1]; 5_000]));
     cluster.run_for(60 * SECOND).unwrap();
-    for node in cluster.nodes() {
-        cluster.kill(node);
-        cluster.wipe_port(node);
-    }
-    cluster.nodes().into_iter().for_each(|node| cluster.start(node));
-    cluster.run_for(5 * SECOND).unwrap();
+    cluster
+}
+
+#[test]
+fn a_restart_keeps_the_lead_taken_in_an_earlier_outage() {
+    let mut cluster = cycles();
     cluster.kill(VICTIM);
-    cluster.run_for(5 * SECOND).unwrap();
+    cluster.run_for(2 * SECOND).unwrap();
+    cluster.start(VICTIM);
+    cluster.run_for(SECOND).unwrap();
+    let from_ns = cluster.now_ns();
+    cluster.kill(NodeId::Controller(0));
+    cluster.start(NodeId::Controller(0));
+    cluster.run_for(15 * SECOND).unwrap();
+    let gaps = cluster.saved().outputs.iter().map(|column| column.longest_gap_ns(from_ns));
+    assert!(gaps.max().unwrap() <= 250 * MILLISECOND);
     let [a, .., echo] = saved(&cluster)[..] else { panic!("there are four streams") };
-    assert!(echo >= a + 60, "{echo} {a}");
+    assert!(echo <= a + 5, "{echo} {a}");
 }

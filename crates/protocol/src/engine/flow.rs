@@ -94,6 +94,17 @@ impl Ride {
         }
     }
 
+    /// Just after a start no new lead is granted, but one from before it is kept: `made` rows exist.
+    /// Without it, the buffer would stand still until its consumers had made up the whole lead.
+    fn carry_over(&mut self, due: Tick, made: Tick) {
+        let left = match self.due.replace(due) {
+            None if made > due => self.most * TICKS_PER_SHRINK,
+            None => 0,
+            Some(before) => self.allowance - (due - before).clamp(0, RIDE_SLACK),
+        };
+        self.allowance = left.min((made + RIDE_SLACK - due) * TICKS_PER_SHRINK).max(0);
+    }
+
     fn allows(&self, row: Tick) -> bool {
         self.allowance > 0
             && self.due.is_some_and(|due| row < due + self.allowance / TICKS_PER_SHRINK)
@@ -198,14 +209,16 @@ impl Engine {
 
     /// Grants and shrinks the ride-through allowances, once a trigger.
     pub(super) fn watch_for_stalls(&mut self) {
-        if self.pacing.warm_up > 0 {
-            self.pacing.warm_up -= 1;
-            return;
-        }
+        let is_warm = self.pacing.warm_up == 0;
+        self.pacing.warm_up = self.pacing.warm_up.saturating_sub(1);
         for buffer in 0..self.flows.len() {
-            let Flow { due, ride, .. } = self.flows[buffer];
+            let Flow { due, ride, replay_to, .. } = self.flows[buffer];
             if ride.most > 0 && due < Tick::MAX {
                 let head = self.rings[buffer].head();
+                if !is_warm {
+                    self.flows[buffer].ride.carry_over(due, head.max(replay_to));
+                    continue;
+                }
                 let held_back = ride.due >= Some(due)
                     && self.limit(buffer).is_some_and(|(limit, _)| head >= limit);
                 self.flows[buffer].ride.observe(due, head, held_back, self.pacing.patience);
