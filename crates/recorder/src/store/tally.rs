@@ -70,12 +70,15 @@ impl Tally {
             if let Some((column, tick, bits)) = value_of(record) {
                 let slot = self.slot(column)?;
                 let count = &mut self.counts[slot];
-                if std::mem::take(&mut count.may_skip)
-                    && (count.next + 1..u64::MAX / 2).contains(&tick)
-                {
+                let may_skip = std::mem::take(&mut count.may_skip);
+                if tick != count.next {
+                    // The gap may lie within this entry, whose mark comes last.
+                    let marked = || decode(stored.entry.payload).any(|it| it == Ok(PRUNED));
+                    let pruned = may_skip || matches!(column, Column::Output(_)) && marked();
+                    if !pruned || !(count.next..u64::MAX / 2).contains(&tick) {
+                        return Err(Unsound::OutOfOrder { column, tick, next: count.next });
+                    }
                     count.first = tick;
-                } else if tick != count.next {
-                    return Err(Unsound::OutOfOrder { column, tick, next: count.next });
                 }
                 (count.next, count.last_ms) = (tick + 1, Some(stored.time_ms));
                 keep(slot, bits);
@@ -99,5 +102,30 @@ impl Tally {
     fn slot(&self, column: Column) -> Result<usize, Unsound> {
         let slot = self.counts.binary_search_by_key(&column, |count| count.column);
         slot.map_err(|_| Unsound::Foreign(column))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::entry::Encoder;
+    use quorum::Entry;
+
+    fn add(tally: &mut Tally, records: &[Record]) -> Result<(), Unsound> {
+        let mut encoder = Encoder::default();
+        records.iter().for_each(|&record| encoder.push(record));
+        let entry = Entry { replay_from: 0, payload: encoder.bytes() };
+        tally.add(Stored { entry, time_ms: 1 }, |_, _| {})
+    }
+
+    /// As when a recorder that is behind copies, from a pruned peer, an entry that had ticks 1 and 2.
+    #[test]
+    fn a_prune_may_end_in_the_middle_of_the_first_entry_that_is_copied() {
+        let output = |tick| Record::Output { output: 0, tick, bits: 7 };
+        let mut tally = Tally::new(&[Column::Output(0)]);
+        add(&mut tally, &[output(0)]).unwrap();
+        assert!(matches!(add(&mut tally, &[output(2)]), Err(Unsound::OutOfOrder { .. })));
+        add(&mut tally, &[output(2), PRUNED]).unwrap();
+        assert_eq!((tally.counts[0].first, tally.counts[0].next), (2, 3));
     }
 }
