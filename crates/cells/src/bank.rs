@@ -15,7 +15,13 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 
 const LINE_WORDS: usize = 8;
-const HEAD_WORDS: usize = 2 * LINE_WORDS;
+
+/// Cells are sized for the worst case, and usually hold under an eighth of that. A head is half a
+/// cache line, one or two, so the pair of them fills whole lines.
+fn head_words(words: usize) -> usize {
+    let usual = 1 << (words / 8).max(1).ilog2();
+    usize::clamp(usual, LINE_WORDS / 2, 2 * LINE_WORDS).min(words)
+}
 
 pub const FINGERPRINT: usize = 0;
 pub const BITS: usize = u64::BITS as usize;
@@ -57,14 +63,14 @@ impl Bank {
         warm_at(words, self.states + cell);
     }
 
-    /// Asks the cache for the start of the slot that the next read, or the next write, uses.
+    /// Asks the cache for the head of the slot that the next read, or the next write, uses.
     #[inline]
     pub fn warm_slot(&self, words: &[AtomicU64], cell: usize, for_write: bool) {
         let Place { head, head_words, .. } = self.places[cell];
         let slot = shown_slot(self.state(words, cell)) ^ usize::from(for_write);
         let start = head as usize + slot * usize::from(head_words);
         warm_at(words, start);
-        warm_at(words, start + LINE_WORDS - 1);
+        warm_at(words, start + usize::from(head_words) / 2);
     }
 
     #[inline(always)]
@@ -99,7 +105,7 @@ impl Banks {
             end = states + cells.len();
             let place = |cell: &port::Cell| {
                 let words = usize::from(cell.bytes).div_ceil(WORD_BYTES);
-                let head_words = words.min(HEAD_WORDS) as u16;
+                let head_words = head_words(words) as u16;
                 Place { head: 0, tail: 0, head_words, tail_words: words as u16 - head_words }
             };
             Bank { states, places: cells.iter().map(place).collect() }

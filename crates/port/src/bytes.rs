@@ -11,7 +11,7 @@ pub trait Put {
 }
 
 impl Put for Vec<u8> {
-    #[inline]
+    #[inline(always)]
     fn put(&mut self, number: impl VarInt) {
         let mut bytes = [0; MAX_VARINT];
         let length = number.encode_var(&mut bytes);

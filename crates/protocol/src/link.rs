@@ -83,7 +83,9 @@ impl Outgoing {
     pub fn encode(&self, engine: &Engine, out: &mut Vec<u8>) {
         for &mirror in &self.acks {
             let Ack { got, limit, due, released } = engine.ack(mirror);
-            [got, limit - got, limit - due, got - released].into_iter().for_each(|it| out.put(it));
+            for number in [got, limit - got, limit - due, got - released] {
+                out.put(number);
+            }
         }
         let mut reserved: usize = self.runs.iter().map(|run| reserved_bytes(run.1.len())).sum();
         for (at, columns) in &self.runs {

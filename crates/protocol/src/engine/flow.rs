@@ -226,6 +226,7 @@ impl Engine {
         }
     }
 
+    #[inline]
     fn due(&self, buffer: usize) -> Option<Tick> {
         let flow = &self.flows[buffer];
         let local = flow.readers.iter().map(|reader| {
@@ -236,14 +237,22 @@ impl Engine {
     }
 
     /// The first row outside some consumer's window, and that consumer.
+    #[inline(always)]
     pub(super) fn limit(&self, buffer: usize) -> Option<(Tick, BufferRef)> {
         let flow = &self.flows[buffer];
-        let local = flow
-            .readers
-            .iter()
-            .map(|reader| (self.next_row(reader) + reader.window, self.local(reader.stage)));
-        let remote = flow.exports.iter().map(|export| (export.ack.limit, export.mirror));
-        local.chain(remote).min_by_key(|&(limit, _)| limit)
+        let mut least: Option<(Tick, BufferRef)> = None;
+        let mut allow = |limit, consumer| {
+            if least.is_none_or(|(least, _)| limit < least) {
+                least = Some((limit, consumer));
+            }
+        };
+        for reader in &flow.readers {
+            allow(self.next_row(reader) + reader.window, self.local(reader.stage));
+        }
+        for export in &flow.exports {
+            allow(export.ack.limit, export.mirror);
+        }
+        least
     }
 
     fn next_row(&self, reader: &Reader) -> Tick {
@@ -251,15 +260,25 @@ impl Engine {
     }
 
     /// The first row that something may still need, and the wait for that to change.
+    #[inline(always)]
     pub(super) fn oldest_needed(&self, buffer: usize) -> (Tick, Wait) {
         let flow = &self.flows[buffer];
-        let readers = flow.readers.iter();
-        let readers = readers.map(|it| (self.next_row(it), Wait::Room(self.local(it.stage))));
-        let exports = flow.exports.iter().map(|it| (it.ack.released, Wait::Release(it.mirror)));
-        let streams = flow.streams.iter().filter_map(|&stream| self.streams[stream].next_row());
-        let own = (self.usable(buffer) - flow.tether, Wait::Log);
-        let needs = readers.chain(exports).chain(streams.map(|row| (row, Wait::Log)));
-        needs.fold(own, |oldest, need| if need.0 < oldest.0 { need } else { oldest })
+        let mut oldest = (self.usable(buffer) - flow.tether, Wait::Log);
+        let mut need = |row, wait| {
+            if row < oldest.0 {
+                oldest = (row, wait);
+            }
+        };
+        for reader in &flow.readers {
+            need(self.next_row(reader), Wait::Room(self.local(reader.stage)));
+        }
+        for export in &flow.exports {
+            need(export.ack.released, Wait::Release(export.mirror));
+        }
+        for row in flow.streams.iter().filter_map(|&stream| self.streams[stream].next_row()) {
+            need(row, Wait::Log);
+        }
+        oldest
     }
 
     pub(super) fn forget_unneeded(&mut self, buffer: usize) {
