@@ -2,13 +2,16 @@
 
 use crate::Network;
 use axum::{
+    Extension,
     extract::{Request, State},
     http::{Method, StatusCode, header, uri::Authority},
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use std::{net::IpAddr, sync::Arc};
+use std::net::IpAddr;
+use std::sync::{Arc, OnceLock};
 use subtle::ConstantTimeEq;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A host's requests carry `number.generation` in this header.
 pub(crate) const HOST_HEADER: &str = "lockstep-host";
@@ -17,20 +20,47 @@ pub(crate) const HOST_HEADER: &str = "lockstep-host";
 #[derive(Clone, Copy)]
 pub(crate) struct Caller(pub IpAddr);
 
+/// A connection's claim to one of the places that clients may hold. Peers need none, so no crowd of
+/// clients keeps a recorder from catching up.
+#[derive(Clone)]
+pub(crate) struct Place {
+    free: Arc<Semaphore>,
+    held: Arc<OnceLock<Option<OwnedSemaphorePermit>>>,
+}
+
+impl Place {
+    pub fn among(free: Arc<Semaphore>) -> Self {
+        Self { free, held: Arc::default() }
+    }
+
+    fn take(&self) -> bool {
+        self.held.get_or_init(|| self.free.clone().try_acquire_owned().ok()).is_some()
+    }
+}
+
 pub(crate) async fn guard(
     State(network): State<Arc<Network>>,
+    Extension(place): Extension<Place>,
     request: Request,
     next: Next,
 ) -> Response {
     match admit(&network, &request) {
-        Ok(()) => next.run(request).await,
+        Ok(()) if is_for_peers(&request) || place.take() => next.run(request).await,
+        Ok(()) => {
+            let close = [(header::CONNECTION, "close")];
+            (StatusCode::TOO_MANY_REQUESTS, close, "too many clients are connected").into_response()
+        }
         Err(refusal) => refusal.into_response(),
     }
 }
 
+fn is_for_peers(request: &Request) -> bool {
+    request.uri().path().starts_with("/peer/")
+}
+
 fn admit(network: &Network, request: &Request) -> Result<(), (StatusCode, &'static str)> {
     let text = |name| request.headers().get(name).map(|value| value.to_str().unwrap_or_default());
-    let for_peers = request.uri().path().starts_with("/peer/");
+    let for_peers = is_for_peers(request);
     let Some(shown) = text(header::AUTHORIZATION.as_str()) else {
         let reads = [Method::GET, Method::HEAD].contains(request.method());
         let nearby = request.extensions().get().is_some_and(|Caller(ip)| ip.is_loopback());

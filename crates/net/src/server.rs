@@ -2,7 +2,7 @@
 
 use crate::{
     Error, Network,
-    guard::{Caller, guard},
+    guard::{Caller, Place, guard},
 };
 use axum::{Extension, Router, extract::DefaultBodyLimit, middleware};
 use hyper::server::conn::http1;
@@ -31,6 +31,8 @@ const MAX_BODY: usize = 1 << 20;
 const MAX_HEADERS: usize = 256 << 10;
 /// Leaves room for a node's files within the usual limit of 1,024.
 const MAX_CONNECTIONS: usize = 512;
+/// The rest are kept for peers.
+const MAX_CLIENTS: usize = 384;
 /// For a handshake, and for the head of the next request.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 /// The first byte of every TLS connection, and of no HTTP request.
@@ -81,13 +83,15 @@ impl Server {
             .layer(DefaultBodyLimit::max(MAX_BODY))
             .layer(middleware::from_fn_with_state(self.network, guard));
         let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        let clients = Arc::new(Semaphore::new(MAX_CLIENTS));
         loop {
             let place = places.clone().acquire_owned().await;
             let Ok((stream, from)) = listener.accept().await else {
                 sleep(Duration::from_millis(10)).await;
                 continue;
             };
-            let (tls, routes) = (self.tls.clone(), routes.clone());
+            let tls = self.tls.clone();
+            let routes = routes.clone().layer(Extension(Place::among(clients.clone())));
             tokio::spawn(async move {
                 // A connection's failure is its client's affair.
                 let _ = connection(stream, from.ip().to_canonical(), tls, routes).await;

@@ -108,3 +108,19 @@ fn plain_http_is_never_served_beyond_loopback() {
     let outcome = Server::bind(&Network::loopback(), ([0, 0, 0, 0], 0).into());
     assert!(matches!(outcome, Err(Error::Credentials(_))));
 }
+
+#[test]
+fn a_crowd_of_clients_is_turned_away_before_it_keeps_out_a_peer() {
+    let network = Network::loopback();
+    let to = serve(&network);
+    let join = || {
+        let (mut stream, mut head) = (TcpStream::connect(("127.0.0.1", to.port)).unwrap(), [0; 12]);
+        stream.write_all(b"GET /open HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+        stream.read_exact(&mut head).unwrap();
+        head.ends_with(b"200").then_some(stream)
+    };
+    let crowd: Vec<_> = std::iter::from_fn(join).take(400).collect();
+    assert!((300..400).contains(&crowd.len()), "{}", crowd.len());
+    let peer = Client::new(&network).unwrap();
+    assert_eq!(status(net::runtime().unwrap().block_on(peer.get(to, "/peer/log", LIMIT))), 200);
+}
