@@ -2,7 +2,8 @@
 //!
 //! A zone is asked over HTTP while the run lasts, and read from its disks once a local run has ended,
 //! even if it ends between two requests. Recorders give only committed values, so answers from
-//! different ones can be joined. A recorder may be behind, so the furthest answer counts.
+//! different ones can be joined. A recorder may be behind, so the furthest answer counts. One that is
+//! cut off cannot tell how far behind it is, so it takes two to say where a running column ends.
 
 use crate::Error;
 use crate::columns::look_up;
@@ -21,7 +22,9 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// How long another client may keep a stopped zone's disks.
 const DISK_PATIENCE: Duration = Duration::from_secs(120);
 const RETRY: Duration = Duration::from_millis(25);
-/// How long a full status waits for the other recorders' statuses.
+/// Every commit is on one of any so many recorders of a zone.
+pub const WITNESSES: usize = 2;
+/// How long enough statuses wait for the last recorder's.
 const STRAGGLERS: Duration = Duration::from_millis(100);
 /// How long a read waits before it also asks the next recorder.
 const HEDGE: Duration = Duration::from_millis(400);
@@ -106,7 +109,7 @@ impl<'a> Zone<'a> {
             |disks| {
                 let mut known = Furthest::default();
                 known.add(disks.status()?);
-                Ok(known.of(columns))
+                Ok(known.of(columns, 1))
             },
         )
     }
@@ -207,7 +210,7 @@ impl Recorders {
                         }
                         Ok(status) => {
                             known.add(status);
-                            best = Some(known.of(columns));
+                            best = Some(known.of(columns, WITNESSES));
                         }
                         Err(error) => failure = error.to_string(),
                     },
@@ -251,15 +254,16 @@ impl Recorders {
     }
 }
 
-/// For each column, the furthest progress that any recorder has vouched for. A tick that any of them
-/// has pruned counts as pruned.
+/// For each column, the furthest progress that any recorder has vouched for, and how many have
+/// vouched. A tick that any of them has pruned counts as pruned.
 #[derive(Default)]
-struct Furthest(HashMap<Column, Progress>);
+struct Furthest(HashMap<Column, (Progress, usize)>);
 
 impl Furthest {
     fn add(&mut self, status: Status) {
         for progress in status.columns.into_iter().filter(|progress| progress.next.is_some()) {
-            let known = self.0.entry(progress.column).or_insert(progress);
+            let (known, witnesses) = self.0.entry(progress.column).or_insert((progress, 0));
+            *witnesses += 1;
             let first = known.first.max(progress.first);
             if (progress.next, progress.stop.is_some()) > (known.next, known.stop.is_some()) {
                 *known = progress;
@@ -268,9 +272,10 @@ impl Furthest {
         }
     }
 
-    fn of(&self, columns: &[Column]) -> Result<Vec<Progress>, String> {
-        let all: Option<_> = columns.iter().map(|column| self.0.get(column).copied()).collect();
-        all.ok_or_else(|| "none can vouch yet for what is saved".into())
+    fn of(&self, columns: &[Column], witnesses: usize) -> Result<Vec<Progress>, String> {
+        let vouched = |column| Some(self.0.get(column).filter(|it| it.1 >= witnesses)?.0);
+        let all: Option<_> = columns.iter().map(vouched).collect();
+        all.ok_or_else(|| "fewer than two can vouch for what is saved".into())
     }
 }
 

@@ -15,7 +15,7 @@ pub enum Error {
     NotManual(&'static str),
     #[error("{name} has been pruned below tick {first}, so tick {wanted} is gone")]
     Pruned { name: String, wanted: u64, first: u64 },
-    #[error("no recorder of zone {zone} can answer: {cause}")]
+    #[error("the recorders of zone {zone} cannot answer: {cause}")]
     Unavailable { zone: u32, cause: String },
     #[error("cannot read the disks of zone {zone}: {cause}")]
     Disks { zone: u32, cause: recorder::Error },

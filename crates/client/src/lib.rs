@@ -12,7 +12,7 @@ mod set;
 pub mod verify;
 pub mod watch;
 
-pub use archive::Archive;
+pub use archive::{Archive, WITNESSES};
 pub use columns::{describe_stop, find_input, find_stream};
 pub use error::Error;
 pub use set::Setter;

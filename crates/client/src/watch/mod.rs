@@ -128,11 +128,11 @@ impl<'a> Watch<'a> {
             lock(&self.cursors).open().map(|(stream, _)| Column::Output(stream)).collect();
         let cluster = self.cluster;
         if cluster.manifest.local && !cluster.is_stopped() {
-            if let Some(limit) = cluster.settings.tick_limit {
-                let ends = self.archive.progress(&open)?;
-                if ends.iter().all(|end| end.stop.is_some() || rows::length(end) >= limit) {
-                    return Ok(ends);
-                }
+            if let Some(limit) = cluster.settings.tick_limit
+                && let Ok(ends) = self.archive.progress(&open)
+                && ends.iter().all(|end| end.stop.is_some() || rows::length(end) >= limit)
+            {
+                return Ok(ends);
             }
             self.followers = None;
             let began = Instant::now();
