@@ -251,3 +251,29 @@ fn each_host_is_pruned_in_turn_while_the_others_run() {
     assert_eq!(site.ok("export --dir client --to 150"), kept);
     site.ok("verify --dir client");
 }
+
+#[test]
+fn a_replaced_host_that_wakes_in_mid_run_beside_a_wiped_neighbour_does_no_harm() {
+    let deployment = Deployment::new(" --random-inputs");
+    let (site, [east, _north, west]) = (&deployment.site, deployment.begin());
+    site.await_more(CLIENT, 20);
+    let sleepers = [east.children(), vec![east.pid()]].concat();
+    sleepers.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    site.ok(&format!("replace east --bundles bundles --address {}.9", deployment.subnet));
+    let _new = deployment.boot("east@1");
+    site.await_more(CLIENT, 40);
+    deployment.await_recorders();
+    let saved = site.ok("export --dir client c");
+
+    // The old nodes run on without their supervisor, and west's bundle knows only of them.
+    deployment.wipe(west, "west");
+    let (supervisor, nodes) = sleepers.split_last().unwrap();
+    nodes.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    let _west = deployment.boot("west");
+    site.await_more(CLIENT, 20);
+    deployment.await_recorders();
+    signal(*supervisor, Signal::CONT);
+    east.expect(2, "has been replaced");
+    assert!(site.ok("export --dir client c").starts_with(&saved));
+    site.ok("verify --dir client");
+}

@@ -1,0 +1,102 @@
+# What the code assumes of Linux and of its libraries
+
+## Problem
+
+Fault tests kill processes, and the kernel's cache survives that. They cannot show what a power cut, a
+failed fsync or a wrong wall clock does. So once the system worked, each assumption was listed and
+compared with its own documentation: Linux man-pages 6.03, and the sources of redb 5.0.1, tempfile
+and rcgen at the locked versions. "Holds" means by that reading, unless a test is named.
+
+## Disks
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| `fdatasync` makes a journal record durable, also when the file grew. | fsync(2): metadata that a read needs is flushed, the size included. | Holds. |
+| A synced file can be found again. | fsync(2): its directory needs an fsync of its own. | **Did not hold** for the run directory, a host's data directory, `recorders/` after a wipe, and a replacement's `feed/`. The whole of what was saved hung on an unsynced name. `create_private_dir` now syncs the parents; seen with strace. |
+| A renamed file or store is there whole or not at all, and stays. | rename(2) is atomic. tempfile's `persist` syncs neither file nor directory. | Holds, as the callers sync both. A kill between a store's rename and the sync was not made up for; taking the directory's lock now syncs it. |
+| After a failed fsync, a restart may trust what it reads. | Rebello and others, *Can Applications Recover from fsync Failures?* (2020), abstract: ext4, XFS and Btrfs all mark the pages clean. | Holds only because opening *writes* the last record again before it syncs. No earlier one can be affected, since the first failure ends the process. |
+| A failed fsync or a full disk costs time and nothing else. | fsync(2), write(2). | Holds; it was untested. Two tests now have strace fail the journal's calls on all three recorders, again and again, under a watching client. They cannot make the kernel drop a page. |
+| Writing zeros ahead reserves the journal's room. | Not promised on copy-on-write file systems. | Nothing depends on it: any write may fail. |
+| A host can start on a full disk. | | **Did not hold**: it rewrote `disk.json` at each start, which kept its controllers down too. Fixed. |
+| A torn write harms no bytes outside it. | redb's design notes assume the same ("powersafe overwrite"). | Journal records start on 4 KiB boundaries. A new block shares a page with the last; on a disk that breaks the assumption, that is found by checksum and counts as damage. |
+| An unreadable last record was never confirmed. | | **Did not hold**; see below. |
+| A redb commit is durable when it returns. | `Durability::Immediate` is the default, and quick repair turns on two-phase commit. | Holds. |
+| A checkpoint that a killed process left only in the cache is durable before the journal is overwritten. | redb's `begin_writable`, at every open, writes the header and syncs. | Holds. |
+| redb may panic on a damaged page. | `set_check_integrity_on_open`. | True, and handled: see [damaged stores](damaged-stores.md). |
+| The manifest is written after the whole-disk marks, and they are durable by then. | The order of calls. | Holds. `disk.json`, `moves.json` and `roll.json` are each durable before anyone is told. |
+| The disk honours fsync. | | Cannot be checked from here. The manual says so. |
+
+On a 24 MiB tmpfs that really filled, with 40 controllers, all three recorders exited naming the journal.
+When it was enlarged the run went on by itself, and all 67,738 values that a client had watched equalled
+the export and the reference.
+
+### Damage to the last record
+
+A damaged last record looks like a torn one, so the disk passed for whole and slightly old. Rule 7 mends
+that from the other copy. But the disk was not *counted* as lost: with that other copy lost too, the zone
+started without the entry, where any other damage makes it refuse. Counting every torn tail as a lost disk
+would stop a zone after an ordinary power cut. A second fsync for each commit would double the dearest
+thing a recorder does. Instead, a recorder that has been idle for 30 ms adds an empty record, and so does
+the recovery of a stopped zone. A busy journal's next commit does the same job. What is left needs a crash
+within those 30 ms, damage to that record, and a second lost disk.
+
+## Memory, locks and processes
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| Atomics order accesses between processes that map one file. | Rust's model speaks of threads only. `AtomicU64` is lock-free where it exists, so the same instructions are used. | Holds in practice. The interleavings are tested, and a checksum makes any failure "nothing new". |
+| A store to a mapped port cannot fail. | tmpfs(5) has a size limit, ports are sparse, and a page that cannot be had raises SIGBUS. | **Did not hold.** No value is at risk, but nodes died with no cause given. 640 controllers use 41 of 121 MiB. Reserving all would rule out a 64 MiB `/dev/shm`, so one that is plainly too small is passed over, and the message names the cause. |
+| A node's image in `/dev/shm` is what the supervisor wrote. | | It had no checksum, and a changed constant decodes. It has one now. |
+| A port's lock lasts as long as its mapping, with the file closed. | fcntl(2) frees it at the last close of the open file description. That a mapping counts is not written there. | Holds by test (`a_side_has_one_holder_until_it_lets_go`). |
+| A directory's lock ends with its process, and no child keeps it. | flock(2); Rust opens files close-on-exec. | Holds. On NFS an exclusive lock needs a file open for writing, so a run there should be refused; not tried. |
+| Nodes die with their supervisor. | prctl(2): the signal follows the parent *thread*, and only a later death. | Holds: nodes are started from the main thread, and check their parent after asking. |
+| No signal reaches a stranger. | wait(2): a process keeps its id until it is reaped. | Holds. The console, which the same loop may reap, is held by a pidfd. |
+| Starting a node is quick. | The parent waits until the child has run. | **Did not hold** under overload: sixteen starts in a row kept the supervisor silent, and `status` called its nodes down. With 100 controllers and 60 busy loops on one core of a loaded machine, one run each, 14 of 43 calls got no answer before, and 2 of 61 with starts limited to 3 ms a turn. Such nodes now show as unknown. |
+
+## Network and time
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| A UDP socket gets the 4 MiB that it asks for. | socket(7): silently capped at `rmem_max`. | Not relied on: a burst fits the default, and loss heals. Many peers bursting at once can still overflow a capped buffer. |
+| An error on a UDP socket is only a lost datagram. | udp(7): errors of earlier packets may be reported later. | Holds: both directions ignore them. |
+| Timers ignore the date. | clock_gettime(2): the monotonic clock does not jump, and stands still in suspend. | Holds. NTP may slew it, which is drift. Timer slack is 50 us. |
+| TLS works whatever the date. | rcgen makes certificates valid from 1975. | **Did not hold** for a machine that boots in 1970: its recorders could reach no peer. Now valid from 1970. |
+| Whoever answers at a peer's address is that peer. | | **Did not hold**; see below. |
+| Clients cannot crowd out peers. | | **Did not hold**: they shared 512 connections. Clients now get 384. Strangers who connect and say nothing can still hold places, for 10 s each. |
+
+The medium's handshake and replay window were read against replays across restarts of either side,
+reflection, and a replaced host. No fault was found: at worst an old sample is delivered, which is never
+a wrong one. The token guard had none either.
+
+### Merging with the wrong recorder
+
+The log's messages name seats, not zones or machines. Two cases, found by reading:
+
+- An address that now runs another host's bundle could answer with another zone's logs.
+- A wiped host starts from its original bundle, which names a replaced neighbour. If that machine is
+  still running, the merge takes its frozen log for the seat's, and misses what the replacement and the
+  wiped disk had committed.
+
+Each request now carries the zone and the three hosts' generations, and is refused unless the receiver
+knows the same. So the third recorder holds up such a merge until the wiped host has heard of the
+replacement. It also means that a replacement gets no start number before both peers have fenced the old
+machine. Start numbers could have shown the frozen peer too, but waiting on them inside the merge would
+have changed rules that were checked exhaustively.
+
+## Also found
+
+- A prune marks an entry *after* its remaining outputs. A recorder whose first copied entry had lost some
+  of its ticks took the gap for a skipped tick, and served that controller no further.
+- Reading a stopped run seemed to take memory without limit: 284, 371 and 411 MB for `status` at 700, 2,200
+  and 4,400 ticks of 640 controllers. It was the nine journals filling, each read whole. Only the needed
+  records are held now: 170 MB at 4,400 ticks.
+- A 30 MB expression took 2,428 MB to refuse. With a limit on tokens it takes 127 MB. One just under that
+  limit is accepted, in 1,165 MB.
+- Machines that were all wiped began again at tick 0: see [the first start](first-start.md).
+
+## Still assumed
+
+- At most one disk of a zone is old. Two restored from backups at once can go unnoticed.
+- A recorder's disk changes only while it is down. One whose files are deleted under it goes on giving
+  receipts, and counts as lost only from its next start. A virtual machine that is rolled back with its
+  memory never starts, so it never merges.
