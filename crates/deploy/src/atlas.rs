@@ -5,6 +5,8 @@
 use crate::Planned;
 use machine::program::{Program, Source};
 use planner::report::{self, Subject};
+use planner::stages::{Regions, StageGraph};
+use planner::{TICK_HZ, cycles};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -40,6 +42,8 @@ pub struct Stream {
 pub struct Cycle {
     pub hops: u64,
     pub delays: u64,
+    /// The rate that the region's cycles allow as it was planned, with its shadows.
+    pub planned_hz: f64,
     /// Each signal and its controller's name, in the order in which values flow.
     pub steps: Vec<(String, String)>,
 }
@@ -70,16 +74,28 @@ impl Atlas {
             names: plan.names.clone(),
             controllers,
             streams: streams.into_iter().map(|(_, stream)| stream).collect(),
-            cycles: cycles.into_iter().map(|cycle| cycle.map(Cycle::new)).collect(),
+            cycles: (cycles.into_iter().zip(planned_hz(&plan.stages, &regions)))
+                .map(|(cycle, planned_hz)| Some(Cycle::new(cycle?, planned_hz)))
+                .collect(),
         }
     }
 }
 
 impl Cycle {
-    fn new(report::Cycle { hops, delays, steps }: report::Cycle) -> Self {
+    fn new(report::Cycle { hops, delays, steps }: report::Cycle, planned_hz: f64) -> Self {
         let steps = steps.iter().map(|step| (step.signal.into(), step.controller.into()));
-        Self { hops, delays, steps: steps.collect() }
+        Self { hops, delays, planned_hz, steps: steps.collect() }
     }
+}
+
+/// For each region, the most that the clocks and its tightest cycle of stages allow.
+fn planned_hz(stages: &StageGraph, regions: &Regions) -> Vec<f64> {
+    let (arcs, mut rates) = (stages.hop_arcs(), vec![TICK_HZ; regions.count]);
+    for cycles::Critical { cycle, .. } in cycles::critical_cycles(stages.stages.len(), &arcs) {
+        let rate = &mut rates[regions.of_stage[arcs[cycle.arcs[0]].to as usize]];
+        *rate = rate.min(TICK_HZ * cycle.delays as f64 / cycle.cost as f64);
+    }
+    rates
 }
 
 /// For each buffer, an input that reaches it with no delay and no hop.

@@ -9,7 +9,6 @@ use trace::Kind;
 pub struct Map<'a> {
     /// Tells one run from another on the same port.
     run: String,
-    nominal_hz: f64,
     bound_hz: f64,
     /// Controllers first. A frame's nodes are in the same order.
     nodes: Vec<Node<'a>>,
@@ -29,6 +28,8 @@ struct Node<'a> {
     /// The controllers that it reads from, as positions in `nodes`.
     hears: &'a [u32],
     streams: Vec<&'a str>,
+    /// The rate that the plan allows its slowest stream.
+    planned_hz: f64,
 }
 
 #[derive(Serialize)]
@@ -61,10 +62,15 @@ impl<'a> Map<'a> {
             zone: node.zone,
             hears: atlas.controllers.get(at).map_or(&[], |controller| &controller.hears),
             streams: Vec::new(),
+            planned_hz: planner::TICK_HZ,
         };
         let mut nodes: Vec<Node> = manifest.nodes.iter().enumerate().map(node).collect();
-        for stream in &manifest.streams {
-            nodes[stream.controller as usize].streams.push(&stream.column.name);
+        for (stream, place) in manifest.streams.iter().zip(&atlas.streams) {
+            let node = &mut nodes[stream.controller as usize];
+            node.streams.push(&stream.column.name);
+            if let Some(cycle) = &atlas.cycles[place.region as usize] {
+                node.planned_hz = node.planned_hz.min(cycle.planned_hz);
+            }
         }
         let aspects = aspects(manifest).map(|at| &manifest.streams[at]);
         let aspects = aspects.map(|it| Aspect { stream: &it.column.name, node: it.controller });
@@ -72,7 +78,6 @@ impl<'a> Map<'a> {
         cycles.sort_by(|a, b| (a.delays * b.hops).cmp(&(b.delays * a.hops)));
         Self {
             run: run_id(manifest),
-            nominal_hz: planner::TICK_HZ,
             bound_hz: manifest.bound_hz,
             nodes,
             aspects: aspects.collect(),

@@ -41,6 +41,8 @@ pub(crate) struct Cycle<'a> {
     delays: u64,
     /// What the cycle allows without shadows, at most the nominal rate.
     bound_hz: f64,
+    /// What the region's cycles allow with them.
+    planned_hz: f64,
     steps: Vec<CycleStep<'a>>,
 }
 
@@ -51,14 +53,14 @@ struct CycleStep<'a> {
 }
 
 impl<'a> Cycle<'a> {
-    pub fn new(&atlas::Cycle { hops, delays, ref steps }: &'a atlas::Cycle) -> Self {
+    pub fn new(&atlas::Cycle { hops, delays, planned_hz, ref steps }: &'a atlas::Cycle) -> Self {
         let steps = steps.iter().map(|(signal, controller)| CycleStep { signal, controller });
         let bound_hz = planner::TICK_HZ * (delays as f64 / hops as f64).min(1.0);
-        Self { hops, delays, bound_hz, steps: steps.collect() }
+        Self { hops, delays, bound_hz, planned_hz, steps: steps.collect() }
     }
 
     fn limits_the_rate(&self) -> bool {
-        self.delays < self.hops
+        self.planned_hz < planner::TICK_HZ
     }
 }
 
@@ -135,11 +137,15 @@ impl fmt::Display for Why<'_> {
             writeln!(out, "  {text}{}", detail.unwrap_or_default())?;
         }
         let paces = |cycle: &&Cycle| self.state == Fate::Moving.word() && cycle.limits_the_rate();
-        if let Some(Cycle { hops, delays, bound_hz, steps }) =
+        if let Some(Cycle { hops, delays, bound_hz, planned_hz, steps }) =
             self.critical_cycle.as_ref().filter(paces)
         {
             let delays = crate::counted(*delays as usize, "delay");
-            writeln!(out, "With {hops} hops and {delays}, its bound is {bound_hz:.1} Hz:")?;
+            write!(out, "With {hops} hops and {delays}, its bound is {bound_hz:.1} Hz")?;
+            if planned_hz > bound_hz {
+                write!(out, ", which shadows raise to {planned_hz:.1} Hz")?;
+            }
+            writeln!(out, ":")?;
             let step = |it: &CycleStep| format!("{} on {}", it.signal, it.controller);
             write_ends(out, steps.iter().map(step).collect())?;
         }

@@ -8,18 +8,19 @@ export interface MapNode {
   zone: number | null;
   hears: number[];
   streams: string[];
+  planned_hz: number;
 }
 
 export interface Cycle {
   hops: number;
   delays: number;
   bound_hz: number;
+  planned_hz: number;
   steps: { signal: string; controller: string }[];
 }
 
 export interface Layout {
   run: string;
-  nominal_hz: number;
   bound_hz: number;
   nodes: MapNode[];
   aspects: { stream: string; node: number }[];

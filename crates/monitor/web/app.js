@@ -102,8 +102,18 @@ function describeModel() {
   if (!cycle) return;
   byId("cycle").hidden = false;
   const size = `${counted(cycle.hops, "hop")} and ${counted(cycle.delays, "delay")}`;
-  setText(byId("cycle-facts"), `With ${size}, its bound is ${cycle.bound_hz.toFixed(1)} Hz.`);
-  setList(byId("cycle-steps"), cycle.steps, (step) =>
+  const raised =
+    cycle.planned_hz > cycle.bound_hz
+      ? `, which shadows raise to ${cycle.planned_hz.toFixed(1)} Hz`
+      : "";
+  setText(
+    byId("cycle-facts"),
+    `With ${size}, its bound is ${cycle.bound_hz.toFixed(1)} Hz${raised}.`,
+  );
+  const hops = cycle.steps.filter(
+    (step, at) => step.controller !== cycle.steps.at(at + 1)?.controller,
+  );
+  setList(byId("cycle-steps"), hops, (step) =>
     make("li", "", `${step.signal} on ${step.controller}`),
   );
 }

@@ -4,14 +4,16 @@
 /** @import { Frame, FrameNode, Layout } from "./api.d.ts" */
 import { byId, find, make, shape } from "./dom.js";
 
-const MAX_PITCH = 190;
-const TILE_SHARE = 0.82;
+const MAX_PITCH = 120;
+const TILE_SHARE = 0.8;
 /** The least tile, in pixels, that has room for a name. */
 const NAMED_TILE = 34;
+/** Of a line's length. It keeps a line from hiding the ones that run the other way. */
+const BOW = 0.2;
 const MAX_LAMPS = 4;
 /** The lag, in ticks, at which the scale ends. */
 const FULL_LAG = 100;
-/** A rate over two seconds wanders by this share of the bound, which is not worth a colour. */
+/** A rate over two seconds wanders by this share of the plan's, which is not worth a colour. */
 const RATE_NOISE = 0.05;
 
 export class ClusterMap {
@@ -61,13 +63,13 @@ export class ClusterMap {
   /** @param {Frame} frame */
   update(frame) {
     const byRate = this.#colouring.value === "rate";
-    byId("scale-from").textContent = byRate ? `${this.layout.bound_hz.toFixed(1)} Hz` : "0";
+    byId("scale-from").textContent = byRate ? "as planned" : "0";
     byId("scale-to").textContent = byRate ? "0" : `${FULL_LAG} ticks`;
     const named = frame.causes.filter((cause) => cause.kind !== "starting");
     const roots = new Set(this.numbered(named.flatMap((cause) => cause.nodes)));
     frame.nodes.forEach((node, number) => {
       const { dataset, style } = this.buttons[number];
-      const grade = byRate ? this.#rateGrade(node) : lagGrade(node);
+      const grade = byRate ? rateGrade(node, this.layout.nodes[number].planned_hz) : lagGrade(node);
       const look = roots.has(number) ? "root" : lookOf(node, byRate, grade);
       const percent = `${5 * Math.round(20 * (grade ?? 0))}%`;
       if (dataset.look !== look) dataset.look = look;
@@ -94,11 +96,6 @@ export class ClusterMap {
     if (chosen !== undefined) this.buttons[chosen].classList.add("chosen");
     [this.#chosen, this.#chain] = [chosen, chain];
     this.#drawOverlay();
-  }
-
-  /** @param {FrameNode} node */
-  #rateGrade({ hz }) {
-    return hz === undefined ? undefined : Math.max(0, 1 - RATE_NOISE - hz / this.layout.bound_hz);
   }
 
   #arrange() {
@@ -137,9 +134,9 @@ export class ClusterMap {
     const chosen = this.#chosen;
     const heard = chosen === undefined ? [] : this.layout.nodes[chosen].hears;
     /** @param {number[]} stops */
-    const through = (stops) => stops.slice(1).map((to, at) => this.#line(stops[at], to, 0.12));
+    const through = (stops) => stops.slice(1).map((to, at) => this.#line(stops[at], to, BOW));
     const paths = {
-      links: heard.map((from) => this.#line(from, chosen ?? from, 0.12)),
+      links: heard.map((from) => this.#line(from, chosen ?? from, BOW)),
       cycle: through([...this.cycle, ...this.cycle.slice(0, 1)]),
       chain: through(this.#chain),
     };
@@ -162,6 +159,14 @@ export class ClusterMap {
     const [x, y] = [(a.x + b.x) / 2 + bow * (b.y - a.y), (a.y + b.y) / 2 - bow * (b.x - a.x)];
     return `M${a.x} ${a.y}Q${x} ${y} ${b.x} ${b.y}`;
   }
+}
+
+/**
+ * @param {FrameNode} node
+ * @param {number} plannedHz
+ */
+function rateGrade({ hz }, plannedHz) {
+  return hz === undefined ? undefined : Math.max(0, 1 - RATE_NOISE - hz / plannedHz);
 }
 
 /** @param {FrameNode} node */

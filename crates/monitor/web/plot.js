@@ -1,8 +1,8 @@
-// A plot of two figures over the last minute.
+// A plot of two figures over the last forty seconds.
 
 import { find, setText, shape } from "./dom.js";
 
-const SPAN_MS = 60_000;
+const SPAN_MS = 40_000;
 /** A longer time between two points is drawn as a gap. */
 const GAP_MS = 2_000;
 const AXIS_WIDTH = 34;
@@ -65,7 +65,7 @@ export class Plot {
       shape("path", { class: "grid", d: levels.map(level).join("") }),
       shape("path", { class: "mark", d: mark === undefined ? "" : level(mark) }),
       ...levels.map((value) => shape("text", { x: AXIS_WIDTH - 6, y: y(value) }, `${value}`)),
-      ...[45, 30, 15, 0].map((s) =>
+      ...[30, 20, 10, 0].map((s) =>
         shape("text", { x: x(1000 * s), y: height + 11 }, s ? `−${s} s` : "now"),
       ),
       line("side"),

@@ -4,7 +4,7 @@ use crate::fixture::sandbox;
 use crate::support::{Background, Sandbox, eventually, signal};
 use deploy::api::Action;
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 /// A line `a -> b -> c`, so that a fault at `b` reaches `a` only by back-pressure.
 const LINE: &str = "node main(step: subrange [0, 9] of int) returns (a, b, c: int);
@@ -36,6 +36,19 @@ fn await_summary(site: &Sandbox, summary: &str) -> Value {
     })
 }
 
+/// Rows that were under way when a fault struck still arrive, and producers ride through, so a
+/// stream may wait, move and wait again. This gives the status once none has moved for a while.
+fn await_standstill(site: &Sandbox) -> Value {
+    let counts = |status: &Value| -> Vec<Value> {
+        status["streams"].as_array().unwrap().iter().map(|it| it["saved"].clone()).collect()
+    };
+    eventually("every stream stands still", || {
+        let before = site.status()?;
+        std::thread::sleep(std::time::Duration::from_millis(600));
+        site.status().filter(|after| counts(after) == counts(&before))
+    })
+}
+
 fn why(site: &Sandbox, stream: &str) -> Value {
     serde_json::from_str(&site.ok(&format!("why --dir run {stream} --json"))).unwrap()
 }
@@ -53,11 +66,13 @@ fn a_controller_that_is_down_paused_or_cut_off_is_named_with_all_that_wait_on_it
     for (fault, remedy, word) in faults() {
         site.order("run", fault, "c1");
         let summary = format!("c1 is {word}; 2 streams wait on it, 1 more by back-pressure");
-        assert_eq!(await_summary(&site, &summary)["state"], "stalled");
+        let status = await_standstill(&site);
+        assert_eq!((&status["summary"], &status["state"]), (&json!(summary), &json!("stalled")));
         let downstream = why(&site, "c");
-        assert_eq!(downstream["cause"]["nodes"][0], "c1");
+        assert_eq!(downstream["cause"]["nodes"][0], "c1", "{downstream}");
         assert!(downstream["chain"][0]["waits"].as_str().unwrap().ends_with("of b on c1"));
         site.order("run", remedy, "c1");
+        site.await_more("run", 10);
         await_summary(&site, "healthy");
     }
     site.order("run", Action::Kill, "c1");
