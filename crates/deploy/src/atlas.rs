@@ -3,9 +3,9 @@
 //! It is a file of its own, so that clients which only read streams never load it.
 
 use crate::Planned;
-use machine::program::{Program, Source};
+use machine::program::{BufferRef, Program, Source};
 use planner::report::{self, Subject};
-use planner::stages::{Regions, StageGraph};
+use planner::stages::{Regions, StageGraph, StageId};
 use planner::{TICK_HZ, cycles};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -23,10 +23,26 @@ pub struct Atlas {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Controller {
-    /// For each buffer, a position in [`Atlas::names`].
-    pub buffers: Vec<u32>,
+    pub buffers: Vec<Buffer>,
     /// The controllers that it reads from.
     pub hears: Vec<u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Buffer {
+    /// A position in [`Atlas::names`].
+    pub name: u32,
+    pub kind: Kind,
+    /// Where its rows go: the local stages that read it, and its mirrors.
+    pub readers: Vec<BufferRef>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Kind {
+    /// A sensor or stage on the controller where the user put it.
+    Home,
+    Shadow,
+    Mirror,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -49,16 +65,20 @@ pub struct Cycle {
 }
 
 impl Atlas {
+    pub fn buffer(&self, BufferRef { controller, buffer }: BufferRef) -> &Buffer {
+        &self.controllers[controller as usize].buffers[buffer as usize]
+    }
+
     pub fn new(Planned { graph, placement, options, plan, .. }: &Planned) -> Self {
         let regions = plan.stages.regions();
         let (mut controllers, mut streams) = (Vec::new(), Vec::new());
-        for (program, contents) in plan.programs.iter().zip(&plan.contents) {
+        for ((program, contents), number) in plan.programs.iter().zip(&plan.contents).zip(0..) {
             let hears = program.buffers.iter().filter_map(|buffer| match buffer.source {
                 Source::Mirror(of) => Some(of.controller),
                 _ => None,
             });
             controllers.push(Controller {
-                buffers: contents.iter().map(|&stage| plan.stages.stage(stage).home).collect(),
+                buffers: buffers(number, program, contents, &plan.stages),
                 hears: Vec::from_iter(hears.collect::<BTreeSet<_>>()),
             });
             let inputs = local_inputs(program);
@@ -86,6 +106,31 @@ impl Cycle {
         let steps = steps.iter().map(|step| (step.signal.into(), step.controller.into()));
         Self { hops, delays, planned_hz, steps: steps.collect() }
     }
+}
+
+fn buffers(
+    controller: u32,
+    program: &Program,
+    contents: &[StageId],
+    stages: &StageGraph,
+) -> Vec<Buffer> {
+    let describe = |(buffer, &stage): (&machine::program::Buffer, &StageId)| Buffer {
+        name: stages.stage(stage).home,
+        kind: match buffer.source {
+            Source::Mirror(_) => Kind::Mirror,
+            _ if stages.is_shadow(stage) => Kind::Shadow,
+            _ => Kind::Home,
+        },
+        readers: buffer.exports.iter().map(|export| export.mirror).collect(),
+    };
+    let mut buffers: Vec<Buffer> = program.buffers.iter().zip(contents).map(describe).collect();
+    for (reader, buffer) in program.buffers.iter().zip(0..) {
+        let Source::Stage(stage) = &reader.source else { continue };
+        for read in &stage.reads {
+            buffers[read.buffer as usize].readers.push(BufferRef { controller, buffer });
+        }
+    }
+    buffers
 }
 
 /// For each region, the most that the clocks and its tightest cycle of stages allow.

@@ -27,7 +27,7 @@ pub struct Why<'a> {
 
 #[derive(Serialize)]
 struct Step<'a> {
-    stage: &'a str,
+    stage: String,
     controller: &'a str,
     tick: u64,
     waits: String,

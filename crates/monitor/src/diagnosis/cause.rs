@@ -1,6 +1,7 @@
 //! The root causes that a stream can wait on, and how each is put to an operator.
 
 use crate::survey::Survey;
+use deploy::atlas::Kind;
 use machine::program::BufferRef;
 use serde::Serialize;
 
@@ -109,10 +110,7 @@ impl Cause {
             }
             &Self::ShadowDiffers { shadow, home } => {
                 let (shadow, home) = (survey.place(shadow), name(&(home.controller as usize)));
-                (
-                    "shadow_differs",
-                    format!("the shadow of {shadow} differs from its home on {home}"),
-                )
+                ("shadow_differs", format!("{shadow} differs from its home on {home}"))
             }
             &Self::Deadlock(buffer) => {
                 ("deadlock", format!("stages wait for one another, round {}", survey.place(buffer)))
@@ -163,9 +161,14 @@ impl Survey {
         found.expect("the manifest lists every node that it names")
     }
 
-    pub(crate) fn label(&self, BufferRef { controller, buffer }: BufferRef) -> &str {
-        let name = self.atlas.controllers[controller as usize].buffers[buffer as usize];
-        &self.atlas.names[name as usize]
+    pub(crate) fn label(&self, buffer: BufferRef) -> String {
+        let buffer = self.atlas.buffer(buffer);
+        self.atlas.names[buffer.name as usize].clone()
+            + match buffer.kind {
+                Kind::Home => "",
+                Kind::Shadow => " (shadow)",
+                Kind::Mirror => " (received)",
+            }
     }
 
     /// "aspect_17 on c017".

@@ -9,7 +9,7 @@ use super::{Cause, LONG_WAIT, faults::Faults};
 use crate::survey::Survey;
 use machine::program::BufferRef;
 use protocol::health::{BufferHealth, Wait};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 /// Triggers after a restart in which a controller that others wait for counts as catching up.
 const RECOVERY: u64 = 150;
@@ -61,6 +61,28 @@ impl<'a> Chains<'a> {
             self.known.insert(buffer, chain.clone());
         }
         chain
+    }
+
+    /// The buffers that need, however indirectly, a row that a cause holds up. Such a buffer's
+    /// chain may well pass a full one, and yet more room would not save it.
+    pub fn downstream(&self) -> HashSet<BufferRef> {
+        let atlas = &self.survey.atlas;
+        let starved = self
+            .known
+            .iter()
+            .filter(|(_, chain)| matches!(chain.end, End::Blocked(_)) && !chain.back_pressure);
+        let all = atlas.controllers.iter().zip(0..).flat_map(|(it, controller)| {
+            (0..it.buffers.len() as u32).map(move |buffer| BufferRef { controller, buffer })
+        });
+        let mut found: HashSet<_> = starved
+            .map(|(&buffer, _)| buffer)
+            .chain(all.filter(|&it| self.is_blocked(it)))
+            .collect();
+        let mut open = Vec::from_iter(found.iter().copied());
+        while let Some(buffer) = open.pop() {
+            open.extend(atlas.buffer(buffer).readers.iter().filter(|&&it| found.insert(it)));
+        }
+        found
     }
 
     /// Every buffer from `start` to the chain's end.

@@ -32,6 +32,7 @@ pub(crate) enum Fate {
     Stopped(String),
     /// Nothing tells how it is.
     Unknown,
+    /// By `back_pressure` if the stream needs no value that is held up.
     Waiting {
         cause: Cause,
         back_pressure: bool,
@@ -85,7 +86,13 @@ impl<'a> Diagnosis<'a> {
     pub fn of(survey: &'a Survey) -> Self {
         let mut chains = Chains::new(survey);
         let streams = 0..survey.manifest.streams.len();
-        let fates = streams.map(|stream| fate(survey, &mut chains, stream)).collect();
+        let mut fates: Vec<_> = streams.map(|stream| fate(survey, &mut chains, stream)).collect();
+        let downstream = chains.downstream();
+        for (stream, fate) in fates.iter_mut().enumerate() {
+            if let Fate::Waiting { back_pressure, .. } = fate {
+                *back_pressure &= !downstream.contains(&source(survey, stream));
+            }
+        }
         Self { survey, chains, fates }
     }
 

@@ -47,7 +47,14 @@ fn healthy() -> Survey {
     let atlas = Atlas {
         names: (0..CONTROLLERS).map(|n| format!("s{n}")).collect(),
         controllers: (0..CONTROLLERS)
-            .map(|n| atlas::Controller { buffers: vec![n], hears: Vec::new() })
+            .map(|n| atlas::Controller {
+                buffers: vec![atlas::Buffer {
+                    name: n,
+                    kind: atlas::Kind::Home,
+                    readers: Vec::new(),
+                }],
+                hears: Vec::new(),
+            })
             .collect(),
         streams: vec![atlas::Stream { buffer: 0, region: 0, input: None }; CONTROLLERS as usize],
         cycles: vec![None],
@@ -118,6 +125,16 @@ fn waits_for_values_and_for_room_are_counted_apart() {
 }
 
 #[test]
+fn a_stream_downstream_of_the_cause_waits_on_it_even_if_it_lacks_room_first() {
+    let mut survey = healthy().killed("c0").waiting(1, 5, Wait::Room(on(0)));
+    assert_eq!(survey.summary(), "c0 is down; 1 stream waits on it, 1 more by back-pressure");
+    let atlas = std::sync::Arc::make_mut(&mut survey.atlas);
+    atlas.controllers[0].buffers[0].readers.push(on(2));
+    atlas.controllers[2].buffers[0].readers.push(on(1));
+    assert_eq!(survey.summary(), "c0 is down; 2 streams wait on it");
+}
+
+#[test]
 fn a_circle_of_waits_is_a_deadlock_only_once_it_lasts() {
     let circle = |idle| healthy().waiting(1, idle, row(2)).waiting(2, LONG, row(1)).summary();
     assert_eq!(circle(LONG - 1), "healthy");
@@ -161,7 +178,7 @@ fn a_shadow_that_differs_and_a_low_disk_raise_alarms() {
     let (phase, columns) = (Phase::Serving, Vec::new());
     survey.saved.recorders.push(recorder::api::Status { zone: 0, seat: 1, phase, columns, disk });
     let text = Status::of(&Diagnosis::of(&survey)).to_string();
-    assert!(text.contains("ALARM        the shadow of s4 on c4 differs from its home on c1\n"));
+    assert!(text.contains("ALARM        s4 on c4 differs from its home on c1\n"));
     assert!(
         text.contains("ALARM        rec-1 has only 3072 MiB of disk left, enough for 1.5 days")
     );
