@@ -46,9 +46,9 @@ fn a_users_model_with_random_inputs_survives_lost_disks_and_cold_starts() {
     let report = keeps_every_promise(
         &Sandbox::with_passing_loop(),
         "--model model.lus --placement placement.csv --rounds 1 --outage 0 --faults 6 \
-         --only empty-disk,old-disk,full-disk,kill-run -- --random-inputs",
+         --only empty-disk,old-disk,full-disk,lone-recorder,kill-run -- --random-inputs",
     );
-    assert_eq!(report["faults"].as_object().unwrap().len(), 4);
+    assert_eq!(report["faults"].as_object().unwrap().len(), 5);
     assert!(checks_of(&report, "durable") > 0 && checks_of(&report, "sets") == 0);
 }
 

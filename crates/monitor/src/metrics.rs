@@ -74,7 +74,8 @@ fn of_diagnosis(out: &mut Families, diagnosis: &Diagnosis) -> fmt::Result {
 fn of_survey(out: &mut Families, survey: &Survey) -> fmt::Result {
     use MetricType::{Counter, Gauge};
     let streams = survey.manifest.streams.iter().enumerate();
-    let saved = streams.filter_map(|(at, it)| Some((&*it.column.name, survey.saved.count(at)?)));
+    let saved =
+        streams.filter_map(|(at, it)| Some((&*it.column.name, survey.saved.sure_count(at)?)));
     out.add((Counter, "saved_ticks", "stream"), "Ticks that a stream has saved.", saved)?;
 
     let nodes = || survey.nodes.iter();

@@ -82,10 +82,10 @@ impl<'a> Status<'a> {
                 starting: starting.iter().find(|it| it.0 == node.name).map(|it| it.1),
                 disk: disks.get(node.name.as_str()).copied(),
             });
-        let streams = manifest.streams.iter().zip(&saved.streams).zip(&diagnosis.fates);
-        let streams = streams.map(|((stream, progress), fate)| Stream {
+        let streams = manifest.streams.iter().zip(0..).zip(&diagnosis.fates);
+        let streams = streams.map(|((stream, number), fate)| Stream {
             name: &stream.column.name,
-            saved: progress.and_then(|progress| progress.next),
+            saved: saved.sure_count(number),
             state: fate.word(),
             stopped: if let Fate::Stopped(why) = fate { Some(why) } else { None },
         });
@@ -125,7 +125,7 @@ impl<'a> Status<'a> {
             writeln!(out, "{:<12} {} with {range} ticks saved", "streams", saved.clone().count())?;
         }
         if let unknown @ 1.. = self.streams.len() - saved.count() {
-            writeln!(out, "{:<12} {unknown} that no recorder can vouch for now", "streams")?;
+            writeln!(out, "{:<12} {unknown} that too few recorders can vouch for now", "streams")?;
         }
         let disks = self.nodes.iter().filter_map(|node| Some((node.disk?, &node.status.name)));
         if let Some((disk, name)) = disks.min_by_key(|(disk, _)| disk.free_bytes) {

@@ -23,6 +23,7 @@ pub enum Fault {
     KillHundred,
     KillInRecovery,
     KillZone,
+    LoneRecorder,
     PauseController,
     CutController,
     PauseFeeder,
@@ -91,7 +92,7 @@ impl Fault {
             Self::KillMedium | Self::PauseFeeder | Self::CutFeeder => 12,
             Self::PauseMedium | Self::CutMedium | Self::KillHundred | Self::KillZone => 6,
             Self::EmptyDisk | Self::OldDisk | Self::FullDisk => 4,
-            Self::KillAll | Self::KillRun => 2,
+            Self::KillAll | Self::KillRun | Self::LoneRecorder => 2,
         }
     }
 }

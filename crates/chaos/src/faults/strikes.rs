@@ -15,6 +15,9 @@ const NEIGHBOURS: usize = 8;
 /// A kill during recovery comes up to this long after the one before.
 const RECOVERING: Duration = Duration::from_millis(120);
 
+/// Long enough for the clients to call `status`.
+const ASKED: Duration = Duration::from_millis(700);
+
 impl Injector<'_> {
     /// A pause or a cut ends after `lasts`, in a later [`Injector::wait`].
     pub(super) fn strike(&mut self, fault: Fault, lasts: Duration) -> Result<()> {
@@ -31,6 +34,13 @@ impl Injector<'_> {
             Fault::EmptyDisk | Fault::OldDisk => self.swap_disk(first, fault == Fault::OldDisk),
             Fault::FullDisk => self.fill_disk(&nodes[0], lasts),
             Fault::KillRun => self.kill_run(),
+            Fault::LoneRecorder => {
+                let (lone, others) = nodes.split_at(1);
+                self.subject.order(Action::Cut { outgoing: true, incoming: true }, lone)?;
+                self.wait(ASKED)?;
+                self.remedies.push((Instant::now() + ASKED, Action::Heal, lone.into()));
+                self.deal(Blow::Pause, others.into(), ASKED)
+            }
             Fault::KillInRecovery => nodes.chunks(1).try_for_each(|node| {
                 self.subject.order(Action::Kill, node)?;
                 let pause = RECOVERING.mul_f64(self.rng.random());
@@ -87,7 +97,11 @@ impl Injector<'_> {
                 let second = helpers.chain([controller]).choose(rng).expect("there is one");
                 vec![controller, second, controller]
             }
-            Fault::KillZone => zone.collect(),
+            Fault::KillZone | Fault::LoneRecorder => {
+                let mut seats: Vec<_> = zone.collect();
+                seats.shuffle(rng);
+                seats
+            }
             Fault::KillAll | Fault::KillRun => (0..nodes.len()).collect(),
             _ => zone.choose(rng).into_iter().collect(),
         }

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 /// For opening a stopped run's disks.
 const DISK_LIMIT: Duration = Duration::from_millis(750);
-/// How long a zone's other recorders get once one has vouched for everything.
+/// How long a zone's other recorders get once enough have vouched for everything.
 const STRAGGLERS: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Debug)]
@@ -24,20 +24,28 @@ pub struct Saved {
     pub recorders: Vec<Status>,
     /// By zone and seat: the ticks that each of them vouches for, summed over its columns.
     pub(crate) reach: HashMap<(u32, u8), u64>,
+    /// For each stream, how many more recorders would have to vouch for its count.
+    doubts: Vec<usize>,
 }
 
 impl Saved {
     pub(crate) fn of(manifest: &Manifest, statuses: impl IntoIterator<Item = Status>) -> Self {
         let (streams, inputs) =
             (vec![None; manifest.streams.len()], vec![None; manifest.inputs.len()]);
-        let mut saved = Self { streams, inputs, recorders: Vec::new(), reach: HashMap::new() };
+        let doubts = vec![client::WITNESSES; streams.len()];
+        let mut saved =
+            Self { streams, inputs, recorders: Vec::new(), reach: HashMap::new(), doubts };
         for mut status in statuses {
             let reach = status.columns.iter().filter_map(|progress| progress.next).sum();
             saved.reach.insert((status.zone, status.seat), reach);
             for progress in status.columns.drain(..).filter(|progress| progress.next.is_some()) {
                 let known = match progress.column {
                     Column::Input(input) => &mut saved.inputs[input as usize],
-                    Column::Output(output) => &mut saved.streams[output as usize],
+                    Column::Output(output) => {
+                        let doubts = &mut saved.doubts[output as usize];
+                        *doubts = doubts.saturating_sub(1);
+                        &mut saved.streams[output as usize]
+                    }
                 };
                 let reach = |progress: Progress| (progress.next, progress.stop.is_some());
                 if known.map(reach) < Some(reach(progress)) {
@@ -68,12 +76,22 @@ impl Saved {
                 .recv_timeout(deadline.saturating_duration_since(std::time::Instant::now()))
                 .ok()
         };
-        Self { recorders: Vec::new(), ..Self::of(&cluster.manifest, std::iter::from_fn(next)) }
+        let doubts = vec![0; cluster.manifest.streams.len()];
+        Self {
+            recorders: Vec::new(),
+            doubts,
+            ..Self::of(&cluster.manifest, std::iter::from_fn(next))
+        }
     }
 
     /// How many ticks of a stream are saved, if any recorder vouches for that.
     pub(crate) fn count(&self, stream: usize) -> Option<u64> {
         self.streams[stream]?.next
+    }
+
+    /// The count to publish. A lone recorder may be cut off and far behind, so its word is not enough.
+    pub(crate) fn sure_count(&self, stream: usize) -> Option<u64> {
+        self.count(stream).filter(|_| self.doubts[stream] == 0)
     }
 
     /// Each recorder that is still starting, by name, with its reason.
@@ -107,13 +125,14 @@ fn read_zone(cluster: &Cluster, zone: u32) -> Option<Status> {
 async fn ask_zone(client: &Client, seats: &[Service]) -> Vec<Status> {
     let ask = |seat: &Service| client.get_json::<Status>(seat.endpoint, api::STATUS, LIMIT);
     let mut asked: FuturesUnordered<_> = seats.iter().map(ask).collect();
-    let (mut statuses, mut patience) = (Vec::new(), LIMIT);
-    while let Ok(Some(answer)) = timeout(patience, asked.next()).await {
+    let (mut statuses, mut witnesses) = (Vec::new(), 0);
+    let patience = |witnesses| if witnesses < client::WITNESSES { LIMIT } else { STRAGGLERS };
+    while let Ok(Some(answer)) = timeout(patience(witnesses), asked.next()).await {
         let Ok(status) = answer else { continue };
         if status.phase == Phase::Serving
             && status.columns.iter().all(|column| column.next.is_some())
         {
-            patience = STRAGGLERS;
+            witnesses += 1;
         }
         statuses.push(status);
     }
