@@ -7,12 +7,18 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::process::Command;
 
-struct Console {
+pub struct Console {
     authority: String,
     token: String,
 }
 
 impl Console {
+    /// From an address with a token.
+    pub fn at(address: &str) -> Self {
+        let (authority, token) = address["http://".len()..].split_once("/#token=").unwrap();
+        Self { authority: authority.into(), token: token.into() }
+    }
+
     fn of(site: &Sandbox, run: &Background) -> Self {
         let authority = eventually("run prints the address", || {
             Some(run.stderr().split_once("live page: http://")?.1.split_once('/')?.0.to_owned())
@@ -40,12 +46,12 @@ impl Console {
         (status, lines.skip_while(|line| !line.is_empty()).skip(1))
     }
 
-    fn get(&self, path: &str) -> (u16, String) {
+    pub fn get(&self, path: &str) -> (u16, String) {
         let (status, lines) = self.send(&format!("GET {path}"), "", "");
         (status, lines.map(|line| line + "\n").collect())
     }
 
-    fn post(&self, path: &str, body: &str) -> (u16, String) {
+    pub fn post(&self, path: &str, body: &str) -> (u16, String) {
         let token = format!("authorization: Bearer {}\r\n", self.token);
         let (status, lines) = self.send(&format!("POST {path}"), &token, body);
         (status, lines.collect())

@@ -1,5 +1,6 @@
 //! A deployment on several hosts, each with a loopback address of its own and the default ports.
 
+use crate::console::Console;
 use crate::fixture::{assert_watched_all, copy, sandbox};
 use crate::support::{Background, Sandbox, eventually, is_alive, signal};
 use rustix::process::Signal;
@@ -276,4 +277,22 @@ fn a_replaced_host_that_wakes_in_mid_run_beside_a_wiped_neighbour_does_no_harm()
     east.expect(2, "has been replaced");
     assert!(site.ok("export --dir client c").starts_with(&saved));
     site.ok("verify --dir client");
+}
+
+#[test]
+fn a_dead_host_is_the_root_cause_in_why_and_on_a_client_bundles_console() {
+    let deployment = Deployment::new(" --random-inputs");
+    let site = &deployment.site;
+    let [_east, north, _west] = deployment.begin();
+    site.await_more(CLIENT, 10);
+    let server = site.spawn("console --dir client --controls");
+    let console = Console::at(&server.line().unwrap());
+    assert_eq!(console.post("/v1/nodes/c2/restart", "").0, 200);
+
+    drop(north);
+    let summary = "host north does not answer; 3 streams wait on it";
+    eventually("the console names the host", || {
+        console.get("/v1/status").1.contains(summary).then_some(())
+    });
+    assert!(site.ok("why --dir client c").contains("because host north does not answer"));
 }
