@@ -120,10 +120,15 @@ fn one_lost_recorder_stalls_nothing_and_two_cost_the_quorum() {
 fn an_input_that_is_not_coming_is_traced_to_its_feeder() {
     let (site, _run) = start(LINE, "--inputs inputs.csv");
     let feeder = format!("feed-{}", site.node("run", "c0").unwrap()["segment"]);
-    site.order("run", Action::Hold, &feeder);
-    await_summary(&site, &format!("{feeder} is down; 3 streams wait on it"));
-    let text = site.ok("why --dir run c");
-    assert!(text.contains("step on c0, at tick") && text.contains("from its sensor"), "{text}");
+    for (fault, remedy, word) in faults() {
+        site.order("run", fault, &feeder);
+        let summary = format!("{feeder} is {word}; 3 streams wait on it");
+        assert_eq!(await_standstill(&site)["summary"], summary);
+        let text = site.ok("why --dir run c");
+        assert!(text.contains("step on c0, at tick") && text.contains("from its sensor"), "{text}");
+        site.order("run", remedy, &feeder);
+        site.await_more("run", 10);
+    }
 }
 
 #[test]
