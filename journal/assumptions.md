@@ -45,7 +45,7 @@ within those 30 ms, damage to that record, and a second lost disk.
 | Assumption | Source | Verdict |
 |---|---|---|
 | Atomics order accesses between processes that map one file. | Rust's model speaks of threads only. `AtomicU64` is lock-free where it exists, so the same instructions are used. | Holds in practice. The interleavings are tested, and a checksum makes any failure "nothing new". |
-| A store to a mapped port cannot fail. | tmpfs(5) has a size limit, ports are sparse, and a page that cannot be had raises SIGBUS. | **Did not hold.** No value is at risk, but nodes died with no cause given. 640 controllers use 41 of 121 MiB. Reserving all would rule out a 64 MiB `/dev/shm`, so one that is plainly too small is passed over, and the message names the cause. |
+| A store to a mapped port cannot fail. | tmpfs(5) has a size limit, ports are sparse, and a page that cannot be had raises SIGBUS. | **Did not hold.** No value is at risk, but nodes died with no cause given. A `/dev/shm` that could not hold the filled ports is now passed over for the temporary directory, and the message names the cause. The first rule asked for a third of that, from runs of 640 controllers that used 41 of 121 MiB; a later one used 104 of 177. With its ports on ext4, that model ran at 46.1 Hz, against 46.7 (one run each, on a loaded machine). |
 | A node's image in `/dev/shm` is what the supervisor wrote. | | It had no checksum, and a changed constant decodes. It has one now. |
 | A port's lock lasts as long as its mapping, with the file closed. | fcntl(2) frees it at the last close of the open file description. That a mapping counts is not written there. | Holds by test (`a_side_has_one_holder_until_it_lets_go`). |
 | A directory's lock ends with its process, and no child keeps it. | flock(2); Rust opens files close-on-exec. | Holds. On NFS an exclusive lock needs a file open for writing, so a run there should be refused; not tried. |

@@ -51,13 +51,13 @@ impl Drop for Memory {
     }
 }
 
-/// A store to a mapped page for which a tmpfs has no room raises SIGBUS, so one that is plainly too
-/// small is passed over. Ports are sparse, and a run touches about a third of them.
+/// A store to a mapped page for which a tmpfs has no room raises SIGBUS, so one that could not
+/// hold the filled ports is passed over.
 fn draft(port_bytes: u64) -> io::Result<TempDir> {
     let mut builder = tempfile::Builder::new();
     builder.prefix(PREFIX).permissions(Permissions::from_mode(0o700));
     let free = rustix::fs::statvfs(SHARED_MEMORY).map_or(0, |it| it.f_bavail * it.f_frsize);
-    let wanted = SPARE_BYTES + port_bytes / 3;
+    let wanted = SPARE_BYTES + port_bytes;
     if free >= wanted
         && let Ok(dir) = builder.tempdir_in(SHARED_MEMORY)
     {
@@ -107,7 +107,7 @@ mod tests {
 
     #[test]
     fn ports_that_shared_memory_has_no_room_for_go_to_the_temporary_directory() {
-        let dir = draft(u64::MAX).unwrap();
+        let dir = draft(1 << 60).unwrap();
         assert_eq!(dir.path().parent(), Some(&*std::env::temp_dir()));
     }
 }
