@@ -70,6 +70,11 @@ impl Cluster {
         self.medium.borrow_mut().noise = noise;
     }
 
+    /// The program that a controller's next boot loads, for tests of what a wrong one does.
+    pub fn program_mut(&mut self, controller: u32) -> &mut machine::program::Program {
+        &mut self.wiring.controllers[controller as usize].program
+    }
+
     /// A recorder's disk, whether the recorder is up or down.
     pub fn disk(&mut self, node: NodeId) -> &mut Disk {
         match self.is_up(node) {
