@@ -7,7 +7,7 @@ use port::NodeId;
 use port::cache::{warm, warm_at};
 use std::collections::{BTreeMap, HashMap};
 
-/// Cells are fetched into the cache this many at a time, and then copied.
+/// Cells are fetched into the cache and then copied, this many at a time or up to twice as many.
 const CELLS_AT_ONCE: usize = 128;
 
 /// A cell of one of the segment's ports.
@@ -113,8 +113,19 @@ impl Fabric {
         for port in (self.first_port..self.ports.len()).chain(0..self.first_port) {
             let end = |cell| End { port: port as u32, cell: cell as u32 };
             self.ports[port].side.take_written(|cell| written.push(end(cell)));
+            // A port is looked at just before its cells are copied, so that they do not wait for
+            // the whole refresh. That wait would add to every hop of a dense group.
+            if written.len() >= CELLS_AT_ONCE {
+                self.copy(&mut written, &mut remote);
+            }
         }
-        for cells in written.chunks(CELLS_AT_ONCE) {
+        self.copy(&mut written, &mut remote);
+        self.written = written;
+    }
+
+    /// Empties `written`.
+    fn copy(&mut self, written: &mut Vec<End>, remote: &mut impl FnMut(usize, u32)) {
+        for cells in written.chunks(2 * CELLS_AT_ONCE) {
             self.warm_copies(cells);
             for &from in cells {
                 match self.route(from) {
@@ -128,7 +139,6 @@ impl Fabric {
             }
         }
         written.clear();
-        self.written = written;
     }
 
     #[inline]
