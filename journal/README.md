@@ -1,0 +1,72 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, the choice, and what
+failed. A figure here is from the time of its decision. [Performance](../docs/performance.md) has the
+current ones, and [the architecture](../docs/architecture.md) shows where each part fits.
+
+## From text to a graph
+
+| File | Question |
+|---|---|
+| [model-language](model-language.md) | How are two dialects of Lustre read without misreading either? |
+| [reference-evaluation](reference-evaluation.md) | Does the reference evaluate on demand, or in a fixed order? |
+| [flattening](flattening.md) | Why are signals simplified only after they are ordered? |
+| [reading-csv](reading-csv.md) | Which spreadsheet habits are read, and which are refused? |
+
+## Planning for speed
+
+| File | Question |
+|---|---|
+| [baseline](baseline.md) | How fast is the textbook design, which all later figures are compared with? |
+| [stages](stages.md) | Which operations may fire as one? |
+| [windows](windows.md) | How far may a producer run ahead: uniformly, or as a schedule says? |
+| [bank-depth](bank-depth.md) | How many missed ticks may a stage make up? |
+| [ride-through](ride-through.md) | How does a producer outlast a stalled consumer without wide windows? |
+| [shadows](shadows.md) | Which stages are copied to beat the cycle bound: cores, halos or both? |
+| [placement](placement.md) | How are blocks placed for the best cycle ratio? |
+| [prediction](prediction.md) | How does `plan` predict a rate, and how well? |
+
+## Controllers and the medium
+
+| File | Question |
+|---|---|
+| [cells](cells.md) | How does a cell survive a writer that is killed in mid-write? |
+| [controller-cpu](controller-cpu.md) | Where do a controller's CPU time and memory go? |
+| [segment-size](segment-size.md) | How many media, and how often do they refresh? |
+| [loss-healing](loss-healing.md) | How is a lost datagram made good when no next write comes? |
+| [datagram-authentication](datagram-authentication.md) | How are replays and replaced hosts shut out, with no disk or wall clock? |
+| [snapshots](snapshots.md) | Do snapshots get cells of their own, or travel in the log? |
+| [sets](sets.md) | How is a `set` latched once, by way of a feeder that remembers nothing? |
+
+## The log and its storage
+
+| File | Question |
+|---|---|
+| [controllers-without-disks](controllers-without-disks.md) | Why recorders, when each controller could sync its own disk? |
+| [log-start](log-start.md) | How does a controller get its log back in three triggers? |
+| [log-catch-up](log-catch-up.md) | How does a recorder find where its log parts from a peer's? |
+| [log-recovery](log-recovery.md) | What may be shown after a restart, or of a stopped zone? |
+| [group-commit](group-commit.md) | Why is there a journal in front of redb? |
+| [history-blocks](history-blocks.md) | How does a day of history fit in 5 GB? |
+| [damaged-stores](damaged-stores.md) | Is a damaged store mended, or set aside? |
+
+## Running and operating
+
+| File | Question |
+|---|---|
+| [supervision](supervision.md) | How are hundreds of processes started, restarted and never orphaned? |
+| [resuming](resuming.md) | What does a resumed run keep, and what does it refuse? |
+| [hosts-and-tokens](hosts-and-tokens.md) | How are hosts found with no master, and callers let in? |
+| [first-start](first-start.md) | How is a first start told from a wiped disk? |
+| [watch-follows-every-recorder](watch-follows-every-recorder.md) | Does a client follow one recorder, or all three? |
+| [diagnosis](diagnosis.md) | How is one cause found among thousands of stalled streams? |
+
+## Testing
+
+| File | Question |
+|---|---|
+| [railway-models](railway-models.md) | How is a generated railway kept from masking a wrong value? |
+| [differential-testing](differential-testing.md) | How are the passes compared with the reference on random models? |
+| [simulator](simulator.md) | How are faults a few milliseconds apart made repeatable? |
+| [log-model-check](log-model-check.md) | How is the log's real code model-checked, and how deep? |
+| [assumptions](assumptions.md) | Do Linux and the libraries promise what the code assumes? |
