@@ -21,7 +21,7 @@ pub enum Spread {
 }
 
 impl Subject {
-    /// Checks the textbook plan, and the tuned one without and with shadows. Returns whether the
+    /// Checks the textbook plan, and the default one without and with shadows. Returns whether the
     /// last had any shadow.
     pub fn check_distributed(&self, spread: Spread, seed: u64) -> Result<bool> {
         let placement = match spread {
@@ -35,8 +35,8 @@ impl Subject {
         let run = |options| self.run(&placement, &options, seed);
         run(Options::textbook()).context("with the textbook plan")?;
         let stages =
-            run(Options { shadows: false, ..Options::tuned() }).context("without shadows")?;
-        Ok(run(Options::tuned()).context("with shadows")? > stages)
+            run(Options { shadows: false, ..Options::default() }).context("without shadows")?;
+        Ok(run(Options::default()).context("with shadows")? > stages)
     }
 
     /// Returns how many stages the plan has.

@@ -89,7 +89,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         std::fs::write(dir.join("model.lus"), case.model)?;
         return Ok(std::fs::write(dir.join("placement.csv"), case.placement)?);
     }
-    let mut options = Options { shadows: !args.no_shadows, ..Options::tuned() };
+    let mut options = Options { shadows: !args.no_shadows, ..Options::default() };
     options.conditions.jitter_ms = args.jitter_ms;
     let wide = Options { windows: Windows::Sized { spare: 200, sensor_spare: 200 }, ..options };
 

@@ -28,7 +28,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let rows = trace::read_placement(railway.placement().as_bytes(), "placement.csv".as_ref())?;
     let placement = Placement::from_rows(&graph, &rows)?;
     let conditions = Conditions { jitter_ms, medium_ms, ..Conditions::default() };
-    let standard = Options { conditions, ..Options::tuned() };
+    let standard = Options { conditions, ..Options::default() };
 
     let mut trials = vec![("none".to_string(), Options { shadows: false, ..standard })];
     if budgets.is_empty() {

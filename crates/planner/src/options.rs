@@ -86,16 +86,12 @@ impl Options {
             snapshot_interval: 50,
         }
     }
-
-    /// Sized windows, a bank, ride-through and shadows.
-    pub fn tuned() -> Self {
-        let windows = Windows::Sized { spare: 1, sensor_spare: 1 };
-        Self { shadows: true, windows, bank: 4, ride: 64, ..Self::textbook() }
-    }
 }
 
+/// Sized windows, a bank, ride-through and shadows.
 impl Default for Options {
     fn default() -> Self {
-        Self::tuned()
+        let windows = Windows::Sized { spare: 1, sensor_spare: 1 };
+        Self { shadows: true, windows, bank: 4, ride: 64, ..Self::textbook() }
     }
 }

@@ -18,8 +18,8 @@ fn programs_compute_what_the_graph_does() {
     for seed in 0..SEEDS {
         let (graph, placement) = tangle(seed);
         // Choosing shadows takes simulations, so fewer plans have them.
-        let tuned = Options { shadows: seed % 5 == 0, ..Options::tuned() };
-        for options in [Options::textbook(), tuned] {
+        let standard = Options { shadows: seed % 5 == 0, ..Options::default() };
+        for options in [Options::textbook(), standard] {
             let plan = plan(&graph, &placement, &options).unwrap_or_else(|e| panic!("{seed}: {e}"));
             assert_eq!(
                 run_programs(&plan.programs, TICKS, None),
@@ -60,7 +60,7 @@ fn ticks_without(graph: &Graph, placement: &Placement, down: u32) -> Vec<usize> 
 fn no_stream_waits_for_a_controller_sooner_than_the_model_does() {
     for seed in 0..SEEDS {
         let (graph, placement) = tangle(seed);
-        let options = Options { shadows: false, ..Options::tuned() };
+        let options = Options { shadows: false, ..Options::default() };
         let plan = plan(&graph, &placement, &options).unwrap();
         for down in 0..placement.controllers.len() {
             let streams = run_programs(&plan.programs, TICKS, Some(down));

@@ -56,24 +56,25 @@ fn main() -> Result<(), Box<dyn Error>> {
     let graph = flatten::flatten(&model)?;
     let rows = trace::read_placement(railway.placement().as_bytes(), "placement.csv".as_ref())?;
     let placement = Placement::from_rows(&graph, &rows)?;
-    let (Args { jitter_ms, medium_ms, triggers_per_tick, .. }, tuned) = (&args, Options::tuned());
+    let (Args { jitter_ms, medium_ms, triggers_per_tick, .. }, standard) =
+        (&args, Options::default());
     let options = Options {
         conditions: Conditions {
             jitter_ms: *jitter_ms,
             medium_ms: *medium_ms,
             triggers_per_tick: *triggers_per_tick,
-            ..tuned.conditions
+            ..standard.conditions
         },
         shadows: !args.no_shadows,
-        shadow_budget: args.shadow_budget.unwrap_or(tuned.shadow_budget),
+        shadow_budget: args.shadow_budget.unwrap_or(standard.shadow_budget),
         shadow_recipe: args
             .recipe
             .as_ref()
             .map(|it| planner::Recipe { core: it[0], with_halo: it[1] }),
-        windows: args.uniform.map_or(tuned.windows, Windows::Uniform),
-        bank: args.bank.unwrap_or(tuned.bank),
-        ride: args.ride.unwrap_or(tuned.ride),
-        snapshot_interval: args.snapshot_interval.unwrap_or(tuned.snapshot_interval),
+        windows: args.uniform.map_or(standard.windows, Windows::Uniform),
+        bank: args.bank.unwrap_or(standard.bank),
+        ride: args.ride.unwrap_or(standard.ride),
+        snapshot_interval: args.snapshot_interval.unwrap_or(standard.snapshot_interval),
     };
     let plan = planner::plan(&graph, &placement, &options)?;
     let busiest = (0..plan.programs.len()).max_by_key(|&it| plan.programs[it].buffers.len());

@@ -95,7 +95,7 @@ fn options(random: &mut SmallRng) -> Options {
         network_ms: pick(random, &[0.0, 10.0]),
         triggers_per_tick: pick(random, &[1, 1, 2]),
     };
-    let sized = Options::tuned().windows;
+    let sized = Options::default().windows;
     Options {
         conditions: if random.random_bool(0.25) { wild } else { Conditions::default() },
         shadows: random.random(),

@@ -28,7 +28,7 @@ fn running() -> (Cluster, lustre::Model) {
     let model = lustre::load_text("chain.lus", MODEL, None).unwrap();
     let graph = flatten::flatten(&model).unwrap();
     let placement = Placement::numbered(5, vec![0, 0, 1, 2, 3, 3, 3, 4]);
-    let options = Options { shadows: false, ..Options::tuned() };
+    let options = Options { shadows: false, ..Options::default() };
     let plan = planner::plan(&graph, &placement, &options).unwrap();
     let rows = (0..5_000).map(|tick| vec![tick]).collect();
     let mut cluster = Cluster::new(plan.programs, Setup::standard(7, rows));
@@ -114,7 +114,7 @@ let
 tel";
     let graph = flatten::flatten(&lustre::load_text("cycle.lus", text, None).unwrap()).unwrap();
     let placement = Placement::numbered(3, vec![0, 0, 1, 2, 0]);
-    let options = Options { shadows: false, ..Options::tuned() };
+    let options = Options { shadows: false, ..Options::default() };
     let plan = planner::plan(&graph, &placement, &options).unwrap();
     let mut cluster = Cluster::new(plan.programs, Setup::standard(7, vec![vec![1]; 5_000]));
     cluster.run_for(60 * SECOND).unwrap();
