@@ -61,7 +61,7 @@ pub struct PlacementErrors(pub Vec<Mistake>);
 impl fmt::Display for PlacementErrors {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let count = self.0.len();
-        write!(f, "the placement has {count} error{}", if count == 1 { "" } else { "s" })?;
+        write!(f, "the placement has {}", trace::counted(count, "error"))?;
         self.0.iter().try_for_each(|mistake| write!(f, "\n  {mistake}"))
     }
 }

@@ -22,8 +22,3 @@ pub use http::Console;
 pub use status::Status;
 pub use survey::{Saved, Survey, Surveyor};
 pub use why::Why;
-
-/// "1 stream", "2 streams".
-fn counted(count: usize, noun: &str) -> String {
-    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
-}

@@ -140,7 +140,7 @@ impl fmt::Display for Why<'_> {
         if let Some(Cycle { hops, delays, bound_hz, planned_hz, steps }) =
             self.critical_cycle.as_ref().filter(paces)
         {
-            let delays = crate::counted(*delays as usize, "delay");
+            let delays = trace::counted(*delays as usize, "delay");
             write!(out, "With {hops} hops and {delays}, its bound is {bound_hz:.1} Hz")?;
             if planned_hz > bound_hz {
                 write!(out, ", which shadows raise to {planned_hz:.1} Hz")?;

@@ -3,7 +3,7 @@
 //! The header is the first line that names the key columns, and the separator is whichever one
 //! makes it do so. Lines above it are a title. Cells are trimmed, and blank rows are passed over.
 
-use crate::suggest::{excerpt, some_of};
+use crate::wording::{excerpt, some_of};
 use crate::{FileError, Hint, Problem};
 use csv_core::{ReadRecordResult, ReaderBuilder};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};

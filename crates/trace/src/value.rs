@@ -2,7 +2,7 @@
 //!
 //! Parsing what was formatted gives the same bits, and only bits that the kind contains are parsed.
 
-use crate::suggest::{excerpt, some_of};
+use crate::wording::{excerpt, some_of};
 use crate::{Hint, Kind};
 use std::fmt::Write;
 use std::num::IntErrorKind;

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use planner::Placement;
 use std::io::Write;
 use std::path::PathBuf;
+use trace::counted;
 
 /// Check a model, and optionally its placement, without running it.
 #[derive(clap::Args)]
@@ -42,8 +43,4 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
     Ok(writeln!(std::io::stdout(), "ok: node `{}` has {}", model.main().name, counts.join(", "))?)
-}
-
-fn counted(count: usize, noun: &str) -> String {
-    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }

@@ -10,11 +10,11 @@ use crate::{Diagnostic, Span, Type};
 
 /// Fails unless the expression at `span` gave as many values as are wanted.
 pub fn count(wanted: usize, found: usize, noun: &str, span: Span) -> Result<()> {
-    let plural = if wanted == 1 { "" } else { "s" };
     if wanted == found {
         Ok(())
     } else {
-        Err(Failure::invalid(span, format!("expected {wanted} {noun}{plural}, found {found}")))
+        let wanted = trace::counted(wanted, noun);
+        Err(Failure::invalid(span, format!("expected {wanted}, found {found}")))
     }
 }
 

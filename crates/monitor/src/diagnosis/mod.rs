@@ -9,7 +9,6 @@ mod tests;
 pub(crate) use cause::{Cause, Described};
 pub(crate) use chains::Chains;
 
-use crate::counted;
 use crate::survey::{Survey, recorder_name};
 use chains::End;
 use machine::program::BufferRef;
@@ -17,6 +16,7 @@ use protocol::health::Wait;
 use serde::Serialize;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use trace::counted;
 
 /// Triggers after which a wait is no longer put down to chance.
 const LONG_WAIT: u32 = 50;

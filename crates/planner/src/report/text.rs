@@ -5,6 +5,7 @@ use crate::stages::Role;
 use bytesize::ByteSize;
 use std::collections::BTreeMap;
 use std::fmt::{Display, Formatter, Result};
+use trace::counted;
 
 const MAX_ROWS: usize = 12;
 /// Timers that run less than this much longer are within the clocks' own error, or close to it.
@@ -16,11 +17,11 @@ impl Display for Report<'_> {
         writeln!(
             out,
             "{} on {}: {}, {}, {}",
-            count(self.blocks, "block"),
-            count(self.controllers, "controller"),
-            count(self.inputs, "input"),
-            count(self.streams, "stream"),
-            count(stages as usize, "stage"),
+            counted(self.blocks, "block"),
+            counted(self.controllers, "controller"),
+            counted(self.inputs, "input"),
+            counted(self.streams, "stream"),
+            counted(stages as usize, "stage"),
         )?;
         self.rate(out)?;
         if let Some(cycle) = &self.critical_cycle {
@@ -43,7 +44,7 @@ impl Report<'_> {
             conditions.drift_ppm,
             conditions.jitter_ms,
             conditions.medium_ms,
-            count(conditions.triggers_per_tick as usize, "trigger"),
+            counted(conditions.triggers_per_tick as usize, "trigger"),
         )?;
         writeln!(
             out,
@@ -88,7 +89,7 @@ impl Report<'_> {
             )?;
         }
         if let Some(busiest) = self.per_controller.iter().max_by_key(|costs| costs.neighbours) {
-            let neighbours = count(busiest.neighbours as usize, "neighbour");
+            let neighbours = counted(busiest.neighbours as usize, "neighbour");
             writeln!(out, "  The busiest controller is {}, with {neighbours}.", busiest.name)?;
         }
         writeln!(out, "  Remedies:")?;
@@ -106,7 +107,7 @@ impl Report<'_> {
         if self.regions.len() < 2 {
             return Ok(());
         }
-        writeln!(out, "\n{}, each with a rate of its own", count(self.regions.len(), "region"))?;
+        writeln!(out, "\n{}, each with a rate of its own", counted(self.regions.len(), "region"))?;
         writeln!(out, "  controllers  streams  bound Hz  predicted Hz  first stream")?;
         list(out, &self.regions, |it| {
             format!(
@@ -123,7 +124,7 @@ impl Report<'_> {
             *by_size.entry(it.window.next_power_of_two()).or_default() += 1;
         }
         let leashes = self.windows.iter().filter(|it| it.role == Role::Leash).count();
-        let reads = count(self.windows.len(), "read");
+        let reads = counted(self.windows.len(), "read");
         writeln!(out, "\nWindows of {reads}")?;
         if leashes > 0 {
             writeln!(out, "  leashes    {leashes}, which keep a sensor close to an output")?;
@@ -142,7 +143,7 @@ impl Report<'_> {
         let Some(tether) = self.shadows.iter().map(|it| it.tether_ticks as usize).max() else {
             return Ok(());
         };
-        let (shadows, tether) = (count(self.shadows.len(), "shadow"), count(tether, "tick"));
+        let (shadows, tether) = (counted(self.shadows.len(), "shadow"), counted(tether, "tick"));
         writeln!(out, "\n{shadows}, each at most {tether} ahead of its home")?;
         list(out, &self.shadows, |it| {
             format!("{} of {} on {}, tether {}", it.stage, it.home, it.controller, it.tether_ticks)
@@ -173,7 +174,7 @@ impl Report<'_> {
 impl Display for Cycle<'_> {
     fn fmt(&self, out: &mut Formatter) -> Result {
         let (hops, delays) =
-            (count(self.hops as usize, "hop"), count(self.delays as usize, "delay"));
+            (counted(self.hops as usize, "hop"), counted(self.delays as usize, "delay"));
         writeln!(out, "\nCritical cycle: {hops} for {delays}")?;
         let visits: Vec<_> = self.steps.chunk_by(|a, b| a.controller == b.controller).collect();
         list(out, &visits, |steps| {
@@ -195,12 +196,12 @@ impl Display for Outage<'_> {
             ("held back once buffers fill", &self.held_back),
         ];
         for (how, stalls) in groups {
-            writeln!(out, "  {how}: {}", count(stalls.len(), "stream"))?;
+            writeln!(out, "  {how}: {}", counted(stalls.len(), "stream"))?;
             list(out, stalls, |&Stall { after_ticks, stream }| {
-                format!("  {stream}, within {}", count(after_ticks as usize, "tick"))
+                format!("  {stream}, within {}", counted(after_ticks as usize, "tick"))
             })?;
         }
-        writeln!(out, "  unaffected: {}", count(self.unaffected.len(), "stream"))
+        writeln!(out, "  unaffected: {}", counted(self.unaffected.len(), "stream"))
     }
 }
 
@@ -210,8 +211,4 @@ fn list<T>(out: &mut Formatter, items: &[T], row: impl Fn(&T) -> String) -> Resu
         0 => Ok(()),
         more => writeln!(out, "  ... and {more} more, which --json lists"),
     }
-}
-
-fn count(number: usize, noun: &str) -> String {
-    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }

@@ -1,4 +1,4 @@
-//! The name that a user probably meant.
+//! Parts of messages: the name that a user probably meant, counts, excerpts and lists.
 
 use std::fmt;
 
@@ -29,6 +29,11 @@ impl fmt::Display for Hint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|name| write!(f, "; did you mean `{name}`?"))
     }
+}
+
+/// "1 block" or "2 blocks".
+pub fn counted(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
 /// A user's text, made short and printable enough to quote in a message.
