@@ -15,7 +15,7 @@ use crate::{
 use net::{Credentials, Directory, Host, Network};
 use std::collections::BTreeMap;
 use std::fmt;
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 
 const CLIENT: &str = "client";
@@ -138,8 +138,8 @@ pub fn replace(
         let copy = feed::path(draft, checksum);
         net::files::create_private_dir(&draft.join(names::FEED)).at(draft)?;
         fs::copy(feed::path(&first.dir, checksum), &copy)
-            .and_then(|_| File::open(&copy)?.sync_all())
-            .and_then(|()| File::open(draft.join(names::FEED))?.sync_all())
+            .and_then(|_| net::files::sync(&copy))
+            .and_then(|()| net::files::sync(&draft.join(names::FEED)))
             .at(&copy)
     })?;
     write_common(&cluster.dir, &cluster.settings, cluster.network.credentials, hosts)?;
@@ -187,7 +187,7 @@ fn write_whole(dir: &Path, fill: impl FnOnce(&Path) -> Result<(), Error>) -> Res
     let draft = scratch.path().join("draft");
     net::files::create_private_dir(&draft).at(&draft)?;
     fill(&draft)?;
-    fs::rename(&draft, &dir).and_then(|()| File::open(parent)?.sync_all()).at(&dir)
+    fs::rename(&draft, &dir).and_then(|()| net::files::sync(parent)).at(&dir)
 }
 
 /// Each host comes with its number of ports.

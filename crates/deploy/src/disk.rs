@@ -10,7 +10,6 @@ use crate::error::{At, Error};
 use crate::{DirLock, HostBundle, names, stored};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::path::PathBuf;
 
@@ -89,7 +88,7 @@ impl Disk {
         }
         if found.as_ref() == Some(&record) {
             // A full disk must not keep the controllers down. The last write may lack its sync.
-            File::open(&bundle.data).and_then(|dir| dir.sync_all()).at(&bundle.data)?;
+            net::files::sync(&bundle.data).at(&bundle.data)?;
         } else {
             stored::write_json(&path, &record)?;
         }

@@ -47,7 +47,7 @@ pub(crate) fn spool(
     }
     for (writer, (dir, _)) in writers.into_iter().zip(hosts) {
         writer.finish()?;
-        File::open(dir.join(names::FEED)).and_then(|feed| feed.sync_all()).at(dir)?;
+        net::files::sync(&dir.join(names::FEED)).at(dir)?;
     }
     Ok(InputMode::File { ticks: reader.ticks(), checksum })
 }

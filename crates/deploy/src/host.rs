@@ -9,7 +9,7 @@ use node::{controller, feeder, medium};
 use planner::TICK_MS;
 use port::NodeId;
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -150,9 +150,9 @@ impl HostBundle {
                 ..config
             })?)
         })?;
-        File::open(draft.path()).and_then(|dir| dir.sync_all()).at(draft.path())?;
+        net::files::sync(draft.path()).at(draft.path())?;
         fs::rename(draft.keep(), &disks).at(&disks)?;
-        File::open(&self.data).and_then(|dir| dir.sync_all()).at(&self.data)
+        net::files::sync(&self.data).at(&self.data)
     }
 
     /// Their ports are not to be used.

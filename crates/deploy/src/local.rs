@@ -15,7 +15,7 @@ use node::feeder::spool::Spool;
 use planner::{Options, Placement};
 use recorder::Stopped;
 use serde::{Deserialize, Serialize};
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -189,7 +189,7 @@ impl RunDir {
     fn finish_creating(&self) -> Result<(), Error> {
         let mark = self.path.join(names::CREATING);
         if mark.exists() {
-            fs::remove_file(&mark).and_then(|()| File::open(&self.path)?.sync_all()).at(&mark)?;
+            fs::remove_file(&mark).and_then(|()| net::files::sync(&self.path)).at(&mark)?;
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ pub fn create_private_dir(path: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
     // One that exists may have been made only a moment ago.
     for parent in path.ancestors().skip(1).take(missing.max(1)) {
-        match File::open(parent).and_then(|parent| parent.sync_all()) {
+        match sync(parent) {
             // Above a mount point, or in a directory that is not ours to read.
             Err(error)
                 if matches!(error.kind(), PermissionDenied | InvalidInput | ReadOnlyFilesystem) => {
@@ -35,5 +35,10 @@ pub fn write_private(path: &Path, contents: &[u8]) -> io::Result<()> {
     file.write_all(contents)?;
     file.as_file().sync_all()?;
     file.persist(path)?;
-    File::open(parent)?.sync_all()
+    sync(parent)
+}
+
+/// Makes a file's contents durable, or the names in a directory.
+pub fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
 }
