@@ -1,0 +1,101 @@
+//! Measures reaction time on a generated railway whose inputs follow `set`: from sending a change
+//! of `track_N` to seeing that tick of `occupied_N` and of `aspect_N`.
+//!
+//!     cargo run --release --example reaction -- run --seconds 30
+//!
+//! It follows only the sections that it changes, so it adds little load of its own.
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use client::Setter;
+use client::watch::{Event, Options, Start, Watch};
+use deploy::Cluster;
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+const SECTIONS: usize = 64;
+const SETTERS: usize = 4;
+const OUTPUTS: [&str; 2] = ["occupied", "aspect"];
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Parser)]
+struct Args {
+    /// A run's directory, or a client bundle.
+    dir: PathBuf,
+    #[arg(long, default_value_t = 30)]
+    seconds: u64,
+}
+
+struct Change {
+    section: usize,
+    sent: Instant,
+    tick: u64,
+}
+
+fn main() -> Result<()> {
+    let args = Args::parse();
+    let cluster = Cluster::open(&args.dir)?;
+    let count =
+        cluster.manifest.inputs.iter().filter(|it| it.column.name.starts_with("track_")).count();
+    let sections: Vec<usize> = (0..count).step_by(count.div_ceil(SECTIONS).max(1)).collect();
+    let names = sections.iter().flat_map(|it| OUTPUTS.map(|output| format!("{output}_{it}")));
+    let options =
+        Options { streams: names.collect(), from: Start::Latest, to: None, stall_after: PATIENCE };
+    let mut watch = Watch::new(&cluster, &options)?;
+    let end = Instant::now() + Duration::from_secs(args.seconds);
+
+    let mut arrivals = HashMap::new();
+    let changes = std::thread::scope(|scope| -> Result<Vec<_>> {
+        let shares = sections.chunks(sections.len().div_ceil(SETTERS).max(1));
+        let setters: Vec<_> =
+            shares.map(|share| scope.spawn(|| toggle(&cluster, share, end))).collect();
+        while Instant::now() < end + PATIENCE / 2 {
+            for event in watch.poll()?.context("the run ended")? {
+                if let Event::Values { stream, first, values, .. } = event {
+                    let ticks = (first..).take(values.len());
+                    arrivals.extend(ticks.map(|tick| ((stream, tick), Instant::now())));
+                }
+            }
+        }
+        setters.into_iter().map(|setter| setter.join().expect("a setter panicked")).collect()
+    })?;
+
+    for output in OUTPUTS {
+        let mut times = Vec::new();
+        for Change { section, sent, tick } in changes.iter().flatten() {
+            let stream = client::find_stream(&cluster.manifest, &format!("{output}_{section}"))?;
+            times.push(*arrivals.get(&(stream, *tick)).context("a tick never arrived")? - *sent);
+        }
+        times.sort_unstable();
+        let at = |percent: usize| times[(times.len() - 1) * percent / 100].as_millis();
+        println!(
+            "{output}: p50 {} ms, p99 {} ms, worst {} ms, of {}",
+            at(50),
+            at(99),
+            at(100),
+            times.len()
+        );
+    }
+    Ok(())
+}
+
+fn toggle(cluster: &Cluster, sections: &[usize], end: Instant) -> Result<Vec<Change>> {
+    let setter = Setter::new(cluster)?;
+    let mut changes = Vec::new();
+    for (round, &section) in (0..).flat_map(|round| sections.iter().map(move |it| (round, it))) {
+        let sent = Instant::now();
+        if sent >= end {
+            break;
+        }
+        let value = if round % 2 == 0 { "true" } else { "false" };
+        changes.push(Change {
+            section,
+            sent,
+            tick: setter.set(&format!("track_{section}"), value, PATIENCE)?,
+        });
+        // So that a change does not follow the last one's trigger at a fixed time.
+        std::thread::sleep(Duration::from_micros(changes.len() as u64 * 7_919 % 20_000));
+    }
+    Ok(changes)
+}
