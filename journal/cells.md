@@ -26,6 +26,7 @@ closed by brute force: a starting node sets every bit, and a starting medium ass
 tens of bytes. The first 128 bytes of every slot lie together at the front of the file and the rest
 at the back, where a sparse file has no pages until they are touched. A port of 2,000 full-size
 cells is over 4 MiB long and takes at most 20 KiB while they are empty (a test holds it to that).
+Smaller cells later got smaller heads: see [cache misses](cache-misses.md).
 
 **Locks that need no descriptor.** Each side takes an open-file-description lock on one byte. The
 mapping keeps that description alive, so the descriptor is closed at once, and a medium or a

@@ -78,4 +78,5 @@ third of a recorder's time, and `malloc` and `free` about an eighth.
   wrote a version that built answers only for spans with news. It took 26 us, and was dropped
   without being committed. A profile then showed the time spread over wake-ups, sends, and laying
   new entries out by column, which the compactor otherwise does ten times a second in bulk. Looking
-  less often should help, at a cost in reaction time; it was not tried.
+  less often should help, at a cost in reaction time; it was tried later, and did
+  ([cache misses](cache-misses.md)).

@@ -116,7 +116,10 @@ impl Banks {
                 place.head = reserve(&mut end, place.head_words);
             }
         }
-        for place in banks.iter_mut().flat_map(|bank| &mut bank.places) {
+        // Short tails share pages, rather than each taking one between two long ones.
+        let mut places: Vec<_> = banks.iter_mut().flat_map(|bank| &mut bank.places).collect();
+        places.sort_by_key(|place| place.tail_words);
+        for place in places {
             place.tail = reserve(&mut end, place.tail_words);
         }
         let [outgoing, incoming] = banks;
