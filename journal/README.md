@@ -32,6 +32,7 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 |---|---|
 | [cells](cells.md) | How does a cell survive a writer that is killed in mid-write? |
 | [controller-cpu](controller-cpu.md) | Where do a controller's CPU time and memory go? |
+| [cache-misses](cache-misses.md) | Why did each link cost microseconds, and what made it cheaper? |
 | [segment-size](segment-size.md) | How many media, and how often do they refresh? |
 | [loss-healing](loss-healing.md) | How is a lost datagram made good when no next write comes? |
 | [datagram-authentication](datagram-authentication.md) | How are replays and replaced hosts shut out, with no disk or wall clock? |
