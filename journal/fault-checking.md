@@ -1,0 +1,71 @@
+# Checking the promises from outside
+
+## The problem
+
+The simulator and the log's model check share their authors' picture of the system, and neither runs
+the supervisor, the clients, the store or the kernel. `verify` compares the end state with the
+reference, so it cannot see a value that was shown and later replaced, a count that fell, or a `set`
+that was lost: the committed inputs are its truth. The promises were therefore listed again from the
+docs, and checked against a record of what clients sent and saw.
+
+## Choices
+
+| Question | Chosen | Why |
+|---|---|---|
+| Check while running, or afterwards? | Afterwards, from files | The oracle needs the final inputs. A record can be checked again, and doctored to test the checkers. |
+| Where do 100 million values go? | Tiles of 1,024 ticks in a temporary file | Queues in memory grow with the skew between regions, and hashes of ranges cannot name the wrong tick. Neither was built. |
+| Who depends on a dead controller? | Shortest paths by delays on the flattened model | `plan --down` gives the same, but from the plan that is under test. |
+| Faults alone or together? | Both | A gap means something only for one fault. Storms of 30 fit 2,044 faults into 4 minutes. |
+| A full disk without privileges? | A limit on file size, set on the live process | It also tears a write. It gives EFBIG, so ENOSPC itself stays untested. |
+
+## What the checks found
+
+No run showed a wrong, lost or repeated value, a lost `set` or a deadlock. They found five other faults.
+All times are from a loaded machine.
+
+**Ride-through was dead after a cold start.** Streams that needed nothing of a held controller stopped
+3 ticks past it, where `plan --down` said 67. The first guess was the warm-up, as the outage came just
+after a restart; an outage of 10 s refuted that. An acknowledgement not yet heard had `due` = 0. Round a
+cycle `due` is a minimum over itself plus windows, so that 0 circulated and counted up a few ticks a
+lap, as a distance-vector route does. The older the run, the longer it lasted. A restored buffer now
+guesses its own head. On three seeds the lead went from 3 to 67. The simulator's power cuts had missed
+it, since it asked only that streams move.
+
+**A replay took three ticks a trigger.** Killing the busiest junction left gaps of 506 and 702 ms, and 280
+to 480 ms in the simulator, so load was not the cause. A trace of buffer heads showed mirrors filled once a
+trigger, to their small capacity. Refilling within a trigger, which was found and made separately at the
+same time, gives 123 to 216 ms in the simulator.
+
+**A restart forgot its lead.** Eight kills in a row gave gaps of 321, 460, 821, 1,038, 1,314, 1,235, 1,245
+and 1,829 ms, the worst on a victim's own `occupied` stream. A sensor that is ahead from the last stall came
+back with no allowance, and waited until its readers had made up the lead, up to 64 ticks. A simulator test
+showed the same. The lead now carries over a start.
+
+**`saved` could fall.** A recorder that is cut off goes on vouching for its old count. With the other two
+paused, `status` showed 151 after 174, and `export` would end there too. Two storms of 2,000 mixed faults at
+640 controllers missed it; reading the docs suggested it, the `lone-recorder` fault showed it at once, and
+so did 900 faults aimed at one zone (351 after 352). A count now needs two recorders. An exact answer would
+need readers to write back, as in a quorum register; a window of a few milliseconds remains, the docs state
+it, and the check does not excuse it.
+
+**"Was not set" could be false.** When two boots of a feeder hide a request's fate, it answers 409, and the
+client took every 4xx as a refusal. This came from reading the change that added the 409. Local faults cannot
+cause it, since a port's lock keeps out a second boot.
+
+## The checker's own mistakes
+
+- It ran the reference only as far as the last export went. A doctored, shortened export was then blamed on
+  wrong values as well as on lost ones. It now runs to the end of the inputs.
+- The check on streams that run on still assumes that an outage outlasts the warm-up.
+
+## Runs
+
+| Model | Faults | Nodes hit | Values against the reference | `set`s accepted, unconfirmed | Broken |
+|---|---|---|---|---|---|
+| `junctions` 640, shadows, before any fix | 2,044 | 18,204 | 37,697,757 | 22,785, 776 | `runs-on` |
+| `regions` 640, no shadows, random inputs, after the first fix | 2,022 | 20,368 | 102,285,619 | | none |
+| `ring`, `reconvergent`, `clique` and `routes` 48, shadows, after all | 300 each | | | 15,146, 460 | none |
+
+With one of 100 controllers held down for 10 minutes, all nodes together had 219 MiB at 5 minutes and
+221 MiB at 10. Full queues refused 39,694 `set`s meanwhile, and none of those was latched. `chaos` itself
+had 19 MiB throughout, and 41 MiB for its check. At 640 controllers it had 34 MiB for 6 minutes.
