@@ -52,7 +52,8 @@ pub fn code(outcome: anyhow::Result<()>) -> ExitCode {
     if kind == Some(io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }
-    eprintln!("error: {error:#}");
+    // In one write, since nodes share their supervisor's stderr and may be killed at any moment.
+    let _ = io::Write::write_all(&mut io::stderr(), format!("error: {error:#}\n").as_bytes());
     let refused =
         error.is::<Refusal>() || error.downcast_ref().is_some_and(deploy::Error::is_bad_input);
     ExitCode::from(if refused { 2 } else { 1 })
