@@ -69,5 +69,6 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 | [railway-models](railway-models.md) | How is a generated railway kept from masking a wrong value? |
 | [differential-testing](differential-testing.md) | How are the passes compared with the reference on random models? |
 | [simulator](simulator.md) | How are faults a few milliseconds apart made repeatable? |
+| [fault-checking](fault-checking.md) | What did breaking real processes and checking from outside find? |
 | [log-model-check](log-model-check.md) | How is the log's real code model-checked, and how deep? |
 | [assumptions](assumptions.md) | Do Linux and the libraries promise what the code assumes? |

@@ -20,7 +20,7 @@ docs, and checked against a record of what clients sent and saw.
 
 ## What the checks found
 
-No run showed a wrong, lost or repeated value, a lost `set` or a deadlock. They found five other faults.
+No run showed a wrong, lost or repeated value, a lost `set` or a deadlock. They found seven other faults.
 All times are from a loaded machine.
 
 **Ride-through was dead after a cold start.** Streams that needed nothing of a held controller stopped
@@ -30,6 +30,21 @@ cycle `due` is a minimum over itself plus windows, so that 0 circulated and coun
 lap, as a distance-vector route does. The older the run, the longer it lasted. A restored buffer now
 guesses its own head. On three seeds the lead went from 3 to 67. The simulator's power cuts had missed
 it, since it asked only that streams move.
+
+**It was still dead with shadows.** The next run at 640 failed the same check. Three guesses followed, each
+tried in the simulator (`junctions`, 640, an outage 3 s after two cold starts; 67 or so is right):
+
+| Change | Median lead, in ticks |
+|---|---|
+| none | 5 |
+| a replaying reader counts as where it was, and an unheard `due` is guessed very high | 6 |
+| that reader rule, and no `due` passed on during a cold start's warm-up | 24, and 5 two seconds later |
+| each buffer's own `due` starts unbounded, and nothing else | 70 |
+
+A trace showed `due` 200 ticks low, which is 100 triggers of counting from 0: shadows put whole cycles on one
+controller, where the same loop ran on the initial value. So it followed any restart of such a controller, and
+also granted leads when nothing had stalled. Only the last change was kept. With it, an outage 0.6 s after a
+cold start still gets a lead of about 54.
 
 **A replay took three ticks a trigger.** Killing the busiest junction left gaps of 506 and 702 ms, and 280
 to 480 ms in the simulator, so load was not the cause. A trace of buffer heads showed mirrors filled once a
@@ -52,6 +67,9 @@ it, and the check does not excuse it.
 client took every 4xx as a refusal. This came from reading the change that added the 409. Local faults cannot
 cause it, since a port's lock keeps out a second boot.
 
+**Log lines could be torn.** A recorder on a full disk wrote `error: ` apart from its message, and the
+supervisor's next line followed it. The check took that for a crash. An error is now one write.
+
 ## The checker's own mistakes
 
 - It ran the reference only as far as the last export went. A doctored, shortened export was then blamed on
@@ -64,8 +82,11 @@ cause it, since a port's lock keeps out a second boot.
 |---|---|---|---|---|---|
 | `junctions` 640, shadows, before any fix | 2,044 | 18,204 | 37,697,757 | 22,785, 776 | `runs-on` |
 | `regions` 640, no shadows, random inputs, after the first fix | 2,022 | 20,368 | 102,285,619 | | none |
-| `ring`, `reconvergent`, `clique` and `routes` 48, shadows, after all | 300 each | | | 15,146, 460 | none |
+| `junctions` 640, shadows, before the last two fixes | 946 | 8,386 | 26,029,690 | 16,807, 373 | `runs-on` |
+| the same, before the last | 946 | 8,386 | 35,753,492 | 22,315, 366 | `no-crash` |
+| `ring`, `reconvergent`, `clique` and `routes` 48, shadows, before the last two fixes | 300 each | | | 15,146, 460 | none |
 
 With one of 100 controllers held down for 10 minutes, all nodes together had 219 MiB at 5 minutes and
 221 MiB at 10. Full queues refused 39,694 `set`s meanwhile, and none of those was latched. `chaos` itself
-had 19 MiB throughout, and 41 MiB for its check. At 640 controllers it had 34 MiB for 6 minutes.
+had 19 MiB throughout, and 41 MiB for its check. At 640 controllers it had 34 MiB for 6 minutes,
+and 146 MiB to check 3,545 ticks.
