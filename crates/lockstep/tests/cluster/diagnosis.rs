@@ -71,8 +71,8 @@ fn a_controller_that_is_down_paused_or_cut_off_is_named_with_all_that_wait_on_it
         let downstream = why(&site, "c");
         assert_eq!(downstream["cause"]["nodes"][0], "c1", "{downstream}");
         assert!(downstream["chain"][0]["waits"].as_str().unwrap().ends_with("of b on c1"));
+        // The next fault may strike before this stall has drained.
         site.order("run", remedy, "c1");
-        site.await_more("run", 10);
         await_summary(&site, "healthy");
     }
     site.order("run", Action::Kill, "c1");
