@@ -3,7 +3,8 @@
 //! A command returns `anyhow::Result<()>`. An error exits 1, unless it was marked with
 //! [`BadInput::bad_input`] or made by [`refuse!`].
 
-use std::{fmt, io, process::ExitCode};
+use std::io::{self, Write};
+use std::{fmt, process::ExitCode};
 
 /// An error that the user's input or usage caused.
 #[derive(Debug)]
@@ -53,7 +54,7 @@ pub fn code(outcome: anyhow::Result<()>) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     // In one write, since nodes share their supervisor's stderr and may be killed at any moment.
-    let _ = io::Write::write_all(&mut io::stderr(), format!("error: {error:#}\n").as_bytes());
+    let _ = io::stderr().write_all(format!("error: {error:#}\n").as_bytes());
     let refused =
         error.is::<Refusal>() || error.downcast_ref().is_some_and(deploy::Error::is_bad_input);
     ExitCode::from(if refused { 2 } else { 1 })

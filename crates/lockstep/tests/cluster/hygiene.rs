@@ -5,6 +5,7 @@ use crate::support::{Background, Sandbox, eventually, is_alive, signal};
 use rustix::process::Signal;
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -147,4 +148,16 @@ fn every_socket_is_on_loopback_and_every_secret_is_private() {
             path.display()
         );
     }
+}
+
+#[test]
+fn a_nodes_error_is_written_in_one_piece_so_that_no_other_message_can_split_it() {
+    let (ours, theirs) = std::os::unix::net::UnixDatagram::pair().unwrap();
+    let site = sandbox();
+    let node = site.command("node recorder absent").stderr(OwnedFd::from(theirs)).status();
+    assert!(!node.unwrap().success());
+    let mut first_write = [0; 1024];
+    let length = ours.recv(&mut first_write).unwrap();
+    let line = String::from_utf8_lossy(&first_write[..length]);
+    assert!(line.starts_with("error: absent: ") && line.ends_with('\n'), "{line}");
 }

@@ -106,10 +106,10 @@ impl Mirror {
             for stored in log.entries(view.counted..end) {
                 let keep = |slot: usize, bits| view.recent[slot].push_back((bits, stored.time_ms));
                 if let Err(unsound) = view.tally.add(stored, keep) {
-                    eprintln!(
+                    super::say(format!(
                         "log {number} is served no further than entry {}: {unsound}",
                         view.counted
-                    );
+                    ));
                     view.stuck = true;
                     break;
                 }

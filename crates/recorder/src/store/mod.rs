@@ -90,10 +90,10 @@ impl Store {
         match Self::load(settings, directory.clone()) {
             Err(error @ Error::Damaged(_)) => {
                 let aside = directory.set_aside()?;
-                eprintln!(
+                say(format!(
                     "{error}; it is kept in {}, and will be copied again from the peers",
                     aside.display()
-                );
+                ));
                 Self::load(settings, directory)
             }
             loaded => loaded,
@@ -292,4 +292,9 @@ fn condemning<T>(dir: &Path, result: Result<T>) -> Result<T> {
         directory::condemn(dir, cause);
     }
     result
+}
+
+/// Writes a line in one piece, since all of a host's nodes share their stderr.
+fn say(line: String) {
+    eprint!("{}", line + "\n");
 }
