@@ -129,7 +129,7 @@ byId("try").hidden = token === null;
 byId("kill-one").onclick = () => {
   const links = map.controllers.map((controller) => controller.hears.length);
   choose(links.indexOf(Math.max(...links)));
-  panel.order("kill");
+  panel.order("hold");
 };
 document.addEventListener("visibilitychange", listen);
 describeModel();

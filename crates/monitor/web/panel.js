@@ -6,7 +6,7 @@ import { byId, counted, make, setList, setText } from "./dom.js";
 
 const MAX_STREAMS = 60;
 /** Each button's action in the API, and its label. */
-const FAULTS = { kill: "Kill", crash: "Crash and restart", pause: "Pause", cut: "Cut off" };
+const FAULTS = { hold: "Kill", kill: "Crash and restart", pause: "Pause", cut: "Cut off" };
 /** @type {Record<string, Record<string, string>>} */
 const REMEDIES = {
   down: { restart: "Restart" },

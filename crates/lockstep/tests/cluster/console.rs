@@ -75,7 +75,7 @@ fn start() -> (Sandbox, Console, Background) {
 fn values_come_with_no_gap_across_a_crash_and_resume_after_the_last_event_id() {
     let (site, console, _run) = start();
     let values = console.events("/v1/values?from=0&to=100", "");
-    assert_eq!(console.post("/v1/nodes/c1/crash", "").0, 200);
+    assert_eq!(console.post("/v1/nodes/c1/kill", "").0, 200);
     let values: String = values.map(|value| format!("{value}\n")).collect();
     assert_watched_all(&values, &site.ok("export --dir run --to 100"));
 
@@ -87,12 +87,12 @@ fn values_come_with_no_gap_across_a_crash_and_resume_after_the_last_event_id() {
 fn a_change_needs_the_token_and_bad_requests_name_their_cause() {
     let (site, console, _run) = start();
     let pid = site.pid("run", "c1");
-    for path in ["/v1/nodes/c1/kill", "/v1/inputs/step"] {
+    for path in ["/v1/nodes/c1/hold", "/v1/inputs/step"] {
         assert_eq!(console.send(&format!("POST {path}"), "", "1").0, 401);
     }
     assert_eq!(site.pid("run", "c1"), pid);
     for ((status, text), expected, cause) in [
-        (console.post("/v1/nodes/c9/kill", ""), 404, "there is no node `c9`"),
+        (console.post("/v1/nodes/c9/hold", ""), 404, "there is no node `c9`"),
         (console.post("/v1/nodes/c1/explode", ""), 400, "explode"),
         (console.post("/v1/inputs/step", "10"), 400, "outside the range"),
         (console.get("/v1/why/aa"), 404, "no output stream `aa`"),
@@ -109,7 +109,7 @@ fn a_change_needs_the_token_and_bad_requests_name_their_cause() {
 #[test]
 fn frames_status_why_and_metrics_agree_on_a_fault() {
     let (_site, console, _run) = start();
-    assert_eq!(console.post("/v1/nodes/c1/kill", "").0, 200);
+    assert_eq!(console.post("/v1/nodes/c1/hold", "").0, 200);
     let summary = "c1 is down; 3 streams wait on it";
     let frame = console.events("/v1/events", "").take(200).find(|it| it["summary"] == summary);
     assert_eq!(frame.unwrap()["nodes"][1]["fault"], "down");

@@ -13,12 +13,13 @@ use tokio::sync::oneshot;
 
 const SET_LIMIT: Duration = Duration::from_secs(30);
 
+/// An [`Action`] as one word of a path.
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verb {
     Restart,
     Kill,
-    Crash,
+    Hold,
     Pause,
     Resume,
     Cut,
@@ -31,8 +32,8 @@ pub async fn order(
 ) -> Result<Json<NodeStatus>, Refusal> {
     let action = match verb {
         Verb::Restart => Action::Restart,
-        Verb::Kill => Action::Hold,
-        Verb::Crash => Action::Kill,
+        Verb::Kill => Action::Kill,
+        Verb::Hold => Action::Hold,
         Verb::Pause => Action::Pause,
         Verb::Resume => Action::Resume,
         Verb::Cut => Action::Cut { outgoing: true, incoming: true },
