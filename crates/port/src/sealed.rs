@@ -14,7 +14,6 @@ pub struct Sealed<C> {
     incoming_keys: Vec<u64>,
     outgoing: Vec<Shown>,
     scratch: Vec<u8>,
-    rejected: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -32,7 +31,6 @@ impl<C: Cells> Sealed<C> {
             incoming_keys: layout.incoming.iter().map(key).collect(),
             outgoing: layout.outgoing.iter().map(shown).collect(),
             scratch: vec![0; SEAL_BYTES + MAX_PAYLOAD],
-            rejected: 0,
         }
     }
 
@@ -46,11 +44,6 @@ impl<C: Cells> Sealed<C> {
         warm(&self.outgoing);
         warm(&self.scratch[..USUAL_SAMPLE]);
     }
-
-    /// How many samples failed the check.
-    pub fn rejected(&self) -> u64 {
-        self.rejected
-    }
 }
 
 impl<C: Cells> Port for Sealed<C> {
@@ -62,12 +55,10 @@ impl<C: Cells> Port for Sealed<C> {
     fn sample(&mut self, cell: usize) -> Option<&[u8]> {
         let length = self.cells.read(cell, &mut self.scratch);
         let key = self.incoming_keys[cell];
-        let payload = self.scratch[..length]
+        self.scratch[..length]
             .split_first_chunk()
             .filter(|(seal, payload)| u64::from_le_bytes(**seal) == xxh3_64(payload) ^ key)
-            .map(|(_, payload)| payload);
-        self.rejected += u64::from(length > 0 && payload.is_none());
-        payload
+            .map(|(_, payload)| payload)
     }
 
     fn show(&mut self, cell: usize, payload: &[u8]) {
