@@ -4,11 +4,12 @@
 
 use crate::Planned;
 use machine::program::{BufferRef, Program, Source};
+use planner::cycles;
 use planner::report::{self, Subject};
 use planner::stages::{Regions, StageGraph, StageId};
-use planner::{TICK_HZ, cycles};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use trace::TICK_HZ;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Atlas {

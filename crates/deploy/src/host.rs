@@ -6,13 +6,13 @@ use crate::{InputMode, Node, Role, Settings, feed, names, stored};
 use net::{Endpoint, Host, Network};
 use node::clock::Clock;
 use node::{controller, feeder, medium};
-use planner::TICK_MS;
 use port::NodeId;
 use std::collections::BTreeSet;
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use trace::TICK_MS;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A feeder's period while it serves `set`, whose caller waits for it. Otherwise it is one tick.

@@ -124,7 +124,7 @@ impl<'a> Tracker<'a> {
             let beginning = self.began.elapsed() < SLOW_START && least == recent[0].1;
             let ticks_left =
                 limit.map_or(u32::MAX, |limit| u32::try_from(limit - least).unwrap_or(u32::MAX));
-            let soonest_end = Duration::from_secs_f64(planner::TICK_MS / 1e3) * ticks_left;
+            let soonest_end = Duration::from_secs_f64(trace::TICK_MS / 1e3) * ticks_left;
             let pause =
                 if beginning { 2 * QUICK_POLL } else { soonest_end.clamp(QUICK_POLL, SLOW_POLL) };
             tokio::time::sleep(pause).await;

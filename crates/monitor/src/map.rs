@@ -62,7 +62,7 @@ impl<'a> Map<'a> {
             zone: node.zone,
             hears: atlas.controllers.get(at).map_or(&[], |controller| &controller.hears),
             streams: Vec::new(),
-            planned_hz: planner::TICK_HZ,
+            planned_hz: trace::TICK_HZ,
         };
         let mut nodes: Vec<Node> = manifest.nodes.iter().enumerate().map(node).collect();
         for (stream, place) in manifest.streams.iter().zip(&atlas.streams) {

@@ -55,12 +55,12 @@ struct CycleStep<'a> {
 impl<'a> Cycle<'a> {
     pub fn new(&atlas::Cycle { hops, delays, planned_hz, ref steps }: &'a atlas::Cycle) -> Self {
         let steps = steps.iter().map(|(signal, controller)| CycleStep { signal, controller });
-        let bound_hz = planner::TICK_HZ * (delays as f64 / hops as f64).min(1.0);
+        let bound_hz = trace::TICK_HZ * (delays as f64 / hops as f64).min(1.0);
         Self { hops, delays, bound_hz, planned_hz, steps: steps.collect() }
     }
 
     fn limits_the_rate(&self) -> bool {
-        self.planned_hz < planner::TICK_HZ
+        self.planned_hz < trace::TICK_HZ
     }
 }
 

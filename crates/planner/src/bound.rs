@@ -1,8 +1,9 @@
 //! The rate that the placed model's own cycles allow. Nothing that the planner chooses enters it.
 
 use crate::cycles::{TimedArc, critical_cycles};
-use crate::{Conditions, Placement, TICK_HZ};
+use crate::{Conditions, Placement};
 use flatten::{Def, Graph, SignalId};
+use trace::TICK_HZ;
 
 /// A cycle of signals that crosses controllers.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -18,7 +18,7 @@ mod windows;
 
 pub use bound::SignalCycle;
 pub use check::{PlanError, check};
-pub use options::{Conditions, Options, TICK_HZ, TICK_MS, Windows};
+pub use options::{Conditions, Options, Windows};
 pub use placement::{MAX_CONTROLLERS, Placement, PlacementError};
 pub use shadows::Recipe;
 

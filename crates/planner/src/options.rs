@@ -1,11 +1,7 @@
 //! What the user and the site tell the planner.
 
 use serde::{Deserialize, Serialize};
-
-/// The model's nominal tick.
-pub const TICK_MS: f64 = 20.0;
-/// The model's nominal rate.
-pub const TICK_HZ: f64 = 1000.0 / TICK_MS;
+use trace::TICK_MS;
 
 /// The timing that a plan is sized for. A plan computes the right streams under any other.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

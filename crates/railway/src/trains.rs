@@ -8,7 +8,7 @@ use trace::{Column, Kind, TraceWriter};
 
 const SECTIONS_PER_TRAIN: usize = 8;
 const SECTION_METRES: f64 = 200.0;
-const METRES_A_TICK_AT_ONE_KMH: f64 = 0.02 / 3.6;
+const METRES_A_TICK_AT_ONE_KMH: f64 = trace::TICK_MS / 1000.0 / 3.6;
 /// About 1.4 m/s^2, as a chance of gaining or losing 1 km/h in a tick.
 const ACCELERATION: f64 = 0.1;
 

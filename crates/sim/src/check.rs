@@ -3,7 +3,7 @@
 
 use crate::track::Inputs;
 use crate::{Cluster, Violation};
-use planner::TICK_HZ;
+use trace::TICK_HZ;
 
 /// Every stream is a prefix of the reference's on the committed inputs, and stops exactly where
 /// the reference's is undefined. An input that is not committed is unknown to the reference, so a

@@ -7,7 +7,7 @@ use crate::track::{Inputs, Track};
 use crate::{MILLISECOND, Violation};
 use machine::program::Program;
 use node::clock::{Clock, Schedule};
-use planner::{Conditions, TICK_MS};
+use planner::Conditions;
 use port::{Layout, NodeId, Sealed};
 use protocol::wiring::{Wiring, wire};
 use protocol::{Controller, Feeder, RecorderImage};
@@ -18,6 +18,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
+use trace::TICK_MS;
 
 const RECORDER_PERIOD_MS: f64 = 4.0;
 const FSYNC_NS: u64 = MILLISECOND;

@@ -17,5 +17,10 @@ pub use value::ValueError;
 pub use wording::{Hint, counted, suggest};
 pub use writer::TraceWriter;
 
+/// The model's nominal tick.
+pub const TICK_MS: f64 = 20.0;
+/// The model's nominal rate.
+pub const TICK_HZ: f64 = 1000.0 / TICK_MS;
+
 /// The name of a trace's first column.
 const TICK: &str = "tick";

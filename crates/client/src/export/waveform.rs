@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, Write};
 use trace::{Column, Kind};
 use vcd::{IdCode, TimescaleUnit, Value, VarType, Writer};
 
-const TICK_MS: u64 = 20;
+const TICK_MS: u64 = trace::TICK_MS as u64;
 
 pub struct Waveform<W: Write> {
     out: Writer<BufWriter<W>>,

@@ -150,7 +150,7 @@ impl Surveyor {
 
 /// Three times the longest that the slowest clock takes between two health reports.
 fn hang_limit(settings: &Settings) -> Duration {
-    let period_ms = planner::TICK_MS / (1.0 - settings.drift_ppm / 1e6);
+    let period_ms = trace::TICK_MS / (1.0 - settings.drift_ppm / 1e6);
     let between_reports_ms = HEALTH_INTERVAL as f64 * period_ms + 2.0 * settings.jitter_ms;
     Duration::from_secs_f64(3.0 * between_reports_ms / 1e3)
 }

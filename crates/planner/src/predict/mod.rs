@@ -72,7 +72,7 @@ pub(crate) fn rates_over_laps(
                 slowest = Some(slowest.map_or(hertz, |slowest| slowest.min(hertz)));
             }
         }
-        let slowest = slowest.unwrap_or(crate::TICK_HZ);
+        let slowest = slowest.unwrap_or(trace::TICK_HZ);
         prediction.hertz += slowest / draws as f64;
         prediction.range = (prediction.range.0.min(slowest), prediction.range.1.max(slowest));
         for (region, (hertz, gap_ms)) in in_region.into_iter().enumerate() {

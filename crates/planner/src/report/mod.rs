@@ -12,9 +12,10 @@ pub use outage::{Outage, Stall};
 pub use regions::{Cycle, Reaction, Region, Step};
 
 use crate::stages::{Regions, Role, StageId};
-use crate::{Options, Placement, Plan, TICK_HZ, predict};
+use crate::{Options, Placement, Plan, predict};
 use flatten::Graph;
 use serde::Serialize;
+use trace::TICK_HZ;
 
 /// The share of the bound that every stream is promised.
 pub const PROMISED_SHARE: f64 = 0.8;

@@ -9,9 +9,10 @@ mod offsets;
 
 use crate::cycles::critical_cycles;
 use crate::stages::{Role, StageGraph, StageId};
-use crate::{Conditions, Options, TICK_MS, Windows};
+use crate::{Conditions, Options, Windows};
 pub use leashes::{prompt_stages, sensors_behind};
 use offsets::Constraint;
+use trace::TICK_MS;
 
 const TICK_US: i64 = (TICK_MS * 1000.0) as i64;
 /// What the log adds to a sensor's two trips through the medium, nearly always.
