@@ -119,9 +119,9 @@ impl Report<'_> {
 
     fn windows(&self, out: &mut Formatter) -> Result {
         let Some(widest) = self.windows.iter().max_by_key(|it| it.window) else { return Ok(()) };
-        let mut by_size: BTreeMap<u32, usize> = BTreeMap::new();
+        let mut by_size: BTreeMap<usize, usize> = BTreeMap::new();
         for it in &self.windows {
-            *by_size.entry(it.window.next_power_of_two()).or_default() += 1;
+            *by_size.entry(it.window.next_power_of_two() as usize).or_default() += 1;
         }
         let leashes = self.windows.iter().filter(|it| it.role == Role::Leash).count();
         let reads = counted(self.windows.len(), "read");
@@ -129,8 +129,10 @@ impl Report<'_> {
         if leashes > 0 {
             writeln!(out, "  leashes    {leashes}, which keep a sensor close to an output")?;
         }
-        let sizes = by_size.iter().map(|(rows, reads)| format!("{reads} up to {rows}"));
-        writeln!(out, "  rows       {}", sizes.collect::<Vec<_>>().join(", "))?;
+        let sizes = by_size
+            .iter()
+            .map(|(&rows, reads)| format!("{reads} of up to {}", counted(rows, "row")));
+        writeln!(out, "  sizes      {}", sizes.collect::<Vec<_>>().join(", "))?;
         let (from, to) = (widest.from, widest.to);
         writeln!(
             out,
