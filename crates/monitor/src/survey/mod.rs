@@ -28,7 +28,7 @@ pub struct Survey {
     pub(crate) stopped: bool,
     pub(crate) tick_limit: Option<u64>,
     pub(crate) hosts: Vec<HostSurvey>,
-    /// In the manifest's order. A silent host's nodes count as down.
+    /// In the manifest's order. A silent host's nodes have no process id.
     pub(crate) nodes: Vec<NodeStatus>,
     /// By controller.
     pub(crate) health: Vec<Option<Health>>,
