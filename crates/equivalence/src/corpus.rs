@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use std::fs;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 /// The provers compute with rationals, so a real may differ by this much of its size.
@@ -19,7 +20,8 @@ pub struct Case {
 pub fn cases() -> Result<Vec<Case>> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/lustre-corpus");
     if !root.is_dir() {
-        eprintln!("skipped: there is no corpus at {}", root.display());
+        // The test harness would hide an `eprintln!`.
+        writeln!(io::stderr(), "skipped: there is no corpus at {}", root.display())?;
         return Ok(Vec::new());
     }
     let mut cases = Vec::new();

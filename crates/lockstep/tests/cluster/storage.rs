@@ -4,6 +4,7 @@ use crate::fixture::{RUN, sandbox, steps};
 use crate::support::{Background, eventually};
 use rustix::process::Signal;
 use std::fs;
+use std::io::{self, Write};
 use std::process::Command;
 
 #[test]
@@ -59,7 +60,10 @@ fn survives_failing(call: &str, errno: &str, cause: &str) {
         .status()
         .is_ok_and(|it| it.success())
     {
-        return eprintln!("skipped: strace is absent, or may not trace here");
+        // The test harness would hide an `eprintln!`.
+        return io::stderr()
+            .write_all(b"skipped: strace is absent, or may not trace here\n")
+            .unwrap();
     }
     let site = sandbox();
     site.ok(&format!("{RUN} --random-inputs --ticks 5"));
