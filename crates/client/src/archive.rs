@@ -2,12 +2,12 @@
 //!
 //! A zone is asked over HTTP while the run lasts, and read from its disks once a local run has ended,
 //! even if it ends between two requests. Recorders give only committed values, so answers from
-//! different ones can be joined. A recorder may be behind, so the furthest answer counts. One that is
-//! cut off cannot tell how far behind it is, so it takes two to say where a running column ends.
+//! different ones can be joined.
 
 use crate::Error;
 use crate::columns::look_up;
 use crate::disks::Disks;
+use crate::furthest::{Furthest, WITNESSES};
 use deploy::Cluster;
 use net::{Client, Endpoint};
 use recorder::Stopped;
@@ -22,8 +22,6 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// How long another client may keep a stopped zone's disks.
 const DISK_PATIENCE: Duration = Duration::from_secs(120);
 const RETRY: Duration = Duration::from_millis(25);
-/// Every commit is on one of any so many recorders of a zone.
-pub const WITNESSES: usize = 2;
 /// How long enough statuses wait for the last recorder's.
 const STRAGGLERS: Duration = Duration::from_millis(100);
 /// How long a read waits before it also asks the next recorder.
@@ -108,8 +106,8 @@ impl<'a> Zone<'a> {
             |recorders| recorders.progress(columns),
             |disks| {
                 let mut known = Furthest::default();
-                known.add(disks.status()?);
-                Ok(known.of(columns, 1))
+                known.add(disks.status()?.columns);
+                Ok(vouched(&known, columns, 1))
             },
         )
     }
@@ -209,8 +207,8 @@ impl Recorders {
                             best = best.or(Some(Err(why)))
                         }
                         Ok(status) => {
-                            known.add(status);
-                            best = Some(known.of(columns, WITNESSES));
+                            known.add(status.columns);
+                            best = Some(vouched(&known, columns, WITNESSES));
                         }
                         Err(error) => failure = error.to_string(),
                     },
@@ -254,29 +252,13 @@ impl Recorders {
     }
 }
 
-/// For each column, the furthest progress that any recorder has vouched for, and how many have
-/// vouched. A tick that any of them has pruned counts as pruned.
-#[derive(Default)]
-struct Furthest(HashMap<Column, (Progress, usize)>);
-
-impl Furthest {
-    fn add(&mut self, status: Status) {
-        for progress in status.columns.into_iter().filter(|progress| progress.next.is_some()) {
-            let (known, witnesses) = self.0.entry(progress.column).or_insert((progress, 0));
-            *witnesses += 1;
-            let first = known.first.max(progress.first);
-            if (progress.next, progress.stop.is_some()) > (known.next, known.stop.is_some()) {
-                *known = progress;
-            }
-            known.first = first;
-        }
-    }
-
-    fn of(&self, columns: &[Column], witnesses: usize) -> Result<Vec<Progress>, String> {
-        let vouched = |column| Some(self.0.get(column).filter(|it| it.1 >= witnesses)?.0);
-        let all: Option<_> = columns.iter().map(vouched).collect();
-        all.ok_or_else(|| "fewer than two can vouch for what is saved".into())
-    }
+fn vouched(
+    known: &Furthest,
+    columns: &[Column],
+    witnesses: usize,
+) -> Result<Vec<Progress>, String> {
+    let all: Option<_> = columns.iter().map(|&column| known.get(column, witnesses)).collect();
+    all.ok_or_else(|| "fewer than two can vouch for what is saved".into())
 }
 
 /// Passes a batch that answers the request and moves at least one span on.

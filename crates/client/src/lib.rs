@@ -7,12 +7,14 @@ mod columns;
 mod disks;
 mod error;
 pub mod export;
+mod furthest;
 mod rows;
 mod set;
 pub mod verify;
 pub mod watch;
 
-pub use archive::{Archive, WITNESSES};
+pub use archive::Archive;
 pub use columns::{describe_stop, find_input, find_stream};
 pub use error::Error;
+pub use furthest::{Furthest, WITNESSES};
 pub use set::Setter;

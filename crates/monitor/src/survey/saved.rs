@@ -1,6 +1,7 @@
 //! What the recorders say: how far each column is saved, and how they are.
 
 use super::LIMIT;
+use client::{Furthest, WITNESSES};
 use deploy::{Cluster, Manifest, Service};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -24,37 +25,29 @@ pub struct Saved {
     pub recorders: Vec<Status>,
     /// By zone and seat: the ticks that each of them vouches for, summed over its columns.
     pub(crate) reach: HashMap<(u32, u8), u64>,
-    /// For each stream, how many more recorders would have to vouch for its count.
-    doubts: Vec<usize>,
+    /// For each stream, whether enough recorders vouch for its count.
+    sure: Vec<bool>,
 }
 
 impl Saved {
     pub(crate) fn of(manifest: &Manifest, statuses: impl IntoIterator<Item = Status>) -> Self {
-        let (streams, inputs) =
-            (vec![None; manifest.streams.len()], vec![None; manifest.inputs.len()]);
-        let doubts = vec![client::WITNESSES; streams.len()];
-        let mut saved =
-            Self { streams, inputs, recorders: Vec::new(), reach: HashMap::new(), doubts };
+        let (mut known, mut recorders, mut reach) =
+            (Furthest::default(), Vec::new(), HashMap::new());
         for mut status in statuses {
-            let reach = status.columns.iter().filter_map(|progress| progress.next).sum();
-            saved.reach.insert((status.zone, status.seat), reach);
-            for progress in status.columns.drain(..).filter(|progress| progress.next.is_some()) {
-                let known = match progress.column {
-                    Column::Input(input) => &mut saved.inputs[input as usize],
-                    Column::Output(output) => {
-                        let doubts = &mut saved.doubts[output as usize];
-                        *doubts = doubts.saturating_sub(1);
-                        &mut saved.streams[output as usize]
-                    }
-                };
-                let reach = |progress: Progress| (progress.next, progress.stop.is_some());
-                if known.map(reach) < Some(reach(progress)) {
-                    *known = Some(progress);
-                }
-            }
-            saved.recorders.push(status);
+            let ticks = status.columns.iter().filter_map(|progress| progress.next).sum();
+            reach.insert((status.zone, status.seat), ticks);
+            known.add(std::mem::take(&mut status.columns));
+            recorders.push(status);
         }
-        saved
+        let streams = (0..manifest.streams.len() as u32).map(Column::Output);
+        let inputs = (0..manifest.inputs.len() as u32).map(Column::Input);
+        Self {
+            streams: streams.clone().map(|column| known.get(column, 1)).collect(),
+            inputs: inputs.map(|column| known.get(column, 1)).collect(),
+            sure: streams.map(|column| known.get(column, WITNESSES).is_some()).collect(),
+            recorders,
+            reach,
+        }
     }
 
     pub async fn ask(client: &Client, manifest: &Manifest) -> Self {
@@ -76,10 +69,10 @@ impl Saved {
                 .recv_timeout(deadline.saturating_duration_since(std::time::Instant::now()))
                 .ok()
         };
-        let doubts = vec![0; cluster.manifest.streams.len()];
+        let sure = vec![true; cluster.manifest.streams.len()];
         Self {
             recorders: Vec::new(),
-            doubts,
+            sure,
             ..Self::of(&cluster.manifest, std::iter::from_fn(next))
         }
     }
@@ -91,7 +84,7 @@ impl Saved {
 
     /// The count to publish. A lone recorder may be cut off and far behind, so its word is not enough.
     pub(crate) fn sure_count(&self, stream: usize) -> Option<u64> {
-        self.count(stream).filter(|_| self.doubts[stream] == 0)
+        self.count(stream).filter(|_| self.sure[stream])
     }
 
     /// Each recorder that is still starting, by name, with its reason.
@@ -126,7 +119,7 @@ async fn ask_zone(client: &Client, seats: &[Service]) -> Vec<Status> {
     let ask = |seat: &Service| client.get_json::<Status>(seat.endpoint, api::STATUS, LIMIT);
     let mut asked: FuturesUnordered<_> = seats.iter().map(ask).collect();
     let (mut statuses, mut witnesses) = (Vec::new(), 0);
-    let patience = |witnesses| if witnesses < client::WITNESSES { LIMIT } else { STRAGGLERS };
+    let patience = |witnesses| if witnesses < WITNESSES { LIMIT } else { STRAGGLERS };
     while let Ok(Some(answer)) = timeout(patience(witnesses), asked.next()).await {
         let Ok(status) = answer else { continue };
         if status.phase == Phase::Serving

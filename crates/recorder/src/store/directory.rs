@@ -116,5 +116,5 @@ pub fn condemn(dir: &Path, cause: &str) {
 }
 
 pub fn sync(dir: &Path) -> Result<()> {
-    File::open(dir).and_then(|dir| dir.sync_all()).at(dir)
+    net::files::sync(dir).at(dir)
 }
