@@ -33,6 +33,7 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 | [cells](cells.md) | How does a cell survive a writer that is killed in mid-write? |
 | [controller-cpu](controller-cpu.md) | Where do a controller's CPU time and memory go? |
 | [cache-misses](cache-misses.md) | Why did each link cost microseconds, and what made it cheaper? |
+| [cache-misses](cache-misses.md) | Why did a link cost microseconds, and what did prefetching and layout save? |
 | [segment-size](segment-size.md) | How many media, and how often do they refresh? |
 | [loss-healing](loss-healing.md) | How is a lost datagram made good when no next write comes? |
 | [datagram-authentication](datagram-authentication.md) | How are replays and replaced hosts shut out, with no disk or wall clock? |
@@ -71,4 +72,5 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 | [simulator](simulator.md) | How are faults a few milliseconds apart made repeatable? |
 | [fault-checking](fault-checking.md) | What did breaking real processes and checking from outside find? |
 | [log-model-check](log-model-check.md) | How is the log's real code model-checked, and how deep? |
+| [fault-checking](fault-checking.md) | How are the promises checked from outside, and what did that find? |
 | [assumptions](assumptions.md) | Do Linux and the libraries promise what the code assumes? |
