@@ -137,3 +137,26 @@ fn a_restart_keeps_the_lead_taken_in_an_earlier_outage() {
     let [a, .., echo] = saved(&cluster)[..] else { panic!("there are four streams") };
     assert!(echo <= a + 5, "{echo} {a}");
 }
+
+#[test]
+fn sensors_ride_through_after_the_restart_of_a_controller_with_a_cycle_of_shadows() {
+    let railway = railway::Railway::new(railway::Kind::Routes, 12, 1).unwrap();
+    let model = lustre::load_text("model.lus", &railway.model(), None).unwrap();
+    let graph = flatten::flatten(&model).unwrap();
+    let rows = trace::read_placement(railway.placement().as_bytes(), "placement.csv".as_ref());
+    let placement = Placement::from_rows(&graph, &rows.unwrap()).unwrap();
+    let plan = planner::plan(&graph, &placement, &Options::default()).unwrap();
+    let inputs = vec![vec![0; graph.inputs.len()]; 5_000];
+    let mut cluster = Cluster::new(plan.programs, Setup::standard(7, inputs));
+    cluster.run_for(40 * SECOND).unwrap();
+    for controller in (0..12).map(NodeId::Controller) {
+        cluster.kill(controller);
+        cluster.start(controller);
+    }
+    cluster.run_for(5 * SECOND).unwrap();
+    cluster.kill(VICTIM);
+    cluster.run_for(5 * SECOND).unwrap();
+    let saved = saved(&cluster);
+    let stream = |name| graph.outputs.iter().position(|it| it.column.name == name).unwrap();
+    assert!(saved[stream("occupied_1")] >= saved[stream("check_2")] + 60, "{saved:?}");
+}

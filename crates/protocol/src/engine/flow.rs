@@ -113,7 +113,8 @@ impl Ride {
 
 impl Flow {
     pub fn for_each_buffer(program: &Program) -> Vec<Self> {
-        let mut flows = vec![Flow::default(); program.buffers.len()];
+        // Round a local cycle, a first `due` of 0 would count up from there, and spread.
+        let mut flows = vec![Flow { due: Tick::MAX, ..Flow::default() }; program.buffers.len()];
         for (index, buffer) in program.buffers.iter().enumerate() {
             flows[index].ride.most = buffer.ride.into();
             let export = |to: &program::Export| Export { mirror: to.mirror, ack: Ack::default() };
