@@ -84,6 +84,7 @@ supervisor's next line followed it. The check took that for a crash. An error is
 | `regions` 640, no shadows, random inputs, after the first fix | 2,022 | 20,368 | 102,285,619 | | none |
 | `junctions` 640, shadows, before the last two fixes | 946 | 8,386 | 26,029,690 | 16,807, 373 | `runs-on` |
 | the same, before the last | 946 | 8,386 | 35,753,492 | 22,315, 366 | `no-crash` |
+| the same, after all | 946 | 8,386 | 37,660,959 | 24,044, 374 | none |
 | `ring`, `reconvergent`, `clique` and `routes` 48, shadows, before the last two fixes | 300 each | | | 15,146, 460 | none |
 
 With one of 100 controllers held down for 10 minutes, all nodes together had 219 MiB at 5 minutes and
