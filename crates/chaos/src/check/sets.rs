@@ -9,8 +9,6 @@ use crate::record::{About, Answer, Set};
 use std::io;
 use std::ops::Range;
 
-const NOMINAL_HZ: f64 = 50.0;
-
 pub fn judge(
     input: usize,
     sets: &[Set],
@@ -76,7 +74,7 @@ pub fn judge(
 
 /// A value is latched between its `set` and the answer, so two of them bound the ticks in between.
 fn judge_pace(name: &str, accepted: &[(u64, &Set)], about: &About, verdicts: &mut Verdicts) {
-    let hertz = NOMINAL_HZ * (1.0 + about.drift_ppm / 1e6);
+    let hertz = trace::TICK_HZ * (1.0 + about.drift_ppm / 1e6);
     let allowance = f64::from(about.bank) + 1.0 + 2.0 * about.jitter_ms / 1e3 * hertz;
     let mut least_lead = f64::INFINITY;
     for &(tick, set) in accepted {
