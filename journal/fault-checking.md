@@ -20,7 +20,7 @@ docs, and checked against a record of what clients sent and saw.
 
 ## What the checks found
 
-No run showed a wrong, lost or repeated value, a lost `set` or a deadlock. They found seven other faults.
+No run showed a wrong, lost or repeated value, a lost `set` or a deadlock. They found eight other faults.
 All times are from a loaded machine.
 
 **Ride-through was dead after a cold start.** Streams that needed nothing of a held controller stopped
@@ -69,6 +69,20 @@ cause it, since a port's lock keeps out a second boot.
 
 **Log lines could be torn.** A recorder on a full disk wrote `error: ` apart from its message, and the
 supervisor's next line followed it. The check took that for a crash. An error is now one write.
+
+**Two timed kills were too few.** A second, independent pass on `3912458` kept every promise, but with ten kills
+of each kind, `junctions` without shadows missed the 300 ms target: 348 ms, and 413 ms for the busiest. The
+same seed was then run with two [snapshot intervals](snapshots.md), side by side, with 40 kills each:
+
+| Triggers between snapshots | Gaps over 300 ms | Worst, ms | Rate before the kills, Hz |
+|---|---|---|---|
+| 50 | 5 | 403 | 45.8 |
+| 20 | 0 | 191 | 45.6 |
+
+So the age of the snapshot still counts on real processes, though the simulator's one kill had shown no
+such effect. Which step of the replay takes the time was not traced. One pair of runs each showed no cost
+of 20: `clique` without shadows ran at 40.4 and 40.3 Hz, `junctions` at 48.2 and 47.9, with CPU within 1%.
+The default became 20.
 
 ## The checker's own mistakes
 

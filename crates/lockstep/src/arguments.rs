@@ -75,7 +75,7 @@ pub struct TuningArgs {
     /// Ticks that a stage may run past a stalled reader [default: 64].
     #[arg(long, help_heading = TUNING, value_name = "TICKS", value_parser = clap::value_parser!(u32).range(0..=1_000))]
     pub ride: Option<u32>,
-    /// Triggers between a controller's snapshots [default: 50].
+    /// Triggers between a controller's snapshots [default: 20].
     #[arg(long, help_heading = TUNING, value_name = "TRIGGERS", value_parser = clap::value_parser!(u32).range(1..=1_000))]
     pub snapshot_interval: Option<u32>,
     /// Work that a controller may take on as shadows, in multiples of the mean [default: 8].

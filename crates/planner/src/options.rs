@@ -79,7 +79,7 @@ impl Options {
             windows: Windows::Uniform(1),
             bank: 1,
             ride: 0,
-            snapshot_interval: 50,
+            snapshot_interval: 20,
         }
     }
 }

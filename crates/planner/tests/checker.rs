@@ -76,7 +76,8 @@ const SPREAD: &str = "signal,controller\nx,p\na,p\nb,q\nc,r\n";
 
 fn fault_after(change: impl Fn(&mut [Program])) -> &'static str {
     let (graph, placement) = load(RELAYED, SPREAD);
-    let mut programs = plan(&graph, &placement, &Options::textbook()).unwrap().programs;
+    let options = Options { snapshot_interval: 50, ..Options::textbook() };
+    let mut programs = plan(&graph, &placement, &options).unwrap().programs;
     change(&mut programs);
     match check(&graph, &placement, &programs) {
         Err(PlanError::Buffer { fault, .. } | PlanError::Cluster(fault)) => fault,
