@@ -60,6 +60,7 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 | [resuming](resuming.md) | What does a resumed run keep, and what does it refuse? |
 | [hosts-and-tokens](hosts-and-tokens.md) | How are hosts found with no master, and callers let in? |
 | [first-start](first-start.md) | How is a first start told from a wiped disk? |
+| [scale](scale.md) | What broke on the way from one machine to 10,000 controllers? |
 | [watch-follows-every-recorder](watch-follows-every-recorder.md) | Does a client follow one recorder, or all three? |
 | [diagnosis](diagnosis.md) | How is one cause found among thousands of stalled streams? |
 

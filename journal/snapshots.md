@@ -42,4 +42,14 @@ trigger. Filling and firing in turn within one trigger made the gap independent 
 
 The interval still counts when neighbours restart *together*. Their snapshots are at different ticks,
 so the rows that one needs are gone from the other, and they replay round their cycles at the speed of
-hops. That is why the interval stayed at 50.
+hops. On real processes (`junctions` at 640, no shadows, `844766d`, three rounds each):
+
+| Triggers between snapshots | 10 | 50 | 200 |
+|---|---|---|---|
+| Gap on killing the busiest controller, ms | 128 to 159 | 127 to 141 | 220 to 510 |
+| Cold start, s | 0.9 to 1.1 | 1.6 to 2.2 | 4.1 to 4.6 |
+| Rate, Hz | 45.8 | 45.3 | 45.5 |
+
+So the simulator's flat line was too kind, and the interval stayed at 50 for too long. Over 40 kills, 50
+gave five gaps above 300 ms (the worst 403) and 20 gave none (191), at no cost in CPU that could be
+measured. The default is now 20.
