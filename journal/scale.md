@@ -9,7 +9,8 @@ The figures are in [performance](../docs/performance.md#separate-machines). No s
 | 640 on 16 network namespaces | Hosts that were all wiped began again at tick 0. | [An explicit first start](first-start.md). |
 | 640 on 16 machines | Nothing in the protocol. `junctions` fell from 92% to 86% of its bound, and to 69% with loss. | Nothing yet; see below. |
 | 1,000 on 6 machines of 2 cores | `line` ran at 38.6 Hz. | Nothing. 167 controllers, recorders and the network's tunnels seem too much for 2 cores. |
-| 10,000 on 58 machines of 2 cores | The same shortage. `status` also gave up on every host, so no rate could be read from it. | Nothing yet. |
+| 10,000 on 58 machines of 2 cores | The same shortage, and `status` gave up on every host. | Larger machines. |
+| 10,000 on 24 machines of 8 cores | The rate held. `status` still left most streams' counts out. | Nothing yet. |
 | 3,000 and 6,000 on one machine of 32 cores | `line` fell to 1 and 10 Hz, once each, while other work ran there too. | Nothing. The cause was not found; 42 or more recorders sharing one disk is the suspect. |
 
 ## Junctions over a network
@@ -25,9 +26,10 @@ shorten cycles along the line, which already stay within a host.
 
 ## 10,000 controllers
 
-All 58 hosts began, and `verify` passed on 56 million values of 40,002 streams. A host took 0.6 to 1.0
-cores, as at 1,000, so its load does not grow with the cluster. The slowest stream had 897 ticks when the
-fastest had 1,621.
+On the small machines, `verify` passed on 56 million values, but the slowest stream had 897 ticks when the
+fastest had 1,621. On the large ones the spread was 44 ticks, and a host's CPU and traffic were those of a
+cluster an eighth the size.
 
-`status` waits half a second for all hosts together. It has to open a TLS connection to every supervisor and
-recorder, nearly 200 here, and on hosts this busy it reported them all as silent.
+The client is the one part whose load grows with the cluster. `status` waits half a second for everyone
+together, and must open a TLS connection to every supervisor and recorder, which is over 150 here. Twelve
+calls of twelve came back incomplete. That wait is the likely cause; it should grow with the number of hosts.
