@@ -21,6 +21,7 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 | [stages](stages.md) | Which operations may fire as one? |
 | [windows](windows.md) | How far may a producer run ahead: uniformly, or as a schedule says? |
 | [bank-depth](bank-depth.md) | How many missed ticks may a stage make up? |
+| [trade-offs-pace](trade-offs-pace.md) | What do a faster medium, two triggers, frequent snapshots and ride-through cost? |
 | [ride-through](ride-through.md) | How does a producer outlast a stalled consumer without wide windows? |
 | [shadows](shadows.md) | Which stages are copied to beat the cycle bound: cores, halos or both? |
 | [placement](placement.md) | How are blocks placed for the best cycle ratio? |

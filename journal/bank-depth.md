@@ -33,3 +33,16 @@ another depth.
 With punctual timers the bank is worth about 1%, less than we expected. It is insurance against
 late ones. It cannot insure junctions, which lose 7% when one trigger in 500 is missed: their cycles
 have no slack in which to make a tick up.
+
+## On real processes
+
+`scripts/bench KIND --no-shadows --bank N` at 844766d: one seed, one run each, two clusters at a time
+on 32 cores.
+
+| Kind | bank 1 | bank 2 | bank 4 | bank 8 |
+|---|---|---|---|---|
+| line | 49.8 | 49.9 | 49.9 | 49.8 |
+| junctions | 44.9 | 45.7 | 45.3 | 45.4 |
+
+This matches the rows with no missed trigger: with cores to spare, the depth hardly matters. The case
+for four rests on the simulated misses alone.

@@ -73,3 +73,20 @@ wide windows fell from 68 to 33. The worst left runs at 40.4 Hz for 49.9, agains
 Under back-pressure each local stage between a sensor and an output adds its window to the lead. An
 empty read straight from the sensor bounds the sum. The generated railways need none, as their output
 stages read their sensors directly.
+
+## On real processes
+
+`scripts/bench KIND --no-shadows --uniform-windows N` at 844766d: one seed, one run each, two clusters
+at a time. A cell is the rate in Hz, then the p99 in ms from a sensor's sample being saved to its
+aspect being saved.
+
+| Windows | junctions | reconvergent |
+|---|---|---|
+| delay + 1 | 24.8, 60 | 2.6, 5,541 |
+| delay + 4 | 45.7, 119 | 10.3, 4,803 |
+| delay + 64 | 45.4, 1,244 | 49.0, 1,342 |
+| **sized** | 45.3, 66 | 48.8, 97 |
+
+The simulation's choice held. Our first probe missed it: `occupied_N` reacted in 120 ms with sized
+windows and 127 ms with 64 rows, presumably because that echo runs ahead with its sensor. Only a
+stream that waits for neighbours shows what a wide window costs.

@@ -14,7 +14,7 @@ fail() {
     exit "${2:-1}"
 }
 
-[[ ${1:--} != -* ]] || fail "usage: $0 KIND [CONTROLLERS] [run options]" 2
+[[ ${1:--} != -* ]] || fail "usage: $0 KIND [CONTROLLERS] [plan options]" 2
 kind=$1
 shift
 controllers=640
