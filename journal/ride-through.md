@@ -36,5 +36,9 @@ A study made before the build had tried this on chains only. Everything else fou
 | Round a cycle, `due` is a distance vector and counts up slowly. After a cold start it began at 0. | `chaos` saw streams stop 3 ticks past a held controller instead of 67. | Guess an unheard `due` from the restored head. |
 | A controller that restarted during a drain lost its allowance, and stood still until its consumers had caught up. | Gaps of 321 to 1,314 ms in `chaos`, on kills in a row. | A lead from before the start is kept. |
 
+One fault remains. The wait before a lead is granted must outlast a slow ring's normal pauses, so it
+includes a lap. The planner counts that lap even when shadows have brought the ring to 50 Hz, and a pause of
+1 s there is over before anything rides through it.
+
 None of these could change a value. The simulator's checks of safety and progress passed all along,
 and only a measured gap showed them.
