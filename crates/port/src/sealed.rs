@@ -1,4 +1,5 @@
-//! The end-to-end check on every cell: a 64-bit hash of the run, the cell and the payload.
+//! The end-to-end check on every cell: a 64-bit hash of the format, the run, the cell and the
+//! payload.
 
 use crate::cache::warm;
 use crate::{Cells, Layout, MAX_PAYLOAD, Port};
@@ -6,6 +7,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub const SEAL_BYTES: usize = 8;
 const USUAL_SAMPLE: usize = 128;
+/// Raise it in each release that changes what any cell holds. Hosts of two versions then hear
+/// nothing of each other, where they might have misread a value.
+const CELL_FORMAT: u64 = 1;
 
 /// Turns raw [`Cells`] into a [`Port`].
 #[derive(Clone, Debug)]
@@ -24,7 +28,7 @@ struct Shown {
 
 impl<C: Cells> Sealed<C> {
     pub fn new(cells: C, layout: &Layout, run: u64) -> Self {
-        let key = |cell: &crate::Cell| xxh3_64_with_seed(&cell.id.to_le_bytes(), run);
+        let key = |cell: &crate::Cell| xxh3_64_with_seed(&cell.id.to_le_bytes(), run ^ CELL_FORMAT);
         let shown = |cell| Shown { key: key(cell), seal: None };
         Self {
             cells,
