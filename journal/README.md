@@ -39,6 +39,7 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 | [loss-healing](loss-healing.md) | How is a lost datagram made good when no next write comes? |
 | [datagram-authentication](datagram-authentication.md) | How are replays and replaced hosts shut out, with no disk or wall clock? |
 | [snapshots](snapshots.md) | Do snapshots get cells of their own, or travel in the log? |
+| [feeder-lease](feeder-lease.md) | How is a dead sensor told from a steady one, with no clock to compare? |
 | [sets](sets.md) | How is a `set` latched once, by way of a feeder that remembers nothing? |
 
 ## The log and its storage

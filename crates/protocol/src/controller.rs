@@ -1,11 +1,11 @@
 //! One controller: at each trigger it samples, fires what can fire, and shows. It never waits.
 //!
-//! A boot knows nothing. It writes no cell for another controller or for the feeder until the
-//! recorders have given it back its log, and once running it allocates nothing.
+//! A boot knows nothing. It writes no cell for another controller until the recorders
+//! have given it back its log, and once running it allocates nothing.
 
 use crate::engine::Engine;
 use crate::entries::Entries;
-use crate::feed::Offer;
+use crate::feeds::Feeds;
 use crate::health::{self, HEALTH_INTERVAL, Item, Summary};
 use crate::image::ControllerImage;
 use crate::snapshots::{self, Snapshots};
@@ -22,6 +22,7 @@ pub struct Controller {
     nonce: u64,
     tick_limit: Option<u64>,
     log: Entries,
+    feeds: Feeds,
     running: Option<Running>,
     summary: Summary,
 }
@@ -35,8 +36,6 @@ struct Running {
     unread: Vec<bool>,
     /// Whether the last sample left rows in a cell for lack of room.
     rows_left: bool,
-    /// Whether the feeder's cells have been sampled once.
-    fed: bool,
     scratch: Vec<u8>,
 }
 
@@ -45,7 +44,8 @@ impl Controller {
     pub fn new(image: &ControllerImage, nonce: u64, tick_limit: Option<u64>) -> Self {
         let log = Entries::new(Writer::new(&image.log.writer, nonce));
         let summary = Summary::default();
-        Self { image: image.clone(), nonce, tick_limit, log, running: None, summary }
+        let feeds = Feeds::new(image, nonce);
+        Self { image: image.clone(), nonce, tick_limit, log, feeds, running: None, summary }
     }
 
     /// Asks the processor's cache for what the next trigger uses.
@@ -53,6 +53,7 @@ impl Controller {
         warm(std::slice::from_ref(self));
         self.image.links.warm();
         warm(&self.image.feed);
+        self.feeds.warm();
         self.log.writer.warm();
         if let Some(running) = &self.running {
             warm(&running.unread);
@@ -76,6 +77,7 @@ impl Controller {
         self.summary.log_silence =
             if answered { 0 } else { self.summary.log_silence.saturating_add(1) };
 
+        self.feeds.sample(&self.image.feed, port, self.running.as_mut().map(|it| &mut it.engine));
         if let Some(running) = &mut self.running {
             running.sample(&self.image, port);
             self.log.count_room();
@@ -91,6 +93,7 @@ impl Controller {
             running.snapshots.step(&mut running.engine, &mut self.log);
             running.show(&self.image, port);
         }
+        self.feeds.show(&self.image.feed, port, self.running.as_mut().map(|it| &mut it.engine));
         self.log.writer.show(port);
         self.report(port);
     }
@@ -106,7 +109,6 @@ impl Controller {
             snapshots: Snapshots::new(image, self.nonce),
             unread: vec![true; image.links.incoming.len()],
             rows_left: false,
-            fed: false,
             scratch: Vec::with_capacity(MAX_PAYLOAD),
         }
     }
@@ -134,16 +136,6 @@ impl Running {
                 self.rows_left |= *unread;
             }
         }
-        for cells in &image.feed {
-            if (!self.fed || port.changed(cells.incoming))
-                && let Some(mut offers) = port.sample(cells.incoming)
-            {
-                for &buffer in &cells.sensors {
-                    self.engine.sensor(buffer as usize).0.offer = Offer::take(&mut offers);
-                }
-            }
-        }
-        self.fed = true;
     }
 
     fn show(&mut self, image: &ControllerImage, port: &mut impl Port) {
@@ -151,14 +143,6 @@ impl Running {
             self.scratch.clear();
             link.encode(&self.engine, &mut self.scratch);
             port.show(link.cell, &self.scratch);
-        }
-        for cells in &image.feed {
-            self.scratch.clear();
-            for &buffer in &cells.sensors {
-                let (sensor, ring) = self.engine.sensor(buffer as usize);
-                sensor.need(ring).put(&mut self.scratch);
-            }
-            port.show(cells.outgoing, &self.scratch);
         }
     }
 }

@@ -1,4 +1,6 @@
 //! The cells between a feeder and a controller: one `Offer` down and one `Need` up for each sensor.
+//!
+//! The cell up begins with a challenge, and the cell down with its echo.
 
 use crate::entry::SetId;
 use port::bytes::{MAX_VARINT, Put, Take};
@@ -9,7 +11,10 @@ pub const ROWS_STEP: u64 = 8;
 /// Two steps, so the next step's rows arrive before they are needed.
 pub const ROWS_SHOWN: usize = 2 * ROWS_STEP as usize;
 pub const OFFER_BYTES: usize = 2 + (1 + ROWS_SHOWN) * MAX_VARINT;
+/// These two have room for the challenge as well, since no count comes near 2^56.
 pub const NEED_BYTES: usize = 4 * MAX_VARINT;
+/// In place of an echo, before offers that stay true however old they are.
+pub const TIMELESS: u32 = 0;
 
 /// A pair of cells and the sensors that share it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,8 +6,9 @@
 //! the number went to its request or to an earlier boot's.
 
 use crate::entry::SetId;
-use crate::feed::{FeedCells, Need, Offer, Rows};
+use crate::feed::{FeedCells, Need, Offer, Rows, TIMELESS};
 use crate::image::FeederImage;
+use port::bytes::{Put, Take};
 use port::{MAX_PAYLOAD, Port};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -37,6 +38,8 @@ pub enum Refused {
 pub struct Feeder {
     cells: Vec<FeedCells>,
     lines: Vec<Vec<Line>>,
+    /// The latest from each pair's controller.
+    challenges: Vec<Option<u32>>,
     /// Where each input is in `lines`.
     places: BTreeMap<u32, (usize, usize)>,
     scratch: Vec<u8>,
@@ -60,6 +63,7 @@ impl Feeder {
         Self {
             cells: image.cells.clone(),
             lines: image.cells.iter().map(|it| vec![Line::default(); it.sensors.len()]).collect(),
+            challenges: vec![None; image.cells.len()],
             places: places.collect(),
             scratch: Vec::with_capacity(MAX_PAYLOAD),
         }
@@ -79,13 +83,18 @@ impl Feeder {
     }
 
     pub fn trigger(&mut self, port: &mut impl Port, mut supply: Supply) {
-        for (cells, lines) in self.cells.iter().zip(&mut self.lines) {
+        let is_file = matches!(supply, Supply::Rows(_));
+        let pairs = self.cells.iter().zip(&mut self.lines).zip(&mut self.challenges);
+        for ((cells, lines), challenge) in pairs {
             if let Some(mut needs) = port.news(cells.incoming) {
+                *challenge = needs.number();
                 lines.iter_mut().for_each(|line| line.hear(Need::take(&mut needs)));
-            } else if matches!(supply, Supply::Rows(_)) {
+            } else if is_file {
                 continue;
             }
+            let Some(challenge) = *challenge else { continue };
             self.scratch.clear();
+            self.scratch.put(if is_file { TIMELESS } else { challenge });
             for (&input, line) in cells.sensors.iter().zip(lines) {
                 line.offer(input, &mut supply).put(&mut self.scratch);
             }

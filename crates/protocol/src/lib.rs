@@ -10,6 +10,7 @@ pub mod wiring;
 
 pub use controller::Controller;
 pub use feeder::{Feeder, MAX_QUEUED_SETS, Refused, Supply};
+pub use feeds::LEASE_TICKS;
 pub use image::{ControllerImage, FeederImage, LogColumns, RecorderImage};
 
 mod controller;
@@ -17,6 +18,7 @@ mod engine;
 mod entries;
 mod feed;
 mod feeder;
+mod feeds;
 mod image;
 mod link;
 mod ring;

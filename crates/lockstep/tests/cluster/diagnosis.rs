@@ -118,7 +118,21 @@ fn one_lost_recorder_stalls_nothing_and_two_cost_the_quorum() {
 
 #[test]
 fn an_input_that_is_not_coming_is_traced_to_its_feeder() {
-    let (site, _run) = start(LINE, "--inputs inputs.csv");
+    stalls_for_its_feeder("--inputs inputs.csv");
+}
+
+#[test]
+fn a_live_sensor_stalls_without_its_feeder() {
+    stalls_for_its_feeder("--random-inputs");
+}
+
+#[test]
+fn an_input_that_follows_set_stalls_without_its_feeder() {
+    stalls_for_its_feeder("");
+}
+
+fn stalls_for_its_feeder(inputs: &str) {
+    let (site, _run) = start(LINE, inputs);
     let feeder = format!("feed-{}", site.node("run", "c0").unwrap()["segment"]);
     for (fault, remedy, word) in faults() {
         site.order("run", fault, &feeder);

@@ -24,7 +24,7 @@ pub struct Sensor {
     pending: VecDeque<u64>,
     /// The entry that holds `last_set`.
     set_entry: u64,
-    /// The latest sample of the feeder's cell.
+    /// The latest sample of the feeder's cell, unless its lease has run out.
     pub offer: Option<Offer>,
 }
 

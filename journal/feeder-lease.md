@@ -1,0 +1,38 @@
+# Telling a dead sensor from a steady one
+
+## Problem
+
+A live sensor's cell held a level and nothing else. With its feeder killed, the controller latched that
+level at 50 Hz for as long as the test waited, a minute, and every stream went on. A track that reads
+clear because its sensor is dead is a guess. Inputs from a file never had the fault, as their rows carry
+ticks.
+
+The fix may compare no clocks, must hold when any old sample comes again, and must not put a round trip
+between a sensor's change and its latch.
+
+## Options
+
+These were settled by argument, and only the last was built.
+
+| Option | What goes wrong |
+|---|---|
+| A beat: the feeder counts, and the controller stalls when the count stands still | The feeder has no memory, so a lower count must be taken for a restart. Old samples then look like life. A controller that starts cannot tell how old the count in its cell is. |
+| A grant: the feeder allows the next 16 ticks, as with a file | It is bounded in ticks and not in time. A sensor that was held back keeps its grant, and latches an hour-old level when the stall ends. So does a controller that restarts. |
+| A challenge that changes every 8 triggers, whose echo must be one of the last two | With a round trip of over 16 triggers no echo is ever good, so a slow medium would stop the run for good. |
+| A challenge that changes only once answered, and a lease that counts from the answer | Chosen. |
+
+An echo proves that the feeder lived after the challenge was shown, and challenges start at a boot's
+nonce. Offers with any older echo are dropped, which also keeps a reordered level from being latched
+late.
+
+## Length and cost
+
+The lease is 16 ticks and is renewed after 8, the same two figures as for a file's rows. What is left
+after the round trip, about 6 ticks, covers a feeder's restart: in the simulator 20 restarts in 20 s cost
+no tick. A shorter lease would turn each late wake-up of a feeder into a gap in 70 controllers' streams.
+
+Each pair of cells is written about five more times a second each way. A feeder is on its controllers'
+segment, so no datagram is added. The challenge fits the cells as the first release sized them.
+
+A start shows its challenge before it has its log back. Otherwise the echo's round trip would follow the
+log's three triggers, and lengthen every restart.
