@@ -64,7 +64,8 @@ pub enum Source {
         zero: u64,
     },
     Stage(Stage),
-    /// A copy of some columns of another controller's buffer, which has the matching export.
+    /// A copy of some columns of another controller's buffer, which has the matching export. Copies
+    /// of that buffer's stage may export to it too, and it takes each row from the first to show it.
     Mirror(BufferRef),
 }
 

@@ -1,7 +1,7 @@
 //! Compares shadow recipes on a generated railway: predicted rate, and what the copies cost.
 
 use clap::Parser;
-use planner::{Conditions, Options, Placement, Recipe, predict};
+use planner::{Conditions, Options, Placement, RECIPES, Recipe, predict};
 use railway::{Kind, Railway};
 use std::error::Error;
 
@@ -32,9 +32,9 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let mut trials = vec![("none".to_string(), Options { shadows: false, ..standard })];
     if budgets.is_empty() {
-        for (core, with_halo) in [(100, 0), (75, 100), (50, 100), (25, 100), (0, 50), (0, 100)] {
-            let shadow_recipe = Some(Recipe { core, with_halo });
-            trials.push((format!("{core}/{with_halo}"), Options { shadow_recipe, ..standard }));
+        for recipe @ Recipe { core, with_halo, racers } in RECIPES.concat() {
+            let options = Options { shadow_recipe: Some(recipe), ..standard };
+            trials.push((format!("{core}/{with_halo}/{racers}"), options));
         }
         trials.push(("chosen".into(), standard));
     }
@@ -52,8 +52,9 @@ fn main() -> Result<(), Box<dyn Error>> {
             |ids: std::ops::Range<u32>| ids.map(|it| stages.body(it).nodes.len()).sum::<usize>();
         let times = work(stages.ids()) as f64 / work(0..stages.bodies.len() as u32) as f64;
         println!(
-            "{name:>10}: {hertz:5.1} Hz, {times:.1} times the work, {} links, planned in {seconds:.1} s",
-            stages.links()
+            "{name:>10}: {hertz:5.1} Hz, {times:.1} times the work, {} links, {} exports, planned in {seconds:.1} s",
+            stages.links(),
+            stages.exports()
         );
     }
     Ok(())

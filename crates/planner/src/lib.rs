@@ -20,7 +20,7 @@ pub use bound::SignalCycle;
 pub use check::{PlanError, check};
 pub use options::{Conditions, Options, Windows};
 pub use placement::{MAX_CONTROLLERS, Placement, PlacementError};
-pub use shadows::Recipe;
+pub use shadows::{RECIPES, Recipe};
 
 use flatten::Graph;
 use machine::program::Program;

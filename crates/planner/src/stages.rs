@@ -2,8 +2,10 @@
 //!
 //! A *body* is a sensor, or a group of nodes. Each body has one *home* stage, with the same
 //! number, on the controller where its blocks were placed. Later stages are *shadows*, which run
-//! a body elsewhere. A stage has exactly one data channel for each other body that its own reads,
-//! from that body's home or from any of its shadows.
+//! a body elsewhere. A stage reads each other body that its own needs from that body's home or
+//! from any of its shadows. It may read several remote copies, which then *race*: it takes each row
+//! from whichever is first. The channels of a race are neighbours, and share a delay and a window.
+//! All stages of a controller read the same copies of a body.
 
 use crate::cycles::{TimedArc, digraph};
 use crate::netlist::{Netlist, NodeId, NodeKind};
@@ -129,6 +131,11 @@ impl StageGraph {
             .flat_map(|(stage, to)| stage.inputs.iter().map(move |channel| (channel, to)))
     }
 
+    /// A stage's inputs, split by the body that they come from.
+    pub fn races(&self, id: StageId) -> impl Iterator<Item = &[Channel]> {
+        self.stage(id).inputs.chunk_by(|a, b| self.stage(a.from).home == self.stage(b.from).home)
+    }
+
     /// Every channel, as `(from, to)`.
     pub fn pairs(&self) -> impl Iterator<Item = (StageId, StageId)> {
         self.channels().map(|(channel, to)| (channel.from, to))
@@ -139,6 +146,13 @@ impl StageGraph {
         let ends = self.pairs().map(|(from, to)| [from, to].map(|it| self.stage(it).controller));
         let links = ends.filter(|[a, b]| a != b).map(|[a, b]| (a.min(b), a.max(b)));
         links.collect::<rustc_hash::FxHashSet<_>>().len()
+    }
+
+    /// How many runs of rows cross the medium: one from a stage to each controller that reads it.
+    pub fn exports(&self) -> usize {
+        let hops = self.pairs().filter(|&(from, to)| self.is_hop(from, to));
+        let exports = hops.map(|(from, to)| (from, self.stage(to).controller));
+        exports.collect::<rustc_hash::FxHashSet<_>>().len()
     }
 
     /// The data channels, each costing its hops.
@@ -153,13 +167,10 @@ impl StageGraph {
         .collect()
     }
 
-    /// Copies a home stage that is no sensor to `controller`. The shadow reads what the home reads
-    /// now, and nothing reads it yet.
+    /// Copies a home stage that is no sensor to `controller`. The caller gives it its inputs.
     pub fn add_shadow(&mut self, home: StageId, controller: u32) -> StageId {
         assert!(!self.is_shadow(home) && !self.is_sensor(home));
-        let mut inputs = self.stage(home).inputs.clone();
-        inputs.push(Channel::new(home, Role::Tether, 1));
-        self.stages.push(Stage { controller, home, inputs, ride: 0 });
+        self.stages.push(Stage { controller, home, inputs: Vec::new(), ride: 0 });
         self.stages.len() as StageId - 1
     }
 

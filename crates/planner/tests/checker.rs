@@ -4,9 +4,10 @@ mod support;
 
 use machine::program::{Program, Read, Source, Stage};
 use machine::{Op, Value};
-use planner::{Options, PlanError, check, plan};
+use planner::{Options, PlanError, Recipe, check, plan};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedMutRandom};
-use support::{load, run_graph, run_programs, tangle};
+use std::collections::BTreeMap;
+use support::{load, railway, run_graph, run_programs, tangle};
 
 const TICKS: usize = 24;
 
@@ -68,6 +69,28 @@ fn no_damage_that_changes_a_stream_gets_through() {
         }
     }
     assert!(refused > 5_000, "only {refused} damaged plans were refused");
+}
+
+#[test]
+fn a_race_is_refused_whichever_racer_is_wrong() {
+    let (graph, placement) = railway(railway::Kind::Mesh, 12, 1);
+    let shadow_recipe = Some(Recipe { core: 0, with_halo: 0, racers: 3 });
+    let options = Options { shadow_recipe, ..Options::default() };
+    let sound = plan(&graph, &placement, &options).unwrap().programs;
+    let mut fillers = BTreeMap::<_, Vec<_>>::new();
+    for (controller, program) in sound.iter().enumerate() {
+        for (buffer, exports) in program.buffers.iter().map(|it| &it.exports).enumerate() {
+            for (export, to) in exports.iter().enumerate() {
+                fillers.entry(to.mirror).or_default().push((controller, buffer, export));
+            }
+        }
+    }
+    let race = fillers.into_values().find(|race| race.len() == 3).unwrap();
+    for (controller, buffer, export) in race {
+        let mut programs = sound.clone();
+        programs[controller].buffers[buffer].exports[export].columns.reverse();
+        assert!(check(&graph, &placement, &programs).is_err());
+    }
 }
 
 const RELAYED: &str = "node main(x: int) returns (c: int); var a, b: int;

@@ -29,6 +29,16 @@ fn every_kind_keeps_the_promise_without_shadows() {
 }
 
 #[test]
+fn racing_copies_lift_what_no_budget_can_gather() {
+    let conditions = Conditions { jitter_ms: 5.0, ..Conditions::default() };
+    for kind in [Kind::Junctions, Kind::Mesh, Kind::Clique] {
+        let [without, with] = [false, true]
+            .map(|shadows| share_of_bound(kind, Options { shadows, conditions, ..options() }));
+        assert!(without < 0.95 && with > 0.97, "{kind}: {without} {with}");
+    }
+}
+
+#[test]
 fn paths_that_rejoin_collapse_without_sized_windows() {
     assert!(share_of_bound(Kind::Reconvergent, Options::textbook()) < 0.1);
     assert!(share_of_bound(Kind::Reconvergent, options()) > 0.99);

@@ -5,7 +5,7 @@ mod support;
 use flatten::{Def, Graph};
 use planner::cycles::{TimedArc, critical_cycles};
 use planner::report::Subject;
-use planner::{Options, Placement, plan};
+use planner::{Options, Placement, RECIPES, plan};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::HashSet;
 use support::{run_graph, run_programs, tangle};
@@ -19,7 +19,10 @@ fn programs_compute_what_the_graph_does() {
         let (graph, placement) = tangle(seed);
         // Choosing shadows takes simulations, so fewer plans have them.
         let standard = Options { shadows: seed % 5 == 0, ..Options::default() };
-        for options in [Options::textbook(), standard] {
+        let recipes = RECIPES.concat();
+        let shadow_recipe = Some(recipes[seed as usize % recipes.len()]);
+        let forced = Options { shadow_recipe, ..Options::default() };
+        for options in [Options::textbook(), standard, forced] {
             let plan = plan(&graph, &placement, &options).unwrap_or_else(|e| panic!("{seed}: {e}"));
             assert_eq!(
                 run_programs(&plan.programs, TICKS, None),

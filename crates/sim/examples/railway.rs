@@ -29,8 +29,8 @@ struct Args {
     no_shadows: bool,
     #[arg(long)]
     shadow_budget: Option<u32>,
-    /// The percent of the budget for cores, and for cores with their halos.
-    #[arg(long, num_args = 2)]
+    /// The percent of the budget for cores, and for cores with their halos; the racers of a core.
+    #[arg(long, num_args = 3)]
     recipe: Option<Vec<u32>>,
     /// Gives every read this window beyond its delay.
     #[arg(long)]
@@ -67,10 +67,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         },
         shadows: !args.no_shadows,
         shadow_budget: args.shadow_budget.unwrap_or(standard.shadow_budget),
-        shadow_recipe: args
-            .recipe
-            .as_ref()
-            .map(|it| planner::Recipe { core: it[0], with_halo: it[1] }),
+        shadow_recipe: args.recipe.as_ref().map(|it| planner::Recipe {
+            core: it[0],
+            with_halo: it[1],
+            racers: it[2],
+        }),
         windows: args.uniform.map_or(standard.windows, Windows::Uniform),
         bank: args.bank.unwrap_or(standard.bank),
         ride: args.ride.unwrap_or(standard.ride),

@@ -96,6 +96,8 @@ fn options(random: &mut SmallRng) -> Options {
         triggers_per_tick: pick(random, &[1, 1, 2]),
     };
     let sized = Options::default().windows;
+    let forced = [(100, 0, 1), (50, 100, 1), (0, 100, 1), (0, 0, 2), (0, 0, 5), (50, 100, 3)];
+    let recipes = Vec::from_iter([None, None].into_iter().chain(forced.map(Some)));
     Options {
         conditions: if random.random_bool(0.25) { wild } else { Conditions::default() },
         shadows: random.random(),
@@ -104,8 +106,11 @@ fn options(random: &mut SmallRng) -> Options {
         ride: pick(random, &[0, 8, 64]),
         snapshot_interval: pick(random, &[2, 10, 50, 50]),
         shadow_budget: pick(random, &[1, 2, 8]),
-        shadow_recipe: pick(random, &[None, Some((100, 0)), Some((50, 100)), Some((0, 100))])
-            .map(|(core, with_halo)| planner::Recipe { core, with_halo }),
+        shadow_recipe: pick(random, &recipes).map(|(core, with_halo, racers)| planner::Recipe {
+            core,
+            with_halo,
+            racers,
+        }),
     }
 }
 

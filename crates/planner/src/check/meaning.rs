@@ -4,14 +4,14 @@
 //! holds if both sides are the same constant, input, operation or `pre`, and the claims about
 //! their operands hold. A claim met again may be assumed: no cycle is free of delays, so that is
 //! induction over ticks. A shadow is proved like any stage, and its tether passes each claim on
-//! to its home.
+//! to its home. A mirror passes each claim on to all that fill it.
 
 use super::{Cluster, PlanError, reads_of, require};
 use crate::Placement;
 use flatten::{Def, Graph, SignalId};
 use machine::Value;
-use machine::program::{Buffer, BufferRef, Export, Program, Source, Stage};
-use rustc_hash::{FxHashMap, FxHashSet};
+use machine::program::{Buffer, BufferRef, Program, Source, Stage};
+use rustc_hash::FxHashSet;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Slot {
@@ -49,8 +49,6 @@ struct Prover<'a> {
     cluster: Cluster<'a>,
     /// By controller, buffer and register.
     registers: Vec<Vec<Vec<Register>>>,
-    /// By their mirror.
-    exports: FxHashMap<BufferRef, &'a Export>,
     open: Vec<Claim>,
     /// The claims met so far, but for each register's first.
     assumed: FxHashSet<Claim>,
@@ -64,18 +62,16 @@ pub(super) fn check(graph: &Graph, placed: &Placement, cluster: Cluster) -> Resu
         _ => Vec::new(),
     };
     let program = |program: &Program| program.buffers.iter().map(registers).collect();
-    let exports = cluster.buffers().flat_map(|(_, buffer)| &buffer.exports);
     let mut prover = Prover {
         graph,
         placement: placed,
         cluster,
-        registers: cluster.0.iter().map(program).collect(),
-        exports: exports.map(|export| (export.mirror, export)).collect(),
+        registers: cluster.programs.iter().map(program).collect(),
         open: Vec::new(),
         assumed: FxHashSet::default(),
         at_home: vec![None; graph.signals.len()],
     };
-    for (program, controller) in cluster.0.iter().zip(0..) {
+    for (program, controller) in cluster.programs.iter().zip(0..) {
         prover.open.extend(program.streams.iter().map(|stream| {
             let (at, column) = (BufferRef { controller, buffer: stream.buffer }, stream.column);
             (at, Slot::Column(column), Some(graph.outputs[stream.output as usize].signal))
@@ -138,9 +134,10 @@ impl Prover<'_> {
         let stage = match (&buffer.source, slot) {
             (Source::Stage(stage), _) => stage,
             (&Source::Sensor { input, .. }, _) => return def == Def::Input(input),
-            (&Source::Mirror(producer), Slot::Column(column)) => {
-                let export = self.exports[&at];
-                self.open.push((producer, Slot::Column(export.columns[column as usize]), signal));
+            (Source::Mirror(_), Slot::Column(column)) => {
+                self.open.extend(self.cluster.exports_to(at).iter().map(|&(producer, export)| {
+                    (producer, Slot::Column(export.columns[column as usize]), signal)
+                }));
                 return true;
             }
             (Source::Mirror(_), _) => unreachable!("a mirror has only columns"),

@@ -6,8 +6,9 @@ mod shape;
 
 use crate::Placement;
 use flatten::Graph;
-use machine::program::{Buffer, BufferRef, Program, Read, Source};
+use machine::program::{Buffer, BufferRef, Export, Program, Read, Source};
 use petgraph::graph::DiGraph;
+use rustc_hash::FxHashMap;
 
 /// Any of these is a fault of the planner, not of the model.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,19 +26,29 @@ pub enum PlanError {
 /// Proves that the programs compute the model's outputs, that every block runs where it was
 /// placed, that they cannot deadlock, and that every buffer is large enough.
 pub fn check(graph: &Graph, placement: &Placement, programs: &[Program]) -> Result<(), PlanError> {
-    let cluster = Cluster(programs);
+    let mut exports = Exports::default();
+    for (at, buffer) in buffers(programs) {
+        buffer.exports.iter().for_each(|to| exports.entry(to.mirror).or_default().push((at, to)));
+    }
+    let cluster = Cluster { programs, exports: &exports };
     shape::check(graph, placement, cluster)?;
     check_capacities(cluster)?;
     check_progress(cluster)?;
     meaning::check(graph, placement, cluster)
 }
 
+/// By their mirror, each with its producer.
+type Exports<'a> = FxHashMap<BufferRef, Vec<(BufferRef, &'a Export)>>;
+
 #[derive(Clone, Copy)]
-struct Cluster<'a>(&'a [Program]);
+struct Cluster<'a> {
+    programs: &'a [Program],
+    exports: &'a Exports<'a>,
+}
 
 impl<'a> Cluster<'a> {
     fn get(self, at: BufferRef) -> Option<&'a Buffer> {
-        self.0.get(at.controller as usize)?.buffers.get(at.buffer as usize)
+        self.programs.get(at.controller as usize)?.buffers.get(at.buffer as usize)
     }
 
     fn buffer(self, at: BufferRef) -> &'a Buffer {
@@ -45,20 +56,23 @@ impl<'a> Cluster<'a> {
     }
 
     fn buffers(self) -> impl Iterator<Item = (BufferRef, &'a Buffer)> {
-        self.0.iter().zip(0..).flat_map(|(program, controller)| {
-            (0..).map(move |buffer| BufferRef { controller, buffer }).zip(&program.buffers)
-        })
+        buffers(self.programs)
     }
 
-    /// Every read, with its reader and the sensor or stage that fills the buffer read.
+    /// Everything that fills a mirror. Any other buffer has none.
+    fn exports_to(self, mirror: BufferRef) -> &'a [(BufferRef, &'a Export)] {
+        self.exports.get(&mirror).map_or(&[], Vec::as_slice)
+    }
+
+    /// Every read, with its reader, once for each sensor or stage that fills the buffer read.
     fn reads(self) -> impl Iterator<Item = (BufferRef, &'a Read, BufferRef)> {
         self.buffers().flat_map(move |(at, buffer)| {
-            reads_of(buffer).iter().map(move |read| {
+            reads_of(buffer).iter().flat_map(move |read| {
                 let local = BufferRef { buffer: read.buffer, ..at };
-                match self.buffer(local).source {
-                    Source::Mirror(producer) => (at, read, producer),
-                    _ => (at, read, local),
-                }
+                let remote = self.exports_to(local);
+                let producers =
+                    remote.iter().map(|it| it.0).chain(remote.is_empty().then_some(local));
+                producers.map(move |producer| (at, read, producer))
             })
         })
     }
@@ -66,12 +80,18 @@ impl<'a> Cluster<'a> {
     /// Numbers all buffers from 0.
     fn numbering(self) -> impl Fn(BufferRef) -> usize {
         let (mut firsts, mut count) = (Vec::new(), 0);
-        for program in self.0 {
+        for program in self.programs {
             firsts.push(count);
             count += program.buffers.len();
         }
         move |at| firsts[at.controller as usize] + at.buffer as usize
     }
+}
+
+fn buffers(programs: &[Program]) -> impl Iterator<Item = (BufferRef, &Buffer)> {
+    programs.iter().zip(0..).flat_map(|(program, controller)| {
+        (0..).map(move |buffer| BufferRef { controller, buffer }).zip(&program.buffers)
+    })
 }
 
 fn reads_of(buffer: &Buffer) -> &[Read] {
@@ -94,7 +114,7 @@ fn check_capacities(cluster: Cluster) -> Result<(), PlanError> {
         let running = u64::from(read.window) + u64::from(source.ride);
         let unreleased = match source.exports.is_empty() {
             true => 0,
-            false => cluster.0[at.controller as usize].pacing.snapshot_interval,
+            false => cluster.programs[at.controller as usize].pacing.snapshot_interval,
         };
         let holds = |at, rows| u64::from(cluster.buffer(at).capacity) >= rows;
         require(holds(local, running), local, "too small for a reader's window")?;
@@ -106,7 +126,8 @@ fn check_capacities(cluster: Cluster) -> Result<(), PlanError> {
 }
 
 /// A marked graph is live when every cycle holds a token. An acknowledgement arc holds
-/// `window - delay`, so only a cycle of undelayed reads could hold none.
+/// `window - delay`, so only a cycle of undelayed reads could hold none. A race counts as a wait for
+/// all of its producers, which is never shorter.
 fn check_progress(cluster: Cluster) -> Result<(), PlanError> {
     let number = cluster.numbering();
     let mut undelayed = Vec::new();

@@ -1,5 +1,5 @@
-//! Every index is in range, every register has one meaning, and every sensor, stream, export and
-//! mirror exists exactly once.
+//! Every index is in range, every register has one meaning, every sensor and stream exists exactly
+//! once, and every mirror is filled.
 
 use super::{Cluster, PlanError, require};
 use crate::Placement;
@@ -8,11 +8,10 @@ use machine::program::{Buffer, BufferRef, Export, MAX_EXPORT_WIDTH, Source, Stag
 use rustc_hash::FxHashSet;
 
 pub(super) fn check(graph: &Graph, placed: &Placement, cluster: Cluster) -> Result<(), PlanError> {
-    if cluster.0.len() != placed.controllers.len() {
+    if cluster.programs.len() != placed.controllers.len() {
         return Err(PlanError::Cluster("there is not one program for each controller"));
     }
     let (mut sensors, mut streams) = (Vec::new(), Vec::new());
-    let (mut mirrors, mut exported) = (0, FxHashSet::default());
     for (at, buffer) in cluster.buffers() {
         require(buffer.capacity > 0, at, "it holds no row")?;
         match &buffer.source {
@@ -26,17 +25,17 @@ pub(super) fn check(graph: &Graph, placed: &Placement, cluster: Cluster) -> Resu
                 require(reads_fit(cluster, at, stage), at, "a read does not fit its buffer")?;
                 require(registers_fit(stage, buffer), at, "a register is missing or misused")?;
             }
-            Source::Mirror(_) => {
+            &Source::Mirror(named) => {
                 require(buffer.exports.is_empty() && buffer.ride == 0, at, "a mirror produces")?;
-                mirrors += 1;
+                let is_filled = cluster.exports_to(at).iter().any(|export| export.0 == named);
+                require(is_filled, at, "a mirror has no export")?;
             }
         }
         for export in &buffer.exports {
-            let fits = export_fits(cluster, at, export) && exported.insert(export.mirror);
-            require(fits, at, "an export does not match its mirror")?;
+            require(export_fits(cluster, at, export), at, "an export does not match its mirror")?;
         }
     }
-    for (program, controller) in cluster.0.iter().zip(0..) {
+    for (program, controller) in cluster.programs.iter().zip(0..) {
         for stream in &program.streams {
             let at = BufferRef { controller, buffer: stream.buffer };
             let fits = cluster.get(at).is_some_and(|buffer| {
@@ -50,9 +49,7 @@ pub(super) fn check(graph: &Graph, placed: &Placement, cluster: Cluster) -> Resu
     streams.sort_unstable();
     let inputs = graph.inputs.iter().map(|input| placed.of_signal(graph, input.signal));
     let outputs = graph.outputs.iter().map(|output| placed.of_block[output.block as usize]);
-    if mirrors != exported.len() {
-        Err(PlanError::Cluster("a mirror has no export"))
-    } else if !sensors.into_iter().eq((0..).zip(inputs)) {
+    if !sensors.into_iter().eq((0..).zip(inputs)) {
         Err(PlanError::Cluster("an input is not latched once, where it was placed"))
     } else if !streams.into_iter().eq((0..).zip(outputs)) {
         Err(PlanError::Cluster("an output is not saved once, where it was placed"))
@@ -66,7 +63,8 @@ fn export_fits(cluster: Cluster, at: BufferRef, export: &Export) -> bool {
         && export.columns.len() <= MAX_EXPORT_WIDTH
         && export.columns.iter().all(|&column| column < cluster.buffer(at).width)
         && cluster.get(export.mirror).is_some_and(|mirror| {
-            mirror.source == Source::Mirror(at) && mirror.width as usize == export.columns.len()
+            matches!(mirror.source, Source::Mirror(_))
+                && mirror.width as usize == export.columns.len()
         })
 }
 

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 struct Compiler<'a> {
     emitter: &'a Emitter<'a>,
     controller: u32,
-    sources: FxHashMap<StageId, Channel>,
+    sources: FxHashMap<StageId, &'a [Channel]>,
     registers: Vec<Value>,
     /// The register of each origin behind each run of initial values.
     known: FxHashMap<(Origin, &'a [Value]), u32>,
@@ -100,7 +100,7 @@ impl<'a> Compiler<'a> {
                 None if node.kind == NodeKind::Relay && initial.is_empty() => {
                     (origin, initial) = (node.wires[0].origin, &node.wires[0].initial);
                 }
-                channel => break channel.map(|&channel| (channel, id)),
+                race => break race.map(|race| (race[0], id)),
             }
         };
         if let Some(&register) = self.known.get(&(origin, initial)) {

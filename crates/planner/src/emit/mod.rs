@@ -34,6 +34,8 @@ struct Holder {
     buffer: u32,
     /// The node in each column, sorted.
     columns: Vec<NodeId>,
+    /// For a mirror, the most rows that a producer may be ahead of a reader.
+    lead: u32,
 }
 
 struct Emitter<'a> {
@@ -42,8 +44,22 @@ struct Emitter<'a> {
     /// The nodes in each stage's row, sorted.
     rows: Vec<Vec<NodeId>>,
     demands: BTreeMap<(StageId, u32), Demand>,
-    /// By stage and controller: the stage's own buffer, or its mirrors there.
-    holders: FxHashMap<(StageId, u32), Vec<Holder>>,
+    holders: FxHashMap<Place, Vec<Holder>>,
+}
+
+/// A stage's own buffer, or its mirrors on one controller, which the copies of a race share.
+#[derive(PartialEq, Eq, Hash)]
+struct Place {
+    body: StageId,
+    controller: u32,
+    is_mirror: bool,
+}
+
+impl Place {
+    fn new(stages: &StageGraph, stage: StageId, controller: u32) -> Self {
+        let stage = stages.stage(stage);
+        Self { body: stage.home, controller, is_mirror: stage.controller != controller }
+    }
 }
 
 pub fn emit(graph: &Graph, netlist: &Netlist, stages: &StageGraph, pacing: &[Pacing]) -> Emitted {
@@ -54,22 +70,28 @@ pub fn emit(graph: &Graph, netlist: &Netlist, stages: &StageGraph, pacing: &[Pac
 
     // Mirrors come first and sensors last, so that one sweep takes in news, fires, and latches
     // into the room that firing made.
-    let mut hold = |stage: StageId, controller: u32, columns: &[NodeId]| {
+    let mut hold = |stage: StageId, controller: u32, rows: &[&[NodeId]], window: u32| {
         let buffers = &mut contents[controller as usize];
-        let holder = Holder { buffer: buffers.len() as u32, columns: columns.to_vec() };
-        emitter.holders.entry((stage, controller)).or_default().push(holder);
-        buffers.push(stage);
+        let holder = |columns: &&[NodeId]| {
+            buffers.push(stage);
+            Holder { buffer: buffers.len() as u32 - 1, columns: columns.to_vec(), lead: 0 }
+        };
+        let place = emitter.holders.entry(Place::new(stages, stage, controller));
+        for holder in place.or_insert_with(|| rows.iter().map(holder).collect()) {
+            holder.lead = holder.lead.max(window + stages.stage(stage).ride);
+        }
     };
     for (&(stage, controller), demand) in &emitter.demands {
         if stages.stage(stage).controller != controller {
             let nodes = Vec::from_iter(demand.nodes.iter().copied());
-            nodes.chunks(MAX_EXPORT_WIDTH).for_each(|columns| hold(stage, controller, columns));
+            let rows = Vec::from_iter(nodes.chunks(MAX_EXPORT_WIDTH));
+            hold(stage, controller, &rows, demand.widest_window);
         }
     }
     let mut order = stages.same_tick_order();
     order.sort_by_key(|&stage| stages.is_sensor(stage));
     for &stage in &order {
-        hold(stage, stages.stage(stage).controller, &emitter.rows[stage as usize]);
+        hold(stage, stages.stage(stage).controller, &[&emitter.rows[stage as usize]], 0);
     }
 
     for ((program, contents), controller) in programs.iter_mut().zip(&contents).zip(0..) {
@@ -95,9 +117,8 @@ impl<'a> Emitter<'a> {
             let sources = data_sources(stages, id);
             let wires = body.nodes.iter().flat_map(|&node| &netlist.nodes[node as usize].wires);
             for node in wires.filter_map(|wire| wire.node()) {
-                if let Some(&Channel { from, .. }) =
-                    sources.get(&stages.body_of_node[node as usize])
-                {
+                let race = sources.get(&stages.body_of_node[node as usize]);
+                for &Channel { from, .. } in race.copied().unwrap_or_default() {
                     demands.entry((from, stage.controller)).or_default().nodes.insert(node);
                     rows[from as usize].insert(node);
                 }
@@ -120,7 +141,7 @@ impl<'a> Emitter<'a> {
     }
 
     fn holders(&self, stage: StageId, controller: u32) -> &[Holder] {
-        &self.holders[&(stage, controller)]
+        &self.holders[&Place::new(self.stages, stage, controller)]
     }
 
     fn own_buffer(&self, stage: StageId) -> BufferRef {
@@ -163,11 +184,10 @@ impl<'a> Emitter<'a> {
     }
 
     fn mirrors(&self, stage: StageId, controller: u32) -> impl Iterator<Item = Buffer> {
-        let window = self.demands[&(stage, controller)].widest_window;
         self.holders(stage, controller).iter().map(move |holder| Buffer {
             source: Source::Mirror(self.own_buffer(stage)),
             width: holder.columns.len() as u32,
-            capacity: window + self.stages.stage(stage).ride,
+            capacity: holder.lead,
             ride: 0,
             exports: Vec::new(),
         })
@@ -182,8 +202,8 @@ impl<'a> Emitter<'a> {
     }
 }
 
-/// The channel by which a stage reads each other body.
-fn data_sources(stages: &StageGraph, stage: StageId) -> FxHashMap<StageId, Channel> {
-    let data = stages.stage(stage).inputs.iter().filter(|channel| channel.role == Role::Data);
-    data.map(|&channel| (stages.stage(channel.from).home, channel)).collect()
+/// The channels by which a stage reads each other body.
+fn data_sources(stages: &StageGraph, stage: StageId) -> FxHashMap<StageId, &[Channel]> {
+    let data = stages.races(stage).filter(|race| race[0].role == Role::Data);
+    data.map(|race| (stages.stage(race[0].from).home, race)).collect()
 }

@@ -26,6 +26,8 @@ impl Ring {
 struct Wait {
     ring: Ring,
     back: u32,
+    /// Whether the next wait is a rival in the same race, so that the earlier of the two counts.
+    has_rival: bool,
 }
 
 struct Firer {
@@ -50,13 +52,16 @@ impl Network {
     pub fn new(stages: &StageGraph) -> Self {
         let mut awaited = vec![Vec::new(); stages.stages.len()];
         let mut furthest_back = vec![0; stages.stages.len()];
-        for (channel, to) in stages.channels() {
-            let room = channel.window - channel.delay;
-            for (waiter, other, back) in
-                [(to, channel.from, channel.delay), (channel.from, to, room)]
-            {
-                awaited[waiter as usize].push((other, back));
-                furthest_back[other as usize] = back.max(furthest_back[other as usize]);
+        let mut wait = |waiter: StageId, other: StageId, back: u32, has_rival| {
+            awaited[waiter as usize].push((other, back, has_rival));
+            furthest_back[other as usize] = back.max(furthest_back[other as usize]);
+        };
+        for to in stages.ids() {
+            for race in stages.races(to) {
+                for (channel, place) in race.iter().zip(1..) {
+                    wait(to, channel.from, channel.delay, place < race.len());
+                    wait(channel.from, to, channel.window - channel.delay, false);
+                }
             }
         }
         let mut slots = 0;
@@ -77,8 +82,12 @@ impl Network {
             waits: [false, true].map(|remote| {
                 let before = waits.len();
                 let own = awaited[stage as usize].iter();
-                let own = own.filter(|&&(other, _)| stages.is_hop(stage, other) == remote);
-                waits.extend(own.map(|&(other, back)| Wait { ring: rings[other as usize], back }));
+                let own = own.filter(|wait| stages.is_hop(stage, wait.0) == remote);
+                waits.extend(own.map(|&(other, back, has_rival)| Wait {
+                    ring: rings[other as usize],
+                    back,
+                    has_rival,
+                }));
                 waits.len() - before
             }),
         };
@@ -111,8 +120,7 @@ impl Network {
             for (firer, tally) in self.firers.iter().zip(&mut tallies) {
                 let [trigger, time] = [0, 1].map(|side| {
                     let own = waits.split_off(..firer.waits[side]).expect("counted with the waits");
-                    let slot = |wait: &Wait| wait.ring.slot(tick.wrapping_sub(wait.back));
-                    own.iter().map(|wait| history[side][slot(wait)]).fold(0.0, later)
+                    end_of(own, &history[side], tick)
                 });
                 let clock = &mut clocks[firer.controller as usize];
                 let mut fired = clock.first_after(later(trigger, tally.earned_at), time);
@@ -134,6 +142,19 @@ impl Network {
         };
         self.firers.iter().zip(&tallies).map(measure).collect()
     }
+}
+
+/// When the last of a tick's waits is over.
+fn end_of(waits: &[Wait], history: &[f64], tick: u32) -> f64 {
+    let (mut end, mut first) = (0.0, f64::MAX);
+    for wait in waits {
+        let time = history[wait.ring.slot(tick.wrapping_sub(wait.back))];
+        first = if time < first { time } else { first };
+        if !wait.has_rival {
+            (end, first) = (later(end, first), f64::MAX);
+        }
+    }
+    end
 }
 
 /// One stage's pace, and what is measured of it.

@@ -3,7 +3,7 @@
 
 use super::Subject;
 use crate::stages::StageId;
-use machine::program::{Buffer, Source};
+use machine::program::{Buffer, Export, Source};
 use machine::{Instruction, Value};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -40,6 +40,13 @@ pub(super) fn of_controllers(
     rate_of: impl Fn(StageId) -> f64,
 ) -> Vec<Costs<'_>> {
     let plan = subject.plan;
+    // For each controller, its mirrors with each controller that fills one.
+    let mut filled = vec![Vec::new(); plan.programs.len()];
+    for (program, producer) in plan.programs.iter().zip(0..) {
+        for Export { mirror, .. } in program.buffers.iter().flat_map(|buffer| &buffer.exports) {
+            filled[mirror.controller as usize].push((mirror.buffer as usize, producer));
+        }
+    }
     let costs = |controller: u32| {
         let program = &plan.programs[controller as usize];
         let hertz = |buffer: usize| rate_of(plan.contents[controller as usize][buffer]);
@@ -60,12 +67,15 @@ pub(super) fn of_controllers(
             }
             match &buffer.source {
                 Source::Sensor { .. } => records.push(hertz(index)),
-                Source::Mirror(producer) => show(producer.controller, ACK_BYTES, hertz(index)),
+                Source::Mirror(_) => {}
                 Source::Stage(stage) => {
                     costs.stages += 1;
                     costs.operations_per_tick += stage.code.len() as u64;
                 }
             }
+        }
+        for &(mirror, producer) in &filled[controller as usize] {
+            show(producer, ACK_BYTES, hertz(mirror));
         }
         costs.neighbours = links.len() as u64;
         costs.link_bytes_per_second =

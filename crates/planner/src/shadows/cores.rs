@@ -5,7 +5,7 @@
 //! strongly. The next host is the first part that did not fit, so cores follow each other along a
 //! line or a ring with no gap.
 
-use super::layout::Copies;
+use super::layout::{Copies, Layout};
 use crate::stages::StageId;
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
@@ -15,11 +15,13 @@ const TIE: u64 = 1 << 20;
 /// A hop within a tick costs more than one that a delay pays for.
 const SAME_TICK_TIES: u64 = 4;
 
-pub fn gather(copies: &mut Copies, knot: &[StageId], percent: u32) {
+/// By controller and neighbour.
+pub type Ties = FxHashMap<u32, BTreeMap<u32, u64>>;
+
+pub fn gather(copies: &mut Copies, knot: &[StageId], ties: &Ties, percent: u32) {
     if percent == 0 {
         return;
     }
-    let ties = ties(copies, knot);
     let mut free: BTreeMap<u32, Vec<StageId>> = BTreeMap::new();
     for &stage in knot {
         free.entry(copies.layout.home_of(stage)).or_default().push(stage);
@@ -49,9 +51,8 @@ pub fn gather(copies: &mut Copies, knot: &[StageId], percent: u32) {
 
 /// How strongly each part is tied to each of its neighbours. A tie to a part with many neighbours
 /// counts for little, so a core follows a line rather than jump along it through a junction.
-fn ties(copies: &Copies, knot: &[StageId]) -> FxHashMap<u32, BTreeMap<u32, u64>> {
-    let layout = copies.layout;
-    let mut ties: FxHashMap<u32, BTreeMap<u32, u64>> = FxHashMap::default();
+pub fn ties(layout: &Layout, knot: &[StageId]) -> Ties {
+    let mut ties = Ties::default();
     for &to in knot {
         for channel in layout.cyclic_inputs(to).filter(|it| layout.homes.is_hop(it.from, to)) {
             let tie = TIE.checked_div(channel.delay.into()).unwrap_or(TIE * SAME_TICK_TIES);

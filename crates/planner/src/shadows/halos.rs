@@ -8,22 +8,18 @@ use super::layout::Copies;
 use crate::stages::StageId;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BinaryHeap;
 
 pub fn grow(copies: &mut Copies, knot: &[StageId], percent: u32) {
     if percent == 0 {
         return;
     }
     let layout = copies.layout;
-    let mut cores: BTreeMap<u32, Vec<StageId>> = BTreeMap::new();
-    for &stage in knot {
-        cores.entry(copies.core_of[stage as usize]).or_default().push(stage);
-    }
     let width = |stage| layout.homes.stage(stage).inputs.len();
     let reach =
         |&stage| (stage, layout.cyclic_inputs(stage).map(|it| width(it.from).ilog2().pow(2)).sum());
     let reach: FxHashMap<StageId, u32> = knot.iter().map(reach).collect();
-    for (host, core) in cores {
+    for (host, core) in copies.cores(knot) {
         let mut seen = FxHashSet::default();
         let mut frontier: BinaryHeap<_> =
             core.into_iter().map(|stage| Reverse((0, 0, Reverse(0), stage))).collect();

@@ -1,10 +1,9 @@
-//! Which controller holds a copy of which stage, and which copy each reader takes.
+//! Which controller holds a copy of which stage.
 
-use super::{Recipe, cores, halos};
+use super::{Recipe, cores, halos, racers, wiring};
 use crate::cycles::{component_of, components};
-use crate::stages::{Channel, Regions, Role, StageGraph, StageId};
-use rustc_hash::FxHashMap;
-use std::collections::BTreeSet;
+use crate::stages::{Channel, Regions, StageGraph, StageId};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What every trial starts from: the homes, their knots and the budgets.
 pub struct Layout<'a> {
@@ -22,6 +21,8 @@ pub struct Copies<'a> {
     pub layout: &'a Layout<'a>,
     /// For each stage, the controller whose copy others read.
     pub core_of: Vec<u32>,
+    /// For each stage, the controllers whose copies race with the core's.
+    pub rivals_of: Vec<Vec<u32>>,
     /// `(controller, stage)`, homes left out.
     held: BTreeSet<(u32, StageId)>,
     spent: Vec<u64>,
@@ -50,6 +51,10 @@ impl<'a> Layout<'a> {
         self.homes.stage(stage).controller
     }
 
+    pub fn work(&self, stages: &[StageId]) -> u64 {
+        stages.iter().map(|&stage| self.homes.body(stage).nodes.len() as u64).sum()
+    }
+
     /// The channels into a stage from its own knot.
     pub fn cyclic_inputs(&self, stage: StageId) -> impl Iterator<Item = &Channel> {
         let inputs = self.homes.stage(stage).inputs.iter();
@@ -61,16 +66,19 @@ impl<'a> Layout<'a> {
         let mut copies = Copies {
             layout: self,
             core_of: self.homes.ids().map(|stage| self.home_of(stage)).collect(),
+            rivals_of: vec![Vec::new(); self.homes.stages.len()],
             held: BTreeSet::new(),
             spent: vec![0; self.budgets.len()],
         };
         for knot in &self.knots {
             if let Some(recipe) = recipe_of_region[self.regions.of_stage[knot[0] as usize]] {
-                cores::gather(&mut copies, knot, recipe.core);
+                let ties = cores::ties(self, knot);
+                cores::gather(&mut copies, knot, &ties, recipe.core);
+                racers::enter(&mut copies, knot, &ties, recipe.racers);
                 halos::grow(&mut copies, knot, recipe.with_halo);
             }
         }
-        copies.into_stages()
+        wiring::stages(&copies)
     }
 }
 
@@ -79,49 +87,31 @@ impl Copies<'_> {
         self.layout.home_of(stage) == controller || self.held.contains(&(controller, stage))
     }
 
+    /// The stages of a knot, by the host of their core.
+    pub fn cores(&self, knot: &[StageId]) -> BTreeMap<u32, Vec<StageId>> {
+        let mut cores: BTreeMap<u32, Vec<StageId>> = BTreeMap::new();
+        for &stage in knot {
+            cores.entry(self.core_of[stage as usize]).or_default().push(stage);
+        }
+        cores
+    }
+
     /// Gives a controller all of `stages`, if it then uses at most `percent` of its budget.
     pub fn try_hold(&mut self, controller: u32, stages: &[StageId], percent: u32) -> bool {
-        let new: Vec<_> = stages.iter().filter(|&&stage| !self.holds(controller, stage)).collect();
-        let work = new.iter().map(|&&stage| self.layout.homes.body(stage).nodes.len() as u64);
-        let spent = self.spent[controller as usize] + work.sum::<u64>();
+        let new = Vec::from_iter(stages.iter().copied().filter(|&it| !self.holds(controller, it)));
+        let spent = self.spent[controller as usize] + self.layout.work(&new);
         let budget = self.layout.budgets[controller as usize];
         let fits = new.is_empty() || spent * 100 <= budget * u64::from(percent);
         if fits {
             self.spent[controller as usize] = spent;
-            self.held.extend(new.into_iter().map(|&stage| (controller, stage)));
+            self.held.extend(new.into_iter().map(|stage| (controller, stage)));
         }
         fits
     }
 
-    /// Makes the copies that some home comes to read, directly or not. A reader takes the
-    /// copy on its own controller if there is one, and else the core's.
-    fn into_stages(self) -> StageGraph {
-        let mut stages = self.layout.homes.clone();
-        let mut shadows: FxHashMap<(u32, StageId), StageId> = FxHashMap::default();
-        let mut reader = 0;
-        while reader < stages.stages.len() {
-            let controller = stages.stages[reader].controller;
-            for position in 0..stages.stages[reader].inputs.len() {
-                let Channel { from, role, .. } = stages.stages[reader].inputs[position];
-                let from = stages.stage(from).home;
-                if role != Role::Data {
-                    continue;
-                }
-                let holder = if self.holds(controller, from) {
-                    controller
-                } else {
-                    self.core_of[from as usize]
-                };
-                stages.stages[reader].inputs[position].from =
-                    match holder == self.layout.home_of(from) {
-                        true => from,
-                        false => *shadows
-                            .entry((holder, from))
-                            .or_insert_with(|| stages.add_shadow(from, holder)),
-                    };
-            }
-            reader += 1;
-        }
-        stages
+    /// The controllers whose copies of a stage others read, the core's first.
+    pub fn racers(&self, stage: StageId) -> impl Iterator<Item = u32> + Clone {
+        let rivals = self.rivals_of[stage as usize].iter().copied();
+        std::iter::once(self.core_of[stage as usize]).chain(rivals)
     }
 }

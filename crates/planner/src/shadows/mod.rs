@@ -3,8 +3,9 @@
 //! Each controller holds a *core* and a *halo*. The cores split a knot of cycles among fewer
 //! controllers, and every stage is read from its core. A halo adds copies of what a controller
 //! would otherwise read from elsewhere, so that a short cycle across the edge of a core has a copy
-//! with no hop. A [`Recipe`] shares the budget between the two. Each region gets the cheapest recipe
-//! that is predicted to reach the full rate, or else the fastest.
+//! with no hop. A core may also have *rivals*, copies that race with it, which shortens the hops that
+//! are left. A [`Recipe`] shares the budget among these. Each region gets the cheapest recipe that is
+//! predicted to reach the full rate, or else the fastest.
 //!
 //! A copy goes only to a controller that has a stage in the same knot, so no stream comes to
 //! depend on a controller that was not upstream of it.
@@ -12,6 +13,8 @@
 mod cores;
 mod halos;
 mod layout;
+mod racers;
+mod wiring;
 
 use crate::stages::StageGraph;
 use crate::{Options, predict, windows};
@@ -34,20 +37,31 @@ pub struct Recipe {
     pub core: u32,
     /// What a core and its halo may take together.
     pub with_halo: u32,
+    /// The copies of each core that race to their readers.
+    pub racers: u32,
 }
 
-/// In rising order of cost. The cheap ones are tried first, all at once.
-const RECIPES: [&[Recipe]; 2] = [
+impl Recipe {
+    const fn new(core: u32, with_halo: u32, racers: u32) -> Self {
+        Self { core, with_halo, racers }
+    }
+}
+
+/// Rounds in rising order of cost. The recipes of a round are tried all at once.
+pub const RECIPES: [&[Recipe]; 3] = [
     &[
-        Recipe { core: 100, with_halo: 0 },
-        Recipe { core: 75, with_halo: 100 },
-        Recipe { core: 50, with_halo: 100 },
+        Recipe::new(100, 0, 1),
+        Recipe::new(75, 100, 1),
+        Recipe::new(0, 0, 2),
+        Recipe::new(100, 0, 2),
     ],
     &[
-        Recipe { core: 25, with_halo: 100 },
-        Recipe { core: 0, with_halo: 50 },
-        Recipe { core: 0, with_halo: 100 },
+        Recipe::new(50, 100, 1),
+        Recipe::new(75, 100, 2),
+        Recipe::new(0, 0, 3),
+        Recipe::new(100, 0, 3),
     ],
+    &[Recipe::new(0, 100, 1), Recipe::new(0, 0, 5), Recipe::new(0, 0, 8), Recipe::new(50, 100, 4)],
 ];
 
 pub fn add(stages: StageGraph, options: &Options) -> StageGraph {
@@ -58,16 +72,16 @@ pub fn add(stages: StageGraph, options: &Options) -> StageGraph {
     let mut chosen = vec![options.shadow_recipe; layout.regions.count];
     if options.shadow_recipe.is_none() {
         let mut rates = predicted(stages.clone(), options);
-        // Halos cannot surround controllers that have far more neighbours than the budget copies.
+        // In a dense graph, the last round's traffic would cost more than it could gain.
         let dense = stages.links() > options.shadow_budget as usize * stages.controllers as usize;
-        for recipes in &RECIPES[..if dense { 1 } else { 2 }] {
+        for recipes in &RECIPES[..RECIPES.len() - usize::from(dense)] {
             let wanting: Vec<bool> = rates.iter().map(|&hertz| hertz < ENOUGH_HZ).collect();
-            for (recipe, trial) in trials(&layout, recipes, &wanting, options) {
-                for (region, hertz) in trial.into_iter().enumerate() {
+            for trial in trials(&layout, recipes, &wanting, options) {
+                for (region, hertz) in trial.rates.into_iter().enumerate() {
                     let enough = hertz >= ENOUGH_HZ && hertz >= rates[region] * WORTHWHILE.sqrt();
                     if rates[region] < ENOUGH_HZ && (enough || hertz >= rates[region] * WORTHWHILE)
                     {
-                        (chosen[region], rates[region]) = (Some(recipe), hertz);
+                        (chosen[region], rates[region]) = (Some(trial.recipe), hertz);
                     }
                 }
             }
@@ -76,25 +90,30 @@ pub fn add(stages: StageGraph, options: &Options) -> StageGraph {
     layout.copy(&chosen)
 }
 
-/// Each region's predicted rate when all the `wanting` ones follow one recipe.
-fn trials(
-    layout: &Layout,
-    recipes: &[Recipe],
-    wanting: &[bool],
-    options: &Options,
-) -> Vec<(Recipe, Vec<f64>)> {
+struct Trial {
+    recipe: Recipe,
+    exports: usize,
+    /// By region.
+    rates: Vec<f64>,
+}
+
+/// What is predicted when all the `wanting` regions follow one recipe, with the least traffic first.
+fn trials(layout: &Layout, recipes: &[Recipe], wanting: &[bool], options: &Options) -> Vec<Trial> {
     if !wanting.contains(&true) {
         return Vec::new();
     }
     let trial = |recipe| {
         let choice: Vec<_> = wanting.iter().map(|wants| wants.then_some(recipe)).collect();
-        (recipe, predicted(layout.copy(&choice), options))
+        let stages = layout.copy(&choice);
+        Trial { recipe, exports: stages.exports(), rates: predicted(stages, options) }
     };
-    std::thread::scope(|scope| {
+    let mut trials: Vec<Trial> = std::thread::scope(|scope| {
         let threads: Vec<_> =
             recipes.iter().map(|&recipe| scope.spawn(move || trial(recipe))).collect();
         threads.into_iter().map(|thread| thread.join().expect("a trial panicked")).collect()
-    })
+    });
+    trials.sort_by_key(|trial| trial.exports);
+    trials
 }
 
 /// Shadows join their homes' regions, so the regions keep their numbers.

@@ -8,7 +8,7 @@ mod leashes;
 mod offsets;
 
 use crate::cycles::critical_cycles;
-use crate::stages::{Role, StageGraph, StageId};
+use crate::stages::{Channel, Role, StageGraph, StageId};
 use crate::{Conditions, Options, Windows};
 pub use leashes::{prompt_stages, sensors_behind};
 use offsets::Constraint;
@@ -128,6 +128,11 @@ pub fn size(stages: &mut StageGraph, options: &Options) -> Vec<Tempo> {
                 Windows::Sized { .. } => ticks(margin + slow_lag.max(quick_lag)) as u32,
             };
             channel.window = channel.delay + rows;
+        }
+        let body = |channel: &Channel| stages.stage(channel.from).home;
+        for race in inputs.chunk_by_mut(|a, b| body(a) == body(b)) {
+            let widest = race.iter().map(|channel| channel.window).fold(0, u32::max);
+            race.iter_mut().for_each(|channel| channel.window = widest);
         }
         stages.stages[to as usize].inputs = inputs;
     }

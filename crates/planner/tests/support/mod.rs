@@ -105,8 +105,12 @@ pub fn run_programs(programs: &[Program], ticks: usize, down: Option<usize>) -> 
                 };
                 for export in &buffer.exports {
                     let columns = export.columns.iter().map(|&column| row[column as usize]);
-                    rows[export.mirror.controller as usize][export.mirror.buffer as usize]
-                        .push(columns.collect());
+                    let mirror =
+                        &mut rows[export.mirror.controller as usize][export.mirror.buffer as usize];
+                    match mirror.get(tick) {
+                        Some(first) => assert!(columns.eq(first.iter().copied()), "rivals differ"),
+                        None => mirror.push(columns.collect()),
+                    }
                 }
                 rows[at][index].push(row);
                 moved = true;

@@ -61,6 +61,8 @@ struct Reader {
 struct Export {
     mirror: BufferRef,
     ack: Ack,
+    /// Whether this boot has had an acknowledgement.
+    is_heard: bool,
 }
 
 /// How far a producer may run past a consumer that has stalled.
@@ -117,7 +119,11 @@ impl Flow {
         let mut flows = vec![Flow { due: Tick::MAX, ..Flow::default() }; program.buffers.len()];
         for (index, buffer) in program.buffers.iter().enumerate() {
             flows[index].ride.most = buffer.ride.into();
-            let export = |to: &program::Export| Export { mirror: to.mirror, ack: Ack::default() };
+            let export = |to: &program::Export| Export {
+                mirror: to.mirror,
+                ack: Ack::default(),
+                is_heard: false,
+            };
             flows[index].exports = buffer.exports.iter().map(export).collect();
             let program::Source::Stage(stage) = &buffer.source else { continue };
             for read in &stage.reads {
@@ -169,9 +175,13 @@ impl Engine {
     /// Takes the latest sample of a mirror's acknowledgement.
     pub fn acknowledged(&mut self, buffer: usize, export: usize, ack: Ack) {
         let flow = &mut self.flows[buffer];
-        let known = &mut flow.exports[export].ack;
+        let Export { ack: known, is_heard, .. } = &mut flow.exports[export];
         *known = Ack { released: known.released.max(ack.released), ..ack };
-        flow.replay_up_to(ack.got);
+        // Later, a mirror can be ahead only by a rival's rows. If those were free, rivals would
+        // pull each other along faster than their clocks.
+        if !std::mem::replace(is_heard, true) {
+            flow.replay_up_to(ack.got);
+        }
     }
 
     /// The first row to show a mirror.

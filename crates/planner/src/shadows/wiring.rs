@@ -1,0 +1,50 @@
+//! Which copies each reader takes. A copy that no home comes to read, directly or not, is not made.
+
+use super::layout::Copies;
+use crate::stages::{Channel, Role, StageGraph, StageId};
+use rustc_hash::FxHashMap;
+
+/// A reader takes the copy on its own controller if there is one, and else some of the racers.
+pub fn stages(copies: &Copies) -> StageGraph {
+    let (homes, fields) = (copies.layout.homes, fields(copies));
+    let mut stages = homes.clone();
+    let mut shadows: FxHashMap<(u32, StageId), StageId> = FxHashMap::default();
+    let mut reader = 0;
+    while (reader as usize) < stages.stages.len() {
+        let (controller, home) = (stages.stage(reader).controller, stages.stage(reader).home);
+        let mut inputs = Vec::new();
+        for channel in &homes.stage(home).inputs {
+            let (body, is_held) = (channel.from, copies.holds(controller, channel.from));
+            let racers = copies.racers(body).count();
+            let field = if is_held { 0 } else { racers.min(fields[controller as usize]) };
+            let remote = copies.racers(body).cycle().skip(controller as usize % racers).take(field);
+            for holder in remote.chain(is_held.then_some(controller)) {
+                let from = match holder == copies.layout.home_of(body) {
+                    true => body,
+                    false => *shadows
+                        .entry((holder, body))
+                        .or_insert_with(|| stages.add_shadow(body, holder)),
+                };
+                inputs.push(Channel { from, ..*channel });
+            }
+        }
+        inputs.extend((home != reader).then(|| Channel::new(home, Role::Tether, 1)));
+        stages.stages[reader as usize].inputs = inputs;
+        reader += 1;
+    }
+    stages
+}
+
+/// How many racers of a stage each controller listens to. One that no cycle waits for takes one.
+/// The more stages a racer reads, the less likely it is that all are early, and the more it takes.
+fn fields(copies: &Copies) -> Vec<usize> {
+    let layout = copies.layout;
+    let mut fields = vec![1; layout.homes.controllers as usize];
+    for &stage in layout.knots.iter().flatten() {
+        let wanted = layout.cyclic_inputs(stage).count().ilog2().max(2) as usize;
+        for host in copies.racers(stage) {
+            fields[host as usize] = wanted.max(fields[host as usize]);
+        }
+    }
+    fields
+}
