@@ -52,6 +52,7 @@ impl Bank {
     }
 
     /// Asks the cache for every cell's place and state.
+    #[inline]
     pub fn warm_states(&self, words: &[AtomicU64]) {
         warm(&self.places);
         warm(&words[self.states..][..self.len()]);

@@ -72,7 +72,7 @@ impl Cell<'_> {
     }
 
     /// Replaces the contents. Only the cell's one writer may call this.
-    #[inline]
+    #[inline(always)]
     pub fn write(&self, bytes: &[u8]) {
         assert!(bytes.len() <= self.capacity(), "the value is larger than its cell");
         let mut state = State::unpack(self.state.load(Relaxed));
@@ -85,7 +85,9 @@ impl Cell<'_> {
         let [head, tail] = self.slots[spare];
         let (first, rest) = bytes.split_at(bytes.len().min(head.len() * WORD_BYTES));
         store(head, first);
-        store(tail, rest);
+        if !rest.is_empty() {
+            store(tail, rest);
+        }
         state.step = state.step.wrapping_add(1);
         state.lengths[spare] = bytes.len() as u16;
         // Release: whoever sees the new step sees the whole slot.
@@ -94,39 +96,49 @@ impl Cell<'_> {
 
     /// Copies the contents, cut to fit `into`, and returns their version and length. Gives `None`
     /// if the writer overtook every attempt.
-    #[inline]
+    #[inline(always)]
     pub fn read(&self, into: &mut [u8]) -> Option<(Version, usize)> {
-        (0..READ_ATTEMPTS).find_map(|_| {
+        for _ in 0..READ_ATTEMPTS {
             // Acquire: pairs with the writer's stores of the state.
             let before = State::unpack(self.state.load(Acquire));
             let length = usize::from(before.lengths[before.shown()]);
             let length = length.min(self.capacity()).min(into.len());
             let [head, tail] = self.slots[before.shown()];
-            let (first, rest) = into[..length].split_at_mut(length.min(head.len() * WORD_BYTES));
+            // Whole words where `into` has room: a part of one would cost a call of `memcpy`.
+            let padded = length.next_multiple_of(WORD_BYTES).min(into.len());
+            let (first, rest) = into[..padded].split_at_mut(padded.min(head.len() * WORD_BYTES));
             load(head, first);
-            load(tail, rest);
+            if !rest.is_empty() {
+                load(tail, rest);
+            }
             // Pairs with the writer's fence.
             fence(Acquire);
             let after = State::unpack(self.state.load(Relaxed));
             // The slot is next written at three steps past the one that showed it.
-            (after.step.wrapping_sub(before.step & !1) < 3).then_some((before.version(), length))
-        })
+            if after.step.wrapping_sub(before.step & !1) < 3 {
+                return Some((before.version(), length));
+            }
+        }
+        None
     }
 }
 
-#[inline]
+#[inline(always)]
 fn store(words: &[AtomicU64], bytes: &[u8]) {
     let (whole, rest) = bytes.as_chunks();
     for (word, chunk) in words.iter().zip(whole) {
         word.store(u64::from_le_bytes(*chunk), Relaxed);
     }
     if !rest.is_empty() {
-        let last = rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
+        let last = match bytes.last_chunk() {
+            Some(&end) => u64::from_le_bytes(end) >> (8 * (WORD_BYTES - rest.len())),
+            None => rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
+        };
         words[whole.len()].store(last, Relaxed);
     }
 }
 
-#[inline]
+#[inline(always)]
 fn load(words: &[AtomicU64], bytes: &mut [u8]) {
     let (whole, rest) = bytes.as_chunks_mut();
     for (word, chunk) in words.iter().zip(&mut *whole) {

@@ -14,8 +14,15 @@ pub struct NodeSide {
     /// The version at which each incoming cell was last read.
     seen: Vec<Version>,
     /// A bit for each outgoing cell that the latest batch wrote.
-    batch: Vec<u64>,
+    batch: Vec<Written>,
     in_batch: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Written {
+    all: u64,
+    /// Those of which the medium has not been told.
+    untold: u64,
 }
 
 /// No cell has this version, so each counts as changed until its first read.
@@ -24,8 +31,10 @@ const UNREAD: Version = Version::MAX;
 impl NodeSide {
     pub fn open(path: &Path, layout: &Layout) -> Result<Self, Error> {
         let mapping = Mapping::open(path, layout, Some(Side::Node))?;
-        let (seen, batch) =
-            (vec![UNREAD; layout.incoming.len()], vec![0; mapping.banks.dirty.len()]);
+        let (seen, batch) = (
+            vec![UNREAD; layout.incoming.len()],
+            vec![Written::default(); mapping.banks.dirty.len()],
+        );
         let side = Self { mapping, seen, batch, in_batch: false };
         // The last holder may have died between a write and its dirty bit.
         (0..layout.outgoing.len())
@@ -34,6 +43,7 @@ impl NodeSide {
     }
 
     /// Asks the cache for the tables that [`Self::begin_batch`] goes through.
+    #[inline]
     pub fn warm(&self) {
         let (words, banks) = (self.mapping.words(), &self.mapping.banks);
         warm(&words[banks.dirty.clone()]);
@@ -47,25 +57,24 @@ impl NodeSide {
     /// instruction, which would wait for each write's cache misses in turn.
     ///
     /// Also asks the cache for the cells that have changed, and for those of the last batch.
+    #[inline]
     pub fn begin_batch(&mut self) {
         self.end_batch();
         let (words, banks) = (self.mapping.words(), &self.mapping.banks);
         for cell in (0..self.seen.len()).filter(|&cell| port::Cells::changed(self, cell)) {
             banks.incoming.warm_slot(words, cell, false);
         }
-        for (index, bits) in self.batch.iter_mut().enumerate() {
-            let cells = cells_of(index, std::mem::take(bits));
+        for (index, written) in self.batch.iter_mut().enumerate() {
+            let cells = cells_of(index, std::mem::take(written).all);
             cells.for_each(|cell| banks.outgoing.warm_slot(words, cell, true));
         }
         self.in_batch = true;
     }
 
+    #[inline]
     pub fn end_batch(&mut self) {
-        if std::mem::take(&mut self.in_batch) {
-            for (index, &bits) in self.batch.iter().enumerate().filter(|(_, bits)| **bits != 0) {
-                self.mark_dirty(index, bits);
-            }
-        }
+        port::Cells::publish(self);
+        self.in_batch = false;
     }
 
     #[inline]
@@ -95,7 +104,22 @@ impl port::Cells for NodeSide {
     fn write(&mut self, cell: usize, bytes: &[u8]) {
         self.mapping.banks.outgoing.cell(self.mapping.words(), cell).write(bytes);
         let (index, bit) = (cell / BITS, 1 << (cell % BITS));
-        if self.in_batch { self.batch[index] |= bit } else { self.mark_dirty(index, bit) }
+        if self.in_batch {
+            self.batch[index].all |= bit;
+            self.batch[index].untold |= bit;
+        } else {
+            self.mark_dirty(index, bit);
+        }
+    }
+
+    #[inline]
+    fn publish(&mut self) {
+        for index in 0..self.batch.len() {
+            let bits = std::mem::take(&mut self.batch[index].untold);
+            if bits != 0 {
+                self.mark_dirty(index, bits);
+            }
+        }
     }
 }
 

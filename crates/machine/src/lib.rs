@@ -2,7 +2,9 @@
 
 mod op;
 pub mod program;
+mod routine;
 mod value;
 
-pub use op::{Instruction, Op, Test, Word, execute};
+pub use op::{Instruction, Op, Test, Word};
+pub use routine::{Registers, Routine};
 pub use value::Value;

@@ -118,18 +118,18 @@ impl Op {
         match self {
             Op::Select if a == no => c,
             Op::Select if a.is_defined() => b,
-            _ if a.fault | b.fault == 0 => self.compute(a.bits, b.bits, site),
+            _ if a.fault | b.fault == 0 => self.compute(a.bits, b.bits, || c.bits, site),
             Op::And if a == no || b == no => no,
             Op::Or if a == yes || b == yes => yes,
             _ if !a.is_defined() => a,
-            _ if self.arity() == 1 => self.compute(a.bits, 0, site),
+            _ if self.arity() == 1 => self.compute(a.bits, 0, || 0, site),
             _ => b,
         }
     }
 
-    /// A strict operation on defined arguments.
+    /// The result for defined arguments.
     #[inline(always)]
-    fn compute(self, a: u64, b: u64, site: u32) -> Value {
+    pub(crate) fn compute(self, a: u64, b: u64, c: impl FnOnce() -> u64, site: u32) -> Value {
         const TWO_TO_63: f64 = (1u64 << 63) as f64;
         let (i, j) = (a as i64, b as i64);
         let (x, y) = (f64::from_bits(a), f64::from_bits(b));
@@ -140,7 +140,7 @@ impl Op {
         let real =
             |result: f64, site| int(result.is_finite().then_some(result.to_bits() as i64), site);
         Value::defined(match self {
-            Op::Select => unreachable!("`apply` selects"),
+            Op::Select => std::hint::select_unpredictable(a == 0, c(), b),
             Op::Not => a ^ 1,
             Op::And | Op::BitAnd => a & b,
             Op::Or | Op::BitOr => a | b,
@@ -196,14 +196,6 @@ pub struct Instruction {
     pub args: [u32; 3],
     /// The fault of the result, when this operation is what makes it undefined.
     pub site: u32,
-}
-
-/// Runs straight-line code.
-pub fn execute(code: &[Instruction], registers: &mut [Value]) {
-    for &Instruction { op, result, args: [a, b, c], site } in code {
-        let args = [registers[a as usize], registers[b as usize], registers[c as usize]];
-        registers[result as usize] = op.apply(args, site);
-    }
 }
 
 #[cfg(test)]

@@ -65,15 +65,23 @@ impl Schedule {
 
     /// When the next trigger is due: `now_ns` or later. Triggers that no displacement could have
     /// put after `now_ns` are dropped, so a pause is not followed by a burst.
+    #[inline]
     pub fn next_ns(&mut self, now_ns: u64) -> u64 {
         let elapsed_ns = now_ns.saturating_sub(self.origin_ns) as f64;
-        let first_open = ((elapsed_ns - self.phase_ns - self.jitter_ns) / self.period_ns).ceil();
-        let trigger = self.trigger.max(first_open as u64);
+        let open = (elapsed_ns - self.phase_ns - self.jitter_ns) / self.period_ns;
+        // `ceil` is a call into a library whose page is cold, so only a late trigger makes it.
+        let trigger = if open > self.trigger as f64 { round_up(open) } else { self.trigger };
         self.trigger = trigger + 1;
         let centre_ns = self.phase_ns + trigger as f64 * self.period_ns;
         let due_ns = centre_ns + self.jitter_ns * self.clock.draw(trigger);
         self.origin_ns.saturating_add(due_ns as u64).max(now_ns)
     }
+}
+
+#[cold]
+#[inline(never)]
+fn round_up(number: f64) -> u64 {
+    number.ceil() as u64
 }
 
 /// Nanoseconds on the monotonic clock, which setting the date does not move.
@@ -96,6 +104,7 @@ impl Timer {
     }
 
     /// Sleeps until the next trigger.
+    #[inline]
     pub fn wait(&mut self) {
         let deadline = timespec(self.0.next_ns(now_ns()));
         rustix::io::retry_on_intr(|| clock_nanosleep_absolute(ClockId::Monotonic, &deadline))

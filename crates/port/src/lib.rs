@@ -19,6 +19,8 @@ pub trait Cells {
     /// Copies the latest contents of incoming `cell` and returns their length; 0 if there are none.
     fn read(&mut self, cell: usize, into: &mut [u8]) -> usize;
     fn write(&mut self, cell: usize, bytes: &[u8]);
+    /// As [`Port::publish`].
+    fn publish(&mut self) {}
 }
 
 /// Cells whose samples are known to come whole from their writer in this run. A sample may still
@@ -30,6 +32,8 @@ pub trait Port {
     fn sample(&mut self, cell: usize) -> Option<&[u8]>;
     /// Shows `payload` in outgoing `cell`. Showing what is already there costs no write.
     fn show(&mut self, cell: usize, payload: &[u8]);
+    /// A port may keep its medium from what was shown until the end of the trigger, or this call.
+    fn publish(&mut self) {}
 
     /// The latest sample, if the cell has changed.
     fn news(&mut self, cell: usize) -> Option<&[u8]> {

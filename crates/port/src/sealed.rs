@@ -56,6 +56,7 @@ impl<C: Cells> Port for Sealed<C> {
         self.cells.changed(cell)
     }
 
+    #[inline]
     fn sample(&mut self, cell: usize) -> Option<&[u8]> {
         let length = self.cells.read(cell, &mut self.scratch);
         let key = self.incoming_keys[cell];
@@ -65,6 +66,11 @@ impl<C: Cells> Port for Sealed<C> {
             .map(|(_, payload)| payload)
     }
 
+    fn publish(&mut self) {
+        self.cells.publish();
+    }
+
+    #[inline]
     fn show(&mut self, cell: usize, payload: &[u8]) {
         let shown = &mut self.outgoing[cell];
         let seal = xxh3_64(payload) ^ shown.key;

@@ -8,9 +8,10 @@ use crate::entries::Entries;
 use crate::feeds::Feeds;
 use crate::health::{self, HEALTH_INTERVAL, Item, Summary};
 use crate::image::ControllerImage;
+use crate::link::{Receivers, Senders};
 use crate::snapshots::{self, Snapshots};
-use port::cache::{warm, warm_at};
-use port::{MAX_PAYLOAD, Port};
+use port::Port;
+use port::cache::warm;
 use quorum::{Event, Writer};
 
 /// Bounds one trigger's work while a long replay is under way.
@@ -32,11 +33,8 @@ pub struct Controller {
 struct Running {
     engine: Engine,
     snapshots: Snapshots,
-    /// For each incoming link cell: whether to sample it even if it has not changed.
-    unread: Vec<bool>,
-    /// Whether the last sample left rows in a cell for lack of room.
-    rows_left: bool,
-    scratch: Vec<u8>,
+    receivers: Receivers,
+    senders: Senders,
 }
 
 impl Controller {
@@ -49,18 +47,17 @@ impl Controller {
     }
 
     /// Asks the processor's cache for what the next trigger uses.
+    #[inline]
     pub fn warm(&self) {
         warm(std::slice::from_ref(self));
-        self.image.links.warm();
         warm(&self.image.feed);
         self.feeds.warm();
         self.log.writer.warm();
         if let Some(running) = &self.running {
-            warm(&running.unread);
-            warm_at(&running.scratch, 0);
+            running.receivers.warm();
             running.engine.warm();
+            running.senders.warm();
         }
-        self.image.links.warm_lists();
     }
 
     /// # Panics
@@ -79,19 +76,22 @@ impl Controller {
 
         self.feeds.sample(&self.image.feed, port, self.running.as_mut().map(|it| &mut it.engine));
         if let Some(running) = &mut self.running {
-            running.sample(&self.image, port);
+            let mut rows_left = running.receivers.sample(&mut running.engine, port);
             self.log.count_room();
             running.engine.begin_trigger(&self.log);
             // In a replay, a cell holds more rows than a mirror does.
             for _ in 0..MAX_REFILLS {
-                if !running.engine.advance(&mut self.log) || !running.rows_left {
+                if !running.engine.advance(&mut self.log) || !rows_left {
                     break;
                 }
-                running.sample(&self.image, port);
+                rows_left = running.receivers.sample(&mut running.engine, port);
             }
+            running.snapshots.note_commit(&mut running.engine, &self.log);
+            running.senders.show(&mut running.engine, port);
+            // Neighbours wait for these cells, so they go before the work on the log.
+            port.publish();
             self.log.flush();
             running.snapshots.step(&mut running.engine, &mut self.log);
-            running.show(&self.image, port);
         }
         self.feeds.show(&self.image.feed, port, self.running.as_mut().map(|it| &mut it.engine));
         self.log.writer.show(port);
@@ -107,9 +107,8 @@ impl Controller {
         Running {
             engine,
             snapshots: Snapshots::new(image, self.nonce),
-            unread: vec![true; image.links.incoming.len()],
-            rows_left: false,
-            scratch: Vec::with_capacity(MAX_PAYLOAD),
+            receivers: Receivers::new(&image.links.incoming),
+            senders: Senders::new(&image.links.outgoing),
         }
     }
 
@@ -122,27 +121,5 @@ impl Controller {
             health::show(port, self.image.health.clone(), items);
         }
         self.summary.triggers += 1;
-    }
-}
-
-impl Running {
-    fn sample(&mut self, image: &ControllerImage, port: &mut impl Port) {
-        self.rows_left = false;
-        for (link, unread) in image.links.incoming.iter().zip(&mut self.unread) {
-            if (*unread || port.changed(link.cell))
-                && let Some(payload) = port.sample(link.cell)
-            {
-                *unread = link.apply(&mut self.engine, payload).expect("a sealed cell is whole");
-                self.rows_left |= *unread;
-            }
-        }
-    }
-
-    fn show(&mut self, image: &ControllerImage, port: &mut impl Port) {
-        for link in &image.links.outgoing {
-            self.scratch.clear();
-            link.encode(&self.engine, &mut self.scratch);
-            port.show(link.cell, &self.scratch);
-        }
     }
 }

@@ -8,7 +8,7 @@ use crate::engine::Engine;
 use crate::feed::{FeedCells, Offer, TIMELESS};
 use crate::image::ControllerImage;
 use port::bytes::{Put, Take};
-use port::cache::warm;
+use port::cache::warm_at;
 use port::{MAX_PAYLOAD, Port};
 use smallvec::SmallVec;
 
@@ -71,7 +71,7 @@ impl Feeds {
     }
 
     pub fn warm(&self) {
-        warm(&self.scratch);
+        warm_at(&self.scratch, 0);
     }
 
     /// Call it at each trigger, with the engine if the controller is running.

@@ -21,6 +21,7 @@ mod feeder;
 mod feeds;
 mod image;
 mod link;
+mod lists;
 mod ring;
 mod scalar;
 mod snapshots;

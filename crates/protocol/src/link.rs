@@ -9,12 +9,13 @@
 //! short, and the room that they leave goes to catching up.
 
 use crate::engine::{Ack, Engine};
+use crate::lists::Lists;
 use crate::ring::Tick;
 use crate::scalar::{MAX_VALUE, put_value, take_value};
-use port::bytes::{MAX_VARINT, Put, Take};
+use port::bytes::{MAX_VARINT, Pen, Put, Take};
 use port::cache::warm;
+use port::{MAX_PAYLOAD, Port};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 const RESERVED_ROWS: usize = 4;
 /// The count of a run's rows is one byte.
@@ -32,27 +33,6 @@ pub struct Links {
     pub incoming: Vec<Incoming>,
 }
 
-impl Links {
-    pub fn warm(&self) {
-        warm(&self.incoming);
-        warm(&self.outgoing);
-    }
-
-    /// Asks the cache for the lists that are too long to lie within their link.
-    pub fn warm_lists(&self) {
-        for link in &self.incoming {
-            warm(&link.acks);
-            warm(&link.runs);
-        }
-        for link in &self.outgoing {
-            warm(&link.acks);
-            warm(&link.runs);
-        }
-    }
-}
-
-type Columns = SmallVec<[u32; 4]>;
-
 /// One export of a buffer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExportAt {
@@ -66,77 +46,182 @@ pub struct Outgoing {
     /// The most that the cell may hold.
     pub bytes: usize,
     /// The mirrors that acknowledge here.
-    pub acks: SmallVec<[usize; 2]>,
+    pub acks: Vec<usize>,
     /// Each with the buffer's columns that it carries.
-    pub runs: SmallVec<[(ExportAt, Columns); 1]>,
+    pub runs: Vec<(ExportAt, Vec<u32>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incoming {
     pub cell: usize,
-    pub acks: SmallVec<[ExportAt; 1]>,
+    pub acks: Vec<ExportAt>,
     /// The mirrors that are filled from here.
-    pub runs: SmallVec<[usize; 2]>,
+    pub runs: Vec<usize>,
 }
 
-impl Outgoing {
-    pub fn encode(&self, engine: &Engine, out: &mut Vec<u8>) {
-        for &mirror in &self.acks {
-            let Ack { got, limit, due, released } = engine.ack(mirror);
-            for number in [got, limit - got, limit - due, got - released] {
-                out.put(number);
-            }
-        }
-        let mut reserved: usize = self.runs.iter().map(|run| reserved_bytes(run.1.len())).sum();
-        for (at, columns) in &self.runs {
-            let own = reserved_bytes(columns.len());
-            let end = out.len() + (self.bytes - out.len()) * own / reserved;
-            reserved -= own;
+/// The outgoing cells, laid out to be gone through in order.
+#[derive(Clone, Debug)]
+pub struct Senders {
+    /// `(cell, the most that it may hold)`.
+    cells: Box<[(u32, u32)]>,
+    acks: Lists<u32>,
+    runs: Lists<Run>,
+    /// The different choices of columns that runs carry.
+    columns: Lists<u32>,
+}
 
-            let first = engine.wanted(at.buffer, at.export);
-            out.put(first);
-            let count = out.len();
-            out.push(0);
-            for tick in first..engine.usable(at.buffer).min(first + MAX_ROWS) {
-                if out.len() + columns.len() * MAX_VALUE > end {
-                    break;
-                }
-                let row = engine.rings().row(at.buffer, tick);
-                columns.iter().for_each(|&column| put_value(out, row[column as usize]));
-                out[count] += 1;
+#[derive(Clone, Copy, Debug)]
+struct Run {
+    buffer: u32,
+    export: u32,
+    /// A position in `Senders::columns`.
+    columns: u32,
+    /// The reserved bytes of this run and of those after it in the cell.
+    reserved: u32,
+}
+
+impl Senders {
+    pub fn new(links: &[Outgoing]) -> Self {
+        let choices = links.iter().flat_map(|link| &link.runs).map(|(_, columns)| columns);
+        let choices = Vec::from_iter(std::collections::BTreeSet::from_iter(choices));
+        let run = |link: &Outgoing, index: usize| {
+            let (at, columns) = &link.runs[index];
+            let reserved = link.runs[index..].iter().map(|run| reserved_bytes(run.1.len()));
+            Run {
+                buffer: at.buffer as u32,
+                export: at.export as u32,
+                columns: choices.partition_point(|&choice| choice < columns) as u32,
+                reserved: reserved.sum::<usize>() as u32,
             }
+        };
+        Self {
+            cells: links.iter().map(|link| (link.cell as u32, link.bytes as u32)).collect(),
+            acks: links.iter().map(|link| link.acks.iter().map(|&it| it as u32)).collect(),
+            runs: links.iter().map(|link| (0..link.runs.len()).map(|it| run(link, it))).collect(),
+            columns: choices.iter().map(|columns| columns.iter().copied()).collect(),
         }
     }
-}
 
-impl Incoming {
-    /// Returns whether the cell holds rows that there was no room for yet.
-    pub fn apply(&self, engine: &mut Engine, mut payload: &[u8]) -> Option<bool> {
-        let bytes = &mut payload;
-        for at in &self.acks {
-            let got: Tick = bytes.number()?;
-            let limit = got + bytes.number::<Tick>()?;
-            let due = limit - bytes.number::<Tick>()?;
-            let released = got - bytes.number::<Tick>()?;
-            engine.acknowledged(at.buffer, at.export, Ack { got, limit, due, released });
-        }
-        let mut rows_left = false;
-        for &mirror in &self.runs {
-            let rings = engine.make_room(mirror);
-            let first: Tick = bytes.number()?;
-            let end = first + Tick::from(bytes.run(1)?[0]);
-            for tick in first..end {
-                let ring = &rings[mirror];
-                if tick == ring.head() && !ring.is_full() {
-                    for value in rings.push(mirror) {
-                        *value = take_value(bytes).expect("a sealed cell holds whole rows");
+    #[inline]
+    pub fn warm(&self) {
+        warm(&self.cells);
+        self.acks.warm();
+        self.runs.warm();
+        self.columns.warm();
+    }
+
+    pub fn show(&self, engine: &mut Engine, port: &mut impl Port) {
+        let scratch = &mut [0; MAX_PAYLOAD];
+        for (link, &(cell, bytes)) in self.cells.iter().enumerate() {
+            let mut out = Pen { bytes: scratch, at: 0 };
+            for &mirror in &self.acks[link] {
+                let Ack { got, limit, due, released } = engine.ack(mirror as usize);
+                out.put(got);
+                out.put(limit - got);
+                out.put(limit - due);
+                out.put(got - released);
+            }
+            for run in &self.runs[link] {
+                let (buffer, columns) = (run.buffer as usize, &self.columns[run.columns as usize]);
+                let own = reserved_bytes(columns.len()) as u32;
+                let end = out.at + ((bytes - out.at as u32) * own / run.reserved) as usize;
+
+                let first = engine.wanted(buffer, run.export as usize);
+                out.put(first);
+                let (count_at, mut count) = (out.at, 0);
+                out.at += 1;
+                for tick in first..engine.usable(buffer).min(first + MAX_ROWS) {
+                    if out.at + columns.len() * MAX_VALUE > end {
+                        break;
                     }
-                } else {
-                    (0..ring.width()).try_for_each(|_| take_value(bytes).map(drop))?;
+                    let row = engine.rings().row(buffer, tick);
+                    for &column in columns {
+                        put_value(&mut out, row[column as usize]);
+                    }
+                    count += 1;
+                }
+                out.bytes[count_at] = count;
+            }
+            port.show(cell as usize, &out.bytes[..out.at]);
+        }
+    }
+}
+
+/// The incoming cells, laid out to be gone through in order.
+#[derive(Clone, Debug)]
+pub struct Receivers {
+    /// `(cell, whether to sample it even if it has not changed)`.
+    cells: Box<[(u32, bool)]>,
+    /// `(buffer, export)`.
+    acks: Lists<(u32, u32)>,
+    mirrors: Lists<u32>,
+}
+
+impl Receivers {
+    pub fn new(links: &[Incoming]) -> Self {
+        let export = |at: &ExportAt| (at.buffer as u32, at.export as u32);
+        Self {
+            cells: links.iter().map(|link| (link.cell as u32, true)).collect(),
+            acks: links.iter().map(|link| link.acks.iter().map(export)).collect(),
+            mirrors: links.iter().map(|link| link.runs.iter().map(|&it| it as u32)).collect(),
+        }
+    }
+
+    #[inline]
+    pub fn warm(&self) {
+        warm(&self.cells);
+        self.acks.warm();
+        self.mirrors.warm();
+    }
+
+    /// Returns whether a cell holds rows that there was no room for yet.
+    pub fn sample(&mut self, engine: &mut Engine, port: &mut impl Port) -> bool {
+        let mut rows_left = false;
+        for (link, (cell, unread)) in self.cells.iter_mut().enumerate() {
+            if (*unread || port.changed(*cell as usize))
+                && let Some(payload) = port.sample(*cell as usize)
+            {
+                *unread = apply(&self.acks[link], &self.mirrors[link], engine, payload)
+                    .expect("a sealed cell is whole");
+                rows_left |= *unread;
+            }
+        }
+        rows_left
+    }
+}
+
+/// Returns whether the cell holds rows that there was no room for yet.
+#[inline(always)]
+fn apply(
+    acks: &[(u32, u32)],
+    mirrors: &[u32],
+    engine: &mut Engine,
+    mut payload: &[u8],
+) -> Option<bool> {
+    let bytes = &mut payload;
+    for &(buffer, export) in acks {
+        let got: Tick = bytes.number()?;
+        let limit = got + bytes.number::<Tick>()?;
+        let due = limit - bytes.number::<Tick>()?;
+        let released = got - bytes.number::<Tick>()?;
+        engine.acknowledged(buffer as usize, export as usize, Ack { got, limit, due, released });
+    }
+    let mut rows_left = false;
+    for mirror in mirrors.iter().map(|&mirror| mirror as usize) {
+        let first: Tick = bytes.number()?;
+        let end = first + Tick::from(bytes.run(1)?[0]);
+        for tick in first..end {
+            if let Some(row) = engine.room_for(mirror, tick) {
+                for value in row {
+                    *value = take_value(bytes)?;
+                }
+            } else {
+                for _ in 0..engine.rings()[mirror].width() {
+                    take_value(bytes)?;
                 }
             }
-            rows_left |= (first..end).contains(&rings[mirror].head());
         }
-        Some(rows_left)
+        rows_left |= (first..end).contains(&engine.rings()[mirror].head());
     }
+    Some(rows_left)
 }

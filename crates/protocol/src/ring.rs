@@ -31,8 +31,12 @@ pub struct Ring {
     /// Where its row of the table's first line starts.
     start: usize,
     /// The values in a line of its table.
-    stride: usize,
+    stride: u32,
     lines: u32,
+    /// The line of the row `head`.
+    line: u32,
+    /// How many of the newest rows nothing may use yet.
+    withheld: u32,
     capacity: u32,
     width: u32,
 }
@@ -46,25 +50,43 @@ impl Ring {
         self.head
     }
 
+    /// The first row that nothing may use yet.
+    #[inline]
+    pub fn usable(&self) -> Tick {
+        self.head - Tick::from(self.withheld)
+    }
+
+    /// Keeps the newest `rows` from use, and frees all others.
+    pub fn withhold(&mut self, rows: Tick) {
+        self.withheld = rows.try_into().expect("the ring holds them");
+    }
+
     pub fn width(&self) -> usize {
         self.width as usize
     }
 
+    #[inline]
     pub fn is_full(&self) -> bool {
         self.head - self.tail == Tick::from(self.capacity)
     }
 
+    #[inline]
     pub fn forget_below(&mut self, tick: Tick) {
-        self.tail = tick.clamp(self.tail, self.head);
+        self.tail = tick.min(self.head).max(self.tail);
     }
 
     /// Empties the ring, so that the next row is `tick`.
     pub fn restart_at(&mut self, tick: Tick) {
         (self.tail, self.head) = (tick, tick);
+        self.line = tick.rem_euclid(self.lines.into()) as u32;
     }
 
-    fn place(&self, tick: Tick) -> usize {
-        self.start + tick.rem_euclid(self.lines.into()) as usize * self.stride
+    /// Where the row `back` before the head starts, up to `lines` back.
+    #[inline(always)]
+    fn place(&self, back: u32) -> usize {
+        let (line, wrapped) = self.line.overflowing_sub(back);
+        let line = line.wrapping_add(if wrapped { self.lines } else { 0 });
+        self.start.wrapping_add(line as usize * self.stride as usize)
     }
 }
 
@@ -80,45 +102,58 @@ impl Rings {
     pub fn new(shapes: impl Iterator<Item = (u32, u32)>) -> Self {
         let ring = |(width, capacity): (u32, u32)| {
             let lines = capacity.max(1).next_multiple_of(LINES_STEP);
-            Ring { tail: 0, head: 0, start: 0, stride: 0, lines, capacity, width }
+            Ring {
+                tail: 0,
+                head: 0,
+                start: 0,
+                stride: 0,
+                lines,
+                line: 0,
+                withheld: 0,
+                capacity,
+                width,
+            }
         };
         let mut rings: Box<[Ring]> = shapes.map(ring).collect();
         let mut tables = BTreeMap::<u32, Vec<&mut Ring>>::new();
         rings.iter_mut().for_each(|ring| tables.entry(ring.lines).or_default().push(ring));
         let mut end = 0;
         for (lines, table) in tables {
-            let stride: usize = table.iter().map(|ring| ring.width()).sum();
+            let stride: u32 = table.iter().map(|ring| ring.width).sum();
             let mut start = end;
             for ring in table {
                 (ring.start, ring.stride) = (start, stride);
                 start += ring.width();
             }
-            end += lines as usize * stride;
+            end += lines as usize * stride as usize;
         }
         Self { rings, values: vec![Value::default(); end].into() }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn row(&self, ring: usize, tick: Tick) -> &[Value] {
         let ring = &self.rings[ring];
         assert!(ring.tail <= tick && tick < ring.head, "row {tick} is not kept");
-        &self.values[ring.place(tick)..][..ring.width()]
+        &self.values[ring.place(ring.head.wrapping_sub(tick) as u32)..][..ring.width()]
     }
 
     /// Adds a row, for the caller to fill.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, ring: usize) -> &mut [Value] {
         let ring = &mut self.rings[ring];
         assert!(!ring.is_full(), "a row would be overwritten");
+        let place = ring.place(0);
         ring.head += 1;
-        &mut self.values[ring.place(ring.head - 1)..][..ring.width()]
+        ring.line = if ring.line + 1 == ring.lines { 0 } else { ring.line + 1 };
+        &mut self.values[place..][..ring.width()]
     }
 
     /// Asks the cache for each ring's last row and its next.
+    #[inline]
     pub fn warm_rows(&self) {
         for ring in &self.rings {
-            warm_at(&self.values, ring.place(ring.head - 1));
-            warm(&self.values[ring.place(ring.head)..][..ring.width()]);
+            warm_at(&self.values, ring.place(1));
+            warm(&self.values[ring.place(0)..][..ring.width()]);
         }
     }
 }

@@ -9,7 +9,8 @@ pub const MAX_VALUE: usize = MAX_VARINT;
 /// Stands for an undefined value, or for `i64::MIN` when the fault after it is zero.
 const ESCAPE: i64 = 0;
 
-pub fn put_value(out: &mut Vec<u8>, value: Value) {
+#[inline(always)]
+pub fn put_value(out: &mut impl Put, value: Value) {
     // Shifting the negative numbers and zero down by one frees zero for the escape.
     match value.bits as i64 {
         number if !value.is_defined() || number == i64::MIN => {
@@ -20,6 +21,7 @@ pub fn put_value(out: &mut Vec<u8>, value: Value) {
     }
 }
 
+#[inline(always)]
 pub fn take_value(bytes: &mut &[u8]) -> Option<Value> {
     Some(match bytes.number::<i64>()? {
         ESCAPE => match bytes.number()? {

@@ -40,13 +40,19 @@ impl Snapshots {
         }
     }
 
-    /// Call it once a trigger, when every record so far is in the log.
-    pub fn step(&mut self, engine: &mut Engine, log: &mut Entries) {
-        self.triggers_since = self.triggers_since.saturating_add(1);
+    /// Call it once a trigger, before the acknowledgements are shown.
+    #[inline]
+    pub fn note_commit(&mut self, engine: &mut Engine, log: &Entries) {
         if matches!(self.state, State::Committing { last_entry } if last_entry < log.committed()) {
             engine.snapshot_committed();
             self.state = State::Idle;
         }
+    }
+
+    /// Call it once a trigger, when every record so far is in the log.
+    #[inline]
+    pub fn step(&mut self, engine: &mut Engine, log: &mut Entries) {
+        self.triggers_since = self.triggers_since.saturating_add(1);
         // A controller that is stalled or replaying takes snapshots too: its producers may be
         // waiting for one.
         if matches!(self.state, State::Idle)

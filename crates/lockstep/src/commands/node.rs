@@ -4,6 +4,7 @@ use crate::supervisor::memory;
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use deploy::Role;
+use nix::sys::personality::{self, Persona};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use std::io;
 use std::os::unix::process::CommandExt;
@@ -61,7 +62,21 @@ pub fn spawn(role: Role, file: &Path) -> io::Result<Pid> {
         Role::Recorder => Kind::Recorder,
     };
     let parent = format!("--parent={}", std::process::id());
-    Ok(Pid::from_child(&command(kind, file).arg(parent).stdin(Stdio::null()).spawn()?))
+    let start = || command(kind, file).arg(parent).stdin(Stdio::null()).spawn();
+    let child = if role == Role::Controller { at_fixed_addresses(start) } else { start() }?;
+    Ok(Pid::from_child(&child))
+}
+
+/// Processes whose code lies at the same addresses train the processor's branch predictor for each
+/// other. Only for controllers, which have no socket. Where it is refused, they are just slower.
+fn at_fixed_addresses<T>(start: impl FnOnce() -> T) -> T {
+    let before =
+        personality::get().and_then(|it| personality::set(it | Persona::ADDR_NO_RANDOMIZE));
+    let started = start();
+    if let Ok(before) = before {
+        personality::set(before).expect("the thread had this personality a moment ago");
+    }
+    started
 }
 
 pub fn spawn_janitor(dir: &Path) -> io::Result<Child> {

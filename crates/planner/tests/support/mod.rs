@@ -3,7 +3,7 @@
 
 use flatten::{Block, Def, Graph, Input, Output, Signal};
 use machine::program::{Program, Source};
-use machine::{Op, Value, execute};
+use machine::{Op, Value};
 use planner::Placement;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use trace::{Column, Kind};
@@ -144,7 +144,10 @@ fn fire(
                 row.map_or_else(initial, |row| row[column as usize]);
         }
     }
-    execute(&stage.code, &mut stage.registers);
+    for step in &stage.code {
+        let args = step.args.map(|register| stage.registers[register as usize]);
+        stage.registers[step.result as usize] = step.op.apply(args, step.site);
+    }
     let before = stage.registers.clone();
     for &(state, from) in &stage.updates {
         stage.registers[state as usize] = before[from as usize];

@@ -7,6 +7,7 @@
 
 use super::{Engine, Source};
 use crate::health::Wait;
+use crate::lists::Lists;
 use crate::ring::Tick;
 use machine::program::{self, BufferRef, Pacing, Program};
 use port::cache::warm;
@@ -32,7 +33,6 @@ pub struct Ack {
 
 #[derive(Clone, Debug, Default)]
 pub struct Flow {
-    readers: SmallVec<[Reader; 1]>,
     exports: Box<[Export]>,
     /// Positions in `Engine::streams`.
     pub streams: SmallVec<[usize; 2]>,
@@ -45,16 +45,27 @@ pub struct Flow {
     /// The least `due` that the consumers showed at this trigger.
     due: Tick,
     ride: Ride,
-    /// The head at the last health report, and the triggers for which it has been there.
-    pub idle: (Tick, u32),
 }
 
 /// A local stage that reads the buffer.
 #[derive(Clone, Copy, Debug)]
-struct Reader {
-    stage: usize,
-    delay: Tick,
-    window: Tick,
+pub struct Reader {
+    stage: u32,
+    delay: u32,
+    window: u32,
+}
+
+impl Reader {
+    pub fn of_each_buffer(program: &Program) -> Lists<Self> {
+        let mut readers = vec![Vec::new(); program.buffers.len()];
+        for (stage, buffer) in (0..).zip(&program.buffers) {
+            let program::Source::Stage(code) = &buffer.source else { continue };
+            for &program::Read { buffer, delay, window, .. } in &code.reads {
+                readers[buffer as usize].push(Self { stage, delay, window });
+            }
+        }
+        readers.into_iter().collect()
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -126,13 +137,8 @@ impl Flow {
             };
             flows[index].exports = buffer.exports.iter().map(export).collect();
             let program::Source::Stage(stage) = &buffer.source else { continue };
-            for read in &stage.reads {
-                let (delay, window) = (read.delay.into(), read.window.into());
-                flows[read.buffer as usize].readers.push(Reader { stage: index, delay, window });
-                if !read.compares.is_empty() {
-                    flows[index].tether = flows[index].tether.max(delay);
-                }
-            }
+            let tethers = stage.reads.iter().filter(|read| !read.compares.is_empty());
+            flows[index].tether = tethers.map(|read| read.delay).max().unwrap_or(0).into();
         }
         for (index, stream) in program.streams.iter().enumerate() {
             flows[stream.buffer as usize].streams.push(index);
@@ -140,8 +146,8 @@ impl Flow {
         flows
     }
 
+    #[inline]
     pub fn warm(&self) {
-        warm(&self.readers);
         warm(&self.exports);
     }
 
@@ -173,6 +179,7 @@ impl Flow {
 
 impl Engine {
     /// Takes the latest sample of a mirror's acknowledgement.
+    #[inline]
     pub fn acknowledged(&mut self, buffer: usize, export: usize, ack: Ack) {
         let flow = &mut self.flows[buffer];
         let Export { ack: known, is_heard, .. } = &mut flow.exports[export];
@@ -185,32 +192,42 @@ impl Engine {
     }
 
     /// The first row to show a mirror.
+    #[inline]
     pub fn wanted(&self, buffer: usize, export: usize) -> Tick {
         self.flows[buffer].exports[export].ack.got.max(self.rings[buffer].tail())
     }
 
-    /// What a mirror has to tell its producer.
-    pub fn ack(&self, buffer: usize) -> Ack {
+    /// What a mirror has to tell its producer. It also forgets the rows that its readers are past.
+    #[inline(always)]
+    pub fn ack(&mut self, buffer: usize) -> Ack {
         let Source::Mirror(mirror) = &self.sources[buffer] else {
             panic!("buffer {buffer} is not a mirror");
         };
-        let got = self.rings[buffer].head();
-        Ack {
-            got,
-            limit: self.limit(buffer).map_or(got + 1, |(limit, _)| limit),
-            due: self.due(buffer).unwrap_or(got + 1),
-            released: mirror.released,
+        let (got, readers) = (self.rings[buffer].head(), &self.readers[buffer]);
+        let unread = if readers.is_empty() { got + 1 } else { Tick::MAX };
+        let (mut needed, mut limit, mut due) = (got, unread, unread);
+        for reader in readers {
+            let next = self.next_row(reader);
+            needed = needed.min(next);
+            limit = limit.min(next + Tick::from(reader.window));
+            due = due.min(self.due_of(reader));
         }
+        self.rings[buffer].forget_below(needed);
+        self.consumed = self.consumed.max(self.rings[buffer].tail() - mirror.in_snapshot);
+        Ack { got, limit, due, released: mirror.released }
     }
 
     /// Passes `due`, and the extent of a replay, from readers to what they read. Returns whether a
     /// replay grew, which calls for another pass.
+    #[inline]
     pub(super) fn pass_demand_upstream(&mut self) -> bool {
         let mut replay_grew = false;
-        for buffer in (0..self.flows.len()).rev() {
+        for &buffer in self.makers.iter().rev() {
             let flow = &self.flows[buffer];
-            let needed = |reader: &Reader| self.flows[reader.stage].replay_to - reader.delay;
-            let replay_to = flow.readers.iter().map(needed).fold(flow.replay_to, Tick::max);
+            let needed = |reader: &Reader| {
+                self.flows[reader.stage as usize].replay_to - Tick::from(reader.delay)
+            };
+            let replay_to = self.readers[buffer].iter().map(needed).fold(flow.replay_to, Tick::max);
             replay_grew |= replay_to > flow.replay_to.max(self.rings[buffer].head());
             self.flows[buffer].due = self.due(buffer).unwrap_or(Tick::MAX);
             self.flows[buffer].replay_to = replay_to;
@@ -219,10 +236,11 @@ impl Engine {
     }
 
     /// Grants and shrinks the ride-through allowances, once a trigger.
+    #[inline]
     pub(super) fn watch_for_stalls(&mut self) {
         let is_warm = self.pacing.warm_up == 0;
         self.pacing.warm_up = self.pacing.warm_up.saturating_sub(1);
-        for buffer in 0..self.flows.len() {
+        for &buffer in &self.makers {
             let Flow { due, ride, replay_to, .. } = self.flows[buffer];
             if ride.most > 0 && due < Tick::MAX {
                 let head = self.rings[buffer].head();
@@ -239,35 +257,45 @@ impl Engine {
 
     #[inline]
     fn due(&self, buffer: usize) -> Option<Tick> {
-        let flow = &self.flows[buffer];
-        let local = flow.readers.iter().map(|reader| {
-            let due = self.rings[reader.stage].head().min(self.flows[reader.stage].due);
-            due - reader.delay + reader.window
-        });
-        local.chain(flow.exports.iter().map(|export| export.ack.due)).min()
+        let local = self.readers[buffer].iter().map(|reader| self.due_of(reader));
+        local.chain(self.flows[buffer].exports.iter().map(|export| export.ack.due)).min()
+    }
+
+    #[inline(always)]
+    fn due_of(&self, reader: &Reader) -> Tick {
+        let stage = reader.stage as usize;
+        let due = self.rings[stage].head().min(self.flows[stage].due);
+        due - Tick::from(reader.delay) + Tick::from(reader.window)
     }
 
     /// The first row outside some consumer's window, and that consumer.
     #[inline(always)]
     pub(super) fn limit(&self, buffer: usize) -> Option<(Tick, BufferRef)> {
-        let flow = &self.flows[buffer];
-        let mut least: Option<(Tick, BufferRef)> = None;
-        let mut allow = |limit, consumer| {
-            if least.is_none_or(|(least, _)| limit < least) {
-                least = Some((limit, consumer));
+        let mut least = self.local_limit(buffer);
+        for export in &self.flows[buffer].exports {
+            if least.is_none_or(|(least, _)| export.ack.limit < least) {
+                least = Some((export.ack.limit, export.mirror));
             }
-        };
-        for reader in &flow.readers {
-            allow(self.next_row(reader) + reader.window, self.local(reader.stage));
-        }
-        for export in &flow.exports {
-            allow(export.ack.limit, export.mirror);
         }
         least
     }
 
+    /// The same for the consumers on this controller.
+    #[inline(always)]
+    pub(super) fn local_limit(&self, buffer: usize) -> Option<(Tick, BufferRef)> {
+        let mut least: Option<(Tick, BufferRef)> = None;
+        for reader in &self.readers[buffer] {
+            let limit = self.next_row(reader) + Tick::from(reader.window);
+            if least.is_none_or(|(least, _)| limit < least) {
+                least = Some((limit, self.local(reader.stage as usize)));
+            }
+        }
+        least
+    }
+
+    #[inline(always)]
     fn next_row(&self, reader: &Reader) -> Tick {
-        self.rings[reader.stage].head() - reader.delay
+        self.rings[reader.stage as usize].head() - Tick::from(reader.delay)
     }
 
     /// The first row that something may still need, and the wait for that to change.
@@ -280,8 +308,8 @@ impl Engine {
                 oldest = (row, wait);
             }
         };
-        for reader in &flow.readers {
-            need(self.next_row(reader), Wait::Room(self.local(reader.stage)));
+        for reader in &self.readers[buffer] {
+            need(self.next_row(reader), Wait::Room(self.local(reader.stage as usize)));
         }
         for export in &flow.exports {
             need(export.ack.released, Wait::Release(export.mirror));
@@ -298,6 +326,7 @@ impl Engine {
     }
 
     /// What keeps a buffer from taking one more row.
+    #[inline]
     pub(super) fn lack_of_room(&self, buffer: usize) -> Option<Wait> {
         let (ring, flow) = (&self.rings[buffer], &self.flows[buffer]);
         let row = ring.head();

@@ -16,9 +16,11 @@ pub use flow::Ack;
 
 use crate::entries::Entries;
 use crate::health::Wait;
+use crate::lists::Lists;
 use crate::ring::{Ring, Rings, Tick};
-use flow::Flow;
+use flow::{Flow, Reader};
 use machine::program::{self, BufferRef, Pacing, Program};
+use machine::{Registers, Value};
 use port::cache::warm;
 use sensor::Sensor;
 use stage::Stage;
@@ -28,7 +30,8 @@ use stream::Stream;
 /// Bounds one trigger's work while a long replay is under way.
 const MAX_SWEEPS: usize = 256;
 
-/// `rings`, `flows` and `sources` each have one element for each buffer of the program.
+/// `rings`, `flows`, `sources`, `readers` and `idle` each have one element for each buffer of the
+/// program. Most buffers of a dense plan are mirrors, whose `Flow` no trigger touches.
 #[derive(Clone, Debug)]
 pub struct Engine {
     controller: u32,
@@ -37,7 +40,15 @@ pub struct Engine {
     rings: Rings,
     flows: Vec<Flow>,
     sources: Vec<Source>,
+    readers: Lists<Reader>,
+    /// The buffers of sensors and stages.
+    makers: Box<[usize]>,
     streams: Vec<Stream>,
+    registers: Registers,
+    /// The head at the last health report, and the triggers for which it has been there.
+    idle: Box<[(Tick, u32)]>,
+    /// The most rows that any mirror has forgotten since the last snapshot.
+    consumed: Tick,
     /// Whether anything was latched, fired or logged since the last snapshot.
     moved: bool,
 }
@@ -69,50 +80,63 @@ impl Engine {
                 Source::Mirror(Mirror { of, in_snapshot: 0, released: 0 })
             }
         };
+        let sources: Vec<Source> = program.buffers.iter().map(source).collect();
+        let routines = sources.iter().filter_map(|source| match source {
+            Source::Stage(stage) => Some(&stage.routine),
+            _ => None,
+        });
+        let makes = |&buffer: &usize| !matches!(sources[buffer], Source::Mirror(_));
         Self {
             controller,
             pacing: program.pacing,
             tick_limit: tick_limit.and_then(|limit| limit.try_into().ok()).unwrap_or(Tick::MAX),
             rings: Rings::new(program.buffers.iter().map(|it| (it.width, it.capacity))),
             flows: Flow::for_each_buffer(program),
-            sources: program.buffers.iter().map(source).collect(),
+            readers: Reader::of_each_buffer(program),
+            makers: (0..sources.len()).filter(makes).collect(),
+            registers: Registers::new(routines),
             streams: program.streams.iter().map(Stream::new).collect(),
+            idle: vec![(0, 0); sources.len()].into(),
+            sources,
+            consumed: 0,
             moved: false,
         }
     }
 
     /// Asks the cache for what a trigger uses, one level of pointers at a time.
+    #[inline]
     pub fn warm(&self) {
+        warm(&self.makers);
         warm(&self.sources);
         warm(&self.rings);
-        warm(&self.flows);
         warm(&self.streams);
-        for source in &self.sources {
-            match source {
+        warm(self.registers.memory());
+        self.readers.warm();
+        for &buffer in &self.makers {
+            warm(from_ref(&self.flows[buffer]));
+            match &self.sources[buffer] {
                 Source::Sensor(sensor) => warm(from_ref(&**sensor)),
                 Source::Stage(stage) => warm(from_ref(&**stage)),
                 Source::Mirror(_) => {}
             }
         }
         self.rings.warm_rows();
-        self.flows.iter().for_each(Flow::warm);
-        self.stages().for_each(Stage::warm);
-        self.stages().flat_map(Stage::reads).for_each(|read| warm(&read.loads));
-    }
-
-    fn stages(&self) -> impl Iterator<Item = &Stage> {
-        self.sources.iter().filter_map(|source| match source {
-            Source::Stage(stage) => Some(&**stage),
-            _ => None,
-        })
+        for &buffer in &self.makers {
+            self.flows[buffer].warm();
+            if let Source::Stage(stage) = &self.sources[buffer] {
+                stage.warm();
+            }
+        }
     }
 
     /// Call it once a trigger, after sampling.
+    #[inline]
     pub fn begin_trigger(&mut self, log: &Entries) {
-        for (source, flow) in self.sources.iter_mut().zip(&mut self.flows) {
-            flow.earn(&self.pacing);
-            if let Source::Sensor(sensor) = source {
+        for &buffer in &self.makers {
+            self.flows[buffer].earn(&self.pacing);
+            if let Source::Sensor(sensor) = &mut self.sources[buffer] {
                 sensor.commit(log.committed());
+                self.rings[buffer].withhold(sensor.uncommitted());
             }
         }
         while self.pass_demand_upstream() {}
@@ -120,11 +144,12 @@ impl Engine {
     }
 
     /// Fires all that can fire, and returns whether anything did.
+    #[inline]
     pub fn advance(&mut self, log: &mut Entries) -> bool {
         for sweep in 0..MAX_SWEEPS {
             let mut fired = false;
-            for buffer in 0..self.rings.len() {
-                fired |= self.run_buffer(buffer, log);
+            for maker in 0..self.makers.len() {
+                fired |= self.run_buffer(self.makers[maker], log);
             }
             if !fired {
                 return sweep > 0;
@@ -135,10 +160,8 @@ impl Engine {
     }
 
     /// Makes as many rows of one buffer as it can, and logs its streams.
+    #[inline]
     fn run_buffer(&mut self, buffer: usize, log: &mut Entries) -> bool {
-        if matches!(self.sources[buffer], Source::Mirror(_)) {
-            return false;
-        }
         let mut moved = false;
         loop {
             moved |= self.log_streams(buffer, log);
@@ -153,9 +176,12 @@ impl Engine {
                 return moved;
             }
             match &mut self.sources[buffer] {
-                Source::Sensor(sensor) => self.rings.push(buffer)[0] = sensor.latch(head, log),
+                Source::Sensor(sensor) => {
+                    self.rings.push(buffer)[0] = sensor.latch(head, log);
+                    self.rings[buffer].withhold(sensor.uncommitted());
+                }
                 Source::Stage(stage) => {
-                    if !stage.fire(buffer, &mut self.rings) {
+                    if !stage.fire(buffer, &mut self.rings, &mut self.registers) {
                         return moved;
                     }
                 }
@@ -167,6 +193,7 @@ impl Engine {
     }
 
     /// What, apart from its pace, keeps a sensor or stage from making its next row.
+    #[inline]
     fn obstacle(&self, buffer: usize, log: &Entries) -> Option<Wait> {
         let tick = self.rings[buffer].head();
         if tick >= self.tick_limit {
@@ -176,31 +203,29 @@ impl Engine {
             Source::Sensor(sensor) => sensor.obstacle(tick, log),
             Source::Stage(stage) => match stage.differs_from() {
                 Some(home) => Some(Wait::Differs(self.origin(home))),
-                None => stage.reads().iter().find_map(|read| {
-                    self.row_obstacle(read.buffer as usize, tick - Tick::from(read.delay))
-                }),
+                None => {
+                    stage.missing(tick, &self.rings).map(|(from, row)| self.wait_for(from, row))
+                }
             },
             Source::Mirror(_) => None,
         };
         missing.or_else(|| self.lack_of_room(buffer))
     }
 
-    fn row_obstacle(&self, buffer: usize, row: Tick) -> Option<Wait> {
-        if row < self.usable(buffer) {
-            None
-        } else if row < self.rings[buffer].head() {
-            Some(Wait::Log)
+    /// Why a row may not be used yet.
+    #[inline]
+    fn wait_for(&self, buffer: usize, row: Tick) -> Wait {
+        if row < self.rings[buffer].head() {
+            Wait::Log
         } else {
-            Some(Wait::Row { from: self.origin(buffer), row: row as u64 })
+            Wait::Row { from: self.origin(buffer), row: row as u64 }
         }
     }
 
     /// The first row of a buffer that nothing may use yet.
+    #[inline]
     pub fn usable(&self, buffer: usize) -> Tick {
-        match &self.sources[buffer] {
-            Source::Sensor(sensor) => self.rings[buffer].head() - sensor.uncommitted(),
-            _ => self.rings[buffer].head(),
-        }
+        self.rings[buffer].usable()
     }
 
     /// The sensor or stage that makes a buffer's rows.
@@ -219,10 +244,16 @@ impl Engine {
         &self.rings
     }
 
-    /// The rings, with as much room as can be made in one mirror's, for rows that have arrived.
-    pub fn make_room(&mut self, mirror: usize) -> &mut Rings {
-        self.forget_unneeded(mirror);
-        &mut self.rings
+    /// The place for row `tick` of a mirror, if that is its next and there is room.
+    #[inline(always)]
+    pub fn room_for(&mut self, mirror: usize, tick: Tick) -> Option<&mut [Value]> {
+        if tick != self.rings[mirror].head() {
+            return None;
+        }
+        if self.rings[mirror].is_full() {
+            self.forget_unneeded(mirror);
+        }
+        (!self.rings[mirror].is_full()).then(|| self.rings.push(mirror))
     }
 
     pub fn sensor(&mut self, buffer: usize) -> (&mut Sensor, &Ring) {

@@ -7,19 +7,19 @@ use crate::health::{BufferHealth, HEALTH_INTERVAL, Item, StreamHealth, Wait};
 impl Engine {
     /// Call it once every `HEALTH_INTERVAL` triggers.
     pub(crate) fn health(&mut self, log: &Entries) -> impl Iterator<Item = Item> {
-        for (flow, ring) in self.flows.iter_mut().zip(self.rings.iter()) {
-            let idle = flow.idle.1.saturating_add(HEALTH_INTERVAL as u32);
-            flow.idle = (ring.head(), if flow.idle.0 == ring.head() { idle } else { 0 });
+        for (idle, ring) in self.idle.iter_mut().zip(self.rings.iter()) {
+            let triggers = idle.1.saturating_add(HEALTH_INTERVAL as u32);
+            *idle = (ring.head(), if idle.0 == ring.head() { triggers } else { 0 });
         }
         let buffers = (0..self.rings.len()).map(|buffer| {
             let wait = match self.sources[buffer] {
-                Source::Mirror(_) => self.limit(buffer).map(|(_, reader)| Wait::Room(reader)),
+                Source::Mirror(_) => self.local_limit(buffer).map(|(_, reader)| Wait::Room(reader)),
                 _ => self.obstacle(buffer, log),
             };
             Item::Buffer(BufferHealth {
                 buffer: buffer as u32,
                 tick: self.rings[buffer].head() as u64,
-                idle: self.flows[buffer].idle.1,
+                idle: self.idle[buffer].1,
                 wait: wait.unwrap_or(Wait::Pace),
             })
         });

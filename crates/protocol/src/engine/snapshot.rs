@@ -18,15 +18,11 @@ impl Engine {
 
     /// The most rows that any mirror has consumed since the last snapshot.
     pub fn consumed_since_snapshot(&self) -> Tick {
-        let consumed = self.sources.iter().zip(self.rings.iter()).map(|pair| match pair {
-            (Source::Mirror(mirror), ring) => ring.tail() - mirror.in_snapshot,
-            _ => 0,
-        });
-        consumed.max().unwrap_or(0)
+        self.consumed
     }
 
     pub fn take_snapshot(&mut self, out: &mut Vec<u8>) {
-        self.moved = false;
+        (self.moved, self.consumed) = (false, 0);
         for buffer in 0..self.rings.len() {
             self.forget_unneeded(buffer);
             let ring = &self.rings[buffer];
@@ -35,7 +31,7 @@ impl Engine {
                 Source::Mirror(mirror) => mirror.in_snapshot = ring.tail(),
                 Source::Stage(stage) => {
                     put_rows(out, &self.rings, buffer);
-                    stage.state().for_each(|value| put_value(out, value));
+                    stage.routine.state().iter().for_each(|&value| put_value(out, value));
                 }
                 Source::Sensor(sensor) => {
                     put_rows(out, &self.rings, buffer);
@@ -49,7 +45,7 @@ impl Engine {
             out.put(stream.next);
             put_queue(out, &stream.expected);
             out.put(match stream.stopped {
-                None => 0,
+                None => 0i64,
                 Some(StopCause::Differs) => -1,
                 Some(StopCause::Undefined(fault)) => i64::from(fault),
             });
@@ -75,7 +71,9 @@ impl Engine {
                 Source::Mirror(mirror) => mirror.in_snapshot = ring.tail(),
                 Source::Stage(stage) => {
                     take_rows(bytes, &mut self.rings, buffer)?;
-                    stage.restore_state(|| take_value(bytes))?;
+                    for value in stage.routine.state() {
+                        *value = take_value(bytes)?;
+                    }
                 }
                 Source::Sensor(sensor) => {
                     take_rows(bytes, &mut self.rings, buffer)?;

@@ -1,38 +1,80 @@
 //! One firing of one stage.
 
 use crate::ring::{Rings, Tick};
-use machine::Value;
-use machine::program::{self, Read};
+use machine::program;
+use machine::{Registers, Routine, Value};
 use port::cache::warm;
 
 #[derive(Clone, Debug)]
 pub struct Stage {
-    /// Its registers are the live ones.
-    program: program::Stage,
-    /// Holds the new state while the old is still being read.
-    next_state: Vec<Value>,
+    pub routine: Routine,
+    reads: Box<[Read]>,
+    /// The columns that the reads load, one read after another.
+    columns: Box<[u32]>,
+    /// What the reads load before their delays have passed: `delay` rows for each.
+    initial: Box<[Value]>,
+    /// Only a shadow has any.
+    compares: Box<[Compare]>,
     /// The home's buffer, once a shadow has been found to differ from it.
     differs_from: Option<usize>,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Read {
+    buffer: u32,
+    delay: u32,
+    loads: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Compare {
+    buffer: u32,
+    delay: u32,
+    column: u32,
+    own_column: u32,
+}
+
 impl Stage {
     pub fn new(program: &program::Stage) -> Self {
-        let next_state = vec![Value::default(); program.updates.len()];
-        Self { program: program.clone(), next_state, differs_from: None }
+        let reads = || program.reads.iter();
+        let read = |it: &program::Read| Read {
+            buffer: it.buffer,
+            delay: it.delay,
+            loads: it.loads.len() as u32,
+        };
+        let compares =
+            reads().flat_map(|&program::Read { buffer, delay, ref compares, .. }| {
+                let compare =
+                    move |&(column, own_column)| Compare { buffer, delay, column, own_column };
+                compares.iter().map(compare)
+            });
+        Self {
+            reads: reads().map(read).collect(),
+            columns: reads().flat_map(|it| &it.loads).map(|&(column, _)| column).collect(),
+            compares: compares.collect(),
+            routine: Routine::new(program),
+            initial: reads().flat_map(|it| &it.initial).copied().collect(),
+            differs_from: None,
+        }
     }
 
+    #[inline]
     pub fn warm(&self) {
-        let program::Stage { registers, reads, code, row, updates } = &self.program;
-        warm(reads);
-        warm(registers);
-        warm(code);
-        warm(row);
-        warm(updates);
-        warm(&self.next_state);
+        let (kept, steps, results) = self.routine.memory();
+        warm(&self.reads);
+        warm(&self.columns);
+        warm(&self.compares);
+        warm(kept);
+        warm(steps);
+        warm(results);
     }
 
-    pub fn reads(&self) -> &[Read] {
-        &self.program.reads
+    /// The first buffer and row that the firing of `tick` needs and may not use yet.
+    #[inline]
+    pub fn missing(&self, tick: Tick, rings: &Rings) -> Option<(usize, Tick)> {
+        let mut needs =
+            self.reads.iter().map(|it| (it.buffer as usize, tick - Tick::from(it.delay)));
+        needs.find(|&(buffer, row)| row >= rings[buffer].usable())
     }
 
     pub fn differs_from(&self) -> Option<usize> {
@@ -41,51 +83,43 @@ impl Stage {
 
     /// Appends a row to `rings[own]`, unless the tether shows a difference. The caller has seen
     /// that every read is there and that there is room.
-    pub fn fire(&mut self, own: usize, rings: &mut Rings) -> bool {
-        let program::Stage { registers, reads, code, row, updates } = &mut self.program;
+    #[inline]
+    pub fn fire(&mut self, own: usize, rings: &mut Rings, registers: &mut Registers) -> bool {
         let tick = rings[own].head();
-        for read in reads.iter() {
-            let wanted = tick - Tick::from(read.delay);
-            if wanted < 0 {
-                let initial = &read.initial[tick as usize * read.loads.len()..];
-                for (&(_, register), &value) in read.loads.iter().zip(initial) {
-                    registers[register as usize] = value;
-                }
-                continue;
-            }
-            let values = rings.row(read.buffer as usize, wanted);
-            for &(column, register) in &read.loads {
-                registers[register as usize] = values[column as usize];
-            }
-            if read.compares.iter().any(|&(column, own_column)| {
-                values[column as usize] != rings.row(own, wanted)[own_column as usize]
-            }) {
-                self.differs_from = Some(read.buffer as usize);
+        for &Compare { buffer, delay, column, own_column } in &self.compares {
+            let row = tick - Tick::from(delay);
+            if row >= 0
+                && rings.row(buffer as usize, row)[column as usize]
+                    != rings.row(own, row)[own_column as usize]
+            {
+                self.differs_from = Some(buffer as usize);
                 return false;
             }
         }
-        machine::execute(code, registers);
-        for (value, &register) in rings.push(own).iter_mut().zip(row.iter()) {
-            *value = registers[register as usize];
+        let first_load = self.routine.begin(registers);
+        let mut loaded = 0;
+        for (index, read) in self.reads.iter().enumerate() {
+            let columns = &self.columns[loaded..][..read.loads as usize];
+            let row = tick - Tick::from(read.delay);
+            if row < 0 {
+                self.load_initial(index, tick, first_load + loaded, registers);
+            } else {
+                let values = rings.row(read.buffer as usize, row);
+                for (&column, register) in columns.iter().zip(first_load + loaded..) {
+                    registers.set(register, values[column as usize]);
+                }
+            }
+            loaded += columns.len();
         }
-        for (value, &(_, from)) in self.next_state.iter_mut().zip(updates.iter()) {
-            *value = registers[from as usize];
-        }
-        for (&value, &(state, _)) in self.next_state.iter().zip(updates.iter()) {
-            registers[state as usize] = value;
-        }
+        self.routine.finish(registers, rings.push(own));
         true
     }
 
-    /// The values that carry over from one tick to the next.
-    pub fn state(&self) -> impl Iterator<Item = Value> {
-        self.program.updates.iter().map(|&(state, _)| self.program.registers[state as usize])
-    }
-
-    pub fn restore_state(&mut self, mut next: impl FnMut() -> Option<Value>) -> Option<()> {
-        for &(state, _) in &self.program.updates {
-            self.program.registers[state as usize] = next()?;
-        }
-        Some(())
+    #[cold]
+    fn load_initial(&self, read: usize, tick: Tick, first: usize, registers: &mut Registers) {
+        let before = self.reads[..read].iter().map(|it| it.delay as usize * it.loads as usize);
+        let loads = self.reads[read].loads as usize;
+        let values = &self.initial[before.sum::<usize>() + tick as usize * loads..][..loads];
+        (first..).zip(values).for_each(|(register, &value)| registers.set(register, value));
     }
 }

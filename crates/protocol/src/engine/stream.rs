@@ -35,6 +35,7 @@ impl Stream {
 
 impl Engine {
     /// Logs the new rows of a buffer's streams. Returns whether there were any.
+    #[inline]
     pub(super) fn log_streams(&mut self, buffer: usize, log: &mut Entries) -> bool {
         let usable = self.usable(buffer);
         let mut moved = false;

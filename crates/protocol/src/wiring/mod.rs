@@ -163,10 +163,7 @@ fn wire_links(board: &mut Board, programs: &[Program]) -> Vec<link::Links> {
                 cell: outgoing,
                 bytes,
                 acks: acks.iter().map(|channel| channel.mirror).collect(),
-                runs: runs
-                    .into_iter()
-                    .map(|channel| (channel.export, channel.columns.into()))
-                    .collect(),
+                runs: runs.into_iter().map(|channel| (channel.export, channel.columns)).collect(),
             });
         }
     }
