@@ -19,6 +19,10 @@ pub enum Error {
         "{0} passes its checksum, but this version cannot read it; the store was left as it is"
     )]
     Unintelligible(String),
+    #[error(
+        "{} was deleted, replaced or changed by something else, so no more can be saved in it", .0.display()
+    )]
+    Changed(PathBuf),
     #[error("{} is in use by another process", .0.display())]
     InUse(PathBuf),
     #[error("{} {what}; it was left as it is", path.display())]

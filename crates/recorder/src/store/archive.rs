@@ -116,6 +116,11 @@ impl Archive {
         &self.dir
     }
 
+    /// The files that a checkpoint writes.
+    pub fn paths(&self) -> [PathBuf; 2] {
+        [self.dir.join(INDEX), self.blocks.path.clone()]
+    }
+
     pub fn begin(&self) -> Result<Transaction<'_>> {
         let mut write = in_index(&self.dir, || Ok(self.index.begin_write()?))?;
         // Without this, opening after a crash walks the whole index.

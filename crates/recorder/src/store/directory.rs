@@ -53,6 +53,10 @@ impl Directory {
         self.root.join(STORE)
     }
 
+    pub fn identity(&self) -> PathBuf {
+        self.store().join(IDENTITY)
+    }
+
     pub fn has_store(&self) -> Result<bool> {
         self.store().try_exists().at(&self.root)
     }
@@ -74,7 +78,7 @@ impl Directory {
 
     /// Refuses a store that is another recorder's, or that was found damaged.
     pub fn check(&self, expected: Identity) -> Result<()> {
-        let path = self.store().join(IDENTITY);
+        let path = self.identity();
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             read => read.at(&path)?,

@@ -37,6 +37,8 @@ struct Half {
     offset: usize,
     /// One more than the number of the last record in this file that is still needed, or 0.
     end: u64,
+    /// Where that record is, and its checksum.
+    last: Option<(usize, [u8; 8])>,
 }
 
 impl Journal {
@@ -44,9 +46,9 @@ impl Journal {
     pub fn create(dir: &Path, seed: u64) -> Result<Self> {
         let half = |name| -> Result<Half> {
             let path = dir.join(name);
-            let file = File::create(&path).at(&path)?;
+            let file = File::create_new(&path).at(&path)?;
             file.sync_all().at(&path)?;
-            Ok(Half { file, path, size: 0, offset: 0, end: 0 })
+            Ok(Half { file, path, size: 0, offset: 0, end: 0, last: None })
         };
         let halves = [half(NAMES[0])?, half(NAMES[1])?];
         let mut journal = Self { halves, seed, next: 0, written: 0, buffer: Vec::new() };
@@ -104,10 +106,16 @@ impl Journal {
         buffer.resize(reach - half.offset, 0);
         half.file.write_all_at(buffer, half.offset as u64).at(&half.path)?;
         half.file.sync_data().at(&half.path)?;
+        half.follow(checksum.to_le_bytes())?;
         self.written += (end - half.offset) as u64;
         self.next += 1;
         (half.offset, half.size, half.end) = (end, half.size.max(reach), self.next);
         Ok(())
+    }
+
+    /// The file that is being filled, then the other.
+    pub fn paths(&self) -> [&Path; 2] {
+        self.halves.each_ref().map(|half| &*half.path)
     }
 
     /// Bytes written since the last mark.
@@ -120,7 +128,7 @@ impl Journal {
     pub fn mark(&mut self, covered: u64) -> Result<()> {
         if self.halves[1].end <= covered {
             self.halves.swap(0, 1);
-            self.halves[0].offset = 0;
+            (self.halves[0].offset, self.halves[0].last) = (0, None);
         }
         self.written = 0;
         self.append(&[])
@@ -136,7 +144,18 @@ impl Half {
             opened => opened.at(&path)?,
         };
         let size = file.metadata().at(&path)?.len() as usize;
-        Ok(Self { file, path, size, offset: 0, end: 0 })
+        Ok(Self { file, path, size, offset: 0, end: 0, last: None })
+    }
+
+    /// Takes note of the record just written, once the one before is seen to be there still. An old
+    /// copy may have been written over the open file.
+    fn follow(&mut self, checksum: [u8; 8]) -> Result<()> {
+        let Some((offset, expected)) = self.last.replace((self.offset, checksum)) else {
+            return Ok(());
+        };
+        let mut found = [0; 8];
+        self.file.read_at(&mut found, offset as u64).at(&self.path)?;
+        if found == expected { Ok(()) } else { Err(Error::Changed(self.path.clone())) }
     }
 
     /// Finds every whole record numbered `first` or more, with its header, and moves behind the
@@ -149,6 +168,7 @@ impl Half {
                 offset += PAGE;
                 continue;
             };
+            self.last = bytes.first_chunk().map(|&checksum| (offset, checksum));
             offset += padded(bytes.len() - HEADER);
             (self.offset, self.end) = (offset, number + 1);
             records.push((number, bytes));

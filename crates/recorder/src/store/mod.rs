@@ -10,6 +10,7 @@ mod block;
 mod checked;
 mod compact;
 mod compactor;
+mod custody;
 mod directory;
 mod format;
 mod journal;
@@ -27,6 +28,7 @@ use crate::api::Column;
 use crate::error::{Error, Result};
 use archive::{Archive, Checkpoint};
 use compactor::{Compactor, Covered};
+use custody::Custody;
 use directory::Directory;
 use mirror::{Mirror, Update};
 use quorum::{Batch, DiskMeta, Entry, LogMeta};
@@ -40,6 +42,9 @@ use tally::Tally;
 
 /// Journal bytes between checkpoints. More gives larger blocks, and takes more memory.
 pub const CHECKPOINT_BYTES: u64 = 16 << 20;
+
+/// The longest that a store with nothing to commit goes without a look at its files.
+pub const UNCHECKED: Duration = Duration::from_millis(100);
 
 /// The end of a checkpoint, or a failure that another thread met.
 type Report = Result<Covered>;
@@ -58,6 +63,7 @@ pub struct Store {
     compactor: Compactor,
     reader: Arc<Reader>,
     journal: Journal,
+    custody: Custody,
     state: State,
     updates: Sender<Update>,
     reports: Receiver<Report>,
@@ -110,11 +116,14 @@ impl Store {
         if !directory.has_store()? {
             directory.create(identity, |dir| fill(dir, settings))?;
         }
+        let mut custody = Custody::take(&directory.store())?;
         directory.check(identity)?;
         let (archive, checkpoint) = Archive::open(&directory.store(), seed)?;
         let mut state = checkpoint.state.clone();
         let covered = state.record;
         let journal = Journal::open(archive.dir(), seed, covered, |record| state.apply(record))?;
+        let journals = journal.paths().map(PathBuf::from);
+        custody.keep(&[&journals[..], &archive.paths(), &[directory.identity()]].concat())?;
         let ((updates, queue), (reporter, reports)) = (mpsc::channel(), mpsc::channel());
         let mirror = Mirror::new(&checkpoint, state.clone(), queue);
         let reader = Arc::new(Reader::new(identity, archive, mirror, reporter.clone()));
@@ -122,6 +131,7 @@ impl Store {
             compactor: Compactor::spawn(reader.clone(), checkpoint, reporter)?,
             reader,
             journal,
+            custody,
             state,
             updates,
             reports,
@@ -147,6 +157,9 @@ impl Store {
     pub fn tend(&mut self) -> Result<()> {
         while let Ok(report) = self.reports.try_recv() {
             self.take(report)?;
+        }
+        if self.custody.unchecked_for() >= UNCHECKED {
+            self.check_files(false)?;
         }
         if self.journal.written() >= self.checkpoint_bytes {
             // Only a catch-up gets this far ahead of the last checkpoint. Waiting bounds its memory.
@@ -193,7 +206,18 @@ impl Store {
         Ok(())
     }
 
+    /// Fails unless the store's names still lead to the open files, and nothing else has written
+    /// them. Every journal record passes this between its fsync and any word of it.
+    fn check_files(&mut self, appended: bool) -> Result<()> {
+        let (journal, archive) = (&self.journal, &self.reader.archive);
+        self.custody.check(|path| {
+            (appended && path == journal.paths()[0])
+                || (self.compacting && archive.paths().iter().any(|ours| ours == path))
+        })
+    }
+
     fn note_empty_record(&mut self) -> Result<()> {
+        self.check_files(true)?;
         self.exposed = None;
         self.send(Update::Record(Vec::new()));
         self.state.apply(&[])
@@ -207,6 +231,7 @@ impl Store {
     }
 
     fn take(&mut self, report: Report) -> Result<()> {
+        self.check_files(false)?;
         let Covered { record, sealed } = condemning(self.reader.archive.dir(), report)?;
         self.state.logs.iter_mut().zip(sealed).for_each(|(log, sealed)| log.trim(sealed));
         (self.covered, self.compacting) = (record, false);
@@ -271,6 +296,7 @@ impl quorum::Store for Store {
         // A record that could not be replayed must not reach the disk.
         self.state.apply(&record).expect("a batch keeps every settled entry and leaves no gap");
         self.journal.append(&record)?;
+        self.check_files(true)?;
         self.exposed = Some(Instant::now());
         self.send(Update::Record(record));
         Ok(())

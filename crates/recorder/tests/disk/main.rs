@@ -1,6 +1,7 @@
 //! The store and its readers, on real files.
 
 mod crashes;
+mod custody;
 mod damage;
 mod http;
 mod journal;
