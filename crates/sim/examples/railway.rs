@@ -2,11 +2,12 @@
 //! slowest stream's rate, reaction times, and what an outage of the busiest controller costs.
 
 use clap::Parser;
+use planner::report::Subject;
 use planner::{Conditions, Options, Placement, Windows};
 use port::NodeId;
 use railway::{Kind, Railway};
 use sim::{Cluster, Column, Inputs, MILLISECOND, SECOND, Setup, check};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::error::Error;
 
 #[derive(Parser)]
@@ -16,9 +17,12 @@ struct Args {
     controllers: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// The time measured, after as long again to settle.
+    /// The time measured.
     #[arg(long, default_value_t = 10)]
     seconds: u64,
+    /// Seconds between every stream's first tick and the measuring; by default as many as measured.
+    #[arg(long)]
+    settle: Option<u64>,
     #[arg(long, default_value_t = 3.0)]
     jitter_ms: f64,
     #[arg(long, default_value_t = 2.0)]
@@ -79,7 +83,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let plan = planner::plan(&graph, &placement, &options)?;
     let busiest = (0..plan.programs.len()).max_by_key(|&it| plan.programs[it].buffers.len());
-    let victim = NodeId::Controller(args.victim.or(busiest).unwrap_or(0) as u32);
+    let victim = args.victim.or(busiest).unwrap_or(0) as u32;
 
     let values = random_models::Case::new(args.seed).inputs(&model.inputs(), 50);
     let setup = Setup {
@@ -88,14 +92,14 @@ fn main() -> Result<(), Box<dyn Error>> {
         tick_limit: None,
         ..Setup::standard(args.seed, Vec::new())
     };
-    let mut cluster = Cluster::new(plan.programs, setup);
+    let mut cluster = Cluster::new(plan.programs.clone(), setup);
     cluster.run_to(1, 60 * SECOND)?;
-    cluster.run_for(args.seconds * SECOND)?;
+    cluster.run_for(args.settle.unwrap_or(args.seconds) * SECOND)?;
     let from_ns = cluster.now_ns();
     if let Some(outage_ms) = args.outage_ms {
-        cluster.kill(victim);
+        cluster.kill(NodeId::Controller(victim));
         cluster.run_for(outage_ms * MILLISECOND)?;
-        cluster.start(victim);
+        cluster.start(NodeId::Controller(victim));
     }
     cluster.run_for(args.seconds * SECOND)?;
     check::equals_reference(&cluster, &model)?;
@@ -116,7 +120,25 @@ fn main() -> Result<(), Box<dyn Error>> {
         percentile(50),
         percentile(99),
     );
+    if args.outage_ms.is_some() {
+        let subject =
+            Subject { graph: &graph, placement: &placement, options: &options, plan: &plan };
+        let outage = subject.report(Some(victim)).down.expect("it was asked for");
+        let names: HashSet<_> = outage.held_back.iter().map(|it| it.stream).collect();
+        let upstream = graph.outputs.iter().zip(streams);
+        let upstream: Vec<_> =
+            upstream.filter(|it| names.contains(&*it.0.column.name)).map(|it| it.1).collect();
+        let seconds = (from_ns - SECOND..cluster.now_ns() - SECOND).step_by(SECOND as usize);
+        let fewest: Vec<_> = seconds.filter_map(|at| fewest_ticks(&upstream, at)).collect();
+        println!("slowest upstream stream, each second from one before the outage: {fewest:?}");
+    }
     Ok(())
+}
+
+/// The fewest ticks that any of the streams saved in one second.
+fn fewest_ticks(streams: &[&Column], from_ns: u64) -> Option<usize> {
+    let before = |stream: &Column, at_ns| stream.times_ns.partition_point(|&it| it < at_ns);
+    streams.iter().map(|it| before(it, from_ns + SECOND) - before(it, from_ns)).min()
 }
 
 /// From each change of a track circuit to the saved output that shows it, in rising order.
