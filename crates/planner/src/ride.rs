@@ -69,7 +69,7 @@ pub fn pacing(stages: &StageGraph, tempos: &[Tempo], options: &Options) -> Vec<P
         stages.controllers as usize
     ];
     for (stage, tempo) in stages.stages.iter().zip(tempos) {
-        let gap_ms = (PATIENT_TICKS * tempo.period + PATIENT_HOPS * hop + tempo.lap) as f64 / 1e3;
+        let gap_ms = (PATIENT_TICKS * tempo.period + PATIENT_HOPS * hop + tempo.pause) as f64 / 1e3;
         let patience = &mut pacing[stage.controller as usize].patience;
         *patience = (*patience).max((gap_ms / options.conditions.trigger_ms()).ceil() as u32);
     }

@@ -2,6 +2,7 @@
 
 use planner::{Options, Placement};
 use port::NodeId;
+use railway::{Kind, Railway};
 use sim::{Cluster, MILLISECOND, SECOND, Setup, check};
 
 /// A chain 0 -> 1 -> 2 -> 3, a bystander on controller 3, and a region of its own on controller 4.
@@ -140,14 +141,7 @@ fn a_restart_keeps_the_lead_taken_in_an_earlier_outage() {
 
 #[test]
 fn sensors_ride_through_after_the_restart_of_a_controller_with_a_cycle_of_shadows() {
-    let railway = railway::Railway::new(railway::Kind::Routes, 12, 1).unwrap();
-    let model = lustre::load_text("model.lus", &railway.model(), None).unwrap();
-    let graph = flatten::flatten(&model).unwrap();
-    let rows = trace::read_placement(railway.placement().as_bytes(), "placement.csv".as_ref());
-    let placement = Placement::from_rows(&graph, &rows.unwrap()).unwrap();
-    let plan = planner::plan(&graph, &placement, &Options::default()).unwrap();
-    let inputs = vec![vec![0; graph.inputs.len()]; 5_000];
-    let mut cluster = Cluster::new(plan.programs, Setup::standard(7, inputs));
+    let (mut cluster, graph) = railway(Kind::Routes, 12, &Options::default());
     cluster.run_for(40 * SECOND).unwrap();
     for controller in (0..12).map(NodeId::Controller) {
         cluster.kill(controller);
@@ -159,4 +153,56 @@ fn sensors_ride_through_after_the_restart_of_a_controller_with_a_cycle_of_shadow
     let saved = saved(&cluster);
     let stream = |name| graph.outputs.iter().position(|it| it.column.name == name).unwrap();
     assert!(saved[stream("occupied_1")] >= saved[stream("check_2")] + 60, "{saved:?}");
+}
+
+fn railway(kind: Kind, controllers: usize, options: &Options) -> (Cluster, flatten::Graph) {
+    let railway = Railway::new(kind, controllers, 1).unwrap();
+    let model = lustre::load_text("model.lus", &railway.model(), None).unwrap();
+    let graph = flatten::flatten(&model).unwrap();
+    let rows = trace::read_placement(railway.placement().as_bytes(), "placement.csv".as_ref());
+    let placement = Placement::from_rows(&graph, &rows.unwrap()).unwrap();
+    let plan = planner::plan(&graph, &placement, options).unwrap();
+    let inputs = vec![vec![0; graph.inputs.len()]; 5_000];
+    (Cluster::new(plan.programs, Setup::standard(7, inputs)), graph)
+}
+
+/// Takes controller 2 down for a second. Returns the fewest ticks that a later section's track
+/// circuit saved in that second and in each of the next 15, and the most that one still leads its
+/// section's signal by.
+fn ride_through(kind: Kind, controllers: usize, options: &Options) -> (Vec<usize>, usize) {
+    let (mut cluster, graph) = railway(kind, controllers, options);
+    let streams = |stem: &str| -> Vec<usize> {
+        let stream = |name| graph.outputs.iter().position(|it| it.column.name == name).unwrap();
+        (3..controllers).map(|section| stream(format!("{stem}_{section}"))).collect()
+    };
+    let (tracks, signals) = (streams("occupied"), streams("aspect"));
+    cluster.run_for(10 * SECOND).unwrap();
+    cluster.kill(VICTIM);
+    let fewest = (0..16).map(|second| {
+        if second == 1 {
+            cluster.start(VICTIM);
+        }
+        let before = saved(&cluster);
+        cluster.run_for(SECOND).unwrap();
+        let after = saved(&cluster);
+        tracks.iter().map(|&track| after[track] - before[track]).min().unwrap()
+    });
+    let (fewest, saved) = (fewest.collect(), saved(&cluster));
+    let leads = tracks.iter().zip(signals).map(|(&track, signal)| saved[track] - saved[signal]);
+    (fewest, leads.max().unwrap())
+}
+
+#[test]
+fn upstream_keeps_four_fifths_of_its_rate_in_every_second_and_its_lead_is_gone_in_fifteen() {
+    for kind in [Kind::Line, Kind::Reconvergent, Kind::Ring, Kind::BunchedRing] {
+        let (fewest, lead) = ride_through(kind, 96, &Options::default());
+        assert!(fewest.iter().all(|&ticks| ticks > 40) && lead <= 6, "{kind}: {fewest:?} {lead}");
+    }
+}
+
+#[test]
+fn a_slow_region_takes_only_the_lead_that_it_can_give_back_in_fifteen_seconds() {
+    let options = Options { shadows: false, ..Options::default() };
+    let (fewest, lead) = ride_through(Kind::Routes, 24, &options);
+    assert!(fewest.iter().all(|&ticks| ticks >= 10) && lead <= 3, "{fewest:?} {lead}");
 }

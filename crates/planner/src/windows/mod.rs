@@ -51,9 +51,9 @@ pub struct Tempo {
     pub period: i64,
     /// The time of a tick when hops take their mean. Windows must keep up with this.
     pub quick_period: i64,
-    /// The longest that a value takes round a cycle that is slower than the clocks. When its
-    /// delays have bunched up, that is also the longest gap between two ticks.
-    pub lap: i64,
+    /// The longest pause on a cycle whose delays have bunched up: the time of a lap, less that of
+    /// firing a tick for each delay. A cycle that keeps up with the clocks has none.
+    pub pause: i64,
     /// From the plan's first firing of a tick to its last. Known once windows are sized.
     pub fill: i64,
 }
@@ -62,7 +62,7 @@ pub struct Tempo {
 pub fn tempos(stages: &StageGraph, latencies: &Latencies) -> Vec<Tempo> {
     let regions = stages.regions();
     let mut tempos =
-        vec![Tempo { period: TICK_US, quick_period: TICK_US, lap: 0, fill: 0 }; regions.count];
+        vec![Tempo { period: TICK_US, quick_period: TICK_US, pause: 0, fill: 0 }; regions.count];
     let arcs = stages.hop_arcs();
     for critical in critical_cycles(stages.stages.len(), &arcs) {
         let cycle = critical.cycle;
@@ -70,8 +70,9 @@ pub fn tempos(stages: &StageGraph, latencies: &Latencies) -> Vec<Tempo> {
         let per_delay = |hop: i64| (cycle.cost * hop as u64).div_ceil(cycle.delays) as i64;
         tempo.period = tempo.period.max(per_delay(latencies.hop));
         tempo.quick_period = tempo.quick_period.max(per_delay(latencies.mean_hop));
-        if per_delay(latencies.hop) > TICK_US {
-            tempo.lap = tempo.lap.max(cycle.cost as i64 * latencies.hop);
+        if per_delay(latencies.mean_hop) > TICK_US {
+            let lap = cycle.cost as i64 * latencies.hop;
+            tempo.pause = tempo.pause.max(lap - cycle.delays as i64 * TICK_US);
         }
     }
     regions.of_stage.iter().map(|&region| tempos[region]).collect()

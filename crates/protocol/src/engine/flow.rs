@@ -1,10 +1,11 @@
 //! When a buffer may grow, and when it may forget: pace, windows, ride-through and capacity.
 //!
 //! ```text
-//!   released ....... got ..... head ..... limit ........ due + allowance
+//!   released ....... got ..... head ..... limit ........ edge
 //!   may forget   consumer has            window ends     ride-through ends
 //! ```
 
+use super::ride::{Position, Ride};
 use super::{Engine, Source};
 use crate::health::Wait;
 use crate::lists::Lists;
@@ -12,11 +13,6 @@ use crate::ring::Tick;
 use machine::program::{self, BufferRef, Pacing, Program};
 use port::cache::warm;
 use smallvec::SmallVec;
-
-/// A lead taken during a stall shrinks by one tick for this many that the consumer advances.
-const TICKS_PER_SHRINK: Tick = 10;
-/// Ticks of allowance left above the lead after a stall, since a consumer resumes unevenly.
-const RIDE_SLACK: Tick = 2;
 
 /// What a mirror shows the buffer that it copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -76,60 +72,12 @@ struct Export {
     is_heard: bool,
 }
 
-/// How far a producer may run past a consumer that has stalled.
-#[derive(Clone, Copy, Debug, Default)]
-struct Ride {
-    most: Tick,
-    /// The highest `due` seen, since a consumer's restart takes its `due` back for a moment.
-    due: Option<Tick>,
-    /// Triggers for which the producer has been held back while `due` stood still.
-    held: u32,
-    /// In units of 1 / `TICKS_PER_SHRINK` ticks.
-    allowance: Tick,
-}
-
-impl Ride {
-    fn observe(&mut self, due: Tick, head: Tick, held_back: bool, patience: u32) {
-        let advance = due - *self.due.get_or_insert(due);
-        if advance > 0 {
-            if self.held >= patience {
-                // The stall is over, and only the lead that was really taken needs to drain.
-                let taken = head + RIDE_SLACK - (due - advance);
-                self.allowance = self.allowance.min(taken * TICKS_PER_SHRINK);
-            }
-            (self.due, self.held) = (Some(due), 0);
-            self.allowance = (self.allowance - advance).max(0);
-        } else if held_back {
-            self.held = self.held.saturating_add(1);
-            if self.held >= patience {
-                self.allowance = self.most * TICKS_PER_SHRINK;
-            }
-        }
-    }
-
-    /// Just after a start no new lead is granted, but one from before it is kept: `made` rows exist.
-    /// Without it, the buffer would stand still until its consumers had made up the whole lead.
-    fn carry_over(&mut self, due: Tick, made: Tick) {
-        let left = match self.due.replace(due) {
-            None if made > due => self.most * TICKS_PER_SHRINK,
-            None => 0,
-            Some(before) => self.allowance - (due - before).clamp(0, RIDE_SLACK),
-        };
-        self.allowance = left.min((made + RIDE_SLACK - due) * TICKS_PER_SHRINK).max(0);
-    }
-
-    fn allows(&self, row: Tick) -> bool {
-        self.allowance > 0
-            && self.due.is_some_and(|due| row < due + self.allowance / TICKS_PER_SHRINK)
-    }
-}
-
 impl Flow {
     pub fn for_each_buffer(program: &Program) -> Vec<Self> {
         // Round a local cycle, a first `due` of 0 would count up from there, and spread.
         let mut flows = vec![Flow { due: Tick::MAX, ..Flow::default() }; program.buffers.len()];
         for (index, buffer) in program.buffers.iter().enumerate() {
-            flows[index].ride.most = buffer.ride.into();
+            flows[index].ride = Ride::new(buffer.ride);
             let export = |to: &program::Export| Export {
                 mirror: to.mirror,
                 ack: Ack::default(),
@@ -235,24 +183,20 @@ impl Engine {
         replay_grew
     }
 
-    /// Grants and shrinks the ride-through allowances, once a trigger.
+    /// Moves the edges of ride-through, once a trigger.
     #[inline]
     pub(super) fn watch_for_stalls(&mut self) {
-        let is_warm = self.pacing.warm_up == 0;
-        self.pacing.warm_up = self.pacing.warm_up.saturating_sub(1);
         for &buffer in &self.makers {
-            let Flow { due, ride, replay_to, .. } = self.flows[buffer];
-            if ride.most > 0 && due < Tick::MAX {
+            let Flow { due, ref ride, replay_to, .. } = self.flows[buffer];
+            if ride.is_granted() && due < Tick::MAX {
                 let head = self.rings[buffer].head();
-                if !is_warm {
-                    self.flows[buffer].ride.carry_over(due, head.max(replay_to));
-                    continue;
-                }
-                let held_back = ride.due >= Some(due)
+                let held_back = ride.stands_at(due)
                     && self.limit(buffer).is_some_and(|(limit, _)| head >= limit);
-                self.flows[buffer].ride.observe(due, head, held_back, self.pacing.patience);
+                let at = Position { due, head, made: head.max(replay_to), held_back };
+                self.flows[buffer].ride.observe(at, &self.pacing);
             }
         }
+        self.pacing.warm_up = self.pacing.warm_up.saturating_sub(1);
     }
 
     #[inline]

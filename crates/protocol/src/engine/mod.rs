@@ -7,6 +7,7 @@
 
 mod flow;
 mod report;
+mod ride;
 mod sensor;
 mod snapshot;
 mod stage;
