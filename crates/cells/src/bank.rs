@@ -8,37 +8,83 @@
 //! lines. A tail is touched only by a value longer than the head, and until then the sparse file
 //! has no memory behind it.
 
-use crate::cell::{Cell, WORD_BYTES, shown_slot};
+use crate::cell::{Cell, WORD_BYTES, shown};
+use crate::claim::claim;
 use port::Layout;
-use port::cache::{warm, warm_at};
+use port::cache::warm_at;
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 
 const LINE_WORDS: usize = 8;
 
-/// Cells are sized for the worst case, and usually hold under an eighth of that. A head is half a
-/// cache line, one or two, so the pair of them fills whole lines.
+/// Cells are sized for the worst case, and usually hold under an eighth of that. A head is one
+/// cache line or two: a value that spills from it touches another page.
 fn head_words(words: usize) -> usize {
-    let usual = 1 << (words / 8).max(1).ilog2();
-    usize::clamp(usual, LINE_WORDS / 2, 2 * LINE_WORDS).min(words)
+    (words / 8).next_power_of_two().clamp(LINE_WORDS, 2 * LINE_WORDS).min(words)
 }
 
 pub const FINGERPRINT: usize = 0;
 pub const BITS: usize = u64::BITS as usize;
 
-/// The first of a cell's two heads and of its two tails. The second follows at once.
+/// Where a cell is in its port: its state, and the first of its two heads and of its two tails. The
+/// second follows at once.
 #[derive(Clone, Copy)]
-struct Place {
+pub struct Place {
+    state: u32,
     head: u32,
     tail: u32,
     head_words: u16,
     tail_words: u16,
 }
 
+impl Place {
+    #[inline(always)]
+    pub(crate) fn cell(self, words: &[AtomicU64]) -> Cell<'_> {
+        let pair = |start: u32, length: u16| {
+            words[start as usize..][..2 * usize::from(length)].split_at(length.into())
+        };
+        let (heads, tails) = (pair(self.head, self.head_words), pair(self.tail, self.tail_words));
+        Cell { state: &words[self.state as usize], slots: [[heads.0, tails.0], [heads.1, tails.1]] }
+    }
+
+    /// Asks the cache for what the next read copies. It waits for the state.
+    #[inline(always)]
+    pub(crate) fn warm_read(self, words: &[AtomicU64]) {
+        let (slot, bytes) = shown(&words[self.state as usize]);
+        self.lines(slot, bytes, |word| warm_at(words, word));
+    }
+
+    /// Asks the cache for what the next write fills, if that is as long as the last.
+    #[inline(always)]
+    pub(crate) fn warm_write(self, words: &[AtomicU64]) {
+        let (slot, bytes) = shown(&words[self.state as usize]);
+        self.lines(slot ^ 1, bytes, |word| claim(words, word));
+    }
+
+    /// Asks the cache for the state, to write it.
+    #[inline(always)]
+    pub(crate) fn claim_state(self, words: &[AtomicU64]) {
+        claim(words, self.state as usize);
+    }
+
+    /// Visits a word in each line of the first `bytes` of a slot.
+    #[inline(always)]
+    fn lines(self, slot: usize, bytes: usize, visit: impl Fn(usize)) {
+        let (used, head_words) = (bytes.div_ceil(WORD_BYTES), usize::from(self.head_words));
+        let head = self.head as usize + slot * head_words;
+        visit(head);
+        if used > LINE_WORDS {
+            visit(head + LINE_WORDS);
+            let tail = self.tail as usize + slot * usize::from(self.tail_words);
+            (tail..tail + used.saturating_sub(head_words)).step_by(LINE_WORDS).for_each(visit);
+        }
+    }
+}
+
 /// The cells of one direction.
 pub struct Bank {
     states: usize,
-    places: Vec<Place>,
+    pub places: Vec<Place>,
 }
 
 impl Bank {
@@ -47,42 +93,19 @@ impl Bank {
     }
 
     #[inline]
-    pub fn state<'a>(&self, words: &'a [AtomicU64], cell: usize) -> &'a AtomicU64 {
-        &words[self.states..][..self.len()][cell]
+    pub fn states<'a>(&self, words: &'a [AtomicU64]) -> &'a [AtomicU64] {
+        &words[self.states..][..self.len()]
     }
 
-    /// Asks the cache for every cell's place and state.
+    /// Asks the cache for every state, to write it.
     #[inline]
-    pub fn warm_states(&self, words: &[AtomicU64]) {
-        warm(&self.places);
-        warm(&words[self.states..][..self.len()]);
-    }
-
-    #[inline]
-    pub fn warm_state(&self, words: &[AtomicU64], cell: usize) {
-        warm_at(&self.places, cell);
-        warm_at(words, self.states + cell);
-    }
-
-    /// Asks the cache for the head of the slot that the next read, or the next write, uses.
-    #[inline]
-    pub fn warm_slot(&self, words: &[AtomicU64], cell: usize, for_write: bool) {
-        let Place { head, head_words, .. } = self.places[cell];
-        let slot = shown_slot(self.state(words, cell)) ^ usize::from(for_write);
-        let start = head as usize + slot * usize::from(head_words);
-        warm_at(words, start);
-        warm_at(words, start + usize::from(head_words) / 2);
+    pub fn claim_states(&self, words: &[AtomicU64]) {
+        (0..self.len()).step_by(LINE_WORDS).for_each(|cell| claim(words, self.states + cell));
     }
 
     #[inline(always)]
     pub fn cell<'a>(&self, words: &'a [AtomicU64], cell: usize) -> Cell<'a> {
-        let place = self.places[cell];
-        let pair = |start: u32, length: u16| {
-            words[start as usize..][..2 * usize::from(length)].split_at(length.into())
-        };
-        let (heads, tails) =
-            (pair(place.head, place.head_words), pair(place.tail, place.tail_words));
-        Cell { state: self.state(words, cell), slots: [[heads.0, tails.0], [heads.1, tails.1]] }
+        self.places[cell].cell(words)
     }
 }
 
@@ -104,18 +127,26 @@ impl Banks {
         let mut banks = [&layout.outgoing, &layout.incoming].map(|cells| {
             let states = end.next_multiple_of(LINE_WORDS);
             end = states + cells.len();
-            let place = |cell: &port::Cell| {
+            let place = |(state, cell): (usize, &port::Cell)| {
                 let words = usize::from(cell.bytes).div_ceil(WORD_BYTES);
                 let head_words = head_words(words) as u16;
-                Place { head: 0, tail: 0, head_words, tail_words: words as u16 - head_words }
+                let tail_words = words as u16 - head_words;
+                Place { state: state as u32, head: 0, tail: 0, head_words, tail_words }
             };
-            Bank { states, places: cells.iter().map(place).collect() }
+            Bank { states, places: (states..).zip(cells).map(place).collect() }
         });
-        for bank in &mut banks {
+        // A node needs the later cells of a group only now and then, so they keep off the busy pages.
+        let mut heads = Vec::new();
+        for (side, cells) in [&layout.outgoing, &layout.incoming].into_iter().enumerate() {
+            let groups = cells.chunk_by(|a, b| (a.peer, a.bytes) == (b.peer, b.bytes));
+            let ranks = groups.flat_map(|group| 0..group.len()).enumerate();
+            heads.extend(ranks.map(|(cell, rank)| (rank, side, cells[cell].bytes, cell)));
+        }
+        heads.sort_unstable();
+        for (_, side, _, cell) in heads {
+            let place = &mut banks[side].places[cell];
             end = end.next_multiple_of(LINE_WORDS);
-            for place in &mut bank.places {
-                place.head = reserve(&mut end, place.head_words);
-            }
+            place.head = reserve(&mut end, place.head_words);
         }
         // Short tails share pages, rather than each taking one between two long ones.
         let mut places: Vec<_> = banks.iter_mut().flat_map(|bank| &mut bank.places).collect();

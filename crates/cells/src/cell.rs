@@ -53,10 +53,11 @@ pub fn version(state: &AtomicU64) -> Version {
     State::unpack(state.load(Relaxed)).version()
 }
 
-/// The slot that a read would copy. A write fills the other.
+/// The slot that a read would copy, and how many bytes of it. A write fills the other.
 #[inline]
-pub fn shown_slot(state: &AtomicU64) -> usize {
-    State::unpack(state.load(Relaxed)).shown()
+pub fn shown(state: &AtomicU64) -> (usize, usize) {
+    let state = State::unpack(state.load(Relaxed));
+    (state.shown(), state.lengths[state.shown()].into())
 }
 
 pub struct Cell<'a> {

@@ -1,4 +1,4 @@
-//! Creating, checking, locking and mapping a port file. All of the project's `unsafe` is here.
+//! Creating, checking, locking and mapping a port file.
 
 use crate::bank::{Banks, FINGERPRINT};
 use crate::cell::WORD_BYTES;
@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Part of the fingerprint, so a file in another format is refused.
-const FORMAT_VERSION: u64 = 3;
+const FORMAT_VERSION: u64 = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -7,11 +7,13 @@
 
 mod bank;
 mod cell;
+mod claim;
 mod file;
 mod sides;
 
+pub use bank::Place;
 pub use file::Error;
-pub use sides::{Depth, MediumSide, NodeSide, Observer};
+pub use sides::{MediumSide, NodeSide, Observer};
 
 /// The atomics under [`cell`]. The loom test supplies its own.
 mod sync {

@@ -1,7 +1,8 @@
 //! The three ways to hold a port: as its node, as its medium, or only to look.
 
-use crate::bank::{BITS, Bank};
+use crate::bank::{BITS, Place};
 use crate::cell::{self, Version};
+use crate::claim::claim;
 use crate::file::{Error, Mapping, Side};
 use port::Layout;
 use port::cache::{warm, warm_at};
@@ -46,9 +47,11 @@ impl NodeSide {
     #[inline]
     pub fn warm(&self) {
         let (words, banks) = (self.mapping.words(), &self.mapping.banks);
-        warm(&words[banks.dirty.clone()]);
-        banks.incoming.warm_states(words);
-        banks.outgoing.warm_states(words);
+        claim(words, banks.dirty.start);
+        warm(banks.incoming.states(words));
+        banks.outgoing.claim_states(words);
+        warm(&banks.incoming.places);
+        warm(&banks.outgoing.places);
         warm(&self.seen);
         warm(&self.batch);
     }
@@ -61,12 +64,15 @@ impl NodeSide {
     pub fn begin_batch(&mut self) {
         self.end_batch();
         let (words, banks) = (self.mapping.words(), &self.mapping.banks);
-        for cell in (0..self.seen.len()).filter(|&cell| port::Cells::changed(self, cell)) {
-            banks.incoming.warm_slot(words, cell, false);
+        let incoming = banks.incoming.states(words).iter().zip(&banks.incoming.places);
+        for ((state, place), &seen) in incoming.zip(&self.seen) {
+            if cell::version(state) != seen {
+                place.warm_read(words);
+            }
         }
         for (index, written) in self.batch.iter_mut().enumerate() {
             let cells = cells_of(index, std::mem::take(written).all);
-            cells.for_each(|cell| banks.outgoing.warm_slot(words, cell, true));
+            cells.for_each(|cell| banks.outgoing.places[cell].warm_write(words));
         }
         self.in_batch = true;
     }
@@ -88,7 +94,7 @@ impl NodeSide {
 impl port::Cells for NodeSide {
     #[inline]
     fn changed(&self, cell: usize) -> bool {
-        let state = self.mapping.banks.incoming.state(self.mapping.words(), cell);
+        let state = &self.mapping.banks.incoming.states(self.mapping.words())[cell];
         cell::version(state) != self.seen[cell]
     }
 
@@ -133,14 +139,6 @@ fn cells_of(index: usize, mut bits: u64) -> impl Iterator<Item = usize> {
     })
 }
 
-/// What to ask the cache for. A cell's slot is found from its state, so ask for the states of many
-/// cells, and then for their slots.
-#[derive(Clone, Copy)]
-pub enum Depth {
-    State,
-    Slot,
-}
-
 /// The medium's side: it collects the outgoing cells and delivers to the incoming ones.
 pub struct MediumSide(Observer);
 
@@ -169,35 +167,51 @@ impl MediumSide {
         warm_at(self.0.0.words(), self.0.0.banks.dirty.start);
     }
 
+    /// Asks the cache for the states of the outgoing cells near `cell`.
     #[inline]
-    pub fn warm_read(&self, cell: usize, depth: Depth) {
-        self.warm(&self.0.0.banks.outgoing, cell, depth, false);
+    pub fn warm_state(&self, cell: usize) {
+        let mapping = &self.0.0;
+        warm_at(mapping.banks.outgoing.states(mapping.words()), cell);
     }
 
-    #[inline]
-    pub fn warm_delivery(&self, cell: usize, depth: Depth) {
-        self.warm(&self.0.0.banks.incoming, cell, depth, true);
+    /// The cells' places. A medium keeps them in its own tables, which saves it a cache miss a cell.
+    pub fn outgoing(&self, cell: usize) -> Place {
+        self.0.0.banks.outgoing.places[cell]
     }
 
+    pub fn incoming(&self, cell: usize) -> Place {
+        self.0.0.banks.incoming.places[cell]
+    }
+
+    /// Asks the cache for an outgoing cell. Its slot is found from its state, so ask for the states
+    /// of many cells first.
     #[inline]
-    fn warm(&self, bank: &Bank, cell: usize, depth: Depth, for_write: bool) {
-        match depth {
-            Depth::State => bank.warm_state(self.0.0.words(), cell),
-            Depth::Slot => bank.warm_slot(self.0.0.words(), cell, for_write),
-        }
+    pub fn warm_read(&self, cell: Place) {
+        cell.warm_read(self.0.0.words());
+    }
+
+    /// Asks the cache for an incoming cell's state.
+    #[inline]
+    pub fn claim_state(&self, cell: Place) {
+        cell.claim_state(self.0.0.words());
+    }
+
+    /// As [`Self::warm_read`], for an incoming cell.
+    #[inline]
+    pub fn warm_delivery(&self, cell: Place) {
+        cell.warm_write(self.0.0.words());
     }
 
     /// As [`Observer::read`]. A writer that overtakes the read also marks the cell as written.
     #[inline]
-    pub fn read(&self, cell: usize, into: &mut [u8]) -> usize {
-        self.0.read(cell, into)
+    pub fn read(&self, cell: Place, into: &mut [u8]) -> usize {
+        cell.cell(self.0.0.words()).read(into).map_or(0, |(_, length)| length)
     }
 
     /// Writes incoming `cell`. Returns false, and writes nothing, if `bytes` do not fit.
     #[inline]
-    pub fn deliver(&mut self, cell: usize, bytes: &[u8]) -> bool {
-        let mapping = &self.0.0;
-        let cell = mapping.banks.incoming.cell(mapping.words(), cell);
+    pub fn deliver(&mut self, cell: Place, bytes: &[u8]) -> bool {
+        let cell = cell.cell(self.0.0.words());
         let fits = bytes.len() <= cell.capacity();
         if fits {
             cell.write(bytes);

@@ -62,10 +62,10 @@ proptest! {
             node.read(cell, &mut []);
             prop_assert!(!node.changed(cell));
             let reversed: Vec<u8> = expected[cell].iter().rev().copied().collect();
-            prop_assert!(medium.deliver(cell, &reversed) && node.changed(cell));
+            prop_assert!(medium.deliver(medium.incoming(cell), &reversed) && node.changed(cell));
         }
         for (cell, mut bytes) in expected.into_iter().enumerate() {
-            prop_assert_eq!(&contents(|into| medium.read(cell, into)), &bytes);
+            prop_assert_eq!(&contents(|into| medium.read(medium.outgoing(cell), into)), &bytes);
             bytes.reverse();
             prop_assert_eq!(contents(|into| node.read(cell, into)), bytes);
         }
@@ -98,7 +98,10 @@ fn a_port_of_another_layout_is_refused() {
 fn a_sample_too_long_for_its_cell_changes_nothing() {
     let ((_dir, path), layout) = (place(), layout(&[8]));
     let mut medium = MediumSide::open(&path, &layout).unwrap();
-    assert!(medium.deliver(0, b"kept") && !medium.deliver(0, b"nine long"));
+    assert!(
+        medium.deliver(medium.incoming(0), b"kept")
+            && !medium.deliver(medium.incoming(0), b"nine long")
+    );
     assert_eq!(contents(|into| NodeSide::open(&path, &layout).unwrap().read(0, into)), b"kept");
 }
 
@@ -117,7 +120,10 @@ fn the_unused_part_of_big_cells_takes_no_memory() {
     let mut node = NodeSide::open(&path, &layout).unwrap();
     let medium = MediumSide::open(&path, &layout).unwrap();
     for cell in 0..1_000 {
-        assert_eq!(medium.read(cell, &mut [0; 1_128]) + node.read(cell, &mut [0; 1_128]), 0);
+        assert_eq!(
+            medium.read(medium.outgoing(cell), &mut [0; 1_128]) + node.read(cell, &mut [0; 1_128]),
+            0
+        );
     }
     let file = path.metadata().unwrap();
     assert!(file.len() > 4 << 20 && file.blocks() * 512 <= 20 << 10, "{} blocks", file.blocks());
@@ -139,20 +145,20 @@ fn a_writer_killed_at_any_moment_leaves_a_whole_value_and_a_free_lock() {
     let mut medium = MediumSide::open(&path, &layout).unwrap();
     let is_whole = |bytes: &[u8]| bytes.len() == 1_128 && bytes.iter().all(|&it| it == bytes[0]);
     for _ in 0..20 {
-        let before = contents(|into| medium.read(0, into));
+        let before = contents(|into| medium.read(medium.outgoing(0), into));
         let mut writer = Command::new(std::env::current_exe().unwrap());
         writer.arg("a_writer_killed").env(WRITER_PORT, &path).stdout(Stdio::null());
         let mut writer = writer.spawn().unwrap();
         let mut samples = Vec::new();
         while samples.len() < 100 {
             assert!(writer.try_wait().unwrap().is_none(), "the writer could not start");
-            let sample = contents(|into| medium.read(0, into));
+            let sample = contents(|into| medium.read(medium.outgoing(0), into));
             samples.extend(Some(sample).filter(|it| !it.is_empty() && *it != before));
         }
         writer.kill().unwrap();
         writer.wait().unwrap();
         assert!(samples.iter().all(|sample| is_whole(sample)));
-        assert!(is_whole(&contents(|into| medium.read(0, into))));
+        assert!(is_whole(&contents(|into| medium.read(medium.outgoing(0), into))));
         assert_eq!(written(&mut medium), [0]);
     }
 }

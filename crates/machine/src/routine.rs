@@ -8,7 +8,7 @@
 //! [`Registers`], which are therefore in the cache for all but the first.
 
 use crate::program::Stage;
-use crate::{Op, Value};
+use crate::{Instruction, Op, Test, Value};
 
 #[derive(Clone, Debug)]
 pub struct Routine {
@@ -25,8 +25,80 @@ pub struct Routine {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Step {
+    form: Form,
     op: Op,
     args: [u32; 3],
+}
+
+/// The usual operations have an arm of their own in the loop, which keeps it short. `Last` takes
+/// its first argument from the step before, and so does not wait for that to pass through memory.
+#[derive(Clone, Copy, Debug)]
+enum Form {
+    Add,
+    AddLast,
+    Mul,
+    MulLast,
+    ModLast,
+    And,
+    Or,
+    Select,
+    SelectLast,
+    Eq,
+    Lt,
+    Other,
+}
+
+impl Form {
+    fn of(op: Op, follows: bool) -> Self {
+        match (op, follows) {
+            (Op::Add, false) => Self::Add,
+            (Op::Add, true) => Self::AddLast,
+            (Op::Mul, false) => Self::Mul,
+            (Op::Mul, true) => Self::MulLast,
+            (Op::Mod, true) => Self::ModLast,
+            (Op::And, _) => Self::And,
+            (Op::Or, _) => Self::Or,
+            (Op::Select, false) => Self::Select,
+            (Op::Select, true) => Self::SelectLast,
+            (Op::Compare(Test::Eq), _) => Self::Eq,
+            (Op::Compare(Test::Lt), _) => Self::Lt,
+            _ => Self::Other,
+        }
+    }
+}
+
+impl Step {
+    /// The result for defined arguments, if it is defined. `last` is that of the step before.
+    #[inline(always)]
+    fn result(&self, last: u64, bits: &[u64]) -> Option<u64> {
+        let first = || bits[self.args[0] as usize];
+        match self.form {
+            Form::Add => self.result_of(Op::Add, first(), bits),
+            Form::AddLast => self.result_of(Op::Add, last, bits),
+            Form::Mul => self.result_of(Op::Mul, first(), bits),
+            Form::MulLast => self.result_of(Op::Mul, last, bits),
+            Form::ModLast => self.result_of(Op::Mod, last, bits),
+            Form::And => self.result_of(Op::And, first(), bits),
+            Form::Or => self.result_of(Op::Or, first(), bits),
+            Form::Select => self.result_of(Op::Select, first(), bits),
+            Form::SelectLast => self.result_of(Op::Select, last, bits),
+            Form::Eq => self.result_of(Op::Compare(Test::Eq), first(), bits),
+            Form::Lt => self.result_of(Op::Compare(Test::Lt), first(), bits),
+            Form::Other => self.result_of_any(bits),
+        }
+    }
+
+    #[inline(never)]
+    fn result_of_any(&self, bits: &[u64]) -> Option<u64> {
+        self.result_of(self.op, bits[self.args[0] as usize], bits)
+    }
+
+    #[inline(always)]
+    fn result_of(&self, op: Op, first: u64, bits: &[u64]) -> Option<u64> {
+        let argument = |position: usize| bits[self.args[position] as usize];
+        let value = op.compute(first, argument(1), || argument(2), 1);
+        value.is_defined().then_some(value.bits)
+    }
 }
 
 /// Bits and faults lie apart, since most firings meet no fault and need not look at them.
@@ -78,13 +150,13 @@ impl Routine {
         (0..).zip(kept.iter().chain(&written)).for_each(|(at, &old)| places[old as usize] = at);
         let place = |register: u32| places[register as usize];
         let results = stage.row.iter().copied().chain(stage.updates.iter().map(|&(_, from)| from));
+        let step = |(index, &Instruction { op, args, .. }): (usize, _)| {
+            let follows = index > 0 && stage.code[index - 1].result == args[0];
+            Step { form: Form::of(op, follows), op, args: args.map(place) }
+        };
         Self {
             kept: kept.iter().map(|&register| stage.registers[register as usize]).collect(),
-            steps: stage
-                .code
-                .iter()
-                .map(|it| Step { op: it.op, args: it.args.map(place) })
-                .collect(),
+            steps: stage.code.iter().enumerate().map(step).collect(),
             results: results.map(place).collect(),
             sites: stage.code.iter().map(|it| it.site).collect(),
             width: stage.row.len(),
@@ -126,12 +198,10 @@ impl Routine {
 
     /// Stops before the first step whose result is undefined, and returns how many it has run.
     fn run_while_defined(&self, bits: &mut [u64]) -> usize {
-        for (&Step { op, args: [a, b, c] }, result) in self.steps.iter().zip(self.first_result..) {
-            let value = op.compute(bits[a as usize], bits[b as usize], || bits[c as usize], 1);
-            if !value.is_defined() {
-                return result - self.first_result;
-            }
-            bits[result] = value.bits;
+        let mut last = 0;
+        for (index, step) in self.steps.iter().enumerate() {
+            let Some(result) = step.result(last, bits) else { return index };
+            (bits[self.first_result.wrapping_add(index)], last) = (result, result);
         }
         self.steps.len()
     }

@@ -17,6 +17,8 @@ use subtle::ConstantTimeEq;
 
 /// Fits an MTU of 1,500 with IPv6 and a tunnel's headers.
 pub const MAX_DATAGRAM: usize = 1_350;
+/// Between media of one host. Both the kernel and BLAKE3 take far less a byte for long messages.
+pub const MAX_LOOPBACK_DATAGRAM: usize = 12 * MAX_DATAGRAM;
 const TAG_BYTES: usize = 16;
 /// A slot and a length, as varints.
 const MAX_FRAMING: usize = 5 + 2;
@@ -81,7 +83,7 @@ impl Codec {
     pub fn new(deployment_key: &[u8; 32], run: u64) -> Self {
         let material = [&deployment_key[..], &run.to_le_bytes()].concat();
         let key = blake3::derive_key("lockstep medium datagrams, format 1", &material);
-        Self { key, bytes: Vec::with_capacity(MAX_DATAGRAM) }
+        Self { key, bytes: Vec::with_capacity(MAX_LOOPBACK_DATAGRAM) }
     }
 
     pub fn begin(&mut self, header: &Header) {
@@ -89,10 +91,10 @@ impl Codec {
         postcard::to_io(header, &mut self.bytes).expect("a vector takes any header");
     }
 
-    /// Adds a cell, if there is room. A datagram with no cell has room for any.
+    /// Adds a cell, if the datagram stays within `most` bytes. A datagram with no cell has room for any.
     #[inline]
-    pub fn add(&mut self, slot: u32, sample: &[u8]) -> bool {
-        let fits = self.bytes.len() + MAX_FRAMING + sample.len() + TAG_BYTES <= MAX_DATAGRAM;
+    pub fn add(&mut self, slot: u32, sample: &[u8], most: usize) -> bool {
+        let fits = self.bytes.len() + MAX_FRAMING + sample.len() + TAG_BYTES <= most;
         if fits {
             self.bytes.put(slot);
             self.bytes.put(sample.len());

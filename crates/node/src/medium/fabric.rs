@@ -2,20 +2,30 @@
 
 use super::{Config, Cut, Cuts};
 use crate::Error;
-use cells::{Depth, MediumSide};
+use cells::{MediumSide, Place};
 use port::NodeId;
 use port::cache::{warm, warm_at};
 use std::collections::{BTreeMap, HashMap};
 
 /// Cells are fetched into the cache and then copied, this many at a time or up to twice as many.
-const CELLS_AT_ONCE: usize = 128;
+pub const CELLS_AT_ONCE: usize = 128;
 
-/// A cell of one of the segment's ports.
+/// A cell of one of the segment's ports, by its number there.
 #[derive(Clone, Copy)]
-pub struct End {
+struct Number {
     port: u32,
     cell: u32,
 }
+
+/// The same by its place.
+#[derive(Clone, Copy)]
+pub struct End {
+    port: u32,
+    place: Place,
+}
+
+/// Where a cell for a peer goes: a link, and a slot of it.
+pub type Remote = (usize, u32);
 
 #[derive(Clone, Copy)]
 enum Route {
@@ -39,14 +49,16 @@ struct Attachment {
     side: MediumSide,
     node: NodeId,
     cut: Cut,
-    routes: Vec<Route>,
+    /// For each outgoing cell.
+    routes: Vec<(Place, Route)>,
 }
 
 pub struct Fabric {
     ports: Vec<Attachment>,
-    written: Vec<End>,
+    written: Vec<Number>,
+    remote: Vec<Remote>,
     /// The next cell for [`Self::sweep`].
-    swept: End,
+    swept: Number,
     /// Where the next collection starts, so that no port is always the last in a burst.
     first_port: usize,
     sample: Vec<u8>,
@@ -63,30 +75,44 @@ impl Fabric {
         let mut ports = Vec::new();
         for port in &config.ports {
             let side = MediumSide::open(&port.path, &port.layout)?;
-            let routes = vec![Route::Nowhere; port.layout.outgoing.len()];
+            let routes = (0..port.layout.outgoing.len())
+                .map(|cell| (side.outgoing(cell), Route::Nowhere))
+                .collect();
             ports.push(Attachment { side, node: port.node, cut: Cut::default(), routes });
         }
         let mut shared = BTreeMap::<usize, Shared>::new();
         let peer = |node| peer_of.get(node).copied().ok_or(Error::NoSegment(*node));
+        let destination = |ports: &[Attachment], Number { port, cell }| End {
+            port,
+            place: ports[port as usize].side.incoming(cell as usize),
+        };
+        let mut sent = BTreeMap::<usize, Vec<Number>>::new();
         for (id, (reader, from)) in &outgoing {
             match incoming.get(id) {
                 Some(&(_, to)) => {
-                    ports[from.port as usize].routes[from.cell as usize] = Route::Local(to)
+                    let route = Route::Local(destination(&ports, to));
+                    ports[from.port as usize].routes[from.cell as usize].1 = route;
                 }
-                None => shared.entry(peer(reader)?).or_default().outgoing.push(*from),
+                None => sent.entry(peer(reader)?).or_default().push(*from),
             }
         }
+        shared.extend(sent.keys().map(|&peer| (peer, Shared::default())));
         for (_, (writer, to)) in incoming.iter().filter(|(id, _)| !outgoing.contains_key(id)) {
-            shared.entry(peer(writer)?).or_default().incoming.push(*to);
+            shared.entry(peer(writer)?).or_default().incoming.push(destination(&ports, *to));
         }
-        for (link, cells) in (0..).zip(shared.values()) {
-            for (slot, from) in (0..).zip(&cells.outgoing) {
-                ports[from.port as usize].routes[from.cell as usize] = Route::Remote { link, slot };
+        for (link, (peer, cells)) in (0..).zip(&mut shared) {
+            for (slot, Number { port, cell }) in (0..).zip(sent.remove(peer).unwrap_or_default()) {
+                let (place, route) = &mut ports[port as usize].routes[cell as usize];
+                *route = Route::Remote { link, slot };
+                cells.outgoing.push(End { port, place: *place });
             }
         }
         let sample = vec![0; port::SEAL_BYTES + port::MAX_PAYLOAD];
-        let swept = End { port: 0, cell: 0 };
-        Ok((Self { ports, written: Vec::new(), swept, first_port: 0, sample }, shared))
+        let swept = Number { port: 0, cell: 0 };
+        Ok((
+            Self { ports, written: Vec::new(), remote: Vec::new(), swept, first_port: 0, sample },
+            shared,
+        ))
     }
 
     pub fn outgoing_cells(&self) -> usize {
@@ -97,21 +123,22 @@ impl Fabric {
     pub fn sweep(&mut self, cells: usize) {
         for _ in 0..cells {
             while self.swept.cell as usize == self.ports[self.swept.port as usize].routes.len() {
-                self.swept = End { port: (self.swept.port + 1) % self.ports.len() as u32, cell: 0 };
+                self.swept =
+                    Number { port: (self.swept.port + 1) % self.ports.len() as u32, cell: 0 };
             }
             self.written.push(self.swept);
             self.swept.cell += 1;
         }
     }
 
-    /// Copies each written cell whose reader is here, and hands the others' (link, slot) on.
-    pub fn collect(&mut self, mut remote: impl FnMut(usize, u32)) {
+    /// Copies each written cell whose reader is here, and hands the others on, some at a time.
+    pub fn collect(&mut self, mut remote: impl FnMut(&[Remote])) {
         let mut written = std::mem::take(&mut self.written);
         warm(&self.ports);
         self.ports.iter().for_each(|port| port.side.warm_written());
         self.first_port = (self.first_port + 1) % self.ports.len().max(1);
         for port in (self.first_port..self.ports.len()).chain(0..self.first_port) {
-            let end = |cell| End { port: port as u32, cell: cell as u32 };
+            let end = |cell| Number { port: port as u32, cell: cell as u32 };
             self.ports[port].side.take_written(|cell| written.push(end(cell)));
             // A port is looked at just before its cells are copied, so that they do not wait for
             // the whole refresh. That wait would add to every hop of a dense group.
@@ -124,40 +151,45 @@ impl Fabric {
     }
 
     /// Empties `written`.
-    fn copy(&mut self, written: &mut Vec<End>, remote: &mut impl FnMut(usize, u32)) {
+    fn copy(&mut self, written: &mut Vec<Number>, remote: &mut impl FnMut(&[Remote])) {
         for cells in written.chunks(2 * CELLS_AT_ONCE) {
             self.warm_copies(cells);
             for &from in cells {
                 match self.route(from) {
-                    Route::Nowhere => {}
-                    Route::Remote { link, slot } => remote(link as usize, slot),
-                    Route::Local(to) => {
-                        let length = self.read(from).len();
+                    (_, Route::Nowhere) => {}
+                    (_, Route::Remote { link, slot }) => self.remote.push((link as usize, slot)),
+                    (place, Route::Local(to)) => {
+                        let length = self.read(End { port: from.port, place }).len();
                         self.ports[to.port as usize].deliver(to, &self.sample[..length]);
                     }
                 }
             }
+            remote(&self.remote);
+            self.remote.clear();
         }
         written.clear();
     }
 
-    #[inline]
-    fn route(&self, from: End) -> Route {
+    #[inline(always)]
+    fn route(&self, from: Number) -> (Place, Route) {
         self.ports[from.port as usize].routes[from.cell as usize]
     }
 
     /// Asks the cache for outgoing cells, and for the local cells that they go to.
-    fn warm_copies(&self, cells: &[End]) {
+    fn warm_copies(&self, cells: &[Number]) {
         for from in cells {
             let port = &self.ports[from.port as usize];
             warm_at(&port.routes, from.cell as usize);
-            port.side.warm_read(from.cell as usize, Depth::State);
+            port.side.warm_state(from.cell as usize);
         }
-        for from in cells {
-            self.ports[from.port as usize].side.warm_read(from.cell as usize, Depth::Slot);
+        for &from in cells {
+            let (place, route) = self.route(from);
+            if !matches!(route, Route::Nowhere) {
+                self.ports[from.port as usize].side.warm_read(place);
+            }
         }
         self.warm_deliveries(cells.iter().filter_map(|&from| match self.route(from) {
-            Route::Local(to) => Some(to),
+            (_, Route::Local(to)) => Some(to),
             _ => None,
         }));
     }
@@ -165,19 +197,16 @@ impl Fabric {
     /// Asks the cache for incoming cells.
     #[inline]
     pub fn warm_deliveries(&self, cells: impl Iterator<Item = End> + Clone) {
-        for depth in [Depth::State, Depth::Slot] {
-            for to in cells.clone() {
-                self.ports[to.port as usize].side.warm_delivery(to.cell as usize, depth);
-            }
-        }
+        cells.clone().for_each(|to| self.ports[to.port as usize].side.claim_state(to.place));
+        cells.for_each(|to| self.ports[to.port as usize].side.warm_delivery(to.place));
     }
 
     /// The contents of an outgoing cell. Empty if there is nothing to carry.
     #[inline]
     pub fn read(&mut self, from: End) -> &[u8] {
         let port = &self.ports[from.port as usize];
-        let cell = from.cell as usize;
-        let length = if port.cut.outbound { 0 } else { port.side.read(cell, &mut self.sample) };
+        let length =
+            if port.cut.outbound { 0 } else { port.side.read(from.place, &mut self.sample) };
         &self.sample[..length]
     }
 
@@ -202,7 +231,7 @@ impl Fabric {
 impl Attachment {
     #[inline]
     fn deliver(&mut self, to: End, sample: &[u8]) -> bool {
-        self.cut.inbound || sample.is_empty() || self.side.deliver(to.cell as usize, sample)
+        self.cut.inbound || sample.is_empty() || self.side.deliver(to.place, sample)
     }
 }
 
@@ -210,12 +239,12 @@ impl Attachment {
 fn ends(
     config: &Config,
     direction: fn(&port::Layout) -> &[port::Cell],
-) -> BTreeMap<u32, (NodeId, End)> {
+) -> BTreeMap<u32, (NodeId, Number)> {
     let ports = (0..).zip(&config.ports);
     let of_port = |(port, attached): (u32, &super::Attached)| {
         let cells = (0..).zip(direction(&attached.layout));
         cells
-            .filter_map(|(cell, end)| Some((end.id, (end.peer?, End { port, cell }))))
+            .filter_map(|(cell, end)| Some((end.id, (end.peer?, Number { port, cell }))))
             .collect::<Vec<_>>()
     };
     ports.flat_map(of_port).collect()

@@ -4,18 +4,19 @@
 //! so a lost one is noticed and its cells are sent again. And while receipts show loss, each cell
 //! is repeated at the next refresh, which costs one period instead of a round trip.
 
-use super::datagram::{Body, Boot, Codec, Greeting, Header, Samples};
-use super::fabric::{Fabric, Shared};
+use super::datagram::{Body, Boot, Codec, Greeting, Header, MAX_DATAGRAM, Samples};
+use super::fabric::{CELLS_AT_ONCE, Fabric, Shared};
 use super::outbox::Outbox;
 use super::session::Session;
 use super::window::Receipt;
 use super::{Counts, LinkReport, MILLISECOND_NS, Station, Wire};
+use port::cache::warm_at;
 use std::net::SocketAddr;
 
-/// The most datagrams to one peer at one refresh. A default socket buffer holds about 90.
-const BURST: usize = 64;
-/// Repeats may start no more than this many datagrams at one refresh, lest they feed congestion.
-const REPEAT_BURST: usize = 4;
+/// The most bytes to one peer at one refresh. A default socket buffer holds about 90 datagrams.
+const BURST: usize = 64 * MAX_DATAGRAM;
+/// Repeats may start no datagram past this many bytes at one refresh, lest they feed congestion.
+const REPEAT_BURST: usize = 4 * MAX_DATAGRAM;
 /// How long repeating goes on after the last sign of loss.
 const LOSSY_NS: u64 = 10_000 * MILLISECOND_NS;
 /// The longest that a link is quiet. At twice the tick period, a busy link never needs it.
@@ -42,6 +43,8 @@ pub struct Link {
     pub outbox: Outbox,
     session: Session,
     cells: Shared,
+    /// The most bytes in a datagram.
+    datagram: usize,
     /// The number of the last datagram of cells that was sent.
     number: u64,
     received: Receipt,
@@ -57,7 +60,13 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(position: usize, peer: Station, cells: Shared, own_boot: Boot) -> Self {
+    pub fn new(
+        position: usize,
+        peer: Station,
+        cells: Shared,
+        datagram: usize,
+        own_boot: Boot,
+    ) -> Self {
         Self {
             position,
             outbox: Outbox::new(cells.outgoing.len()),
@@ -66,6 +75,7 @@ impl Link {
             received: Receipt::default(),
             written_by: vec![0; cells.incoming.len()],
             cells,
+            datagram,
             repeats: Vec::new(),
             receipt_at: 0,
             heartbeat_at_ns: 0,
@@ -76,7 +86,7 @@ impl Link {
 
     /// The same link, for another boot of this medium.
     pub fn renewed(self, own_boot: Boot) -> Self {
-        Self::new(self.position, self.session.peer, self.cells, own_boot)
+        Self::new(self.position, self.session.peer, self.cells, self.datagram, own_boot)
     }
 
     pub fn peer(&self) -> Station {
@@ -92,6 +102,13 @@ impl Link {
 
     pub fn report(&self) -> LinkReport {
         LinkReport { peer: self.session.peer, heard_ns: self.heard_ns }
+    }
+
+    /// Asks the cache for what queueing and sending a slot use.
+    #[inline]
+    pub fn warm(&self, slot: u32) {
+        self.outbox.warm(slot);
+        warm_at(&self.cells.outgoing, slot as usize);
     }
 
     pub fn refresh(&mut self, now_ns: u64, context: &mut Context, wire: &mut impl Wire) {
@@ -119,7 +136,7 @@ impl Link {
     ) {
         let last_refresh = self.repeats.len();
         let mut repeated = 0;
-        for datagram in 1..=BURST {
+        for sent in (self.datagram..=BURST).step_by(self.datagram) {
             self.number += 1;
             let body = Body::Cells { to_boot, number: self.number, receipt: self.received };
             context.codec.begin(&self.header(body, context));
@@ -136,7 +153,7 @@ impl Link {
                 repeated += 1;
             }
             context.codec.send(self.session.peer.address, wire);
-            if drained && (repeated == last_refresh || datagram >= REPEAT_BURST) {
+            if drained && (repeated == last_refresh || sent >= REPEAT_BURST) {
                 break;
             }
         }
@@ -150,7 +167,7 @@ impl Link {
         if sample.is_empty() {
             Some(false)
         } else {
-            context.codec.add(slot, sample).then_some(true)
+            context.codec.add(slot, sample, self.datagram).then_some(true)
         }
     }
 
@@ -193,18 +210,32 @@ impl Link {
         }
     }
 
-    fn apply(&mut self, number: u64, samples: Samples, context: &mut Context) {
-        let ends = samples.clone().filter_map(|(slot, _)| self.cells.incoming.get(slot).copied());
-        context.fabric.warm_deliveries(ends);
+    fn apply(&mut self, number: u64, mut samples: Samples, context: &mut Context) {
+        let mut some = [(0, &[][..]); CELLS_AT_ONCE];
         let mut fits = true;
-        for (slot, sample) in samples {
-            match self.written_by.get_mut(slot) {
-                Some(last) if *last > number => {}
-                Some(last) => {
-                    *last = number;
-                    fits &= context.fabric.deliver(self.cells.incoming[slot], sample);
+        loop {
+            let mut count = 0;
+            for (place, (slot, sample)) in some.iter_mut().zip(samples.by_ref()) {
+                warm_at(&self.cells.incoming, slot);
+                warm_at(&self.written_by, slot);
+                (*place, count) = ((slot, sample), count + 1);
+            }
+            if count == 0 {
+                break;
+            }
+            let slots = some[..count].iter().map(|&(slot, _)| slot);
+            context
+                .fabric
+                .warm_deliveries(slots.filter_map(|it| self.cells.incoming.get(it).copied()));
+            for &(slot, sample) in &some[..count] {
+                match self.written_by.get_mut(slot) {
+                    Some(last) if *last > number => {}
+                    Some(last) => {
+                        *last = number;
+                        fits &= context.fabric.deliver(self.cells.incoming[slot], sample);
+                    }
+                    None => fits = false,
                 }
-                None => fits = false,
             }
         }
         context.counts.foreign += u64::from(!fits);

@@ -5,6 +5,7 @@
 //! The queue is first in, first out and holds a cell once, so no cell starves.
 
 use super::window::Receipt;
+use port::cache::warm_at;
 use std::collections::VecDeque;
 
 /// In place of a datagram's number, which starts at 1.
@@ -23,6 +24,11 @@ impl Outbox {
     pub fn new(slots: usize) -> Self {
         let carriers = vec![NO_CARRIER; slots];
         Self { carriers, queue: VecDeque::new(), in_flight: VecDeque::new() }
+    }
+
+    #[inline]
+    pub fn warm(&self, slot: u32) {
+        warm_at(&self.carriers, slot as usize);
     }
 
     #[inline]

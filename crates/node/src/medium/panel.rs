@@ -100,7 +100,8 @@ impl Panel {
     pub fn cut(&self, cuts: &Cuts) -> Result<(), Error> {
         let mut buffer = [0; MAX_PAYLOAD];
         let bytes = postcard::to_slice(cuts, &mut buffer).map_err(|_| Error::TooManyCuts)?;
-        MediumSide::open(&self.path, &self.layout)?.deliver(CUTS, bytes);
+        let mut side = MediumSide::open(&self.path, &self.layout)?;
+        side.deliver(side.incoming(CUTS), bytes);
         Ok(())
     }
 }

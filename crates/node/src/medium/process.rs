@@ -1,7 +1,8 @@
 //! The medium's process: one thread, a timer and a socket.
 
+use super::datagram::MAX_LOOPBACK_DATAGRAM;
 use super::locator;
-use super::{Config, MAX_DATAGRAM, Medium};
+use super::{Config, Medium};
 use crate::Error;
 use crate::clock::{Schedule, now_ns, timespec};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -25,7 +26,7 @@ pub fn run(config: Config) -> Result<(), Error> {
     // A datagram that cannot be sent is lost like any other.
     let mut wire = |to, datagram: &[u8]| drop(socket.send_to(datagram, to));
     // One byte more, so that a longer datagram is not cut down to an authentic one.
-    let mut datagram = [0; MAX_DATAGRAM + 1];
+    let mut datagram = [0; MAX_LOOPBACK_DATAGRAM + 1];
     loop {
         let mut now = now_ns();
         let due = schedule.next_ns(now);

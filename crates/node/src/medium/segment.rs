@@ -1,6 +1,6 @@
 //! One segment's medium, as a state machine over its ports.
 
-use super::datagram::{Body, Codec};
+use super::datagram::{Body, Codec, MAX_DATAGRAM, MAX_LOOPBACK_DATAGRAM};
 use super::fabric::Fabric;
 use super::link::{Context, Link};
 use super::panel::Display;
@@ -35,7 +35,9 @@ impl Medium {
         fabric.sweep(cells);
         let link = |(at, cells): (usize, _)| {
             let Peer { segment, endpoint, .. } = config.peers[at];
-            Ok(Link::new(at, config.station(segment, endpoint)?, cells, nonce))
+            let is_near = endpoint.host == config.endpoint.host;
+            let datagram = if is_near { MAX_LOOPBACK_DATAGRAM } else { MAX_DATAGRAM };
+            Ok(Link::new(at, config.station(segment, endpoint)?, cells, datagram, nonce))
         };
         let links = shared.into_iter().map(link).collect::<Result<Vec<_>, Error>>()?;
         let station = config.station(config.segment, config.endpoint)?;
@@ -84,7 +86,10 @@ impl Medium {
         self.sweep_owed += self.sweep_per_refresh;
         self.context.fabric.sweep(self.sweep_owed as usize);
         self.sweep_owed = self.sweep_owed.fract();
-        self.context.fabric.collect(|link, slot| self.links[link].outbox.enqueue(slot));
+        self.context.fabric.collect(|cells| {
+            cells.iter().for_each(|&(link, slot)| self.links[link].warm(slot));
+            cells.iter().for_each(|&(link, slot)| self.links[link].outbox.enqueue(slot));
+        });
         self.with_links(wire, |links, context, mut wire| {
             links.iter_mut().for_each(|link| link.refresh(now_ns, context, &mut wire));
         });
