@@ -56,7 +56,7 @@ pub struct Buffer {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Source {
-    /// One scalar input of the model. A row may be used once the log has committed it.
+    /// One scalar input of the model. A row may reach others once the log has committed it.
     Sensor {
         /// The position among the model's input columns.
         input: u32,

@@ -10,6 +10,9 @@ use sim::{Cluster, Column, Inputs, MILLISECOND, SECOND, Setup, check};
 use std::collections::{HashMap, HashSet};
 use std::error::Error;
 
+/// Reaction is measured from this long after an outage.
+const RECOVERY_NS: u64 = 15 * SECOND;
+
 #[derive(Parser)]
 struct Args {
     kind: Kind,
@@ -108,18 +111,21 @@ fn main() -> Result<(), Box<dyn Error>> {
     let slowest = streams.iter().map(|it| it.rate_hz(from_ns)).fold(f64::INFINITY, f64::min);
     let gaps_ms: Vec<_> =
         streams.iter().map(|it| it.longest_gap_ns(from_ns) / MILLISECOND).collect();
-    let reactions_ms = reactions_ms(&cluster, &model, args.controllers, from_ns);
-    let percentile =
-        |share: usize| reactions_ms.get(reactions_ms.len() * share / 100).copied().unwrap_or(0);
     println!(
-        "{slowest:.2} Hz, {:.2} of the bound; longest gap {} ms, over 200 ms in {} of {} streams; reaction median {} ms, p99 {} ms",
+        "{slowest:.2} Hz, {:.2} of the bound; longest gap {} ms, over 200 ms in {} of {} streams",
         slowest / plan.bound_hz,
         gaps_ms.iter().max().unwrap_or(&0),
         gaps_ms.iter().filter(|&&gap| gap > 200).count(),
         gaps_ms.len(),
-        percentile(50),
-        percentile(99),
     );
+    let calm_ns = from_ns + args.outage_ms.map_or(0, |ms| ms * MILLISECOND + RECOVERY_NS);
+    for output in ["occupied", "aspect"] {
+        let times = reactions_ms(&cluster, &model, output, calm_ns);
+        if let Some(last) = times.len().checked_sub(1) {
+            let (median, p99) = (times[last / 2], times[last * 99 / 100]);
+            println!("reaction of {output}: median {median} ms, p99 {p99} ms, of {}", times.len());
+        }
+    }
     if args.outage_ms.is_some() {
         let subject =
             Subject { graph: &graph, placement: &placement, options: &options, plan: &plan };
@@ -141,25 +147,14 @@ fn fewest_ticks(streams: &[&Column], from_ns: u64) -> Option<usize> {
     streams.iter().map(|it| before(it, from_ns + SECOND) - before(it, from_ns)).min()
 }
 
-/// From each change of a track circuit to the saved output that shows it, in rising order.
-fn reactions_ms(
-    cluster: &Cluster,
-    model: &lustre::Model,
-    sections: usize,
-    from_ns: u64,
-) -> Vec<u64> {
-    let positions = |columns: Vec<trace::Column>| -> HashMap<_, _> {
-        columns.into_iter().map(|it| it.name).zip(0..).collect()
-    };
-    let (inputs, outputs) = (positions(model.inputs()), positions(model.outputs()));
-    let pairs = (0..sections).map(railway::reaction_pair);
-    let streams: HashMap<u32, &Column> = pairs
-        .map(|(input, output)| {
-            (inputs[&input], &cluster.saved().outputs[outputs[&output] as usize])
-        })
-        .collect();
+/// From each change of a track circuit to that tick of its section's `output`, in rising order.
+fn reactions_ms(cluster: &Cluster, model: &lustre::Model, output: &str, from_ns: u64) -> Vec<u64> {
+    let names = model.outputs().into_iter().map(|it| it.name);
+    let by_name: HashMap<_, _> = names.zip(&cluster.saved().outputs).collect();
+    let stream = |input: &str| by_name.get(&format!("{output}_{}", input.strip_prefix("track_")?));
+    let streams: Vec<_> = model.inputs().iter().map(|it| stream(&it.name)).collect();
     let reactions = cluster.requests().filter(|it| it.asked_ns >= from_ns).filter_map(|request| {
-        let saved_ns = streams.get(&request.input)?.times_ns.get(request.accepted? as usize)?;
+        let saved_ns = streams[request.input as usize]?.times_ns.get(request.accepted? as usize)?;
         Some((saved_ns - request.asked_ns) / MILLISECOND)
     });
     let mut reactions: Vec<_> = reactions.collect();

@@ -2,10 +2,11 @@
 //!
 //! Invariants:
 //! - Row `k` of a buffer is a function of the model's inputs up to `k`, whichever boot made it.
-//! - A sensor's row is used only once the log has committed it.
+//! - Until the log has committed a sensor's row, what is made from it goes only to that log.
 //! - A row is forgotten only when no reader, stream or committed remote snapshot can need it.
 
 mod flow;
+mod private;
 mod report;
 mod ride;
 mod sensor;
@@ -72,16 +73,17 @@ struct Mirror {
 
 impl Engine {
     pub fn new(controller: u32, program: &Program, tick_limit: Option<u64>) -> Self {
-        let source = |buffer: &program::Buffer| match &buffer.source {
+        let source = |(buffer, is_private): (&program::Buffer, bool)| match &buffer.source {
             &program::Source::Sensor { input, zero } => {
                 Source::Sensor(Box::new(Sensor::new(input, zero, buffer.capacity)))
             }
-            program::Source::Stage(stage) => Source::Stage(Box::new(Stage::new(stage))),
+            program::Source::Stage(stage) => Source::Stage(Box::new(Stage::new(stage, is_private))),
             &program::Source::Mirror(of) => {
                 Source::Mirror(Mirror { of, in_snapshot: 0, released: 0 })
             }
         };
-        let sources: Vec<Source> = program.buffers.iter().map(source).collect();
+        let buffers = program.buffers.iter().zip(private::private_buffers(program));
+        let sources: Vec<Source> = buffers.map(source).collect();
         let routines = sources.iter().filter_map(|source| match source {
             Source::Stage(stage) => Some(&stage.routine),
             _ => None,
@@ -223,7 +225,7 @@ impl Engine {
         }
     }
 
-    /// The first row of a buffer that nothing may use yet.
+    /// The first row of a buffer that may not leave the controller yet.
     #[inline]
     pub fn usable(&self, buffer: usize) -> Tick {
         self.rings[buffer].usable()

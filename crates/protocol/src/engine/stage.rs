@@ -1,6 +1,6 @@
 //! One firing of one stage.
 
-use crate::ring::{Rings, Tick};
+use crate::ring::{Ring, Rings, Tick};
 use machine::program;
 use machine::{Registers, Routine, Value};
 use port::cache::warm;
@@ -17,6 +17,8 @@ pub struct Stage {
     compares: Box<[Compare]>,
     /// The home's buffer, once a shadow has been found to differ from it.
     differs_from: Option<usize>,
+    /// Whether it may read a sensor's rows before they are committed.
+    is_private: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -35,7 +37,7 @@ struct Compare {
 }
 
 impl Stage {
-    pub fn new(program: &program::Stage) -> Self {
+    pub fn new(program: &program::Stage, is_private: bool) -> Self {
         let reads = || program.reads.iter();
         let read = |it: &program::Read| Read {
             buffer: it.buffer,
@@ -55,6 +57,7 @@ impl Stage {
             routine: Routine::new(program),
             initial: reads().flat_map(|it| &it.initial).copied().collect(),
             differs_from: None,
+            is_private,
         }
     }
 
@@ -74,7 +77,8 @@ impl Stage {
     pub fn missing(&self, tick: Tick, rings: &Rings) -> Option<(usize, Tick)> {
         let mut needs =
             self.reads.iter().map(|it| (it.buffer as usize, tick - Tick::from(it.delay)));
-        needs.find(|&(buffer, row)| row >= rings[buffer].usable())
+        let end = |ring: &Ring| if self.is_private { ring.head() } else { ring.usable() };
+        needs.find(|&(buffer, row)| row >= end(&rings[buffer]))
     }
 
     pub fn differs_from(&self) -> Option<usize> {

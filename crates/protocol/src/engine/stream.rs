@@ -37,11 +37,11 @@ impl Engine {
     /// Logs the new rows of a buffer's streams. Returns whether there were any.
     #[inline]
     pub(super) fn log_streams(&mut self, buffer: usize, log: &mut Entries) -> bool {
-        let usable = self.usable(buffer);
+        let head = self.rings[buffer].head();
         let mut moved = false;
         for &stream in &self.flows[buffer].streams {
             let stream = &mut self.streams[stream];
-            while stream.next_row().is_some_and(|row| row < usable) && log.has_room() {
+            while stream.next_row().is_some_and(|row| row < head) && log.has_room() {
                 let value = self.rings.row(buffer, stream.next)[stream.program.column as usize];
                 let (output, tick) = (stream.program.output, stream.next as u64);
                 stream.stopped = match stream.expected.pop_front() {

@@ -1,0 +1,52 @@
+//! Outputs that are logged together with their inputs, in virtual time.
+
+use planner::{Options, Placement};
+use port::NodeId;
+use sim::{Cluster, Inputs, MILLISECOND, SECOND, Setup, check};
+
+/// Only `total` stays on controller 0. The others leave it, or are made from what does.
+const MODEL: &str = "
+node main(x, y: int) returns (total, shared, far: int);
+let
+  total = (x + (0 -> pre total)) mod 1000;
+  shared = (y + (0 -> pre shared)) mod 1000;
+  far = shared + 1;
+tel";
+
+fn running() -> (Cluster, lustre::Model) {
+    let model = lustre::load_text("local.lus", MODEL, None).unwrap();
+    let graph = flatten::flatten(&model).unwrap();
+    let placement = Placement::numbered(2, vec![0, 0, 0, 0, 1]);
+    let plan = planner::plan(&graph, &placement, &Options::default()).unwrap();
+    let inputs = Inputs::Live((0..100).map(|value| vec![value, value]).collect());
+    let setup = Setup { inputs, tick_limit: None, ..Setup::standard(7, Vec::new()) };
+    let mut cluster = Cluster::new(plan.programs, setup);
+    cluster.run_for(3 * SECOND).unwrap();
+    (cluster, model)
+}
+
+#[test]
+fn an_output_that_stays_on_its_controller_is_saved_with_its_input_and_others_after_it() {
+    let (cluster, _) = running();
+    let [x, y] = &cluster.saved().inputs[..] else { panic!("there are two inputs") };
+    let [total, shared, _] = &cluster.saved().outputs[..] else { panic!("and three streams") };
+    assert_eq!(total.times_ns[..100], x.times_ns[..100]);
+    assert!(shared.times_ns.iter().zip(&y.times_ns).all(|(output, input)| output > input));
+}
+
+#[test]
+fn inputs_that_a_crash_takes_before_they_commit_leave_no_trace_in_any_stream() {
+    let (mut cluster, model) = running();
+    let victim = NodeId::Controller(0);
+    let recorders = [0, 1, 2].map(|seat| NodeId::Recorder { zone: 0, seat });
+    for round in 0..20 {
+        recorders.into_iter().for_each(|recorder| cluster.kill(recorder));
+        cluster.run_for((30 + 7 * round) * MILLISECOND).unwrap();
+        cluster.kill(victim);
+        cluster.wipe_port(victim);
+        recorders.into_iter().chain([victim]).for_each(|node| cluster.start(node));
+        let saved = cluster.saved().outputs[0].values.len() as u64;
+        cluster.run_to(saved + 30, 5 * SECOND).unwrap();
+    }
+    check::equals_reference(&cluster, &model).unwrap();
+}
