@@ -3,14 +3,15 @@
 //!
 //!     cargo run --release --example reaction -- run --seconds 30
 //!
-//! It follows only the sections that it changes, so it adds little load of its own.
+//! It follows only the sections that it changes, so it adds little load of its own, unless it is
+//! told to `--watch-all`.
 
 use anyhow::{Context, Result};
 use clap::Parser;
 use client::Setter;
 use client::watch::{Event, Options, Start, Watch};
 use deploy::Cluster;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,9 @@ struct Args {
     dir: PathBuf,
     #[arg(long, default_value_t = 30)]
     seconds: u64,
+    /// Follows every stream of the railway.
+    #[arg(long)]
+    watch_all: bool,
 }
 
 struct Change {
@@ -40,8 +44,11 @@ fn main() -> Result<()> {
         cluster.manifest.inputs.iter().filter(|it| it.column.name.starts_with("track_")).count();
     let sections: Vec<usize> = (0..count).step_by(count.div_ceil(SECTIONS).max(1)).collect();
     let names = sections.iter().flat_map(|it| OUTPUTS.map(|output| format!("{output}_{it}")));
-    let options =
-        Options { streams: names.collect(), from: Start::Latest, to: None, stall_after: PATIENCE };
+    let names: Vec<_> = names.collect();
+    let timed = names.iter().map(|name| client::find_stream(&cluster.manifest, name));
+    let timed = timed.collect::<Result<HashSet<_>, _>>()?;
+    let streams = if args.watch_all { Vec::new() } else { names };
+    let options = Options { streams, from: Start::Latest, to: None, stall_after: PATIENCE };
     let mut watch = Watch::new(&cluster, &options)?;
     let end = Instant::now() + Duration::from_secs(args.seconds);
 
@@ -52,7 +59,9 @@ fn main() -> Result<()> {
             shares.map(|share| scope.spawn(|| toggle(&cluster, share, end))).collect();
         while Instant::now() < end + PATIENCE / 2 {
             for event in watch.poll()?.context("the run ended")? {
-                if let Event::Values { stream, first, values, .. } = event {
+                if let Event::Values { stream, first, values, .. } = event
+                    && timed.contains(&stream)
+                {
                     let ticks = (first..).take(values.len());
                     arrivals.extend(ticks.map(|tick| ((stream, tick), Instant::now())));
                 }
