@@ -194,7 +194,7 @@ impl Recorders {
             for &endpoint in &self.endpoints {
                 let client = self.client.clone();
                 asked.spawn(async move {
-                    client.get_json::<Status>(endpoint, api::STATUS, PATIENCE).await
+                    client.get_packed::<Status>(endpoint, api::PACKED_STATUS, PATIENCE).await
                 });
             }
             let mut known = Furthest::default();

@@ -1,4 +1,4 @@
-//! What a host's supervisor answers. Bodies are JSON.
+//! What a host's supervisor answers. Bodies are JSON, unless a route says otherwise.
 
 use crate::{Node, Role, Standing};
 use net::Endpoint;
@@ -12,6 +12,8 @@ pub const NODES: &str = "/v1/nodes";
 pub const HEALTH: &str = "/v1/health";
 /// `GET`: a list of [`MediumReport`]s.
 pub const MEDIA: &str = "/v1/media";
+/// `GET`: both of these lists, [`net::Packed`].
+pub const INSTRUMENTS: &str = "/v1/instruments.packed";
 /// `POST` an [`Order`]: answers, once it is carried out, with the nodes' [`NodeStatus`]es.
 pub const ORDER: &str = "/v1/order";
 /// `POST`: ends the host's share of the run.
@@ -130,6 +132,9 @@ pub struct Hello {
     pub host: net::Host,
     /// Drawn when the sender first found its data directory empty.
     pub disk: u64,
+    /// All that the sender knows of.
+    #[serde(default)]
+    pub moves: Moves,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

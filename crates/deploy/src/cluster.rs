@@ -1,19 +1,16 @@
 //! What a client opens with `--dir`, which is a run's directory or a client bundle.
 
-use crate::api::{self, Action, Moves, NodeStatus, Order};
+use crate::api::{self, Action, NodeStatus, Order};
 use crate::{
-    Atlas, DirLock, Error, HostBundle, Manifest, ModelText, Node, Role, Settings, names, stored,
+    Atlas, DirLock, Error, HostBundle, Manifest, ModelText, Node, Role, Settings, moves, names,
+    stored,
 };
 use net::{Client, Network};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use tokio::task::JoinSet;
 
 /// How long a client waits for a run that is still being planned.
 const CREATION: Duration = Duration::from_secs(30);
-/// How long a client waits for a silent host before it goes on with the addresses that it has.
-const LOCATING: Duration = Duration::from_millis(250);
-const RELOCATING: Duration = Duration::from_secs(1);
 
 /// A cluster as its clients see it, whether or not it runs.
 #[derive(Clone, Debug)]
@@ -42,7 +39,7 @@ impl Cluster {
         }
         let mut cluster = Self::read(dir)?;
         if !cluster.manifest.local {
-            cluster.follow_moves()?;
+            moves::follow(&mut cluster.network)?;
         }
         Ok(cluster)
     }
@@ -110,38 +107,4 @@ impl Cluster {
         let [status] = client.post_json(supervisor, api::ORDER, &order, limit).await?;
         Ok(status)
     }
-
-    fn follow_moves(&mut self) -> Result<(), Error> {
-        let client = self.client()?;
-        let (first_round, moves) = std::sync::mpsc::channel();
-        std::thread::spawn(move || {
-            let Ok(runtime) = net::runtime() else { return };
-            loop {
-                let _ = first_round.send(runtime.block_on(locate(&client)));
-                std::thread::sleep(RELOCATING);
-            }
-        });
-        // Kept in memory too, for a bundle that cannot be written.
-        let hosts = &mut self.network.directory.hosts;
-        for (number, host) in moves.recv().unwrap_or_default() {
-            if hosts.get(&number).is_some_and(|known| known.generation < host.generation) {
-                hosts.insert(number, host);
-            }
-        }
-        Ok(())
-    }
-}
-
-async fn locate(client: &Client) -> Moves {
-    let directory = &client.network().directory;
-    let ask = |&host| {
-        let client = client.clone();
-        async move { client.get_json::<Moves>(api::supervisor(host), api::MOVES, LOCATING).await }
-    };
-    let answers = directory.hosts.keys().map(ask).collect::<JoinSet<_>>().join_all().await;
-    let moves: Moves = answers.into_iter().flatten().flatten().collect();
-    for (number, host) in &moves {
-        let _ = directory.learn(*number, host);
-    }
-    moves
 }

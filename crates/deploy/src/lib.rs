@@ -22,6 +22,7 @@ mod host;
 mod local;
 mod lock;
 mod manifest;
+mod moves;
 mod names;
 mod ports;
 mod settings;

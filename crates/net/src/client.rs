@@ -101,6 +101,16 @@ impl Client {
         serde_json::from_slice(&self.get(to, path, limit).await?).map_err(malformed)
     }
 
+    /// Reads a [`crate::Packed`] reply.
+    pub async fn get_packed<T: DeserializeOwned>(
+        &self,
+        to: Endpoint,
+        path: &str,
+        limit: Duration,
+    ) -> Result<T, Error> {
+        crate::packed::unpack(&self.get(to, path, limit).await?, MAX_REPLY).map_err(malformed)
+    }
+
     pub async fn post_json<T: DeserializeOwned>(
         &self,
         to: Endpoint,

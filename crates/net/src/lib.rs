@@ -15,12 +15,14 @@ mod credentials;
 mod directory;
 pub mod files;
 mod guard;
+mod packed;
 mod server;
 
 pub use bytes::Bytes;
 pub use client::{Client, Reply};
 pub use credentials::{Credentials, Member};
 pub use directory::{Directory, Endpoint, Host};
+pub use packed::Packed;
 pub use server::Server;
 
 use serde::{Deserialize, Serialize};

@@ -10,6 +10,8 @@ use std::time::Duration;
 
 /// `GET`: answers with a [`Status`], in every phase.
 pub const STATUS: &str = "/v1/status";
+/// `GET`: the same, [`net::Packed`].
+pub const PACKED_STATUS: &str = "/v1/status.packed";
 /// `POST` a [`Read`]: answers with one [`Batch`], or 503 while the recorder starts.
 pub const READ: &str = "/v1/read";
 /// `POST` a [`Read`]: answers with frames until every span is done, or 503 while the recorder starts.

@@ -36,6 +36,7 @@ struct Shared {
 pub fn routes(reader: Arc<Reader>) -> Router {
     Router::new()
         .route(api::STATUS, get(status))
+        .route(api::PACKED_STATUS, get(packed_status))
         .route(api::READ, post(read))
         .route(api::FOLLOW, post(follow))
         .layer(DefaultBodyLimit::max(api::MAX_REQUEST_BYTES))
@@ -72,6 +73,10 @@ fn parse(body: &[u8]) -> Result<Read> {
 
 async fn status(State(shared): State<Shared>) -> Result<Json<api::Status>> {
     shared.reader.status().map(Json)
+}
+
+async fn packed_status(State(shared): State<Shared>) -> Result<net::Packed<api::Status>> {
+    shared.reader.status().map(net::Packed)
 }
 
 async fn read(

@@ -4,8 +4,11 @@ use super::Host;
 use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Json, Router, body::Body, http::StatusCode};
-use deploy::api::{self, Action, HostStatus, Moves, NodeStatus, Order};
+use deploy::api::{
+    self, Action, ControllerHealth, HostStatus, MediumReport, Moves, NodeStatus, Order,
+};
 use futures_util::stream;
+use net::Packed;
 use node::medium::Cut;
 use rustix::process::Signal;
 use std::convert::Infallible;
@@ -20,6 +23,7 @@ pub fn routes(host: Arc<Host>) -> Router {
         .route(api::NODES, get(nodes))
         .route(api::HEALTH, get(async |host: Shared| Json(host.instruments().health())))
         .route(api::MEDIA, get(async |host: Shared| Json(host.instruments().media())))
+        .route(api::INSTRUMENTS, get(instruments))
         .route(api::MOVES, get(moves))
         .route(api::ORDER, post(order))
         .route(api::STOP, post(async |host: Shared| host.stop.notify_one()))
@@ -38,6 +42,11 @@ async fn nodes(host: Shared) -> Json<HostStatus> {
     let count = host.processes().len();
     let nodes = statuses(&host, 0..count);
     Json(HostStatus { host: host.bundle.host().clone(), pid: std::process::id(), nodes })
+}
+
+async fn instruments(host: Shared) -> Packed<(Vec<ControllerHealth>, Vec<MediumReport>)> {
+    let mut instruments = host.instruments();
+    Packed((instruments.health(), instruments.media()))
 }
 
 async fn moves(host: Shared) -> Json<Moves> {

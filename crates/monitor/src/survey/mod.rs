@@ -1,6 +1,7 @@
 //! One quick look at a cluster: every supervisor and recorder is asked at once, and none may keep
 //! the asker waiting.
 
+mod patience;
 mod saved;
 
 pub use saved::Saved;
@@ -10,12 +11,12 @@ use deploy::api::{self, ControllerHealth, HostStatus, MediumReport, NodeStatus};
 use deploy::{Atlas, Cluster, Manifest, Settings};
 use futures_util::future::join_all;
 use net::Client;
+use patience::{AT_MOST, Patience};
 use protocol::health::{HEALTH_INTERVAL, Health};
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-const LIMIT: Duration = Duration::from_millis(400);
 /// A look takes a second sample only if it can have that by then.
 const SECOND_SAMPLE_BY: Duration = Duration::from_millis(500);
 
@@ -65,7 +66,7 @@ pub struct Surveyor {
 }
 
 type Pulse = (Option<u32>, u64);
-type HostAnswer = (HostStatus, Vec<ControllerHealth>, Vec<MediumReport>);
+type HostAnswer = (HostStatus, (Vec<ControllerHealth>, Vec<MediumReport>));
 
 impl Surveyor {
     pub fn new(cluster: &Cluster) -> Result<Self, deploy::Error> {
@@ -105,14 +106,15 @@ impl Surveyor {
         let (answers, saved) = if stopped {
             (vec![Err("the run has stopped".to_owned())], Saved::read(cluster))
         } else {
-            let hosts = (0..self.manifest.hosts).map(|host| ask_host(&self.client, host));
-            tokio::join!(join_all(hosts), Saved::ask(&self.client, &self.manifest))
+            let (client, patience) = (&self.client, &Patience::begin());
+            let hosts = (0..self.manifest.hosts).map(|host| ask_host(client, patience, host));
+            tokio::join!(join_all(hosts), Saved::ask_with(client, patience, &self.manifest))
         };
 
         let (mut hosts, mut nodes, mut media) = (Vec::new(), HashMap::new(), BTreeMap::new());
         let mut health = vec![None; self.pulses.len()];
         for (host, answer) in cluster.network.directory.all().into_values().zip(answers) {
-            let answer = answer.map(|(status, controllers, reports)| {
+            let answer = answer.map(|(status, (controllers, reports))| {
                 nodes.extend(status.nodes.into_iter().map(|node| (node.name.clone(), node)));
                 controllers.into_iter().for_each(|it| health[it.controller as usize] = it.health);
                 media.extend(reports.into_iter().map(|report| (report.segment, report)));
@@ -155,12 +157,11 @@ fn hang_limit(settings: &Settings) -> Duration {
     Duration::from_secs_f64(3.0 * between_reports_ms / 1e3)
 }
 
-async fn ask_host(client: &Client, host: u32) -> Result<HostAnswer, String> {
+async fn ask_host(client: &Client, patience: &Patience, host: u32) -> Result<HostAnswer, String> {
     let supervisor = api::supervisor(host);
     let answer = tokio::try_join!(
-        client.get_json(supervisor, api::NODES, LIMIT),
-        client.get_json(supervisor, api::HEALTH, LIMIT),
-        client.get_json(supervisor, api::MEDIA, LIMIT),
+        patience.wait(client.get_json(supervisor, api::NODES, AT_MOST)),
+        patience.wait(client.get_packed(supervisor, api::INSTRUMENTS, AT_MOST)),
     );
     answer.map_err(|error| error.to_string())
 }

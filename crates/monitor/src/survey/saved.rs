@@ -1,6 +1,6 @@
 //! What the recorders say: how far each column is saved, and how they are.
 
-use super::LIMIT;
+use super::patience::{AT_MOST, Patience};
 use client::{Furthest, WITNESSES};
 use deploy::{Cluster, Manifest, Service};
 use futures_util::future::join_all;
@@ -51,8 +51,16 @@ impl Saved {
     }
 
     pub async fn ask(client: &Client, manifest: &Manifest) -> Self {
-        let zones = join_all(manifest.zones.iter().map(|seats| ask_zone(client, seats))).await;
-        Self::of(manifest, zones.into_iter().flatten())
+        Self::ask_with(client, &Patience::begin(), manifest).await
+    }
+
+    pub(super) async fn ask_with(
+        client: &Client,
+        patience: &Patience,
+        manifest: &Manifest,
+    ) -> Self {
+        let zones = manifest.zones.iter().map(|seats| ask_zone(client, patience, seats));
+        Self::of(manifest, join_all(zones).await.into_iter().flatten())
     }
 
     /// From the disks of a local run that has stopped, as far as they can be read in time.
@@ -115,12 +123,14 @@ fn read_zone(cluster: &Cluster, zone: u32) -> Option<Status> {
     None
 }
 
-async fn ask_zone(client: &Client, seats: &[Service]) -> Vec<Status> {
-    let ask = |seat: &Service| client.get_json::<Status>(seat.endpoint, api::STATUS, LIMIT);
+async fn ask_zone(client: &Client, patience: &Patience, seats: &[Service]) -> Vec<Status> {
+    let ask = |seat: &Service| {
+        patience.wait(client.get_packed::<Status>(seat.endpoint, api::PACKED_STATUS, AT_MOST))
+    };
     let mut asked: FuturesUnordered<_> = seats.iter().map(ask).collect();
     let (mut statuses, mut witnesses) = (Vec::new(), 0);
-    let patience = |witnesses| if witnesses < WITNESSES { LIMIT } else { STRAGGLERS };
-    while let Ok(Some(answer)) = timeout(patience(witnesses), asked.next()).await {
+    let limit = |witnesses| if witnesses < WITNESSES { AT_MOST } else { STRAGGLERS };
+    while let Ok(Some(answer)) = timeout(limit(witnesses), asked.next()).await {
         let Ok(status) = answer else { continue };
         if status.phase == Phase::Serving
             && status.columns.iter().all(|column| column.next.is_some())

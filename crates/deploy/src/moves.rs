@@ -1,0 +1,69 @@
+//! How a client learns which hosts have been replaced.
+//!
+//! Hosts pass that news among themselves at once, so a client need not wait for every one of them,
+//! and one that stays on asks only a few at a time.
+
+use crate::Error;
+use crate::api::{self, Moves};
+use net::{Client, Network};
+use std::time::{Duration, Instant};
+use tokio::{task::JoinSet, time::timeout};
+
+/// How long a client waits for silent hosts before it goes on with the addresses that it has.
+const LIMIT: Duration = Duration::from_millis(250);
+/// Once most hosts have answered, the rest get this, and as long again as those took.
+const STRAGGLERS: Duration = Duration::from_millis(20);
+const INTERVAL: Duration = Duration::from_secs(1);
+const HOSTS_AT_A_TIME: usize = 4;
+
+/// Asks all hosts now, and goes on asking them in turn for as long as the process lives.
+pub(crate) fn follow(network: &mut Network) -> Result<(), Error> {
+    let client = Client::new(network)?;
+    let hosts: Vec<u32> = network.directory.hosts.keys().copied().collect();
+    let (first_round, moves) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let Ok(runtime) = net::runtime() else { return };
+        runtime.block_on(async {
+            let _ = first_round.send(ask(&client, &hosts).await);
+            for some in hosts.chunks(HOSTS_AT_A_TIME).cycle() {
+                tokio::time::sleep(INTERVAL).await;
+                ask(&client, some).await;
+            }
+        });
+    });
+    // Kept in memory too, for a bundle that cannot be written.
+    let hosts = &mut network.directory.hosts;
+    for (number, host) in moves.recv().unwrap_or_default() {
+        if hosts.get(&number).is_some_and(|known| known.generation < host.generation) {
+            hosts.insert(number, host);
+        }
+    }
+    Ok(())
+}
+
+async fn ask(client: &Client, hosts: &[u32]) -> Moves {
+    let ask = |&host| {
+        let client = client.clone();
+        async move { client.get_json::<Moves>(api::supervisor(host), api::MOVES, LIMIT).await }
+    };
+    let mut asked: JoinSet<_> = hosts.iter().map(ask).collect();
+    let (began, mut limit, mut answers, mut moves) = (Instant::now(), LIMIT, 0, Moves::new());
+    while let Ok(Some(answer)) =
+        timeout(limit.saturating_sub(began.elapsed()), asked.join_next()).await
+    {
+        let Ok(Ok(answer)) = answer else { continue };
+        for (number, host) in answer {
+            if moves.get(&number).is_none_or(|known| known.generation < host.generation) {
+                moves.insert(number, host);
+            }
+        }
+        answers += 1;
+        if answers > hosts.len() / 2 {
+            limit = limit.min(2 * began.elapsed() + STRAGGLERS);
+        }
+    }
+    for (number, host) in &moves {
+        let _ = client.network().directory.learn(*number, host);
+    }
+    moves
+}

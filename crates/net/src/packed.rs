@@ -1,0 +1,39 @@
+//! Replies as compressed postcard, for those that a client asks of every server of a cluster.
+
+use axum::response::{IntoResponse, Response};
+use serde::{Serialize, de::DeserializeOwned};
+use std::io::{self, Read};
+
+const LEVEL: i32 = 1;
+
+/// What [`crate::Client::get_packed`] reads.
+pub struct Packed<T>(pub T);
+
+impl<T: Serialize> IntoResponse for Packed<T> {
+    fn into_response(self) -> Response {
+        let plain = postcard::to_stdvec(&self.0).expect("a reply serializes");
+        zstd::bulk::compress(&plain, LEVEL).expect("a vector has room").into_response()
+    }
+}
+
+/// Reads no more than `limit` bytes of what `packed` unfolds to.
+pub(crate) fn unpack<T: DeserializeOwned>(packed: &[u8], limit: usize) -> io::Result<T> {
+    let mut plain = Vec::new();
+    zstd::Decoder::with_buffer(packed)?.take(limit as u64).read_to_end(&mut plain)?;
+    postcard::from_bytes(&plain).map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_reply_comes_back_whole_and_one_that_unfolds_past_the_limit_is_refused() {
+        let value = vec![7u64; 1000];
+        let body = Packed(&value).into_response().into_body();
+        let packed = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        assert_eq!(unpack::<Vec<u64>>(&packed, 2000).unwrap(), value);
+        assert!(unpack::<Vec<u64>>(&packed, 500).is_err());
+        assert!(unpack::<Vec<u64>>(&packed[..packed.len() - 1], 2000).is_err());
+    }
+}
