@@ -2,7 +2,7 @@
 
 use crate::error::{At, Error};
 use crate::share::{Job, Member, Share};
-use crate::{InputMode, Node, Role, Settings, feed, names, stored};
+use crate::{InputMode, Node, Role, Settings, Witness, feed, names, stored};
 use net::{Endpoint, Host, Network};
 use node::clock::Clock;
 use node::{controller, feeder, medium};
@@ -47,6 +47,8 @@ pub struct HostBundle {
     pub network: Network,
     /// The address that servers and media bind.
     pub listen: IpAddr,
+    /// As it was when the bundle was opened.
+    pub witness: Witness,
 }
 
 impl HostBundle {
@@ -85,7 +87,8 @@ impl HostBundle {
             Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
             _ => Ipv4Addr::UNSPECIFIED.into(),
         };
-        Ok(Self { dir, data, share, settings, network, listen })
+        let witness = Witness::read(&data, share.run);
+        Ok(Self { dir, data, share, settings, network, listen, witness })
     }
 
     pub fn number(&self) -> u32 {
@@ -181,6 +184,7 @@ impl HostBundle {
                 port: port_of(node),
                 clock: clock(TICK_MS / f64::from(self.share.triggers_per_tick), settings.jitter_ms),
                 tick_limit: settings.tick_limit,
+                committed: self.witness.committed(image.controller),
             }),
             Job::Recorder { image, seat, peers, .. } => Config::Recorder(recorder::Config {
                 image: image.clone(),
@@ -191,6 +195,11 @@ impl HostBundle {
                 network: network(),
                 listen: self.socket(peers[usize::from(*seat)].port),
                 peers: *peers,
+                committed: image
+                    .logs
+                    .iter()
+                    .map(|it| self.witness.committed(it.controller))
+                    .collect(),
             }),
             Job::Feeder { image, port, columns, .. } => Config::Feeder(feeder::Config {
                 image: image.clone(),

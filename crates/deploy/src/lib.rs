@@ -29,6 +29,7 @@ mod settings;
 mod share;
 mod stored;
 mod topology;
+mod witness;
 
 pub use atlas::Atlas;
 pub use begin::begin;
@@ -43,3 +44,4 @@ pub use lock::DirLock;
 pub use manifest::{Input, Manifest, ModelText, Node, Role, Service, Site, Stream};
 pub use settings::{InputMode, Settings, Wishes};
 pub use stored::read;
+pub use witness::Witness;

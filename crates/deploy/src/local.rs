@@ -13,6 +13,7 @@ use crate::{Atlas, Cluster, DirLock, HostBundle, InputMode, Planned, Wishes, fee
 use net::Network;
 use node::feeder::spool::Spool;
 use planner::{Options, Placement};
+use recorder::Error::{Outdated, TooFewDisks};
 use recorder::Stopped;
 use serde::{Deserialize, Serialize};
 use std::fs;
@@ -115,7 +116,8 @@ impl RunDir {
         Ok(bundle)
     }
 
-    /// Refuses a zone that has lost two disks, and an input file that differs from what is committed.
+    /// Refuses a zone that has lost two disks or saved ticks, and an input file that differs from what
+    /// is committed.
     ///
     /// The file that the last start read has been compared with all that was committed before, and
     /// is the source of all that was committed since. So resuming with it reads no history.
@@ -143,7 +145,7 @@ impl RunDir {
             (Ok(disks), Some((file, spool))) => {
                 feed::compare(file, &mut Spool::open(spool)?, manifest, &disks)
             }
-            (Err(cause @ recorder::Error::TooFewDisks { .. }), _) | (Err(cause), Some(_)) => {
+            (Err(cause @ (TooFewDisks { .. } | Outdated { .. })), _) | (Err(cause), Some(_)) => {
                 Err(cause.into())
             }
             // Any other trouble is one recorder's, which will say so itself.

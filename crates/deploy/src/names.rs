@@ -4,7 +4,7 @@
 //! |---|---|---|---|
 //! | manifest, model, atlas | yes | yes | |
 //! | network, settings, moves | yes | yes | yes |
-//! | share, feed, recorders | yes | | yes |
+//! | share, feed, recorders, witness | yes | | yes |
 //! | origin | yes | | |
 
 pub const MANIFEST: &str = "manifest.bin";
@@ -19,6 +19,8 @@ pub const SHARE: &str = "share.bin";
 /// Holds the input file in the form that feeders read.
 pub const FEED: &str = "feed";
 pub const RECORDERS: &str = "recorders";
+/// How much the host has seen committed.
+pub const WITNESS: &str = "witness";
 pub const ORIGIN: &str = "origin.bin";
 /// There from a run's first file until its last.
 pub const CREATING: &str = "creating";

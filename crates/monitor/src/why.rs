@@ -117,6 +117,7 @@ impl<'a> Step<'a> {
             Wait::Sensor(_) => ("needs a value from its sensor".into(), None),
             Wait::Log => ("needs its recorders".into(), None),
             Wait::Differs(home) => (format!("differs from its home on {}", name(home)), Some(home)),
+            Wait::Forgotten => ("needs a value that its log has lost".into(), None),
             Wait::Pace | Wait::Done => return None,
         };
         let on = next.filter(|next| next.controller != buffer.controller).map(name);

@@ -39,8 +39,14 @@ struct Running {
 
 impl Controller {
     /// `nonce` is random, so that no two boots share one. Nothing fires at or past `tick_limit`.
-    pub fn new(image: &ControllerImage, nonce: u64, tick_limit: Option<u64>) -> Self {
-        let log = Entries::new(Writer::new(&image.log.writer, nonce));
+    /// `committed` is any earlier boot's [`Summary::committed`], or 0: no shorter log is taken up.
+    pub fn new(
+        image: &ControllerImage,
+        nonce: u64,
+        tick_limit: Option<u64>,
+        committed: u64,
+    ) -> Self {
+        let log = Entries::new(Writer::new(&image.log.writer, nonce, committed));
         let summary = Summary::default();
         let feeds = Feeds::new(image, nonce);
         Self { image: image.clone(), nonce, tick_limit, log, feeds, running: None, summary }
@@ -114,6 +120,7 @@ impl Controller {
 
     fn report(&mut self, port: &mut impl Port) {
         if self.summary.triggers.is_multiple_of(HEALTH_INTERVAL) {
+            self.summary.committed = self.log.writer.floor();
             self.summary.running = self.running.is_some();
             let engine = self.running.as_mut().map(|running| running.engine.health(&self.log));
             let items =

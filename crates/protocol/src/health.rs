@@ -31,6 +31,8 @@ pub struct Summary {
     pub running: bool,
     /// Triggers for which it has had no answer that it needs from two recorders.
     pub log_silence: u32,
+    /// The most entries of its log that it has known to be committed.
+    pub committed: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +72,8 @@ pub enum Wait {
     Done,
     /// An alarm: this shadow computed something other than its home did, and has stopped.
     Differs(BufferRef),
+    /// An alarm: another controller has used this sensor's next row, which is not in the log.
+    Forgotten,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use port::Port;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// From a writer to a recorder. Either demand also asks for a promise.
+/// From a writer to a recorder. Every demand also asks for a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Control {
     pub epoch: Epoch,
@@ -18,9 +18,22 @@ pub(crate) struct Control {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Demand {
     /// Read the log back from this index, or else from where a replay of it begins.
-    Read { from: Option<u64> },
-    /// This epoch's log begins with `adopted`, of which `settled` entries were committed before.
+    /// `floor` entries are known to have been committed.
+    Read { from: Option<u64>, floor: u64 },
+    /// This epoch's log begins with `adopted`. Its first `settled` entries are committed.
     Write { adopted: Rank, settled: u64 },
+    /// Two recorders have promised, and neither has the `floor` entries that were committed.
+    Find { floor: u64 },
+}
+
+impl Demand {
+    /// How many committed entries the writer knows of, and cannot supply (rule 11).
+    pub fn floor(self) -> u64 {
+        match self {
+            Self::Read { floor, .. } | Self::Find { floor } => floor,
+            Self::Write { settled, .. } => settled,
+        }
+    }
 }
 
 /// From a recorder to a writer.

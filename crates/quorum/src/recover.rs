@@ -16,24 +16,26 @@ pub enum RecoverError<E> {
     TooFewDisks { whole: Vec<u8> },
     #[error("the zone's disks contradict each other: more than one is old or damaged")]
     Contradiction,
+    #[error("the zone's disks are older than what was saved")]
+    Outdated,
     #[error("the disk in seat {seat}: {error}")]
     Store { seat: usize, error: E },
 }
 
-/// Recovers a zone of `logs` logs whose recorders are all stopped. `stores` go by seat, and one
-/// may be empty or old. `nonce` must be fresh. It adds no entries, and may be cut short safely.
+/// Recovers a zone whose recorders are all stopped. `stores` go by seat, and one may be empty or
+/// old. `floors` has, for each log, a count of entries that is known to have been committed. `nonce` must be fresh. It adds no entries, and may be cut short safely.
 ///
 /// Returns each log's length. All three stores then hold the log to that length, it has every
 /// entry that was ever committed, and none of it will change when the run resumes.
 pub fn recover<S: Store>(
     mut stores: [&mut S; SEATS],
-    logs: usize,
+    floors: &[u64],
     nonce: u64,
 ) -> Result<Vec<u64>, RecoverError<S::Error>> {
-    merge(&mut stores, logs, nonce)?;
+    merge(&mut stores, floors, nonce)?;
     let mut lengths = Vec::new();
     let mut unsettled = Vec::new();
-    for log in 0..logs {
+    for log in 0..floors.len() {
         let mut metas = Vec::new();
         for (seat, store) in stores.iter_mut().enumerate() {
             metas.push(store.meta(log).map_err(failed(seat))?);
@@ -78,7 +80,7 @@ fn failed<E>(seat: usize) -> impl Fn(E) -> RecoverError<E> {
 /// Starts three recorders that have no cells, and carries their messages until all are serving.
 fn merge<S: Store>(
     stores: &mut [&mut S; SEATS],
-    logs: usize,
+    floors: &[u64],
     nonce: u64,
 ) -> Result<(), RecoverError<S::Error>> {
     let tuning = Tuning { reply_bytes: 16 << 20, ..Tuning::default() };
@@ -87,9 +89,13 @@ fn merge<S: Store>(
         let peer =
             |step| PeerLink { seat: ((seat + step) % SEATS) as u8, outgoing: 0..0, incoming: 0..0 };
         let link = Link { control: 0, entries: 0..0, status: 0, read_back: 0..0 };
-        let wiring =
-            RecorderWiring { seat: seat as u8, logs: vec![link; logs], peers: [peer(1), peer(2)] };
-        recorders.push(Recorder::new(&wiring, tuning, nonce, *store).map_err(failed(seat))?);
+        let wiring = RecorderWiring {
+            seat: seat as u8,
+            logs: vec![link; floors.len()],
+            peers: [peer(1), peer(2)],
+        };
+        let recorder = Recorder::new(&wiring, tuning, nonce, *store).map_err(failed(seat))?;
+        recorders.push(recorder.expecting(floors));
     }
     for seat in 0..SEATS {
         loop {
@@ -104,6 +110,7 @@ fn merge<S: Store>(
                 RecorderPhase::Refused { whole } => {
                     return Err(RecoverError::TooFewDisks { whole });
                 }
+                RecorderPhase::Outdated => return Err(RecoverError::Outdated),
                 // A merge starts again only if a peer changes under it, and none of these does.
                 _ if recorders[seat].attempt().counter > 0 => {
                     return Err(RecoverError::Contradiction);

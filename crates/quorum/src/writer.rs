@@ -12,6 +12,9 @@ use crate::wiring::WriterWiring;
 use port::Port;
 use serde::{Deserialize, Serialize};
 
+/// Triggers without a commit, after which a running writer shows how much it can no longer supply.
+const LULL: u32 = 4;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum WriterPhase {
     /// Waits for promises from two recorders.
@@ -40,11 +43,15 @@ pub struct Writer {
     /// The latest sample from each recorder.
     statuses: [Option<Status>; SEATS],
     adopted: Rank,
-    /// How much of the adopted log was known to be committed when it was adopted.
+    /// How much of the log was known to be committed when it was adopted, or at the last lull.
     adopted_settled: u64,
+    /// How many entries were known to be committed before this epoch (rule 11).
+    floor: u64,
+    /// Whether this epoch's promises have only logs that are shorter than that.
+    short: bool,
     tail: Tail,
     replay_from: u64,
-    /// Triggers since the start last made progress, and how many it may take.
+    /// Triggers since the start or the log last made progress, and how many a start may take.
     waited: u32,
     patience: Option<u32>,
     entry_cells: [RunCells; SEATS],
@@ -53,7 +60,8 @@ pub struct Writer {
 
 impl Writer {
     /// `nonce` must differ from that of every other writer of this log, past ones included.
-    pub fn new(wiring: &WriterWiring, nonce: u64) -> Self {
+    /// `floor` is any count of entries that an earlier one knew to be committed, or 0.
+    pub fn new(wiring: &WriterWiring, nonce: u64, floor: u64) -> Self {
         Self {
             wiring: wiring.clone(),
             epoch: Epoch { counter: 0, nonce },
@@ -61,6 +69,8 @@ impl Writer {
             statuses: [None; SEATS],
             adopted: Rank::default(),
             adopted_settled: 0,
+            floor,
+            short: false,
             tail: Tail::with_room(&wiring.limits),
             replay_from: 0,
             waited: 0,
@@ -93,6 +103,11 @@ impl Writer {
     /// Every entry below this index is committed. It is 0 unless running.
     pub fn committed(&self) -> u64 {
         if self.phase == WriterPhase::Running { self.tail.settled } else { 0 }
+    }
+
+    /// The most entries that it has ever known to be committed.
+    pub fn floor(&self) -> u64 {
+        self.floor.max(self.committed())
     }
 
     /// The entries from the last one's `replay_from` to the end, with their indices. They are all
@@ -152,6 +167,7 @@ impl Writer {
         let highest = promised.fold(self.epoch, Epoch::max);
         if highest > self.epoch || self.epoch.counter == 0 || self.out_of_patience() {
             self.epoch = highest.next(self.epoch.nonce);
+            (self.floor, self.short) = (self.floor(), false);
             self.enter(WriterPhase::Electing);
             return was_running.then_some(Event::Superseded);
         }
@@ -165,6 +181,9 @@ impl Writer {
             return None;
         }
         let committed = self.count_receipts()?;
+        if was_running && committed > self.tail.settled {
+            self.waited = 0;
+        }
         self.tail.settled = self.tail.settled.max(committed).min(self.len());
         if was_running || committed < self.adopted.length {
             return None;
@@ -177,8 +196,9 @@ impl Writer {
     /// Call at the end of every trigger.
     pub fn show(&mut self, port: &mut impl Port) {
         let demand = match self.phase {
-            WriterPhase::Electing => Demand::Read { from: None },
-            WriterPhase::Reading => Demand::Read { from: Some(self.len()) },
+            WriterPhase::Electing if self.short => Demand::Find { floor: self.floor },
+            WriterPhase::Electing => Demand::Read { from: None, floor: self.floor },
+            WriterPhase::Reading => Demand::Read { from: Some(self.len()), floor: self.floor },
             _ => Demand::Write { adopted: self.adopted, settled: self.adopted_settled },
         };
         for (seat, link) in self.wiring.links.iter().enumerate() {
@@ -197,17 +217,26 @@ impl Writer {
     /// The only recorder that holds the adopted log may have stopped. The other two can elect a
     /// new epoch without it.
     fn out_of_patience(&mut self) -> bool {
-        let (WriterPhase::Reading | WriterPhase::Committing, Some(patience)) =
-            (self.phase, &mut self.patience)
-        else {
+        let Some(patience) = self.patience.filter(|_| self.phase != WriterPhase::Electing) else {
             return false;
         };
-        self.waited += 1;
-        let spent = self.waited >= *patience;
+        self.waited = self.waited.saturating_add(1);
+        if self.phase == WriterPhase::Running {
+            return self.waited >= LULL && self.is_beyond_all(patience);
+        }
+        let spent = self.waited >= patience;
         if spent {
-            *patience = patience.saturating_mul(2);
+            self.patience = Some(patience.saturating_mul(2));
         }
         spent
+    }
+
+    /// Recorders whose disks are swapped stop committing, so a lull is the time to show them what
+    /// they must have. Returns whether all three have long lacked it, which an election can prove.
+    fn is_beyond_all(&mut self, patience: u32) -> bool {
+        let dropped = self.tail.first();
+        self.adopted_settled = self.adopted_settled.max(dropped);
+        self.waited >= patience && (0..SEATS).all(|seat| self.needed_by(seat) < Some(dropped))
     }
 
     /// The recorders' promises or receipts for this epoch.
@@ -229,6 +258,10 @@ impl Writer {
         else {
             return;
         };
+        self.short = rank.length < self.floor && !without!(Floor);
+        if self.short {
+            return;
+        }
         (self.adopted, self.adopted_settled) = (rank, promise.settled.min(rank.length));
         self.replay_from = promise.replay_from.min(rank.length);
         self.tail.reset(rank.epoch, self.replay_from, self.adopted_settled);

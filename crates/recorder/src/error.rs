@@ -35,6 +35,10 @@ pub enum Error {
     TooFewDisks { zone: u32, whole: usize, causes: String },
     #[error("the disks of zone {zone} contradict each other: more than one is old or damaged")]
     Contradiction { zone: u32 },
+    #[error(
+        "the disks of zone {zone} are older than what was saved; put back one that has all of it"
+    )]
+    Outdated { zone: u32 },
     #[error("{0}")]
     BadRequest(String),
     #[error("the recorder is {0}")]

@@ -23,7 +23,8 @@ pub fn run(config: Config) -> Result<()> {
         port::Sealed::new(cells::NodeSide::open(&config.port, layout)?, layout, config.run);
     let mut store = open_when_free(&config)?;
     let mut core =
-        Recorder::new(&config.image.wiring, Tuning::default(), rand::random(), &mut store)?;
+        Recorder::new(&config.image.wiring, Tuning::default(), rand::random(), &mut store)?
+            .expecting(&config.committed);
 
     let runtime = net::runtime().map_err(Error::Thread)?;
     let peers = Peers::new(&config, runtime.handle().clone())?;

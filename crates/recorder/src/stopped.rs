@@ -16,13 +16,14 @@ impl Stopped {
     /// Brings the disks to agree on what was saved. One may be missing, old or damaged.
     /// Fails with [`Error::InUse`] while a recorder or another reader has one of them.
     pub fn open(configs: &[Config; SEATS]) -> Result<Self> {
-        Self::with(configs.each_ref().map(Config::settings))
+        Self::with(configs.each_ref().map(Config::settings), &configs[0].committed)
     }
 
-    pub fn with(settings: [Settings; SEATS]) -> Result<Self> {
+    /// `committed` has a count for each log, below which the disks are refused.
+    pub fn with(settings: [Settings; SEATS], committed: &[u64]) -> Result<Self> {
         // Damage that the first attempt meets has that store set aside in the second.
-        let stores = match recover(&settings) {
-            Err(Error::Damaged(_)) => recover(&settings),
+        let stores = match recover(&settings, committed) {
+            Err(Error::Damaged(_)) => recover(&settings, committed),
             first => first,
         };
         Ok(Self { stores: stores? })
@@ -61,10 +62,10 @@ fn other_than_damage(opened: Result<Store>) -> Option<Error> {
     opened.err().filter(|error| !matches!(error, Error::Damaged(_)))
 }
 
-fn recover(settings: &[Settings; SEATS]) -> Result<[Store; SEATS]> {
+fn recover(settings: &[Settings; SEATS], committed: &[u64]) -> Result<[Store; SEATS]> {
     let (zone, logs) = (settings[0].identity.zone, settings[0].columns.len());
     let mut stores = open(settings)?;
-    match quorum::recover(stores.each_mut(), logs, rand::random()) {
+    match quorum::recover(stores.each_mut(), committed, rand::random()) {
         Ok(_) => {
             for store in &mut stores {
                 store.close_journal(Duration::ZERO)?;
@@ -73,6 +74,7 @@ fn recover(settings: &[Settings; SEATS]) -> Result<[Store; SEATS]> {
             Ok(stores)
         }
         Err(RecoverError::Contradiction) => Err(Error::Contradiction { zone }),
+        Err(RecoverError::Outdated) => Err(Error::Outdated { zone }),
         Err(RecoverError::Store { error, .. }) => Err(error),
         Err(RecoverError::TooFewDisks { whole }) => {
             Err(Error::TooFewDisks { zone, whole: whole.len(), causes: String::new() })

@@ -70,7 +70,7 @@ pub struct Cluster {
     pub(crate) disks: BTreeMap<NodeId, MemoryStore>,
     pub(crate) seed: u64,
     controllers_per_zone: u32,
-    saved: Saved,
+    pub(crate) saved: Saved,
     now_ns: u64,
     /// By time, and then by the order of scheduling.
     events: BTreeMap<(u64, u64), Event>,
@@ -150,7 +150,9 @@ impl Cluster {
         let (machine, period_ms, jitter_ms) = match node {
             NodeId::Controller(index) => {
                 let image = &self.wiring.controllers[index as usize];
-                let controller = Box::new(Controller::new(image, nonce, self.tick_limit));
+                let committed = self.health(index).map_or(0, |it| it.summary.committed);
+                let controller =
+                    Box::new(Controller::new(image, nonce, self.tick_limit, committed));
                 (Machine::Controller(controller), TICK_MS / f64::from(triggers_per_tick), jitter_ms)
             }
             NodeId::Recorder { zone, seat } => {

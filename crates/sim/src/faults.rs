@@ -57,6 +57,17 @@ impl Cluster {
         self.medium.borrow_mut().wipe_port(node);
     }
 
+    /// Leaves nobody who knows what a stopped zone had saved: no host's note, and no client.
+    pub fn forget_zone(&mut self, zone: usize) {
+        let image = &self.wiring.recorders[quorum::SEATS * zone];
+        self.saved.forget(image);
+        for log in &image.logs {
+            for cell in &self.wiring.controllers[log.controller as usize].layout.outgoing {
+                self.medium.borrow_mut().unrouted.remove(&cell.id);
+            }
+        }
+    }
+
     /// Loses everything that `from` sends to `to`.
     pub fn cut(&mut self, from: NodeId, to: NodeId) {
         self.medium.borrow_mut().cuts.insert((from, to));

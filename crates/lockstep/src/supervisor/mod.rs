@@ -8,6 +8,7 @@ pub mod memory;
 pub mod neighbours;
 mod processes;
 mod routes;
+mod witness;
 
 use anyhow::Context;
 use deploy::{Config, HostBundle, Role, api};
@@ -20,6 +21,7 @@ use std::time::Duration;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
+use witness::Notary;
 
 /// Long enough for what the controllers last showed to be committed.
 const SETTLING: Duration = Duration::from_millis(60);
@@ -29,6 +31,7 @@ pub struct Supervisor {
     host: Arc<Host>,
     tasks: JoinSet<anyhow::Result<()>>,
     interrupts: [Signal; 2],
+    _notary: Notary,
     _memory: Memory,
 }
 
@@ -108,7 +111,8 @@ impl Supervisor {
         let mut tasks = JoinSet::new();
         tasks.spawn(async { Ok(server.serve(routes).await?) });
         tasks.spawn(keep_running(host.clone(), deaths));
-        Ok(Self { host, tasks, interrupts, _memory: memory })
+        let _notary = Notary::start(host.clone())?;
+        Ok(Self { host, tasks, interrupts, _notary, _memory: memory })
     }
 
     pub fn host(&self) -> Arc<Host> {

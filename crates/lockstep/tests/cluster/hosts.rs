@@ -296,3 +296,40 @@ fn a_dead_host_is_the_root_cause_in_why_and_on_a_client_bundles_console() {
     });
     assert!(site.ok("why --dir client c").contains("because host north does not answer"));
 }
+
+#[test]
+fn one_host_that_was_not_restored_keeps_a_zone_from_starting_on_old_disks() {
+    let deployment = Deployment::new(" --random-inputs");
+    let site = &deployment.site;
+    let run_and_back_up = |machines: [Background; 3], backup: &str| {
+        site.await_more(CLIENT, 30);
+        site.ok("stop --dir client");
+        machines.into_iter().for_each(|machine| drop(machine.expect(0, "")));
+        for name in HOSTS {
+            copy(&site.path(name), &site.path(&format!("{name}-{backup}")));
+        }
+    };
+    let restore = |name: &str, backup: &str, part: &str| {
+        fs::remove_dir_all(site.path(name).join(part)).unwrap();
+        copy(&site.path(&format!("{name}-{backup}")).join(part), &site.path(name).join(part));
+    };
+    run_and_back_up(deployment.begin(), "old");
+    let machines = HOSTS.map(|name| deployment.boot(name));
+    site.await_more(CLIENT, 30);
+    let saved = site.ok("export --dir client c");
+    run_and_back_up(machines, "new");
+
+    restore("east", "old", "data");
+    restore("north", "old", "data");
+    restore("west", "old", "data/recorders");
+    let machines = HOSTS.map(|name| deployment.boot(name));
+    deployment.await_refusal();
+    site.ok("stop --dir client");
+    machines.into_iter().for_each(|machine| drop(machine.expect(0, "")));
+
+    restore("east", "new", "data");
+    let _machines = HOSTS.map(|name| deployment.boot(name));
+    site.await_more(CLIENT, 30);
+    assert!(site.ok("export --dir client c").starts_with(&saved));
+    site.ok("verify --dir client");
+}

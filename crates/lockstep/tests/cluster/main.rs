@@ -6,6 +6,7 @@ mod fixture;
 mod hosts;
 mod hygiene;
 mod resume;
+mod rollback;
 mod storage;
 mod streams;
 #[path = "../support/mod.rs"]

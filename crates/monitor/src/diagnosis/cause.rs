@@ -32,6 +32,8 @@ pub enum Cause {
         to: usize,
     },
     NoSnapshot(usize),
+    /// Its log ends before inputs that other controllers have used.
+    OldLog(usize),
     ShadowDiffers {
         shadow: BufferRef,
         home: BufferRef,
@@ -108,6 +110,9 @@ impl Cause {
             Self::NoSnapshot(node) => {
                 ("no_snapshot", format!("{} commits no snapshot", name(node)))
             }
+            Self::OldLog(node) => {
+                ("old_log", format!("the log of {} lacks inputs that others have used", name(node)))
+            }
             &Self::ShadowDiffers { shadow, home } => {
                 let (shadow, home) = (survey.place(shadow), name(&(home.controller as usize)));
                 ("shadow_differs", format!("{shadow} differs from its home on {home}"))
@@ -128,6 +133,7 @@ impl Cause {
             | &Self::Hung(node)
             | &Self::Starting(node)
             | &Self::CatchingUp(node)
+            | &Self::OldLog(node)
             | &Self::NoSnapshot(node) => vec![node],
             &Self::LinkDown(from, to) | &Self::Undelivered { from, to } => vec![from, to],
             Self::NoQuorum { zone, because } if because.is_empty() => {

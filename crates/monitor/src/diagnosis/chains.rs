@@ -139,6 +139,7 @@ impl<'a> Chains<'a> {
             Wait::Differs(home) => {
                 return Err(End::Blocked(Cause::ShadowDiffers { shadow: at, home }));
             }
+            Wait::Forgotten => return Err(End::Blocked(Cause::OldLog(here))),
             _ if idle == 0 => return Err(self.moving(here)),
             Wait::Pace | Wait::Log | Wait::Done => return Err(self.moving(here)),
             Wait::Sensor(input) => {

@@ -60,7 +60,7 @@ fn healthy() -> Survey {
         cycles: vec![None],
     };
     let health = Health {
-        summary: Summary { triggers: 1000, running: true, log_silence: 0 },
+        summary: Summary { triggers: 1000, running: true, ..Summary::default() },
         buffers: vec![BufferHealth { buffer: 0, tick: 100, idle: 0, wait: Wait::Pace }],
         streams: Vec::new(),
     };

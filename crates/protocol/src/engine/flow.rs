@@ -104,7 +104,7 @@ impl Flow {
     }
 
     pub fn may_fire(&self, tick: Tick, pacing: &Pacing) -> bool {
-        tick < self.replay_to || self.credit >= pacing.triggers_per_tick
+        self.was_made(tick) || self.credit >= pacing.triggers_per_tick
     }
 
     pub fn spend(&mut self, tick: Tick, pacing: &Pacing) {
@@ -117,6 +117,11 @@ impl Flow {
     /// rises by only a few ticks a lap, so a guess of 0 would end ride-through for much of the run.
     pub fn resume_at(&mut self, head: Tick) {
         self.exports.iter_mut().for_each(|export| export.ack.due = head);
+    }
+
+    #[inline]
+    pub fn was_made(&self, tick: Tick) -> bool {
+        tick < self.replay_to
     }
 
     /// Notes that the rows below `tick` have been made once already.

@@ -203,7 +203,7 @@ impl Engine {
             return Some(Wait::Done);
         }
         let missing = match &self.sources[buffer] {
-            Source::Sensor(sensor) => sensor.obstacle(tick, log),
+            Source::Sensor(sensor) => sensor.obstacle(tick, self.flows[buffer].was_made(tick), log),
             Source::Stage(stage) => match stage.differs_from() {
                 Some(home) => Some(Wait::Differs(self.origin(home))),
                 None => {

@@ -65,9 +65,12 @@ impl Sensor {
         })
     }
 
-    pub(super) fn obstacle(&self, tick: Tick, log: &Entries) -> Option<Wait> {
+    /// A row that `was_used` once is never read from the sensor again.
+    pub(super) fn obstacle(&self, tick: Tick, was_used: bool, log: &Entries) -> Option<Wait> {
         if !self.backlog.is_empty() {
             None
+        } else if was_used {
+            Some(Wait::Forgotten)
         } else if self.reading(tick).is_none() {
             Some(Wait::Sensor(self.input))
         } else {

@@ -71,12 +71,22 @@ impl Cells {
         (self.shown_starts, self.sample_all_peers) = (None, true);
     }
 
+    /// For a recorder that is starting: raises each log's floor to what its writer shows.
+    pub fn sample_floors(&self, port: &mut impl Port, floors: &mut [u64]) {
+        for (cells, floor) in self.logs.iter().zip(floors) {
+            let control = port.sample(cells.link.control).and_then(decode::<Control>);
+            *floor = control.map_or(0, |control| control.demand.floor()).max(*floor);
+        }
+    }
+
+    /// Returns false if a writer has found committed entries missing, and this recorder lacks them.
     pub fn sample_writers(
         &mut self,
         port: &mut impl Port,
         ledger: &mut Ledger,
         catch_up: &mut CatchUp,
-    ) {
+    ) -> bool {
+        let mut nothing_lost = true;
         warm(&self.logs);
         warm(&ledger.replicas);
         for (log, cells) in self.logs.iter_mut().enumerate() {
@@ -87,10 +97,11 @@ impl Cells {
             {
                 let replica = ledger.touch(log);
                 let before = replica.gathered();
-                if cells.sample_writer(port, replica) {
-                    catch_up.left_behind(log);
-                } else if replica.gathered() != before {
-                    catch_up.supplied(log);
+                match cells.sample_writer(port, replica) {
+                    Some(Lack::Dropped) => catch_up.left_behind(log),
+                    Some(Lack::Lost) => nothing_lost = false,
+                    None if replica.gathered() != before => catch_up.supplied(log),
+                    None => {}
                 }
             }
         }
@@ -98,6 +109,7 @@ impl Cells {
             self.shown_starts = Some(ledger.disk.starts);
             ledger.touched.extend(0..self.logs.len());
         }
+        nothing_lost
     }
 
     /// Shows the touched logs, which must be on disk.
@@ -183,9 +195,16 @@ fn holding(replica: &Replica) -> Holding {
     Holding { rank: replica.meta().rank(), is_receipt: replica.meta().is_receipt() }
 }
 
+/// Why a writer cannot give a replica the entries that it needs.
+enum Lack {
+    /// They have left its tail.
+    Dropped,
+    /// They were committed, and two recorders are without them.
+    Lost,
+}
+
 impl LogCells {
-    /// Returns whether the writer has dropped entries that the replica needs.
-    fn sample_writer(&mut self, port: &mut impl Port, replica: &mut Replica) -> bool {
+    fn sample_writer(&mut self, port: &mut impl Port, replica: &mut Replica) -> Option<Lack> {
         let control = port.sample(self.link.control).and_then(decode::<Control>);
         // Rule 2.
         let control = control
@@ -195,7 +214,11 @@ impl LogCells {
         if let Some(Control { epoch, demand }) = control {
             replica.promise(epoch);
             match demand {
-                Demand::Read { from } => self.read_from = Some(from),
+                Demand::Find { floor } if replica.meta().rank().length < floor => {
+                    return Some(Lack::Lost);
+                }
+                Demand::Find { .. } => self.read_from = Some(None),
+                Demand::Read { from, .. } => self.read_from = Some(from),
                 Demand::Write { adopted, settled } => {
                     let adoption = *offer.insert(Offer { epoch, covers: adopted, settled });
                     replica.accept(adoption, 0, std::iter::empty());
@@ -209,10 +232,12 @@ impl LogCells {
             let Some(offer) = offer.filter(|offer| offer.epoch == run.epoch) else { break };
             replica.accept(Offer { settled: run.settled, ..offer }, run.first, entries);
             if run.rest != Rest::NextCell {
-                return run.rest == Rest::WithPeers && replica.gathered().length <= run.first;
+                let is_dropped =
+                    run.rest == Rest::WithPeers && replica.gathered().length <= run.first;
+                return is_dropped.then_some(Lack::Dropped);
             }
         }
-        false
+        None
     }
 
     fn show<S: Store>(

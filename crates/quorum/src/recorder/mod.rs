@@ -63,6 +63,8 @@ pub enum RecorderPhase {
     Serving,
     /// Its store failed.
     Stopped,
+    /// No disk has all that is known to have been committed (rule 11).
+    Outdated,
 }
 
 impl fmt::Display for RecorderPhase {
@@ -77,6 +79,9 @@ impl fmt::Display for RecorderPhase {
             }
             Self::Refused { whole } => {
                 write!(f, "refusing to start: {} of its zone's 3 disks are lost", 3 - whole.len())
+            }
+            Self::Outdated => {
+                f.write_str("refusing to start: its zone's disks are older than what was saved")
             }
             Self::Merging { entries } => write!(f, "copying {entries} entries from its peers"),
             Self::Serving => f.write_str("serving"),
@@ -94,6 +99,8 @@ struct Ledger {
     disk: DiskMeta,
     stored_disk: DiskMeta,
     replicas: Vec<Replica>,
+    /// By log, how many entries a witness knows to have been committed. This alone is not stored.
+    floors: Vec<u64>,
     /// The logs that may have changed since their cells were last shown.
     touched: BTreeSet<usize>,
 }
@@ -148,6 +155,7 @@ impl Recorder {
             disk,
             stored_disk: disk,
             replicas: replicas.collect::<Result<_, _>>()?,
+            floors: vec![0; logs],
             touched: BTreeSet::new(),
         };
         Ok(Self {
@@ -160,6 +168,12 @@ impl Recorder {
             replies: Vec::new(),
             stopped: false,
         })
+    }
+
+    /// Has it refuse to start unless the zone's logs are at least this long (rule 11).
+    pub fn expecting(mut self, floors: &[u64]) -> Self {
+        self.ledger.floors.copy_from_slice(floors);
+        self
     }
 
     pub fn phase(&self) -> RecorderPhase {
@@ -191,9 +205,15 @@ impl Recorder {
         now: Duration,
     ) -> Result<Vec<Request>, S::Error> {
         self.unless_stopped(|this| {
+            // Only before the survey, which could not be expected to hold what is committed later.
+            if this.start.as_ref().is_some_and(Start::is_before_survey) {
+                this.cells.sample_floors(port, &mut this.ledger.floors);
+            }
             this.take_replies();
-            if this.start.is_none() {
-                this.cells.sample_writers(port, &mut this.ledger, &mut this.catch_up);
+            if this.start.is_none()
+                && !this.cells.sample_writers(port, &mut this.ledger, &mut this.catch_up)
+            {
+                this.start_again();
             }
             this.ledger.commit(store)?;
             if this.start.is_none() {
@@ -310,6 +330,7 @@ impl Recorder {
     /// states.
     pub(crate) fn forget_samples(&mut self, wiring: &RecorderWiring) {
         self.cells = Cells::new(wiring);
+        self.ledger.floors.fill(0);
         self.cells.revisit_all();
         self.ledger.replicas.iter_mut().for_each(Replica::forget_comparison);
         match self.start {

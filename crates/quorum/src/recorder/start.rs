@@ -1,7 +1,7 @@
 //! The merge with which every start begins, because a recorder cannot tell that its disk is old.
 //!
 //! It asks both peers for its last start number, stores the next, has both store that and say what
-//! they hold, and copies until each of its logs is as good as theirs (rules 7, 8 and 9).
+//! they hold, and copies until each of its logs is as good as theirs (rules 7, 8, 9 and 11).
 
 use super::catch_up::CatchUp;
 use super::{Ledger, RecorderPhase, Tuning};
@@ -18,6 +18,8 @@ pub(super) struct Start {
     ask_at: Duration,
     /// The seats with whole disks, if they were too few when last counted.
     too_few: Option<Vec<u8>>,
+    /// Whether the last survey found a log that is shorter than its floor on all three disks.
+    outdated: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -40,6 +42,9 @@ impl Start {
         if let Some(whole) = &self.too_few {
             return RecorderPhase::Refused { whole: whole.clone() };
         }
+        if self.outdated {
+            return RecorderPhase::Outdated;
+        }
         if self.round != Round::Copy {
             let seats = self.unheard().map(|peer| ledger.peers[peer] as u8);
             return RecorderPhase::Waiting { seats: seats.collect() };
@@ -49,6 +54,10 @@ impl Start {
                 self.best(log).length.saturating_sub(replica.gathered().length)
             });
         RecorderPhase::Merging { entries: missing.fold(0, u64::saturating_add) }
+    }
+
+    pub fn is_before_survey(&self) -> bool {
+        self.round == Round::Starts
     }
 
     pub fn hear(&mut self, peer: usize, answer: Answer, ledger: &Ledger) {
@@ -82,6 +91,9 @@ impl Start {
             }
             Round::Survey if too_few => return Progress::Again,
             Round::Survey if known_start > ledger.disk.starts[seat] => return Progress::Again,
+            Round::Survey if self.is_below_a_floor(ledger) => {
+                (self.outdated, self.heard) = (true, Default::default());
+            }
             Round::Survey => self.begin_copy(ledger, catch_up),
             Round::Copy if !catch_up.can_reach_goals(ledger) => return Progress::Again,
             Round::Copy => {}
@@ -103,7 +115,7 @@ impl Start {
     }
 
     fn begin_copy(&mut self, ledger: &mut Ledger, catch_up: &mut CatchUp) {
-        self.round = Round::Copy;
+        (self.round, self.outdated) = (Round::Copy, false);
         for (peer, (disk, logs)) in self.heard.iter().flatten().enumerate() {
             for (own, known) in ledger.disk.starts.iter_mut().zip(disk.starts) {
                 *own = known.max(*own);
@@ -118,6 +130,12 @@ impl Start {
                 catch_up.require(log, self.best(log));
             }
         }
+    }
+
+    fn is_below_a_floor(&self, ledger: &Ledger) -> bool {
+        let mut logs = ledger.replicas.iter().zip(&ledger.floors).enumerate();
+        !without!(Floor)
+            && logs.any(|(log, (own, &floor))| own.meta().rank().max(self.best(log)).length < floor)
     }
 
     /// The better of the peers' copies of `log`, as surveyed.

@@ -24,6 +24,7 @@ impl Chaos {
         let limits = Limits { tail_entries: rng.random_range(1..40), ..Limits::default() };
         let mut zone = Zone::stopped(rng.random_range(1..4), rng.random_range(1..4), limits);
         zone.tuning.reply_bytes = *[1, 300, 5_000].choose(&mut rng).unwrap();
+        zone.witnessed = seed % 2 == 1;
         let (old_boots, old_messages, backups) = Default::default();
         let mut chaos = Self { zone, rng, old_boots, old_messages, backups, lost: None };
         chaos.boot_the_stopped();

@@ -21,8 +21,10 @@ fn the_largest_of_everything_fits() {
     let most = u64::MAX;
     let epoch = Epoch { counter: most, nonce: most };
     let (rank, starts) = (Rank { epoch, length: most }, [most; SEATS]);
-    let demand = Demand::Write { adopted: rank, settled: most };
-    assert!(size(&Control { epoch, demand }) <= crate::CONTROL_BYTES);
+    let read = Demand::Read { from: Some(most), floor: most };
+    for demand in [read, Demand::Write { adopted: rank, settled: most }] {
+        assert!(size(&Control { epoch, demand }) <= crate::CONTROL_BYTES);
+    }
     let promise = Some(Promise { epoch, replay_from: most, settled: most, gathered: most });
     assert!(size(&Status { starts, rank, promise }) <= crate::STATUS_BYTES);
     assert!(size(&Run { epoch, first: most, settled: most, rest: Rest::NextCell }) <= RUN_HEAD);

@@ -4,6 +4,7 @@ mod disk;
 mod model;
 mod recorder;
 mod recovery;
+mod rollback;
 pub mod rules;
 mod wires;
 mod writer;

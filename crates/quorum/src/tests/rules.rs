@@ -26,6 +26,7 @@ pub enum Rule {
     FreshNonce,
     TwoWholeDisks,
     RecoveryEpoch,
+    Floor,
 }
 
 thread_local! {

@@ -121,6 +121,8 @@ pub struct Zone {
     /// By log: the name of each entry that was called committed.
     pub committed: Vec<Vec<Option<[u8; NAME_BYTES]>>>,
     served: Vec<u64>,
+    /// Whether a controller's boot is told how many entries were committed before it.
+    pub witnessed: bool,
     /// Supplies nonces and the entries' names.
     counter: u64,
 }
@@ -143,6 +145,7 @@ impl Zone {
             now: Duration::ZERO,
             committed: vec![Vec::new(); logs],
             served: vec![0; logs],
+            witnessed: false,
             counter: 0,
         }
     }
@@ -165,9 +168,10 @@ impl Zone {
     /// Returns the boot that this one replaces.
     pub fn boot_controller(&mut self, log: usize) -> Option<Controller> {
         let nonce = self.fresh();
+        let floor = if self.witnessed { self.committed[log].len() as u64 } else { 0 };
         self.controllers[log].replace(Controller {
             log,
-            writer: Writer::new(&self.wires.writers[log], nonce),
+            writer: Writer::new(&self.wires.writers[log], nonce, floor),
             events: Vec::new(),
             seen: self.cells.iter().map(|cell| cell.version).collect(),
             replay_from: 0,
@@ -184,6 +188,11 @@ impl Zone {
             served_at_boot: self.served.clone(),
             checked: vec![0; self.served.len()],
         });
+    }
+
+    /// Lets the next recorders vouch for less than was served, as ones on three old disks would.
+    pub fn forget_served(&mut self) {
+        self.served.fill(0);
     }
 
     pub fn writer(&self, log: usize) -> &Writer {
@@ -306,7 +315,8 @@ impl Zone {
         self.processes = Default::default();
         self.controllers.fill_with(|| None);
         let nonce = self.fresh();
-        let lengths = recover(self.disks.each_mut(), self.committed.len(), nonce).unwrap();
+        let floors: Vec<_> = self.committed.iter().map(|log| log.len() as u64).collect();
+        let lengths = recover(self.disks.each_mut(), &floors, nonce).unwrap();
         for (log, &length) in lengths.iter().enumerate() {
             assert!(length >= self.committed[log].len() as u64, "committed entries are lost");
             for disk in &self.disks {

@@ -18,7 +18,7 @@ fn zone(root: &Path) -> ([Settings; 3], Traffic, Files) {
 }
 
 fn open(seats: &[Settings; 3]) -> Stopped {
-    Stopped::with(seats.clone()).unwrap()
+    Stopped::with(seats.clone(), &[0; LOGS]).unwrap()
 }
 
 fn prune(seats: &[Settings; 3], before: u64) -> Stopped {
@@ -52,7 +52,10 @@ fn two_lost_disks_are_refused_every_time() {
     let (seats, ..) = zone(root.path());
     seats[1..].iter().for_each(|seat| fs::remove_dir_all(&seat.dir).unwrap());
     for _ in 0..2 {
-        assert!(matches!(Stopped::with(seats.clone()), Err(Error::TooFewDisks { whole: 1, .. })));
+        assert!(matches!(
+            Stopped::with(seats.clone(), &[0; LOGS]),
+            Err(Error::TooFewDisks { whole: 1, .. })
+        ));
     }
 }
 
@@ -62,7 +65,7 @@ fn a_damaged_disk_is_not_moved_while_a_second_is_damaged_too() {
     let (seats, traffic, _) = zone(root.path());
     let sound = files(&seats[1]);
     seats[1..].iter().for_each(|seat| fs::write(seat.dir.join("store/identity"), "?").unwrap());
-    let message = Stopped::with(seats.clone()).err().unwrap().to_string();
+    let message = Stopped::with(seats.clone(), &[0; LOGS]).err().unwrap().to_string();
     assert!(message.contains("seat-2: the store is damaged: its identity"), "{message}");
     assert!(seats.iter().all(|seat| !seat.dir.join("damaged-1").exists()));
     restore(&seats[1], &sound);
@@ -123,7 +126,10 @@ fn damage_to_the_last_commit_of_a_resting_journal_counts_as_a_lost_disk() {
     restore(&seats[0], &disk);
     let lost = files(&seats[1]);
     fs::remove_dir_all(&seats[1].dir).unwrap();
-    assert!(matches!(Stopped::with(seats.clone()), Err(Error::TooFewDisks { whole: 1, .. })));
+    assert!(matches!(
+        Stopped::with(seats.clone(), &[0; LOGS]),
+        Err(Error::TooFewDisks { whole: 1, .. })
+    ));
 
     restore(&seats[1], &lost);
     traffic.settle();

@@ -160,7 +160,7 @@ impl Rules {
 
     /// A boot after its first trigger, in which it has sampled nothing.
     pub fn boot_writer(&self, boot: usize) -> Move {
-        let writer = Writer::new(&self.wires.writers[0], boot as u64 + 1);
+        let writer = Writer::new(&self.wires.writers[0], boot as u64 + 1, 0);
         self.trigger(&writer, 16 * boot as u8 + self.scenario.boots[boot], &[])
     }
 

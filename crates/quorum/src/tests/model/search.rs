@@ -163,7 +163,7 @@ impl Search {
         let nonce = state.core.faults.into();
         let mut stores = self.stores(&state.core);
         if fault == Fault::Recover {
-            let length = recover(stores.each_mut(), 1, 100 + nonce).unwrap()[0];
+            let length = recover(stores.each_mut(), &[0], 100 + nonce).unwrap()[0];
             let claims = claims_of(&stores[0].entries(0)[..length as usize]);
             let mut zone = self.rules.cold_start(nonce, stores);
             zone[0].claims = claims;
@@ -285,7 +285,7 @@ impl Search {
             let logs = also_lost.filter_map(|also_lost| {
                 let mut stores = self.stores(core);
                 also_lost.into_iter().for_each(|seat| stores[seat] = MemoryStore::default());
-                match removing(None, || recover(stores.each_mut(), 1, 200)) {
+                match removing(None, || recover(stores.each_mut(), &[0], 200)) {
                     Err(RecoverError::TooFewDisks { .. }) if lost > 1 => None,
                     outcome => Some(outcome.ok().map(|_| claims_of(stores[0].entries(0)))),
                 }

@@ -1,0 +1,87 @@
+//! A host's note of how many entries each of its controllers has had committed.
+//!
+//! Recorders cannot tell that all their disks are old. This note lies outside their directories, and
+//! says how long their logs must be. Any count that was ever true stays so, and so an old or missing
+//! note only notices less. Two files are overwritten in turn, and a torn write spares the other.
+
+use crate::error::{At, Error};
+use crate::{names, stored};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+const HALVES: [&str; 2] = ["0", "1"];
+
+#[derive(Clone)]
+pub struct Witness {
+    dir: PathBuf,
+    run: u64,
+    /// By controller.
+    committed: BTreeMap<u32, u64>,
+    writes: usize,
+    unsaved: bool,
+}
+
+impl Witness {
+    pub(crate) fn read(data: &Path, run: u64) -> Self {
+        let dir = data.join(names::WITNESS);
+        let halves = HALVES.map(|half| stored::read::<(u64, Vec<(u32, u64)>)>(&dir.join(half)));
+        let mut witness = Self { dir, run, committed: BTreeMap::new(), writes: 0, unsaved: false };
+        let ours = halves.into_iter().flatten().filter(|(of_run, _)| *of_run == run);
+        witness.note(ours.flat_map(|(_, counts)| counts));
+        witness
+    }
+
+    pub(crate) fn committed(&self, controller: u32) -> u64 {
+        self.committed.get(&controller).copied().unwrap_or(0)
+    }
+
+    /// Takes in what controllers say that they have had committed.
+    pub fn note(&mut self, counts: impl IntoIterator<Item = (u32, u64)>) {
+        for (controller, count) in counts {
+            let known = self.committed.entry(controller).or_default();
+            self.unsaved |= count > *known;
+            *known = count.max(*known);
+        }
+    }
+
+    /// Writes in place, so that the file system has seldom any metadata to flush beside the
+    /// recorders' commits.
+    pub fn save(&mut self) -> Result<(), Error> {
+        if !self.unsaved {
+            return Ok(());
+        }
+        let path = self.dir.join(HALVES[self.writes % 2]);
+        let bytes = stored::encode(&(self.run, Vec::from_iter(&self.committed)));
+        match File::options().write(true).open(&path) {
+            Ok(file) if file.metadata().is_ok_and(|it| it.len() <= bytes.len() as u64) => {
+                file.write_all_at(&bytes, 0).and_then(|()| file.sync_data())
+            }
+            _ => net::files::create_private_dir(&self.dir)
+                .and_then(|()| net::files::write_private(&path, &bytes)),
+        }
+        .at(&path)?;
+        (self.writes, self.unsaved) = (self.writes + 1, false);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counts_never_fall_a_torn_write_costs_one_note_and_another_runs_note_is_ignored() {
+        let data = tempfile::tempdir().unwrap();
+        let mut witness = Witness::read(data.path(), 1);
+        for count in [100, 200, 50, 300] {
+            witness.note([(7, count)]);
+            witness.save().unwrap();
+        }
+        let committed = |run| Witness::read(data.path(), run).committed(7);
+        assert_eq!([committed(1), committed(2)], [300, 0]);
+        std::fs::write(data.path().join(names::WITNESS).join(HALVES[0]), [1; 40]).unwrap();
+        assert_eq!(committed(1), 200);
+    }
+}

@@ -1,0 +1,161 @@
+//! Disks that are changed under their recorders, or put back from old copies together.
+
+use crate::fixture::{RUN, copy, sandbox};
+use crate::support::{Background, Sandbox, eventually};
+use deploy::api::Action;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+const RECORDERS: [&str; 3] = ["rec-0a", "rec-0b", "rec-0c"];
+
+fn disk(site: &Sandbox, recorder: &str) -> PathBuf {
+    site.path("run/recorders").join(recorder)
+}
+
+fn start(site: &Sandbox) -> Background {
+    let run = site.spawn(&format!("{RUN} --random-inputs"));
+    site.await_more("run", 30);
+    run
+}
+
+fn stop(site: &Sandbox, run: Background) {
+    site.ok("stop --dir run");
+    run.expect(0, "");
+}
+
+/// Copies each stopped recorder's disk to `name`.
+fn back_up(site: &Sandbox, name: &str) {
+    copy(&site.path("run/recorders"), &site.path(name));
+}
+
+fn restore(site: &Sandbox, name: &str, recorders: &[&str]) {
+    for recorder in recorders {
+        fs::remove_dir_all(disk(site, recorder)).unwrap();
+        copy(&site.path(name).join(recorder), &disk(site, recorder));
+    }
+}
+
+/// A running run, with a backup of its disks called `old`.
+fn backed_up() -> (Sandbox, Background) {
+    let site = sandbox();
+    stop(&site, start(&site));
+    back_up(&site, "old");
+    let run = start(&site);
+    (site, run)
+}
+
+fn await_serving(site: &Sandbox, recorder: &str) {
+    eventually(&format!("{recorder} serves"), || {
+        let node = site.node("run", recorder)?;
+        (node.get("disk").is_some() && node.get("starting").is_none()).then_some(())
+    });
+}
+
+/// Does `harm` to each recorder's disk in turn, with the path of an old copy of it.
+fn survives(harm: impl Fn(&Path, &Path)) {
+    let (site, run) = backed_up();
+    for recorder in RECORDERS {
+        let before = site.pid("run", recorder);
+        harm(&disk(&site, recorder), &site.path("old").join(recorder));
+        eventually(&format!("{recorder} has noticed"), || {
+            site.pid("run", recorder).filter(|&pid| Some(pid) != before)
+        });
+        await_serving(&site, recorder);
+        site.await_more("run", 10);
+    }
+    assert!(run.stderr().contains("changed by something else"));
+    let saved = site.ok("export --dir run c");
+    stop(&site, run);
+    assert!(site.ok("export --dir run c").starts_with(&saved));
+    site.ok("verify --dir run");
+}
+
+#[test]
+fn a_recorder_whose_directory_is_taken_away_stops_and_is_filled_again() {
+    survives(|disk, old| fs::rename(disk, old.join("taken")).unwrap());
+}
+
+#[test]
+fn a_recorder_whose_index_is_deleted_stops_and_is_filled_again() {
+    survives(|disk, _| fs::remove_file(disk.join("store/index.redb")).unwrap());
+}
+
+#[test]
+fn a_recorder_whose_journal_is_overwritten_by_an_old_one_stops_and_catches_up() {
+    survives(|disk, old| {
+        fs::copy(old.join("store/journal-0"), disk.join("store/journal-0")).unwrap();
+    });
+}
+
+#[test]
+fn two_old_disks_are_repaired_from_a_third_that_has_everything() {
+    let (site, run) = backed_up();
+    stop(&site, run);
+    let saved = site.ok("export --dir run c");
+    restore(&site, "old", &RECORDERS[..2]);
+    stop(&site, start(&site));
+    assert!(site.ok("export --dir run c").starts_with(&saved));
+    site.ok("verify --dir run");
+}
+
+/// The stopped run is neither resumed nor read, until one good disk from `new` is back.
+fn assert_refused(site: &Sandbox, saved: &str) {
+    for command in [&format!("{RUN} --random-inputs"), "export --dir run", "verify --dir run"] {
+        site.expect(1, "are older than what was saved", command);
+    }
+    assert_eq!(site.saved("run"), None);
+    restore(site, "new", &RECORDERS[..1]);
+    stop(site, start(site));
+    assert!(site.ok("export --dir run c").starts_with(saved));
+    site.ok("verify --dir run");
+}
+
+#[test]
+fn a_stopped_run_with_three_old_disks_is_refused() {
+    let (site, run) = backed_up();
+    stop(&site, run);
+    let saved = site.ok("export --dir run c");
+    back_up(&site, "new");
+    restore(&site, "old", &RECORDERS);
+    assert_refused(&site, &saved);
+}
+
+#[test]
+fn a_killed_run_with_two_old_disks_and_one_that_was_down_is_refused() {
+    let (site, run) = backed_up();
+    site.order("run", Action::Hold, "rec-0c");
+    site.await_more("run", 100);
+    let saved = site.ok("export --dir run c");
+    let nodes = run.children();
+    drop(run);
+    eventually("its nodes are dead", || {
+        (!nodes.iter().any(|&pid| crate::support::is_alive(pid))).then_some(())
+    });
+    back_up(&site, "new");
+    restore(&site, "old", &RECORDERS[..2]);
+    assert_refused(&site, &saved);
+}
+
+#[test]
+fn a_running_zone_with_three_old_disks_refuses_even_once_its_controllers_restart() {
+    let (site, _run) = backed_up();
+    let saved = site.ok("export --dir run c");
+    let order = |action, nodes: &[&str]| nodes.iter().for_each(|it| site.order("run", action, it));
+    order(Action::Hold, &RECORDERS);
+    back_up(&site, "new");
+    restore(&site, "old", &RECORDERS);
+    for nodes in [RECORDERS, ["c0", "c1", "c2"], RECORDERS] {
+        order(Action::Restart, &nodes);
+        eventually("the zone refuses", || {
+            let refuses = site.ok("status --dir run").contains("are older than what was saved");
+            (refuses && site.saved("run").is_none()).then_some(())
+        });
+    }
+    // The first to be held lacks what the others went on to commit.
+    order(Action::Hold, &RECORDERS[2..]);
+    restore(&site, "new", &RECORDERS[2..]);
+    order(Action::Restart, &RECORDERS[2..]);
+    site.await_more("run", 30);
+    assert!(site.ok("export --dir run c").starts_with(&saved));
+    site.ok("verify --dir run");
+}

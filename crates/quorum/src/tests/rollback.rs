@@ -1,0 +1,95 @@
+//! Rule 11: two or three disks that are put back from old copies together.
+
+use super::disk::Disk;
+use super::rules::{Rule, removing};
+use super::zone::Zone;
+use crate::{MemoryStore, RecorderPhase, RecoverError, SEATS, WriterPhase, recover};
+
+/// A zone whose recorders have just been given disks from 30 triggers ago, and its true disks.
+fn rolled_back() -> (Zone, [MemoryStore; SEATS]) {
+    let mut zone = Zone::running(2, 2);
+    zone.witnessed = true;
+    let old = zone.disks.each_ref().map(|disk| disk.store.clone());
+    zone.run(30);
+    zone.processes = Default::default();
+    let new = std::mem::replace(&mut zone.disks, old.map(Disk::holding));
+    (zone, new.map(|disk| disk.store))
+}
+
+fn refuses(zone: &Zone) -> bool {
+    (0..SEATS).all(|seat| zone.recorder(seat).phase() == RecorderPhase::Outdated)
+}
+
+/// The zone goes on once one true disk is back. It checks all along that no entry changes.
+fn assert_mended_by(zone: &mut Zone, disk: &MemoryStore) {
+    let goal = zone.committed[0].len() as u64 + 10;
+    zone.disks[1] = Disk::holding(disk.clone());
+    zone.boot_recorder(1);
+    zone.run_until(100, |zone| (0..SEATS).all(|seat| zone.recorder(seat).servable(0) > Some(goal)));
+}
+
+#[test]
+fn recorders_never_serve_disks_that_a_running_or_restarted_writer_knows_to_be_old() {
+    for restarts in [false, true] {
+        let (mut zone, new) = rolled_back();
+        (0..2).filter(|_| restarts).for_each(|log| drop(zone.boot_controller(log)));
+        zone.run(6);
+        (0..SEATS).for_each(|seat| zone.boot_recorder(seat));
+        for _ in 0..50 {
+            zone.run(1);
+            assert!((0..SEATS).all(|seat| !zone.is_serving(seat)));
+        }
+        assert!(refuses(&zone));
+        assert_mended_by(&mut zone, &new[1]);
+    }
+}
+
+#[test]
+fn recorders_that_serve_before_they_hear_of_it_stop_and_commit_nothing() {
+    for restarts in [false, true] {
+        let (mut zone, new) = rolled_back();
+        // Nobody is left to tell them.
+        let writers = std::mem::take(&mut zone.controllers);
+        zone.forget_served();
+        (0..SEATS).for_each(|seat| zone.boot_recorder(seat));
+        zone.run_until(10, |zone| (0..SEATS).all(|seat| zone.is_serving(seat)));
+        zone.controllers = writers;
+        (0..2).filter(|_| restarts).for_each(|log| drop(zone.boot_controller(log)));
+        zone.run_until(30, refuses);
+        assert_eq!(zone.writer(0).phase(), WriterPhase::Electing);
+        assert_mended_by(&mut zone, &new[1]);
+    }
+}
+
+#[test]
+fn a_writer_that_still_holds_what_the_disks_have_lost_puts_it_back() {
+    let mut zone = Zone::running(1, 2);
+    zone.processes[2] = None;
+    zone.run(5);
+    let old = zone.disks.each_ref().map(|disk| disk.store.clone());
+    zone.run(30);
+    let goal = zone.committed[0].len() as u64 + 10;
+    zone.disks = old.map(Disk::holding);
+    zone.forget_served();
+    (0..SEATS).for_each(|seat| zone.boot_recorder(seat));
+    zone.run_until(50, |zone| zone.recorder(0).servable(0) > Some(goal));
+}
+
+#[test]
+fn recovery_refuses_old_disks_and_leaves_a_true_one_the_best() {
+    let (mut zone, new) = rolled_back();
+    let floors = [zone.committed[0].len() as u64, 0];
+    assert_eq!(recover(zone.disks.each_mut(), &floors, 1), Err(RecoverError::Outdated));
+    zone.disks[2] = Disk::holding(new[2].clone());
+    zone.recover();
+}
+
+#[test]
+#[should_panic(expected = "committed entries are lost")]
+fn without_the_rule_a_restart_loses_committed_entries() {
+    let (mut zone, _) = rolled_back();
+    zone.forget_served();
+    zone.boot_controller(0);
+    (0..SEATS).for_each(|seat| zone.boot_recorder(seat));
+    removing(Some(Rule::Floor), || zone.run(20));
+}
