@@ -11,7 +11,8 @@ use deploy::{
 };
 use net::{Client, Endpoint};
 use recorder::api::{self, Batch, Column, Read, Series, Span};
-use std::collections::{BTreeMap, BTreeSet};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -27,6 +28,12 @@ const QUEUE: usize = 2;
 enum News {
     Batch(Batch),
     Host(u32, Host),
+    /// A recorder vouches for fewer ticks of a stream than it once did.
+    Fallen {
+        stream: u32,
+        from: u64,
+        to: u64,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,7 +71,7 @@ impl Followers {
                     let follower = Follower {
                         client: client.clone(),
                         recorder: seat.endpoint,
-                        streams: streams.iter().copied().collect(),
+                        streams: streams.iter().map(|&stream| (stream, 0)).collect(),
                         to,
                         cursors: cursors.clone(),
                         queue: queue.clone(),
@@ -85,9 +92,13 @@ impl Followers {
     }
 
     /// The next batch's series, or none if other news comes first or `wait` passes.
-    pub fn receive(&mut self, cluster: &Cluster, wait: Duration) -> Vec<Series> {
+    pub fn receive(&mut self, cluster: &Cluster, wait: Duration) -> Result<Vec<Series>, Error> {
         match self.news.recv_timeout(wait) {
-            Ok(News::Batch(batch)) => return batch.series,
+            Ok(News::Batch(batch)) => return Ok(batch.series),
+            Ok(News::Fallen { stream, from, to }) => {
+                let name = cluster.manifest.streams[stream as usize].column.name.clone();
+                return Err(Error::Lost { name, from, to });
+            }
             Ok(News::Host(host, state)) => {
                 self.hosts.insert(host, state);
                 // One host's ending is not the run's while another carries on.
@@ -96,7 +107,7 @@ impl Followers {
             }
             Err(_) => {}
         }
-        Vec::new()
+        Ok(Vec::new())
     }
 
     pub fn run_is_over(&self) -> bool {
@@ -107,14 +118,15 @@ impl Followers {
 struct Follower {
     client: Client,
     recorder: Endpoint,
-    streams: BTreeSet<u32>,
+    /// Each with the most ticks that this recorder has vouched for.
+    streams: FxHashMap<u32, u64>,
     to: Option<u64>,
     cursors: Arc<Mutex<Cursors>>,
     queue: SyncSender<News>,
 }
 
 impl Follower {
-    async fn run(self) {
+    async fn run(mut self) {
         loop {
             self.follow().await;
             sleep(RECONNECT).await;
@@ -122,9 +134,9 @@ impl Follower {
     }
 
     /// Passes on one connection's batches. Why it ends makes no difference to what comes next.
-    async fn follow(&self) -> Option<()> {
+    async fn follow(&mut self) -> Option<()> {
         let spans: Vec<_> = (super::lock(&self.cursors).open())
-            .filter(|(stream, _)| self.streams.contains(stream))
+            .filter(|(stream, _)| self.streams.contains_key(stream))
             .map(|(stream, from)| Span { column: Column::Output(stream), from, to: self.to })
             .collect();
         spans.first()?;
@@ -137,10 +149,22 @@ impl Follower {
             received.extend_from_slice(&timeout(SILENCE, reply.chunk()).await.ok()?.ok()??);
             while let Some(batch) = api::take_frame(&mut received).ok()? {
                 if !batch.series.is_empty() {
-                    self.queue.send(News::Batch(batch)).ok()?;
+                    let news = self.find_fall(&batch).unwrap_or(News::Batch(batch));
+                    self.queue.send(news).ok()?;
                 }
             }
         }
+    }
+
+    /// One recorder's count never falls, across its restarts too, unless its whole zone has been put
+    /// back from backups. The ticks to come would then belong to another history.
+    fn find_fall(&mut self, batch: &Batch) -> Option<News> {
+        batch.series.iter().find_map(|series| {
+            let Column::Output(stream) = series.column else { return None };
+            let (to, known) = (series.next?, self.streams.get_mut(&stream)?);
+            let from = std::mem::replace(known, to.max(*known));
+            (to < from).then_some(News::Fallen { stream, from, to })
+        })
     }
 }
 

@@ -115,7 +115,7 @@ impl<'a> Watch<'a> {
         else {
             return self.read_the_rest()?.map(|series| self.accept(series)).transpose();
         };
-        let series = followers.receive(self.cluster, POLL);
+        let series = followers.receive(self.cluster, POLL)?;
         let mut events = self.accept(series)?;
         lock(&self.cursors).find_stalls(Instant::now(), &mut events);
         Ok(Some(events))

@@ -333,3 +333,28 @@ fn one_host_that_was_not_restored_keeps_a_zone_from_starting_on_old_disks() {
     assert!(site.ok("export --dir client c").starts_with(&saved));
     site.ok("verify --dir client");
 }
+
+#[test]
+fn a_watch_that_outlives_a_restore_of_every_host_ends_rather_than_join_two_histories() {
+    let deployment = Deployment::new(" --random-inputs");
+    let site = &deployment.site;
+    let power_cut = |machines: [Background; 3], keep: &str| {
+        let nodes: Vec<_> = machines.iter().flat_map(Background::children).collect();
+        drop(machines);
+        eventually("the nodes are dead", || {
+            (!nodes.iter().any(|&pid| is_alive(pid))).then_some(())
+        });
+        for name in HOSTS {
+            copy(&site.path(name), &site.path(&format!("{name}-{keep}")));
+        }
+    };
+    let machines = deployment.begin();
+    site.await_more(CLIENT, 10);
+    power_cut(machines, "old");
+    let machines = HOSTS.map(|name| deployment.boot(name));
+    let watch = site.spawn("watch --dir client c --json");
+    site.await_more(CLIENT, 200);
+    power_cut(machines, "new");
+    let _machines = HOSTS.map(|name| site.spawn(&format!("host {name}-old")));
+    watch.expect(1, "saved ticks have been lost");
+}
