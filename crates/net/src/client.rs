@@ -3,6 +3,7 @@
 use crate::{
     Endpoint, Error, Network,
     credentials::SERVER_NAME,
+    dialler::Dialler,
     guard::{HOST_HEADER, is_loopback_authority},
     server::PATIENCE,
 };
@@ -11,7 +12,7 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Method, Request, body::Incoming, header};
 use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::{
-    client::legacy::{self, connect::HttpConnector},
+    client::legacy,
     rt::{TokioExecutor, TokioTimer},
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -24,7 +25,7 @@ const MAX_REPLY: usize = 256 << 20;
 #[derive(Clone)]
 pub struct Client {
     network: Arc<Network>,
-    pool: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    pool: legacy::Client<HttpsConnector<Dialler>, Full<Bytes>>,
 }
 
 /// The body of a successful reply, still to be read.
@@ -32,19 +33,13 @@ pub struct Reply(Incoming);
 
 impl Client {
     pub fn new(network: &Network) -> Result<Self, Error> {
-        let mut tcp = HttpConnector::new();
-        tcp.enforce_http(false);
-        tcp.set_nodelay(true);
-        tcp.set_connect_timeout(Some(Duration::from_secs(3)));
-        tcp.set_keepalive(Some(PATIENCE));
-        tcp.set_keepalive_interval(Some(Duration::from_secs(1)));
         let name = SERVER_NAME.try_into().expect("the name is a valid DNS name");
         let connector = HttpsConnectorBuilder::new()
             .with_tls_config(network.credentials.client_tls()?)
             .https_or_http()
             .with_server_name_resolver(FixedServerNameResolver::new(name))
             .enable_http1()
-            .wrap_connector(tcp);
+            .wrap_connector(Dialler::new());
         // Dropping idle connections before the server does keeps a request from racing its close.
         let pool = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())

@@ -12,6 +12,7 @@
 
 mod client;
 mod credentials;
+mod dialler;
 mod directory;
 pub mod files;
 mod guard;
