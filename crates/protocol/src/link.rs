@@ -10,16 +10,19 @@
 
 use crate::engine::{Ack, Engine};
 use crate::lists::Lists;
-use crate::ring::Tick;
+use crate::ring::{Rings, Tick};
 use crate::scalar::{MAX_VALUE, put_value, take_value};
 use port::bytes::{MAX_VARINT, Pen, Put, Take};
 use port::cache::warm;
 use port::{MAX_PAYLOAD, Port};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 const RESERVED_ROWS: usize = 4;
 /// The count of a run's rows is one byte.
 const MAX_ROWS: Tick = u8::MAX as Tick;
+const MEMO_BYTES: usize = 32;
 pub const ACK_BYTES: usize = 4 * MAX_VARINT;
 
 pub fn reserved_bytes(width: usize) -> usize {
@@ -66,31 +69,42 @@ pub struct Senders {
     cells: Box<[(u32, u32)]>,
     acks: Lists<u32>,
     runs: Lists<Run>,
-    /// The different choices of columns that runs carry.
+    /// For each buffer, the different choices of its columns that runs carry.
     columns: Lists<u32>,
+    memos: Box<[Memo]>,
+}
+
+/// A run as it was last encoded. The mirrors of a buffer mostly lack the same rows.
+#[derive(Clone, Debug, Default)]
+struct Memo {
+    /// A row never changes, so the same rows give the same bytes.
+    rows: Range<Tick>,
+    length: usize,
+    bytes: [u8; MEMO_BYTES],
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Run {
     buffer: u32,
     export: u32,
-    /// A position in `Senders::columns`.
-    columns: u32,
+    /// A position in `Senders::columns` and `Senders::memos`.
+    choice: u32,
     /// The reserved bytes of this run and of those after it in the cell.
     reserved: u32,
 }
 
 impl Senders {
     pub fn new(links: &[Outgoing]) -> Self {
-        let choices = links.iter().flat_map(|link| &link.runs).map(|(_, columns)| columns);
-        let choices = Vec::from_iter(std::collections::BTreeSet::from_iter(choices));
+        let choices =
+            links.iter().flat_map(|link| &link.runs).map(|(at, columns)| (at.buffer, columns));
+        let choices = Vec::from_iter(BTreeSet::from_iter(choices));
         let run = |link: &Outgoing, index: usize| {
             let (at, columns) = &link.runs[index];
             let reserved = link.runs[index..].iter().map(|run| reserved_bytes(run.1.len()));
             Run {
                 buffer: at.buffer as u32,
                 export: at.export as u32,
-                columns: choices.partition_point(|&choice| choice < columns) as u32,
+                choice: choices.partition_point(|&choice| choice < (at.buffer, columns)) as u32,
                 reserved: reserved.sum::<usize>() as u32,
             }
         };
@@ -98,7 +112,8 @@ impl Senders {
             cells: links.iter().map(|link| (link.cell as u32, link.bytes as u32)).collect(),
             acks: links.iter().map(|link| link.acks.iter().map(|&it| it as u32)).collect(),
             runs: links.iter().map(|link| (0..link.runs.len()).map(|it| run(link, it))).collect(),
-            columns: choices.iter().map(|columns| columns.iter().copied()).collect(),
+            columns: choices.iter().map(|(_, columns)| columns.iter().copied()).collect(),
+            memos: vec![Memo::default(); choices.len()].into(),
         }
     }
 
@@ -108,10 +123,11 @@ impl Senders {
         self.acks.warm();
         self.runs.warm();
         self.columns.warm();
+        warm(&self.memos);
     }
 
-    pub fn show(&self, engine: &mut Engine, port: &mut impl Port) {
-        let scratch = &mut [0; MAX_PAYLOAD];
+    pub fn show(&mut self, engine: &mut Engine, port: &mut impl Port) {
+        let scratch = &mut [0; MAX_PAYLOAD + MEMO_BYTES];
         for (link, &(cell, bytes)) in self.cells.iter().enumerate() {
             let mut out = Pen { bytes: scratch, at: 0 };
             for &mirror in &self.acks[link] {
@@ -122,29 +138,55 @@ impl Senders {
                 out.put(got - released);
             }
             for run in &self.runs[link] {
-                let (buffer, columns) = (run.buffer as usize, &self.columns[run.columns as usize]);
-                let own = reserved_bytes(columns.len()) as u32;
-                let end = out.at + ((bytes - out.at as u32) * own / run.reserved) as usize;
-
-                let first = engine.wanted(buffer, run.export as usize);
-                out.put(first);
-                let (count_at, mut count) = (out.at, 0);
-                out.at += 1;
-                for tick in first..engine.usable(buffer).min(first + MAX_ROWS) {
-                    if out.at + columns.len() * MAX_VALUE > end {
-                        break;
-                    }
-                    let row = engine.rings().row(buffer, tick);
-                    for &column in columns {
-                        put_value(&mut out, row[column as usize]);
-                    }
-                    count += 1;
+                let (buffer, choice) = (run.buffer as usize, run.choice as usize);
+                let rows = engine.wanted(buffer, run.export as usize)..engine.usable(buffer);
+                let (memo, start) = (&mut self.memos[choice], out.at);
+                if memo.rows == rows && memo.length > 0 {
+                    out.bytes[start..][..MEMO_BYTES].copy_from_slice(&memo.bytes);
+                    out.at += memo.length;
+                    continue;
                 }
-                out.bytes[count_at] = count;
+                let columns = &self.columns[choice];
+                let own = reserved_bytes(columns.len());
+                let end = start + ((bytes - start as u32) * own as u32 / run.reserved) as usize;
+                let is_whole =
+                    put_run(&mut out, end, engine.rings(), buffer, columns, rows.clone());
+                // Within its reserved share, a run fits every cell.
+                if is_whole && out.at - start <= MEMO_BYTES.min(own) {
+                    (memo.rows, memo.length) = (rows, out.at - start);
+                    memo.bytes.copy_from_slice(&out.bytes[start..][..MEMO_BYTES]);
+                }
             }
             port.show(cell as usize, &out.bytes[..out.at]);
         }
     }
+}
+
+/// Puts as many of `rows` as fit before `end`, and returns whether those are all.
+#[inline(always)]
+fn put_run(
+    out: &mut Pen,
+    end: usize,
+    rings: &Rings,
+    buffer: usize,
+    columns: &[u32],
+    rows: Range<Tick>,
+) -> bool {
+    out.put(rows.start);
+    let (count_at, mut count) = (out.at, 0u8);
+    out.at += 1;
+    for tick in rows.start..rows.end.min(rows.start + MAX_ROWS) {
+        if out.at + columns.len() * MAX_VALUE > end {
+            break;
+        }
+        let row = rings.row(buffer, tick);
+        for &column in columns {
+            put_value(out, row[column as usize]);
+        }
+        count += 1;
+    }
+    out.bytes[count_at] = count;
+    rows.start + Tick::from(count) >= rows.end
 }
 
 /// The incoming cells, laid out to be gone through in order.

@@ -49,6 +49,7 @@ pub(crate) struct Vote {
 }
 
 /// The pairs of votes that count together: neither knows a later start of the other (rule 8).
+#[inline(always)]
 pub(crate) fn quorums(votes: [Option<Vote>; SEATS]) -> impl Iterator<Item = [(usize, Rank); 2]> {
     [(0, 1), (0, 2), (1, 2)].into_iter().filter_map(move |(a, b)| {
         let (one, other) = (votes[a]?, votes[b]?);
@@ -58,12 +59,14 @@ pub(crate) fn quorums(votes: [Option<Vote>; SEATS]) -> impl Iterator<Item = [(us
 }
 
 /// What the receipts commit: all that two of one epoch cover (rule 3).
+#[inline]
 pub(crate) fn mark(receipts: [Option<Vote>; SEATS]) -> Option<Rank> {
-    quorums(receipts)
-        .filter(|[(_, one), (_, other)]| one.epoch == other.epoch || without!(OneEpoch))
-        .map(|[(_, one), (_, other)]| Rank {
-            epoch: one.epoch.max(other.epoch),
-            length: one.length.min(other.length),
-        })
-        .max()
+    let mut mark = None;
+    for [(_, one), (_, other)] in quorums(receipts) {
+        if one.epoch == other.epoch || without!(OneEpoch) {
+            let length = one.length.min(other.length);
+            mark = mark.max(Some(Rank { epoch: one.epoch.max(other.epoch), length }));
+        }
+    }
+    mark
 }

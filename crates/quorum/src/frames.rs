@@ -5,6 +5,8 @@ use crate::epoch::{Epoch, Rank, Starts, Vote};
 use crate::tail::Tail;
 use crate::wiring::RUN_BYTES;
 use port::Port;
+use port::bytes::{Put, Take};
+use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -67,10 +69,30 @@ impl Status {
 }
 
 /// What a recorder tells its peers of one log. A cell holds the [`Starts`], then a row of these.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[cfg_attr(test, derive(Serialize, Deserialize))]
 pub(crate) struct Holding {
     pub rank: Rank,
     pub is_receipt: bool,
+}
+
+/// Postcard's bytes, without its cost: a recorder handles all of a zone's at every step.
+impl Holding {
+    #[inline(always)]
+    fn put(&self, out: &mut Vec<u8>) {
+        out.put(self.rank.epoch.counter);
+        out.extend_from_slice(&self.rank.epoch.nonce.to_le_bytes());
+        out.put(self.rank.length);
+        out.push(self.is_receipt.into());
+    }
+
+    #[inline(always)]
+    pub fn take(bytes: &mut &[u8]) -> Option<Self> {
+        let counter = bytes.number()?;
+        let nonce = u64::from_le_bytes(*bytes.run(size_of::<u64>())?.first_chunk()?);
+        let rank = Rank { epoch: Epoch { counter, nonce }, length: bytes.number()? };
+        Some(Self { rank, is_receipt: bytes.run(1)? == [1] })
+    }
 }
 
 /// Heads some consecutive entries of one epoch's log, in an entry cell or a read-back cell.
@@ -96,6 +118,7 @@ pub(crate) enum Rest {
 pub(crate) const RUN_HEAD: usize = 39;
 const _: () = assert!(RUN_HEAD + MAX_FRAMED <= RUN_BYTES);
 
+#[inline]
 pub(crate) fn decode<'a, T: Deserialize<'a>>(sample: &'a [u8]) -> Option<T> {
     postcard::from_bytes(sample).ok()
 }
@@ -109,13 +132,20 @@ impl Scribe {
         Self(Vec::with_capacity(RUN_BYTES))
     }
 
+    #[inline]
     pub fn warm(&self) {
         port::cache::warm_at(&self.0, 0);
     }
 
+    #[inline]
     pub fn put(&mut self, value: &impl Serialize) -> &mut Self {
-        postcard::to_io(value, &mut self.0).expect("a frame encodes into memory");
+        postcard::serialize_with_flavor(value, &mut *self).expect("a frame encodes into memory");
         self
+    }
+
+    #[inline]
+    pub fn put_row(&mut self, row: impl Iterator<Item = Holding>) {
+        row.for_each(|holding| holding.put(&mut self.0));
     }
 
     /// Shows all that was put since the last call.
@@ -126,6 +156,21 @@ impl Scribe {
     pub fn show_in_each<const N: usize>(&mut self, port: &mut impl Port, cells: [usize; N]) {
         cells.into_iter().for_each(|cell| port.show(cell, &self.0));
         self.0.clear();
+    }
+}
+
+/// Byte by byte, since a call of `memcpy` for each field is slower.
+impl Flavor for &mut Scribe {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
     }
 }
 

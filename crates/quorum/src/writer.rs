@@ -81,6 +81,7 @@ impl Writer {
     }
 
     /// Asks the processor's cache for the end of the log.
+    #[inline]
     pub fn warm(&self) {
         self.tail.warm();
         self.scribe.warm();
@@ -201,8 +202,9 @@ impl Writer {
             WriterPhase::Reading => Demand::Read { from: Some(self.len()), floor: self.floor },
             _ => Demand::Write { adopted: self.adopted, settled: self.adopted_settled },
         };
+        let controls = self.wiring.links.each_ref().map(|link| link.control);
+        self.scribe.put(&Control { epoch: self.epoch, demand }).show_in_each(port, controls);
         for (seat, link) in self.wiring.links.iter().enumerate() {
-            self.scribe.put(&Control { epoch: self.epoch, demand }).show(port, link.control);
             if let (Demand::Write { .. }, Some(first)) = (demand, self.needed_by(seat)) {
                 let cells = &mut self.entry_cells[seat];
                 cells.show(port, &link.entries, &mut self.scribe, &self.tail, first);

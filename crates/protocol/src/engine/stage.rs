@@ -5,6 +5,8 @@ use machine::program;
 use machine::{Registers, Routine, Value};
 use port::cache::warm;
 
+const FIRST_STEPS: usize = 128;
+
 #[derive(Clone, Debug)]
 pub struct Stage {
     pub routine: Routine,
@@ -68,7 +70,8 @@ impl Stage {
         warm(&self.columns);
         warm(&self.compares);
         warm(kept);
-        warm(steps);
+        // The processor fetches the rest by itself, while it runs these.
+        warm(&steps[..steps.len().min(FIRST_STEPS)]);
         warm(results);
     }
 

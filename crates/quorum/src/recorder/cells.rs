@@ -127,9 +127,7 @@ impl Cells {
                 continue;
             }
             self.scribe.put(&ledger.disk.starts);
-            for replica in &ledger.replicas[logs_in(row, self.logs.len())] {
-                self.scribe.put(&holding(replica));
-            }
+            self.scribe.put_row(ledger.replicas[logs_in(row, self.logs.len())].iter().map(holding));
             self.scribe.show_in_each(port, self.peers.each_ref().map(|to| to.outgoing.start + row));
         }
         Ok(())
@@ -155,10 +153,10 @@ impl Cells {
                 };
                 current &= starts[ledger.seat] <= ledger.disk.starts[ledger.seat];
                 for log in logs_in(row, self.logs.len()) {
-                    let Ok((holding, after)) = postcard::take_from_bytes(rest) else { break };
-                    rest = after;
+                    let Some(holding) = Holding::take(&mut rest) else { break };
                     let heard = &mut self.logs[log].heard[peer];
-                    if std::mem::replace(heard, (starts, holding)) != (starts, holding) {
+                    if heard.1 != holding || !heard.0.iter().eq(&starts) {
+                        *heard = (starts, holding);
                         catch_up.note(peer, log, holding.rank);
                         changed.push(log);
                         if starts[ledger.seat] == ledger.disk.starts[ledger.seat] {
@@ -191,6 +189,7 @@ fn logs_in(row: usize, logs: usize) -> Range<usize> {
     row * LOGS_PER_CELL..logs.min((row + 1) * LOGS_PER_CELL)
 }
 
+#[inline]
 fn holding(replica: &Replica) -> Holding {
     Holding { rank: replica.meta().rank(), is_receipt: replica.meta().is_receipt() }
 }
