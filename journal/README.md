@@ -52,6 +52,8 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 | [log-recovery](log-recovery.md) | What may be shown after a restart, or of a stopped zone? |
 | [group-commit](group-commit.md) | Why is there a journal in front of redb? |
 | [history-blocks](history-blocks.md) | How does a day of history fit in 5 GB? |
+| [files-under-a-recorder](files-under-a-recorder.md) | How does a running recorder notice that its files are gone? |
+| [old-disks](old-disks.md) | Who can tell that a zone was put back from backups? |
 | [damaged-stores](damaged-stores.md) | Is a damaged store mended, or set aside? |
 
 ## Running and operating
@@ -60,6 +62,7 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 |---|---|
 | [supervision](supervision.md) | How are hundreds of processes started, restarted and never orphaned? |
 | [resuming](resuming.md) | What does a resumed run keep, and what does it refuse? |
+| [upgrades](upgrades.md) | How is a release's data kept readable, and two versions kept apart? |
 | [hosts-and-tokens](hosts-and-tokens.md) | How are hosts found with no master, and callers let in? |
 | [first-start](first-start.md) | How is a first start told from a wiped disk? |
 | [scale](scale.md) | What broke on the way from one machine to 10,000 controllers? |

@@ -143,6 +143,8 @@ impl Half {
             }
             opened => opened.at(&path)?,
         };
+        // Else each read of the last record would write the inode. Only the file's owner may ask.
+        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::NOATIME);
         let size = file.metadata().at(&path)?.len() as usize;
         Ok(Self { file, path, size, offset: 0, end: 0, last: None })
     }

@@ -1,0 +1,43 @@
+# Noticing that a recorder's files were changed under it
+
+## Problem
+
+Every *start* of a recorder is prepared for an empty or an old disk. A running one was not. With its
+directory moved away, its index deleted, or its journal overwritten by an old copy, it gave receipts for the
+minute that each test waited. Writes and fsyncs on an open file do not fail. So the zone had no disk to
+spare, and did not know it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| inotify | Not built. A user gets 128 instances by default, which a large run would use up. A write in place looks like our own until the other writer closes the file. |
+| The journal's link count | Not built. It misses a rename, an overwrite, and the other four files. |
+| `stat` of all five files by name after each fsync, and a read of the journal's previous record | Chosen. |
+| `stat` of the directory alone by name, and `fstat` of the files | Built, and dropped before it was committed. |
+
+The size and time of a file say nothing about the journal, which we write ourselves at every commit. An old
+copy lacks the previous record, though, and eight bytes from the page cache show that.
+
+The check comes after the fsync. Before it, a file could go in between.
+
+## Cost
+
+Shares of the recorders' samples in `perf`, on `line` at 640 with live inputs, on a loaded machine. The
+recorders took about 40 us a controller-tick in all.
+
+| Part | All five by name | The directory by name |
+|---|---|---|
+| the names and stamps | 4.5% | 4.1% |
+| the previous record | 1.2% | 0.5%, with `O_NOATIME` |
+
+We guessed that the walks along the path were the cost, and that one in place of five would save most of it.
+It saved a tenth: after a sleep and an fsync every cache is cold, and the first walk pays for the rest. So the
+plain version stayed, and took over `O_NOATIME`, without which each read after a write updates the inode. The
+fsync itself is 21 to 22%.
+
+## What is left
+
+The index and the blocks are not stamped while a checkpoint writes them. An overwrite of only those, in just
+that time, is found later as damage. A recorder could also rescue a deleted store through its open files. That
+was not built, since its peers have the same entries.
