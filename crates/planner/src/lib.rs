@@ -48,7 +48,23 @@ pub struct Plan {
 }
 
 pub fn plan(graph: &Graph, placement: &Placement, options: &Options) -> Result<Plan, PlanError> {
-    let cycles = bound::worst_cycles(graph, placement);
+    let (cycles, plan) =
+        rayon::join(|| bound::worst_cycles(graph, placement), || passes(graph, placement, options));
+    let (netlist, stages, emit::Emitted { programs, contents }) = plan?;
+
+    let names = names(graph, &netlist, &stages);
+    let label = |&stage: &StageId| names[stages.stage(stage).home as usize].clone();
+    let labels = contents.iter().map(|buffers| buffers.iter().map(label).collect()).collect();
+    let cycle_ratio = bound::ratio(cycles.first());
+    let bound_hz = bound::hertz(cycle_ratio, &options.conditions);
+    Ok(Plan { programs, labels, cycle_ratio, bound_hz, cycles, netlist, stages, contents, names })
+}
+
+fn passes(
+    graph: &Graph,
+    placement: &Placement,
+    options: &Options,
+) -> Result<(Netlist, StageGraph, emit::Emitted), PlanError> {
     let mut netlist = Netlist::new(graph, placement);
     let groups = grouping::group(&netlist);
     let stages = StageGraph::new(&netlist, groups, placement.controllers.len() as u32);
@@ -59,15 +75,9 @@ pub fn plan(graph: &Graph, placement: &Placement, options: &Options) -> Result<P
     let tempos = windows::size(&mut stages, options);
     ride::allow(&mut stages, options.ride);
     let pacing = ride::pacing(&stages, &tempos, options);
-    let emit::Emitted { programs, contents } = emit::emit(graph, &netlist, &stages, &pacing);
-    check(graph, placement, &programs)?;
-
-    let names = names(graph, &netlist, &stages);
-    let label = |&stage: &StageId| names[stages.stage(stage).home as usize].clone();
-    let labels = contents.iter().map(|buffers| buffers.iter().map(label).collect()).collect();
-    let cycle_ratio = bound::ratio(cycles.first());
-    let bound_hz = bound::hertz(cycle_ratio, &options.conditions);
-    Ok(Plan { programs, labels, cycle_ratio, bound_hz, cycles, netlist, stages, contents, names })
+    let emitted = emit::emit(graph, &netlist, &stages, &pacing);
+    check(graph, placement, &emitted.programs)?;
+    Ok((netlist, stages, emitted))
 }
 
 /// Names a body after its input, else its first stream, else the block of its last node.

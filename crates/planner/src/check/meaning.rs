@@ -10,8 +10,10 @@ use super::{Cluster, PlanError, reads_of, require};
 use crate::Placement;
 use flatten::{Def, Graph, SignalId};
 use machine::Value;
-use machine::program::{Buffer, BufferRef, Program, Source, Stage};
+use machine::program::{Buffer, BufferRef, Program, Source, Stage, Stream};
+use rayon::prelude::*;
 use rustc_hash::FxHashSet;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Slot {
@@ -43,52 +45,91 @@ struct Register {
 /// None stands for the constant `false`, which is what `First` is after tick 0.
 type Claim = (BufferRef, Slot, Option<SignalId>);
 
+/// For each signal, what all provers have seen of it.
+struct Sightings(Vec<AtomicU8>);
+
+/// Some output needs the signal.
+const NEEDED: u8 = 1;
+/// Its own controller produces it.
+const AT_HOME: u8 = 2;
+
+/// Proves the claims about one controller.
 struct Prover<'a> {
     graph: &'a Graph,
     placement: &'a Placement,
     cluster: Cluster<'a>,
-    /// By controller, buffer and register.
-    registers: Vec<Vec<Vec<Register>>>,
+    sightings: &'a Sightings,
+    /// By buffer and register.
+    registers: Vec<Vec<Register>>,
     open: Vec<Claim>,
+    /// Claims about other controllers, for their provers.
+    passed_on: Vec<Claim>,
     /// The claims met so far, but for each register's first.
     assumed: FxHashSet<Claim>,
-    /// For each signal that some output needs, whether its own controller was seen to produce it.
-    at_home: Vec<Option<bool>>,
 }
 
 pub(super) fn check(graph: &Graph, placed: &Placement, cluster: Cluster) -> Result<(), PlanError> {
+    let sightings = &Sightings(graph.signals.iter().map(|_| AtomicU8::new(0)).collect());
     let registers = |buffer: &Buffer| match &buffer.source {
         Source::Stage(stage) => registers(stage),
         _ => Vec::new(),
     };
-    let program = |program: &Program| program.buffers.iter().map(registers).collect();
-    let mut prover = Prover {
-        graph,
-        placement: placed,
-        cluster,
-        registers: cluster.programs.iter().map(program).collect(),
-        open: Vec::new(),
-        assumed: FxHashSet::default(),
-        at_home: vec![None; graph.signals.len()],
+    let prover = |(controller, program): (usize, &Program)| {
+        let claim = |stream: &Stream| {
+            let at = BufferRef { controller: controller as u32, buffer: stream.buffer };
+            (at, Slot::Column(stream.column), Some(graph.outputs[stream.output as usize].signal))
+        };
+        Prover {
+            graph,
+            placement: placed,
+            cluster,
+            sightings,
+            registers: program.buffers.iter().map(registers).collect(),
+            open: program.streams.iter().map(claim).collect(),
+            passed_on: Vec::new(),
+            assumed: FxHashSet::default(),
+        }
     };
-    for (program, controller) in cluster.programs.iter().zip(0..) {
-        prover.open.extend(program.streams.iter().map(|stream| {
-            let (at, column) = (BufferRef { controller, buffer: stream.buffer }, stream.column);
-            (at, Slot::Column(column), Some(graph.outputs[stream.output as usize].signal))
-        }));
-    }
-    while let Some(claim) = prover.open.pop() {
-        if prover.is_new(claim) {
-            require(prover.unfold(claim), claim.0, "it does not compute what the model does")?;
+    let mut provers: Vec<Prover> = cluster.programs.par_iter().enumerate().map(prover).collect();
+    loop {
+        let busy = Vec::from_iter(provers.iter_mut().filter(|prover| !prover.open.is_empty()));
+        if busy.is_empty() {
+            break;
+        }
+        for claims in busy.into_par_iter().map(Prover::prove).collect::<Vec<_>>() {
+            claims?.into_iter().for_each(|it| provers[it.0.controller as usize].open.push(it));
         }
     }
-    match (0..).zip(&prover.at_home).find(|&(id, &seen)| seen == Some(false) && prover.is_work(id))
-    {
+    let mut seen = (0..).zip(&sightings.0).map(|(id, seen)| (id, seen.load(Relaxed)));
+    match seen.find(|&(id, seen)| seen == NEEDED && is_work(graph, placed, id)) {
         Some((id, _)) => {
             let block = &graph.blocks[graph.signals[id as usize].block as usize];
             Err(PlanError::Misplaced(block.names.join(", ")))
         }
         None => Ok(()),
+    }
+}
+
+impl Sightings {
+    fn note(&self, id: SignalId, is_at_home: bool) {
+        let (seen, news) =
+            (&self.0[id as usize], if is_at_home { NEEDED | AT_HOME } else { NEEDED });
+        if seen.load(Relaxed) & news != news {
+            seen.fetch_or(news, Relaxed);
+        }
+    }
+}
+
+/// Whether a signal is an operation, or brings a value from another controller to its own.
+fn is_work(graph: &Graph, placement: &Placement, id: SignalId) -> bool {
+    let controller = |id| placement.of_signal(graph, id);
+    match graph.signals[id as usize].def {
+        Def::Apply { .. } => true,
+        Def::Copy(of) | Def::Pre { of, .. } => {
+            let is_free = matches!(graph.signals[of as usize].def, Def::Const(_) | Def::First);
+            !is_free && controller(of) != controller(id)
+        }
+        Def::Const(_) | Def::First | Def::Input(_) => false,
     }
 }
 
@@ -109,8 +150,18 @@ fn registers(stage: &Stage) -> Vec<Register> {
 }
 
 impl Prover<'_> {
+    /// Settles every open claim, and returns those about other controllers that they rest on.
+    fn prove(&mut self) -> Result<Vec<Claim>, PlanError> {
+        while let Some(claim) = self.open.pop() {
+            if self.is_new(claim) {
+                require(self.unfold(claim), claim.0, "it does not compute what the model does")?;
+            }
+        }
+        Ok(std::mem::take(&mut self.passed_on))
+    }
+
     fn register(&mut self, at: BufferRef, register: u32) -> &mut Register {
-        &mut self.registers[at.controller as usize][at.buffer as usize][register as usize]
+        &mut self.registers[at.buffer as usize][register as usize]
     }
 
     /// Every loop of claims passes a register or a stage's column, so only those are remembered.
@@ -135,9 +186,11 @@ impl Prover<'_> {
             (Source::Stage(stage), _) => stage,
             (&Source::Sensor { input, .. }, _) => return def == Def::Input(input),
             (Source::Mirror(_), Slot::Column(column)) => {
-                self.open.extend(self.cluster.exports_to(at).iter().map(|&(producer, export)| {
-                    (producer, Slot::Column(export.columns[column as usize]), signal)
-                }));
+                self.passed_on.extend(self.cluster.exports_to(at).iter().map(
+                    |&(producer, export)| {
+                        (producer, Slot::Column(export.columns[column as usize]), signal)
+                    },
+                ));
                 return true;
             }
             (Source::Mirror(_), _) => unreachable!("a mirror has only columns"),
@@ -178,7 +231,7 @@ impl Prover<'_> {
                     let claim = |(&arg, &of)| (at, Slot::Register(arg), Some(of));
                     self.open.extend(step.args.iter().zip(def.operands()).map(claim));
                     let is_home = self.placement.of_signal(self.graph, id) == at.controller;
-                    self.note(id, is_home);
+                    self.sightings.note(id, is_home);
                     let is_tethered = || reads_of(buffer).iter().any(|r| !r.compares.is_empty());
                     return (op, site) == (step.op, step.site) && (is_home || is_tethered());
                 }
@@ -203,29 +256,11 @@ impl Prover<'_> {
         loop {
             let def = self.graph.signals[id as usize].def;
             let is_held = self.placement.of_signal(self.graph, id) == controller;
-            self.note(id, is_held && !matches!(def, Def::Apply { .. }));
+            self.sightings.note(id, is_held && !matches!(def, Def::Apply { .. }));
             match def {
                 Def::Copy(of) => id = of,
                 _ => return (def, Some(id)),
             }
-        }
-    }
-
-    fn note(&mut self, id: SignalId, is_at_home: bool) {
-        *self.at_home[id as usize].get_or_insert(false) |= is_at_home;
-    }
-
-    /// Whether a signal is an operation, or brings a value from another controller to its own.
-    fn is_work(&self, id: SignalId) -> bool {
-        let controller = |id| self.placement.of_signal(self.graph, id);
-        match self.graph.signals[id as usize].def {
-            Def::Apply { .. } => true,
-            Def::Copy(of) | Def::Pre { of, .. } => {
-                let is_free =
-                    matches!(self.graph.signals[of as usize].def, Def::Const(_) | Def::First);
-                !is_free && controller(of) != controller(id)
-            }
-            Def::Const(_) | Def::First | Def::Input(_) => false,
         }
     }
 }

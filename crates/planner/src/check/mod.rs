@@ -32,9 +32,11 @@ pub fn check(graph: &Graph, placement: &Placement, programs: &[Program]) -> Resu
     }
     let cluster = Cluster { programs, exports: &exports };
     shape::check(graph, placement, cluster)?;
-    check_capacities(cluster)?;
-    check_progress(cluster)?;
-    meaning::check(graph, placement, cluster)
+    let (flow, meaning) = rayon::join(
+        || check_capacities(cluster).and_then(|()| check_progress(cluster)),
+        || meaning::check(graph, placement, cluster),
+    );
+    flow.and(meaning)
 }
 
 /// By their mirror, each with its producer.

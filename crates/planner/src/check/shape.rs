@@ -5,34 +5,25 @@ use super::{Cluster, PlanError, require};
 use crate::Placement;
 use flatten::Graph;
 use machine::program::{Buffer, BufferRef, Export, MAX_EXPORT_WIDTH, Source, Stage};
+use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 
 pub(super) fn check(graph: &Graph, placed: &Placement, cluster: Cluster) -> Result<(), PlanError> {
     if cluster.programs.len() != placed.controllers.len() {
         return Err(PlanError::Cluster("there is not one program for each controller"));
     }
+    Vec::from_iter(cluster.buffers())
+        .into_par_iter()
+        .map(|(at, buffer)| check_buffer(cluster, at, buffer))
+        .find_first(Result::is_err)
+        .unwrap_or(Ok(()))?;
     let (mut sensors, mut streams) = (Vec::new(), Vec::new());
     for (at, buffer) in cluster.buffers() {
-        require(buffer.capacity > 0, at, "it holds no row")?;
-        match &buffer.source {
-            &Source::Sensor { input, zero } => {
-                let column = graph.inputs.get(input as usize).map(|input| &input.column);
-                let is_right = column.is_some_and(|column| column.kind.zero() == zero);
-                require(is_right && buffer.width == 1, at, "it is no input of the model")?;
-                sensors.push((input, at.controller));
-            }
-            Source::Stage(stage) => {
-                require(reads_fit(cluster, at, stage), at, "a read does not fit its buffer")?;
-                require(registers_fit(stage, buffer), at, "a register is missing or misused")?;
-            }
-            &Source::Mirror(named) => {
-                require(buffer.exports.is_empty() && buffer.ride == 0, at, "a mirror produces")?;
-                let is_filled = cluster.exports_to(at).iter().any(|export| export.0 == named);
-                require(is_filled, at, "a mirror has no export")?;
-            }
-        }
-        for export in &buffer.exports {
-            require(export_fits(cluster, at, export), at, "an export does not match its mirror")?;
+        if let Source::Sensor { input, zero } = buffer.source {
+            let column = graph.inputs.get(input as usize).map(|input| &input.column);
+            let is_right = column.is_some_and(|column| column.kind.zero() == zero);
+            require(is_right && buffer.width == 1, at, "it is no input of the model")?;
+            sensors.push((input, at.controller));
         }
     }
     for (program, controller) in cluster.programs.iter().zip(0..) {
@@ -56,6 +47,24 @@ pub(super) fn check(graph: &Graph, placed: &Placement, cluster: Cluster) -> Resu
     } else {
         Ok(())
     }
+}
+
+fn check_buffer(cluster: Cluster, at: BufferRef, buffer: &Buffer) -> Result<(), PlanError> {
+    require(buffer.capacity > 0, at, "it holds no row")?;
+    match &buffer.source {
+        Source::Sensor { .. } => {}
+        Source::Stage(stage) => {
+            require(reads_fit(cluster, at, stage), at, "a read does not fit its buffer")?;
+            require(registers_fit(stage, buffer), at, "a register is missing or misused")?;
+        }
+        &Source::Mirror(named) => {
+            require(buffer.exports.is_empty() && buffer.ride == 0, at, "a mirror produces")?;
+            let is_filled = cluster.exports_to(at).iter().any(|export| export.0 == named);
+            require(is_filled, at, "a mirror has no export")?;
+        }
+    }
+    let fit = buffer.exports.iter().all(|export| export_fits(cluster, at, export));
+    require(fit, at, "an export does not match its mirror")
 }
 
 fn export_fits(cluster: Cluster, at: BufferRef, export: &Export) -> bool {

@@ -3,7 +3,7 @@
 //! A stage reads each buffer once, at the least delay that it needs. Every further delay, and
 //! every `pre` of its own values, is a state register.
 
-use super::{Emitter, Holder, data_sources};
+use super::{Emitter, Holder};
 use crate::netlist::{NodeId, NodeKind, Origin};
 use crate::stages::{Channel, Role, StageId};
 use machine::program::{Read, Stage};
@@ -14,7 +14,8 @@ use std::collections::BTreeMap;
 struct Compiler<'a> {
     emitter: &'a Emitter<'a>,
     controller: u32,
-    sources: FxHashMap<StageId, &'a [Channel]>,
+    /// A channel from each other body that it reads.
+    sources: FxHashMap<StageId, Channel>,
     registers: Vec<Value>,
     /// The register of each origin behind each run of initial values.
     known: FxHashMap<(Origin, &'a [Value]), u32>,
@@ -25,10 +26,11 @@ struct Compiler<'a> {
 
 pub fn compile(emitter: &Emitter, id: StageId) -> Stage {
     let (stage, body) = (emitter.stages.stage(id), emitter.stages.body(id));
+    let data = stage.inputs.iter().filter(|channel| channel.role == Role::Data);
     let mut compiler = Compiler {
         emitter,
         controller: stage.controller,
-        sources: data_sources(emitter.stages, id),
+        sources: data.map(|&channel| (emitter.stages.stage(channel.from).home, channel)).collect(),
         registers: Vec::new(),
         known: FxHashMap::default(),
         reads: BTreeMap::new(),
@@ -100,7 +102,7 @@ impl<'a> Compiler<'a> {
                 None if node.kind == NodeKind::Relay && initial.is_empty() => {
                     (origin, initial) = (node.wires[0].origin, &node.wires[0].initial);
                 }
-                race => break race.map(|race| (race[0], id)),
+                channel => break channel.map(|&channel| (channel, id)),
             }
         };
         if let Some(&register) = self.known.get(&(origin, initial)) {

@@ -1,15 +1,18 @@
 //! The stage graph as one program for each controller.
 
 mod code;
+mod needs;
 
 use crate::netlist::{Netlist, NodeId};
-use crate::stages::{Channel, Role, StageGraph, StageId};
+use crate::stages::{Role, StageGraph, StageId};
 use flatten::Graph;
 use machine::program::{
     Buffer, BufferRef, Export, MAX_EXPORT_WIDTH, Pacing, Program, Source, Stream,
 };
+use needs::{Demand, Needs};
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// Rows for the time that two snapshots take to commit, a junction's large ones included.
 const SNAPSHOT_COMMIT_ROWS: u32 = 64;
@@ -20,13 +23,6 @@ pub struct Emitted {
     pub programs: Vec<Program>,
     /// For each controller, the stage whose rows each buffer holds.
     pub contents: Vec<Vec<StageId>>,
-}
-
-/// What one controller reads of one stage.
-#[derive(Default)]
-struct Demand {
-    nodes: BTreeSet<NodeId>,
-    widest_window: u32,
 }
 
 /// A buffer as its readers see it.
@@ -64,9 +60,7 @@ impl Place {
 
 pub fn emit(graph: &Graph, netlist: &Netlist, stages: &StageGraph, pacing: &[Pacing]) -> Emitted {
     let mut emitter = Emitter::new(netlist, stages);
-    let program = |&pacing| Program { buffers: Vec::new(), streams: Vec::new(), pacing };
-    let mut programs: Vec<Program> = pacing.iter().map(program).collect();
-    let mut contents = vec![Vec::new(); programs.len()];
+    let mut contents = vec![Vec::new(); pacing.len()];
 
     // Mirrors come first and sensors last, so that one sweep takes in news, fires, and latches
     // into the room that firing made.
@@ -83,8 +77,7 @@ pub fn emit(graph: &Graph, netlist: &Netlist, stages: &StageGraph, pacing: &[Pac
     };
     for (&(stage, controller), demand) in &emitter.demands {
         if stages.stage(stage).controller != controller {
-            let nodes = Vec::from_iter(demand.nodes.iter().copied());
-            let rows = Vec::from_iter(nodes.chunks(MAX_EXPORT_WIDTH));
+            let rows = Vec::from_iter(demand.nodes.chunks(MAX_EXPORT_WIDTH));
             hold(stage, controller, &rows, demand.widest_window);
         }
     }
@@ -94,50 +87,36 @@ pub fn emit(graph: &Graph, netlist: &Netlist, stages: &StageGraph, pacing: &[Pac
         hold(stage, stages.stage(stage).controller, &[&emitter.rows[stage as usize]], 0);
     }
 
-    for ((program, contents), controller) in programs.iter_mut().zip(&contents).zip(0..) {
-        for run in contents.chunk_by(|a, b| a == b) {
-            if stages.stage(run[0]).controller == controller {
-                program.buffers.push(emitter.buffer(graph, run[0], program.pacing));
-                program.streams.extend(emitter.streams(run[0]));
-            } else {
-                program.buffers.extend(emitter.mirrors(run[0], controller));
-            }
-        }
-        program.streams.sort_unstable_by_key(|stream| stream.output);
-    }
-    Emitted { programs, contents }
+    let program = |(controller, &pacing): (usize, _)| {
+        emitter.program(graph, controller as u32, &contents[controller], pacing)
+    };
+    Emitted { programs: pacing.par_iter().enumerate().map(program).collect(), contents }
 }
 
 impl<'a> Emitter<'a> {
     fn new(netlist: &'a Netlist, stages: &'a StageGraph) -> Self {
-        let mut demands: BTreeMap<(StageId, u32), Demand> = BTreeMap::new();
-        let mut rows = vec![BTreeSet::new(); stages.stages.len()];
-        for id in stages.ids() {
-            let (stage, body) = (stages.stage(id), stages.body(id));
-            let sources = data_sources(stages, id);
-            let wires = body.nodes.iter().flat_map(|&node| &netlist.nodes[node as usize].wires);
-            for node in wires.filter_map(|wire| wire.node()) {
-                let race = sources.get(&stages.body_of_node[node as usize]);
-                for &Channel { from, .. } in race.copied().unwrap_or_default() {
-                    demands.entry((from, stage.controller)).or_default().nodes.insert(node);
-                    rows[from as usize].insert(node);
-                }
-            }
-            let saved = stages.streams(id).iter().map(|&output| netlist.outputs[output as usize]);
-            rows[id as usize].extend(saved.chain(body.sensor.map(|_| body.nodes[0])));
-        }
-        for (channel, to) in stages.channels() {
-            let demand = demands.entry((channel.from, stages.stage(to).controller)).or_default();
-            demand.widest_window = demand.widest_window.max(channel.window);
-            if channel.role == Role::Tether {
-                let compared = rows[to as usize].clone();
-                assert!(!compared.is_empty(), "nothing reads a shadow");
-                demand.nodes.extend(&compared);
-                rows[channel.from as usize].extend(compared);
-            }
-        }
-        let rows = rows.into_iter().map(Vec::from_iter).collect();
+        let Needs { rows, demands } = Needs::new(netlist, stages);
         Self { netlist, stages, rows, demands, holders: FxHashMap::default() }
+    }
+
+    fn program(
+        &self,
+        graph: &Graph,
+        controller: u32,
+        contents: &[StageId],
+        pacing: Pacing,
+    ) -> Program {
+        let (mut buffers, mut streams) = (Vec::new(), Vec::new());
+        for run in contents.chunk_by(|a, b| a == b) {
+            if self.stages.stage(run[0]).controller == controller {
+                buffers.push(self.buffer(graph, run[0], pacing));
+                streams.extend(self.streams(run[0]));
+            } else {
+                buffers.extend(self.mirrors(run[0], controller));
+            }
+        }
+        streams.sort_unstable_by_key(|stream| stream.output);
+        Program { buffers, streams, pacing }
     }
 
     fn holders(&self, stage: StageId, controller: u32) -> &[Holder] {
@@ -200,10 +179,4 @@ impl<'a> Emitter<'a> {
             column: self.column(stage, self.netlist.outputs[output as usize]),
         })
     }
-}
-
-/// The channels by which a stage reads each other body.
-fn data_sources(stages: &StageGraph, stage: StageId) -> FxHashMap<StageId, &[Channel]> {
-    let data = stages.races(stage).filter(|race| race[0].role == Role::Data);
-    data.map(|race| (stages.stage(race[0].from).home, race)).collect()
 }

@@ -11,6 +11,7 @@ use crate::Options;
 use crate::cycles::{Cycle, critical_cycles};
 use crate::stages::StageGraph;
 use network::Network;
+use rayon::prelude::*;
 use std::ops::RangeInclusive;
 
 /// Steps for a report. A step is the work for one end of a channel at one tick.
@@ -56,12 +57,8 @@ pub(crate) fn rates_over_laps(
     let zeros = vec![0.0; regions.count];
     let mut prediction =
         Prediction { hertz: 0.0, range: (f64::MAX, 0.0), regions: zeros.clone(), gaps_ms: zeros };
-    let runs: Vec<_> = std::thread::scope(|scope| {
-        let network = &network;
-        let start = |seed| scope.spawn(move || network.run(options, ticks, seed));
-        let threads: Vec<_> = (0..draws as u64).map(start).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a simulation panicked")).collect()
-    });
+    let run = |seed| network.run(options, ticks, seed);
+    let runs: Vec<_> = (0..draws as u64).into_par_iter().map(run).collect();
     for run in runs {
         let mut in_region = vec![(f64::MAX, 0.0f64); regions.count];
         let mut slowest = None::<f64>;

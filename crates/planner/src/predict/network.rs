@@ -35,8 +35,8 @@ struct Firer {
     controller: u32,
     is_sensor: bool,
     ring: Ring,
-    /// How many of `Network::waits` are its own: those on its controller, then the others.
-    waits: [usize; 2],
+    /// How many of `Network::waits` are its own: on its controller, on others, and in races.
+    waits: [usize; 3],
     depth: u32,
 }
 
@@ -50,17 +50,18 @@ pub struct Network {
 
 impl Network {
     pub fn new(stages: &StageGraph) -> Self {
-        let mut awaited = vec![Vec::new(); stages.stages.len()];
+        let mut awaited = vec![[const { Vec::new() }; 3]; stages.stages.len()];
         let mut furthest_back = vec![0; stages.stages.len()];
-        let mut wait = |waiter: StageId, other: StageId, back: u32, has_rival| {
-            awaited[waiter as usize].push((other, back, has_rival));
+        let mut wait = |waiter: StageId, other: StageId, back: u32, place: usize, of| {
+            let kind = if of > 1 { 2 } else { usize::from(stages.is_hop(waiter, other)) };
+            awaited[waiter as usize][kind].push((other, back, place < of));
             furthest_back[other as usize] = back.max(furthest_back[other as usize]);
         };
         for to in stages.ids() {
             for race in stages.races(to) {
                 for (channel, place) in race.iter().zip(1..) {
-                    wait(to, channel.from, channel.delay, place < race.len());
-                    wait(channel.from, to, channel.window - channel.delay, false);
+                    wait(to, channel.from, channel.delay, place, race.len());
+                    wait(channel.from, to, channel.window - channel.delay, 1, 1);
                 }
             }
         }
@@ -79,16 +80,13 @@ impl Network {
             controller: stages.stage(stage).controller,
             is_sensor: stages.is_sensor(stage),
             ring: rings[stage as usize],
-            waits: [false, true].map(|remote| {
-                let before = waits.len();
-                let own = awaited[stage as usize].iter();
-                let own = own.filter(|wait| stages.is_hop(stage, wait.0) == remote);
-                waits.extend(own.map(|&(other, back, has_rival)| Wait {
+            waits: awaited[stage as usize].each_ref().map(|own| {
+                waits.extend(own.iter().map(|&(other, back, has_rival)| Wait {
                     ring: rings[other as usize],
                     back,
                     has_rival,
                 }));
-                waits.len() - before
+                own.len()
             }),
         };
         let firers = stages.same_tick_order().into_iter().map(firer).collect();
@@ -118,10 +116,11 @@ impl Network {
             let sign = tick.checked_sub(warm_up).map_or(0.0, |t| if t < half { -1.0 } else { 1.0 });
             let mut waits = self.waits.as_slice();
             for (firer, tally) in self.firers.iter().zip(&mut tallies) {
-                let [trigger, time] = [0, 1].map(|side| {
-                    let own = waits.split_off(..firer.waits[side]).expect("counted with the waits");
-                    end_of(own, &history[side], tick)
-                });
+                let [local, remote, races] =
+                    firer.waits.map(|own| waits.split_off(..own).expect("counted with the waits"));
+                let trigger = end_of_all(local, &history[0], tick);
+                let time = end_of_all(remote, &history[1], tick);
+                let time = later(time, end_of_races(races, &history[1], tick));
                 let clock = &mut clocks[firer.controller as usize];
                 let mut fired = clock.first_after(later(trigger, tally.earned_at), time);
                 tally.earned_at = later(tally.earned_at, fired.number - banked) + per_tick;
@@ -144,11 +143,21 @@ impl Network {
     }
 }
 
-/// When the last of a tick's waits is over.
-fn end_of(waits: &[Wait], history: &[f64], tick: u32) -> f64 {
+impl Wait {
+    fn end(&self, history: &[f64], tick: u32) -> f64 {
+        history[self.ring.slot(tick.wrapping_sub(self.back))]
+    }
+}
+
+fn end_of_all(waits: &[Wait], history: &[f64], tick: u32) -> f64 {
+    waits.iter().map(|wait| wait.end(history, tick)).fold(0.0, later)
+}
+
+/// When every race has a winner.
+fn end_of_races(waits: &[Wait], history: &[f64], tick: u32) -> f64 {
     let (mut end, mut first) = (0.0, f64::MAX);
     for wait in waits {
-        let time = history[wait.ring.slot(tick.wrapping_sub(wait.back))];
+        let time = wait.end(history, tick);
         first = if time < first { time } else { first };
         if !wait.has_rival {
             (end, first) = (later(end, first), f64::MAX);

@@ -19,6 +19,7 @@ mod wiring;
 use crate::stages::StageGraph;
 use crate::{Options, predict, windows};
 use layout::Layout;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 /// A region that is predicted to run this fast needs nothing more.
@@ -107,11 +108,7 @@ fn trials(layout: &Layout, recipes: &[Recipe], wanting: &[bool], options: &Optio
         let stages = layout.copy(&choice);
         Trial { recipe, exports: stages.exports(), rates: predicted(stages, options) }
     };
-    let mut trials: Vec<Trial> = std::thread::scope(|scope| {
-        let threads: Vec<_> =
-            recipes.iter().map(|&recipe| scope.spawn(move || trial(recipe))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a trial panicked")).collect()
-    });
+    let mut trials: Vec<Trial> = recipes.par_iter().copied().map(trial).collect();
     trials.sort_by_key(|trial| trial.exports);
     trials
 }

@@ -29,10 +29,12 @@ impl Constraint {
 
 /// No cycle may have a positive gap. `order` lists all vertices, and is quickest upstream first.
 pub fn solve(order: &[u32], constraints: &[Constraint]) -> Vec<i64> {
-    let early = settle(order, constraints);
-    let backwards: Vec<u32> = order.iter().rev().copied().collect();
-    let reversed = constraints.iter().map(|&at| Constraint { from: at.to, to: at.from, ..at });
-    let late = settle(&backwards, &Vec::from_iter(reversed)).iter().map(|offset| -offset).collect();
+    let late = || {
+        let backwards: Vec<u32> = order.iter().rev().copied().collect();
+        let reversed = constraints.iter().map(|&at| Constraint { from: at.to, to: at.from, ..at });
+        settle(&backwards, &Vec::from_iter(reversed)).iter().map(|offset| -offset).collect()
+    };
+    let (early, late) = rayon::join(|| settle(order, constraints), late);
     let cost = |offsets: &Vec<i64>| -> i128 {
         constraints.iter().map(|at| i128::from(at.weight) * i128::from(at.slack(offsets))).sum()
     };

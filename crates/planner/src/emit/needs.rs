@@ -1,0 +1,80 @@
+//! Which values each stage shows, and which of them each controller reads.
+
+use crate::netlist::{Netlist, NodeId};
+use crate::stages::{Body, Role, StageGraph, StageId};
+use rayon::prelude::*;
+use std::collections::BTreeMap;
+
+pub struct Needs {
+    /// The nodes in each stage's row, sorted.
+    pub rows: Vec<Vec<NodeId>>,
+    /// By stage and reading controller.
+    pub demands: BTreeMap<(StageId, u32), Demand>,
+}
+
+/// What one controller reads of one stage.
+#[derive(Default)]
+pub struct Demand {
+    /// Sorted.
+    pub nodes: Vec<NodeId>,
+    pub widest_window: u32,
+}
+
+impl Needs {
+    pub fn new(netlist: &Netlist, stages: &StageGraph) -> Self {
+        let operands = |(id, body): (usize, _)| operands(netlist, stages, id as StageId, body);
+        let operands: Vec<_> = stages.bodies.par_iter().enumerate().map(operands).collect();
+        let saved = |id| {
+            let (body, streams) = (stages.body(id), stages.streams(id).iter());
+            let outputs = streams.map(|&output| netlist.outputs[output as usize]);
+            let mut row = Vec::new();
+            outputs.chain(body.sensor.map(|_| body.nodes[0])).for_each(|node| add(&mut row, node));
+            row
+        };
+        let mut rows: Vec<Vec<NodeId>> = stages.ids().map(saved).collect();
+        let mut demands: BTreeMap<(StageId, u32), Demand> = BTreeMap::new();
+        // A tether compares all that is read of its shadow, so tethers come last.
+        let (tethers, others): (Vec<_>, Vec<_>) =
+            stages.channels().partition(|(channel, _)| channel.role == Role::Tether);
+        for (channel, to) in others.into_iter().chain(tethers) {
+            let (reader, body) = (stages.stage(to), stages.stage(channel.from).home);
+            let demand = demands.entry((channel.from, reader.controller)).or_default();
+            demand.widest_window = demand.widest_window.max(channel.window);
+            let nodes = match channel.role {
+                Role::Data => &operands[reader.home as usize][&body],
+                Role::Tether => &rows[to as usize].clone(),
+                Role::Leash => continue,
+            };
+            assert!(!nodes.is_empty(), "nothing reads a shadow");
+            for &node in nodes {
+                add(&mut demand.nodes, node);
+                add(&mut rows[channel.from as usize], node);
+            }
+        }
+        Self { rows, demands }
+    }
+}
+
+/// The nodes that a body reads of each other body.
+fn operands(
+    netlist: &Netlist,
+    stages: &StageGraph,
+    id: StageId,
+    body: &Body,
+) -> BTreeMap<StageId, Vec<NodeId>> {
+    let mut operands: BTreeMap<StageId, Vec<NodeId>> = BTreeMap::new();
+    let wires = body.nodes.iter().flat_map(|&node| &netlist.nodes[node as usize].wires);
+    for node in wires.filter_map(|wire| wire.node()) {
+        let owner = stages.body_of_node[node as usize];
+        if owner != id {
+            add(operands.entry(owner).or_default(), node);
+        }
+    }
+    operands
+}
+
+fn add(sorted: &mut Vec<NodeId>, node: NodeId) {
+    if let Err(place) = sorted.binary_search(&node) {
+        sorted.insert(place, node);
+    }
+}
