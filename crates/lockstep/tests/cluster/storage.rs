@@ -52,6 +52,27 @@ fn a_running_run_is_not_pruned_and_its_damaged_recorder_is_mended_from_its_peers
     site.ok("verify --dir run");
 }
 
+#[test]
+fn a_store_that_keeps_the_sound_logs_of_a_damaged_one_can_stand_in_for_a_lost_disk() {
+    let site = sandbox();
+    site.ok(&format!("{RUN} --random-inputs --ticks 80"));
+    // A prune puts the history into blocks.
+    site.ok("prune --dir run --before 0");
+    site.ok(&format!("{RUN} --random-inputs --ticks 100"));
+    let saved = site.ok("export --dir run");
+    let store = site.path("run/recorders/rec-0a/store");
+    let mut blocks = fs::read(store.join("blocks-1")).unwrap();
+    *blocks.last_mut().unwrap() ^= 1;
+    fs::write(store.join("blocks-1"), blocks).unwrap();
+    fs::remove_file(store.join("journal-1")).unwrap();
+    site.expect(0, "damaged-1", &format!("{RUN} --random-inputs --ticks 120"));
+    assert!(fs::metadata(store.join("blocks-0")).unwrap().len() > 0);
+
+    fs::remove_dir_all(site.path("run/recorders/rec-0b")).unwrap();
+    assert!(site.ok("export --dir run").starts_with(&saved));
+    site.ok("verify --dir run");
+}
+
 /// Has strace fail one of each recorder's calls on its journal, at every start, while a client
 /// watches. Each failure must end the recorder with its cause, and cost nothing but time.
 fn survives_failing(call: &str, errno: &str, cause: &str) {

@@ -25,6 +25,7 @@ pub type Key = (u32, u64);
 const BLOCKS: TableDefinition<Key, &[u8]> = TableDefinition::new("blocks");
 const CHECKPOINT: TableDefinition<(), &[u8]> = TableDefinition::new("checkpoint");
 const INDEX: &str = "index.redb";
+pub const INDEX_UNREADABLE: &str = "its index is unreadable";
 const CACHE_BYTES: usize = 4 << 20;
 /// An index up to this size is checked whole when it is opened, and a larger one as it is read.
 const CHECKED_INDEX_BYTES: u64 = 32 << 20;
@@ -265,7 +266,7 @@ fn in_index<T>(dir: &Path, call: impl FnOnce() -> Result<T, redb::Error>) -> Res
         let report = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
             if let Ok(Some(dir)) = INSIDE.try_with(RefCell::take) {
-                directory::condemn(&dir, "its index is unreadable");
+                directory::condemn(&dir, INDEX_UNREADABLE);
             }
             report(panic);
         }));
@@ -283,6 +284,6 @@ fn in_index<T>(dir: &Path, call: impl FnOnce() -> Result<T, redb::Error>) -> Res
         Err(error @ (redb::Error::PreviousIo | redb::Error::DatabaseAlreadyOpen)) => {
             Err(Error::Index(error.into()))
         }
-        Err(error) => Err(Error::Damaged(format!("its index is unreadable: {error}"))),
+        Err(error) => Err(Error::Damaged(format!("{INDEX_UNREADABLE}: {error}"))),
     }
 }

@@ -63,6 +63,23 @@ impl Directory {
 
     /// Makes a store whose other files `fill` writes and syncs.
     pub fn create(&self, identity: Identity, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+        self.install(&self.draft(identity, fill)?)
+    }
+
+    /// The same in place of a damaged store, whose files are kept under the name that it returns.
+    pub fn replace(
+        &self,
+        identity: Identity,
+        fill: impl FnOnce(&Path) -> Result<()>,
+    ) -> Result<PathBuf> {
+        let draft = self.draft(identity, fill)?;
+        let mut names = (1..).map(|number| self.root.join(format!("damaged-{number}")));
+        let aside = names.find(|name| !name.exists()).expect("the numbers do not end");
+        fs::rename(self.store(), &aside).at(&aside)?;
+        self.install(&draft).map(|()| aside)
+    }
+
+    fn draft(&self, identity: Identity, fill: impl FnOnce(&Path) -> Result<()>) -> Result<PathBuf> {
         let new = self.root.join("store.new");
         match fs::remove_dir_all(&new) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
@@ -72,7 +89,11 @@ impl Directory {
         fill(&new)?;
         let bytes = checked::wrap(&checked::encode(&(FORMAT, identity)), 0);
         net::files::write_private(&new.join(IDENTITY), &bytes).at(&new)?;
-        fs::rename(&new, self.store()).at(&new)?;
+        Ok(new)
+    }
+
+    fn install(&self, draft: &Path) -> Result<()> {
+        fs::rename(draft, self.store()).at(draft)?;
         sync(&self.root)
     }
 
@@ -97,20 +118,13 @@ impl Directory {
         if found != expected {
             return foreign(format!("belongs to seat {} of zone {}", found.seat, found.zone));
         }
-        match fs::read(self.store().join(VERDICT)) {
-            Ok(cause) => Err(Error::Damaged(String::from_utf8_lossy(&cause).into())),
-            Err(_) => Ok(()),
-        }
+        verdict(&self.store()).map_or(Ok(()), |cause| Err(Error::Damaged(cause)))
     }
+}
 
-    /// Keeps the store's files under another name, and returns it.
-    pub fn set_aside(&self) -> Result<PathBuf> {
-        let mut names = (1..).map(|number| self.root.join(format!("damaged-{number}")));
-        let aside = names.find(|name| !name.exists()).expect("the numbers do not end");
-        fs::rename(self.store(), &aside).at(&aside)?;
-        sync(&self.root)?;
-        Ok(aside)
-    }
+/// Why the store in `dir` was condemned, if it was.
+pub fn verdict(dir: &Path) -> Option<String> {
+    Some(String::from_utf8_lossy(&fs::read(dir.join(VERDICT)).ok()?).into())
 }
 
 /// Has the store in `dir` set aside when it is next opened.

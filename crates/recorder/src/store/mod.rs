@@ -2,8 +2,8 @@
 //!
 //! A commit is one journal record and one fsync. Every few megabytes another thread writes a
 //! checkpoint, which frees half of the journal, so a start reads a bounded amount however long the
-//! run has been. Damage is never read past: the store is set aside whole, and an empty one takes
-//! its place, which the peers then fill.
+//! run has been. Damage is never read past: the store is set aside whole, and a new one with
+//! its sound logs takes its place, which the peers then fill.
 
 mod archive;
 mod block;
@@ -16,6 +16,7 @@ mod format;
 mod journal;
 mod mirror;
 mod reader;
+mod salvage;
 mod state;
 mod tally;
 
@@ -26,19 +27,18 @@ pub use reader::Reader;
 
 use crate::api::Column;
 use crate::error::{Error, Result};
-use archive::{Archive, Checkpoint};
+use archive::Archive;
 use compactor::{Compactor, Covered};
 use custody::Custody;
 use directory::Directory;
 use mirror::{Mirror, Update};
 use quorum::{Batch, DiskMeta, Entry, LogMeta};
-use state::{Log, State};
+use state::State;
 use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant, SystemTime};
-use tally::Tally;
 
 /// Journal bytes between checkpoints. More gives larger blocks, and takes more memory.
 pub const CHECKPOINT_BYTES: u64 = 16 << 20;
@@ -90,14 +90,15 @@ impl Store {
         quorum::create(&mut Self::load(settings, Arc::new(directory))?)
     }
 
-    /// A missing store opens as an empty disk, and so does a damaged one, once it is set aside.
+    /// A missing store opens as an empty disk. A damaged one is set aside, and counts as one too.
     pub fn open(settings: &Settings) -> Result<Self> {
         let directory = Arc::new(Directory::lock(&settings.dir)?);
         match Self::load(settings, directory.clone()) {
             Err(error @ Error::Damaged(_)) => {
-                let aside = directory.set_aside()?;
+                let fill = |dir: &Path| salvage::from(&directory.store(), dir, settings);
+                let aside = directory.replace(settings.identity, fill)?;
                 say(format!(
-                    "{error}; it is kept in {}, and will be copied again from the peers",
+                    "{error}; it is kept in {}, and the peers will supply what is lost",
                     aside.display()
                 ));
                 Self::load(settings, directory)
@@ -114,7 +115,7 @@ impl Store {
     fn load(settings: &Settings, directory: Arc<Directory>) -> Result<Self> {
         let (identity, seed) = (settings.identity, settings.identity.seed());
         if !directory.has_store()? {
-            directory.create(identity, |dir| fill(dir, settings))?;
+            directory.create(identity, |dir| salvage::empty(dir, settings))?;
         }
         let mut custody = Custody::take(&directory.store())?;
         directory.check(identity)?;
@@ -301,15 +302,6 @@ impl quorum::Store for Store {
         self.send(Update::Record(record));
         Ok(())
     }
-}
-
-/// Writes the files of an empty store.
-fn fill(dir: &Path, settings: &Settings) -> Result<()> {
-    let state = State { logs: vec![Log::default(); settings.columns.len()], ..State::default() };
-    let tallies = settings.columns.iter().map(|columns| Tally::new(columns)).collect();
-    let checkpoint = Checkpoint { state, tallies, generation: 0, block_bytes: 0, scrubbed: (0, 0) };
-    Journal::create(dir, settings.identity.seed())?;
-    Archive::create(dir, settings.identity.seed(), &checkpoint)
 }
 
 /// Passes a result on, and has the store set aside at its next start if that shows damage.
