@@ -72,6 +72,7 @@ pub struct Senders {
     /// For each buffer, the different choices of its columns that runs carry.
     columns: Lists<u32>,
     memos: Box<[Memo]>,
+    scratch: Box<[u8]>,
 }
 
 /// A run as it was last encoded. The mirrors of a buffer mostly lack the same rows.
@@ -114,6 +115,7 @@ impl Senders {
             runs: links.iter().map(|link| (0..link.runs.len()).map(|it| run(link, it))).collect(),
             columns: choices.iter().map(|(_, columns)| columns.iter().copied()).collect(),
             memos: vec![Memo::default(); choices.len()].into(),
+            scratch: vec![0; MAX_PAYLOAD + MEMO_BYTES].into(),
         }
     }
 
@@ -124,12 +126,12 @@ impl Senders {
         self.runs.warm();
         self.columns.warm();
         warm(&self.memos);
+        warm(&self.scratch[..2 * MEMO_BYTES]);
     }
 
     pub fn show(&mut self, engine: &mut Engine, port: &mut impl Port) {
-        let scratch = &mut [0; MAX_PAYLOAD + MEMO_BYTES];
         for (link, &(cell, bytes)) in self.cells.iter().enumerate() {
-            let mut out = Pen { bytes: scratch, at: 0 };
+            let mut out = Pen { bytes: &mut self.scratch, at: 0 };
             for &mirror in &self.acks[link] {
                 let Ack { got, limit, due, released } = engine.ack(mirror as usize);
                 out.put(got);

@@ -2,6 +2,7 @@
 
 use port::bytes::{MAX_VARINT, Put, Take};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// The longest payload. Any entry fits one cell.
 pub const MAX_ENTRY: usize = 1_024;
@@ -9,8 +10,12 @@ pub const MAX_ENTRY: usize = 1_024;
 /// The longest entry with its framing.
 pub(crate) const MAX_FRAMED: usize = MAX_VARINT + 2 + MAX_ENTRY;
 
+/// A usual trigger's one entry lies inline, so a recorder takes it in without allocating.
+pub type Bytes = SmallVec<[u8; 40]>;
+pub type Entries = SmallVec<[Entry; 1]>;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Entry<Payload = Vec<u8>> {
+pub struct Entry<Payload = Bytes> {
     /// The first entry that a restart must read if the log ends with this one. It never falls.
     pub replay_from: u64,
     pub payload: Payload,
@@ -24,7 +29,7 @@ impl Entry {
 
 impl<'a> Entry<&'a [u8]> {
     pub fn owned(&self) -> Entry {
-        Entry { replay_from: self.replay_from, payload: self.payload.to_vec() }
+        Entry { replay_from: self.replay_from, payload: Bytes::from_slice(self.payload) }
     }
 
     pub(crate) fn frame(&self, into: &mut Vec<u8>) {

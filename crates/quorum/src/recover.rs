@@ -64,7 +64,7 @@ pub fn recover<S: Store>(
                     settled: if pass >= 2 { old.length } else { old.settled },
                     ..old
                 };
-                Change { log: *log, keep: old.length, entries: Vec::new(), meta }
+                Change { log: *log, keep: old.length, entries: Vec::new().into(), meta }
             });
             let batch = Batch { disk: None, changes: changes.collect() };
             store.commit(&batch).map_err(failed(seat))?;

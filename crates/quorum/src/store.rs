@@ -1,7 +1,7 @@
 //! What a recorder needs of its disk.
 
 use crate::SEATS;
-use crate::entry::Entry;
+use crate::entry::{Entries, Entry};
 use crate::epoch::{Epoch, Rank};
 use serde::{Deserialize, Serialize};
 use std::ops::{ControlFlow, Range};
@@ -82,7 +82,7 @@ pub struct Change {
     pub log: usize,
     /// Nearly always the log's old length, and never below what could be served.
     pub keep: u64,
-    pub entries: Vec<Entry>,
+    pub entries: Entries,
     /// Its length is `keep + entries.len()`.
     pub meta: LogMeta,
 }

@@ -59,7 +59,7 @@ fn second(log: u32, old: LogMeta, random: &mut SmallRng) -> Change {
     Change {
         log: log as usize,
         keep: old.length,
-        entries,
+        entries: entries.into(),
         meta: LogMeta { length, settled: length, ..old },
     }
 }

@@ -112,9 +112,10 @@ impl Ledger {
     }
 
     fn commit<S: Store>(&mut self, store: &mut S) -> Result<(), S::Error> {
-        let changes = self.touched.iter().filter_map(|&log| self.replicas[log].take_change(log));
+        let mut changes = Vec::with_capacity(self.touched.len());
+        changes.extend(self.touched.iter().filter_map(|&log| self.replicas[log].take_change(log)));
         let disk = (self.disk != self.stored_disk).then_some(self.disk);
-        let batch = Batch { disk, changes: changes.collect() };
+        let batch = Batch { disk, changes };
         if batch.disk.is_some() || !batch.changes.is_empty() {
             store.commit(&batch)?;
         }

@@ -3,7 +3,7 @@
 //! The stored entries are always a prefix of the log of `meta.epoch`, and the settled ones are
 //! never dropped. A later epoch's entries wait in memory until they can replace the rest.
 
-use crate::entry::{Entry, from_index};
+use crate::entry::{Entries, Entry, from_index};
 use crate::epoch::{Epoch, Rank};
 use crate::store::{Change, LogMeta};
 
@@ -23,7 +23,7 @@ pub(super) struct Replica {
     /// What the next group commit must write. With no entries, it writes just the metadata.
     unsaved: Option<Splice>,
     /// A later epoch's log, while it is gathered.
-    gathering: Option<(Epoch, Splice)>,
+    gathering: Option<Box<(Epoch, Splice)>>,
     /// A log with all that any recorder served before this one started, once one is known.
     owed: Option<Rank>,
 }
@@ -32,12 +32,12 @@ pub(super) struct Replica {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Splice {
     keep: u64,
-    entries: Vec<Entry>,
+    entries: Entries,
 }
 
 impl Splice {
     fn at(keep: u64) -> Self {
-        Self { keep, entries: Vec::new() }
+        Self { keep, entries: Entries::new() }
     }
 
     fn end(&self) -> u64 {
@@ -61,7 +61,7 @@ impl Replica {
 
     /// The latest epoch whose log this has begun to copy, and how much of that log it has.
     pub fn gathered(&self) -> Rank {
-        match &self.gathering {
+        match self.gathering.as_deref() {
             Some((epoch, splice)) => Rank { epoch: *epoch, length: splice.end() },
             None => Rank { epoch: self.meta.epoch, length: self.meta.length },
         }
@@ -86,7 +86,7 @@ impl Replica {
         }
         self.promise(offer.epoch);
         let mut splice = match self.gathering.take() {
-            Some((epoch, splice)) if epoch == offer.epoch => splice,
+            Some(gathering) if gathering.0 == offer.epoch => gathering.1,
             _ if offer.epoch == self.meta.epoch => Splice::at(self.meta.length),
             _ => Splice::at(self.meta.rank().shared_with(offer.covers).max(self.meta.settled)),
         };
@@ -100,7 +100,7 @@ impl Replica {
         // and this one can make way. That bounds what waits in memory.
         let outrun = splice.end().min(offer.settled) > self.meta.length || without!(Outrun);
         if !(complete || outrun || self.meta.partial) {
-            self.gathering = Some((offer.epoch, splice));
+            self.gathering = Some(Box::new((offer.epoch, splice)));
             return;
         }
         let meta =

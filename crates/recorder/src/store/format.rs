@@ -32,8 +32,13 @@ mod tests {
         let entries = vec![Entry { replay_from: 1, payload: encoder.bytes().into() }; 2];
         let disk = Some(DiskMeta { whole: true, starts: [10, 11, 12] });
         let mut state = State { logs: vec![Log::default()], ..State::default() };
-        let record = state
-            .record(&Batch { disk, changes: vec![Change { log: 0, keep: 0, entries, meta }] }, 13);
+        let record = state.record(
+            &Batch {
+                disk,
+                changes: vec![Change { log: 0, keep: 0, entries: entries.into(), meta }],
+            },
+            13,
+        );
         state.apply(&record).unwrap();
 
         let (mut tally, mut block) =

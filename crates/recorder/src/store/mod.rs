@@ -234,6 +234,7 @@ impl Store {
     fn take(&mut self, report: Report) -> Result<()> {
         self.check_files(false)?;
         let Covered { record, sealed } = condemning(self.reader.archive.dir(), report)?;
+        self.state.catch_up();
         self.state.logs.iter_mut().zip(sealed).for_each(|(log, sealed)| log.trim(sealed));
         (self.covered, self.compacting) = (record, false);
         Ok(())
@@ -283,6 +284,7 @@ impl quorum::Store for Store {
         mut range: Range<u64>,
         mut visit: impl FnMut(Entry<&[u8]>) -> ControlFlow<()>,
     ) -> Result<()> {
+        self.state.catch_up();
         while range.start < range.end.min(self.state.logs[log].sealed) {
             condemning(self.reader.archive.dir(), self.read_block(log, &mut range, &mut visit))?;
         }
@@ -295,7 +297,7 @@ impl quorum::Store for Store {
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
         let record = self.state.record(batch, now_ms as u64);
         // A record that could not be replayed must not reach the disk.
-        self.state.apply(&record).expect("a batch keeps every settled entry and leaves no gap");
+        self.state.stage(&record).expect("a batch keeps every settled entry and leaves no gap");
         self.journal.append(&record)?;
         self.check_files(true)?;
         self.exposed = Some(Instant::now());

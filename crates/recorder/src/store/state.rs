@@ -1,6 +1,6 @@
 //! What the journal's records add up to: each log's metadata, and its entries that are in no block.
 //!
-//! Committing and replaying both go through [`State::apply`], so they cannot disagree.
+//! Committing and replaying both go through [`State::stage`], so they cannot disagree.
 
 use crate::error::{Error, Result};
 use port::cache::warm_at;
@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 const USUAL_PAYLOAD: usize = 48;
+/// A zone makes this many edits in about a fifth of a second.
+const MAX_STAGED: usize = 2_048;
 
 /// An entry, and when this recorder stored it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +37,23 @@ pub struct State {
     pub record: u64,
     pub disk: DiskMeta,
     pub logs: Vec<Log>,
+    #[serde(skip)]
+    pub(super) staged: Staged,
+}
+
+/// Entries that the metadata counts, and that are not in their logs yet. Each log lies on pages of
+/// its own, so many entries reach it for little more than the price of one.
+#[derive(Clone, Debug, Default)]
+pub struct Staged {
+    edits: Vec<(usize, Edit)>,
+    payloads: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Edit {
+    Keep(u64),
+    /// `end` counts in [`Staged::payloads`].
+    Push(Head),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -57,31 +76,63 @@ struct Head {
 impl State {
     /// Applies the journal's next record. An empty one changes nothing.
     pub fn apply(&mut self, record: &[u8]) -> Result<()> {
+        self.stage(record)?;
+        self.catch_up();
+        Ok(())
+    }
+
+    /// The same, but entries may be read or trimmed only after [`Self::catch_up`].
+    pub fn stage(&mut self, record: &[u8]) -> Result<()> {
         self.record += 1;
-        if record.is_empty() || self.try_apply(record).is_some() {
+        if record.is_empty() || self.try_stage(record).is_some() {
+            if self.staged.edits.len() >= MAX_STAGED {
+                self.logs.iter().for_each(Log::warm_end);
+                self.catch_up();
+            }
             return Ok(());
         }
         Err(Error::Unintelligible(format!("journal record {}", self.record)))
     }
 
-    fn try_apply(&mut self, mut record: &[u8]) -> Option<()> {
+    /// Moves the staged entries into their logs.
+    pub fn catch_up(&mut self) {
+        let mut start = 0;
+        for (log, edit) in self.staged.edits.drain(..) {
+            let log = &mut self.logs[log];
+            match edit {
+                Edit::Keep(keep) => {
+                    log.payloads.truncate(log.start(keep));
+                    log.heads.truncate((keep - log.sealed) as usize);
+                }
+                Edit::Push(head) => {
+                    log.payloads.extend_from_slice(&self.staged.payloads[start..head.end]);
+                    log.heads.push(Head { end: log.payloads.len(), ..head });
+                    start = head.end;
+                }
+            }
+        }
+        self.staged.payloads.clear();
+    }
+
+    fn try_stage(&mut self, mut record: &[u8]) -> Option<()> {
         let (time_ms, disk): (u64, Option<DiskMeta>) = take(&mut record)?;
         self.disk = disk.unwrap_or(self.disk);
         while !record.is_empty() {
-            let Change { log, epochs, partial, keep, length, settled } = take(&mut record)?;
-            let log = self.logs.get_mut(log)?;
+            let Change { log: number, epochs, partial, keep, length, settled } = take(&mut record)?;
+            let log = self.logs.get_mut(number)?;
             let old = log.meta;
             if !(old.settled..=old.length.min(length)).contains(&keep)
                 || !(old.settled..=length).contains(&settled)
             {
                 return None;
             }
-            log.payloads.truncate(log.start(keep));
-            log.heads.truncate((keep - log.sealed) as usize);
+            let Staged { edits, payloads } = &mut self.staged;
+            edits.extend((keep < old.length).then_some((number, Edit::Keep(keep))));
             for _ in keep..length {
                 let (replay_from, payload): (u64, &[u8]) = take(&mut record)?;
-                log.payloads.extend_from_slice(payload);
-                log.heads.push(Head { end: log.payloads.len(), replay_from, time_ms });
+                payloads.extend_from_slice(payload);
+                edits
+                    .push((number, Edit::Push(Head { end: payloads.len(), replay_from, time_ms })));
             }
             let [promised, epoch] = epochs.unwrap_or([old.promised, old.epoch]);
             log.meta = LogMeta { promised, epoch, length, settled, partial };
@@ -91,11 +142,11 @@ impl State {
 
     /// The journal record that makes a batch's changes to this state.
     pub fn record(&self, batch: &Batch, time_ms: u64) -> Vec<u8> {
+        port::cache::warm(&self.logs);
         let mut record = put(Vec::with_capacity(4096), &(time_ms, batch.disk));
         for &quorum::Change { log, keep, ref entries, meta } in &batch.changes {
             let LogMeta { promised, epoch, length, settled, partial } = meta;
             assert_eq!(length, keep + entries.len() as u64);
-            self.logs[log].warm_end();
             let old = self.logs[log].meta;
             let epochs = Some([promised, epoch]).filter(|&new| new != [old.promised, old.epoch]);
             record = put(record, &Change { log, epochs, partial, keep, length, settled });
@@ -178,7 +229,7 @@ mod tests {
         ) {
             let batch = |keep: u64| {
                 let meta = LogMeta { length: keep + 3, settled: keep + 1, ..LogMeta::default() };
-                let entries = vec![Entry { replay_from: keep, payload: vec![keep as u8; 2] }; 3];
+                let entries = vec![Entry { replay_from: keep, payload: vec![keep as u8; 2].into() }; 3].into();
                 Batch { disk: None, changes: vec![quorum::Change { log: 0, keep, entries, meta }] }
             };
             let mut state = State { logs: vec![Log::default(); 2], ..State::default() };
