@@ -74,7 +74,7 @@ impl<'a> Layout<'a> {
             if let Some(recipe) = recipe_of_region[self.regions.of_stage[knot[0] as usize]] {
                 let ties = cores::ties(self, knot);
                 cores::gather(&mut copies, knot, &ties, recipe.core);
-                racers::enter(&mut copies, knot, &ties, recipe.racers);
+                racers::enter(&mut copies, knot, &ties, recipe);
                 halos::grow(&mut copies, knot, recipe.with_halo);
             }
         }

@@ -23,12 +23,15 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 /// A region that is predicted to run this fast needs nothing more.
-const ENOUGH_HZ: f64 = 49.3;
+const ENOUGH_HZ: f64 = 49.5;
 /// A dearer recipe must be faster by this factor, since copies cost CPU and a prediction can err.
 const WORTHWHILE: f64 = 1.02;
 /// What each link of the mean controller adds to a hop, in controllers and media together. It keeps
 /// a recipe from winning by traffic that would cost more time than it saves.
-const MS_PER_LINK: f64 = 0.04;
+const MS_PER_LINK: f64 = 0.02;
+/// Trials make each hop this much slower, and the network half as slow again. Real processes wake
+/// late now and then, and a recipe that is only just enough would fall short.
+const MARGIN_MS: f64 = 0.5;
 const STEPS_PER_TRIAL: usize = 8_000_000;
 
 /// Shares of a controller's budget, in percent.
@@ -62,7 +65,7 @@ pub const RECIPES: [&[Recipe]; 3] = [
         Recipe::new(0, 0, 3),
         Recipe::new(100, 0, 3),
     ],
-    &[Recipe::new(0, 100, 1), Recipe::new(0, 0, 5), Recipe::new(0, 0, 8), Recipe::new(50, 100, 4)],
+    &[Recipe::new(0, 100, 1), Recipe::new(0, 0, 5), Recipe::new(0, 0, 8)],
 ];
 
 pub fn add(stages: StageGraph, options: &Options) -> StageGraph {
@@ -117,8 +120,8 @@ fn trials(layout: &Layout, recipes: &[Recipe], wanting: &[bool], options: &Optio
 fn predicted(mut stages: StageGraph, options: &Options) -> Vec<f64> {
     let tempos = windows::size(&mut stages, options);
     let mut loaded = *options;
-    loaded.conditions.network_ms +=
-        MS_PER_LINK * stages.links() as f64 / f64::from(stages.controllers);
+    let traffic_ms = MS_PER_LINK * stages.links() as f64 / f64::from(stages.controllers);
+    loaded.conditions.network_ms = 1.5 * options.conditions.network_ms + MARGIN_MS + traffic_ms;
     let mut rates = predict::rates_over_laps(&stages, &loaded, STEPS_PER_TRIAL, 1).regions;
     // No region outruns its worst cycle at the mean hop, whatever a short trial shows.
     for (region, tempo) in stages.regions().of_stage.into_iter().zip(tempos) {
