@@ -33,8 +33,9 @@ pub enum Offer {
     Level(u64),
     /// Keep the last value latched.
     Hold,
-    /// Latch this value if the request's number is the next one, and otherwise hold.
-    Set(SetId, u64),
+    /// Latch `bits` if the request's number is the next one, and otherwise hold. Once this very
+    /// request is committed, latch the `(id, bits)` that `follows` it, under the number after.
+    Set { set: SetId, bits: u64, follows: Option<(u64, u64)> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,9 +69,10 @@ impl Offer {
                 out.put(1u8);
                 out.put(bits);
             }
-            &Offer::Set(set, bits) => {
+            &Offer::Set { set, bits, follows } => {
                 out.put(2u8);
-                [set.number, set.id, bits].into_iter().for_each(|it| out.put(it));
+                let (id, next) = follows.unwrap_or_default();
+                [set.number, set.id, bits, id, next].into_iter().for_each(|it| out.put(it));
             }
             Offer::Rows(rows) => {
                 out.put(3u8);
@@ -86,7 +88,9 @@ impl Offer {
             0 => Offer::Hold,
             1 => Offer::Level(bytes.number()?),
             2 => {
-                Offer::Set(SetId { number: bytes.number()?, id: bytes.number()? }, bytes.number()?)
+                let set = SetId { number: bytes.number()?, id: bytes.number()? };
+                let (bits, id, next) = (bytes.number()?, bytes.number()?, bytes.number()?);
+                Offer::Set { set, bits, follows: (id != 0).then_some((id, next)) }
             }
             3 => {
                 let first: u64 = bytes.number()?;
@@ -119,7 +123,7 @@ impl Latched {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Need {
     pub rows_from: u64,
-    /// The last request that is committed.
+    /// The last request that is committed, or the one before while the feeder has not heard of it.
     pub latched: Latched,
 }
 

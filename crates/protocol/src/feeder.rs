@@ -1,9 +1,10 @@
 //! The feeder stands in for the track: it offers each sensor's value from outside the controller.
 //!
 //! It keeps nothing that must survive it. A `set` is offered under the number after the last one
-//! that the controller has committed, one at a time, and the controller latches only that number.
-//! So an old sample is never latched twice, and the request's id tells a restarted feeder whether
-//! the number went to its request or to an earlier boot's.
+//! that the controller has committed, and the controller latches only that number. So an old sample
+//! is never latched twice, and the request's id tells a restarted feeder whether the number went to
+//! its request or to an earlier boot's. The next in the queue is on offer too, for the moment when
+//! the first has committed, so a queue empties at one request a tick.
 
 use crate::entry::SetId;
 use crate::feed::{FeedCells, Need, Offer, Rows, TIMELESS};
@@ -11,6 +12,7 @@ use crate::image::FeederImage;
 use port::bytes::{Put, Take};
 use port::{MAX_PAYLOAD, Port};
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 /// The most requests that may wait for one input.
 pub const MAX_QUEUED_SETS: usize = 64;
@@ -51,8 +53,8 @@ struct Line {
     need: Option<Need>,
     /// `(id, bits)`.
     queue: VecDeque<(u64, u64)>,
-    /// The number under which the first of the queue is on offer.
-    offered: Option<u64>,
+    /// The numbers under which the first of the queue are on offer.
+    offered: Range<u64>,
 }
 
 impl Feeder {
@@ -128,17 +130,19 @@ impl Line {
     fn offer_set(&mut self, answer: &mut dyn FnMut(u64, Option<u64>)) -> Offer {
         let Some(Need { latched, .. }) = self.need else { return Offer::Hold };
         let SetId { number, id: latched_id } = latched.set;
-        if let Some(&(id, _)) = self.queue.front() {
+        while let Some(&(id, _)) = self.queue.front() {
             let accepted = number > 0 && id == latched_id;
             // It may have been latched under the number offered, so it must not be offered again.
-            let overtaken = self.offered.is_some_and(|offered| number > offered);
-            if accepted || overtaken {
-                self.queue.pop_front();
-                answer(id, accepted.then_some(latched.tick));
+            let overtaken = self.offered.next().is_some_and(|offered| number > offered);
+            if !accepted && !overtaken {
+                break;
             }
+            self.queue.pop_front();
+            answer(id, accepted.then_some(latched.tick));
         }
-        let next = self.queue.front();
-        self.offered = next.map(|_| number + 1);
-        next.map_or(Offer::Hold, |&(id, bits)| Offer::Set(SetId { number: number + 1, id }, bits))
+        self.offered = number + 1..number + 1 + self.queue.len().min(2) as u64;
+        let Some(&(id, bits)) = self.queue.front() else { return Offer::Hold };
+        let follows = self.queue.get(1).copied();
+        Offer::Set { set: SetId { number: number + 1, id }, bits, follows }
     }
 }

@@ -18,6 +18,8 @@ pub struct Sensor {
     pub(super) last_set: Latched,
     /// The last request latched and committed.
     pub(super) committed_set: Latched,
+    /// The request before `last_set`, if that was latched before the feeder had heard of this one.
+    unanswered: Option<Latched>,
     /// Committed values from before a restart, for the rows from the ring's head.
     pub(super) backlog: VecDeque<u64>,
     /// The log entry of each row at the ring's head that is not committed yet.
@@ -35,6 +37,7 @@ impl Sensor {
             held: zero,
             last_set: Latched::default(),
             committed_set: Latched::default(),
+            unanswered: None,
             backlog: VecDeque::new(),
             pending: VecDeque::with_capacity(capacity as usize),
             set_entry: 0,
@@ -51,17 +54,26 @@ impl Sensor {
         if self.set_entry < committed {
             self.committed_set = self.last_set;
         }
+        if let (Some(offer), Some(Latched { set: last, .. })) = (&self.offer, self.unanswered)
+            && !matches!(offer, &Offer::Set { set, .. } if set == last)
+        {
+            self.unanswered = None;
+        }
     }
 
     /// The value for a new row, and the request that it comes from.
     fn reading(&self, tick: Tick) -> Option<(u64, Option<SetId>)> {
+        let number = self.last_set.set.number + 1;
         Some(match self.offer.as_ref()? {
             Offer::Rows(rows) => (rows.get(tick as u64)?, None),
             &Offer::Level(bits) => (bits, None),
-            &Offer::Set(set, bits) if set.number == self.last_set.set.number + 1 => {
-                (bits, Some(set))
+            &Offer::Set { set, bits, .. } if set.number == number => (bits, Some(set)),
+            &Offer::Set { set, follows: Some((id, bits)), .. }
+                if set == self.last_set.set && set == self.committed_set.set =>
+            {
+                (bits, Some(SetId { number, id }))
             }
-            Offer::Set(..) | Offer::Hold => (self.held, None),
+            Offer::Set { .. } | Offer::Hold => (self.held, None),
         })
     }
 
@@ -87,6 +99,9 @@ impl Sensor {
             self.pending.push_back(entry);
             self.held = bits;
             if let Some(set) = set {
+                let follows =
+                    matches!(self.offer, Some(Offer::Set { set: first, .. }) if first != set);
+                self.unanswered = follows.then_some(self.last_set);
                 (self.last_set, self.set_entry) = (Latched { set, tick }, entry);
             }
             bits
@@ -105,7 +120,7 @@ impl Sensor {
         let next = self.logged(ring) as u64;
         Need {
             rows_from: if from_file { next - next % ROWS_STEP } else { 0 },
-            latched: self.committed_set,
+            latched: self.unanswered.unwrap_or(self.committed_set),
         }
     }
 }
