@@ -1,8 +1,10 @@
 //! What an outage stops and what it does not, in virtual time.
 
+mod support;
+
 use planner::{Options, Placement};
 use port::NodeId;
-use railway::{Kind, Railway};
+use railway::Kind;
 use sim::{Cluster, MILLISECOND, SECOND, Setup, check};
 
 /// A chain 0 -> 1 -> 2 -> 3, a bystander on controller 3, and a region of its own on controller 4.
@@ -141,7 +143,7 @@ fn a_restart_keeps_the_lead_taken_in_an_earlier_outage() {
 
 #[test]
 fn sensors_ride_through_after_the_restart_of_a_controller_with_a_cycle_of_shadows() {
-    let (mut cluster, graph) = railway(Kind::Routes, 12, &Options::default());
+    let (mut cluster, graph) = support::railway(Kind::Routes, 12, &Options::default());
     cluster.run_for(40 * SECOND).unwrap();
     for controller in (0..12).map(NodeId::Controller) {
         cluster.kill(controller);
@@ -151,29 +153,19 @@ fn sensors_ride_through_after_the_restart_of_a_controller_with_a_cycle_of_shadow
     cluster.kill(VICTIM);
     cluster.run_for(5 * SECOND).unwrap();
     let saved = saved(&cluster);
-    let stream = |name| graph.outputs.iter().position(|it| it.column.name == name).unwrap();
+    let stream = |name| support::stream(&graph, name);
     assert!(saved[stream("occupied_1")] >= saved[stream("check_2")] + 60, "{saved:?}");
-}
-
-fn railway(kind: Kind, controllers: usize, options: &Options) -> (Cluster, flatten::Graph) {
-    let railway = Railway::new(kind, controllers, 1).unwrap();
-    let model = lustre::load_text("model.lus", &railway.model(), None).unwrap();
-    let graph = flatten::flatten(&model).unwrap();
-    let rows = trace::read_placement(railway.placement().as_bytes(), "placement.csv".as_ref());
-    let placement = Placement::from_rows(&graph, &rows.unwrap()).unwrap();
-    let plan = planner::plan(&graph, &placement, options).unwrap();
-    let inputs = vec![vec![0; graph.inputs.len()]; 5_000];
-    (Cluster::new(plan.programs, Setup::standard(7, inputs)), graph)
 }
 
 /// Takes controller 2 down for a second. Returns the fewest ticks that a later section's track
 /// circuit saved in that second and in each of the next 15, and the most that one still leads its
 /// section's signal by.
 fn ride_through(kind: Kind, controllers: usize, options: &Options) -> (Vec<usize>, usize) {
-    let (mut cluster, graph) = railway(kind, controllers, options);
+    let (mut cluster, graph) = support::railway(kind, controllers, options);
     let streams = |stem: &str| -> Vec<usize> {
-        let stream = |name| graph.outputs.iter().position(|it| it.column.name == name).unwrap();
-        (3..controllers).map(|section| stream(format!("{stem}_{section}"))).collect()
+        (3..controllers)
+            .map(|section| support::stream(&graph, &format!("{stem}_{section}")))
+            .collect()
     };
     let (tracks, signals) = (streams("occupied"), streams("aspect"));
     cluster.run_for(10 * SECOND).unwrap();

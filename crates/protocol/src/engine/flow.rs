@@ -36,6 +36,8 @@ pub struct Flow {
     tether: Tick,
     /// Triggers earned and not spent.
     credit: u32,
+    /// Whether it has made a row at this trigger.
+    has_fired: bool,
     /// Rows below were made before a restart, and are made again unpaced.
     replay_to: Tick,
     /// The least `due` that the consumers showed at this trigger.
@@ -100,6 +102,7 @@ impl Flow {
     }
 
     pub fn earn(&mut self, pacing: &Pacing) {
+        self.has_fired = false;
         self.credit = (self.credit + 1).min(pacing.bank * pacing.triggers_per_tick);
     }
 
@@ -108,6 +111,7 @@ impl Flow {
     }
 
     pub fn spend(&mut self, tick: Tick, pacing: &Pacing) {
+        self.has_fired = true;
         if tick >= self.replay_to {
             self.credit -= pacing.triggers_per_tick;
         }
@@ -272,6 +276,27 @@ impl Engine {
     pub(super) fn forget_unneeded(&mut self, buffer: usize) {
         let (oldest, _) = self.oldest_needed(buffer);
         self.rings[buffer].forget_below(oldest);
+    }
+
+    /// Whether a sensor had better leave its next row until a later trigger. The last row of a window
+    /// is there so that a reader can make up a lost tick, or outlast a slow commit. Otherwise it only
+    /// grows old.
+    #[inline]
+    pub(super) fn is_too_early(&self, buffer: usize) -> bool {
+        let (row, flow) = (self.rings[buffer].head(), &self.flows[buffer]);
+        let is_on_time = |reader: &Reader| {
+            let stage = reader.stage as usize;
+            let Source::Stage(code) = &self.sources[stage] else { return false };
+            let is_mirror = |(from, _): (usize, _)| matches!(self.sources[from], Source::Mirror(_));
+            reader.window > reader.delay + 1
+                && row + 1 == self.next_row(reader) + Tick::from(reader.window)
+                && self.flows[stage].has_fired
+                && code.missing(self.rings[stage].head(), &self.rings).any(is_mirror)
+        };
+        matches!(&self.sources[buffer], Source::Sensor(it) if it.commits_are_prompt())
+            && row >= flow.replay_to
+            && !flow.ride.allows(row)
+            && self.readers[buffer].iter().any(is_on_time)
     }
 
     /// What keeps a buffer from taking one more row.

@@ -175,7 +175,7 @@ impl Engine {
             if self.rings[buffer].is_full() {
                 self.forget_unneeded(buffer);
             }
-            if self.obstacle(buffer, log).is_some() {
+            if self.obstacle(buffer, log).is_some() || self.is_too_early(buffer) {
                 return moved;
             }
             match &mut self.sources[buffer] {
@@ -206,9 +206,10 @@ impl Engine {
             Source::Sensor(sensor) => sensor.obstacle(tick, self.flows[buffer].was_made(tick), log),
             Source::Stage(stage) => match stage.differs_from() {
                 Some(home) => Some(Wait::Differs(self.origin(home))),
-                None => {
-                    stage.missing(tick, &self.rings).map(|(from, row)| self.wait_for(from, row))
-                }
+                None => stage
+                    .missing(tick, &self.rings)
+                    .next()
+                    .map(|(from, row)| self.wait_for(from, row)),
             },
             Source::Mirror(_) => None,
         };

@@ -9,6 +9,9 @@ use crate::ring::{Ring, Tick};
 use machine::Value;
 use std::collections::VecDeque;
 
+/// Triggers for which one slow commit makes more seem likely.
+const WARY_TRIGGERS: u32 = 50;
+
 #[derive(Clone, Debug)]
 pub struct Sensor {
     pub(super) input: u32,
@@ -26,6 +29,8 @@ pub struct Sensor {
     pending: VecDeque<u64>,
     /// The entry that holds `last_set`.
     set_entry: u64,
+    /// Triggers until the last commit that took over a trigger is forgotten.
+    wary: u32,
     /// The latest sample of the feeder's cell, unless its lease has run out.
     pub offer: Option<Offer>,
 }
@@ -41,6 +46,7 @@ impl Sensor {
             backlog: VecDeque::new(),
             pending: VecDeque::with_capacity(capacity as usize),
             set_entry: 0,
+            wary: 0,
             offer: None,
         }
     }
@@ -49,8 +55,15 @@ impl Sensor {
         self.pending.len() as Tick
     }
 
+    pub(super) fn commits_are_prompt(&self) -> bool {
+        self.wary == 0
+    }
+
+    /// Call it once a trigger.
     pub(super) fn commit(&mut self, committed: u64) {
         while self.pending.pop_front_if(|entry| *entry < committed).is_some() {}
+        self.wary =
+            if self.pending.is_empty() { self.wary.saturating_sub(1) } else { WARY_TRIGGERS };
         if self.set_entry < committed {
             self.committed_set = self.last_set;
         }

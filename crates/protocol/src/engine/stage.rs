@@ -75,13 +75,13 @@ impl Stage {
         warm(results);
     }
 
-    /// The first buffer and row that the firing of `tick` needs and may not use yet.
+    /// Each buffer and row that the firing of `tick` needs and may not use yet.
     #[inline]
-    pub fn missing(&self, tick: Tick, rings: &Rings) -> Option<(usize, Tick)> {
-        let mut needs =
-            self.reads.iter().map(|it| (it.buffer as usize, tick - Tick::from(it.delay)));
+    pub fn missing(&self, tick: Tick, rings: &Rings) -> impl Iterator<Item = (usize, Tick)> {
+        let needs =
+            self.reads.iter().map(move |it| (it.buffer as usize, tick - Tick::from(it.delay)));
         let end = |ring: &Ring| if self.is_private { ring.head() } else { ring.usable() };
-        needs.find(|&(buffer, row)| row >= end(&rings[buffer]))
+        needs.filter(move |&(buffer, row)| row >= end(&rings[buffer]))
     }
 
     pub fn differs_from(&self) -> Option<usize> {
