@@ -6,7 +6,7 @@
 //!
 //! The check reads the record and nothing else, so it can be repeated later or elsewhere. It knows
 //! the model and the reference, and nothing of the plan or the protocol. No verdict depends on
-//! speed, except that streams must move again within [`PATIENCE`].
+//! speed unless that is asked for, except that streams must move again within [`PATIENCE`].
 
 pub mod check;
 mod clients;
@@ -18,7 +18,7 @@ mod session;
 mod shape;
 mod subject;
 
-pub use check::{Promise, check};
+pub use check::{Promise, Speed, check};
 pub use faults::{Campaign, Fault};
 pub use report::Report;
 pub use session::{Launch, Options, observe, torment};

@@ -86,7 +86,18 @@ pub enum Event {
         to: Time,
         ticks: u64,
     },
+    /// A time after the last fault, with every node up.
+    Aftermath {
+        from: Time,
+        to: Time,
+    },
     Outage(Outage),
+    Starvation(Starvation),
+    Orphaning(Orphaning),
+    /// Disks of one zone were put back together, and it refused them or was repaired.
+    Rollback {
+        refused: bool,
+    },
     /// A node or the run ended with no fault to cause it.
     Crash {
         at: Time,
@@ -123,16 +134,47 @@ pub struct Outage {
     pub end: Sample,
     /// Each of its inputs with its count of committed ticks, read after `end`.
     pub committed: Vec<(usize, u64)>,
+    /// Just before the order to start it again.
+    #[serde(default)]
+    pub released: Option<Time>,
+}
+
+/// One feeder was held down.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Starvation {
+    pub midway: Sample,
+    pub end: Sample,
+    /// Each of its inputs with its count of committed ticks: at once, after `midway` and after `end`.
+    pub committed: Vec<(usize, [u64; 3])>,
+    pub released: Time,
+}
+
+/// A controller was stalled, so that its sensors ran ahead of its blocks. It was then held down, and
+/// the cause of the stall was ended. Only their tether now holds its shadows.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Orphaning {
+    pub controller: u32,
+    /// The longest that `plan` prints for this home, or 0 if it has no shadow.
+    pub tether: u64,
+    /// A while before it was held down.
+    pub before: Sample,
+    pub end: Sample,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Sample {
     pub at: Time,
     pub saved: Counts,
-    /// Whether `status` names the controller as a cause.
+    /// Whether `status` names the held node as a cause.
     pub is_blamed: bool,
     /// Of all nodes together, without what they share.
     pub memory_bytes: u64,
+}
+
+impl Sample {
+    pub fn saved(&self, stream: usize) -> u64 {
+        self.saved[stream].unwrap_or(0)
+    }
 }
 
 /// A line of `watch --json`.

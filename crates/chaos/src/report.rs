@@ -33,7 +33,24 @@ pub struct Figures {
     pub calm_hz: f64,
     pub calm_gap_ms: u64,
     pub reaction: Option<Reaction>,
+    /// The same `set`s, by whether an earlier one of their input was still unanswered.
+    pub reaction_alone: Option<Reaction>,
+    pub reaction_queued: Option<Reaction>,
+    /// The slowest stream's rate after the last fault.
+    pub healed_hz: Option<f64>,
     pub outage: Option<OutageFigures>,
+    /// The most ticks that an input gained after its feeder's death.
+    pub starved_ticks: Option<u64>,
+    pub tether: Option<TetherFigures>,
+    pub rollbacks_refused: u64,
+    pub rollbacks_repaired: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct TetherFigures {
+    pub tether: u64,
+    /// The most ticks that a dependant got past what its dead home had made.
+    pub used: u64,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -130,15 +147,41 @@ impl Display for Report {
             "reads:     {statuses} statuses (slowest {slowest_status_ms} ms), {exports} exports, {unanswered} unanswered"
         )?;
         figures.outage.iter().try_for_each(|outage| outage.fmt(out))?;
+        if let Some(ticks) = figures.starved_ticks {
+            writeln!(out, "lease:     inputs gained up to {ticks} ticks after their feeder died")?;
+        }
+        if let Some(TetherFigures { tether, used }) = figures.tether {
+            writeln!(out, "tether:    dependants got {used} ticks past a dead home, of {tether}")?;
+        }
+        let Figures { rollbacks_refused: refused, rollbacks_repaired: repaired, .. } = figures;
+        if refused + repaired > 0 {
+            writeln!(out, "old zones: {refused} refused, {repaired} repaired")?;
+        }
         let Figures { calm_hz, calm_gap_ms, .. } = figures;
         let share = 100.0 * calm_hz / bound_hz;
         writeln!(
             out,
             "left alone: {calm_hz:.1} Hz on the slowest stream ({share:.0}% of the bound), longest gap {calm_gap_ms} ms"
         )?;
-        figures.reaction.iter().try_for_each(|Reaction { count, p50_ms, p99_ms, max_ms }| {
-            writeln!(out, "reaction:  p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms, worst {max_ms:.1} ms, of {count} sets")
-        })
+        if let Some(hertz) = figures.healed_hz {
+            let share = 100.0 * hertz / bound_hz;
+            writeln!(
+                out,
+                "healed:    {hertz:.1} Hz after the last fault ({share:.0}% of the bound)"
+            )?;
+        }
+        for (label, reaction) in [
+            ("reaction:", &figures.reaction),
+            ("  alone:", &figures.reaction_alone),
+            ("  queued:", &figures.reaction_queued),
+        ] {
+            let Some(Reaction { count, p50_ms, p99_ms, max_ms }) = reaction else { continue };
+            writeln!(
+                out,
+                "{label:<11}p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms, worst {max_ms:.1} ms, of {count} sets"
+            )?;
+        }
+        Ok(())
     }
 }
 

@@ -25,7 +25,7 @@ pub struct Options {
     /// Gets `record`, and the run's own directory.
     pub out: PathBuf,
     pub seed: u64,
-    /// How long to record with no injected fault.
+    /// How long to record before the first fault, and after the last.
     pub calm: Duration,
     /// How many clients send `set`s, each one after another.
     pub setters: u32,
@@ -38,6 +38,8 @@ pub struct Options {
 pub struct Launch {
     /// Of `lockstep run`, without `--dir`.
     pub arguments: Vec<OsString>,
+    /// Those of them that `lockstep plan` takes.
+    pub plan_arguments: Vec<OsString>,
     pub graph: flatten::Graph,
     /// The controller of each block.
     pub placement: Vec<u32>,
@@ -75,6 +77,10 @@ impl Options {
 /// Starts a run, records it through a campaign of faults, and stops it.
 pub fn torment(options: &Options, launch: &Launch, campaign: &Campaign) -> Result<()> {
     let program = Program { binary: options.binary.clone(), dir: options.out.join("run") };
+    let shadows = match campaign.outage.is_zero() {
+        true => Vec::new(),
+        false => program.shadows(&launch.plan_arguments)?,
+    };
     let record = Arc::new(Record::create(options.record_dir())?);
     let subject = Subject::start(&program, &launch.arguments, &record)?;
     record.describe(&options.about(&subject.cluster, Some(launch.placement.clone()))?)?;
@@ -82,7 +88,11 @@ pub fn torment(options: &Options, launch: &Launch, campaign: &Campaign) -> Resul
     clients.during(options, || {
         let shape = Shape { graph: &launch.graph, placement: &launch.placement };
         let mut injector = Injector::new(subject, &clients, &launch.arguments, &shape, options);
-        if clients.calm(options.calm)? && injector.conduct(campaign)? {
+        if clients.calm(options.calm)? && injector.conduct(campaign, &shadows)? {
+            if !campaign.is_empty() {
+                let (from, to) = clients.leave_alone(options.calm);
+                record.note(&Event::Aftermath { from, to })?;
+            }
             clients.recover(LAST_STRETCH)?;
         }
         clients.wind_down();

@@ -23,11 +23,22 @@ pub enum Relation {
 }
 
 impl Shape<'_> {
+    /// From each controller to each other that reads it.
+    pub fn links(&self) -> BTreeSet<(u32, u32)> {
+        let ends = self.arcs().map(|(from, to, _)| (self.home(from), self.home(to)));
+        ends.filter(|(from, to)| from != to).collect()
+    }
+
+    /// Whether only this controller, or a shadow of it, can make the signal's next value.
+    pub fn is_made_by(&self, signal: u32, controller: u32) -> bool {
+        let is_delay = matches!(self.graph.signals[signal as usize].def, Def::Pre { .. });
+        self.varies(signal) && !is_delay && self.home(signal) == controller
+    }
+
     /// For each controller, those that it exchanges values with.
     pub fn neighbours(&self, controllers: usize) -> Vec<BTreeSet<u32>> {
         let mut neighbours = vec![BTreeSet::new(); controllers];
-        let ends = self.arcs().map(|(from, to, _)| (self.home(from), self.home(to)));
-        for (from, to) in ends.filter(|(from, to)| from != to) {
+        for (from, to) in self.links() {
             neighbours[from as usize].insert(to);
             neighbours[to as usize].insert(from);
         }

@@ -10,7 +10,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, Command, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 
 /// All that `run` and its nodes said, with times.
@@ -24,9 +24,13 @@ const DISK_FULL: &str = "File too large";
 pub struct Subject {
     pub cluster: Arc<Cluster>,
     process: Process,
+    excused: Excused,
     client: net::Client,
     runtime: tokio::runtime::Runtime,
 }
+
+/// The recorders whose files were changed under them, which may therefore end with an error.
+type Excused = Arc<Mutex<Vec<String>>>;
 
 struct Process {
     child: Child,
@@ -42,7 +46,9 @@ impl Subject {
         let mut child =
             command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
         let (said, log) = (child.stderr.take().expect("it is piped"), record.clone());
-        let scribe = Some(thread::spawn(move || transcribe(BufReader::new(said), &log)));
+        let excused = Excused::default();
+        let names = excused.clone();
+        let scribe = Some(thread::spawn(move || transcribe(BufReader::new(said), &log, &names)));
         let (mut process, runtime) = (Process { child, scribe }, net::runtime()?);
         let (cluster, client) = await_some("the run answers", || {
             if let Some(status) = process.child.try_wait()? {
@@ -55,7 +61,7 @@ impl Subject {
                 && runtime.block_on(host(&client)).is_ok_and(|it| it.pid == process.child.id());
             Ok(answers.then_some((Arc::new(cluster), client)))
         })?;
-        Ok(Self { cluster, process, client, runtime })
+        Ok(Self { cluster, process, excused, client, runtime })
     }
 
     pub fn order(&self, action: Action, nodes: &[String]) -> Result<Vec<NodeStatus>> {
@@ -72,6 +78,15 @@ impl Subject {
     pub fn pid_of(&self, node: &str) -> Result<Option<u32>> {
         let nodes = self.runtime.block_on(host(&self.client))?.nodes;
         Ok(nodes.into_iter().find(|it| it.name == node).and_then(|it| it.pid))
+    }
+
+    /// Expects errors from one more recorder, or from none any longer.
+    pub fn excuse(&self, recorder: Option<&String>) {
+        let mut excused = self.excused.lock().expect("the scribe does not panic");
+        match recorder {
+            Some(name) => excused.push(name.clone()),
+            None => excused.clear(),
+        }
     }
 
     /// SIGKILL, which takes every node with it.
@@ -100,13 +115,14 @@ async fn host(client: &net::Client) -> Result<HostStatus, net::Error> {
 }
 
 /// Copies the run's messages to the log, and notes each error that no fault explains.
-fn transcribe(said: impl BufRead, record: &Record) -> Result<()> {
+fn transcribe(said: impl BufRead, record: &Record, excused: &Excused) -> Result<()> {
     let mut log = File::options().create(true).append(true).open(record.dir.join(LOG))?;
     for line in said.lines() {
         let (at, message) = (record.now(), line?);
         log.write_all(format!("{:9.3} {message}\n", at as f64 / 1e6).as_bytes())?;
         let is_provoked = [DISK_FULL, "the supervisor has ended", "streams stopped early"]
-            .iter()
+            .into_iter()
+            .chain(excused.lock().expect("the injector does not panic").iter().map(String::as_str))
             .any(|cause| message.contains(cause));
         let is_signalled = message.contains("ended by signal") && !message.contains("signal 9");
         if is_signalled

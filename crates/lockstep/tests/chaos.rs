@@ -53,6 +53,36 @@ fn a_users_model_with_random_inputs_survives_lost_disks_and_cold_starts() {
 }
 
 #[test]
+fn files_that_change_under_a_recorder_and_disks_put_back_together_lose_nothing() {
+    let report = keeps_every_promise(
+        &Sandbox::with_passing_loop(),
+        "--model model.lus --placement placement.csv --rounds 2 --outage 0 --faults 6 \
+         --only delete-live,overwrite-live,old-zone",
+    );
+    assert_eq!(report["faults"].as_object().unwrap().len(), 3);
+    assert!(report["rollbacks_refused"].as_u64() > Some(0));
+}
+
+#[test]
+fn the_rate_before_and_after_the_faults_is_judged_only_on_request() {
+    let sandbox = Sandbox::with_passing_loop();
+    keeps_every_promise(
+        &sandbox,
+        "--model model.lus --placement placement.csv --rounds 0 --outage 0 --faults 1",
+    );
+    let path = sandbox.path("trial/record/about.json");
+    let mut about: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    for (bound_hz, expected) in [(0.0, &[][..]), (500.0, &["rate"])] {
+        about["bound_hz"] = json!(bound_hz);
+        fs::write(&path, about.to_string()).unwrap();
+        assert!(chaos(&sandbox, "--check trial").1.is_empty());
+        let (report, broken) = chaos(&sandbox, "--check trial --judge-speed");
+        assert_eq!(broken, expected);
+        assert_eq!(checks_of(&report, "rate"), 2);
+    }
+}
+
+#[test]
 fn a_cluster_that_others_run_is_checked_and_left_running() {
     let sandbox = Sandbox::with_passing_loop();
     let _run = sandbox.start("model.lus --placement placement.csv");
@@ -150,7 +180,8 @@ fn each_checker_fails_on_a_doctored_record() {
     let arguments =
         "--kind regions --controllers 12 --rounds 0 --outage 6 --faults 1 --only kill-feeder";
     let report = keeps_every_promise(&sandbox, arguments);
-    assert!(report["promises"].as_array().unwrap().iter().all(|it| it["checked"] != 0));
+    let untried = report["promises"].as_array().unwrap().iter().filter(|it| it["checked"] == 0);
+    assert!(untried.map(|it| &it["promise"]).eq(["rate"].iter()), "only speed is not judged");
     let record = Surgery(sandbox);
 
     record.watched("occupied_3", &["equal", "durable", "invariant"], |all, it| {
@@ -185,6 +216,24 @@ fn each_checker_fails_on_a_doctored_record() {
         put(&mut outage["midway"]["saved"], stood_still)
     });
     record.event("outage", &["named"], |outage| put(&mut outage["end"]["is_blamed"], json!(false)));
+    for kind in ["outage", "starvation"] {
+        record.event(kind, &["pace"], |held| {
+            ["midway", "end"].into_iter().try_for_each(|sample| {
+                let mut counts = held[sample]["saved"].as_array_mut()?.iter_mut();
+                counts.try_for_each(|count| put(count, json!(count.as_u64()? - 100)))
+            })
+        });
+    }
+    record.event("starvation", &["lease"], |held| add(&mut held["committed"][0][1][2], 1));
+    record.event("starvation", &["lease"], |held| {
+        put(&mut held["committed"][0][1], json!([5, 5, 5]))
+    });
+    record.event("starvation", &["named"], |held| put(&mut held["end"]["is_blamed"], json!(false)));
+    record.event("orphaning", &["tether"], |held| {
+        let before = held["before"]["saved"].as_array()?.clone();
+        let ends = held["end"]["saved"].as_array_mut()?.iter_mut().zip(before);
+        ends.filter(|(end, before)| *end != before).try_for_each(|(end, _)| add(end, 1_000))
+    });
     record.event("recovery", &["resumes"], |recovery| add(&mut recovery["ticks"], 10_000));
     record.event("verify", &["verify"], |verify| put(&mut verify["passed"], json!(false)));
     let noted = |kind: &str| json!({kind: {"at": 1, "message": "doctored"}}).to_string();

@@ -3,6 +3,7 @@
 //! Values are streamed through tables on disk. Memory grows only with the number of `set`s.
 
 mod outage;
+mod pace;
 mod sets;
 mod table;
 mod values;
@@ -16,13 +17,25 @@ use crate::report::{Figures, Reaction, Report};
 use crate::shape::Shape;
 use crate::{Error, Result};
 use deploy::InputMode;
+use std::ops::Range;
 use std::path::Path;
 use values::Oracle;
-use watch::{Phase, Questions, Recovery};
+use watch::{Phase, Questions, Recovery, Sent};
+
+/// Of the bound, with all nodes up.
+const PROMISED_SHARE: f64 = 0.8;
+
+/// What is done about the promises that a busy machine can break.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Speed {
+    Reported,
+    Judged,
+}
 
 struct Checker<'a> {
     dir: &'a Path,
     about: &'a About,
+    speed: Speed,
     graph: flatten::Graph,
     oracle: Oracle,
     verdicts: Verdicts,
@@ -34,7 +47,7 @@ struct Checker<'a> {
     floors: Vec<u64>,
 }
 
-pub fn check(dir: &Path) -> Result<Report> {
+pub fn check(dir: &Path, speed: Speed) -> Result<Report> {
     let about = read_about(dir)?;
     let model = lustre::load_files(&about.model.files, Some(&about.model.main))?;
     let mut verdicts = Verdicts::new();
@@ -42,6 +55,7 @@ pub fn check(dir: &Path) -> Result<Report> {
     let mut checker = Checker {
         dir,
         about: &about,
+        speed,
         graph: flatten::flatten(&model)?,
         sets: oracle.inputs.iter().map(|_| Vec::new()).collect(),
         floors: vec![0; oracle.streams.len()],
@@ -67,13 +81,12 @@ fn read_about(dir: &Path) -> Result<About> {
 impl Checker<'_> {
     fn take(&mut self, event: Event) -> Result<()> {
         let Self { about, oracle, verdicts, figures, questions, .. } = self;
+        let placement = about.placement.as_deref().unwrap_or_default();
+        let shape = Shape { graph: &self.graph, placement };
         match event {
             Event::Set(set) => {
                 match set.answer {
-                    Answer::Tick(tick) => {
-                        figures.sets.accepted += 1;
-                        questions.sets.insert((set.input, tick), set.sent);
-                    }
+                    Answer::Tick(_) => figures.sets.accepted += 1,
                     Answer::NotSet(_) => figures.sets.refused += 1,
                     Answer::Unconfirmed(_) => figures.sets.unconfirmed += 1,
                 }
@@ -110,16 +123,31 @@ impl Checker<'_> {
                 (row.count, row.nodes) = (row.count + 1, row.nodes + nodes.len());
                 verdicts.judge(Promise::NoCrash, true, String::new);
             }
-            Event::Phase { from, to, fault } => questions.phases.push(Phase { from, to, fault }),
+            Event::Phase { from, to, fault } => {
+                if fault.is_none() {
+                    questions.calms[0] = from..to;
+                }
+                questions.phases.push(Phase { from, to, fault })
+            }
+            Event::Aftermath { from, to } => questions.calms[1] = from..to,
             Event::Recovery { from, to, ticks } => {
                 questions.recoveries.push(Recovery { from, to, ticks })
             }
             Event::Outage(held) => {
-                let placement = about.placement.as_deref().unwrap_or_default();
-                let shape = Shape { graph: &self.graph, placement };
                 let is_over = |stream, saved| oracle.saved.len(stream) == saved;
                 figures.outage = Some(outage::judge(&held, &shape, about.ride, is_over, verdicts));
+                questions.standstills.extend(outage::standstill(&held, &shape));
             }
+            Event::Starvation(held) => {
+                let ticks = outage::judge_starvation(&held, &shape, self.speed, verdicts);
+                figures.starved_ticks = Some(ticks);
+                questions.standstills.push(outage::starved_standstill(&held, &shape));
+            }
+            Event::Orphaning(held) => {
+                figures.tether = Some(outage::judge_orphaning(&held, &shape, verdicts))
+            }
+            Event::Rollback { refused: true } => figures.rollbacks_refused += 1,
+            Event::Rollback { refused: false } => figures.rollbacks_repaired += 1,
             Event::Crash { at, message } => verdicts
                 .judge(Promise::NoCrash, false, || format!("at {:.1} s: {message}", seconds(at))),
             Event::Verify { passed, message } => {
@@ -144,24 +172,37 @@ impl Checker<'_> {
         *floor = count.max(*floor);
     }
 
-    fn finish(self) -> Result<Report> {
+    fn ask_about_sets(&mut self) {
+        for sets in &mut self.sets {
+            sets.sort_by_key(|set| set.sent);
+            let mut busy_until = 0;
+            for set in sets {
+                if let Answer::Tick(tick) = set.answer {
+                    let sent = Sent { at: set.sent, is_queued: set.sent < busy_until };
+                    self.questions.sets.insert((set.input, tick), sent);
+                }
+                busy_until = set.answered.max(busy_until);
+            }
+        }
+    }
+
+    fn finish(mut self) -> Result<Report> {
+        self.ask_about_sets();
         let Self { dir, about, mut oracle, mut verdicts, mut figures, questions, .. } = self;
         if about.inputs == InputMode::Manual {
             for (input, sets) in self.sets.iter().enumerate() {
                 sets::judge(input, sets, about, &mut oracle, &mut verdicts)?;
             }
         }
-        let answers = watch::judge(dir, &mut oracle, &questions, &mut verdicts)?;
+        let answers = watch::judge(dir, about, &mut oracle, &questions, &mut verdicts)?;
         for ((end, floor), column) in answers.ends.iter().zip(&self.floors).zip(&oracle.streams) {
             verdicts.judge(Promise::InOrder, end >= floor, || {
                 format!("watch ended at tick {end} of {}, though {floor} were saved", column.name)
             });
         }
         for (phase, (gap, stream)) in answers.gaps {
-            let Phase { from, to, fault } = questions.phases[phase];
-            let Some(fault) = fault else {
+            let Some(fault) = questions.phases[phase].fault else {
                 figures.calm_gap_ms = gap / 1000;
-                figures.calm_hz = answers.calm_ticks as f64 / seconds(to - from);
                 continue;
             };
             let row = figures.faults.entry(fault).or_default();
@@ -170,7 +211,26 @@ impl Checker<'_> {
                 row.worst_stream = Some(oracle.streams[stream].name.clone());
             }
         }
-        figures.reaction = Reaction::of(answers.reactions);
+        let [before, after] = [0, 1].map(|calm| {
+            let Range { start, end } = questions.calms[calm];
+            let (ticks, stream) = answers.slowest[calm].filter(|_| start < end)?;
+            let hertz = ticks as f64 / seconds(end - start);
+            if self.speed == Speed::Judged {
+                verdicts.judge(Promise::Rate, hertz >= PROMISED_SHARE * about.bound_hz, || {
+                    let (name, from) = (&oracle.streams[stream].name, seconds(start));
+                    format!("{name} ran at {hertz:.1} Hz from {from:.1} s to {:.1} s", seconds(end))
+                });
+            }
+            Some(hertz)
+        });
+        (figures.calm_hz, figures.healed_hz) = (before.unwrap_or(0.0), after);
+        let reaction = |is_chosen: fn(bool) -> bool| {
+            let chosen = answers.reactions.iter().filter(|&&(_, is_queued)| is_chosen(is_queued));
+            Reaction::of(chosen.map(|&(time, _)| time).collect())
+        };
+        figures.reaction = reaction(|_| true);
+        figures.reaction_alone = reaction(|is_queued| !is_queued);
+        figures.reaction_queued = reaction(|is_queued| is_queued);
         Ok(Report {
             seed: about.seed,
             controllers: about.controllers,

@@ -3,8 +3,9 @@
 //! Every accepted value must be at its tick. Every change must be an accepted `set`, or else one
 //! that was left unconfirmed, each of which explains one change at most.
 
+use super::pace::Pace;
 use super::values::Oracle;
-use super::{Promise, Verdicts, seconds};
+use super::{Promise, Verdicts};
 use crate::record::{About, Answer, Set};
 use std::io;
 use std::ops::Range;
@@ -74,14 +75,9 @@ pub fn judge(
 
 /// A value is latched between its `set` and the answer, so two of them bound the ticks in between.
 fn judge_pace(name: &str, accepted: &[(u64, &Set)], about: &About, verdicts: &mut Verdicts) {
-    let hertz = trace::TICK_HZ * (1.0 + about.drift_ppm / 1e6);
-    let allowance = f64::from(about.bank) + 1.0 + 2.0 * about.jitter_ms / 1e3 * hertz;
-    let mut least_lead = f64::INFINITY;
+    let mut pace = Pace::new(about);
     for &(tick, set) in accepted {
-        let gain = tick as f64 - seconds(set.answered) * hertz - least_lead;
-        verdicts.judge(Promise::Pace, gain <= allowance, || {
-            format!("{name} gained {gain:.1} ticks on its clock by tick {tick}")
-        });
-        least_lead = least_lead.min(tick as f64 - seconds(set.sent) * hertz);
+        pace.judge(name, tick, set.answered, verdicts);
+        pace.made_after(tick, set.sent);
     }
 }

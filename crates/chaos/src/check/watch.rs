@@ -1,19 +1,37 @@
 //! Judges what `watch` printed, and times it.
 
+use super::pace::Pace;
 use super::values::Oracle;
 use super::{Promise, Verdicts};
-use crate::record::{self, Time, WatchLine, read_lines};
+use crate::record::{self, About, Time, WatchLine, read_lines};
 use crate::{Fault, Result};
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 use std::path::Path;
 
-/// What the events say to look for among the watched values. Both lists are in order of time.
+/// What the events say to look for among the watched values. The lists are in order of time.
 #[derive(Default)]
 pub struct Questions {
     pub phases: Vec<Phase>,
     pub recoveries: Vec<Recovery>,
-    /// For an input and a tick: when the `set` that was latched there was sent.
-    pub sets: HashMap<(usize, u64), Time>,
+    pub standstills: Vec<Standstill>,
+    /// The times with no injected fault: before the first, and after the last.
+    pub calms: [Range<Time>; 2],
+    /// For an input and a tick: the `set` that was latched there.
+    pub sets: HashMap<(usize, u64), Sent>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Sent {
+    pub at: Time,
+    /// Whether an earlier `set` of its input was still unanswered.
+    pub is_queued: bool,
+}
+
+/// Streams, each with a tick that it cannot have made before `until`.
+pub struct Standstill {
+    pub until: Time,
+    pub ticks: Vec<(usize, u64)>,
 }
 
 pub struct Phase {
@@ -34,10 +52,10 @@ pub struct Answers {
     pub ends: Vec<u64>,
     /// For each phase, the longest wait for a value that came in it, and that value's stream.
     pub gaps: BTreeMap<usize, (Time, usize)>,
-    /// The values of the slowest stream in the phase with no injected fault.
-    pub calm_ticks: u64,
-    /// For `set`s sent in that phase, the time until their echo was seen.
-    pub reactions: Vec<Time>,
+    /// For each calm, the values of its slowest stream, and that stream.
+    pub slowest: [Option<(u64, usize)>; 2],
+    /// For `set`s sent in the first, the time until their echo was seen, and whether they queued.
+    pub reactions: Vec<(Time, bool)>,
 }
 
 #[derive(Clone, Default)]
@@ -48,13 +66,14 @@ struct Stream {
     end: u64,
     arrived: Time,
     is_stopped: bool,
-    calm_ticks: u64,
+    calm_ticks: [u64; 2],
     /// In the present recovery.
     recovered_ticks: u64,
 }
 
 pub fn judge(
     dir: &Path,
+    about: &About,
     oracle: &mut Oracle,
     questions: &Questions,
     verdicts: &mut Verdicts,
@@ -63,7 +82,11 @@ pub fn judge(
     let numbers: HashMap<_, _> = columns.iter().map(|it| it.name.as_str()).zip(0..).collect();
     let mut streams = vec![Stream::default(); columns.len()];
     let mut recoveries = questions.recoveries.iter().peekable();
-    let calm = questions.phases.iter().find(|phase| phase.fault.is_none());
+    let mut standstills = questions.standstills.iter().peekable();
+    let mut paces = vec![Pace::new(about); columns.len()];
+    if about.placement.is_some() {
+        paces.iter_mut().for_each(|pace| pace.made_after(0, 0));
+    }
     let (mut answers, mut now, mut phase) = (Answers::default(), 0, None);
 
     read_lines(&dir.join(record::WATCH), |text| {
@@ -76,6 +99,9 @@ pub fn judge(
             now = time.parse()?;
             while let Some(recovery) = recoveries.next_if(|recovery| recovery.to < now) {
                 recovery.judge(&mut streams, &columns, verdicts);
+            }
+            while let Some(Standstill { until, ticks }) = standstills.next_if(|it| it.until < now) {
+                ticks.iter().for_each(|&(stream, tick)| paces[stream].made_after(tick, *until));
             }
             phase = questions.phases.iter().position(|it| (it.from..it.to).contains(&now));
             return Ok(());
@@ -99,20 +125,24 @@ pub fn judge(
         let gap = now - std::mem::replace(&mut stream.arrived, now);
         stream.end = tick + 1;
         stream.recovered_ticks += u64::from(recoveries.peek().is_some_and(|it| it.from <= now));
+        paces[number].judge(name, tick, now, verdicts);
+        for (ticks, calm) in stream.calm_ticks.iter_mut().zip(&questions.calms) {
+            *ticks += u64::from(calm.contains(&now));
+        }
         if let Some(phase) = phase {
-            stream.calm_ticks += u64::from(questions.phases[phase].fault.is_none());
             let worst = answers.gaps.entry(phase).or_default();
             *worst = (gap, number).max(*worst);
         }
         let sent = oracle.echoes[number].and_then(|input| questions.sets.get(&(input, tick)));
-        let is_calm = |sent: &&Time| calm.is_some_and(|calm| (calm.from..calm.to).contains(sent));
-        answers.reactions.extend(sent.filter(is_calm).map(|&sent| now.saturating_sub(sent)));
+        let sent = sent.filter(|sent| questions.calms[0].contains(&sent.at));
+        answers.reactions.extend(sent.map(|sent| (now.saturating_sub(sent.at), sent.is_queued)));
         Ok(())
     })?;
     recoveries.for_each(|recovery| recovery.judge(&mut streams, &columns, verdicts));
 
-    let running = streams.iter().filter(|stream| !stream.is_stopped);
-    answers.calm_ticks = running.map(|stream| stream.calm_ticks).min().unwrap_or(0);
+    let running = || streams.iter().zip(0..).filter(|(stream, _)| !stream.is_stopped);
+    answers.slowest =
+        [0, 1].map(|calm| running().map(|(it, number)| (it.calm_ticks[calm], number)).min());
     answers.ends = streams.iter().map(|stream| stream.end).collect();
     Ok(answers)
 }

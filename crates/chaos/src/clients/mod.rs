@@ -108,11 +108,17 @@ impl<'a> Clients<'a> {
         if !self.recover(WARM_UP)? {
             return Ok(false);
         }
+        let (from, to) = self.leave_alone(time);
+        self.record.note(&Event::Phase { from, to, fault: None })?;
+        Ok(true)
+    }
+
+    /// Lets time pass, and says from when to when.
+    pub fn leave_alone(&self, time: Duration) -> (Time, Time) {
         eprintln!("recording for {} s", time.as_secs_f64());
         let from = self.record.now();
         thread::sleep(time);
-        self.record.note(&Event::Phase { from, to: self.record.now(), fault: None })?;
-        Ok(true)
+        (from, self.record.now())
     }
 
     /// Waits until every stream has saved what its bound allows in `time`. False if one never does.
@@ -170,7 +176,12 @@ impl<'a> Clients<'a> {
         !self.is_ending.load(SeqCst) && self.cluster().is_some_and(|it| Arc::ptr_eq(&it, start))
     }
 
-    fn next(&self) -> impl Iterator<Item = u64> {
+    pub fn is_running(&self, stream: usize) -> bool {
+        self.next[stream].load(SeqCst) != STOPPED
+    }
+
+    /// For each stream, the first tick that no `watch` has shown.
+    pub fn next(&self) -> impl Iterator<Item = u64> {
         self.next.iter().map(|next| next.load(SeqCst))
     }
 

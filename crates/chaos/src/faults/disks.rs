@@ -1,35 +1,36 @@
-//! Faults of a recorder's disk. No disk is swapped while another of its zone has a merge to finish.
+//! Faults of a recorder's disk. No disk is harmed while another of its zone has a merge to finish.
 
 use super::Injector;
 use crate::Result;
+use crate::record::Event;
 use crate::session::await_some;
+use crate::subject::Subject;
 use deploy::{Role, api::Action};
+use dircpy::CopyBuilder;
 use rand::prelude::*;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use std::time::{Duration, Instant};
-use std::{fs, slice};
+use std::{fs, io, path::PathBuf, slice};
 
 /// A first copy of a disk is this old when it is put back. Later ones are from the swap before.
 const AGE: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(5);
+/// Within a recorder's `data_dir`, and those of its files that always have the same name.
+const STORE: &str = "store";
+const FILES: [&str; 4] = ["identity", "journal-0", "journal-1", "index.redb"];
 
-impl Injector<'_> {
+struct Disk<'a> {
+    name: &'a String,
+    path: PathBuf,
+    /// Where an earlier copy is kept.
+    old: PathBuf,
+}
+
+impl<'a> Injector<'a> {
     pub(super) fn swap_disk(&mut self, recorder: usize, for_old: bool) -> Result<()> {
-        let node = &self.clients.manifest.nodes[recorder];
-        let (names, zone) = (slice::from_ref(&node.name), node.zone.expect("a recorder has one"));
-        let disk = self.subject.cluster.data_dir(node).expect("the run is local");
-        let (old, leaving) = (self.attic.join(&node.name), self.attic.join("leaving"));
-        if let Some(other) = self.merging[zone as usize].take() {
-            self.await_remedies()?;
-            self.await_serving(&[&other])?;
-        }
-        fs::create_dir_all(&self.attic)?;
-        if for_old && !old.exists() {
-            self.subject.order(Action::Hold, names)?;
-            dircpy::copy_dir(&disk, &old)?;
-            self.subject.order(Action::Restart, names)?;
-            self.wait(AGE)?;
-        }
+        let Disk { name, path: disk, old } = self.claim_disk(recorder, for_old)?;
+        let (names, leaving) = (slice::from_ref(name), self.attic.join("leaving"));
         self.subject.order(Action::Hold, names)?;
         fs::rename(&disk, &leaving)?;
         if for_old {
@@ -38,9 +39,118 @@ impl Injector<'_> {
             fs::remove_dir_all(&old)?;
         }
         fs::rename(&leaving, &old)?;
-        self.merging[zone as usize] = Some(node.name.clone());
         self.subject.order(Action::Restart, names)?;
         Ok(())
+    }
+
+    /// Deletes a running recorder's store or one of its files, or overwrites them in place with old
+    /// ones. The recorder has to notice, and end.
+    pub(super) fn tamper(&mut self, recorder: usize, with_old: bool) -> Result<()> {
+        let Disk { name, path, old } = self.claim_disk(recorder, with_old)?;
+        // One that is still starting may not have opened its files yet.
+        self.await_remedies()?;
+        self.await_serving(&[name])?;
+        let (before, store) = (self.subject.pid_of(name)?, path.join(STORE));
+        self.subject.excuse(Some(name));
+        let file = self.rng.random_bool(0.5).then(|| FILES.choose(&mut self.rng)).flatten();
+        // Its next start must not meet a change that is only half made.
+        let takes_time = with_old || file.is_none();
+        if takes_time {
+            self.subject.order(Action::Pause, slice::from_ref(name))?;
+        }
+        match (with_old, file) {
+            (true, Some(file)) => drop(fs::copy(old.join(STORE).join(file), store.join(file))?),
+            (true, None) => CopyBuilder::new(old.join(STORE), store).overwrite(true).run()?,
+            (false, Some(file)) => fs::remove_file(store.join(file))?,
+            (false, None) => fs::remove_dir_all(store)?,
+        }
+        if takes_time {
+            self.subject.order(Action::Resume, slice::from_ref(name))?;
+        }
+        await_some(&format!("{name} notices that its files have changed"), || {
+            Ok((self.subject.pid_of(name)? != before).then_some(()))
+        })
+    }
+
+    /// Puts back old copies of two or three of a zone's disks, and at times restarts its
+    /// controllers too. If the zone refuses them, it gets the true ones again.
+    pub(super) fn roll_back_zone(&mut self, seats: &[usize]) -> Result<()> {
+        self.await_remedies()?;
+        self.await_recorders()?;
+        let nodes = &self.clients.manifest.nodes;
+        let names: Vec<_> = seats.iter().map(|&seat| nodes[seat].name.clone()).collect();
+        let chosen = &seats[..self.rng.random_range(2..=seats.len())];
+        let disks: Vec<_> = chosen.iter().map(|&seat| self.disk(seat)).collect();
+        let shelf = self.attic.join("zone");
+        let exchange = |subject: &Subject| -> Result<()> {
+            subject.order(Action::Hold, &names)?;
+            for Disk { name, path, .. } in &disks {
+                renameat_with(CWD, path, CWD, shelf.join(name), RenameFlags::EXCHANGE)
+                    .map_err(io::Error::from)?;
+            }
+            Ok(())
+        };
+        self.subject.order(Action::Hold, &names)?;
+        disks.iter().try_for_each(|disk| dircpy::copy_dir(&disk.path, shelf.join(disk.name)))?;
+        self.subject.order(Action::Restart, &names)?;
+        self.await_recorders()?;
+        self.wait(AGE)?;
+
+        exchange(&self.subject)?;
+        let shown: Vec<_> = self.clients.next().collect();
+        if self.rng.random() {
+            let zone = nodes[seats[0]].zone;
+            let own = nodes.iter().filter(|it| it.role == Role::Controller && it.zone == zone);
+            self.subject.order(Action::Kill, &Vec::from_iter(own.map(|it| it.name.clone())))?;
+        }
+        self.subject.order(Action::Restart, &names)?;
+        let mut first_served = None;
+        let refused = await_some("the zone refuses its old disks, or moves again", || {
+            let status = self.clients.program.status()?;
+            if status.refuses_old_disks() {
+                return Ok(Some(true));
+            }
+            let saved = status.saved();
+            if !names.iter().all(|it| status.serves(it)) || saved.contains(&None) {
+                return Ok(None);
+            }
+            let first = first_served.get_or_insert_with(|| saved.clone());
+            let has_moved = |stream: usize| first[stream] < saved[stream];
+            let mut streams = (0..saved.len()).filter(|&it| self.clients.is_running(it));
+            Ok(streams.all(|it| has_moved(it) && saved[it] > Some(shown[it])).then_some(false))
+        })?;
+        self.clients.record.note(&Event::Rollback { refused })?;
+        if refused {
+            self.wait(AGE)?;
+            exchange(&self.subject)?;
+            self.subject.order(Action::Restart, &names)?;
+        }
+        self.await_recorders()?;
+        Ok(fs::remove_dir_all(shelf)?)
+    }
+
+    /// Waits until the zone can spare this disk, and sees that it has an old copy if it needs one.
+    fn claim_disk(&mut self, recorder: usize, needs_copy: bool) -> Result<Disk<'a>> {
+        let zone = self.clients.manifest.nodes[recorder].zone.expect("a recorder has one");
+        let disk = self.disk(recorder);
+        if let Some(other) = self.merging[zone as usize].replace(disk.name.clone()) {
+            self.await_remedies()?;
+            self.await_serving(&[&other])?;
+        }
+        fs::create_dir_all(&self.attic)?;
+        if needs_copy && !disk.old.exists() {
+            self.subject.order(Action::Hold, slice::from_ref(disk.name))?;
+            dircpy::copy_dir(&disk.path, &disk.old)?;
+            self.subject.order(Action::Restart, slice::from_ref(disk.name))?;
+            self.wait(AGE)?;
+        }
+        Ok(disk)
+    }
+
+    fn disk(&self, recorder: usize) -> Disk<'a> {
+        let node = &self.clients.manifest.nodes[recorder];
+        let path = self.subject.cluster.data_dir(node).expect("the run is local");
+        Disk { name: &node.name, path, old: self.attic.join(&node.name) }
     }
 
     /// Makes the recorder's writes fail, and those of each restart, with a limit on file size. A
@@ -66,6 +176,7 @@ impl Injector<'_> {
         let recorders = self.clients.manifest.nodes.iter().filter(|it| it.role == Role::Recorder);
         self.await_serving(&recorders.map(|node| node.name.as_str()).collect::<Vec<_>>())?;
         self.merging.fill(None);
+        self.subject.excuse(None);
         Ok(())
     }
 

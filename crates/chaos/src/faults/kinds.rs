@@ -17,6 +17,8 @@ pub enum Fault {
     EmptyDisk,
     OldDisk,
     FullDisk,
+    DeleteLive,
+    OverwriteLive,
     KillFeeder,
     KillMedium,
     KillNeighbours,
@@ -32,6 +34,7 @@ pub enum Fault {
     CutMedium,
     KillAll,
     KillRun,
+    OldZone,
 }
 
 /// What is done to one node.
@@ -93,6 +96,8 @@ impl Fault {
             Self::PauseMedium | Self::CutMedium | Self::KillHundred | Self::KillZone => 6,
             Self::EmptyDisk | Self::OldDisk | Self::FullDisk => 4,
             Self::KillAll | Self::KillRun | Self::LoneRecorder => 2,
+            Self::DeleteLive | Self::OverwriteLive => 2,
+            Self::OldZone => 1,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! A campaign of faults: each kind alone, then one long outage, then storms of many at once.
+//! A campaign of faults: each kind alone, then long outages, then storms of many at once.
 //!
 //! The seed fixes the faults, their victims and their spacing. Where they land in the protocol is
 //! up to the machine.
@@ -12,6 +12,7 @@ pub use kinds::Fault;
 
 use crate::Result;
 use crate::clients::Clients;
+use crate::program::Shadow;
 use crate::record::Event;
 use crate::session::Options;
 use crate::shape::Shape;
@@ -38,16 +39,23 @@ pub struct Campaign {
     pub kinds: Vec<Fault>,
     /// How often each kind is timed alone.
     pub rounds: u32,
-    /// How long one controller is held down; zero for no outage.
+    /// How long each of the outages lasts; zero for none.
     pub outage: Duration,
     /// How many faults come in storms.
     pub faults: u32,
+}
+
+impl Campaign {
+    pub fn is_empty(&self) -> bool {
+        self.rounds == 0 && self.outage.is_zero() && self.faults == 0
+    }
 }
 
 pub struct Injector<'a> {
     pub subject: Subject,
     clients: &'a Clients<'a>,
     arguments: &'a [OsString],
+    links: BTreeSet<(u32, u32)>,
     neighbours: Vec<BTreeSet<u32>>,
     /// Where old copies of disks are kept.
     attic: PathBuf,
@@ -72,6 +80,7 @@ impl<'a> Injector<'a> {
             subject,
             clients,
             arguments,
+            links: shape.links(),
             neighbours: shape.neighbours(controllers.count()),
             attic: options.out.join("old-disks"),
             rng: StdRng::seed_from_u64(options.seed),
@@ -81,7 +90,7 @@ impl<'a> Injector<'a> {
     }
 
     /// False if the cluster got stuck, which ends the campaign.
-    pub fn conduct(&mut self, campaign: &Campaign) -> Result<bool> {
+    pub fn conduct(&mut self, campaign: &Campaign, shadows: &[Shadow]) -> Result<bool> {
         let record = self.clients.record;
         for &fault in campaign.kinds.iter().filter(|_| campaign.rounds > 0) {
             eprintln!("alone: {fault}");
@@ -95,7 +104,10 @@ impl<'a> Injector<'a> {
                 record.note(&Event::Phase { from, to: record.now(), fault: Some(fault) })?;
             }
         }
-        if !campaign.outage.is_zero() && !self.outage(campaign.outage)? {
+        let time = campaign.outage;
+        if !(time.is_zero()
+            || self.outage(time)? && self.starve(time)? && self.orphan(time, shadows)?)
+        {
             return Ok(false);
         }
         for done in 1..=campaign.faults {

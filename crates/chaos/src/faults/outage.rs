@@ -1,17 +1,19 @@
-//! Holding one controller down, and recording where every stream gets to.
+//! Holding one node down, and recording where every stream gets to.
 
 use super::Injector;
 use crate::Result;
-use crate::record::{Event, Outage, Sample};
+use crate::program::Shadow;
+use crate::record::{Event, Orphaning, Outage, Sample, Starvation};
 use crate::session::await_some;
-use deploy::api::Action;
+use deploy::{Input, api::Action};
 use rand::prelude::*;
+use std::collections::HashSet;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{fs, slice, thread};
 
 impl Injector<'_> {
-    /// False if the cluster got stuck.
+    /// Holds a controller down. False if the cluster got stuck.
     pub(super) fn outage(&mut self, time: Duration) -> Result<bool> {
         let manifest = &self.clients.manifest;
         let sensed = manifest.inputs.choose(&mut self.rng).map(|input| input.controller);
@@ -24,18 +26,69 @@ impl Injector<'_> {
             thread::sleep(time / 2);
             self.sample(name)
         });
-        let mut committed = Vec::new();
-        for (number, input) in manifest.inputs.iter().enumerate() {
-            if input.controller == controller {
-                let trace =
-                    self.clients.program.text("export", &["--inputs", &input.column.name])?;
-                committed.push((number, trace.lines().skip(1).count() as u64));
-            }
-        }
-        let outage = Outage { controller, midway: midway?, end: end?, committed };
-        self.clients.record.note(&Event::Outage(outage))?;
+        let committed = self.committed(|input| input.controller == controller)?;
+        let released = Some(self.clients.record.now());
         self.subject.order(Action::Restart, slice::from_ref(name))?;
+        let outage = Outage { controller, midway: midway?, end: end?, committed, released };
+        self.clients.record.note(&Event::Outage(outage))?;
         self.heal()
+    }
+
+    /// Holds a feeder down. False if the cluster got stuck.
+    pub(super) fn starve(&mut self, time: Duration) -> Result<bool> {
+        let manifest = &self.clients.manifest;
+        let Some(&Input { feeder, .. }) = manifest.inputs.choose(&mut self.rng) else {
+            return Ok(true);
+        };
+        let (name, is_fed) =
+            (&manifest.feeders[feeder as usize].name, |input: &Input| input.feeder == feeder);
+        eprintln!("holding {name} down for {} s", time.as_secs_f64());
+        self.subject.order(Action::Hold, slice::from_ref(name))?;
+        let first = self.committed(is_fed)?;
+        let look = || -> Result<_> {
+            thread::sleep(time / 2);
+            Ok((self.sample(name)?, self.committed(is_fed)?))
+        };
+        let [(midway, second), (end, third)] = [look()?, look()?];
+        let counts = first.iter().zip(&second).zip(&third);
+        let committed = counts.map(|((a, b), c)| (a.0, [a.1, b.1, c.1])).collect();
+        let released = self.clients.record.now();
+        self.subject.order(Action::Restart, slice::from_ref(name))?;
+        let starvation = Starvation { midway, end, committed, released };
+        self.clients.record.note(&Event::Starvation(starvation))?;
+        self.heal()
+    }
+
+    /// Stalls a controller, which has shadows if any has, and then holds it down. False if the
+    /// cluster got stuck.
+    pub(super) fn orphan(&mut self, time: Duration, shadows: &[Shadow]) -> Result<bool> {
+        let name = |controller: u32| &self.clients.manifest.nodes[controller as usize].name;
+        let homes: HashSet<_> = shadows.iter().map(|shadow| &shadow.home).collect();
+        let links = self.links.iter().filter(|it| homes.is_empty() || homes.contains(name(it.1)));
+        let Some(&(upstream, controller)) = links.choose(&mut self.rng) else { return Ok(true) };
+        let (upstream, home) = (name(upstream), name(controller));
+        eprintln!("pausing {upstream}, and then holding {home} down");
+        self.subject.order(Action::Pause, slice::from_ref(upstream))?;
+        thread::sleep(time / 3);
+        let before = self.sample(home)?;
+        thread::sleep(time / 6);
+        self.subject.order(Action::Hold, slice::from_ref(home))?;
+        self.subject.order(Action::Resume, slice::from_ref(upstream))?;
+        thread::sleep(time / 2);
+        let end = self.sample(home)?;
+        let tethers = shadows.iter().filter(|it| &it.home == home).map(|it| it.tether_ticks);
+        let orphaning = Orphaning { controller, tether: tethers.max().unwrap_or(0), before, end };
+        self.clients.record.note(&Event::Orphaning(orphaning))?;
+        self.subject.order(Action::Restart, slice::from_ref(home))?;
+        self.heal()
+    }
+
+    /// The chosen inputs, each with its count of committed ticks.
+    fn committed(&self, is_chosen: impl Fn(&Input) -> bool) -> Result<Vec<(usize, u64)>> {
+        let inputs = self.clients.manifest.inputs.iter().enumerate().filter(|it| is_chosen(it.1));
+        let (numbers, names): (Vec<_>, Vec<_>) =
+            inputs.map(|(number, input)| (number, input.column.name.as_str())).unzip();
+        Ok(numbers.into_iter().zip(self.clients.program.committed(&names)?).collect())
     }
 
     fn sample(&self, held: &String) -> Result<Sample> {

@@ -33,6 +33,10 @@ impl Injector<'_> {
         match fault {
             Fault::EmptyDisk | Fault::OldDisk => self.swap_disk(first, fault == Fault::OldDisk),
             Fault::FullDisk => self.fill_disk(&nodes[0], lasts),
+            Fault::DeleteLive | Fault::OverwriteLive => {
+                self.tamper(first, fault == Fault::OverwriteLive)
+            }
+            Fault::OldZone => self.roll_back_zone(&victims),
             Fault::KillRun => self.kill_run(),
             Fault::LoneRecorder => {
                 let (lone, others) = nodes.split_at(1);
@@ -97,7 +101,7 @@ impl Injector<'_> {
                 let second = helpers.chain([controller]).choose(rng).expect("there is one");
                 vec![controller, second, controller]
             }
-            Fault::KillZone | Fault::LoneRecorder => {
+            Fault::KillZone | Fault::LoneRecorder | Fault::OldZone => {
                 let mut seats: Vec<_> = zone.collect();
                 seats.shuffle(rng);
                 seats

@@ -4,7 +4,7 @@ use crate::arguments::{ModelArgs, PlacementArgs, within};
 use crate::commands::plan;
 use crate::exit::{BadInput, refuse};
 use anyhow::{Result, ensure};
-use chaos::{Campaign, Fault, Launch, Options};
+use chaos::{Campaign, Fault, Launch, Options, Speed};
 use clap::{Parser, ValueEnum};
 use railway::{Kind, Railway};
 use std::ffi::OsString;
@@ -45,7 +45,7 @@ pub struct Args {
     /// Fixes the railway, the clocks and the faults [default: a random one].
     #[arg(long, value_name = "S")]
     seed: Option<u64>,
-    /// How long to record before the first fault.
+    /// How long to record before the first fault, and after the last.
     #[arg(long, default_value_t = 5.0, value_parser = within(0.1, 86_400.0))]
     seconds: f64,
     /// Inject nothing: only send `set`s, record for --seconds, and check.
@@ -54,7 +54,7 @@ pub struct Args {
     /// How often each kind of fault is timed alone.
     #[arg(long, value_name = "N", default_value_t = 2)]
     rounds: u32,
-    /// How long one controller is then held down.
+    /// How long a controller, a feeder and a stalled controller are then each held down.
     #[arg(long, value_name = "SECONDS", default_value_t = 6.0, value_parser = within(0.0, 86_400.0))]
     outage: f64,
     /// How many faults then come in storms, overlapping.
@@ -66,6 +66,9 @@ pub struct Args {
     /// How many clients send `set`s at once.
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = clap::value_parser!(u32).range(..=256))]
     setters: u32,
+    /// Also judge the promises that a busy machine can break, such as 80% of the bound.
+    #[arg(long)]
+    judge_speed: bool,
     /// Print the report as JSON.
     #[arg(long)]
     json: bool,
@@ -112,7 +115,8 @@ pub fn run(args: Args) -> Result<()> {
         }
         eprintln!("checking");
     }
-    let report = match chaos::check(&options.record_dir()) {
+    let speed = if args.judge_speed { Speed::Judged } else { Speed::Reported };
+    let report = match chaos::check(&options.record_dir(), speed) {
         Err(error @ chaos::Error::Unreadable { .. }) if args.check.is_some() => refuse!("{error}"),
         checked => checked?,
     };
@@ -137,15 +141,18 @@ impl Args {
 
     fn launch(&self, options: &Options, main: Option<String>) -> Result<Launch> {
         let (model, placement) = self.files(&options.out, options.seed)?;
-        let mut arguments = vec![model.clone().into(), format!("--seed={}", options.seed).into()];
+        let mut arguments = vec![OsString::from(&model)];
         arguments
             .extend(placement.placement.iter().flat_map(|it| ["--placement".into(), it.into()]));
         arguments
             .extend(placement.controllers.map(|count| format!("--controllers={count}").into()));
         arguments.extend(self.run.iter().cloned());
+        let plan_arguments =
+            arguments.iter().filter(|&it| it != "--random-inputs").cloned().collect();
+        arguments.push(format!("--seed={}", options.seed).into());
         let graph = flatten::flatten(&ModelArgs { model, main }.load()?).bad_input()?;
         let placement = plan::place(&graph, &placement).bad_input()?.of_block;
-        Ok(Launch { arguments, graph, placement })
+        Ok(Launch { arguments, plan_arguments, graph, placement })
     }
 
     /// The user's model, or a railway that is written into `out`.
