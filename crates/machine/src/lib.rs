@@ -3,6 +3,7 @@
 mod op;
 pub mod program;
 mod routine;
+mod step;
 mod value;
 
 pub use op::{Instruction, Op, Test, Word};

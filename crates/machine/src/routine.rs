@@ -1,104 +1,27 @@
 //! A stage's code in the form that runs.
 //!
 //! ```text
-//!   registers: | state | constants | loads, in order | one result for each step |
+//!   registers: | state | constants | loads, in order | one result for each instruction |
 //! ```
 //!
 //! Only state and constants belong to the stage. All stages of a controller work in the same
 //! [`Registers`], which are therefore in the cache for all but the first.
 
 use crate::program::Stage;
-use crate::{Instruction, Op, Test, Value};
+use crate::step::{self, Step};
+use crate::{Instruction, Value};
 
 #[derive(Clone, Debug)]
 pub struct Routine {
     /// The state, and then the constants.
     kept: Box<[Value]>,
     steps: Box<[Step]>,
-    /// The site of each step.
-    sites: Box<[u32]>,
+    /// The same code in full, for rare operations and for undefined values.
+    code: Box<[Instruction]>,
     /// The register of each column of the row, and then of each state's next value.
     results: Box<[u32]>,
     width: usize,
     first_result: usize,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Step {
-    form: Form,
-    op: Op,
-    args: [u32; 3],
-}
-
-/// The usual operations have an arm of their own in the loop, which keeps it short. `Last` takes
-/// its first argument from the step before, and so does not wait for that to pass through memory.
-#[derive(Clone, Copy, Debug)]
-enum Form {
-    Add,
-    AddLast,
-    Mul,
-    MulLast,
-    ModLast,
-    And,
-    Or,
-    Select,
-    SelectLast,
-    Eq,
-    Lt,
-    Other,
-}
-
-impl Form {
-    fn of(op: Op, follows: bool) -> Self {
-        match (op, follows) {
-            (Op::Add, false) => Self::Add,
-            (Op::Add, true) => Self::AddLast,
-            (Op::Mul, false) => Self::Mul,
-            (Op::Mul, true) => Self::MulLast,
-            (Op::Mod, true) => Self::ModLast,
-            (Op::And, _) => Self::And,
-            (Op::Or, _) => Self::Or,
-            (Op::Select, false) => Self::Select,
-            (Op::Select, true) => Self::SelectLast,
-            (Op::Compare(Test::Eq), _) => Self::Eq,
-            (Op::Compare(Test::Lt), _) => Self::Lt,
-            _ => Self::Other,
-        }
-    }
-}
-
-impl Step {
-    /// The result for defined arguments, if it is defined. `last` is that of the step before.
-    #[inline(always)]
-    fn result(&self, last: u64, bits: &[u64]) -> Option<u64> {
-        let first = || bits[self.args[0] as usize];
-        match self.form {
-            Form::Add => self.result_of(Op::Add, first(), bits),
-            Form::AddLast => self.result_of(Op::Add, last, bits),
-            Form::Mul => self.result_of(Op::Mul, first(), bits),
-            Form::MulLast => self.result_of(Op::Mul, last, bits),
-            Form::ModLast => self.result_of(Op::Mod, last, bits),
-            Form::And => self.result_of(Op::And, first(), bits),
-            Form::Or => self.result_of(Op::Or, first(), bits),
-            Form::Select => self.result_of(Op::Select, first(), bits),
-            Form::SelectLast => self.result_of(Op::Select, last, bits),
-            Form::Eq => self.result_of(Op::Compare(Test::Eq), first(), bits),
-            Form::Lt => self.result_of(Op::Compare(Test::Lt), first(), bits),
-            Form::Other => self.result_of_any(bits),
-        }
-    }
-
-    #[inline(never)]
-    fn result_of_any(&self, bits: &[u64]) -> Option<u64> {
-        self.result_of(self.op, bits[self.args[0] as usize], bits)
-    }
-
-    #[inline(always)]
-    fn result_of(&self, op: Op, first: u64, bits: &[u64]) -> Option<u64> {
-        let argument = |position: usize| bits[self.args[position] as usize];
-        let value = op.compute(first, argument(1), || argument(2), 1);
-        value.is_defined().then_some(value.bits)
-    }
 }
 
 /// Bits and faults lie apart, since most firings meet no fault and need not look at them.
@@ -113,7 +36,7 @@ pub struct Registers {
 impl Registers {
     /// Enough for each of `routines`.
     pub fn new<'a>(routines: impl Iterator<Item = &'a Routine>) -> Self {
-        let count = routines.map(|it| it.first_result + it.steps.len()).max().unwrap_or(0);
+        let count = routines.map(|it| it.first_result + it.code.len()).max().unwrap_or(0);
         Self { bits: vec![0; count].into(), faults: vec![0; count].into(), faulty: false }
     }
 
@@ -150,15 +73,17 @@ impl Routine {
         (0..).zip(kept.iter().chain(&written)).for_each(|(at, &old)| places[old as usize] = at);
         let place = |register: u32| places[register as usize];
         let results = stage.row.iter().copied().chain(stage.updates.iter().map(|&(_, from)| from));
-        let step = |(index, &Instruction { op, args, .. }): (usize, _)| {
-            let follows = index > 0 && stage.code[index - 1].result == args[0];
-            Step { form: Form::of(op, follows), op, args: args.map(place) }
+        let renumber = |it: &Instruction| Instruction {
+            result: place(it.result),
+            args: it.args.map(place),
+            ..*it
         };
+        let code: Box<[_]> = stage.code.iter().map(renumber).collect();
         Self {
             kept: kept.iter().map(|&register| stage.registers[register as usize]).collect(),
-            steps: stage.code.iter().enumerate().map(step).collect(),
+            steps: step::shorten(&code),
             results: results.map(place).collect(),
-            sites: stage.code.iter().map(|it| it.site).collect(),
+            code,
             width: stage.row.len(),
             first_result: kept.len() + written.len() - stage.code.len(),
         }
@@ -187,8 +112,12 @@ impl Routine {
     /// Runs the code, fills `row` and updates the state.
     #[inline]
     pub fn finish(&mut self, registers: &mut Registers, row: &mut [Value]) {
-        let done = if registers.faulty { 0 } else { self.run_while_defined(&mut registers.bits) };
-        if done < self.steps.len() {
+        let done = if registers.faulty {
+            0
+        } else {
+            step::run(&self.steps, &self.code, &mut registers.bits, self.first_result)
+        };
+        if done < self.code.len() {
             self.run_from(done, registers);
         }
         let (columns, updates) = self.results.split_at(self.width);
@@ -196,21 +125,61 @@ impl Routine {
         self.kept.iter_mut().zip(updates).for_each(|(value, &from)| *value = registers.get(from));
     }
 
-    /// Stops before the first step whose result is undefined, and returns how many it has run.
-    fn run_while_defined(&self, bits: &mut [u64]) -> usize {
-        let mut last = 0;
-        for (index, step) in self.steps.iter().enumerate() {
-            let Some(result) = step.result(last, bits) else { return index };
-            (bits[self.first_result.wrapping_add(index)], last) = (result, result);
-        }
-        self.steps.len()
-    }
-
     #[cold]
     fn run_from(&self, first: usize, registers: &mut Registers) {
-        for (index, step) in self.steps.iter().enumerate().skip(first) {
-            let value = step.op.apply(step.args.map(|it| registers.get(it)), self.sites[index]);
-            registers.set(self.first_result + index, value);
+        for &Instruction { op, result, args, site } in &self.code[first..] {
+            registers.set(result as usize, op.apply(args.map(|it| registers.get(it)), site));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Op, Test};
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    /// Four states and `constants` constants, then code that mostly builds on its last result.
+    fn random_stage(rng: &mut StdRng, constants: u32) -> Stage {
+        use Op::*;
+        let ops = [Add, Add, Mul, Mul, Sub, Mod, Div, And, Or, Not, Select, Neg, BitOr];
+        let ops = [&ops[..], &[Test::Eq, Test::Lt, Test::Ge].map(Compare)].concat();
+        let first = 4 + constants;
+        let end = first + rng.random_range(1..30);
+        let value = |_| Value::defined(*[0, 1, 2, 3, 7, -5, i64::MAX].choose(rng).unwrap() as u64);
+        let registers = (0..end).map(value).collect();
+        let instruction = |result: u32| {
+            let mut pick = || if rng.random() { result - 1 } else { rng.random_range(0..result) };
+            let args = [pick(), pick(), pick()];
+            Instruction { op: *ops.choose(rng).unwrap(), result, args, site: 2 * result }
+        };
+        let code = (first..end).map(instruction).collect();
+        let updates = (0..4).map(|state| (state, rng.random_range(0..end))).collect();
+        Stage { registers, reads: Vec::new(), code, row: (first..end).collect(), updates }
+    }
+
+    #[test]
+    fn a_routine_gives_what_its_instructions_give_one_by_one_with_faults_and_far_registers() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for case in 0..5_000 {
+            let mut stage = random_stage(&mut rng, if case % 250 == 0 { 65_520 } else { 3 });
+            let mut routine = Routine::new(&stage);
+            let mut registers = Registers::new([&routine].into_iter());
+            for _ in 0..4 {
+                for Instruction { op, result, args, site } in &stage.code {
+                    let args = args.map(|it| stage.registers[it as usize]);
+                    stage.registers[*result as usize] = op.apply(args, *site);
+                }
+                let mut row = vec![Value::default(); stage.row.len()];
+                routine.begin(&mut registers);
+                routine.finish(&mut registers, &mut row);
+                assert_eq!(row, stage.registers[stage.row[0] as usize..], "case {case}");
+                let state =
+                    Vec::from_iter(stage.updates.iter().map(|it| stage.registers[it.1 as usize]));
+                assert_eq!(routine.state(), state, "case {case}");
+                stage.registers[..4].copy_from_slice(&state);
+            }
         }
     }
 }

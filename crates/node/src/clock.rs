@@ -85,6 +85,7 @@ fn round_up(number: f64) -> u64 {
 }
 
 /// Nanoseconds on the monotonic clock, which setting the date does not move.
+#[inline]
 pub fn now_ns() -> u64 {
     let now = clock_gettime(ClockId::Monotonic);
     now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64

@@ -43,6 +43,7 @@ impl<C: Cells> Sealed<C> {
     }
 
     /// Asks the cache for what sampling and showing use.
+    #[inline]
     pub fn warm(&self) {
         warm(&self.incoming_keys);
         warm(&self.outgoing);

@@ -26,6 +26,7 @@ impl Entries {
     }
 
     /// Call it at each trigger, once the writer has sampled its receipts.
+    #[inline]
     pub fn count_room(&mut self) {
         self.room = self.writer.room();
     }
@@ -44,6 +45,7 @@ impl Entries {
     }
 
     /// Adds a record, and returns the index of its entry.
+    #[inline]
     pub fn record(&mut self, record: Record) -> u64 {
         let index = self.next_index();
         self.open.push(record);
@@ -63,6 +65,7 @@ impl Entries {
         index
     }
 
+    #[inline]
     pub fn flush(&mut self) {
         if !self.open.bytes().is_empty() {
             self.writer.append(self.open.bytes(), self.replay_from);

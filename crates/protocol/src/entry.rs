@@ -86,11 +86,13 @@ impl Encoder {
         &self.bytes
     }
 
+    #[inline]
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.previous = Previous::default();
     }
 
+    #[inline]
     pub fn push(&mut self, record: Record) {
         match record {
             Record::Input { input, tick, bits, set } => {
@@ -119,6 +121,7 @@ impl Encoder {
         }
     }
 
+    #[inline]
     fn head(&mut self, kind: i64, column: u32, tick: u64) {
         let previous = std::mem::replace(self.previous.column(kind), column);
         self.bytes.put((i64::from(column) - i64::from(previous)) << KIND_BITS | kind);

@@ -22,6 +22,7 @@ use std::ops::Range;
 const RESERVED_ROWS: usize = 4;
 /// The count of a run's rows is one byte.
 const MAX_ROWS: Tick = u8::MAX as Tick;
+const USUAL_ACK_BYTES: usize = 8;
 const MEMO_BYTES: usize = 32;
 pub const ACK_BYTES: usize = 4 * MAX_VARINT;
 
@@ -67,12 +68,63 @@ pub struct Incoming {
 pub struct Senders {
     /// `(cell, the most that it may hold)`.
     cells: Box<[(u32, u32)]>,
+    /// For each cell, positions in `Acks::mirrors`.
     acks: Lists<u32>,
+    encoded: Acks,
     runs: Lists<Run>,
     /// For each buffer, the different choices of its columns that runs carry.
     columns: Lists<u32>,
     memos: Box<[Memo]>,
     scratch: Box<[u8]>,
+}
+
+/// Every mirror's acknowledgement, encoded once a trigger and in the order of the engine's tables.
+#[derive(Clone, Debug)]
+struct Acks {
+    mirrors: Box<[u32]>,
+    /// Where each starts in `bytes`, and where the last ends.
+    bounds: Box<[u32]>,
+    bytes: Box<[u8]>,
+}
+
+impl Acks {
+    fn new(mirrors: Box<[u32]>) -> Self {
+        let bytes = vec![0; mirrors.len() * ACK_BYTES].into();
+        Self { bounds: vec![0; mirrors.len() + 1].into(), bytes, mirrors }
+    }
+
+    #[inline]
+    fn warm(&self) {
+        warm(&self.mirrors);
+        warm(&self.bounds);
+        warm(&self.bytes[..self.mirrors.len() * USUAL_ACK_BYTES]);
+    }
+
+    #[inline]
+    fn encode(&mut self, engine: &mut Engine) {
+        let mut out = Pen { bytes: &mut self.bytes, at: 0 };
+        for (&mirror, end) in self.mirrors.iter().zip(&mut self.bounds[1..]) {
+            let Ack { got, limit, due, released } = engine.ack(mirror as usize);
+            out.put(got);
+            out.put(limit - got);
+            out.put(limit - due);
+            out.put(got - released);
+            *end = out.at as u32;
+        }
+    }
+
+    #[inline(always)]
+    fn copy(&self, position: usize, out: &mut Pen) {
+        let (start, end) = (self.bounds[position] as usize, self.bounds[position + 1] as usize);
+        let (to, length) = (&mut out.bytes[out.at..], end - start);
+        // A copy of a fixed length is two instructions, and the next field overwrites its excess.
+        if length <= USUAL_ACK_BYTES {
+            to[..USUAL_ACK_BYTES].copy_from_slice(&self.bytes[start..][..USUAL_ACK_BYTES]);
+        } else {
+            to[..length].copy_from_slice(&self.bytes[start..end]);
+        }
+        out.at += length;
+    }
 }
 
 /// A run as it was last encoded. The mirrors of a buffer mostly lack the same rows.
@@ -109,9 +161,13 @@ impl Senders {
                 reserved: reserved.sum::<usize>() as u32,
             }
         };
+        let mirrors = links.iter().flat_map(|link| &link.acks).map(|&mirror| mirror as u32);
+        let mirrors = Box::from_iter(BTreeSet::from_iter(mirrors));
+        let position = |&mirror: &usize| mirrors.partition_point(|&it| it < mirror as u32) as u32;
         Self {
             cells: links.iter().map(|link| (link.cell as u32, link.bytes as u32)).collect(),
-            acks: links.iter().map(|link| link.acks.iter().map(|&it| it as u32)).collect(),
+            acks: links.iter().map(|link| link.acks.iter().map(position)).collect(),
+            encoded: Acks::new(mirrors),
             runs: links.iter().map(|link| (0..link.runs.len()).map(|it| run(link, it))).collect(),
             columns: choices.iter().map(|(_, columns)| columns.iter().copied()).collect(),
             memos: vec![Memo::default(); choices.len()].into(),
@@ -123,6 +179,7 @@ impl Senders {
     pub fn warm(&self) {
         warm(&self.cells);
         self.acks.warm();
+        self.encoded.warm();
         self.runs.warm();
         self.columns.warm();
         warm(&self.memos);
@@ -130,15 +187,10 @@ impl Senders {
     }
 
     pub fn show(&mut self, engine: &mut Engine, port: &mut impl Port) {
+        self.encoded.encode(engine);
         for (link, &(cell, bytes)) in self.cells.iter().enumerate() {
             let mut out = Pen { bytes: &mut self.scratch, at: 0 };
-            for &mirror in &self.acks[link] {
-                let Ack { got, limit, due, released } = engine.ack(mirror as usize);
-                out.put(got);
-                out.put(limit - got);
-                out.put(limit - due);
-                out.put(got - released);
-            }
+            self.acks[link].iter().for_each(|&ack| self.encoded.copy(ack as usize, &mut out));
             for run in &self.runs[link] {
                 let (buffer, choice) = (run.buffer as usize, run.choice as usize);
                 let rows = engine.wanted(buffer, run.export as usize)..engine.usable(buffer);

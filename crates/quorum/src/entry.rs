@@ -32,6 +32,7 @@ impl<'a> Entry<&'a [u8]> {
         Entry { replay_from: self.replay_from, payload: Bytes::from_slice(self.payload) }
     }
 
+    #[inline]
     pub(crate) fn frame(&self, into: &mut Vec<u8>) {
         into.put(self.replay_from);
         into.put(self.payload.len());

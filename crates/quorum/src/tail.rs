@@ -34,6 +34,7 @@ impl Tail {
         self.bytes.clear();
     }
 
+    #[inline]
     pub fn warm(&self) {
         warm_at(self.offsets.as_slices().0, 0);
         warm_at(&self.bytes, self.bytes.len());
@@ -47,12 +48,14 @@ impl Tail {
         self.first + self.offsets.len() as u64
     }
 
+    #[inline]
     fn offset(&self, index: u64) -> usize {
         let place = index.saturating_sub(self.first) as usize;
         self.offsets.get(place).copied().unwrap_or(self.bytes.len())
     }
 
     /// The framed size of the entries from `index` on.
+    #[inline]
     pub fn bytes_from(&self, index: u64) -> usize {
         self.bytes.len() - self.offset(index)
     }
@@ -62,6 +65,7 @@ impl Tail {
     }
 
     /// The longest run from `first` that fits in `room` bytes, and the index after it.
+    #[inline]
     pub fn fit(&self, first: u64, room: usize) -> (u64, &[u8]) {
         let start = self.offset(first);
         let mut end = first;
@@ -71,6 +75,7 @@ impl Tail {
         (end, &self.bytes[start..self.offset(end)])
     }
 
+    #[inline]
     pub fn push(&mut self, entry: Entry<&[u8]>) {
         let dropped = self.offset(self.first);
         if dropped > self.bytes.len() / 2 {
@@ -81,6 +86,7 @@ impl Tail {
         entry.frame(&mut self.bytes);
     }
 
+    #[inline]
     pub fn drop_first(&mut self) {
         self.first += u64::from(self.offsets.pop_front().is_some());
     }

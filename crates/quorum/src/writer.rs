@@ -118,6 +118,7 @@ impl Writer {
     }
 
     /// How many more entries, of any size, may be appended now. It is 0 unless running.
+    #[inline]
     pub fn room(&self) -> usize {
         if self.phase != WriterPhase::Running {
             return 0;
@@ -126,6 +127,7 @@ impl Writer {
     }
 
     /// The room that there would be if the tail began at `first`.
+    #[inline]
     fn room_after(&self, first: u64) -> usize {
         let limits = &self.wiring.limits;
         let entries = limits.tail_entries.saturating_sub((self.len() - first) as usize);
@@ -137,6 +139,7 @@ impl Writer {
     /// # Panics
     /// If there is no [`room`](Self::room), the payload is longer than [`MAX_ENTRY`], or
     /// `replay_from` is below the last entry's or beyond the new end of the log.
+    #[inline]
     pub fn append(&mut self, payload: &[u8], replay_from: u64) -> u64 {
         let index = self.len();
         assert!(self.room() > 0, "the log has no room");
@@ -218,6 +221,7 @@ impl Writer {
 
     /// The only recorder that holds the adopted log may have stopped. The other two can elect a
     /// new epoch without it.
+    #[inline]
     fn out_of_patience(&mut self) -> bool {
         let Some(patience) = self.patience.filter(|_| self.phase != WriterPhase::Electing) else {
             return false;
@@ -242,6 +246,7 @@ impl Writer {
     }
 
     /// The recorders' promises or receipts for this epoch.
+    #[inline]
     fn votes(&self, receipts: bool) -> [Option<Vote>; SEATS] {
         self.statuses.map(|status| {
             let status = status.filter(|status| status.promised() == self.epoch)?;
@@ -291,6 +296,7 @@ impl Writer {
         }
     }
 
+    #[inline]
     fn count_receipts(&self) -> Option<u64> {
         if without!(CommitAdopted) && self.phase == WriterPhase::Committing {
             return Some(self.adopted.length);
@@ -299,6 +305,7 @@ impl Writer {
     }
 
     /// The first entry that a recorder lacks, if it has promised this epoch.
+    #[inline]
     fn needed_by(&self, seat: usize) -> Option<u64> {
         let status = self.statuses[seat].filter(|status| status.promised() == self.epoch)?;
         let held = status.promise.map_or(status.rank.length, |promise| {

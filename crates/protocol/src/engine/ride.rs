@@ -64,6 +64,7 @@ impl Ride {
     }
 
     /// Moves the edge, once a trigger.
+    #[inline]
     pub fn observe(&mut self, at: Position, pacing: &Pacing) {
         let is_first = self.due.is_none();
         let before = self.due.unwrap_or(at.due);

@@ -5,7 +5,7 @@ use machine::program;
 use machine::{Registers, Routine, Value};
 use port::cache::warm;
 
-const FIRST_STEPS: usize = 128;
+const FIRST_STEPS: usize = 512;
 
 #[derive(Clone, Debug)]
 pub struct Stage {
