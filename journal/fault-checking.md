@@ -84,10 +84,36 @@ such effect. Which step of the replay takes the time was not traced. One pair of
 of 20: `clique` without shadows ran at 40.4 and 40.3 Hz, `junctions` at 48.2 and 47.9, with CPU within 1%.
 The default became 20.
 
+## A second list of the promises
+
+The promises were listed once more, and six had no check: the rate after faults, a stream's pace, a dead
+feeder, the tether, files that change under a recorder, and disks put back together.
+
+| Question | Chosen | Why |
+|---|---|---|
+| How is a tether seen from outside? | Pause a controller that the home reads, hold the home down, and resume the first | In a plain outage the home's sensors stop with it, and their limit hides the tether's. In a stall they ride 64 ticks ahead, and the home's saved counts equal what it has made. Dependants then got exactly 2 of 2 ticks further on `mesh`, 3 of 3 on `ring`, and 0 without shadows. The first is paused and not killed, since its replay would need the dead home. |
+| When is a stream too fast? | Only counted from a moment before which a tick cannot have been made | `watch` sees values late and in bursts, so its times alone would blame a slow disk. The end of an outage is such a moment, and is when a stream has most to catch up. |
+| Judge the rate? | Only with `--judge-speed` | It depends on the machine. The record is the same, so it can be judged afterwards. |
+| Reaction without queued `set`s? | As a second figure | A quarter of the setters aim at two inputs, and their queue makes the tail: on `junctions` at 640, p99 was 108 ms for all, 50 ms for those sent alone and 153 ms for the rest. But leaving them out also drops the `set`s of any slow spell. |
+
+The new checks found two faults.
+
+**The rate after faults broke the 80% promise.** A lead drained at 84% of a producer's usual rate, and the
+promise is 80% of the bound. `clique` at 96 without shadows ran at 40.5 Hz before a storm and at 35.5 Hz for
+the 10 s after it. The simulator's test of the drain used only models that run at 50 Hz.
+
+**Old disks were served for a moment.** In 1 of 48 rollbacks, a zone's disks were swapped within about 100 ms.
+The recorders started before any controller had shown its floor, and `saved` fell from 366 to 334 for 0.3 s
+until they refused. No value was wrong.
+
 ## The checker's own mistakes
 
 - It ran the reference only as far as the last export went. A doctored, shortened export was then blamed on
   wrong values as well as on lost ones. It now runs to the end of the inputs.
+- It overwrote a store file by file while its recorder ran. The recorder noticed, restarted and moved the store
+  aside in mid-copy. It is now paused for such a change.
+- It took one `status` with three serving recorders for a repaired zone, and threw the true disks away. It now
+  waits until the streams have passed what was shown before.
 - The check on streams that run on still assumes that an outage outlasts the warm-up.
 
 ## Runs
