@@ -28,12 +28,14 @@ a restore of all three recorders' hosts leaves witnesses.
 ## Details that mattered
 
 - **Recorders must refuse too**, or they would serve lower counts, and controllers with no witness would go
-  on. They read the floors from the control cells while they merge, and only before the survey. A floor read
+  on. They read the floors from the controllers' cells while they merge, and only before the survey. A floor read
   later could be newer than the peers' answers, at every retry.
 - **A running controller shows what it has dropped, not what is committed.** It still holds what a recorder
   lacked, and can put that back only into recorders that serve.
-- **It shows that only after four triggers without a commit.** Showing it always would rewrite three more
-  cells at every tick, and disks cannot be swapped without a lull.
+- **It shows that at every trigger**, in the cell with its entries. At first it did so in the control cell, and
+  only after four triggers without a commit, to spare three cell writes a tick. We assumed that disks could not
+  be swapped faster. `chaos` did it in 1 of 48 tries, and the zone then served lower counts for 0.3 s before it
+  refused. The entry cell is written anyway, so the floor costs it about three bytes.
 - **A serving recorder does not stop on a floor alone.** It may just be behind, with one peer down, and could
   not start again. It stops when the controller has two fresh promises that are both short, which no covered
   fault can cause.

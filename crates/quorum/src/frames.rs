@@ -22,7 +22,7 @@ pub(crate) enum Demand {
     /// Read the log back from this index, or else from where a replay of it begins.
     /// `floor` entries are known to have been committed.
     Read { from: Option<u64>, floor: u64 },
-    /// This epoch's log begins with `adopted`. Its first `settled` entries are committed.
+    /// This epoch's log begins with `adopted`. Its first `settled` entries were committed before.
     Write { adopted: Rank, settled: u64 },
     /// Two recorders have promised, and neither has the `floor` entries that were committed.
     Find { floor: u64 },
@@ -102,6 +102,8 @@ pub(crate) struct Run {
     pub first: u64,
     /// At least this many entries are committed.
     pub settled: u64,
+    /// So many committed entries have left the writer's tail (rule 11).
+    pub dropped: u64,
     pub rest: Rest,
 }
 
@@ -115,7 +117,7 @@ pub(crate) enum Rest {
 }
 
 /// The longest [`Run`].
-pub(crate) const RUN_HEAD: usize = 39;
+pub(crate) const RUN_HEAD: usize = 49;
 const _: () = assert!(RUN_HEAD + MAX_FRAMED <= RUN_BYTES);
 
 #[inline]
@@ -207,7 +209,8 @@ impl RunCells {
             } else {
                 Rest::NotShown
             };
-            scribe.put(&Run { epoch: tail.epoch, first, settled: tail.settled.min(end), rest });
+            let (settled, dropped) = (tail.settled.min(end), tail.settled.min(tail.first()));
+            scribe.put(&Run { epoch: tail.epoch, first, settled, dropped, rest });
             scribe.0.extend_from_slice(framed);
             scribe.show(port, cell);
             first = end;

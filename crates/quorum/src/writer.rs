@@ -12,9 +12,6 @@ use crate::wiring::WriterWiring;
 use port::Port;
 use serde::{Deserialize, Serialize};
 
-/// Triggers without a commit, after which a running writer shows how much it can no longer supply.
-const LULL: u32 = 4;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum WriterPhase {
     /// Waits for promises from two recorders.
@@ -43,7 +40,7 @@ pub struct Writer {
     /// The latest sample from each recorder.
     statuses: [Option<Status>; SEATS],
     adopted: Rank,
-    /// How much of the log was known to be committed when it was adopted, or at the last lull.
+    /// How much of the adopted log was known to be committed when it was adopted.
     adopted_settled: u64,
     /// How many entries were known to be committed before this epoch (rule 11).
     floor: u64,
@@ -228,21 +225,15 @@ impl Writer {
         };
         self.waited = self.waited.saturating_add(1);
         if self.phase == WriterPhase::Running {
-            return self.waited >= LULL && self.is_beyond_all(patience);
+            // If all three lack what it has dropped, an election can prove that it is lost.
+            let lacks = |seat| self.needed_by(seat) < Some(self.tail.first());
+            return self.waited >= patience && (0..SEATS).all(lacks);
         }
         let spent = self.waited >= patience;
         if spent {
             self.patience = Some(patience.saturating_mul(2));
         }
         spent
-    }
-
-    /// Recorders whose disks are swapped stop committing, so a lull is the time to show them what
-    /// they must have. Returns whether all three have long lacked it, which an election can prove.
-    fn is_beyond_all(&mut self, patience: u32) -> bool {
-        let dropped = self.tail.first();
-        self.adopted_settled = self.adopted_settled.max(dropped);
-        self.waited >= patience && (0..SEATS).all(|seat| self.needed_by(seat) < Some(dropped))
     }
 
     /// The recorders' promises or receipts for this epoch.

@@ -1,9 +1,9 @@
 //! A serving recorder's cells: writers' entries in, promises and receipts out, and marks from the
 //! peers' receipts. An idle log costs a look at whether two cells have changed.
 
-use super::Ledger;
 use super::catch_up::CatchUp;
 use super::replica::{Offer, Replica};
+use super::{Floor, Ledger};
 use crate::SEATS;
 use crate::epoch::{Rank, Starts, Vote, mark};
 use crate::frames::{
@@ -72,10 +72,14 @@ impl Cells {
     }
 
     /// For a recorder that is starting: raises each log's floor to what its writer shows.
-    pub fn sample_floors(&self, port: &mut impl Port, floors: &mut [u64]) {
+    pub fn sample_floors(&self, port: &mut impl Port, floors: &mut [Floor]) {
         for (cells, floor) in self.logs.iter().zip(floors) {
             let control = port.sample(cells.link.control).and_then(decode::<Control>);
-            *floor = control.map_or(0, |control| control.demand.floor()).max(*floor);
+            let needed = control.map_or(0, |control| control.demand.floor());
+            floor.raise(needed, needed);
+            if let Some((run, _)) = port.sample(cells.link.entries.start).and_then(Run::decode) {
+                floor.raise(run.dropped, run.settled);
+            }
         }
     }
 

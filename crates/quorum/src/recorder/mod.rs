@@ -90,6 +90,21 @@ impl fmt::Display for RecorderPhase {
     }
 }
 
+/// What witnesses have said of a log while the recorder started (rule 11).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Floor {
+    /// The zone's disks must hold this many entries.
+    needed: u64,
+    /// This many were committed. The writer can supply those beyond `needed`.
+    committed: u64,
+}
+
+impl Floor {
+    fn raise(&mut self, needed: u64, committed: u64) {
+        (self.needed, self.committed) = (self.needed.max(needed), self.committed.max(committed));
+    }
+}
+
 /// What the parts of a recorder share: the state that goes to disk.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Ledger {
@@ -99,8 +114,8 @@ struct Ledger {
     disk: DiskMeta,
     stored_disk: DiskMeta,
     replicas: Vec<Replica>,
-    /// By log, how many entries a witness knows to have been committed. This alone is not stored.
-    floors: Vec<u64>,
+    /// By log. This alone is not stored.
+    floors: Vec<Floor>,
     /// The logs that may have changed since their cells were last shown.
     touched: BTreeSet<usize>,
 }
@@ -156,7 +171,7 @@ impl Recorder {
             disk,
             stored_disk: disk,
             replicas: replicas.collect::<Result<_, _>>()?,
-            floors: vec![0; logs],
+            floors: vec![Floor::default(); logs],
             touched: BTreeSet::new(),
         };
         Ok(Self {
@@ -173,7 +188,7 @@ impl Recorder {
 
     /// Has it refuse to start unless the zone's logs are at least this long (rule 11).
     pub fn expecting(mut self, floors: &[u64]) -> Self {
-        self.ledger.floors.copy_from_slice(floors);
+        self.ledger.floors.iter_mut().zip(floors).for_each(|(floor, &it)| floor.raise(it, it));
         self
     }
 
@@ -194,7 +209,8 @@ impl Recorder {
     /// Whether [`servable`](Self::servable) covers all that any recorder served before this one
     /// started. Until then it is a safe length to read to, but no count of what is saved.
     pub fn vouches(&self, log: usize) -> bool {
-        self.servable(log).is_some() && self.ledger.replicas[log].vouches()
+        self.servable(log) >= Some(self.ledger.floors[log].committed)
+            && self.ledger.replicas[log].vouches()
     }
 
     /// Samples, commits at most one batch, and then shows. Returns the requests to carry to
@@ -331,7 +347,7 @@ impl Recorder {
     /// states.
     pub(crate) fn forget_samples(&mut self, wiring: &RecorderWiring) {
         self.cells = Cells::new(wiring);
-        self.ledger.floors.fill(0);
+        self.ledger.floors.fill(Floor::default());
         self.cells.revisit_all();
         self.ledger.replicas.iter_mut().for_each(Replica::forget_comparison);
         match self.start {

@@ -135,7 +135,9 @@ impl Start {
     fn is_below_a_floor(&self, ledger: &Ledger) -> bool {
         let mut logs = ledger.replicas.iter().zip(&ledger.floors).enumerate();
         !without!(Floor)
-            && logs.any(|(log, (own, &floor))| own.meta().rank().max(self.best(log)).length < floor)
+            && logs.any(|(log, (own, floor))| {
+                own.meta().rank().max(self.best(log)).length < floor.needed
+            })
     }
 
     /// The better of the peers' copies of `log`, as surveyed.

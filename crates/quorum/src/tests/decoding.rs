@@ -27,7 +27,10 @@ fn the_largest_of_everything_fits() {
     }
     let promise = Some(Promise { epoch, replay_from: most, settled: most, gathered: most });
     assert!(size(&Status { starts, rank, promise }) <= crate::STATUS_BYTES);
-    assert!(size(&Run { epoch, first: most, settled: most, rest: Rest::NextCell }) <= RUN_HEAD);
+    assert!(
+        size(&Run { epoch, first: most, settled: most, dropped: most, rest: Rest::NextCell })
+            <= RUN_HEAD
+    );
     let row = [Holding { rank, is_receipt: true }; LOGS_PER_CELL];
     assert!(size(&(starts, row)) <= crate::RECEIPTS_BYTES);
 

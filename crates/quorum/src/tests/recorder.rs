@@ -22,8 +22,6 @@ fn fill(zone: &mut Zone, entries: usize) {
 fn an_idle_zone_writes_no_disk_cell_or_message() {
     let mut zone = Zone::running(70, 2);
     fill(&mut zone, 0);
-    // Until the writers have shown their floors.
-    zone.run(2);
     let activity = |zone: &Zone| (zone.writes.len(), zone.disks.each_ref().map(|d| d.commits));
     let before = activity(&zone);
     zone.run(100);

@@ -30,10 +30,10 @@ fn assert_mended_by(zone: &mut Zone, disk: &MemoryStore) {
 
 #[test]
 fn recorders_never_serve_disks_that_a_running_or_restarted_writer_knows_to_be_old() {
-    for restarts in [false, true] {
+    for (restarts, triggers) in [(false, 0), (false, 6), (true, 0), (true, 6)] {
         let (mut zone, new) = rolled_back();
         (0..2).filter(|_| restarts).for_each(|log| drop(zone.boot_controller(log)));
-        zone.run(6);
+        zone.run(triggers);
         (0..SEATS).for_each(|seat| zone.boot_recorder(seat));
         for _ in 0..50 {
             zone.run(1);
@@ -48,8 +48,9 @@ fn recorders_never_serve_disks_that_a_running_or_restarted_writer_knows_to_be_ol
 fn recorders_that_serve_before_they_hear_of_it_stop_and_commit_nothing() {
     for restarts in [false, true] {
         let (mut zone, new) = rolled_back();
-        // Nobody is left to tell them.
+        // Their hosts are new, and the writers are heard late.
         let writers = std::mem::take(&mut zone.controllers);
+        zone.cells.fill_with(Default::default);
         zone.forget_served();
         (0..SEATS).for_each(|seat| zone.boot_recorder(seat));
         zone.run_until(10, |zone| (0..SEATS).all(|seat| zone.is_serving(seat)));
@@ -70,7 +71,7 @@ fn a_writer_that_still_holds_what_the_disks_have_lost_puts_it_back() {
     zone.run(30);
     let goal = zone.committed[0].len() as u64 + 10;
     zone.disks = old.map(Disk::holding);
-    zone.forget_served();
+    // The zone checks that none vouches for a lower count meanwhile.
     (0..SEATS).for_each(|seat| zone.boot_recorder(seat));
     zone.run_until(50, |zone| zone.recorder(0).servable(0) > Some(goal));
 }
