@@ -1,6 +1,6 @@
 //! `status` and `why` on real processes, under each kind of fault that a supervisor can inject.
 
-use crate::fixture::sandbox;
+use crate::fixture::{await_standstill, sandbox};
 use crate::support::{Background, Sandbox, eventually, signal};
 use deploy::api::Action;
 use rustix::process::Signal;
@@ -33,19 +33,6 @@ fn await_summary(site: &Sandbox, summary: &str) -> Value {
             eprintln!("status says {last}");
         }
         last.as_str()?.starts_with(summary).then_some(status)
-    })
-}
-
-/// Rows that were under way when a fault struck still arrive, and producers ride through, so a
-/// stream may wait, move and wait again. This gives the status once none has moved for a while.
-fn await_standstill(site: &Sandbox) -> Value {
-    let counts = |status: &Value| -> Vec<Value> {
-        status["streams"].as_array().unwrap().iter().map(|it| it["saved"].clone()).collect()
-    };
-    eventually("every stream stands still", || {
-        let before = site.status()?;
-        std::thread::sleep(std::time::Duration::from_millis(600));
-        site.status().filter(|after| counts(after) == counts(&before))
     })
 }
 

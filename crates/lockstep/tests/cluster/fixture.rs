@@ -1,6 +1,6 @@
 //! The small model that most of these tests run.
 
-use crate::support::Sandbox;
+use crate::support::{Sandbox, eventually};
 use serde_json::Value;
 use std::path::Path;
 use std::process::Command;
@@ -33,6 +33,19 @@ pub fn steps(ticks: u64) -> String {
 
 pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+/// Rows that were under way when a fault struck still arrive, and producers ride through, so a
+/// stream may wait, move and wait again. This gives the status once none has moved for a while.
+pub fn await_standstill(site: &Sandbox) -> Value {
+    let counts = |status: &Value| -> Vec<Value> {
+        status["streams"].as_array().unwrap().iter().map(|it| it["saved"].clone()).collect()
+    };
+    eventually("every stream stands still", || {
+        let before = site.status()?;
+        std::thread::sleep(std::time::Duration::from_millis(600));
+        site.status().filter(|after| counts(after) == counts(&before))
+    })
 }
 
 /// Checks that `watch --json` printed exactly the values of an exported trace, each stream in order.

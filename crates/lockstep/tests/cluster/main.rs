@@ -7,6 +7,7 @@ mod hosts;
 mod hygiene;
 mod resume;
 mod rollback;
+mod shadows;
 mod storage;
 mod streams;
 #[path = "../support/mod.rs"]

@@ -32,9 +32,11 @@ const MS_PER_LINK: f64 = 0.02;
 /// Trials make each hop this much slower, and the network half as slow again. Real processes wake
 /// late now and then, and a recipe that is only just enough would fall short.
 const MARGIN_MS: f64 = 0.5;
+/// With more links than this a controller, only cores keep the traffic of copies within reason.
+const DENSE_LINKS: usize = 8;
 const STEPS_PER_TRIAL: usize = 8_000_000;
 
-/// Shares of a controller's budget, in percent.
+/// Shares of a controller's budget in percent, and a number of copies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recipe {
     /// What a core may take. With none, every stage's home is its core.
@@ -76,11 +78,11 @@ pub fn add(stages: StageGraph, options: &Options) -> StageGraph {
     let mut chosen = vec![options.shadow_recipe; layout.regions.count];
     if options.shadow_recipe.is_none() {
         let mut rates = predicted(stages.clone(), options);
-        // In a dense graph, the last round's traffic would cost more than it could gain.
-        let dense = stages.links() > options.shadow_budget as usize * stages.controllers as usize;
-        for recipes in &RECIPES[..RECIPES.len() - usize::from(dense)] {
+        let dense = stages.links() > DENSE_LINKS * stages.controllers as usize;
+        for round in RECIPES {
+            let recipes = Vec::from_iter(round.iter().copied().filter(|it| !dense || it.core > 0));
             let wanting: Vec<bool> = rates.iter().map(|&hertz| hertz < ENOUGH_HZ).collect();
-            for trial in trials(&layout, recipes, &wanting, options) {
+            for trial in trials(&layout, &recipes, &wanting, options) {
                 for (region, hertz) in trial.rates.into_iter().enumerate() {
                     let enough = hertz >= ENOUGH_HZ && hertz >= rates[region] * WORTHWHILE.sqrt();
                     if rates[region] < ENOUGH_HZ && (enough || hertz >= rates[region] * WORTHWHILE)
