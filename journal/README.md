@@ -24,6 +24,8 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 | [trade-offs-pace](trade-offs-pace.md) | What do a faster medium, two triggers, frequent snapshots and ride-through cost? |
 | [ride-through](ride-through.md) | How does a producer outlast a stalled consumer without wide windows? |
 | [shadows](shadows.md) | Which stages are copied to beat the cycle bound: cores, halos or both? |
+| [racing-shadows](racing-shadows.md) | How does a junction reach 50 Hz when no budget can gather its neighbours? |
+| [ceiling-without-shadows](ceiling-without-shadows.md) | Could any protocol make junctions and all-to-all groups faster without copies? |
 | [placement](placement.md) | How are blocks placed for the best cycle ratio? |
 | [prediction](prediction.md) | How does `plan` predict a rate, and how well? |
 
@@ -33,7 +35,6 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 |---|---|
 | [cells](cells.md) | How does a cell survive a writer that is killed in mid-write? |
 | [controller-cpu](controller-cpu.md) | Where do a controller's CPU time and memory go? |
-| [cache-misses](cache-misses.md) | Why did each link cost microseconds, and what made it cheaper? |
 | [cache-misses](cache-misses.md) | Why did a link cost microseconds, and what did prefetching and layout save? |
 | [segment-size](segment-size.md) | How many media, and how often do they refresh? |
 | [loss-healing](loss-healing.md) | How is a lost datagram made good when no next write comes? |
@@ -76,7 +77,6 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 | [railway-models](railway-models.md) | How is a generated railway kept from masking a wrong value? |
 | [differential-testing](differential-testing.md) | How are the passes compared with the reference on random models? |
 | [simulator](simulator.md) | How are faults a few milliseconds apart made repeatable? |
-| [fault-checking](fault-checking.md) | What did breaking real processes and checking from outside find? |
 | [log-model-check](log-model-check.md) | How is the log's real code model-checked, and how deep? |
 | [fault-checking](fault-checking.md) | How are the promises checked from outside, and what did that find? |
 | [assumptions](assumptions.md) | Do Linux and the libraries promise what the code assumes? |

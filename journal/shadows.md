@@ -1,5 +1,8 @@
 # Choosing shadows
 
+This is the choice between cores and halos. [Racing shadows](racing-shadows.md) came later, and took over
+where both failed.
+
 ## Problem
 
 With sized windows, a ring with one delay for every 16 hops still runs at 5.3 Hz, two-hop cycles at
@@ -55,9 +58,6 @@ afford the junction. With a slow medium, any one such cycle that is left sets th
 flat until a junction fits on one controller with its neighbours. A study made before the build had
 reached 50 Hz there, with no budget.
 
-Not tried: splitting a junction's merge tree, so that each core takes the branch of its own sections.
-The grouping pass has joined that tree into one stage before shadows are chosen.
-
 ## What failed
 
 - **Cores took single stages.** That split a controller's stages between two cores and added a hop
@@ -69,4 +69,5 @@ The grouping pass has joined that tree into one stage before shadows are chosen.
   link of the mean controller, a figure chosen to fit that one result. `mesh` still takes full halos, and
   reached 49.8 Hz for real.
 - **Reading every stage from its core** was meant to cut the links of an all-to-all group from 19,900 to
-  about 5,000. It has 15,529. The cause was not found.
+  about 5,000. It has 15,529, because the estimate forgot that every home still needs all 199 telegrams, and that
+  a stage outside the knot reads `occupied` from each of the others directly.
