@@ -4,7 +4,7 @@
 
 [Cores and halos](shadows.md) left `junctions` at 47.5 Hz, `clique` at 42.4, and `junctions` with a slow medium at
 34.7. At 1,000 controllers `junctions` got no shadows at all, and `mesh` was slower with them than without. Both
-methods remove hops, and a junction has too many to remove: its 171 neighbours are 17 budgets of work.
+methods remove hops, and a junction has too many to remove: its 171 neighbours are some 15 budgets of work.
 
 Those cycles already have a delay for every hop. They are slow only because each tick waits for
 [the unluckiest hop](ceiling-without-shadows.md). So the thing to remove was the bad luck.
