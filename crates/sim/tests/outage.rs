@@ -198,3 +198,23 @@ fn a_slow_region_takes_only_the_lead_that_it_can_give_back_in_fifteen_seconds() 
     let (fewest, lead) = ride_through(Kind::Routes, 24, &options);
     assert!(fewest.iter().all(|&ticks| ticks >= 10) && lead <= 3, "{fewest:?} {lead}");
 }
+
+#[test]
+fn a_lead_drains_no_faster_than_leaves_every_stream_four_fifths_of_its_bound() {
+    let options = Options { shadows: false, ..Options::default() };
+    let (mut cluster, _) = support::railway(Kind::Clique, 72, &options);
+    cluster.run_for(5 * SECOND).unwrap();
+    for victim in 0..36 {
+        cluster.kill(NodeId::Controller(victim));
+        cluster.run_for(u64::from(victim % 4) * 60 * MILLISECOND).unwrap();
+        cluster.start(NodeId::Controller(victim));
+        cluster.run_for(150 * MILLISECOND).unwrap();
+    }
+    cluster.run_for(SECOND).unwrap();
+    for _ in 0..2 {
+        let before = saved(&cluster);
+        cluster.run_for(5 * SECOND).unwrap();
+        let fewest = saved(&cluster).iter().zip(before).map(|(after, before)| after - before).min();
+        assert!(fewest >= Some(200), "{fewest:?}");
+    }
+}
