@@ -52,6 +52,20 @@ fn ctrl_c_sigterm_and_stop_end_every_process_before_run_returns() {
 }
 
 #[test]
+fn every_node_with_a_socket_keeps_its_address_randomisation() {
+    let site = sandbox();
+    let _run = start(&site);
+    let personality = |pid: u32| fs::read_to_string(format!("/proc/{pid}/personality")).unwrap();
+    // These start again after the controllers have.
+    for node in ["med-0", "rec-0a"] {
+        let old = site.pid("run", node);
+        site.ok(&format!("restart --dir run {node}"));
+        let new = eventually("it is back", || site.pid("run", node).filter(|&it| Some(it) != old));
+        assert_eq!(personality(new), personality(std::process::id()));
+    }
+}
+
+#[test]
 fn a_sigkill_of_run_leaves_no_process_and_no_port_file() {
     let site = sandbox();
     let (run, traces) = start(&site);

@@ -22,7 +22,7 @@ mod session;
 mod window;
 
 pub use config::{Attached, Config, Peer, Station};
-pub use datagram::MAX_DATAGRAM;
+pub use datagram::{MAX_DATAGRAM, MAX_LOOPBACK_DATAGRAM};
 pub use panel::{Counts, Cut, Cuts, LinkReport, Panel, Report};
 pub use process::run;
 pub use segment::Medium;

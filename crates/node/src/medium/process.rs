@@ -1,8 +1,7 @@
 //! The medium's process: one thread, a timer and a socket.
 
-use super::datagram::MAX_LOOPBACK_DATAGRAM;
 use super::locator;
-use super::{Config, Medium};
+use super::{Config, MAX_LOOPBACK_DATAGRAM, Medium};
 use crate::Error;
 use crate::clock::{Schedule, now_ns, timespec};
 use rustix::event::{PollFd, PollFlags, poll};

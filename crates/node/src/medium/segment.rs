@@ -35,9 +35,12 @@ impl Medium {
         fabric.sweep(cells);
         let link = |(at, cells): (usize, _)| {
             let Peer { segment, endpoint, .. } = config.peers[at];
-            let is_near = endpoint.host == config.endpoint.host;
+            let peer = config.station(segment, endpoint)?;
+            // A host's own name or outside address may lead through a router.
+            let is_near = endpoint.host == config.endpoint.host
+                && peer.address.is_some_and(|it| it.ip() == config.listen.ip());
             let datagram = if is_near { MAX_LOOPBACK_DATAGRAM } else { MAX_DATAGRAM };
-            Ok(Link::new(at, config.station(segment, endpoint)?, cells, datagram, nonce))
+            Ok(Link::new(at, peer, cells, datagram, nonce))
         };
         let links = shared.into_iter().map(link).collect::<Result<Vec<_>, Error>>()?;
         let station = config.station(config.segment, config.endpoint)?;

@@ -3,7 +3,7 @@
 
 use crate::world::{Conditions, MS, World};
 use node::clock::{Clock, Schedule};
-use node::medium::{Cut, Cuts, Panel};
+use node::medium::{Cut, Cuts, MAX_DATAGRAM, Panel};
 use port::{Cells, NodeId};
 use rand::Rng;
 use std::time::Duration;
@@ -52,6 +52,19 @@ fn the_last_value_wins_despite_loss_reordering_duplicates_and_restarts() {
         world.run(100 * MS);
         assert!(world.all_see(60), "a late datagram undid a value");
     }
+}
+
+#[test]
+fn media_of_one_host_send_long_datagrams_and_heal_their_loss() {
+    let mut world = World::on_one_host(3, 20, 5);
+    world.recording = Some(Vec::new());
+    world.conditions = Conditions { jitter_ns: 5 * MS, loss: 0.2, ..world.conditions };
+    for (value, length) in (1..).zip([1, 30, 1_128, 200]) {
+        world.write_all(value, length);
+        world.expect_all(value, 1_000);
+    }
+    let longest = world.recording.iter().flatten().map(|(_, datagram)| datagram.len()).max();
+    assert!(longest > Some(10 * MAX_DATAGRAM));
 }
 
 #[test]

@@ -3,7 +3,9 @@
 use cells::NodeSide;
 use net::{Directory, Endpoint, Host};
 use node::clock::{Clock, Schedule};
-use node::medium::{Attached, Config, Counts, MAX_DATAGRAM, Medium, Panel, Peer, Report};
+use node::medium::{
+    Attached, Config, Counts, MAX_DATAGRAM, MAX_LOOPBACK_DATAGRAM, Medium, Panel, Peer, Report,
+};
 use port::{Cell, Cells, Layout, NodeId};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::BTreeMap;
@@ -50,6 +52,7 @@ pub struct World {
     pub recording: Option<Vec<(SocketAddr, Vec<u8>)>>,
     pub segments: usize,
     per_segment: usize,
+    max_datagram: usize,
     in_flight: BTreeMap<(u64, u64), (SocketAddr, Vec<u8>)>,
     dir: TempDir,
 }
@@ -65,6 +68,7 @@ impl World {
             recording: None,
             segments,
             per_segment,
+            max_datagram: MAX_DATAGRAM,
             in_flight: BTreeMap::new(),
             dir: TempDir::new_in("/dev/shm").unwrap(),
         };
@@ -74,6 +78,20 @@ impl World {
 
     pub fn running(segments: usize, per_segment: usize, seed: u64) -> Self {
         let mut world = Self::stopped(segments, per_segment, seed);
+        (0..segments).for_each(|site| world.restart(site));
+        world
+    }
+
+    /// As [`Self::running`], but all media are on the first machine.
+    pub fn on_one_host(segments: usize, per_segment: usize, seed: u64) -> Self {
+        let mut world = Self::stopped(segments, per_segment, seed);
+        world.max_datagram = MAX_LOOPBACK_DATAGRAM;
+        let endpoint = |segment: u32| Endpoint { host: 0, port: 7_000 + segment as u16 };
+        for Site { config, .. } in &mut world.sites {
+            config.endpoint = endpoint(config.segment);
+            config.listen = ([127, 0, 0, 1], config.endpoint.port).into();
+            config.peers.iter_mut().for_each(|peer| peer.endpoint = endpoint(peer.segment));
+        }
         (0..segments).for_each(|site| world.restart(site));
         world
     }
@@ -228,7 +246,7 @@ impl World {
         self.recording.iter_mut().for_each(|all| all.extend(sent.iter().cloned()));
         let mut fates = BTreeMap::new();
         for (order, packet) in (0..).zip(sent).take(buffer.unwrap_or(usize::MAX)) {
-            assert!(packet.1.len() <= MAX_DATAGRAM);
+            assert!(packet.1.len() <= self.max_datagram);
             for _ in 0..=u8::from(self.rng.random_bool(duplication)) {
                 let at_ns = self.now_ns + delay_ns + order + self.rng.random_range(0..=jitter_ns);
                 let lost = self.rng.random_bool(loss);
