@@ -132,9 +132,6 @@ pub struct Hello {
     pub host: net::Host,
     /// Drawn when the sender first found its data directory empty.
     pub disk: u64,
-    /// All that the sender knows of.
-    #[serde(default)]
-    pub moves: Moves,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 use crate::blueprint::Blueprint;
 use crate::deployment::{check_address, with_plain_address};
 use crate::error::{At, Error};
+use crate::moves::{self, Whom};
 use crate::share::Share;
 use crate::topology::Neighbours;
 use crate::{
@@ -52,7 +53,9 @@ pub(crate) fn cluster(out: &Path) -> Result<Cluster, Error> {
             out.display()
         )));
     }
-    Cluster::open(&client_dir(out))
+    let mut cluster = Cluster::read(&client_dir(out))?;
+    moves::follow(&mut cluster.network, Whom::All)?;
+    Ok(cluster)
 }
 
 fn host_dir(out: &Path, Host { name, generation, .. }: &Host) -> PathBuf {

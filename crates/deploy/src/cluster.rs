@@ -1,9 +1,10 @@
 //! What a client opens with `--dir`, which is a run's directory or a client bundle.
 
 use crate::api::{self, Action, NodeStatus, Order};
+use crate::moves::Whom;
 use crate::{
-    Atlas, DirLock, Error, HostBundle, Manifest, ModelText, Node, Role, Settings, moves, names,
-    stored,
+    Atlas, DirLock, Error, HostBundle, Manifest, ModelText, Node, Role, Service, Settings, moves,
+    names, stored,
 };
 use net::{Client, Network};
 use std::path::{Path, PathBuf};
@@ -27,6 +28,15 @@ impl Cluster {
     /// On a client bundle, this also asks the hosts which of them have moved, and goes on asking
     /// for as long as the process lives.
     pub fn open(dir: &Path) -> Result<Self, Error> {
+        Self::open_for_zone(dir, |_| None)
+    }
+
+    /// For a client that needs one zone, if `zone` names one. Only the hosts of its recorders are
+    /// asked at first, since all its other hosts are their neighbours.
+    pub fn open_for_zone(
+        dir: &Path,
+        zone: impl FnOnce(&Manifest) -> Option<u32>,
+    ) -> Result<Self, Error> {
         let (manifest, began) = (dir.join(names::MANIFEST), Instant::now());
         let is_host_bundle =
             || dir.join(names::SHARE).exists() && !dir.join(names::CREATING).exists();
@@ -39,7 +49,9 @@ impl Cluster {
         }
         let mut cluster = Self::read(dir)?;
         if !cluster.manifest.local {
-            moves::follow(&mut cluster.network)?;
+            let seats = zone(&cluster.manifest).map(|zone| &cluster.manifest.zones[zone as usize]);
+            let near = |seats: &[Service; 3]| seats.iter().map(|seat| seat.endpoint.host).collect();
+            moves::follow(&mut cluster.network, seats.map(near).map_or(Whom::Most, Whom::Near))?;
         }
         Ok(cluster)
     }

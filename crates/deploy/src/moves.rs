@@ -1,7 +1,7 @@
 //! How a client learns which hosts have been replaced.
 //!
-//! Hosts pass that news among themselves at once, so a client need not wait for every one of them,
-//! and one that stays on asks only a few at a time.
+//! A replacement greets all its neighbours, and any one of them can tell. So a client need not wait
+//! for every host, and one that stays on asks only a few at a time.
 
 use crate::Error;
 use crate::api::{self, Moves};
@@ -16,18 +16,35 @@ const STRAGGLERS: Duration = Duration::from_millis(20);
 const INTERVAL: Duration = Duration::from_secs(1);
 const HOSTS_AT_A_TIME: usize = 4;
 
-/// Asks all hosts now, and goes on asking them in turn for as long as the process lives.
-pub(crate) fn follow(network: &mut Network) -> Result<(), Error> {
+/// Whose word a client has before it goes on.
+pub(crate) enum Whom {
+    /// Every host that answers in time.
+    All,
+    Most,
+    /// Most of these, or failing that, of all.
+    Near(Vec<u32>),
+}
+
+/// Asks now, and goes on asking the hosts in turn for as long as the process lives.
+pub(crate) fn follow(network: &mut Network, whom: Whom) -> Result<(), Error> {
     let client = Client::new(network)?;
     let hosts: Vec<u32> = network.directory.hosts.keys().copied().collect();
     let (first_round, moves) = std::sync::mpsc::channel();
     std::thread::spawn(move || {
         let Ok(runtime) = net::runtime() else { return };
         runtime.block_on(async {
-            let _ = first_round.send(ask(&client, &hosts).await);
+            let moves = match whom {
+                Whom::All => ask(&client, &hosts, LIMIT).await.0,
+                Whom::Most => ask(&client, &hosts, STRAGGLERS).await.0,
+                Whom::Near(near) => match ask(&client, &near, STRAGGLERS).await {
+                    (moves, answers) if answers > near.len() / 2 => moves,
+                    _ => ask(&client, &hosts, STRAGGLERS).await.0,
+                },
+            };
+            let _ = first_round.send(moves);
             for some in hosts.chunks(HOSTS_AT_A_TIME).cycle() {
                 tokio::time::sleep(INTERVAL).await;
-                ask(&client, some).await;
+                ask(&client, some, LIMIT).await;
             }
         });
     });
@@ -41,7 +58,8 @@ pub(crate) fn follow(network: &mut Network) -> Result<(), Error> {
     Ok(())
 }
 
-async fn ask(client: &Client, hosts: &[u32]) -> Moves {
+/// Also says how many answered.
+async fn ask(client: &Client, hosts: &[u32], stragglers: Duration) -> (Moves, usize) {
     let ask = |&host| {
         let client = client.clone();
         async move { client.get_json::<Moves>(api::supervisor(host), api::MOVES, LIMIT).await }
@@ -59,11 +77,11 @@ async fn ask(client: &Client, hosts: &[u32]) -> Moves {
         }
         answers += 1;
         if answers > hosts.len() / 2 {
-            limit = limit.min(2 * began.elapsed() + STRAGGLERS);
+            limit = limit.min(2 * began.elapsed() + stragglers);
         }
     }
     for (number, host) in &moves {
         let _ = client.network().directory.learn(*number, host);
     }
-    moves
+    (moves, answers)
 }

@@ -46,7 +46,8 @@ impl Credentials {
             rcgen::CertificateParams::new([SERVER_NAME.to_owned()]).map_err(unusable)?;
         // A machine with no battery for its clock boots in 1970, before the default of 1975.
         wanted.not_before = rcgen::date_time_ymd(1970, 1, 1);
-        let key = rcgen::KeyPair::generate().map_err(unusable)?;
+        // A survey makes a handshake with every server, and other curves cost over ten times as much.
+        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(unusable)?;
         let certificate = Some(wanted.self_signed(&key).map_err(unusable)?.pem());
         let private_key = Some(key.serialize_pem());
         let member = Member { host: 0, generation: 0, token: fresh_token(), private_key };

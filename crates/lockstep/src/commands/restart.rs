@@ -14,7 +14,9 @@ pub struct Args {
 }
 
 pub fn run(Args { run, node: name }: Args) -> anyhow::Result<()> {
-    let cluster = Cluster::open(&run.dir)?;
+    let cluster = Cluster::open_for_zone(&run.dir, |manifest| {
+        manifest.nodes.iter().find(|node| node.name == name)?.zone
+    })?;
     let status = match net::runtime()?.block_on(cluster.order(Action::Restart, &name)) {
         Err(deploy::Error::Net(_)) if cluster.is_stopped() => {
             bail!("the run has stopped; `lockstep run` resumes it")

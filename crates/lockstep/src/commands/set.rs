@@ -21,7 +21,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let cluster = Cluster::open(&args.run.dir)?;
+    let cluster = Cluster::open_for_zone(&args.run.dir, |manifest| {
+        let input = client::find_input(manifest, &args.input).ok()?;
+        Some(manifest.inputs[input as usize].zone)
+    })?;
     let limit = Duration::from_secs_f64(args.timeout);
     let tick =
         client::Setter::new(&cluster)?.set(&args.input, &args.value, limit).map_err(blame)?;

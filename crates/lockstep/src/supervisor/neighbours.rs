@@ -2,18 +2,17 @@
 //!
 //! Each host greets each of its neighbours, again and again. A greeting makes a replacement's
 //! address known, and its answer says whether this is the sender's first disk, or that the sender
-//! has itself been replaced. Both pass on the replacements that are known, and a host that hears of a
-//! new one greets at once. No host talks to all others.
+//! has itself been replaced. It also passes on the replacements that are known. No host talks to all others.
 
 use super::Host;
 use crate::notice;
 use axum::{Json, Router, http::StatusCode, routing::post};
-use deploy::api::{self, DiskStatus, Hello, Invitation, Moves, Welcome};
+use deploy::api::{self, DiskStatus, Hello, Invitation, Welcome};
 use deploy::{Disk, Role, Standing};
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, mpsc};
 use tokio::{task::JoinSet, time};
 
 const LIMIT: Duration = Duration::from_secs(2);
@@ -26,17 +25,11 @@ const REMINDER: Duration = Duration::from_secs(5);
 pub struct Neighbours {
     disk: Arc<Mutex<Disk>>,
     invitation: Arc<Notify>,
-    /// Changes when this host hears of a replacement.
-    news: watch::Sender<()>,
 }
 
 impl Neighbours {
     pub fn new(disk: Disk) -> Self {
-        Self {
-            disk: Arc::new(Mutex::new(disk)),
-            invitation: Arc::default(),
-            news: watch::Sender::new(()),
-        }
+        Self { disk: Arc::new(Mutex::new(disk)), invitation: Arc::default() }
     }
 
     fn disk(&self) -> MutexGuard<'_, Disk> {
@@ -62,8 +55,7 @@ impl Neighbours {
     }
 
     fn welcome(&self, host: &Host, hello: &Hello) -> anyhow::Result<Welcome> {
-        self.learn(host, hello.number, &hello.host)?;
-        self.overhear(host, &hello.moves);
+        learn(host, hello.number, &hello.host)?;
         let first_disk = self.disk().witness(hello.number, hello.disk)?;
         Ok(Welcome { moves: host.bundle.network.directory.replacements(), first_disk })
     }
@@ -76,13 +68,10 @@ impl Neighbours {
             number: bundle.number(),
             host: bundle.host().clone(),
             disk: self.disk().number(),
-            moves: Moves::new(),
         };
         let (sender, mut answers) = mpsc::channel(1);
         let mut unheard = bundle.neighbours();
-        let greet = |&neighbour| {
-            greet(client.clone(), neighbour, hello.clone(), self.news.subscribe(), sender.clone())
-        };
+        let greet = |&neighbour| greet(client.clone(), neighbour, hello.clone(), sender.clone());
         let _greeters: JoinSet<_> = unheard.iter().map(greet).collect();
 
         host.release(|role| role != Role::Recorder);
@@ -102,7 +91,10 @@ impl Neighbours {
                 tokio::select! {
                     Some((neighbour, answer)) = answers.recv() => match answer {
                         Ok(Welcome { moves, first_disk }) => {
-                            self.overhear(host, &moves);
+                            for (&number, news) in &moves {
+                                // The next greeting tries again, and a full disk must not end the host.
+                                let _ = learn(host, number, news);
+                            }
                             denied |= !first_disk;
                             unheard.remove(&neighbour);
                         }
@@ -118,39 +110,29 @@ impl Neighbours {
             }
         }
     }
+}
 
-    fn overhear(&self, host: &Host, moves: &Moves) {
-        for (&number, news) in moves {
-            // The next greeting tries again, and a full disk must not end the host.
-            let _ = self.learn(host, number, news);
-        }
+fn learn(host: &Host, number: u32, news: &net::Host) -> std::io::Result<()> {
+    if host.bundle.network.directory.learn(number, news)? {
+        let net::Host { name, generation, address, .. } = news;
+        notice::post(format!(
+            "host {name} has been replaced by generation {generation}, at {address}"
+        ));
     }
-
-    fn learn(&self, host: &Host, number: u32, news: &net::Host) -> std::io::Result<()> {
-        if host.bundle.network.directory.learn(number, news)? {
-            let net::Host { name, generation, address, .. } = news;
-            notice::post(format!(
-                "host {name} has been replaced by generation {generation}, at {address}"
-            ));
-            self.news.send_replace(());
-        }
-        Ok(())
-    }
+    Ok(())
 }
 
 async fn greet(
     client: net::Client,
     neighbour: u32,
-    mut hello: Hello,
-    mut news: watch::Receiver<()>,
+    hello: Hello,
     answers: mpsc::Sender<(u32, Result<Welcome, net::Error>)>,
 ) {
     loop {
-        hello.moves = client.network().directory.replacements();
         let answer = client.post_json(api::supervisor(neighbour), api::HELLO, &hello, LIMIT).await;
         let pause = if answer.is_ok() { AFTER_SUCCESS } else { AFTER_FAILURE };
         let _ = answers.send((neighbour, answer)).await;
-        let _ = time::timeout(pause, news.changed()).await;
+        time::sleep(pause).await;
     }
 }
 

@@ -150,6 +150,27 @@ fn an_input_file_is_shared_out_and_gives_the_reference() {
 }
 
 #[test]
+fn set_and_restart_find_a_moved_host_from_a_client_bundle_that_never_heard_of_it() {
+    let deployment = Deployment::new("");
+    let site = &deployment.site;
+    let [east, _north, _west] = deployment.begin();
+    site.await_more(CLIENT, 5);
+    for stale in ["one", "two"] {
+        copy(&site.path(CLIENT), &site.path(stale));
+    }
+    drop(east);
+    site.ok(&format!("replace east --bundles bundles --address {}.9", deployment.subnet));
+    let _new = deployment.boot("east@1");
+    deployment.await_recorders();
+
+    site.ok("set --dir one step 7");
+    site.ok("restart --dir two c0");
+    for stale in ["one", "two"] {
+        assert!(fs::read_to_string(site.path(stale).join("moves.json")).unwrap().contains("east"));
+    }
+}
+
+#[test]
 fn a_blank_machine_at_a_new_address_replaces_a_host_and_the_old_one_is_fenced_off() {
     let deployment = Deployment::new(" --random-inputs");
     let site = &deployment.site;

@@ -11,6 +11,8 @@ use tokio::time::{Instant, timeout_at};
 const AT_LEAST: Duration = Duration::from_millis(400);
 /// What the rest get after any answer.
 const LULL: Duration = Duration::from_millis(200);
+/// An asker that wakes this late has not been running, and the rest get another lull.
+const OVERSLEPT: Duration = Duration::from_millis(100);
 /// For one request, however many others are answered.
 pub const AT_MOST: Duration = Duration::from_secs(10);
 
@@ -26,15 +28,19 @@ impl Patience {
         request: impl Future<Output = Result<T, net::Error>>,
     ) -> Result<T, net::Error> {
         let deadline = || self.0.lock().expect("nothing panics while it holds the deadline");
+        let extend = || {
+            let mut deadline = deadline();
+            *deadline = deadline.max(Instant::now() + LULL);
+        };
         let mut request = pin!(request);
         loop {
             let until = *deadline();
             match timeout_at(until, &mut request).await {
                 Ok(answer) => {
-                    let mut deadline = deadline();
-                    *deadline = deadline.max(Instant::now() + LULL);
+                    extend();
                     return answer;
                 }
+                Err(_) if until.elapsed() > OVERSLEPT => extend(),
                 Err(_) if *deadline() == until => return Err(net::Error::TimedOut),
                 Err(_) => {}
             }
