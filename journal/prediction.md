@@ -59,8 +59,33 @@ One run each, without shadows, on a loaded machine (load 30 to 110 on 32 cores).
 | search seed 3426 | 640 | 44.05 | 21.49 |
 
 Seed 464 is a deep path, run for 1,000 ticks; see below. Seed 3426 has some 30,000 reads between
-controllers, and the machine had more to run than it had cores. We take missed triggers to be the
-cause, but did not confirm that on an idle machine.
+controllers, and the machine had more to run than it had cores. On 16 cores of an idle machine, at
+`9524d4f`, three runs of 7 s gave it 43.7 to 43.8 Hz. Seed 4067, predicted at 44.76, got 44.6 to 45.0.
+
+## Misses that were the benchmark's
+
+The rings measured up to 35% under their prediction. A ring repeats one pattern of bursts at each lap, and a
+lap takes 7 s at 640 controllers and 11 s at 1,000. A window that is no whole number of laps reads up to a burst
+low on *some* stream, and the benchmark takes the slowest. `scripts/bench` now also times whole laps.
+
+## Why `routes` stops at 1.33 times its bound
+
+A cycle of four controllers with one delay needs a whole number of triggers for a lap, since it ends on the
+clock where it began. If the four phases lie in the reverse of the cycle's order, that number is three, even
+with an instant medium. One cycle in six is so, and a line of 160 runs at the pace of its slowest: 16.7 Hz, against
+a bound of 12.5. No window changes that. Only steering a clock would, or shadows, which give 49.7 Hz.
+
+## Deep paths start slowly
+
+`reconvergent` at 640 runs at 44.0 Hz in the 6 s after its last stream's first tick (simulated). With a bank of 64
+it is 45.7, with windows of 64 rows 45.5, and with both 48.2. Ticks that meet at a trigger travel on together, and
+the bank and the windows break such clumps up by delaying them, until the path's latency has grown to its steady
+value. Both limits are there for a reason, so we left it.
+
+Search seed 464 is worse: 35.3 to 36.8 Hz in its first 8 s on real processes, which is under 80% of its bound. It is a
+path of 640 hops with no cycle, and with `pre`s along it. Those let every stream begin at once, but each further
+tick of the far end needs a value from further up, and we take that to be the limit until the path is full.
+Holding the early ticks back would level the rate, and make no value come sooner, so we did not build it.
 
 ## What went wrong
 

@@ -6,9 +6,9 @@ Windows are a few rows, so a restart of one controller stops everything upstream
 ticks. Wide windows would hide that, but a fast crystal fills any window in time, and every input is
 then as old as the window is wide.
 
-## Design
+## The first design
 
-A producer gets a lead only when a consumer has stood still, and gives it back at one tick in ten. The
+A producer got a lead only when a consumer had stood still, and gave it back at one tick in ten. The
 lead is counted from `due`, which each buffer passes upstream, so it does not add up along a chain.
 
 Simulated, `reconvergent` at 100 controllers, one of them down for 1 s, over the next 20 s
@@ -25,7 +25,7 @@ The 29 are downstream, and must stop. 64 covers a second, and more only costs me
 that of an output that needs only its own sensor. An output that needs the stalled part is late by
 the whole lead until that has drained, which takes up to 13 s.
 
-## What failed
+### What failed
 
 A study made before the build had tried this on chains only. Everything else found a fault.
 
@@ -36,9 +36,47 @@ A study made before the build had tried this on chains only. Everything else fou
 | Round a cycle, `due` is a distance vector and counts up slowly. After a cold start it began at 0. | `chaos` saw streams stop 3 ticks past a held controller instead of 67. | Guess an unheard `due` from the restored head. |
 | A controller that restarted during a drain lost its allowance, and stood still until its consumers had caught up. | Gaps of 321 to 1,314 ms in `chaos`, on kills in a row. | A lead from before the start is kept. |
 
-One fault remains. The wait before a lead is granted must outlast a slow ring's normal pauses, so it
-includes a lap. The planner counts that lap even when shadows have brought the ring to 50 Hz, and a pause of
-1 s there is over before anything rides through it.
-
 None of these could change a value. The simulator's checks of safety and progress passed all along,
 and only a measured gap showed them.
+
+## The second design: an edge on the producer's own clock
+
+On real processes upstream streams still dipped under 80% after a 1 s pause, and a ring with shadows did
+not ride through at all. We first suspected the measure, which takes the worst of about a thousand streams
+in each second. It does read 1 to 4 ticks low, but the simulator showed the same dips, and they were real.
+
+A large model does not resume at its full rate: its pipelines have emptied, and run slowly while they
+[fill again](prediction.md#deep-paths-start-slowly). A producer that takes nine ticks for the consumer's ten
+passes that on. So now each producer keeps a mean of its consumer's rate, and moves an *edge* at that rate
+during a stall and at a share of it afterwards. The consumer only bounds the lead.
+
+The ring's fault was in the planner. The wait before a ride included a lap whenever a cycle was slow at
+*unlucky* hops. It now does only if the cycle is slow at mean hops.
+
+**Simulated**, 640 controllers (`railway KIND --outage-ms 1000 --victim 320`), the fewest ticks of any
+upstream stream in a second. The first design is at `58d5de5`; the second had a share of 90% here.
+
+| Kind | First: in the outage, least after | Second |
+|---|---|---|
+| `line` | 46, 38 | 46, 42 |
+| `reconvergent` | 45, 35 | 43, 41 |
+| `ring`, with shadows | 3, 14 | 45, 43 |
+| `junctions --no-shadows` | 46, 39 | 42, 40 |
+
+Junctions lost a little in the outage because the first design rode at 50 Hz, faster than they ever run.
+That also made a region of 17 Hz take 50 ticks of lead in a second, which it would need 30 s to give back.
+
+### What failed
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| A fixed share of 92% leaves a margin of 8%, and the mean can be off by several. | `routes` still had 11 ticks of lead after 15 s (simulated). | The share falls, to 84% at least, as far as it takes to finish in 13 s. |
+| We took "80%" to be of the rate before. The promise is of the bound, and a clique has only 81% to begin with. | `chaos --judge-speed` saw a clique of 96 fall from 40.5 to 35.5 Hz after a storm. | Draining stops at 82% of the clocks' rate, or at 98.5% of the usual one. |
+| A storm of short stalls drags the mean down. | The same clique was still at 38.6 Hz, from 41.5. | A mean over one second counts too. Two runs on a busy machine then went from 39.2 to 38.8, and from 39.6 to 39.0. |
+
+The second fix is a trade. A clique of 96 without shadows needs about a minute to drain (simulated), and its
+signals are late meanwhile. We put the promised rate first. A controller is not told its bound, since that would
+have changed the stored programs. It takes any region above 36 Hz to be bound at 50, which errs towards slow draining.
+
+A ring that shadows do not speed up still waits nearly a lap, so it does not ride through one second. Its
+normal pauses are up to 0.7 s long, or a whole lap if its delays are bunched.

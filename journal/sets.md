@@ -25,7 +25,16 @@ alive, a request could be latched as n + 1, and n + 2 be acknowledged before its
 simulator showed it latched twice within its first 3,000 seeds. Now a feeder that finds its number
 overtaken reports the outcome as unknown.
 
-## Cost
+## A queue at one request a tick
 
-One request at a time for each input means a commit and two trips through the medium between
-requests. Different inputs do not wait for each other.
+One request at a time meant two ticks for each: one to commit, and one for the next offer to come back.
+That was [the tail of the reaction time](reaction.md) when several clients set one input.
+
+The offer now carries the second request too. The controller latches it once the first, by number *and* id,
+has committed. That leaves the feeder two answers to hear, and the cell has room for one.
+
+| Option | Verdict |
+|---|---|
+| Show only the newer answer | A feeder that is deaf for 20 ms would turn an accepted `set` into an unconfirmed one. |
+| Show the newer, and how many ticks earlier the other was | Without the other's id, a new boot that is sent a repeated id could tell a client a wrong tick. |
+| Show the older until the feeder's offer moves on | Chosen, and the only one built. An answer is lost only if the controller restarts while the feeder cannot hear it. |

@@ -1,0 +1,61 @@
+# Where the reaction time went
+
+## Problem
+
+A sensor's change should reach a saved output on its own controller within 100 ms, 99 times in 100. A light probe
+saw 55 to 96 ms, and `chaos`, which watches every stream, 120 to 180. After a stall, a signal on `line` was at the
+limit even under the light probe.
+
+## A wrong guess
+
+A `watch` of every stream was polled only every 30 ms, and we expected that to be the tail. Polling every 3 ms took
+the median under `chaos` from 51 to 43 ms, and left the p99 where it was: 133 and 145 ms, one run each.
+
+The record of that second run had the cause. A quarter of the setters aim at one controller's two inputs, where
+a `set` took 186 ms to be answered (p99), against 65 ms on all others. They were waiting for each other. Queued
+requests now [go at one a tick](sets.md#a-queue-at-one-request-a-tick), not one in two.
+
+## Outputs need not wait for their inputs to commit
+
+An input was committed before any stage used it, which costs a trigger. That protects other controllers from a
+value that a crash can take back. An output in the same log needs no such care: it comes after its input, and a log
+commits in order. So a stage whose rows never leave its controller now fires at once. The simulated median for
+`occupied_N` fell from 38 to 17 ms. A test that lets *every* stage do so finds a wrong value within 150 ticks.
+
+Stages that others read, the signals among them, gain nothing from this.
+
+## The spare row
+
+A sensor may be two rows ahead of its reader. One row would do, but then a stage could never fire twice in a trigger,
+and [lost ticks stay lost](windows.md#the-margin). Drift or any stall fills that window for good, and from then on each
+value waits one trigger more than it must.
+
+So the sensor should take its second row only when that will be of use. We tried these rules by a temporary edit.
+**Simulated**; a cell is the rate in Hz, then the p99 of `aspect_N` in ms. `line` is measured across a 1 s outage,
+and its reaction from 15 s after it.
+
+| The sensor leaves the spare row | `line`, 120 | `junctions`, 640, no shadows | the same with shadows | `reconvergent`, 200 |
+|---|---|---|---|---|
+| never | 48.36, 100 | 46.34, 88 | 49.86, 101 | 49.85, 98 |
+| **if the reader has just fired, and lacks a neighbour's next row** | 48.33, 68 | 46.17, 68 | 49.74, 85 | 49.89, 77 |
+| the same, or lacks room or pace | 48.33, 68 | 46.17, 68 | 49.74, 85 | 49.88, 76 |
+| if the reader has just fired | 48.27, 51 | 46.21, 67 | 49.61, 84 | 49.55, 58 |
+
+We took the mildest, since rate comes first. Our first try spared every sensor that another controller reads, and
+gained almost nothing: the planner forwards most track circuits to the neighbours.
+
+The spare row also covers a slow fsync, so one commit that takes over a trigger turns the rule off for a second.
+
+On real processes, `9524d4f` in turn with the same plus this rule, three runs of 12 s each, two clusters at a time:
+
+| `junctions`, 640 | Rate before | Rate after | Lag p99 before, ms | After |
+|---|---|---|---|---|
+| no shadows | 45.5 to 46.3 | 46.1 to 46.3 | 65 to 70 | 45 to 46 |
+| shadows | 49.6 to 49.8 | 49.4 to 49.5 | 80 to 84 | 64 to 65 |
+
+With shadows it costs half a percent of the rate. We accepted that, as the signals missed 100 ms without it.
+
+## What is left
+
+A region that a cycle holds to 17 Hz latches a sensor only every 60 ms, and one at 5 Hz every 190. No buffer of
+bounded size avoids that; shadows do.
