@@ -36,6 +36,11 @@ a restore of all three recorders' hosts leaves witnesses.
   only after four triggers without a commit, to spare three cell writes a tick. We assumed that disks could not
   be swapped faster. `chaos` did it in 1 of 48 tries, and the zone then served lower counts for 0.3 s before it
   refused. The entry cell is written anyway, so the floor costs it about three bytes.
+- **The last commit counts too.** A restarted controller first took its count from its last health report, up
+  to five triggers old. In 1 of 180 rollbacks by `chaos`, the third recorder had stopped one commit early, the
+  controller was killed, and a confirmed `set` was lost. The two receipts for that commit were still in the third
+  recorder's port. So a start reads them, and passes them on in the survey. While a recorder lacks such a commit
+  it takes entries from the epoch that wrote it, and a call for a new epoch makes it refuse.
 - **A serving recorder does not stop on a floor alone.** It may just be behind, with one peer down, and could
   not start again. It stops when the controller has two fresh promises that are both short, which no covered
   fault can cause.

@@ -54,7 +54,8 @@ pub(crate) enum Question {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Answer {
     Starts(DiskMeta),
-    Survey(DiskMeta, Vec<LogMeta>),
+    /// With each log, how many of its entries the peer has heard to be committed.
+    Survey(DiskMeta, Vec<(LogMeta, u64)>),
     /// For as many of the wanted logs as fit.
     Fetch(Vec<Suffix>),
 }

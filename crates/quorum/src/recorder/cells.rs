@@ -71,9 +71,10 @@ impl Cells {
         (self.shown_starts, self.sample_all_peers) = (None, true);
     }
 
-    /// For a recorder that is starting: raises each log's floor to what its writer shows.
+    /// For a recorder that is starting: raises each log's floor to what its writer shows, and to
+    /// what the peers' receipts commit, which may be left from disks that are gone.
     pub fn sample_floors(&self, port: &mut impl Port, floors: &mut [Floor]) {
-        for (cells, floor) in self.logs.iter().zip(floors) {
+        for (cells, floor) in self.logs.iter().zip(&mut *floors) {
             let control = port.sample(cells.link.control).and_then(decode::<Control>);
             let needed = control.map_or(0, |control| control.demand.floor());
             floor.raise(needed, needed);
@@ -81,9 +82,20 @@ impl Cells {
                 floor.raise(run.dropped, run.settled);
             }
         }
+        let mut receipts = vec![[None; SEATS]; floors.len()];
+        for link in &self.peers {
+            for (row, cell) in link.incoming.clone().enumerate() {
+                for (log, word) in words(port.sample(cell), logs_in(row, floors.len())) {
+                    receipts[log][usize::from(link.seat)] = receipt(word);
+                }
+            }
+        }
+        for (floor, receipts) in floors.iter_mut().zip(receipts) {
+            floor.raise(0, mark(receipts).map_or(0, |mark| mark.length));
+        }
     }
 
-    /// Returns false if a writer has found committed entries missing, and this recorder lacks them.
+    /// Returns false if this recorder lacks committed entries that no writer can supply.
     pub fn sample_writers(
         &mut self,
         port: &mut impl Port,
@@ -99,11 +111,15 @@ impl Cells {
                 || port.changed(cells.link.control)
                 || watched.any(|cell| port.changed(cell))
             {
+                let committed = ledger.floors[log].committed;
                 let replica = ledger.touch(log);
                 let before = replica.gathered();
-                match cells.sample_writer(port, replica) {
+                match cells.sample_writer(port, replica, committed) {
                     Some(Lack::Dropped) => catch_up.left_behind(log),
-                    Some(Lack::Lost) => nothing_lost = false,
+                    Some(Lack::Lost) => {
+                        ledger.floors[log].raise(committed, committed);
+                        nothing_lost = false;
+                    }
                     None if replica.gathered() != before => catch_up.supplied(log),
                     None => {}
                 }
@@ -151,13 +167,8 @@ impl Cells {
         for (peer, link) in self.peers.iter().enumerate() {
             for (row, cell) in link.incoming.clone().enumerate() {
                 let sample = if all { port.sample(cell) } else { port.news(cell) };
-                let Some(Ok((starts, mut rest))) = sample.map(postcard::take_from_bytes::<Starts>)
-                else {
-                    continue;
-                };
-                current &= starts[ledger.seat] <= ledger.disk.starts[ledger.seat];
-                for log in logs_in(row, self.logs.len()) {
-                    let Some(holding) = Holding::take(&mut rest) else { break };
+                for (log, (starts, holding)) in words(sample, logs_in(row, self.logs.len())) {
+                    current &= starts[ledger.seat] <= ledger.disk.starts[ledger.seat];
                     let heard = &mut self.logs[log].heard[peer];
                     if heard.1 != holding || !heard.0.iter().eq(&starts) {
                         *heard = (starts, holding);
@@ -174,10 +185,7 @@ impl Cells {
             let replica = &mut ledger.replicas[log];
             let mut words = [(ledger.disk.starts, holding(replica)); SEATS];
             (0..2).for_each(|peer| words[ledger.peers[peer]] = self.logs[log].heard[peer]);
-            let receipts = words.map(|(starts, Holding { rank, is_receipt })| {
-                is_receipt.then_some(Vote { starts, rank })
-            });
-            if let Some(mark) = mark(receipts) {
+            if let Some(mark) = mark(words.map(receipt)) {
                 replica.settle(mark);
             }
             if replica.is_unsaved() {
@@ -193,6 +201,24 @@ fn logs_in(row: usize, logs: usize) -> Range<usize> {
     row * LOGS_PER_CELL..logs.min((row + 1) * LOGS_PER_CELL)
 }
 
+/// What a peer's cell says of each of its logs.
+#[inline]
+fn words(
+    sample: Option<&[u8]>,
+    logs: Range<usize>,
+) -> impl Iterator<Item = (usize, (Starts, Holding))> {
+    let mut row = sample.and_then(|it| postcard::take_from_bytes::<Starts>(it).ok());
+    logs.map_while(move |log| {
+        let (starts, rest) = row.as_mut()?;
+        Some((log, (*starts, Holding::take(rest)?)))
+    })
+}
+
+#[inline]
+fn receipt((starts, Holding { rank, is_receipt }): (Starts, Holding)) -> Option<Vote> {
+    is_receipt.then_some(Vote { starts, rank })
+}
+
 #[inline]
 fn holding(replica: &Replica) -> Holding {
     Holding { rank: replica.meta().rank(), is_receipt: replica.meta().is_receipt() }
@@ -202,12 +228,17 @@ fn holding(replica: &Replica) -> Holding {
 enum Lack {
     /// They have left its tail.
     Dropped,
-    /// They were committed, and two recorders are without them.
+    /// They were committed, and a new epoch would begin without them.
     Lost,
 }
 
 impl LogCells {
-    fn sample_writer(&mut self, port: &mut impl Port, replica: &mut Replica) -> Option<Lack> {
+    fn sample_writer(
+        &mut self,
+        port: &mut impl Port,
+        replica: &mut Replica,
+        committed: u64,
+    ) -> Option<Lack> {
         let control = port.sample(self.link.control).and_then(decode::<Control>);
         // Rule 2.
         let control = control
@@ -218,6 +249,11 @@ impl LogCells {
             replica.promise(epoch);
             match demand {
                 Demand::Find { floor } if replica.meta().rank().length < floor => {
+                    return Some(Lack::Lost);
+                }
+                Demand::Find { .. } | Demand::Read { .. }
+                    if replica.meta().length < committed && !without!(Floor) =>
+                {
                     return Some(Lack::Lost);
                 }
                 Demand::Find { .. } => self.read_from = Some(None),

@@ -95,7 +95,7 @@ impl fmt::Display for RecorderPhase {
 struct Floor {
     /// The zone's disks must hold this many entries.
     needed: u64,
-    /// This many were committed. The writer can supply those beyond `needed`.
+    /// This many were committed. Only the epoch that wrote them can supply those beyond `needed`.
     committed: u64,
 }
 
@@ -262,7 +262,8 @@ impl Recorder {
                     ledger.disk.starts[asker] = ledger.disk.starts[asker].max(*start);
                     ledger.commit(store)?;
                     let logs = ledger.replicas.iter().map(|replica| *replica.meta());
-                    Answer::Survey(ledger.disk, logs.collect())
+                    let committed = ledger.floors.iter().map(|floor| floor.committed);
+                    Answer::Survey(ledger.disk, logs.zip(committed).collect())
                 }
                 Question::Fetch(wants) => {
                     Answer::Fetch(catch_up::supply(ledger, store, wants, tuning.reply_bytes)?)
@@ -305,7 +306,7 @@ impl Recorder {
                     self.cells.revisit(log);
                 }
             } else if let Some(start) = &mut self.start {
-                start.hear(peer, answer, &self.ledger);
+                start.hear(peer, answer, &mut self.ledger);
             }
         }
         let Some(start) = &mut self.start else { return };

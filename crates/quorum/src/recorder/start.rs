@@ -60,10 +60,12 @@ impl Start {
         self.round == Round::Starts
     }
 
-    pub fn hear(&mut self, peer: usize, answer: Answer, ledger: &Ledger) {
+    pub fn hear(&mut self, peer: usize, answer: Answer, ledger: &mut Ledger) {
         self.heard[peer] = match (self.round, answer) {
             (Round::Starts, Answer::Starts(disk)) => Some((disk, Vec::new())),
             (Round::Survey, Answer::Survey(disk, logs)) if logs.len() == ledger.replicas.len() => {
+                let (logs, committed): (_, Vec<_>) = logs.into_iter().unzip();
+                ledger.floors.iter_mut().zip(committed).for_each(|(floor, it)| floor.raise(0, it));
                 Some((disk, logs))
             }
             _ => return,

@@ -19,12 +19,12 @@ struct Chaos {
 }
 
 impl Chaos {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, witnessed: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let limits = Limits { tail_entries: rng.random_range(1..40), ..Limits::default() };
         let mut zone = Zone::stopped(rng.random_range(1..4), rng.random_range(1..4), limits);
         zone.tuning.reply_bytes = *[1, 300, 5_000].choose(&mut rng).unwrap();
-        zone.witnessed = seed % 2 == 1;
+        zone.witnessed = witnessed;
         let (old_boots, old_messages, backups) = Default::default();
         let mut chaos = Self { zone, rng, old_boots, old_messages, backups, lost: None };
         chaos.boot_the_stopped();
@@ -156,10 +156,15 @@ impl Chaos {
     }
 }
 
+/// With and without floors for new boots. Returns the lesser count of entries.
+fn run_seed(seed: u64) -> usize {
+    Chaos::new(seed, false).run().min(Chaos::new(seed, true).run())
+}
+
 fn run_seeds(seeds: std::ops::Range<u64>) {
     let mut committed = 0;
     for seed in seeds.clone() {
-        let outcome = std::panic::catch_unwind(|| Chaos::new(seed).run());
+        let outcome = std::panic::catch_unwind(|| run_seed(seed));
         committed += outcome.unwrap_or_else(|_| panic!("seed {seed} fails"));
     }
     println!("seeds {seeds:?} committed {committed} entries under faults");
@@ -178,7 +183,7 @@ fn the_same_holds_for_seeds_that_once_failed() {
     let rare = [29_518, 37_504, 61_450, 64_783, 75_147, 90_081, 102_928];
     let slow = [23_482, 30_578, 37_771, 55_956, 81_265, 91_836];
     for seed in rare.into_iter().chain(slow) {
-        Chaos::new(seed).run();
+        run_seed(seed);
     }
 }
 

@@ -76,6 +76,29 @@ fn a_writer_that_still_holds_what_the_disks_have_lost_puts_it_back() {
     zone.run_until(50, |zone| zone.recorder(0).servable(0) > Some(goal));
 }
 
+/// The third disk lacks only the last entry, which its writer knew to be committed or did not.
+#[test]
+fn a_commit_that_only_two_restored_disks_had_stops_the_zone_once_its_writer_is_gone() {
+    for writer_knew in [true, false] {
+        let mut zone = Zone::running(1, 2);
+        let old = [0, 1].map(|seat| zone.disks[seat].store.clone());
+        zone.run(30);
+        zone.processes[2] = None;
+        zone.run(1);
+        if writer_knew {
+            zone.load.entries = 0;
+            zone.run(1);
+        }
+        let new = zone.disks[1].store.clone();
+        (zone.disks[0], zone.disks[1]) = old.map(Disk::holding).into();
+        zone.load.entries = 1;
+        zone.boot_controller(0);
+        (0..SEATS).for_each(|seat| zone.boot_recorder(seat));
+        zone.run_until(30, refuses);
+        assert_mended_by(&mut zone, &new);
+    }
+}
+
 #[test]
 fn recovery_refuses_old_disks_and_leaves_a_true_one_the_best() {
     let (mut zone, new) = rolled_back();
