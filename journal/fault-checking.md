@@ -96,15 +96,20 @@ feeder, the tether, files that change under a recorder, and disks put back toget
 | Judge the rate? | Only with `--judge-speed` | It depends on the machine. The record is the same, so it can be judged afterwards. |
 | Reaction without queued `set`s? | As a second figure | A quarter of the setters aim at two inputs, and their queue makes the tail: on `junctions` at 640, p99 was 108 ms for all, 50 ms for those sent alone and 153 ms for the rest. But leaving them out also drops the `set`s of any slow spell. |
 
-The new checks found two faults.
+The new checks found three faults.
 
 **The rate after faults broke the 80% promise.** A lead drained at 84% of a producer's usual rate, and the
 promise is 80% of the bound. `clique` at 96 without shadows ran at 40.5 Hz before a storm and at 35.5 Hz for
-the 10 s after it. The simulator's test of the drain used only models that run at 50 Hz.
+the 10 s after it. The simulator's test of the drain used only models that run at 50 Hz. The drain now
+[stops short of the promise](ride-through.md); `junctions` at 640 without shadows went from 40.3 to 41.9 Hz.
 
 **Old disks were served for a moment.** In 1 of 48 rollbacks, a zone's disks were swapped within about 100 ms.
 The recorders started before any controller had shown its floor, and `saved` fell from 366 to 334 for 0.3 s
-until they refused. No value was wrong.
+until they refused. No value was wrong. A controller now shows its floor with its entries.
+
+**A rollback could lose a confirmed `set`.** In 1 of 180, only the two disks that were put back had the last
+commit, and the controllers that knew of it were killed. The zone now refuses that too. After both fixes, 480
+rollbacks broke nothing: 231 were refused, and 249 repaired.
 
 ## The checker's own mistakes
 
