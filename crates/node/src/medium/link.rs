@@ -2,7 +2,9 @@
 //!
 //! Loss heals in two ways. Every datagram carries a receipt, and a link is never quiet for long,
 //! so a lost one is noticed and its cells are sent again. And while receipts show loss, each cell
-//! is repeated at the next refresh, which costs one period instead of a round trip.
+//! is repeated in the spare room of the next refresh's last datagram, which costs one period instead
+//! of a round trip. Only if the link stays quiet do repeats get a datagram of their own, since more
+//! datagrams delay all others.
 
 use super::datagram::{Body, Boot, Codec, Greeting, Header, MAX_DATAGRAM, Samples};
 use super::fabric::{CELLS_AT_ONCE, Fabric, Shared};
@@ -15,8 +17,6 @@ use std::net::SocketAddr;
 
 /// The most bytes to one peer at one refresh. A default socket buffer holds about 90 datagrams.
 const BURST: usize = 64 * MAX_DATAGRAM;
-/// Repeats may start no datagram past this many bytes at one refresh, lest they feed congestion.
-const REPEAT_BURST: usize = 4 * MAX_DATAGRAM;
 /// How long repeating goes on after the last sign of loss.
 const LOSSY_NS: u64 = 10_000 * MILLISECOND_NS;
 /// The longest that a link is quiet. At twice the tick period, a busy link never needs it.
@@ -50,8 +50,10 @@ pub struct Link {
     received: Receipt,
     /// For each incoming slot, the datagram that last wrote it, so a late one undoes nothing.
     written_by: Vec<u64>,
-    /// The slots that the last refresh sent, if the link is lossy.
+    /// The slots that were last sent, if the link is lossy.
     repeats: Vec<u32>,
+    /// Whether a refresh has passed with nothing sent.
+    rested: bool,
     /// A receipt is due once `received` has reached this number.
     receipt_at: u64,
     heartbeat_at_ns: u64,
@@ -77,6 +79,7 @@ impl Link {
             cells,
             datagram,
             repeats: Vec::new(),
+            rested: false,
             receipt_at: 0,
             heartbeat_at_ns: 0,
             greet_at_ns: 0,
@@ -118,15 +121,17 @@ impl Link {
             self.send_bare(hello, self.session.peer.address, context, wire);
         }
         let due = now_ns >= self.heartbeat_at_ns || self.received.highest >= self.receipt_at;
-        let busy = self.outbox.front().is_some() || !self.repeats.is_empty();
+        let rested = std::mem::replace(&mut self.rested, true);
+        let busy = self.outbox.front().is_some() || rested && !self.repeats.is_empty();
         if let Some(to_boot) = self.session.adopted.filter(|_| due || busy) {
             self.send_cells(to_boot, now_ns < context.lossy_until_ns, context, wire);
+            self.rested = false;
             self.heartbeat_at_ns = now_ns + HEARTBEAT_NS;
             self.receipt_at = self.received.highest.saturating_add(RECEIPT_EVERY);
         }
     }
 
-    /// Sends at least one datagram: queued cells first, then the last refresh's if there is room.
+    /// Sends at least one datagram: queued cells first, then repeats if there is room.
     fn send_cells(
         &mut self,
         to_boot: Boot,
@@ -134,9 +139,8 @@ impl Link {
         context: &mut Context,
         wire: &mut impl Wire,
     ) {
-        let last_refresh = self.repeats.len();
-        let mut repeated = 0;
-        for sent in (self.datagram..=BURST).step_by(self.datagram) {
+        let earlier = self.repeats.len();
+        for _ in 0..BURST / self.datagram {
             self.number += 1;
             let body = Body::Cells { to_boot, number: self.number, receipt: self.received };
             context.codec.begin(&self.header(body, context));
@@ -146,18 +150,15 @@ impl Link {
                 self.repeats.extend((carried && lossy).then_some(slot));
             }
             let drained = self.outbox.front().is_none();
-            while drained
-                && repeated < last_refresh
-                && self.pack(self.repeats[repeated], context).is_some()
-            {
-                repeated += 1;
+            if drained {
+                self.repeats[..earlier].iter().all(|&slot| self.pack(slot, context).is_some());
             }
             context.codec.send(self.session.peer.address, wire);
-            if drained && (repeated == last_refresh || sent >= REPEAT_BURST) {
+            if drained {
                 break;
             }
         }
-        self.repeats.drain(..last_refresh);
+        self.repeats.drain(..earlier);
     }
 
     /// Adds a cell to the datagram and says if it had contents. Gives `None` if there is no room.
