@@ -80,8 +80,9 @@ The largest junctions do 1,100 to 2,200 operations a tick, and an ordinary contr
 one rival or none, so a hop into them still waits for a single clock, up to 30 ms, after up to 10 in the medium. The rate then
 depends on those few phases. At a budget of 16, every seed that we tried is predicted to reach 49.9 Hz.
 
-Not tried: cutting such a junction into pieces that fit, and racing each. That adds a hop, and windows are sized as if
-every hop took its full time.
+A rough trial cut such junctions into pieces of at most 950 operations, at block boundaries, and raced each piece by
+itself. On four seeds with five copies it predicted 33 to 40 Hz, against 43 to 47 uncut. It adds a hop to every cycle,
+and we did not find out whether better windows would win that back. The trial was not kept.
 
 ## What failed
 
