@@ -66,7 +66,9 @@ controllers, and the machine had more to run than it had cores. On 16 cores of a
 
 The rings measured up to 35% under their prediction. A ring repeats one pattern of bursts at each lap, and a
 lap takes 7 s at 640 controllers and 11 s at 1,000. A window that is no whole number of laps reads up to a burst
-low on *some* stream, and the benchmark takes the slowest. `scripts/bench` now also times whole laps.
+low on *some* stream, and the benchmark takes the slowest. `scripts/bench` now also times whole laps. One run of
+45 s at 1,000 controllers gave `bunched-ring` 4.39 Hz the old way and 5.19 over whole laps, for 5.39 predicted. `ring`
+gave 5.46 and 5.52, for 5.45; its earlier 3.8 came from a short run on a machine that lacked CPU.
 
 ## Why `routes` stops at 1.33 times its bound
 
@@ -113,3 +115,14 @@ The worst are dense, with one delay on every hop, and are as slow with windows o
 is the model's own. Before the predictor skipped the slow start, one graph was under 80% at 3 ms
 (seed 464, 76% over its first 300 ticks) and three at 5 ms. The generated clique is worse than any
 that the search found: 80% at 3 ms and 72% at 5 ms.
+
+Later searches of fresh seeds found none under 80% either:
+
+| Seeds | Conditions | Under 90% | Worst |
+|---|---|---|---|
+| 4000 to 5999 | no shadows | 1 | 89.5%, seed 4067 |
+| 10000 to 11999 | no shadows, 5 ms of jitter | 22 | 82.8%, seed 11207 |
+| 6000 to 7499 | shadows, before copies raced | 0 | 92.8%, seed 6401 |
+| 8000 to 9999 | shadows | 0 | 97.6%, seed 8047 |
+
+The search predicts sustained rates, so it does not see a [slow start](#deep-paths-start-slowly).

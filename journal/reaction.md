@@ -15,6 +15,10 @@ The record of that second run had the cause. A quarter of the setters aim at one
 a `set` took 186 ms to be answered (p99), against 65 ms on all others. They were waiting for each other. Queued
 requests now [go at one a tick](sets.md#a-queue-at-one-request-a-tick), not one in two.
 
+With everything below, the same `chaos` run gave a p99 of 49 ms. But at 3 ms that one `watch` cost the nine recorders
+0.56 of a core, against about 0.1 at 30 ms. The interval now grows with the number of streams, to about 10 ms for all of a
+zone, which costs 0.33 of a core and gives 57 ms. These are single runs on a busy machine.
+
 ## Outputs need not wait for their inputs to commit
 
 An input was committed before any stage used it, which costs a trigger. That protects other controllers from a

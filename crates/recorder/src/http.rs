@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// A follow stream that is up to date looks for news after this long for each of its spans, within
 /// the two limits. A look costs as much as it has spans, whether or not they have news.
-const POLL_PER_SPAN: Duration = Duration::from_micros(3);
+const POLL_PER_SPAN: Duration = Duration::from_micros(12);
 const SHORTEST_POLL: Duration = Duration::from_millis(3);
 const LONGEST_POLL: Duration = Duration::from_millis(30);
 const FRAME_VALUES: usize = 1 << 19;

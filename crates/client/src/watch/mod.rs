@@ -77,6 +77,8 @@ pub struct Watch<'a> {
     archive: Archive<'a>,
     /// Once the run has ended: where each stream that still has events to come ends.
     ends: Option<HashMap<Column, Progress>>,
+    /// When the streams were last searched for stalls, which costs more than most batches do.
+    searched: Instant,
 }
 
 impl<'a> Watch<'a> {
@@ -102,7 +104,7 @@ impl<'a> Watch<'a> {
         let followers = (!cluster.is_stopped())
             .then(|| Followers::start(cluster, &cursors, options.to))
             .transpose()?;
-        Ok(Self { cluster, cursors, followers, archive, ends: None })
+        Ok(Self { cluster, cursors, followers, archive, ends: None, searched: Instant::now() })
     }
 
     /// The next events, which may be none; it waits about 10 ms for them. `None` is the end: the run
@@ -117,7 +119,10 @@ impl<'a> Watch<'a> {
         };
         let series = followers.receive(self.cluster, POLL)?;
         let mut events = self.accept(series)?;
-        lock(&self.cursors).find_stalls(Instant::now(), &mut events);
+        if self.searched.elapsed() >= POLL {
+            self.searched = Instant::now();
+            lock(&self.cursors).find_stalls(self.searched, &mut events);
+        }
         Ok(Some(events))
     }
 
