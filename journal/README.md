@@ -37,6 +37,7 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 | [cells](cells.md) | How does a cell survive a writer that is killed in mid-write? |
 | [controller-cpu](controller-cpu.md) | Where do a controller's CPU time and memory go? |
 | [cache-misses](cache-misses.md) | Why did a link cost microseconds, and what did prefetching and layout save? |
+| [cost-of-a-trigger](cost-of-a-trigger.md) | What else is cold when a process wakes, and what made links and operations cheap? |
 | [segment-size](segment-size.md) | How many media, and how often do they refresh? |
 | [loss-healing](loss-healing.md) | How is a lost datagram made good when no next write comes? |
 | [datagram-authentication](datagram-authentication.md) | How are replays and replaced hosts shut out, with no disk or wall clock? |

@@ -31,7 +31,8 @@ A line of 128 controllers, the builds running side by side, median of three runs
 In another batch, thin LTO gave 57.5 us against the default's 58.3. The default stayed. Recorders
 and media face the network from the same binary, which is a poor place to give up randomisation, and
 a new user waits for the build. Each of the two would save 4 us; they were not tried together.
-Thin LTO came in later, with the work on [cache misses](cache-misses.md).
+Thin LTO came in later, with the work on [cache misses](cache-misses.md). Later still, controllers
+alone [gave up randomisation](cost-of-a-trigger.md).
 
 ## Too few cores
 
