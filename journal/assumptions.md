@@ -96,7 +96,5 @@ have changed rules that were checked exhaustively.
 
 ## Still assumed
 
-- At most one disk of a zone is old. Two restored from backups at once can go unnoticed.
-- A recorder's disk changes only while it is down. One whose files are deleted under it goes on giving
-  receipts, and counts as lost only from its next start. A virtual machine that is rolled back with its
-  memory never starts, so it never merges.
+- At most one disk of a zone is old. More are noticed only while [a witness](old-disks.md) is left.
+- `stat` shows when another process deletes, replaces or writes [a recorder's files](files-under-a-recorder.md).

@@ -21,8 +21,8 @@ These were settled by argument, and only the last was built.
 
 Only a controller can give a tick a second value, so the rule sits there: it adopts no log shorter than a
 count that was once committed. Such a count stays true for ever. It may be old, lost or repeated, the highest
-wins, and it cannot stop a sound zone. 100,000 seeds of the log's random faults, half with exact counts, and
-10,000 of the simulator's found no such stop. Most controllers are on hosts with no recorder of their zone, so
+wins, and it cannot stop a sound zone. 100,000 seeds of the log's random faults, with and without exact counts,
+and 28,000 of the simulator's found no such stop. Most controllers are on hosts with no recorder of their zone, so
 a restore of all three recorders' hosts leaves witnesses.
 
 ## Details that mattered
@@ -40,7 +40,8 @@ a restore of all three recorders' hosts leaves witnesses.
   to five triggers old. In 1 of 180 rollbacks by `chaos`, the third recorder had stopped one commit early, the
   controller was killed, and a confirmed `set` was lost. The two receipts for that commit were still in the third
   recorder's port. So a start reads them, and passes them on in the survey. While a recorder lacks such a commit
-  it takes entries from the epoch that wrote it, and a call for a new epoch makes it refuse.
+  it takes entries from the epoch that wrote it, and a call for a new epoch makes it refuse. 360 more
+  rollbacks lost nothing.
 - **A serving recorder does not stop on a floor alone.** It may just be behind, with one peer down, and could
   not start again. It stops when the controller has two fresh promises that are both short, which no covered
   fault can cause.
