@@ -98,3 +98,4 @@ have changed rules that were checked exhaustively.
 
 - At most one disk of a zone is old. More are noticed only while [a witness](old-disks.md) is left.
 - `stat` shows when another process deletes, replaces or writes [a recorder's files](files-under-a-recorder.md).
+  A virtual machine that is rolled back with its memory never starts, so it never merges.
