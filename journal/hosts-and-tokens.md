@@ -10,8 +10,8 @@ weighed by argument; only the chosen ones were built.
 
 **Servers are named by host number and port.** The address is looked up for every request, in the
 bundle's table and a small file of replacements. The supervisor writes that file, so recorders and media
-learn of a move with no message and no restart. A replacement greets only its neighbours. Clients ask
-all hosts, since a client has to know the whole cluster anyway.
+learn of a move with no message and no restart. A replacement greets only its neighbours. Clients at
+first asked all hosts, every second; [surveys](surveys.md) says what they do now.
 
 **One certificate, with no address in it**, trusted alone. A certificate for each host would let a stolen
 host be revoked, but all hosts already share the datagram key, so it would protect nothing by itself.
@@ -37,4 +37,4 @@ since a stopped run's port may since have gone to another run.
 No host has more than two recorders. A share follows the host's own controllers, and the largest grows
 with the model's largest junction. The neighbours are bounded by a host's own links and not by the
 cluster, but the long links of these two models reach nearly every one of 100 hosts, so there the number
-of peers does grow. A cluster of 10,000 was bundled (8 to 12 s on a loaded machine), not run.
+of peers does grow. Bundling 10,000 took 8 to 12 s on a loaded machine.

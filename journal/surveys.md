@@ -1,0 +1,35 @@
+# Hearing a large cluster within a second
+
+## Problem
+
+At 10,000 controllers on 24 hosts, `status` left most counts null. It asks 24 supervisors and 144
+recorders at once, and gave them 400 ms. The guess was that the wait was too short for so many TLS
+handshakes. That was one cause of four. At 640 with 1% loss, it could leave every count null too.
+
+The figures are from 24 hosts on loopback addresses of one machine, with the controllers paused.
+
+| Cause | How it was seen | Remedy |
+|---|---|---|
+| JSON. A recorder's status was 104 kB and a host's health 329 kB, so about 23 MB in all. | `curl` | Postcard in zstd: 3 kB and 14 kB. Paused streams compress better than moving ones. The JSON routes stay for other clients. |
+| The certificate library's default curve is P-384, which `ring` computes without assembly. It took over half of the command's CPU. | `perf` | P-256. Older bundles keep their certificate, and the cost. |
+| A lost first packet is repeated only after a second. With 1% loss each way, over half of the surveys of 16 hosts lose one, by arithmetic. | | A second connection is tried after 80 ms, and more ever less often. Only the connecting is doubled, never a request, so it is safe for `set` too. |
+| One fixed limit cannot tell a dead server from a slow client. | Nulls came and went with the client's load. | The wait lasts until 200 ms after the last answer of anyone, and at least 400 ms. |
+
+A longer limit alone would have made every `status` with a dead host slower than its promised second.
+
+## Not built
+
+Supervisors could answer for their recorders, which would save most connections. But nodes outlive a
+paused supervisor, and `status` must say so. Hosts could also gather each other's answers in a tree, but
+then a host's load would grow with the cluster, and a dead one would hide others.
+
+## Finding moved hosts
+
+Every command began by asking all hosts for replacements, waited 250 ms if any was dead, and asked all
+again each second. So each `set` cost every host a handshake. Now `set` and `restart` ask the three
+hosts of one zone's recorders, which are neighbours of all its hosts. Other commands go on shortly after
+most hosts have answered, and a client that stays asks four hosts a second. `replace` still waits for all,
+since it must not hand out a generation twice.
+
+Passing the news on from host to host was built and removed (`32b6cbe`). A host knows only of its
+neighbours, by design, and a replacement greets all of those itself.
