@@ -11,7 +11,7 @@ The figures are from 24 hosts on loopback addresses of one machine, with the con
 | Cause | How it was seen | Remedy |
 |---|---|---|
 | JSON. A recorder's status was 104 kB and a host's health 329 kB, so about 23 MB in all. | `curl` | Postcard in zstd: 3 kB and 14 kB. Paused streams compress better than moving ones. The JSON routes stay for other clients. |
-| The certificate library's default curve is P-384, which `ring` computes without assembly. It took over half of the command's CPU. | `perf` | P-256. Older bundles keep their certificate, and the cost. |
+| The libraries' default curve, for the certificate and for the key exchange, is P-384, which `ring` computes without assembly. It took over half of the command's CPU. | `perf` | P-256 and X25519. Older bundles keep their certificate, and its cost. |
 | A lost first packet is repeated only after a second. With 1% loss each way, over half of the surveys of 16 hosts lose one, by arithmetic. | | A second connection is tried after 80 ms, and more ever less often. Only the connecting is doubled, never a request, so it is safe for `set` too. |
 | One fixed limit cannot tell a dead server from a slow client. | Nulls came and went with the client's load. | The wait lasts until 200 ms after the last answer of anyone, and at least 400 ms. |
 

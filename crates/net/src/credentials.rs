@@ -104,7 +104,9 @@ impl fmt::Debug for Credentials {
     reason = "ring lacks post-quantum key exchange, but is small and quick to build"
 )]
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    use rustls::crypto::ring::{default_provider, kx_group};
+    // The default begins with P-384, which is the dearest by far.
+    Arc::new(CryptoProvider { kx_groups: vec![kx_group::X25519], ..default_provider() })
 }
 
 /// 238 bits from a cryptographic generator.
