@@ -14,8 +14,9 @@ use machine::program::{self, BufferRef, Pacing, Program};
 use port::cache::warm;
 use smallvec::SmallVec;
 
-/// A sensor with more exports always takes its spare row: one of so many readers always has a use for it.
-const FEW_EXPORTS: usize = 6;
+/// A controller with more mirrors is often late for one of them, so its sensors always take their
+/// spare rows.
+const FEW_MIRRORS: usize = 16;
 
 /// What a mirror shows the buffer that it copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -297,7 +298,7 @@ impl Engine {
                 && code.missing(self.rings[stage].head(), &self.rings).any(is_mirror)
         };
         matches!(&self.sources[buffer], Source::Sensor(it) if it.commits_are_prompt())
-            && flow.exports.len() <= FEW_EXPORTS
+            && self.rings.len() - self.makers.len() <= FEW_MIRRORS
             && row >= flow.replay_to
             && !flow.ride.allows(row)
             && self.readers[buffer].iter().any(is_on_time)
