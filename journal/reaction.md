@@ -59,7 +59,12 @@ On real processes, `9524d4f` in turn with the same plus this rule, three runs of
 
 With shadows it costs half a percent of the rate. We accepted that, as the signals missed 100 ms without it.
 
+We had not tried a clique. With racing shadows it fell from 49 to 46 Hz, since a controller that hears scores of others
+is always making up a tick for one of them. Exempting sensors with over six exports gave 48.0 Hz. Exempting controllers with
+over 16 mirrors gave 49.5, and that is the rule. These are single runs.
+
 ## What is left
 
 A region that a cycle holds to 17 Hz latches a sensor only every 60 ms, and one at 5 Hz every 190. No buffer of
-bounded size avoids that; shadows do.
+bounded size avoids that; shadows do. On a ring with shadows `aspect_N` takes about 140 ms, but it has a same-tick path from
+other controllers.

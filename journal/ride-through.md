@@ -78,5 +78,23 @@ The second fix is a trade. A clique of 96 without shadows needs about a minute t
 signals are late meanwhile. We put the promised rate first. A controller is not told its bound, since that would
 have changed the stored programs. It takes any region above 36 Hz to be bound at 50, which errs towards slow draining.
 
+### On real processes
+
+`scripts/bench-stall KIND` at 640, four clusters at a time, `58d5de5` in turn with the second design. The machine's host
+was short of CPU throughout, and in the first of three rounds both fell to about 20 Hz, so these are the other two.
+
+| Kind | First: in the pause; least after | Second |
+|---|---|---|
+| `line` | 45, 45; 38, 39 | 45, 46; 38, 34 |
+| `junctions`, with shadows | 44, 46; 36, 39 | 43, 43; 42, 41 |
+| `reconvergent` | 44, 44; 32, 37 | 45, 44; 40, 40 |
+| `ring`, with shadows | 3, 3; 14, 21 | 43, 43; 43, 43 |
+
+**`line` still dips,** in the second second after the pause, and did so on a quiet machine too (35). The simulator, which
+kills the controller where this script pauses it, does not show that. Our guess is that far from the pause the stall has
+broken up into gaps too short to start a ride. We did not test it.
+
+### What is left
+
 A ring that shadows do not speed up still waits nearly a lap, so it does not ride through one second. Its
 normal pauses are up to 0.7 s long, or a whole lap if its delays are bunched.
