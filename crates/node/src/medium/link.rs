@@ -14,9 +14,12 @@ use super::window::Receipt;
 use super::{Counts, LinkReport, MILLISECOND_NS, Station, Wire};
 use port::cache::warm_at;
 use std::net::SocketAddr;
+use std::time::Duration;
 
-/// The most bytes to one peer at one refresh. A default socket buffer holds about 90 datagrams.
-const BURST: usize = 64 * MAX_DATAGRAM;
+/// The most datagrams to one peer at one refresh. A default socket buffer holds about 90 short ones.
+const BURST: usize = 64;
+/// Long datagrams get the bytes of a burst of short ones for each this much of the medium's period.
+const BURST_PERIOD: Duration = Duration::from_millis(2);
 /// How long repeating goes on after the last sign of loss.
 const LOSSY_NS: u64 = 10_000 * MILLISECOND_NS;
 /// The longest that a link is quiet. At twice the tick period, a busy link never needs it.
@@ -45,6 +48,8 @@ pub struct Link {
     cells: Shared,
     /// The most bytes in a datagram.
     datagram: usize,
+    /// The time between two refreshes.
+    period: Duration,
     /// The number of the last datagram of cells that was sent.
     number: u64,
     received: Receipt,
@@ -67,10 +72,12 @@ impl Link {
         peer: Station,
         cells: Shared,
         datagram: usize,
+        period: Duration,
         own_boot: Boot,
     ) -> Self {
         Self {
             position,
+            period,
             outbox: Outbox::new(cells.outgoing.len()),
             session: Session::new(peer, own_boot),
             number: 0,
@@ -89,7 +96,14 @@ impl Link {
 
     /// The same link, for another boot of this medium.
     pub fn renewed(self, own_boot: Boot) -> Self {
-        Self::new(self.position, self.session.peer, self.cells, self.datagram, own_boot)
+        Self::new(
+            self.position,
+            self.session.peer,
+            self.cells,
+            self.datagram,
+            self.period,
+            own_boot,
+        )
     }
 
     pub fn peer(&self) -> Station {
@@ -140,7 +154,8 @@ impl Link {
         wire: &mut impl Wire,
     ) {
         let earlier = self.repeats.len();
-        for _ in 0..BURST / self.datagram {
+        let periods = self.period.div_duration_f64(BURST_PERIOD).max(1.0) as usize;
+        for _ in 0..BURST.min(periods * BURST * MAX_DATAGRAM / self.datagram) {
             self.number += 1;
             let body = Body::Cells { to_boot, number: self.number, receipt: self.received };
             context.codec.begin(&self.header(body, context));

@@ -40,7 +40,7 @@ impl Medium {
             let is_near = endpoint.host == config.endpoint.host
                 && peer.address.is_some_and(|it| it.ip() == config.listen.ip());
             let datagram = if is_near { MAX_LOOPBACK_DATAGRAM } else { MAX_DATAGRAM };
-            Ok(Link::new(at, peer, cells, datagram, nonce))
+            Ok(Link::new(at, peer, cells, datagram, config.clock.period, nonce))
         };
         let links = shared.into_iter().map(link).collect::<Result<Vec<_>, Error>>()?;
         let station = config.station(config.segment, config.endpoint)?;
