@@ -78,7 +78,8 @@ Predicted Hz of the planner's own choice (`--budgets`), at `8f3fdeb`:
 
 The largest junctions do 1,100 to 2,200 operations a tick, and an ordinary controller may take about 1,100. They get
 one rival or none, so a hop into them still waits for a single clock, up to 30 ms, after up to 10 in the medium. The rate then
-depends on those few phases. At a budget of 16, every seed that we tried is predicted to reach 49.9 Hz.
+depends on those few phases. At a budget of 16, every seed that we tried is predicted to reach 49.9 Hz, and real
+processes reach 49.2.
 
 A rough trial cut such junctions into pieces of at most 950 operations, at block boundaries, and raced each piece by
 itself. On four seeds with five copies it predicted 33 to 40 Hz, against 43 to 47 uncut. It adds a hop to every cycle,
@@ -98,3 +99,8 @@ and we did not find out whether better windows would win that back. The trial wa
 - **The cheapest recipe that was just enough was not.** At 1,000 controllers, raced cores were predicted at 48.8 Hz and gave 47.6,
   where plain pairs gave 49.4 (one run each). Trials now add 0.5 ms to every hop. With 1 ms, they bought a third copy
   for `junctions` at 640, and nearly twice the exports.
+- **A larger budget made real processes slower.** With the slow medium, a budget of 16 was predicted at 49.9 Hz and gave 39.1, 36.8 and 39.9. We first
+  blamed a new rule for latching sensors, and switching that off changed nothing. Loopback traffic was the same 98 MB/s at both
+  budgets, which pointed to a limit: a medium sent a fixed number of bytes at each refresh, so a 10 ms one carried a fifth as much. With
+  the burst scaled by the period (`80fd7e7`), three runs in turn with those gave 49.4, 49.1 and 49.2. At the default budget the change is lost in the
+  spread of seeds: 44.1 to 48.2 before, and 43.6 to 45.5 after. The prediction still knows nothing of this limit, which also holds between hosts.
