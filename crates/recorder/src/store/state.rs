@@ -84,14 +84,21 @@ impl State {
     /// The same, but entries may be read or trimmed only after [`Self::catch_up`].
     pub fn stage(&mut self, record: &[u8]) -> Result<()> {
         self.record += 1;
-        if record.is_empty() || self.try_stage(record).is_some() {
-            if self.staged.edits.len() >= MAX_STAGED {
-                self.logs.iter().for_each(Log::warm_end);
-                self.catch_up();
+        let fits = if record.is_empty() { Some(true) } else { self.try_stage(record) };
+        let name = || format!("journal record {}", self.record);
+        match fits {
+            None => return Err(Error::Unintelligible(name())),
+            // One of the store's files is from another time than the others.
+            Some(false) => {
+                return Err(Error::Damaged(name() + " does not follow what is before it"));
             }
-            return Ok(());
+            Some(true) => {}
         }
-        Err(Error::Unintelligible(format!("journal record {}", self.record)))
+        if self.staged.edits.len() >= MAX_STAGED {
+            self.logs.iter().for_each(Log::warm_end);
+            self.catch_up();
+        }
+        Ok(())
     }
 
     /// Moves the staged entries into their logs.
@@ -114,7 +121,8 @@ impl State {
         self.staged.payloads.clear();
     }
 
-    fn try_stage(&mut self, mut record: &[u8]) -> Option<()> {
+    /// Whether the record fits the logs. `None` if it cannot be read.
+    fn try_stage(&mut self, mut record: &[u8]) -> Option<bool> {
         let (time_ms, disk): (u64, Option<DiskMeta>) = take(&mut record)?;
         self.disk = disk.unwrap_or(self.disk);
         while !record.is_empty() {
@@ -124,7 +132,7 @@ impl State {
             if !(old.settled..=old.length.min(length)).contains(&keep)
                 || !(old.settled..=length).contains(&settled)
             {
-                return None;
+                return Some(false);
             }
             let Staged { edits, payloads } = &mut self.staged;
             edits.extend((keep < old.length).then_some((number, Edit::Keep(keep))));
@@ -137,7 +145,7 @@ impl State {
             let [promised, epoch] = epochs.unwrap_or([old.promised, old.epoch]);
             log.meta = LogMeta { promised, epoch, length, settled, partial };
         }
-        Some(())
+        Some(true)
     }
 
     /// The journal record that makes a batch's changes to this state.

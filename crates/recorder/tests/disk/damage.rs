@@ -101,3 +101,23 @@ fn a_reader_that_meets_a_damaged_block_gets_no_value_and_stops_the_store() {
     drop(store);
     assert_eq!(set_aside(&settings, &mut serving(&settings), &checkpointed), Some(LOGS - 1));
 }
+
+#[test]
+fn a_journal_from_an_earlier_life_of_the_store_has_it_set_aside() {
+    let root = tempfile::tempdir().unwrap();
+    let settings = settings(root.path(), 0);
+    let (earlier, _) = aged(&settings);
+    std::fs::remove_dir_all(&settings.dir).unwrap();
+
+    // As many records with other entries, so that the earlier journal carries on at the right number.
+    let (mut store, mut traffic) = (created(&settings), Traffic::new(8));
+    for _ in 0..2 {
+        traffic.feed(&mut [&mut store], 8);
+        store.checkpoint().unwrap();
+    }
+    drop(store);
+    let mut mixed = files(&settings);
+    mixed.extend(earlier.into_iter().filter(|(name, _)| name.starts_with("journal")));
+    restore(&settings, &mixed);
+    assert!(set_aside(&settings, &mut serving(&settings), &traffic).is_some());
+}
