@@ -36,7 +36,16 @@ It saved a tenth: after a sleep and an fsync every cache is cold, and the first 
 plain version stayed, and took over `O_NOATIME`, without which each read after a write updates the inode. The
 fsync itself is 21 to 22%.
 
+## What failed
+
+A file from before a store was last emptied passes every checksum, as those cover only the run, zone and seat. Two of six `chaos`
+runs copied one in. The journal then did not fit the checkpoint, the recorder took that for a newer format, and it exited at
+every start. A record that can be read but does not fit now counts as damage (`92a62d8`), and both stores then repaired themselves.
+
 ## What is left
+
+Such a mix goes unnoticed if its record numbers and every log's length happen to fit. A random number for each store, in its
+checksums, would close that, and needs a new format.
 
 The index and the blocks are not stamped while a checkpoint writes them. An overwrite of only those, in just
 that time, is found later as damage. A recorder could also rescue a deleted store through its open files. That
