@@ -22,10 +22,8 @@ pub fn gather(copies: &mut Copies, knot: &[StageId], ties: &Ties, percent: u32) 
     if percent == 0 {
         return;
     }
-    let mut free: BTreeMap<u32, Vec<StageId>> = BTreeMap::new();
-    for &stage in knot {
-        free.entry(copies.layout.home_of(stage)).or_default().push(stage);
-    }
+    // So far each part is a core of its own.
+    let mut free = copies.cores(knot);
     let mut hosts: Vec<u32> = free.keys().rev().copied().collect();
     while let Some(host) = hosts.pop() {
         let mut pull: FxHashMap<u32, u64> = FxHashMap::default();
