@@ -24,7 +24,7 @@ a second of the slowest controller. With no loss, every design gives 40.65 at a 
 | + repeat at the next refresh, on a link that has seen loss (`d820f6c`) | 38.90 | 35.60 | 38.90 | 28.55 | 43,873 |
 | + a twin at once, on a link that has seen loss | 39.05 | 35.65 | 28.65 | 28.40 | 45,021 |
 | + a twin at once, on all links once any has seen loss (`1137548`) | 40.35 | 36.35 | 28.35 | 30.15 | 48,361 |
-| + repeat at the next refresh, on all links once any has seen loss (0.1.0) | 40.35 | 35.50 | 40.35 | 30.40 | 46,422 |
+| + repeat at the next refresh, on all links once any has seen loss (`58d5de5`) | 40.35 | 35.50 | 40.35 | 30.40 | 46,422 |
 | + repeat only in spare room, never alone | 31.45 | 21.45 | 31.45 | 22.55 | 19,237 |
 | **+ repeat in spare room, or alone after a quiet refresh** | 40.00 | 35.10 | 40.00 | 30.15 | 43,324 |
 
@@ -60,7 +60,7 @@ round trip, under the load of `chaos`. Rows are comparable only within a run.
 
 | Repeats | With shadows: run 1 | 2 | 3 | Without: run 1 | 2 | 3 |
 |---|---|---|---|---|---|---|
-| at the next refresh, in up to four datagrams (0.1.0) | 38.9 | 39.6 | 39.6 | 37.8 | 39.4 | 40.4 |
+| at the next refresh, in up to four datagrams (`58d5de5`) | 38.9 | 39.6 | 39.6 | 37.8 | 39.4 | 40.4 |
 | none | 43.7 | 45.3 | | 37.3 | 37.9 | |
 | as the first, only cells between controllers | 38.6 | | | 39.5 | | |
 | the same, alone only after a quiet refresh | 39.8 | | | 40.5 | | |

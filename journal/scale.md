@@ -49,7 +49,7 @@ them showed. A host of 32 controllers, restarted on a loaded machine and polled 
 
 Controllers that restart together and share cycles replay at the pace of their hops, so the last step grows
 with the snapshot interval. The 1.5 s had been measured at an interval of 50, and from the sending of
-a remote command. At 20, and from the start of `lockstep host` itself, 0.1.0 already took 0.6 s on three machines. So
+a remote command. At 20, and from the start of `lockstep host` itself, `58d5de5` already took 0.6 s on three machines. So
 nothing in the start was changed.
 
 ## 10,000 controllers

@@ -1,6 +1,6 @@
 //! What a release wrote opens whole in this version, and goes on under the plan stored with it.
 //!
-//! `scripts/record-release` made the archive. Each run in it ended as in a power cut.
+//! `scripts/record-release` made the archives. Each run in them ended as in a power cut.
 
 mod support;
 
@@ -10,13 +10,15 @@ use std::path::Path;
 use std::process::Command;
 use support::{Sandbox, eventually};
 
-const RELEASE: &str = "tests/releases/0.1.0.tar.zst";
+const RELEASES: [&str; 2] = ["58d5de5", "d059d9e"];
 const RUN: &str = "run model.lus --placement placement.csv --seed 1";
 const HOSTS: [&str; 3] = ["h1", "h2", "h3"];
 
-fn unpack() -> Sandbox {
+fn unpack(release: &str) -> Sandbox {
+    println!("release {release}");
     let site = Sandbox::new();
-    let archive = File::open(Path::new(env!("CARGO_MANIFEST_DIR")).join(RELEASE)).unwrap();
+    let releases = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases");
+    let archive = File::open(releases.join(format!("{release}.tar.zst"))).unwrap();
     zstd::stream::copy_decode(archive, File::create(site.path("all.tar")).unwrap()).unwrap();
     let mut tar = Command::new("tar");
     tar.current_dir(site.path(".")).args(["--no-same-owner", "-xf", "all.tar"]);
@@ -50,48 +52,55 @@ fn assert_goes_on(site: &Sandbox, dir: &str) {
 
 #[test]
 fn a_released_run_without_shadows_resumes_on_its_input_file_and_fills_a_lost_disk() {
-    let site = unpack();
-    assert_whole(&site, "run-plain", "run-plain");
-    fs::remove_dir_all(site.path("run-plain/recorders/rec-0b")).unwrap();
-    site.ok(&format!("{RUN} --no-shadows --inputs inputs.csv --ticks 220 --dir run-plain"));
-    let reference = site.ok("reference model.lus --inputs inputs.csv");
-    let saved = site.ok("export --dir run-plain");
-    assert!(saved.lines().eq(reference.lines().take(221)));
+    for release in RELEASES {
+        let site = unpack(release);
+        assert_whole(&site, "run-plain", "run-plain");
+        fs::remove_dir_all(site.path("run-plain/recorders/rec-0b")).unwrap();
+        site.ok(&format!("{RUN} --no-shadows --inputs inputs.csv --ticks 220 --dir run-plain"));
+        let reference = site.ok("reference model.lus --inputs inputs.csv");
+        let saved = site.ok("export --dir run-plain");
+        assert!(saved.lines().eq(reference.lines().take(221)));
+    }
 }
 
 #[test]
 fn a_released_run_with_shadows_resumes_and_keeps_the_value_that_was_set() {
-    let site = unpack();
-    fs::rename(site.path("run-shadows"), site.path("run")).unwrap();
-    let run = site.spawn(&format!("{RUN} --dir run"));
-    assert_goes_on(&site, "run");
-    let inputs = site.ok("export --dir run --inputs");
-    let input = inputs.split(',').nth(1).unwrap();
-    let tick: usize = site.ok(&format!("set --dir run {input} false")).trim().parse().unwrap();
-    support::signal(run.pid(), Signal::TERM);
-    run.expect(0, "resuming");
-    assert_whole(&site, "run-shadows", "run");
-    let inputs = site.ok("export --dir run --inputs");
-    let held: Vec<_> = inputs.lines().skip(1).map(|row| row.split(',').nth(1).unwrap()).collect();
-    assert!(held[100..tick].iter().all(|&value| value == "true") && held[tick] == "false");
+    for release in RELEASES {
+        let site = unpack(release);
+        fs::rename(site.path("run-shadows"), site.path("run")).unwrap();
+        let run = site.spawn(&format!("{RUN} --dir run"));
+        assert_goes_on(&site, "run");
+        let inputs = site.ok("export --dir run --inputs");
+        let input = inputs.split(',').nth(1).unwrap();
+        let tick: usize = site.ok(&format!("set --dir run {input} false")).trim().parse().unwrap();
+        support::signal(run.pid(), Signal::TERM);
+        run.expect(0, "resuming");
+        assert_whole(&site, "run-shadows", "run");
+        let inputs = site.ok("export --dir run --inputs");
+        let held: Vec<_> =
+            inputs.lines().skip(1).map(|row| row.split(',').nth(1).unwrap()).collect();
+        assert!(held[100..tick].iter().all(|&value| value == "true") && held[tick] == "false");
+    }
 }
 
 /// `subnet` keeps the hosts' addresses apart from those of every other test.
 fn resumes_deployment(name: &str, subnet: u8) {
-    let site = unpack();
-    let bundles = HOSTS.map(|host| format!("{name}/hosts/{host}"));
-    let client = format!("{name}/client");
-    let subnet = format!("127.{subnet}.{}.", std::process::id() as u8);
-    for bundle in bundles.iter().chain([&client]) {
-        let file = format!("{bundle}/network.json");
-        let text = fs::read_to_string(site.path(&file)).unwrap();
-        site.write(&file, &text.replace("127.255.0.", &subnet));
+    for release in RELEASES {
+        let site = unpack(release);
+        let bundles = HOSTS.map(|host| format!("{name}/hosts/{host}"));
+        let client = format!("{name}/client");
+        let subnet = format!("127.{subnet}.{}.", std::process::id() as u8);
+        for bundle in bundles.iter().chain([&client]) {
+            let file = format!("{bundle}/network.json");
+            let text = fs::read_to_string(site.path(&file)).unwrap();
+            site.write(&file, &text.replace("127.255.0.", &subnet));
+        }
+        let _hosts = bundles.map(|bundle| site.spawn(&format!("host {bundle}")));
+        eventually("the recorders vouch", || site.saved(&client));
+        assert_goes_on(&site, &client);
+        assert_whole(&site, name, &client);
+        site.ok(&format!("replace h1 --bundles {name}"));
     }
-    let _hosts = bundles.map(|bundle| site.spawn(&format!("host {bundle}")));
-    eventually("the recorders vouch", || site.saved(&client));
-    assert_goes_on(&site, &client);
-    assert_whole(&site, name, &client);
-    site.ok(&format!("replace h1 --bundles {name}"));
 }
 
 #[test]
