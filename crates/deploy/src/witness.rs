@@ -19,7 +19,8 @@ pub struct Witness {
     run: u64,
     /// By controller.
     committed: BTreeMap<u32, u64>,
-    writes: usize,
+    /// The half to overwrite.
+    next: usize,
     unsaved: bool,
 }
 
@@ -27,9 +28,11 @@ impl Witness {
     pub(crate) fn read(data: &Path, run: u64) -> Self {
         let dir = data.join(names::WITNESS);
         let halves = HALVES.map(|half| stored::read::<(u64, Vec<(u32, u64)>)>(&dir.join(half)));
-        let mut witness = Self { dir, run, committed: BTreeMap::new(), writes: 0, unsaved: false };
-        let ours = halves.into_iter().flatten().filter(|(of_run, _)| *of_run == run);
-        witness.note(ours.flat_map(|(_, counts)| counts));
+        let halves = halves.map(|half| half.ok().filter(|it| it.0 == run).map(|it| it.1));
+        // Counts only rise, so the lesser half is the older, or one that was torn.
+        let next = usize::from(halves[1] < halves[0]);
+        let mut witness = Self { dir, run, committed: BTreeMap::new(), next, unsaved: false };
+        witness.note(halves.into_iter().flatten().flatten());
         witness
     }
 
@@ -52,7 +55,7 @@ impl Witness {
         if !self.unsaved {
             return Ok(());
         }
-        let path = self.dir.join(HALVES[self.writes % 2]);
+        let path = self.dir.join(HALVES[self.next]);
         let bytes = stored::encode(&(self.run, Vec::from_iter(&self.committed)));
         match File::options().write(true).open(&path) {
             Ok(file) if file.metadata().is_ok_and(|it| it.len() <= bytes.len() as u64) => {
@@ -62,7 +65,7 @@ impl Witness {
                 .and_then(|()| net::files::write_private(&path, &bytes)),
         }
         .at(&path)?;
-        (self.writes, self.unsaved) = (self.writes + 1, false);
+        (self.next, self.unsaved) = (1 - self.next, false);
         Ok(())
     }
 }
@@ -83,5 +86,30 @@ mod tests {
         assert_eq!([committed(1), committed(2)], [300, 0]);
         std::fs::write(data.path().join(names::WITNESS).join(HALVES[0]), [1; 40]).unwrap();
         assert_eq!(committed(1), 200);
+    }
+
+    #[test]
+    fn a_torn_write_in_each_of_several_starts_never_costs_the_last_whole_note() {
+        let data = tempfile::tempdir().unwrap();
+        let halves = HALVES.map(|half| data.path().join(names::WITNESS).join(half));
+        let save = |witness: &mut Witness, count| {
+            let before = halves.each_ref().map(|path| std::fs::read(path).ok());
+            witness.note([(7, count)]);
+            witness.save().unwrap();
+            halves
+                .iter()
+                .zip(before)
+                .find(|(path, old)| std::fs::read(path).ok() != *old)
+                .unwrap()
+                .0
+        };
+        let mut witness = Witness::read(data.path(), 1);
+        for count in [100, 200, 300] {
+            save(&mut witness, count);
+        }
+        for _ in 0..3 {
+            std::fs::write(save(&mut Witness::read(data.path(), 1), 400), [1; 8]).unwrap();
+            assert_eq!(Witness::read(data.path(), 1).committed(7), 300);
+        }
     }
 }
