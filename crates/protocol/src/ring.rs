@@ -35,7 +35,7 @@ pub struct Ring {
     lines: u32,
     /// The line of the row `head`.
     line: u32,
-    /// How many of the newest rows nothing may use yet.
+    /// How many of the newest rows may not leave the controller yet.
     withheld: u32,
     capacity: u32,
     width: u32,
@@ -50,7 +50,7 @@ impl Ring {
         self.head
     }
 
-    /// The first row that nothing may use yet.
+    /// The first row that may not leave the controller yet.
     #[inline]
     pub fn usable(&self) -> Tick {
         self.head - Tick::from(self.withheld)
