@@ -39,6 +39,12 @@ impl Memory {
     pub fn path(&self) -> &Path {
         &self.path
     }
+
+    /// By default systemd empties `/dev/shm` of an ordinary user's files when that user logs out.
+    /// Running nodes keep their mappings, but none could start again.
+    pub fn was_deleted(&self) -> bool {
+        self.path.join(OWNED).try_exists().is_ok_and(|exists| !exists)
+    }
 }
 
 impl Drop for Memory {

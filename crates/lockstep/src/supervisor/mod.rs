@@ -32,7 +32,6 @@ pub struct Supervisor {
     tasks: JoinSet<anyhow::Result<()>>,
     interrupts: [Signal; 2],
     _notary: Notary,
-    _memory: Memory,
 }
 
 /// What is to end.
@@ -49,6 +48,8 @@ pub struct Host {
     pub bundle: HostBundle,
     processes: Mutex<Processes>,
     instruments: Mutex<Instruments>,
+    /// None once the supervisor has ended.
+    memory: Mutex<Option<Memory>>,
     /// Some node has become due to start.
     due: Notify,
     stop: Notify,
@@ -63,6 +64,31 @@ impl Host {
 
     fn instruments(&self) -> MutexGuard<'_, Instruments> {
         self.instruments.lock().expect("a panic ends the process")
+    }
+
+    fn memory(&self) -> MutexGuard<'_, Option<Memory>> {
+        self.memory.lock().expect("a panic ends the process")
+    }
+
+    /// Gives every node its file and its port, in a new directory.
+    fn furnish(&self) -> anyhow::Result<()> {
+        let memory = Memory::create(self.bundle.port_bytes())
+            .context("cannot make a directory for the ports")?;
+        let mut instruments = Instruments::default();
+        for (node, id, config) in self.bundle.nodes(memory.path()) {
+            let file = memory.path().join(format!("{}.node", node.name));
+            std::fs::write(&file, config.bytes()).with_context(|| file.display().to_string())?;
+            let data_dir = if let Config::Recorder(config) = &config {
+                Some(config.data_dir.clone())
+            } else {
+                None
+            };
+            self.processes().place(node, file, data_dir);
+            instruments.add(node, id, &config)?;
+        }
+        *self.instruments() = instruments;
+        *self.memory() = Some(memory);
+        Ok(())
     }
 
     /// Lets the nodes of the chosen roles start, unless they already may.
@@ -85,34 +111,22 @@ impl Supervisor {
             &bundle.network,
             bundle.socket(api::supervisor(bundle.number()).port),
         )?;
-        let memory =
-            Memory::create(bundle.port_bytes()).context("cannot make a directory for the ports")?;
-        let (mut processes, mut instruments) = (Processes::new(policy), Instruments::default());
-        for (node, id, config) in bundle.nodes(memory.path()) {
-            let file = memory.path().join(format!("{}.node", node.name));
-            std::fs::write(&file, config.bytes()).with_context(|| file.display().to_string())?;
-            let data_dir = if let Config::Recorder(config) = &config {
-                Some(config.data_dir.clone())
-            } else {
-                None
-            };
-            processes.add(node, file, data_dir);
-            instruments.add(node, id, &config)?;
-        }
         let host = Arc::new(Host {
             bundle,
-            processes: processes.into(),
-            instruments: instruments.into(),
+            processes: Processes::new(policy).into(),
+            instruments: Mutex::default(),
+            memory: Mutex::default(),
             due: Notify::new(),
             stop: Notify::new(),
             ended: watch::Sender::new(false),
         });
+        host.furnish()?;
         let routes = routes::routes(host.clone()).merge(more_routes(&host));
         let mut tasks = JoinSet::new();
         tasks.spawn(async { Ok(server.serve(routes).await?) });
         tasks.spawn(keep_running(host.clone(), deaths));
         let _notary = Notary::start(host.clone())?;
-        Ok(Self { host, tasks, interrupts, _notary, _memory: memory })
+        Ok(Self { host, tasks, interrupts, _notary })
     }
 
     pub fn host(&self) -> Arc<Host> {
@@ -151,6 +165,7 @@ impl Supervisor {
 impl Drop for Supervisor {
     fn drop(&mut self) {
         self.host.processes().end_all();
+        self.host.memory().take();
     }
 }
 
@@ -163,6 +178,10 @@ async fn interrupted([interrupt, terminate]: &mut [Signal; 2]) {
 
 async fn keep_running(host: Arc<Host>, mut deaths: Signal) -> anyhow::Result<()> {
     loop {
+        if host.memory().as_ref().is_some_and(Memory::was_deleted) {
+            crate::notice::post("the ports were deleted; restarting every node on new ones".into());
+            host.furnish()?;
+        }
         let next_due = host.processes().step()?;
         let due = async {
             match next_due {

@@ -78,7 +78,16 @@ impl Processes {
         }
     }
 
-    pub fn add(&mut self, node: &Node, file: PathBuf, data_dir: Option<PathBuf>) {
+    /// Adds a node. A known one takes the new file instead, and starts again if it is running.
+    pub fn place(&mut self, node: &Node, file: PathBuf, data_dir: Option<PathBuf>) {
+        if let Some(index) = self.find(&node.name) {
+            let process = &mut self.all[index];
+            process.file = file;
+            if process.pid.is_some() && process.fate == Fate::FollowPolicy {
+                self.restart(index);
+            }
+            return;
+        }
         self.by_name.insert(node.name.clone(), self.all.len());
         self.room -= isize::from(node.role == Role::Controller);
         if self.room == -1 && node.role == Role::Controller {

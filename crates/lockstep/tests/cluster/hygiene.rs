@@ -21,15 +21,20 @@ struct Traces {
 fn start(site: &Sandbox) -> (Background, Traces) {
     let run = site.spawn(&format!("{RUN} --seed 1"));
     site.await_more("run", 1);
-    let line =
-        fs::read_to_string(format!("/proc/{}/cmdline", site.pid("run", "c0").unwrap())).unwrap();
-    let file = PathBuf::from(line.split('\0').nth(3).unwrap());
-    let traces = Traces { pids: run.children(), ports: file.parent().unwrap().into() };
-    assert!(traces.pids.len() == PROCESSES && traces.ports.is_dir());
+    let traces = Traces::of(site, &run);
     (run, traces)
 }
 
 impl Traces {
+    fn of(site: &Sandbox, run: &Background) -> Self {
+        let pid = site.pid("run", "c0").unwrap();
+        let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
+        let file = PathBuf::from(line.split('\0').nth(3).unwrap());
+        let traces = Self { pids: run.children(), ports: file.parent().unwrap().into() };
+        assert!(traces.pids.len() == PROCESSES && traces.ports.is_dir());
+        traces
+    }
+
     fn are_gone(&self) -> bool {
         !self.pids.iter().any(|&pid| is_alive(pid)) && !self.ports.exists()
     }
@@ -83,6 +88,20 @@ fn the_next_run_removes_the_ports_of_one_whose_every_process_was_killed() {
     drop(run);
     let _next = start(&site);
     assert!(traces.are_gone());
+}
+
+#[test]
+fn a_node_comes_back_after_the_ports_were_deleted_and_the_new_ones_are_removed_too() {
+    let site = sandbox();
+    let (run, traces) = start(&site);
+    fs::remove_dir_all(&traces.ports).unwrap();
+    site.signal("c1", Signal::KILL);
+    site.await_more("run", 100);
+    let renewed = Traces::of(&site, &run);
+    site.ok("stop --dir run");
+    run.expect(0, "were deleted");
+    assert!(traces.are_gone() && renewed.are_gone());
+    site.ok("verify --dir run");
 }
 
 #[test]
