@@ -4,20 +4,18 @@
 //! at the file's end, which the next checkpoint overwrites. redb does not check what it reads, so
 //! every row and block carries a checksum that also covers its key.
 
-use super::block::Block;
+use super::blocks::{BlockFile, Extent};
 use super::state::State;
 use super::tally::Tally;
-use super::{checked, directory};
+use super::{checked, directory, upgrade};
 use crate::error::{At, Error, Result};
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
-use std::fs::{self, File};
+use std::fs;
 use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Once;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A log, and the index after a block's last entry.
 pub type Key = (u32, u64);
@@ -36,9 +34,7 @@ pub struct Checkpoint {
     pub state: State,
     /// For each log, of its entries that are in blocks.
     pub tallies: Vec<Tally>,
-    /// Names the file of blocks. A prune writes the next one.
-    pub generation: u32,
-    pub block_bytes: u64,
+    pub blocks: Extent,
     /// The block that was last read back to check it.
     pub scrubbed: Key,
 }
@@ -49,23 +45,18 @@ pub struct Place {
     pub key: Key,
     /// The index of the block's first entry.
     pub first: u64,
-    offset: u64,
-    bytes: usize,
+    pub offset: u64,
+    pub bytes: usize,
     /// By slot, the tick that follows the block.
     pub next: Vec<u64>,
 }
 
 pub struct Archive {
     dir: PathBuf,
+    /// The checkpoint's checksum takes its complement, which tells it from one in format 2.
     seed: u64,
     index: Database,
     pub blocks: BlockFile,
-}
-
-pub struct BlockFile {
-    file: File,
-    path: PathBuf,
-    seed: u64,
 }
 
 /// The index as it was at one moment.
@@ -82,7 +73,7 @@ pub struct Transaction<'a> {
 impl Archive {
     pub fn create(dir: &Path, seed: u64, checkpoint: &Checkpoint) -> Result<()> {
         let index = in_index(dir, || Ok(Database::create(dir.join(INDEX))?))?;
-        let blocks = BlockFile::create(dir, seed, checkpoint.generation)?;
+        let (blocks, _) = BlockFile::create(dir, checkpoint.blocks.generation)?;
         Self { dir: dir.into(), seed, index, blocks }.begin()?.commit(checkpoint)
     }
 
@@ -97,20 +88,21 @@ impl Archive {
             let bytes = table.get(())?.map(|bytes| bytes.value().to_vec());
             Ok((index, bytes.unwrap_or_default()))
         })?;
-        let checkpoint: Checkpoint = checked::decode(&bytes, seed, "its checkpoint")?;
-        let path = BlockFile::path(dir, checkpoint.generation);
-        if !path.try_exists().at(&path)?
-            || fs::metadata(&path).at(&path)?.len() < checkpoint.block_bytes
-        {
-            return Err(Error::Damaged(format!("{} is missing or cut short", path.display())));
-        }
-        let file = File::options().read(true).write(true).open(&path).at(&path)?;
+        let mut checkpoint: Checkpoint = match checked::decode(&bytes, !seed, "its checkpoint") {
+            Err(Error::Damaged(_)) => upgrade::checkpoint(&bytes, seed)?,
+            decoded => decoded?,
+        };
+        let blocks = BlockFile::open(dir, &checkpoint.blocks)?;
         // A prune that was cut short leaves the file before or the one after.
-        for other in [checkpoint.generation.wrapping_sub(1), checkpoint.generation + 1] {
+        let generation = checkpoint.blocks.generation;
+        for other in [generation.wrapping_sub(1), generation + 1] {
             let _ = fs::remove_file(BlockFile::path(dir, other));
         }
-        let blocks = BlockFile { file, path, seed };
-        Ok((Self { dir: dir.into(), seed, index, blocks }, checkpoint))
+        let archive = Self { dir: dir.into(), seed, index, blocks };
+        if checkpoint.state.untied {
+            upgrade::tie(&archive, &mut checkpoint)?;
+        }
+        Ok((archive, checkpoint))
     }
 
     pub fn dir(&self) -> &Path {
@@ -133,16 +125,11 @@ impl Archive {
         let table = in_index(&self.dir, || Ok(self.index.begin_read()?.open_table(BLOCKS)?))?;
         Ok(Index { archive: self, table })
     }
-
-    /// An empty file for the blocks of another generation.
-    pub fn new_blocks(&self, generation: u32) -> Result<BlockFile> {
-        BlockFile::create(&self.dir, self.seed, generation)
-    }
 }
 
 impl Transaction<'_> {
-    pub fn name(&self, place: &Place) -> Result<()> {
-        let row = checked::wrap(&checked::encode(place), self.archive.seed);
+    pub fn name(&self, blocks: &BlockFile, place: &Place) -> Result<()> {
+        let row = checked::wrap(&checked::encode(place), blocks.seed_at(place.offset));
         in_index(&self.archive.dir, || {
             Ok(self.write.open_table(BLOCKS)?.insert(place.key, &*row).map(drop)?)
         })
@@ -150,7 +137,7 @@ impl Transaction<'_> {
 
     /// The named blocks must have been synced.
     pub fn commit(self, checkpoint: &Checkpoint) -> Result<()> {
-        let row = checked::wrap(&checked::encode(checkpoint), self.archive.seed);
+        let row = checked::wrap(&checked::encode(checkpoint), !self.archive.seed);
         in_index(&self.archive.dir, || {
             self.write.open_table(BLOCKS)?;
             self.write.open_table(CHECKPOINT)?.insert((), &*row)?;
@@ -167,7 +154,9 @@ impl Index<'_> {
             Ok(row.map(|(_, row)| row.value().to_vec()))
         })?;
         let Some(row) = row else { return Ok(None) };
-        let place: Place = checked::decode(&row, self.archive.seed, "a row of its index")?;
+        let place = checked::decode_with(&row, |it: &Place| self.archive.blocks.seed_at(it.offset));
+        let place =
+            place.ok_or_else(|| Error::Damaged("a row of its index is unreadable".into()))?;
         if place.key <= key {
             return Err(Error::Damaged("its index is out of order".into()));
         }
@@ -192,63 +181,12 @@ impl Index<'_> {
     }
 }
 
-impl BlockFile {
-    fn path(dir: &Path, generation: u32) -> PathBuf {
-        dir.join(format!("blocks-{generation}"))
-    }
-
-    fn create(dir: &Path, seed: u64, generation: u32) -> Result<Self> {
-        let path = Self::path(dir, generation);
-        let file = File::create(&path).at(&path)?;
-        directory::sync(dir)?;
-        Ok(Self { file, path, seed })
-    }
-
-    /// Writes a block at `*end`, and moves that on.
-    pub fn append(
-        &self,
-        end: &mut u64,
-        key: Key,
-        first: u64,
-        next: Vec<u64>,
-        block: &[u8],
-    ) -> Result<Place> {
-        let bytes = checked::wrap(block, self.seed_of(key));
-        self.file.write_all_at(&bytes, *end).at(&self.path)?;
-        let offset = std::mem::replace(end, *end + bytes.len() as u64);
-        Ok(Place { key, first, offset, bytes: bytes.len(), next })
-    }
-
-    pub fn sync(&self) -> Result<()> {
-        self.file.sync_data().at(&self.path)
-    }
-
-    /// A block's bytes, once they have passed their check.
-    pub fn bytes(&self, place: &Place) -> Result<Vec<u8>> {
-        let damaged = || Error::Damaged(format!("{} is unreadable", place.name()));
-        let mut bytes = vec![0; place.bytes];
-        match self.file.read_exact_at(&mut bytes, place.offset) {
-            Err(error) if error.kind() == UnexpectedEof => return Err(damaged()),
-            read => read.at(&self.path)?,
-        }
-        checked::unwrap(&bytes, self.seed_of(place.key)).map(<[u8]>::to_vec).ok_or_else(damaged)
-    }
-
-    pub fn read(&self, place: &Place) -> Result<Block> {
-        Block::decode(&self.bytes(place)?).ok_or_else(|| place.unintelligible())
-    }
-
-    fn seed_of(&self, key: Key) -> u64 {
-        xxh3_64_with_seed(&checked::encode(&key), self.seed)
-    }
-}
-
 impl Place {
     pub fn unintelligible(&self) -> Error {
         Error::Unintelligible(self.name())
     }
 
-    fn name(&self) -> String {
+    pub fn name(&self) -> String {
         format!("the block with entries {}..{} of log {}", self.first, self.key.1, self.key.0)
     }
 }

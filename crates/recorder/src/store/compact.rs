@@ -4,6 +4,7 @@
 
 use super::archive::{Archive, Checkpoint};
 use super::block::{self, Builder};
+use super::blocks::BlockFile;
 use super::state::State;
 use crate::api::Column;
 use crate::error::Result;
@@ -22,6 +23,7 @@ pub fn checkpoint(
 ) -> Result<()> {
     scrub(archive, last)?;
     last.state = state;
+    archive.blocks.cut(&last.blocks)?;
     let transaction = archive.begin()?;
     for (number, (log, tally)) in (0..).zip(last.state.logs.iter_mut().zip(&mut last.tallies)) {
         let goal = log.sealable().min(sound[number as usize]);
@@ -34,13 +36,8 @@ pub fn checkpoint(
             }
             let next = tally.counts.iter().map(|count| count.next).collect();
             let (key, block) = ((number, end), builder.finish());
-            transaction.name(&archive.blocks.append(
-                &mut last.block_bytes,
-                key,
-                first,
-                next,
-                &block,
-            )?)?;
+            let place = archive.blocks.append(&mut last.blocks, key, first, next, &block)?;
+            transaction.name(&archive.blocks, &place)?;
         }
         log.trim(goal);
     }
@@ -70,10 +67,8 @@ pub fn prune(archive: &Archive, mut checkpoint: Checkpoint, before: u64) -> Resu
             count.first = count.first.max(before.min(count.next.saturating_sub(1)));
         }
     }
-    checkpoint.generation += 1;
-    let pruned = archive.new_blocks(checkpoint.generation)?;
+    let (pruned, mut extent) = BlockFile::create(archive.dir(), checkpoint.blocks.generation + 1)?;
     let index = archive.index()?;
-    let mut end = 0;
     let transaction = archive.begin()?;
     for (number, (log, tally)) in (0..).zip(checkpoint.state.logs.iter().zip(&checkpoint.tallies)) {
         let mut entry = 0;
@@ -87,16 +82,11 @@ pub fn prune(archive: &Archive, mut checkpoint: Checkpoint, before: u64) -> Resu
             rewritten.ok_or_else(|| place.unintelligible())?;
             entry = place.key.1;
             let block = builder.finish();
-            transaction.name(&pruned.append(
-                &mut end,
-                place.key,
-                place.first,
-                place.next,
-                &block,
-            )?)?;
+            let place = pruned.append(&mut extent, place.key, place.first, place.next, &block)?;
+            transaction.name(&pruned, &place)?;
         }
     }
     pruned.sync()?;
-    checkpoint.block_bytes = end;
+    checkpoint.blocks = extent;
     transaction.commit(&checkpoint)
 }

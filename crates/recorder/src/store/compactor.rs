@@ -1,6 +1,7 @@
 //! The thread that writes checkpoints, and keeps the mirror's queue short while no client reads.
 
 use super::archive::Checkpoint;
+use super::blocks::Tag;
 use super::{Reader, Report, compact};
 use crate::api::Phase;
 use crate::error::{Error, Result};
@@ -17,6 +18,7 @@ pub struct Covered {
     pub record: u64,
     /// By log.
     pub sealed: Vec<u64>,
+    pub last_block: Option<Tag>,
 }
 
 /// Dropping it waits for the checkpoint in hand.
@@ -82,11 +84,12 @@ fn checkpoint(
     let mut mirror = reader.mirror();
     mirror.trim(last);
     mirror.bytes_per_day = since.map(|(start, bytes)| {
-        ((last.block_bytes - bytes) as f64 * DAY.div_duration_f64(start.elapsed())) as u64
+        ((last.blocks.bytes - bytes) as f64 * DAY.div_duration_f64(start.elapsed())) as u64
     });
-    *since = serving.then(|| since.unwrap_or((Instant::now(), last.block_bytes)));
+    *since = serving.then(|| since.unwrap_or((Instant::now(), last.blocks.bytes)));
     Ok(Covered {
         record: last.state.record,
         sealed: last.state.logs.iter().map(|log| log.sealed).collect(),
+        last_block: last.blocks.last,
     })
 }

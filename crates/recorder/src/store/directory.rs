@@ -2,8 +2,8 @@
 //!
 //! A store appears and disappears by renaming its directory, so it is there whole or not at all.
 
-use super::checked;
 use super::format::FORMAT;
+use super::{checked, upgrade};
 use crate::error::{At, Error, Result};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, TryLockError};
@@ -27,6 +27,10 @@ impl Identity {
     /// For checksums, so that a file from another store never passes.
     pub(super) fn seed(&self) -> u64 {
         xxh3_64(&checked::encode(self))
+    }
+
+    fn stored(&self, format: u32) -> Vec<u8> {
+        checked::wrap(&checked::encode(&(format, self)), 0)
     }
 }
 
@@ -87,14 +91,22 @@ impl Directory {
         }
         fs::create_dir(&new).at(&new)?;
         fill(&new)?;
-        let bytes = checked::wrap(&checked::encode(&(FORMAT, identity)), 0);
-        net::files::write_private(&new.join(IDENTITY), &bytes).at(&new)?;
+        net::files::write_private(&new.join(IDENTITY), &identity.stored(FORMAT)).at(&new)?;
         Ok(new)
     }
 
     fn install(&self, draft: &Path) -> Result<()> {
         fs::rename(draft, self.store()).at(draft)?;
         sync(&self.root)
+    }
+
+    /// Takes over this recorder's store from the format before. Earlier versions then refuse it.
+    pub fn upgrade(&self, identity: Identity) -> Result<()> {
+        let path = self.identity();
+        if fs::read(&path).is_ok_and(|bytes| bytes == identity.stored(upgrade::FORMAT)) {
+            net::files::write_private(&path, &identity.stored(FORMAT)).at(&path)?;
+        }
+        Ok(())
     }
 
     /// Refuses a store that is another recorder's, or that was found damaged.

@@ -1,11 +1,12 @@
 //! The version of all that a store holds, and a test that ties it to the bytes.
 
 /// Raise it with any change to the journal, checkpoints, blocks, index rows or log entries.
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
 
 #[cfg(test)]
 mod tests {
-    use super::super::archive::{Archive, Checkpoint};
+    use super::super::archive::Checkpoint;
+    use super::super::blocks::{BlockFile, Extent};
     use super::super::state::{Log, State};
     use super::super::tally::{PRUNED, Tally};
     use super::super::{Journal, block::Builder, checked};
@@ -50,15 +51,21 @@ mod tests {
         let checkpoint = Checkpoint {
             state,
             tallies: vec![tally],
-            generation: 14,
-            block_bytes: 0,
+            blocks: Extent {
+                generation: 14,
+                bytes: 23,
+                seeds: vec![(0, 24)],
+                last: Some((18, [25; 8])),
+            },
             scrubbed: (15, 16),
         };
         let dir = tempfile::tempdir().unwrap();
         Journal::create(dir.path(), 17).unwrap().append(&record).unwrap();
-        Archive::create(dir.path(), 17, &checkpoint).unwrap();
-        let (archive, _) = Archive::open(dir.path(), 17).unwrap();
-        let place = archive.blocks.append(&mut 18, (19, 20), 21, vec![22], &block.plain()).unwrap();
+        std::fs::write(dir.path().join("blocks-14"), [25; 26]).unwrap();
+        // Within the extent, where the seed is not random.
+        let mut within = Extent { bytes: 0, last: None, ..checkpoint.blocks.clone() };
+        let blocks = BlockFile::open(dir.path(), &checkpoint.blocks).unwrap();
+        let place = blocks.append(&mut within, (19, 20), 21, vec![22], &block.plain()).unwrap();
         let files =
             ["journal-0", "blocks-14"].map(|name| std::fs::read(dir.path().join(name)).unwrap());
         checked::encode(&(files, checkpoint, place))
@@ -66,7 +73,7 @@ mod tests {
 
     #[test]
     fn the_stored_bytes_change_only_with_the_version() {
-        assert_eq!((FORMAT, xxhash_rust::xxh3::xxh3_64(&samples())), (2, 0xa553598ca0b9ccce));
+        assert_eq!((FORMAT, xxhash_rust::xxh3::xxh3_64(&samples())), (3, 0x8f4186e6589ba660));
     }
 
     #[test]

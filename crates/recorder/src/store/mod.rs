@@ -7,6 +7,7 @@
 
 mod archive;
 mod block;
+mod blocks;
 mod checked;
 mod compact;
 mod compactor;
@@ -19,6 +20,7 @@ mod reader;
 mod salvage;
 mod state;
 mod tally;
+mod upgrade;
 
 pub use directory::Identity;
 pub use journal::Journal;
@@ -94,11 +96,12 @@ impl Store {
     pub fn open(settings: &Settings) -> Result<Self> {
         let directory = Arc::new(Directory::lock(&settings.dir)?);
         match Self::load(settings, directory.clone()) {
-            Err(error @ Error::Damaged(_)) => {
-                let fill = |dir: &Path| salvage::from(&directory.store(), dir, settings);
+            Err(Error::Damaged(cause)) => {
+                let fill = |dir: &Path| salvage::from(&directory.store(), &cause, dir, settings);
                 let aside = directory.replace(settings.identity, fill)?;
                 say(format!(
-                    "{error}; it is kept in {}, and the peers will supply what is lost",
+                    "{}; it is kept in {}, and the peers will supply what is lost",
+                    Error::Damaged(cause),
                     aside.display()
                 ));
                 Self::load(settings, directory)
@@ -117,6 +120,7 @@ impl Store {
         if !directory.has_store()? {
             directory.create(identity, |dir| salvage::empty(dir, settings))?;
         }
+        directory.upgrade(identity)?;
         let mut custody = Custody::take(&directory.store())?;
         directory.check(identity)?;
         let (archive, checkpoint) = Archive::open(&directory.store(), seed)?;
@@ -233,7 +237,10 @@ impl Store {
 
     fn take(&mut self, report: Report) -> Result<()> {
         self.check_files(false)?;
-        let Covered { record, sealed } = condemning(self.reader.archive.dir(), report)?;
+        let archive = &self.reader.archive;
+        let Covered { record, sealed, last_block } = condemning(archive.dir(), report)?;
+        // After the stamps, which from here on show any further write.
+        condemning(archive.dir(), archive.blocks.expect(last_block))?;
         self.state.catch_up();
         self.state.logs.iter_mut().zip(sealed).for_each(|(log, sealed)| log.trim(sealed));
         (self.covered, self.compacting) = (record, false);

@@ -4,7 +4,8 @@
 //! every start is prepared, and it is not marked whole, so it still counts as a lost one.
 
 use super::archive::{Archive, Checkpoint, INDEX_UNREADABLE, Place};
-use super::state::{Log, State};
+use super::blocks::Extent;
+use super::state::{Log, MIXED, State};
 use super::tally::Tally;
 use super::{Journal, Settings, directory};
 use crate::error::Result;
@@ -19,25 +20,27 @@ pub fn empty(dir: &Path, settings: &Settings) -> Result<()> {
 fn blank(settings: &Settings) -> Checkpoint {
     let state = State { logs: vec![Log::default(); settings.columns.len()], ..State::default() };
     let tallies = settings.columns.iter().map(|columns| Tally::new(columns)).collect();
-    Checkpoint { state, tallies, generation: 0, block_bytes: 0, scrubbed: (0, 0) }
+    Checkpoint { state, tallies, blocks: Extent::default(), scrubbed: (0, 0) }
 }
 
 /// Writes a store with every log of `damaged` whose blocks all pass their checks.
-pub fn from(damaged: &Path, dir: &Path, settings: &Settings) -> Result<()> {
+pub fn from(damaged: &Path, cause: &str, dir: &Path, settings: &Settings) -> Result<()> {
     empty(dir, settings)?;
     let seed = settings.identity.seed();
-    // Such an index has ended a process before.
-    if directory::verdict(damaged).is_some_and(|cause| cause.starts_with(INDEX_UNREADABLE)) {
+    // Such an index has ended a process before. In a mix, it may be the file that was copied in.
+    if directory::verdict(damaged).is_some_and(|cause| cause.starts_with(INDEX_UNREADABLE))
+        || cause.starts_with(MIXED)
+    {
         return Ok(());
     }
     let Ok((old, last)) = Archive::open(damaged, seed) else { return Ok(()) };
     let (new, mut kept) = Archive::open(dir, seed)?;
     let transaction = new.begin()?;
     for (number, (log, tally)) in last.state.logs.into_iter().zip(last.tallies).enumerate() {
-        let mut end = kept.block_bytes;
+        let mut end = kept.blocks.clone();
         if let Some(places) = copy_blocks(&old, &new, (number as u32, log.sealed), &mut end)? {
-            places.iter().try_for_each(|place| transaction.name(place))?;
-            (kept.state.logs[number], kept.tallies[number], kept.block_bytes) = (log, tally, end);
+            places.iter().try_for_each(|place| transaction.name(&new.blocks, place))?;
+            (kept.state.logs[number], kept.tallies[number], kept.blocks) = (log, tally, end);
         }
     }
     kept.state.disk.starts = last.state.disk.starts;
@@ -50,7 +53,7 @@ fn copy_blocks(
     old: &Archive,
     new: &Archive,
     (log, sealed): (u32, u64),
-    end: &mut u64,
+    end: &mut Extent,
 ) -> Result<Option<Vec<Place>>> {
     let Ok(index) = old.index() else { return Ok(None) };
     let (mut places, mut entry) = (Vec::new(), 0);

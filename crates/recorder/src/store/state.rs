@@ -1,13 +1,16 @@
 //! What the journal's records add up to: each log's metadata, and its entries that are in no block.
 //!
-//! Committing and replaying both go through [`State::stage`], so they cannot disagree.
+//! Committing and replaying both go through [`State::stage`], so they cannot disagree. Each record
+//! names the digest of the state that it was made for, so no other history's record can follow.
 
 use crate::error::{Error, Result};
 use port::cache::warm_at;
 use quorum::{Batch, DiskMeta, Entry, Epoch, LogMeta};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub const MIXED: &str = "its files are from different times";
 const USUAL_PAYLOAD: usize = 48;
 /// A zone makes this many edits in about a fifth of a second.
 const MAX_STAGED: usize = 2_048;
@@ -19,7 +22,18 @@ pub struct Stored<'a> {
     pub time_ms: u64,
 }
 
-/// A journal record is its time and any new [`DiskMeta`], then each change followed by its entries.
+/// A journal record is its time and this, then each change followed by its entries.
+#[derive(Serialize, Deserialize)]
+enum Opening {
+    /// These two are format 2's.
+    Untied,
+    UntiedWith(DiskMeta),
+    Tied {
+        follows: [u8; 8],
+        disk: Option<DiskMeta>,
+    },
+}
+
 #[derive(Serialize, Deserialize)]
 struct Change {
     log: usize,
@@ -35,6 +49,11 @@ struct Change {
 pub struct State {
     /// The number of the last journal record applied.
     pub record: u64,
+    /// Of all records so far, but for the empty ones.
+    pub digest: u64,
+    /// Whether all so far is in format 2, so that the next record may be too.
+    #[serde(skip)]
+    pub untied: bool,
     pub disk: DiskMeta,
     pub logs: Vec<Log>,
     #[serde(skip)]
@@ -88,9 +107,8 @@ impl State {
         let name = || format!("journal record {}", self.record);
         match fits {
             None => return Err(Error::Unintelligible(name())),
-            // One of the store's files is from another time than the others.
             Some(false) => {
-                return Err(Error::Damaged(name() + " does not follow what is before it"));
+                return Err(Error::Damaged(format!("{MIXED}: {} does not follow", name())));
             }
             Some(true) => {}
         }
@@ -99,6 +117,11 @@ impl State {
             self.catch_up();
         }
         Ok(())
+    }
+
+    /// Takes `bytes` into the digest.
+    pub fn cover(&mut self, bytes: &[u8]) {
+        self.digest = xxh3_64_with_seed(bytes, self.digest);
     }
 
     /// Moves the staged entries into their logs.
@@ -123,7 +146,18 @@ impl State {
 
     /// Whether the record fits the logs. `None` if it cannot be read.
     fn try_stage(&mut self, mut record: &[u8]) -> Option<bool> {
-        let (time_ms, disk): (u64, Option<DiskMeta>) = take(&mut record)?;
+        let before = self.digest.to_le_bytes();
+        self.cover(record);
+        let (time_ms, opening): (u64, Opening) = take(&mut record)?;
+        let disk = match opening {
+            Opening::Untied if self.untied => None,
+            Opening::UntiedWith(disk) if self.untied => Some(disk),
+            Opening::Tied { follows, disk } if follows == before => {
+                self.untied = false;
+                disk
+            }
+            _ => return Some(false),
+        };
         self.disk = disk.unwrap_or(self.disk);
         while !record.is_empty() {
             let Change { log: number, epochs, partial, keep, length, settled } = take(&mut record)?;
@@ -151,7 +185,8 @@ impl State {
     /// The journal record that makes a batch's changes to this state.
     pub fn record(&self, batch: &Batch, time_ms: u64) -> Vec<u8> {
         port::cache::warm(&self.logs);
-        let mut record = put(Vec::with_capacity(4096), &(time_ms, batch.disk));
+        let opening = Opening::Tied { follows: self.digest.to_le_bytes(), disk: batch.disk };
+        let mut record = put(Vec::with_capacity(4096), &(time_ms, opening));
         for &quorum::Change { log, keep, ref entries, meta } in &batch.changes {
             let LogMeta { promised, epoch, length, settled, partial } = meta;
             assert_eq!(length, keep + entries.len() as u64);

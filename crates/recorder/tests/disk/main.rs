@@ -6,5 +6,6 @@ mod damage;
 mod http;
 mod journal;
 mod logs;
+mod mixes;
 mod stopped;
 mod traffic;
