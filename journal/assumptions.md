@@ -5,7 +5,8 @@
 Fault tests kill processes, and the kernel's cache survives that. They cannot show what a power cut, a
 failed fsync or a wrong wall clock does. So once the system worked, each assumption was listed and
 compared with its own documentation: Linux man-pages 6.03, and the sources of redb 5.0.1, tempfile
-and rcgen at the locked versions. "Holds" means by that reading, unless a test is named.
+and rcgen at the locked versions. What was added up to `d059d9e` had the same reading, with systemd 252's
+pages and the sources of nix and rustls too. "Holds" means by that reading, unless a test is named.
 
 ## Disks
 
@@ -24,6 +25,10 @@ and rcgen at the locked versions. "Holds" means by that reading, unless a test i
 | A checkpoint that a killed process left only in the cache is durable before the journal is overwritten. | redb's `begin_writable`, at every open, writes the header and syncs. | Holds. |
 | redb may panic on a damaged page. | `set_check_integrity_on_open`. | True, and handled: see [damaged stores](damaged-stores.md). |
 | The manifest is written after the whole-disk marks, and they are durable by then. | The order of calls. | Holds. `disk.json`, `moves.json` and `roll.json` are each durable before anyone is told. |
+| A file's device, inode, size and time show that [something else has changed it](files-under-a-recorder.md). | inode(7): a write or a truncation sets the time, and a link or a change of mode does not. ext2 and ext3 keep whole seconds only. | Holds, but for a write of the same size within the time's grain, which is left to the checksums. A `touch` restarts the recorder, and costs nothing else. |
+| `O_NOATIME` can be set on an open file. | fcntl(2) allows it, and open(2) only to the owner. `F_SETFL` also clears `O_APPEND`, `O_DIRECT` and `O_NONBLOCK`. | Holds: the journal has none of those, and a refusal only costs time. |
+| A witness's note may be overwritten in place, as the other half stays whole. | A torn write fails its checksum. | **Did not hold** across starts. Each began with the first half, even if that was the only whole one, so two torn writes could lose every note. It now begins with the lesser half. Tested. |
+| A store that is salvaged is whole, or not there. | The draft is synced before two renames in one directory. | Holds. A kill between the renames leaves no store, which is an empty disk. |
 | The disk honours fsync. | | Cannot be checked from here. The manual says so. |
 
 On a 24 MiB tmpfs that really filled, with 40 controllers, all three recorders exited naming the journal.
@@ -46,6 +51,9 @@ within those 30 ms, damage to that record, and a second lost disk.
 |---|---|---|
 | Atomics order accesses between processes that map one file. | Rust's model speaks of threads only. `AtomicU64` is lock-free where it exists, so the same instructions are used. | Holds in practice. The interleavings are tested, and a checksum makes any failure "nothing new". |
 | A store to a mapped port cannot fail. | tmpfs(5) has a size limit, ports are sparse, and a page that cannot be had raises SIGBUS. | **Did not hold.** No value is at risk, but nodes died with no cause given. A `/dev/shm` that could not hold the filled ports is now passed over for the temporary directory, and the message names the cause. The first rule asked for a third of that, from runs of 640 controllers that used 41 of 121 MiB; a later one used 104 of 177. With its ports on ext4, that model ran at 46.1 Hz, against 46.7 (one run each, on a loaded machine). |
+| Nothing else touches the ports' directory. | logind.conf(5): `RemoveIPC`, which is on by default, deletes an ordinary user's shared memory at the last logout. tmpfiles.d(5): ageing spares a directory that is locked, as this one is. | **Did not hold.** With the directory deleted, `status` said healthy, and the next node to die could never start. The supervisor now makes a new directory and restarts all nodes on it. Tested by deleting it, not with logind. Ending the host would have been simpler, but whoever started it has logged out. |
+| The temporary directory can stand in for `/dev/shm`. | systemd.exec(5): `ProtectSystem=strict` makes it read-only. | **Did not hold** under the example unit, which now has `PrivateTmp`. Not tried under systemd. |
+| Only controllers lose address randomisation. | personality(2) sets the caller's, and a child inherits it. nix drops the bits that it does not know. | Holds: one thread sets it, starts the child and puts it back (`every_node_with_a_socket_keeps_its_address_randomisation`). An execution domain such as `linux32` is lost, which nothing here reads. |
 | A node's image in `/dev/shm` is what the supervisor wrote. | | It had no checksum, and a changed constant decodes. It has one now. |
 | A port's lock lasts as long as its mapping, with the file closed. | fcntl(2) frees it at the last close of the open file description. That a mapping counts is not written there. | Holds by test (`a_side_has_one_holder_until_it_lets_go`). |
 | A directory's lock ends with its process, and no child keeps it. | flock(2); Rust opens files close-on-exec. | Holds. On NFS an exclusive lock needs a file open for writing, so a run there should be refused; not tried. |
@@ -58,9 +66,11 @@ within those 30 ms, damage to that record, and a second lost disk.
 | Assumption | Source | Verdict |
 |---|---|---|
 | A UDP socket gets the 4 MiB that it asks for. | socket(7): silently capped at `rmem_max`. | Not relied on: a burst fits the default, and loss heals. Many peers bursting at once can still overflow a capped buffer. |
+| A burst of long datagrams fits a peer's buffer. | socket(7): the kernel doubles what it grants. With the usual limit that is 416 KiB. | Holds at the default period, where a burst is 81 kB. From a period of about 10 ms a full burst can overflow it, and is sent again. |
 | An error on a UDP socket is only a lost datagram. | udp(7): errors of earlier packets may be reported later. | Holds: both directions ignore them. |
 | Timers ignore the date. | clock_gettime(2): the monotonic clock does not jump, and stands still in suspend. | Holds. NTP may slew it, which is drift. Timer slack is 50 us. |
 | TLS works whatever the date. | rcgen makes certificates valid from 1975. | **Did not hold** for a machine that boots in 1970: its recorders could reach no peer. Now valid from 1970. |
+| The libraries' default curves are the dearest. | rcgen 0.14 generates P-384 keys, and rustls 0.23 with ring offers P-384 first. | True, so both are named. X25519 is among the defaults of earlier releases, so their certificates and servers still work. |
 | Whoever answers at a peer's address is that peer. | | **Did not hold**; see below. |
 | Clients cannot crowd out peers. | | **Did not hold**: they shared 512 connections. Clients now get 384. Strangers who connect and say nothing can still hold places, for 10 s each. |
 
@@ -97,5 +107,5 @@ have changed rules that were checked exhaustively.
 ## Still assumed
 
 - At most one disk of a zone is old. More are noticed only while [a witness](old-disks.md) is left.
-- `stat` shows when another process deletes, replaces or writes [a recorder's files](files-under-a-recorder.md).
-  A virtual machine that is rolled back with its memory never starts, so it never merges.
+- No virtual machine is rolled back with its memory. Its recorder would not start, so it would not merge.
+- Nothing deletes single ports and leaves their directory. A node that then restarts is cut off until its host does.

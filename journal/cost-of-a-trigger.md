@@ -76,6 +76,16 @@ once there is one, and a step has 8 bytes. The first compact loop still took 5 n
 operations made the compiler prepare the arguments of every arm before the jump. A firing that meets an
 undefined value finishes in the general loop. Both loops call the same `Op::compute`.
 
+**Varints are written by hand.** They replaced the `integer-encoding` crate in `37185fe`, and were not timed apart
+until later. In a hot loop the crate is as quick: 1.1 ns to write a number and 1.1 to read one, against 0.8 and 1.6.
+So it was put back, and run side by side on `clique` 100 with four seeds. It lost every pair, and the hand-written
+loops stayed. Why it loses in real processes was not looked into.
+
+| us a controller in 20 ms | By hand | `integer-encoding` 4.1 |
+|---|---|---|
+| controllers | 73.5, 81.1, 81.7, 86.1 | 76.6, 84.5, 82.6, 90.0 |
+| media | 36.5, 38.4, 33.7, 46.6 | 41.2, 51.0, 41.0, 48.2 |
+
 ## Wrong guesses
 
 - That recorders waited on their own page tables. Huge pages gained 3%, with a larger `malloc` cache

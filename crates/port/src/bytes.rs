@@ -1,6 +1,7 @@
 //! Varints and byte runs, for cells and log entries. A short or malformed input gives `None`.
 //!
-//! A varint is LEB128, with signed numbers in zigzag order, as in postcard.
+//! A varint is LEB128, with signed numbers in zigzag order, as in postcard. The loops are ours, since
+//! `integer-encoding`'s cost controllers and media more CPU.
 
 /// The longest varint.
 pub const MAX_VARINT: usize = 10;
