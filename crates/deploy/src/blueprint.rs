@@ -10,6 +10,7 @@ use node::medium::Peer;
 use planner::{Options, Placement, Plan};
 use port::NodeId;
 use protocol::wiring::{Wiring, wire};
+use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 /// A model with its plan.
@@ -46,7 +47,7 @@ impl Blueprint {
         let zone_of: Vec<u32> =
             (0..plan.programs.len() as u32).map(|it| topology.zone_of(it)).collect();
         let Wiring { controllers, recorders, feeders } =
-            wire(plan.programs.clone(), &zone_of, &feeder_of);
+            wire(plan.programs.par_iter().cloned().collect(), &zone_of, &feeder_of);
 
         let mut roll =
             Roll { topology: &topology, ports: vec![1; hosts.len()], members: Vec::new() };

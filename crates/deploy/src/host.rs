@@ -7,6 +7,7 @@ use net::{Endpoint, Host, Network};
 use node::clock::Clock;
 use node::{controller, feeder, medium};
 use port::NodeId;
+use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -124,8 +125,11 @@ impl HostBundle {
 
     /// Every node in starting order, with its port's name unless it is a medium. Ports and panels
     /// are files in `memory`.
-    pub fn nodes(&self, memory: &Path) -> impl Iterator<Item = (&Node, Option<NodeId>, Config)> {
-        self.share.members.iter().map(move |member| {
+    pub fn nodes(
+        &self,
+        memory: &Path,
+    ) -> impl IndexedParallelIterator<Item = (&Node, Option<NodeId>, Config)> {
+        self.share.members.par_iter().map(move |member| {
             (&member.node, member.job.cells().map(|(id, _)| id), self.config(member, memory))
         })
     }

@@ -79,12 +79,18 @@ impl RunDir {
         self.clear()?;
         let everything = (0..planned.placement.controllers.len() as u32).collect();
         let hosts = [Allotment { controllers: everything, recorders: true }];
-        let Blueprint { manifest, mut shares } = Blueprint::new(planned, &hosts, true);
+        let (Blueprint { manifest, mut shares }, atlas) =
+            rayon::join(|| Blueprint::new(planned, &hosts, true), || Atlas::new(planned));
         let share = shares.pop().expect("there is one host");
         let spool = |file: &Path| {
             feed::spool(file, feed::checksum(file)?, &manifest, &[(&self.path, &share)])
         };
-        let settings = wishes.settle(wishes.file.as_deref().map(spool).transpose()?);
+        let (inputs, written) = rayon::join(
+            || wishes.file.as_deref().map(spool).transpose(),
+            || stored::write(&self.path.join(names::SHARE), &share),
+        );
+        let settings = wishes.settle(inputs?);
+        written?;
 
         let origin = Origin {
             placement: planned.placement.clone(),
@@ -93,8 +99,7 @@ impl RunDir {
         };
         stored::write(&self.path.join(names::ORIGIN), &origin)?;
         stored::write(&self.path.join(names::MODEL), &planned.model)?;
-        stored::write(&self.path.join(names::ATLAS), &Atlas::new(planned))?;
-        stored::write(&self.path.join(names::SHARE), &share)?;
+        stored::write(&self.path.join(names::ATLAS), &atlas)?;
         let mut bundle =
             HostBundle::new(&self.path, &self.path, share, settings, Network::loopback())?;
         bundle.create_disks()?;

@@ -3,6 +3,7 @@
 use deploy::{Config, Deployment, Disk, HostBundle, ModelText, Planned, Wishes, bundles};
 use planner::{Options, Placement};
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use std::fmt::Write;
 use std::fs;
@@ -88,7 +89,7 @@ fn a_changed_node_file_is_refused_and_never_panics_its_decoder() {
     let (path, file) = (dir.path().join("out/hosts/h0"), dir.path().join("node"));
     let bundle = HostBundle::open(&path, &path).unwrap();
     let (mut random, mut refused) = (StdRng::seed_from_u64(1), 0);
-    for (_, _, config) in bundle.nodes(Path::new("ports")) {
+    for (_, _, config) in bundle.nodes(Path::new("ports")).collect::<Vec<_>>() {
         let loads = match config {
             Config::Controller(_) => loads::<node::controller::Config>,
             Config::Medium(_) => loads::<node::medium::Config>,

@@ -26,6 +26,11 @@ struct Cli {
     command: commands::Command,
 }
 
+/// Frees a large value on another thread. A plan has millions of parts, and nothing need wait for them.
+fn discard(value: impl Send + 'static) {
+    rayon::spawn(|| drop(value));
+}
+
 fn main() -> ExitCode {
     exit::code(Cli::parse().command.run())
 }

@@ -16,18 +16,20 @@ struct Args {
     jitter_ms: f64,
     #[arg(long, default_value_t = 2.0)]
     medium_ms: f64,
+    #[arg(long, default_value_t = 0.0)]
+    network_ms: f64,
     /// Shows the planner's own choice at each of these budgets, instead of each recipe.
     #[arg(long, value_delimiter = ',')]
     budgets: Vec<u32>,
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let Args { kind, controllers, seed, jitter_ms, medium_ms, budgets } = Args::parse();
+    let Args { kind, controllers, seed, jitter_ms, medium_ms, network_ms, budgets } = Args::parse();
     let railway = Railway::new(kind, controllers, seed)?;
     let graph = flatten::flatten(&lustre::load_text("model.lus", &railway.model(), None)?)?;
     let rows = trace::read_placement(railway.placement().as_bytes(), "placement.csv".as_ref())?;
     let placement = Placement::from_rows(&graph, &rows)?;
-    let conditions = Conditions { jitter_ms, medium_ms, ..Conditions::default() };
+    let conditions = Conditions { jitter_ms, medium_ms, network_ms, ..Conditions::default() };
     let standard = Options { conditions, ..Options::default() };
 
     let mut trials = vec![("none".to_string(), Options { shadows: false, ..standard })];

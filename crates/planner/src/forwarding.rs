@@ -21,7 +21,7 @@ pub fn forward(netlist: &mut Netlist, stages: StageGraph) -> StageGraph {
                 let Some(&carrier) = carriers.get(&body_of_node[value as usize]) else { continue };
                 wire.origin = Origin::Node(*relays.entry((value, carrier)).or_insert_with(|| {
                     let Node { signal, block, controller, .. } = netlist.nodes[value as usize];
-                    let wires = vec![Wire { origin: Origin::Node(value), initial: Vec::new() }];
+                    let wires = vec![Wire { origin: Origin::Node(value), initial: <_>::default() }];
                     netlist.nodes.push(Node {
                         kind: NodeKind::Relay,
                         signal,

@@ -4,8 +4,10 @@
 //! on the way between two others; then it is a relay. What reaches no output is dropped.
 
 use crate::Placement;
-use flatten::{Def, Graph, SignalId};
+use flatten::{Def, Graph, Output, SignalId};
 use machine::{Op, Value};
+use rayon::prelude::*;
+use smallvec::SmallVec;
 
 pub type NodeId = u32;
 
@@ -44,7 +46,7 @@ pub enum NodeKind {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Wire {
     pub origin: Origin,
-    pub initial: Vec<Value>,
+    pub initial: SmallVec<[Value; 1]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -69,47 +71,40 @@ impl Wire {
 impl Netlist {
     pub fn new(graph: &Graph, placement: &Placement) -> Self {
         let placed = Placed { graph, placement };
-        // Until the end, a node's number is its signal's, and relays for outputs come after those.
-        let mut nodes: Vec<Option<Node>> = vec![None; graph.signals.len()];
-        let mut wanted: Vec<NodeId> = graph.inputs.iter().map(|input| input.signal).collect();
-        let mut outputs = Vec::new();
-        for output in &graph.outputs {
-            let controller = placement.of_block[output.block as usize];
-            let wire = placed.wire(output.signal, controller);
-            wanted.extend(wire.node());
-            match wire.node() {
-                Some(node) if wire.delay() == 0 && placed.controller(node) == controller => {
-                    outputs.push(node);
-                }
-                _ => {
-                    outputs.push(nodes.len() as NodeId);
-                    let (kind, signal, block) = (NodeKind::Relay, output.signal, output.block);
-                    nodes.push(Some(Node { kind, signal, block, controller, wires: vec![wire] }));
-                }
-            }
-        }
-        while let Some(signal) = wanted.pop() {
-            if nodes[signal as usize].is_none() {
-                let node = nodes[signal as usize].insert(placed.node(signal));
-                wanted.extend(node.wires.iter().filter_map(Wire::node));
-            }
-        }
-        Self::renumbered(nodes, outputs)
-    }
+        let output = |output: &Output| {
+            let (signal, block) = (output.signal, output.block);
+            let controller = placement.of_block[block as usize];
+            let wires = vec![placed.wire(signal, controller)];
+            Node { kind: NodeKind::Relay, signal, block, controller, wires }
+        };
+        let relays: Vec<Node> = graph.outputs.iter().map(output).collect();
+        let origins = relays.iter().filter_map(|relay| relay.wires[0].node());
+        let inputs = graph.inputs.iter().map(|input| input.signal);
+        let signals = placed.needed(inputs.chain(origins).collect());
 
-    fn renumbered(nodes: Vec<Option<Node>>, outputs: Vec<NodeId>) -> Self {
-        let mut number = Vec::with_capacity(nodes.len());
-        let mut kept = Vec::new();
-        for node in nodes {
-            number.push(kept.len() as NodeId);
-            kept.extend(node);
-        }
-        for wire in kept.iter_mut().flat_map(|node| &mut node.wires) {
-            if let Origin::Node(node) = &mut wire.origin {
-                *node = number[*node as usize];
+        // A wire from `Placed` names its origin by signal.
+        let mut numbers = vec![0; graph.signals.len()];
+        (0..).zip(&signals).for_each(|(number, &signal)| numbers[signal as usize] = number);
+        let renumber = |mut node: Node| {
+            for wire in &mut node.wires {
+                if let Origin::Node(origin) = &mut wire.origin {
+                    *origin = numbers[*origin as usize];
+                }
             }
-        }
-        Self { nodes: kept, outputs: outputs.iter().map(|&node| number[node as usize]).collect() }
+            node
+        };
+        let mut nodes = Vec::with_capacity(signals.len() + relays.len());
+        nodes.par_extend(signals.par_iter().map(|&signal| renumber(placed.node(signal))));
+        let saved_from = |relay: Node| {
+            let is_own = |&node: &NodeId| nodes[node as usize].controller == relay.controller;
+            let wire = &relay.wires[0];
+            wire.node().filter(|node| wire.delay() == 0 && is_own(node)).unwrap_or_else(|| {
+                nodes.push(relay);
+                nodes.len() as NodeId - 1
+            })
+        };
+        let outputs = relays.into_iter().map(renumber).map(saved_from).collect();
+        Self { nodes, outputs }
     }
 }
 
@@ -127,22 +122,40 @@ impl Placed<'_> {
         self.placement.of_signal(self.graph, signal)
     }
 
-    fn node(&self, signal: SignalId) -> Node {
-        let controller = self.controller(signal);
-        let (kind, reads) = match self.def(signal) {
-            Def::Input(input) => (NodeKind::Input(input), Vec::new()),
-            Def::Apply { op, args, site } => {
-                (NodeKind::Apply { op, site }, args[..op.arity()].to_vec())
+    /// The signals that get nodes: these, and all that their wires lead back to.
+    fn needed(&self, mut wanted: Vec<SignalId>) -> Vec<SignalId> {
+        let mut is_needed = vec![false; self.graph.signals.len()];
+        while let Some(signal) = wanted.pop() {
+            if !std::mem::replace(&mut is_needed[signal as usize], true) {
+                wanted.extend(self.wires(&signal).filter_map(|wire| wire.node()));
             }
-            _ => (NodeKind::Relay, vec![signal]),
+        }
+        (0..).zip(is_needed).filter_map(|(signal, is_needed)| is_needed.then_some(signal)).collect()
+    }
+
+    fn node(&self, signal: SignalId) -> Node {
+        let kind = match self.def(signal) {
+            Def::Input(input) => NodeKind::Input(input),
+            Def::Apply { op, site, .. } => NodeKind::Apply { op, site },
+            _ => NodeKind::Relay,
         };
-        let wires = reads.iter().map(|&read| self.wire(read, controller)).collect();
-        Node { kind, signal, block: self.graph.signals[signal as usize].block, controller, wires }
+        let (block, controller) =
+            (self.graph.signals[signal as usize].block, self.controller(signal));
+        Node { kind, signal, block, controller, wires: self.wires(&signal).collect() }
+    }
+
+    fn wires<'a>(&'a self, signal: &'a SignalId) -> impl Iterator<Item = Wire> {
+        let reads = match &self.graph.signals[*signal as usize].def {
+            def @ (Def::Input(_) | Def::Apply { .. }) => def.operands(),
+            _ => std::slice::from_ref(signal),
+        };
+        let controller = self.controller(*signal);
+        reads.iter().map(move |&read| self.wire(read, controller))
     }
 
     /// Follows `signal` back for as long as that skips no controller on its way to `reader`.
     fn wire(&self, mut signal: SignalId, reader: u32) -> Wire {
-        let mut initial = Vec::new();
+        let mut initial = SmallVec::new();
         let origin = loop {
             let here = self.controller(signal);
             let direct = |of| {

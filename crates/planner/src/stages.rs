@@ -10,6 +10,7 @@
 use crate::cycles::{TimedArc, digraph};
 use crate::netlist::{Netlist, NodeId, NodeKind};
 use petgraph::unionfind::UnionFind;
+use rayon::prelude::*;
 
 pub type StageId = u32;
 
@@ -70,25 +71,25 @@ impl StageGraph {
     pub fn new(netlist: &Netlist, body_of_node: Vec<StageId>, controllers: u32) -> Self {
         let count = body_of_node.iter().max().map_or(0, |last| last + 1);
         let mut bodies = vec![Body::default(); count as usize];
-        let mut stages: Vec<Stage> =
-            (0..count).map(|home| Stage { controller: 0, home, inputs: vec![], ride: 0 }).collect();
-        for ((node, id), &home) in netlist.nodes.iter().zip(0..).zip(&body_of_node) {
-            let (body, stage) = (&mut bodies[home as usize], &mut stages[home as usize]);
-            body.nodes.push(id);
-            if let NodeKind::Input(input) = node.kind {
-                body.sensor = Some(input);
+        (0..).zip(&body_of_node).for_each(|(id, &home)| bodies[home as usize].nodes.push(id));
+        let home_stage = |(body, home): (&mut Body, StageId)| {
+            let mut stage = Stage { controller: 0, home, inputs: Vec::new(), ride: 0 };
+            for node in body.nodes.iter().map(|&id| &netlist.nodes[id as usize]) {
+                if let NodeKind::Input(input) = node.kind {
+                    body.sensor = Some(input);
+                }
+                stage.controller = node.controller;
+                for wire in &node.wires {
+                    let from = wire.node().map(|node| body_of_node[node as usize]);
+                    let channel = |from| Channel::new(from, Role::Data, wire.delay());
+                    stage.inputs.extend(from.filter(|&from| from != home).map(channel));
+                }
             }
-            stage.controller = node.controller;
-            for wire in &node.wires {
-                let from = wire.node().map(|node| body_of_node[node as usize]);
-                let channel = |from| Channel::new(from, Role::Data, wire.delay());
-                stage.inputs.extend(from.filter(|&from| from != home).map(channel));
-            }
-        }
-        for stage in &mut stages {
             stage.inputs.sort_unstable_by_key(|channel| (channel.from, channel.delay));
             stage.inputs.dedup_by_key(|channel| channel.from);
-        }
+            stage
+        };
+        let stages = bodies.par_iter_mut().zip(0..count).map(home_stage).collect();
         for (&node, output) in netlist.outputs.iter().zip(0..) {
             bodies[body_of_node[node as usize] as usize].streams.push(output);
         }

@@ -76,8 +76,8 @@ pub fn options(timing: &TimingArgs) -> Options {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Planned { graph, placement, options, plan } =
-        &load(&args.model, &args.placement, &args.timing)?;
+    let planned = load(&args.model, &args.placement, &args.timing)?;
+    let Planned { graph, placement, options, plan } = &planned;
     let down = args.down.map(|name| controller_named(placement, &name)).transpose()?;
     let subject = Subject { graph, placement, options, plan };
     let mut out = BufWriter::new(io::stdout().lock());
@@ -89,6 +89,7 @@ pub fn run(args: Args) -> Result<()> {
     } else {
         write!(out, "{}", subject.report(down))?;
     }
+    crate::discard(planned);
     Ok(out.flush()?)
 }
 

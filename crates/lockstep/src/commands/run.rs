@@ -85,7 +85,10 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
     let (verb, bundle) = match dir.existing()? {
         None => {
             let automatic = launch.placement.controllers.is_some();
-            ("starting", dir.create(&launch.plan(model, 0.0)?, automatic, &wishes)?)
+            let planned = launch.plan(model, 0.0)?;
+            let bundle = dir.create(&planned, automatic, &wishes)?;
+            crate::discard(planned);
+            ("starting", bundle)
         }
         Some((cluster, origin)) => {
             check_same(args, &cluster, &origin, &model)?;

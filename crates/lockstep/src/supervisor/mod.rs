@@ -16,6 +16,7 @@ use instruments::Instruments;
 use memory::Memory;
 pub use processes::Policy;
 use processes::Processes;
+use rayon::prelude::*;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -75,9 +76,12 @@ impl Host {
         let memory = Memory::create(self.bundle.port_bytes())
             .context("cannot make a directory for the ports")?;
         let mut instruments = Instruments::default();
-        for (node, id, config) in self.bundle.nodes(memory.path()) {
+        let written = self.bundle.nodes(memory.path()).map(|(node, id, config)| {
             let file = memory.path().join(format!("{}.node", node.name));
             std::fs::write(&file, config.bytes()).with_context(|| file.display().to_string())?;
+            Ok((node, id, config, file))
+        });
+        for (node, id, config, file) in written.collect::<anyhow::Result<Vec<_>>>()? {
             let data_dir = if let Config::Recorder(config) = &config {
                 Some(config.data_dir.clone())
             } else {
@@ -85,6 +89,7 @@ impl Host {
             };
             self.processes().place(node, file, data_dir);
             instruments.add(node, id, &config)?;
+            crate::discard(config);
         }
         *self.instruments() = instruments;
         *self.memory() = Some(memory);

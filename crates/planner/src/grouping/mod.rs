@@ -13,6 +13,7 @@ mod in_step;
 mod signature;
 
 use crate::netlist::{Netlist, NodeKind};
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use signature::{Side, Signature};
 
@@ -155,7 +156,7 @@ fn leader(leaders: &mut [u32], mut part: u32) -> u32 {
 
 fn tidy(mut links: Vec<Link>) -> Vec<Link> {
     links.retain(|link| link.from != link.to);
-    links.sort_unstable();
+    links.par_sort_unstable();
     links.dedup_by_key(|link| (link.from, link.to));
     links
 }

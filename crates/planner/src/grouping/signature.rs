@@ -3,6 +3,7 @@
 use super::Parts;
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::DiGraph;
+use rayon::prelude::*;
 use std::collections::VecDeque;
 
 /// A controller whose signatures take more steps than this is left in finer parts, which is safe.
@@ -61,7 +62,7 @@ pub fn of_parts(parts: &Parts, side: Side) -> Vec<Option<Signature>> {
     };
     let entry = |part| Entry { controller: controller(part), end: part, part, delay: 0 };
     entries.extend(local_ends.into_iter().map(entry));
-    entries.sort_unstable();
+    entries.par_sort_unstable();
 
     let mut search = Search { local, signatures: vec![Vec::new(); parts.parts.len()], steps: 0 };
     let mut abandoned = Vec::new();
