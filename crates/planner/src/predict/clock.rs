@@ -28,8 +28,6 @@ pub struct Clock<'a> {
     phase: f64,
     medium_period: f64,
     medium_phase: f64,
-    /// The stages of a controller mostly ask for the same few triggers.
-    recent: [Option<Trigger>; 8],
 }
 
 impl<'a> Clock<'a> {
@@ -40,33 +38,28 @@ impl<'a> Clock<'a> {
         let period = drifted(conditions.trigger_ms(), drift);
         let medium_period = drifted(conditions.medium_ms, medium_drift);
         let (phase, medium_phase) = (phase * period, medium_phase * medium_period);
-        Self { conditions, seed, period, phase, medium_period, medium_phase, recent: [None; 8] }
+        Self { conditions, seed, period, phase, medium_period, medium_phase }
     }
 
     /// The first trigger from number `least` on that is not before `time`.
-    pub fn first_after(&mut self, least: f64, time: f64) -> Trigger {
-        let mut trigger = self.trigger(least);
-        while trigger.time < time {
-            let earliest = (time - self.phase - self.conditions.jitter_ms) / self.period;
-            trigger = self.trigger(later(trigger.number, f64::from(earliest as i32)) + 1.0);
-        }
-        trigger
-    }
-
-    fn trigger(&mut self, number: f64) -> Trigger {
-        let slot = &mut self.recent[number as usize % 8];
-        if let Some(trigger) = slot.filter(|trigger| trigger.number == number) {
-            return trigger;
-        }
+    pub fn first_after(&self, least: f64, time: f64) -> Trigger {
         let &Conditions { jitter_ms, medium_ms, network_ms, .. } = self.conditions;
-        let [jitter, disk, way_back, _] = draws(self.seed, number as u64);
-        let time = self.phase + number * self.period + jitter_ms * (2.0 * jitter - 1.0);
+        let too_early = (time - self.phase - jitter_ms) / self.period;
+        let mut number = later(least, f64::from(too_early as i32));
+        let (time, disk, way_back) = loop {
+            let [jitter, disk, way_back, _] = draws(self.seed, number as u64);
+            let comes = self.phase + number * self.period + jitter_ms * (2.0 * jitter - 1.0);
+            if comes >= time {
+                break (comes, disk, way_back);
+            }
+            number += 1.0;
+        };
         let refreshes = ((time + HANDLING_MS - self.medium_phase) / self.medium_period).ceil();
         let seen = self.medium_phase + refreshes * self.medium_period + HANDLING_MS + network_ms;
         let recorder =
             RECORDER_MS.start() + (RECORDER_MS.end() - RECORDER_MS.start()) * disk.powi(8);
         let committed = seen + recorder + way_back * medium_ms + network_ms;
-        *slot.insert(Trigger { number, time, seen, committed })
+        Trigger { number, time, seen, committed }
     }
 }
 

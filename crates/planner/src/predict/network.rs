@@ -4,8 +4,13 @@ use super::clock::{Clock, later};
 use crate::Options;
 use crate::cycles::{component_of, components};
 use crate::stages::{Channel, StageGraph, StageId};
+use rayon::prelude::*;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 const STEPS_PER_FIRING: usize = 10;
+/// Fewer are not worth waking another thread for.
+const FIRERS_PER_TASK: usize = 1_000;
 
 /// A stage's latest firings, in a part of one long array.
 #[derive(Clone, Copy, Default)]
@@ -35,14 +40,14 @@ struct Firer {
     controller: u32,
     is_sensor: bool,
     ring: Ring,
-    /// How many of `Network::waits` are its own: on its controller, on others, and in races.
-    waits: [usize; 3],
+    /// Its own among `Network::waits`: on its controller, on others, and in races.
+    waits: [Range<usize>; 3],
     depth: u32,
 }
 
 pub struct Network {
-    /// In same-tick order.
-    firers: Vec<Firer>,
+    /// Within a tick, a firer waits only for those of earlier levels.
+    levels: Vec<Vec<Firer>>,
     waits: Vec<Wait>,
     slots: usize,
     controllers: u32,
@@ -72,29 +77,33 @@ impl Network {
             ring
         };
         let rings: Vec<Ring> = furthest_back.into_iter().map(ring).collect();
-        let mut waits = Vec::new();
         let depths = depths(stages);
-        let firer = |stage: StageId| Firer {
-            depth: depths[stage as usize],
-            stage,
-            controller: stages.stage(stage).controller,
-            is_sensor: stages.is_sensor(stage),
-            ring: rings[stage as usize],
-            waits: awaited[stage as usize].each_ref().map(|own| {
+        let (mut levels, mut waits) = (Vec::<Vec<Firer>>::new(), Vec::new());
+        for (level, stage) in in_levels(stages) {
+            let first = waits.len();
+            let ends = awaited[stage as usize].each_ref().map(|own| {
                 waits.extend(own.iter().map(|&(other, back, has_rival)| Wait {
                     ring: rings[other as usize],
                     back,
                     has_rival,
                 }));
-                own.len()
-            }),
-        };
-        let firers = stages.same_tick_order().into_iter().map(firer).collect();
-        Self { firers, waits, slots: slots as usize, controllers: stages.controllers }
+                waits.len()
+            });
+            levels.resize_with(level + 1, Vec::new);
+            levels[level].push(Firer {
+                depth: depths[stage as usize],
+                stage,
+                controller: stages.stage(stage).controller,
+                is_sensor: stages.is_sensor(stage),
+                ring: rings[stage as usize],
+                waits: [first..ends[0], ends[0]..ends[1], ends[1]..ends[2]],
+            });
+        }
+        Self { levels, waits, slots: slots as usize, controllers: stages.controllers }
     }
 
     pub fn steps_per_tick(&self) -> usize {
-        STEPS_PER_FIRING * self.firers.len() + self.waits.len() + 1
+        STEPS_PER_FIRING * self.levels.iter().map(Vec::len).sum::<usize>() + self.waits.len() + 1
     }
 
     /// Each stage's rate and gap. The rate compares the mean times of two long runs of ticks,
@@ -102,36 +111,43 @@ impl Network {
     pub fn run(&self, options: &Options, ticks: usize, seed: u64) -> Vec<(StageId, f64, f64)> {
         let conditions = &options.conditions;
         let clock = |controller| Clock::new(conditions, seed << 32 | u64::from(controller));
-        let mut clocks: Vec<Clock> = (0..self.controllers).map(clock).collect();
+        let clocks: Vec<Clock> = (0..self.controllers).map(clock).collect();
         let per_tick = f64::from(conditions.triggers_per_tick);
         let banked = f64::from(options.bank.saturating_sub(1)) * per_tick;
         // For each firing, its trigger's number and the time when other controllers can see it.
-        let mut history = [vec![0.0; self.slots], vec![0.0; self.slots]];
+        let [numbers, times] = [(); 2].map(|()| History::new(self.slots));
         // A deep path takes thousands of ticks to stretch to its full latency, and looks slow until
         // it has. Starting each stage a trigger late for each hop skips that.
         let start = |firer: &Firer| Tally { earned_at: firer.depth.into(), ..Tally::default() };
-        let mut tallies: Vec<Tally> = self.firers.iter().map(start).collect();
+        let mut tallies: Vec<Vec<Tally>> =
+            self.levels.iter().map(|level| level.iter().map(start).collect()).collect();
         let (warm_up, half) = (ticks as u32 / 5, ticks as u32 * 2 / 5);
         for tick in 0..warm_up + 2 * half {
             let sign = tick.checked_sub(warm_up).map_or(0.0, |t| if t < half { -1.0 } else { 1.0 });
-            let mut waits = self.waits.as_slice();
-            for (firer, tally) in self.firers.iter().zip(&mut tallies) {
-                let [local, remote, races] =
-                    firer.waits.map(|own| waits.split_off(..own).expect("counted with the waits"));
-                let trigger = end_of_all(local, &history[0], tick);
-                let time = end_of_all(remote, &history[1], tick);
-                let time = later(time, end_of_races(races, &history[1], tick));
-                let clock = &mut clocks[firer.controller as usize];
+            let fire = |(firer, tally): (&Firer, &mut Tally)| {
+                let [local, remote, races] = firer.waits.clone().map(|own| &self.waits[own]);
+                let trigger = end_of_all(local, &numbers, tick);
+                let time =
+                    later(end_of_all(remote, &times, tick), end_of_races(races, &times, tick));
+                let clock = &clocks[firer.controller as usize];
                 let mut fired = clock.first_after(later(trigger, tally.earned_at), time);
                 tally.earned_at = later(tally.earned_at, fired.number - banked) + per_tick;
                 if firer.is_sensor {
                     fired = clock.first_after(fired.number + 1.0, fired.committed);
                 }
-                let slot = firer.ring.slot(tick);
-                (history[0][slot], history[1][slot]) = (fired.number, fired.seen);
+                numbers.set(firer.ring.slot(tick), fired.number);
+                times.set(firer.ring.slot(tick), fired.seen);
                 let gap = sign * (fired.time - std::mem::replace(&mut tally.last_ms, fired.time));
                 tally.squared_gaps += gap * gap;
                 tally.elapsed += sign * fired.time;
+            };
+            for (level, tallies) in self.levels.iter().zip(&mut tallies) {
+                match level.len() < 2 * FIRERS_PER_TASK {
+                    true => level.iter().zip(tallies).for_each(fire),
+                    false => {
+                        level.par_iter().zip(tallies).with_min_len(FIRERS_PER_TASK).for_each(fire)
+                    }
+                }
             }
         }
         let half = f64::from(half);
@@ -139,22 +155,35 @@ impl Network {
             let period_ms = tally.elapsed / (half * half);
             (firer.stage, 1e3 / period_ms, tally.squared_gaps / (2.0 * half * period_ms))
         };
-        self.firers.iter().zip(&tallies).map(measure).collect()
+        self.levels.iter().flatten().zip(tallies.iter().flatten()).map(measure).collect()
+    }
+}
+
+/// A number for each slot of each ring. No firer reads a slot that another of its level writes.
+struct History(Vec<AtomicU64>);
+
+impl History {
+    fn new(slots: usize) -> Self {
+        Self((0..slots).map(|_| AtomicU64::new(0.0f64.to_bits())).collect())
+    }
+
+    fn set(&self, slot: usize, value: f64) {
+        self.0[slot].store(value.to_bits(), Relaxed);
     }
 }
 
 impl Wait {
-    fn end(&self, history: &[f64], tick: u32) -> f64 {
-        history[self.ring.slot(tick.wrapping_sub(self.back))]
+    fn end(&self, history: &History, tick: u32) -> f64 {
+        f64::from_bits(history.0[self.ring.slot(tick.wrapping_sub(self.back))].load(Relaxed))
     }
 }
 
-fn end_of_all(waits: &[Wait], history: &[f64], tick: u32) -> f64 {
+fn end_of_all(waits: &[Wait], history: &History, tick: u32) -> f64 {
     waits.iter().map(|wait| wait.end(history, tick)).fold(0.0, later)
 }
 
 /// When every race has a winner.
-fn end_of_races(waits: &[Wait], history: &[f64], tick: u32) -> f64 {
+fn end_of_races(waits: &[Wait], history: &History, tick: u32) -> f64 {
     let (mut end, mut first) = (0.0, f64::MAX);
     for wait in waits {
         let time = wait.end(history, tick);
@@ -194,4 +223,16 @@ fn depths(stages: &StageGraph) -> Vec<u32> {
             stages.stage(to).inputs.iter().filter(onward).map(through).max().unwrap_or(0);
     }
     depths
+}
+
+/// Every stage after its level, which is above those of all that it reads undelayed. Sorted.
+fn in_levels(stages: &StageGraph) -> Vec<(usize, StageId)> {
+    let mut levels = vec![0; stages.stages.len()];
+    for to in stages.same_tick_order() {
+        let undelayed = stages.stage(to).inputs.iter().filter(|it| it.delay == 0);
+        levels[to as usize] = undelayed.map(|it| levels[it.from as usize] + 1).max().unwrap_or(0);
+    }
+    let mut sorted = Vec::from_iter(levels.into_iter().zip(0..));
+    sorted.sort_unstable();
+    sorted
 }
