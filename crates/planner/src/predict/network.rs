@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 const STEPS_PER_FIRING: usize = 10;
 /// Fewer are not worth waking another thread for.
-const FIRERS_PER_TASK: usize = 1_000;
+const STEPS_PER_TASK: usize = 25_000;
 
 /// A stage's latest firings, in a part of one long array.
 #[derive(Clone, Copy, Default)]
@@ -102,8 +102,12 @@ impl Network {
         Self { levels, waits, slots: slots as usize, controllers: stages.controllers }
     }
 
+    fn firers(&self) -> usize {
+        self.levels.iter().map(Vec::len).sum()
+    }
+
     pub fn steps_per_tick(&self) -> usize {
-        STEPS_PER_FIRING * self.levels.iter().map(Vec::len).sum::<usize>() + self.waits.len() + 1
+        STEPS_PER_FIRING * self.firers() + self.waits.len() + 1
     }
 
     /// Each stage's rate and gap. The rate compares the mean times of two long runs of ticks,
@@ -121,6 +125,7 @@ impl Network {
         let start = |firer: &Firer| Tally { earned_at: firer.depth.into(), ..Tally::default() };
         let mut tallies: Vec<Vec<Tally>> =
             self.levels.iter().map(|level| level.iter().map(start).collect()).collect();
+        let per_task = (STEPS_PER_TASK * self.firers()).div_ceil(self.steps_per_tick());
         let (warm_up, half) = (ticks as u32 / 5, ticks as u32 * 2 / 5);
         for tick in 0..warm_up + 2 * half {
             let sign = tick.checked_sub(warm_up).map_or(0.0, |t| if t < half { -1.0 } else { 1.0 });
@@ -142,11 +147,9 @@ impl Network {
                 tally.elapsed += sign * fired.time;
             };
             for (level, tallies) in self.levels.iter().zip(&mut tallies) {
-                match level.len() < 2 * FIRERS_PER_TASK {
+                match level.len() < 2 * per_task {
                     true => level.iter().zip(tallies).for_each(fire),
-                    false => {
-                        level.par_iter().zip(tallies).with_min_len(FIRERS_PER_TASK).for_each(fire)
-                    }
+                    false => level.par_iter().zip(tallies).with_min_len(per_task).for_each(fire),
                 }
             }
         }
