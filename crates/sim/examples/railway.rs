@@ -6,7 +6,7 @@ use planner::report::Subject;
 use planner::{Conditions, Options, Placement, Windows};
 use port::NodeId;
 use railway::{Kind, Railway};
-use sim::{Cluster, Column, Inputs, MILLISECOND, SECOND, Setup, check};
+use sim::{Cluster, Column, Inputs, MILLISECOND, SECOND, Setup, Violation, check};
 use std::collections::{HashMap, HashSet};
 use std::error::Error;
 
@@ -54,6 +54,12 @@ struct Args {
     /// The controller to take down, if not the busiest.
     #[arg(long)]
     victim: Option<usize>,
+    /// Pauses the controller, instead of killing it.
+    #[arg(long)]
+    pause: bool,
+    /// Before the measuring, restarts this many controllers in turn, each after up to 180 ms.
+    #[arg(long, default_value_t = 0)]
+    storm: u32,
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -98,11 +104,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut cluster = Cluster::new(plan.programs.clone(), setup);
     cluster.run_to(1, 60 * SECOND)?;
     cluster.run_for(args.settle.unwrap_or(args.seconds) * SECOND)?;
+    for strike in 0..args.storm {
+        let struck = strike * 37 % args.controllers as u32;
+        take_down(&mut cluster, struck, u64::from(strike % 4) * 60, args.pause)?;
+        cluster.run_for(if strike + 1 < args.storm { 150 * MILLISECOND } else { SECOND })?;
+    }
     let from_ns = cluster.now_ns();
     if let Some(outage_ms) = args.outage_ms {
-        cluster.kill(NodeId::Controller(victim));
-        cluster.run_for(outage_ms * MILLISECOND)?;
-        cluster.start(NodeId::Controller(victim));
+        take_down(&mut cluster, victim, outage_ms, args.pause)?;
     }
     cluster.run_for(args.seconds * SECOND)?;
     check::equals_reference(&cluster, &model)?;
@@ -137,6 +146,20 @@ fn main() -> Result<(), Box<dyn Error>> {
         let seconds = (from_ns - SECOND..cluster.now_ns() - SECOND).step_by(SECOND as usize);
         let fewest: Vec<_> = seconds.filter_map(|at| fewest_ticks(&upstream, at)).collect();
         println!("slowest upstream stream, each second from one before the outage: {fewest:?}");
+    }
+    Ok(())
+}
+
+fn take_down(cluster: &mut Cluster, victim: u32, ms: u64, pause: bool) -> Result<(), Violation> {
+    let victim = NodeId::Controller(victim);
+    match pause {
+        true => cluster.pause(victim, true),
+        false => cluster.kill(victim),
+    }
+    cluster.run_for(ms * MILLISECOND)?;
+    match pause {
+        true => cluster.pause(victim, false),
+        false => cluster.start(victim),
     }
     Ok(())
 }
