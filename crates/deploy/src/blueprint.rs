@@ -115,6 +115,7 @@ impl Blueprint {
             ports,
             triggers_per_tick,
             members: Vec::new(),
+            cycle_ratio: plan.cycle_ratio,
         };
         let mut shares: Vec<Share> = roll.ports.iter().zip(0..).map(share).collect();
         for member in roll.members.into_iter().rev() {

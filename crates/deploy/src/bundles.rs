@@ -160,7 +160,7 @@ fn write_host(
         share.neighbours().into_iter().chain([share.host]).map(|host| (host, hosts[&host].clone()));
     let credentials = credentials.of_host(share.host, hosts[&share.host].generation);
     write_common(dir, settings, credentials, known.collect())?;
-    stored::write(&dir.join(names::SHARE), share)
+    share.write(dir)
 }
 
 fn write_common(

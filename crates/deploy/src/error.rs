@@ -13,8 +13,8 @@ pub enum Error {
     File { path: PathBuf, cause: io::Error },
     #[error("{} is damaged: {cause}", path.display())]
     Damaged { path: PathBuf, cause: String },
-    #[error("{} has format {found}, and this version of lockstep reads format {}", path.display(), crate::stored::FORMAT)]
-    Format { path: PathBuf, found: u32 },
+    #[error("{} has format {found}, and this version of lockstep reads formats up to {newest}", path.display())]
+    Format { path: PathBuf, found: u32, newest: u32 },
     #[error("{} is in use by another lockstep", .0.display())]
     InUse(PathBuf),
     /// The user asked for something that the directory or the deployment file rules out.

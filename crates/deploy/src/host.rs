@@ -58,7 +58,7 @@ impl HostBundle {
         if !dir.join(names::SHARE).exists() {
             return Err(Error::Refused(format!("{} is not a host's bundle", dir.display())));
         }
-        let share = stored::read(&dir.join(names::SHARE))?;
+        let share = Share::read(dir)?;
         let settings = stored::read_json(&dir.join(names::SETTINGS))?;
         Self::new(dir, data, share, settings, stored::read_json(&dir.join(names::NETWORK))?)
     }
@@ -189,6 +189,7 @@ impl HostBundle {
                 clock: clock(TICK_MS / f64::from(self.share.triggers_per_tick), settings.jitter_ms),
                 tick_limit: settings.tick_limit,
                 committed: self.witness.committed(image.controller),
+                cycle_ratio: self.share.cycle_ratio,
             }),
             Job::Recorder { image, seat, peers, .. } => Config::Recorder(recorder::Config {
                 image: image.clone(),

@@ -87,7 +87,7 @@ impl RunDir {
         };
         let (inputs, written) = rayon::join(
             || wishes.file.as_deref().map(spool).transpose(),
-            || stored::write(&self.path.join(names::SHARE), &share),
+            || share.write(&self.path),
         );
         let settings = wishes.settle(inputs?);
         written?;

@@ -1,14 +1,18 @@
 //! One host's part of a cluster. It names only the hosts that this one exchanges cells with, so
 //! its size does not follow the cluster's.
 
-use crate::Node;
+use crate::error::{At, Error};
+use crate::{Node, names, stored};
 use net::Endpoint;
 use node::medium::Peer;
 use port::{Layout, NodeId};
 use protocol::{ControllerImage, FeederImage, RecorderImage};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::path::Path;
 use trace::Column;
+
+const FORMAT: u32 = 2;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Share {
@@ -21,6 +25,8 @@ pub struct Share {
     pub triggers_per_tick: u32,
     /// In starting order: the nodes that all others wait for come first.
     pub members: Vec<Member>,
+    /// The share of the clocks' rate to which the model's cycles bound it.
+    pub cycle_ratio: f64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -55,6 +61,19 @@ impl Job {
 }
 
 impl Share {
+    pub(crate) fn write(&self, dir: &Path) -> Result<(), Error> {
+        let path = dir.join(names::SHARE);
+        net::files::write_private(&path, &stored::encode_as(FORMAT, self)).at(&path)
+    }
+
+    /// Format 1 ends before the cycle ratio. The highest ratio is the careful guess.
+    pub(crate) fn read(dir: &Path) -> Result<Self, Error> {
+        stored::read_up_to(&dir.join(names::SHARE), FORMAT, |format, body| match format {
+            1 => postcard::from_bytes(&postcard::to_extend(&1.0f64, body.to_vec())?),
+            _ => postcard::from_bytes(body),
+        })
+    }
+
     /// The other hosts that this one talks to. It is a neighbour of each of them too.
     pub fn neighbours(&self) -> BTreeSet<u32> {
         let mut hosts = BTreeSet::new();

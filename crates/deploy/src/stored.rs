@@ -7,11 +7,16 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::{fs, path::Path};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub(crate) const FORMAT: u32 = 1;
+/// Of every file but a [`crate::share::Share`].
+const FORMAT: u32 = 1;
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    encode_as(FORMAT, value)
+}
+
+pub(crate) fn encode_as(format: u32, value: &impl Serialize) -> Vec<u8> {
     let body = postcard::to_stdvec(value).expect("stored types serialize, and paths are UTF-8");
-    [&FORMAT.to_le_bytes()[..], &xxh3_64(&body).to_le_bytes(), &body].concat()
+    [&format.to_le_bytes()[..], &xxh3_64(&body).to_le_bytes(), &body].concat()
 }
 
 pub(crate) fn write(path: &Path, value: &impl Serialize) -> Result<(), Error> {
@@ -20,17 +25,28 @@ pub(crate) fn write(path: &Path, value: &impl Serialize) -> Result<(), Error> {
 
 /// Reads a binary file, such as one that holds [`crate::Config::bytes`].
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    read_up_to(path, FORMAT, |_, body| postcard::from_bytes(body))
+}
+
+/// `decode` gets the file's format, from 1 to `newest`, and its postcard value.
+pub(crate) fn read_up_to<T>(
+    path: &Path,
+    newest: u32,
+    decode: impl FnOnce(u32, &[u8]) -> postcard::Result<T>,
+) -> Result<T, Error> {
     let bytes = fs::read(path).at(path)?;
     let parts = bytes
         .split_first_chunk()
         .and_then(|(format, rest)| Some((format, rest.split_first_chunk()?)));
     let (format, (checksum, body)) = parts.ok_or_else(|| damaged(path, "it is cut short"))?;
     match u32::from_le_bytes(*format) {
-        FORMAT if u64::from_le_bytes(*checksum) == xxh3_64(body) => {
-            postcard::from_bytes(body).map_err(|cause| damaged(path, cause))
+        found if !(1..=newest).contains(&found) => {
+            Err(Error::Format { path: path.into(), found, newest })
         }
-        FORMAT => Err(damaged(path, "its checksum is wrong")),
-        found => Err(Error::Format { path: path.into(), found }),
+        format if u64::from_le_bytes(*checksum) == xxh3_64(body) => {
+            decode(format, body).map_err(|cause| damaged(path, cause))
+        }
+        _ => Err(damaged(path, "its checksum is wrong")),
     }
 }
 

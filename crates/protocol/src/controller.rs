@@ -22,6 +22,7 @@ pub struct Controller {
     image: ControllerImage,
     nonce: u64,
     tick_limit: Option<u64>,
+    cycle_ratio: f64,
     log: Entries,
     feeds: Feeds,
     running: Option<Running>,
@@ -40,16 +41,27 @@ struct Running {
 impl Controller {
     /// `nonce` is random, so that no two boots share one. Nothing fires at or past `tick_limit`.
     /// `committed` is any earlier boot's [`Summary::committed`], or 0: no shorter log is taken up.
+    /// `cycle_ratio` is the share of the clocks' rate to which the model's cycles bound it.
     pub fn new(
         image: &ControllerImage,
         nonce: u64,
         tick_limit: Option<u64>,
         committed: u64,
+        cycle_ratio: f64,
     ) -> Self {
         let log = Entries::new(Writer::new(&image.log.writer, nonce, committed));
         let summary = Summary::default();
         let feeds = Feeds::new(image, nonce);
-        Self { image: image.clone(), nonce, tick_limit, log, feeds, running: None, summary }
+        Self {
+            image: image.clone(),
+            nonce,
+            tick_limit,
+            cycle_ratio,
+            log,
+            feeds,
+            running: None,
+            summary,
+        }
     }
 
     /// Asks the processor's cache for what the next trigger uses.
@@ -106,7 +118,8 @@ impl Controller {
 
     fn recover(&mut self) -> Running {
         let image = &self.image;
-        let mut engine = Engine::new(image.controller, &image.program, self.tick_limit);
+        let mut engine =
+            Engine::new(image.controller, &image.program, self.tick_limit, self.cycle_ratio);
         snapshots::recover(&mut engine, self.log.writer.replay().map(|(_, entry)| entry.payload))
             .expect("the log belongs to this controller's program");
         self.log.resume();

@@ -99,6 +99,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         conditions: options.conditions,
         inputs: Inputs::Sets(values),
         tick_limit: None,
+        cycle_ratio: plan.cycle_ratio,
         ..Setup::standard(args.seed, Vec::new())
     };
     let mut cluster = Cluster::new(plan.programs.clone(), setup);

@@ -30,6 +30,8 @@ pub struct Setup {
     pub conditions: Conditions,
     pub inputs: Inputs,
     pub tick_limit: Option<u64>,
+    /// The plan's. Any higher one only makes ride-through more careful.
+    pub cycle_ratio: f64,
     /// Each zone also has a feeder and a segment of the medium.
     pub controllers_per_zone: usize,
 }
@@ -42,6 +44,7 @@ impl Setup {
             conditions: Conditions::default(),
             tick_limit: Some(rows.len() as u64),
             inputs: Inputs::File(rows),
+            cycle_ratio: 1.0,
             controllers_per_zone: 200,
         }
     }
@@ -59,6 +62,7 @@ pub struct Cluster {
     pub(crate) wiring: Wiring,
     pub(crate) conditions: Conditions,
     pub(crate) tick_limit: Option<u64>,
+    cycle_ratio: f64,
     pub(crate) track: Track,
     pub(crate) medium: Rc<RefCell<Medium>>,
     pub(crate) random: SmallRng,
@@ -91,6 +95,7 @@ impl Cluster {
             wiring,
             conditions: setup.conditions,
             tick_limit: setup.tick_limit,
+            cycle_ratio: setup.cycle_ratio,
             track: Track { inputs: setup.inputs, requests: BTreeMap::new() },
             medium: Rc::default(),
             random: SmallRng::seed_from_u64(setup.seed),
@@ -151,8 +156,13 @@ impl Cluster {
             NodeId::Controller(index) => {
                 let image = &self.wiring.controllers[index as usize];
                 let committed = self.health(index).map_or(0, |it| it.summary.committed);
-                let controller =
-                    Box::new(Controller::new(image, nonce, self.tick_limit, committed));
+                let controller = Box::new(Controller::new(
+                    image,
+                    nonce,
+                    self.tick_limit,
+                    committed,
+                    self.cycle_ratio,
+                ));
                 (Machine::Controller(controller), TICK_MS / f64::from(triggers_per_tick), jitter_ms)
             }
             NodeId::Recorder { zone, seat } => {

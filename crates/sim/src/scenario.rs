@@ -56,6 +56,7 @@ pub fn run(seed: u64, trace: bool) -> Result<Passed, Violation> {
     let inputs = [Inputs::File, Inputs::Live, Inputs::Sets].choose(&mut random).expect("not empty");
     let inputs = inputs(case.inputs(&model.inputs(), 1_500));
     let setup = Setup {
+        cycle_ratio: plan.cycle_ratio,
         seed,
         conditions: options.conditions,
         tick_limit: matches!(inputs, Inputs::File(_)).then_some(1_500),

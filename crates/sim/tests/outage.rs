@@ -218,3 +218,36 @@ fn a_lead_drains_no_faster_than_leaves_every_stream_four_fifths_of_its_bound() {
         assert!(fewest >= Some(200), "{fewest:?}");
     }
 }
+
+/// The fewest ticks that any track circuit but the victim's saves in each second from the start of
+/// a second's pause.
+fn round_a_pause(kind: Kind, controllers: usize, seconds: usize) -> Vec<usize> {
+    let options = Options { shadows: false, ..Options::default() };
+    let (mut cluster, graph) = support::railway(kind, controllers, &options);
+    let others = (0..controllers).filter(|&section| section != 2);
+    let tracks: Vec<_> =
+        others.map(|it| support::stream(&graph, &format!("occupied_{it}"))).collect();
+    cluster.run_for(12 * SECOND).unwrap();
+    let fewest = (0..seconds).map(|second| {
+        cluster.pause(VICTIM, second == 0);
+        let before = saved(&cluster);
+        cluster.run_for(SECOND).unwrap();
+        let after = saved(&cluster);
+        tracks.iter().map(|&track| after[track] - before[track]).min().unwrap()
+    });
+    fewest.collect()
+}
+
+#[test]
+fn upstream_keeps_four_fifths_far_along_a_line_where_a_pause_has_broken_into_short_gaps() {
+    let fewest = round_a_pause(Kind::Line, 320, 5);
+    assert!(fewest.iter().all(|&ticks| ticks > 40), "{fewest:?}");
+}
+
+#[test]
+fn sensors_on_a_slow_ring_ride_through_a_pause_that_is_shorter_than_a_lap() {
+    for kind in [Kind::Ring, Kind::BunchedRing] {
+        let fewest = round_a_pause(kind, 192, 8);
+        assert!(fewest.iter().all(|&ticks| ticks >= 3), "{kind}: {fewest:?}");
+    }
+}

@@ -206,7 +206,7 @@ impl Engine {
                 let held_back = ride.stands_at(due)
                     && self.limit(buffer).is_some_and(|(limit, _)| head >= limit);
                 let at = Position { due, head, made: head.max(replay_to), held_back };
-                self.flows[buffer].ride.observe(at, &self.pacing);
+                self.flows[buffer].ride.observe(at, &self.pacing, self.cycle_ratio);
             }
         }
         self.pacing.warm_up = self.pacing.warm_up.saturating_sub(1);

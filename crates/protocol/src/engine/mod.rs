@@ -38,6 +38,7 @@ const MAX_SWEEPS: usize = 256;
 pub struct Engine {
     controller: u32,
     pacing: Pacing,
+    cycle_ratio: f64,
     tick_limit: Tick,
     rings: Rings,
     flows: Vec<Flow>,
@@ -72,7 +73,12 @@ struct Mirror {
 }
 
 impl Engine {
-    pub fn new(controller: u32, program: &Program, tick_limit: Option<u64>) -> Self {
+    pub fn new(
+        controller: u32,
+        program: &Program,
+        tick_limit: Option<u64>,
+        cycle_ratio: f64,
+    ) -> Self {
         let source = |(buffer, is_private): (&program::Buffer, bool)| match &buffer.source {
             &program::Source::Sensor { input, zero } => {
                 Source::Sensor(Box::new(Sensor::new(input, zero, buffer.capacity)))
@@ -92,6 +98,7 @@ impl Engine {
         Self {
             controller,
             pacing: program.pacing,
+            cycle_ratio,
             tick_limit: tick_limit.and_then(|limit| limit.try_into().ok()).unwrap_or(Tick::MAX),
             rings: Rings::new(program.buffers.iter().map(|it| (it.width, it.capacity))),
             flows: Flow::for_each_buffer(program),
