@@ -6,13 +6,14 @@
 
 use crate::Error;
 use crate::columns::look_up;
-use crate::disks::Disks;
+use crate::disks::{Configs, Disks};
 use crate::furthest::{Furthest, WITNESSES};
 use deploy::Cluster;
 use net::{Client, Endpoint};
 use recorder::Stopped;
 use recorder::api::{self, Batch, Column, History, Phase, Progress, Read, Series, Span, Status};
 use std::collections::{BTreeMap, HashMap, btree_map::Entry};
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 use tokio::{runtime::Runtime, task::JoinSet, time::timeout};
@@ -30,12 +31,13 @@ const READ_LIMIT: Duration = Duration::from_secs(30);
 
 pub struct Archive<'a> {
     cluster: &'a Cluster,
+    configs: Arc<Configs>,
     zones: BTreeMap<u32, Zone<'a>>,
 }
 
 impl<'a> Archive<'a> {
     pub fn new(cluster: &'a Cluster) -> Self {
-        Self { cluster, zones: BTreeMap::new() }
+        Self { cluster, configs: Arc::default(), zones: BTreeMap::new() }
     }
 
     /// How far each column is committed. No `next` in the answer is `None`.
@@ -63,7 +65,7 @@ impl<'a> Archive<'a> {
         }
         for &number in shares.keys() {
             if let Entry::Vacant(place) = self.zones.entry(number) {
-                place.insert(Zone::new(cluster, number)?);
+                place.insert(Zone::new(cluster, number, self.configs.clone())?);
             }
         }
         let mut answers = thread::scope(|scope| {
@@ -89,16 +91,17 @@ struct Zone<'a> {
     cluster: &'a Cluster,
     number: u32,
     recorders: Recorders,
+    configs: Arc<Configs>,
     disks: Option<Disks>,
 }
 
 impl<'a> Zone<'a> {
-    fn new(cluster: &'a Cluster, number: u32) -> Result<Self, Error> {
+    fn new(cluster: &'a Cluster, number: u32, configs: Arc<Configs>) -> Result<Self, Error> {
         let endpoints =
             cluster.manifest.zones[number as usize].iter().map(|seat| seat.endpoint).collect();
         let recorders =
             Recorders { runtime: net::runtime()?, client: cluster.client()?, endpoints };
-        Ok(Self { cluster, number, recorders, disks: None })
+        Ok(Self { cluster, number, recorders, configs, disks: None })
     }
 
     fn progress(&mut self, columns: &[Column]) -> Result<Vec<Progress>, Error> {
@@ -157,7 +160,7 @@ impl<'a> Zone<'a> {
             if self.cluster.is_stopped() {
                 let disks = match &self.disks {
                     Some(disks) => disks,
-                    None => self.disks.insert(Disks::new(self.cluster.recorder_configs(zone)?)),
+                    None => self.disks.insert(Disks::new(self.configs.of(self.cluster, zone)?)),
                 };
                 match disks.with(&stopped) {
                     Ok(answer) => {
@@ -168,6 +171,7 @@ impl<'a> Zone<'a> {
                 }
             } else {
                 self.disks = None;
+                self.configs.forget();
                 match running(&mut self.recorders) {
                     Ok(answer) => return Ok(answer),
                     Err(_) if started.elapsed() < PATIENCE || self.cluster.is_stopped() => {}

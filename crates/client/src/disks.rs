@@ -1,17 +1,36 @@
-//! A stopped zone's disks, held only while they are being read.
+//! A stopped zone's disks, held until they are idle and someone else asks for them.
 //!
 //! Only one process can have them open. A reader that sits idle, say on a full pipe or on another
 //! zone, would keep out other readers and a resumed run, so its disks are closed for it meanwhile.
+//! Opening them again takes long, so that waits until another process has tried.
 
+use deploy::Cluster;
 use recorder::{Config, Error, Stopped};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-const IDLE: Duration = Duration::from_millis(500);
+const IDLE: Duration = Duration::from_millis(250);
 
 /// The open disks, and when they were last used.
 type Held = Mutex<Option<(Stopped, Instant)>>;
+
+/// Every zone's, which take as long to read as one zone's.
+#[derive(Default)]
+pub struct Configs(Mutex<Option<Vec<[Config; 3]>>>);
+
+impl Configs {
+    pub fn of(&self, cluster: &Cluster, zone: u32) -> Result<[Config; 3], deploy::Error> {
+        let mut known = lock(&self.0);
+        let all = known.take().map_or_else(|| cluster.recorder_configs(), Ok)?;
+        Ok(known.insert(all)[zone as usize].clone())
+    }
+
+    /// They say how much was committed, which a run adds to.
+    pub fn forget(&self) {
+        lock(&self.0).take();
+    }
+}
 
 pub struct Disks {
     configs: [Config; 3],
@@ -48,10 +67,11 @@ impl Drop for Disks {
 fn close_when_idle(held: &Weak<Held>) -> Option<()> {
     loop {
         thread::sleep(IDLE / 4);
-        lock(&*held.upgrade()?).take_if(|(_, used)| used.elapsed() >= IDLE);
+        lock(&*held.upgrade()?)
+            .take_if(|(disks, used)| used.elapsed() >= IDLE && disks.is_wanted());
     }
 }
 
-fn lock(held: &Held) -> MutexGuard<'_, Option<(Stopped, Instant)>> {
+fn lock<T>(held: &Mutex<T>) -> MutexGuard<'_, T> {
     held.lock().expect("a read does not panic")
 }

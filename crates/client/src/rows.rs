@@ -1,7 +1,7 @@
 //! History tick by tick, in bounded memory.
 //!
-//! Recorders answer by column. A page holds the same ticks of every column, and the next page is
-//! fetched while this one is used.
+//! Recorders answer by column. A page holds the same ticks of every column. One thread fetches the
+//! next page, while another turns this one into rows, a strip at a time.
 
 use crate::{Archive, Error};
 use recorder::api::{Progress, Series, Span};
@@ -9,29 +9,54 @@ use std::ops::Range;
 use std::sync::mpsc::sync_channel;
 use std::thread;
 
+const VALUES_A_STRIP: u64 = 1 << 15;
 const VALUES_A_PAGE: u64 = 1 << 20;
+/// A recorder unpacks a block of some hundred ticks to give any of them. So a page of very many
+/// columns grows to this many ticks, as far as that many values allow.
+const TICKS_A_WIDE_PAGE: u64 = 256;
+const VALUES_A_WIDE_PAGE: u64 = 1 << 24;
 
 /// One tick of some columns. A cell is `None` where its column is pruned or has not got that far.
 #[derive(Clone, Copy)]
 pub struct Row<'a> {
     pub tick: u64,
-    page: &'a [Series],
+    pub values: &'a [Option<u64>],
+    /// Empty unless they were asked for.
+    pub times_ms: &'a [Option<u64>],
 }
 
-impl Row<'_> {
-    pub fn values(&self) -> impl Iterator<Item = Option<u64>> {
-        self.cells(|series| &series.values)
+/// Some ticks of a page, row by row. Each has its values, and then any times.
+struct Strip {
+    ticks: Range<u64>,
+    cells: Vec<Option<u64>>,
+}
+
+impl Strip {
+    fn of(page: &[Series], ticks: Range<u64>, times: bool) -> Self {
+        let values = page.iter().map(|series| (series.first, &series.values));
+        let times_ms = page.iter().filter(|_| times).map(|series| (series.first, &series.times_ms));
+        let width = page.len() << usize::from(times);
+        let mut cells = vec![None; width * (ticks.end - ticks.start) as usize];
+        for (column, (first, numbers)) in values.chain(times_ms).enumerate() {
+            for (row, tick) in ticks.clone().enumerate() {
+                let number = tick.checked_sub(first).and_then(|at| numbers.get(at as usize));
+                cells[row * width + column] = number.copied();
+            }
+        }
+        Self { ticks, cells }
     }
 
-    pub fn times_ms(&self) -> impl Iterator<Item = Option<u64>> {
-        self.cells(|series| &series.times_ms)
-    }
-
-    fn cells(&self, of: impl Fn(&Series) -> &[u64]) -> impl Iterator<Item = Option<u64>> {
-        self.page.iter().map(move |series| {
-            of(series).get(self.tick.checked_sub(series.first)? as usize).copied()
+    fn rows(&self, columns: usize) -> impl Iterator<Item = Row<'_>> {
+        let width = self.cells.len() / (self.ticks.end - self.ticks.start) as usize;
+        self.ticks.clone().enumerate().map(move |(row, tick)| {
+            let (values, times_ms) = self.cells[row * width..][..width].split_at(columns);
+            Row { tick, values, times_ms }
         })
     }
+}
+
+fn pieces(ticks: Range<u64>, length: u64) -> impl Iterator<Item = Range<u64>> {
+    ticks.clone().step_by(length as usize).map(move |from| from..ticks.end.min(from + length))
 }
 
 /// How many ticks of this many columns make a page.
@@ -52,28 +77,33 @@ pub fn for_each(
     times: bool,
     mut visit: impl FnMut(Row) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let step = page_ticks(columns.len());
-    let pages =
-        ticks.clone().step_by(step as usize).map(move |from| from..ticks.end.min(from + step));
+    let wide = TICKS_A_WIDE_PAGE.min(VALUES_A_WIDE_PAGE / columns.len().max(1) as u64);
+    let step = page_ticks(columns.len()).max(wide);
+    let strip_ticks = (VALUES_A_STRIP / columns.len().max(1) as u64).max(8);
     thread::scope(|scope| {
-        let (fetched, ready) = sync_channel(0);
-        scope.spawn(move || {
-            for ticks in pages {
+        let ((fetched, pages), (turned, strips)) = (sync_channel(0), sync_channel(1));
+        let fetcher = scope.spawn(move || {
+            for ticks in pieces(ticks, step) {
                 let span = |progress: &Progress| {
                     let to = Some(length(progress).clamp(ticks.start, ticks.end));
                     Span { column: progress.column, from: ticks.start.max(progress.first), to }
                 };
-                let page = archive.read(&columns.iter().map(span).collect::<Vec<_>>(), times);
-                let failed = page.is_err();
-                if fetched.send((ticks, page)).is_err() || failed {
+                let page = archive.read(&columns.iter().map(span).collect::<Vec<_>>(), times)?;
+                if fetched.send((ticks, page)).is_err() {
                     break;
                 }
             }
+            Ok(())
         });
-        for (mut ticks, page) in ready {
-            let page = page?;
-            ticks.try_for_each(|tick| visit(Row { tick, page: &page }))?;
+        scope.spawn(move || {
+            pages.into_iter().try_for_each(|(ticks, page)| {
+                pieces(ticks, strip_ticks)
+                    .try_for_each(|ticks| turned.send(Strip::of(&page, ticks, times)))
+            })
+        });
+        for strip in strips {
+            strip.rows(columns.len()).try_for_each(&mut visit)?;
         }
-        Ok(())
+        fetcher.join().expect("a read does not panic")
     })
 }

@@ -4,7 +4,7 @@
 //! output is saved only after the inputs that it needs, so the reference must still know its value.
 
 use crate::{Archive, Error, describe_stop, rows};
-use deploy::Cluster;
+use deploy::{Cluster, Manifest};
 use protocol::entry::StopCause;
 use recorder::api::{Column, Progress};
 use reference::{Interpreter, Undefined};
@@ -90,15 +90,18 @@ fn held(stream: &Progress, tick: u64, saved: Option<u64>) -> Option<Held> {
     })
 }
 
-pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
-    let manifest = &cluster.manifest;
+fn load(cluster: &Cluster) -> Result<(Interpreter, lustre::Model), Error> {
     let text = cluster.model()?;
     let model = lustre::load_files(&text.files, Some(&text.main))?;
-    let mut reference = Interpreter::new(&model)?;
+    Ok((Interpreter::new(&model)?, model))
+}
 
-    // Outputs first: every input that they needed is committed by the time that inputs are asked for.
-    let mut archive = Archive::new(cluster);
-    let stopped = cluster.is_stopped();
+/// Outputs first: every input that they needed is committed by the time that inputs are asked for.
+fn progress(
+    archive: &mut Archive,
+    manifest: &Manifest,
+    stopped: bool,
+) -> Result<[Vec<Progress>; 2], Error> {
     let streams = archive
         .progress(&(0..manifest.streams.len() as u32).map(Column::Output).collect::<Vec<_>>())?;
     if !stopped {
@@ -106,6 +109,17 @@ pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
     }
     let inputs = archive
         .progress(&(0..manifest.inputs.len() as u32).map(Column::Input).collect::<Vec<_>>())?;
+    Ok([inputs, streams])
+}
+
+pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
+    let (manifest, stopped) = (&cluster.manifest, cluster.is_stopped());
+    let mut archive = Archive::new(cluster);
+    let (loaded, progress) = thread::scope(|scope| {
+        let asked = scope.spawn(|| progress(&mut archive, manifest, stopped));
+        (load(cluster), asked.join().expect("asking does not panic"))
+    });
+    let ((mut reference, model), [inputs, streams]) = (loaded?, progress?);
     let columns = [&inputs[..], &streams].concat();
     let reach =
         |column: &Progress| rows::length(column).max(column.stop.map_or(0, |stop| stop.tick + 1));
@@ -119,16 +133,13 @@ pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
     };
     let mut faulty = vec![false; streams.len()];
     let mut asserts = BTreeMap::new();
-    let mut latched = Vec::new();
     rows::for_each(&mut archive, &columns, 0..ticks, false, |row| {
-        let mut cells = row.values();
-        latched.clear();
-        latched.extend(cells.by_ref().take(inputs.len()));
-        let step = reference.step(&latched);
+        let (latched, cells) = row.values.split_at(inputs.len());
+        let step = reference.step(latched);
         for &span in step.broken_asserts {
             asserts.entry(span).or_insert((row.tick, 0)).1 += 1;
         }
-        for (n, (saved, expected)) in cells.zip(step.outputs).enumerate() {
+        for (n, (&saved, expected)) in cells.iter().zip(step.outputs).enumerate() {
             let Some(held) = held(&streams[n], row.tick, saved) else { continue };
             let expected = match expected {
                 Ok(bits) => Expected::Value(*bits),

@@ -102,9 +102,10 @@ impl Cluster {
         path.ok().filter(|_| self.manifest.local && node.role == Role::Recorder)
     }
 
-    /// A zone's recorders, for [`recorder::Stopped::open`]. Only a local run has them.
-    pub fn recorder_configs(&self, zone: u32) -> Result<[recorder::Config; 3], Error> {
-        Ok(HostBundle::open(&self.dir, &self.dir)?.zone(zone))
+    /// Each zone's recorders, for [`recorder::Stopped::open`]. Only a local run has them.
+    pub fn recorder_configs(&self) -> Result<Vec<[recorder::Config; 3]>, Error> {
+        let bundle = HostBundle::open(&self.dir, &self.dir)?;
+        Ok((0..self.manifest.zones.len() as u32).map(|zone| bundle.zone(zone)).collect())
     }
 
     /// Has a node's supervisor carry out an order, and returns how the node then is.

@@ -50,7 +50,8 @@ impl Subject {
             let (file, line) = model.sources.locate(span);
             Site { file: file.into(), line, cause: cause.to_string() }
         };
-        let mut interpreter = Interpreter::new(model)?;
+        // Small parts, so that these small models are split as a railway is.
+        let mut interpreter = Interpreter::in_parts_of(32, model)?;
         let mut expected = vec![Vec::new(); graph.outputs.len()];
         for row in &inputs {
             let row: Vec<_> = row.iter().copied().map(Some).collect();

@@ -25,6 +25,7 @@ fn real(value: f64) -> Result<u64, Cause> {
 }
 
 impl Unary {
+    #[inline]
     pub fn apply(self, a: u64) -> Result<u64, Cause> {
         match self {
             Unary::Not => Ok(a ^ 1),
@@ -49,7 +50,7 @@ impl Unary {
 }
 
 impl Binary {
-    #[inline]
+    #[inline(always)]
     pub fn apply(self, a: u64, b: u64) -> Result<u64, Cause> {
         let order = |num| match num {
             Num::Int => Some((a as i64).cmp(&(b as i64))),

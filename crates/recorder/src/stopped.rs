@@ -28,6 +28,11 @@ impl Stopped {
         };
         Ok(Self { stores: stores? })
     }
+
+    /// Whether a recorder or another reader has found one of the disks in use.
+    pub fn is_wanted(&self) -> bool {
+        self.stores.iter().any(Store::is_wanted)
+    }
 }
 
 /// Sets a damaged store aside only if the other two are whole, and so can fill its place.

@@ -1,18 +1,22 @@
 //! The plain lockstep interpreter that judges every run. It shares only the front end with the runtime.
 //!
 //! ```text
-//! Model --unfold--> a rule for each leaf of each instance --schedule--> rules in order --> step, step, ...
+//! Model --unfold--> a rule for each leaf of each instance --schedule--> rules in order --split--> parts
 //! ```
 //!
 //! Nothing is simplified or shared: each rule is what the model's form says of one leaf.
 
+mod part;
 mod rule;
 mod schedule;
+mod split;
 mod unfold;
 
 use lustre::{Cause, Model, Span};
-use rule::Rule;
-use schedule::Schedule;
+use part::{Given, Part};
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
+use split::Split;
+use unfold::Assert;
 
 /// A leaf's bits, as a trace's column reads them, or why there are none.
 pub type Value = Result<u64, Undefined>;
@@ -26,7 +30,7 @@ pub enum Undefined {
 }
 
 /// What one tick gave.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Step<'a> {
     /// In the order of `Model::outputs`.
     pub outputs: &'a [Value],
@@ -34,12 +38,18 @@ pub struct Step<'a> {
     pub broken_asserts: &'a [Span],
 }
 
+/// About this many rules make a part, whose values then stay in a core's cache.
+const PART_RULES: usize = 8_192;
+/// Threads meet at every tick, and spin while they wait. So each must have this much to do.
+const THREAD_RULES: usize = 32_768;
+const MAX_THREADS: usize = 8;
+
 pub struct Interpreter {
-    schedule: Schedule,
-    /// This tick's value in each slot of the schedule.
-    values: Vec<Value>,
-    /// What each memory holds for this tick.
-    memories: Vec<Value>,
+    split: Split,
+    threads: Option<ThreadPool>,
+    input_count: usize,
+    /// What the parts gave at the last tick, and room for the next.
+    results: [Vec<Value>; 2],
     outputs: Vec<Value>,
     broken_asserts: Vec<Span>,
 }
@@ -47,41 +57,55 @@ pub struct Interpreter {
 impl Interpreter {
     /// An interpreter before tick 0. Refuses a model with a same-tick cycle.
     pub fn new(model: &Model) -> Result<Self, lustre::Error> {
-        let schedule = schedule::schedule(model, unfold::unfold(model))?;
-        Ok(Interpreter {
-            values: schedule.constants.iter().map(|&bits| Ok(bits)).collect(),
-            memories: schedule.memories.iter().map(|memory| Ok(memory.initial)).collect(),
+        Self::in_parts_of(PART_RULES, model)
+    }
+
+    /// The same with parts of another size, which changes no value.
+    pub fn in_parts_of(rules: usize, model: &Model) -> Result<Self, lustre::Error> {
+        let unfolded = unfold::unfold(model);
+        let input_count = unfolded.input_count;
+        let split = split::split(schedule::schedule(model, unfolded)?, rules);
+        let results = [split.initial.clone(), split.initial.clone()];
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let rules: usize = split.parts.iter().map(|part| part.spans.len().min(PART_RULES)).sum();
+        let wanted = (rules / THREAD_RULES).min(cores).min(MAX_THREADS);
+        let pool = || ThreadPoolBuilder::new().num_threads(wanted).build().ok();
+        let threads = (wanted > 1).then(pool).flatten();
+        Ok(Self {
+            split,
+            threads,
+            input_count,
+            results,
             outputs: Vec::new(),
             broken_asserts: Vec::new(),
-            schedule,
         })
     }
 
     /// Runs the next tick on one value for each of `Model::inputs`, where `None` is unknown.
     pub fn step(&mut self, inputs: &[Option<u64>]) -> Step<'_> {
-        let Interpreter { schedule, values, memories, outputs, broken_asserts } = self;
-        assert_eq!(inputs.len(), schedule.input_count, "one value for each input column");
-        values.truncate(schedule.constants.len());
-        for (rule, span) in schedule.rules.iter().zip(&schedule.spans) {
-            let value = match rule {
-                Rule::Input(column) => inputs[*column as usize].ok_or(Undefined::Unknown),
-                Rule::Memory(memory) => memories[*memory as usize],
-                _ => rule.evaluate(span, |slot| values[slot as usize]),
-            };
-            values.push(value);
+        let Self { split, threads, input_count, results: [last, next], outputs, broken_asserts } =
+            self;
+        assert_eq!(inputs.len(), *input_count, "one value for each input column");
+        let (given, mut rest) =
+            (Given { constants: &split.constants, inputs, last }, &mut next[..]);
+        let shares = split.parts.iter().map(|part| {
+            (part, rest.split_off_mut(..part.results.len()).expect("each result has a place"))
+        });
+        let run = |(part, results): (&Part, _)| part.run(given, results);
+        match threads {
+            Some(threads) => {
+                threads.install(|| Vec::from_iter(shares).into_par_iter().for_each(run))
+            }
+            None => shares.for_each(run),
         }
-        let at = |slot: u32| values[slot as usize];
-        for (held, memory) in memories.iter_mut().zip(&schedule.memories) {
-            *held = at(memory.next);
-        }
+        std::mem::swap(last, next);
+
+        let at = |result: u32| last[result as usize];
         outputs.clear();
-        outputs.extend(schedule.outputs.iter().map(|&slot| at(slot)));
+        outputs.extend(split.outputs.iter().map(|&result| at(result)));
         broken_asserts.clear();
-        let broken = schedule
-            .asserts
-            .iter()
-            .filter(|assert| at(assert.active) == Ok(1) && at(assert.holds) == Ok(0));
-        broken_asserts.extend(broken.map(|assert| assert.span));
+        let is_broken = |assert: &&Assert| at(assert.active) == Ok(1) && at(assert.holds) == Ok(0);
+        broken_asserts.extend(split.asserts.iter().filter(is_broken).map(|assert| assert.span));
         broken_asserts.sort_unstable();
         broken_asserts.dedup();
         Step { outputs, broken_asserts }

@@ -6,7 +6,7 @@ use lustre::{Binary, Cause, Span, Unary};
 /// The number of a leaf: before scheduling its place among all leaves, and after it its slot.
 pub type Leaf = u32;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Rule {
     Const(u64),
     /// This column of the main node's inputs.
@@ -42,7 +42,7 @@ impl Rule {
     }
 
     /// The value of a rule that reads only other leaves. It was written at `span`.
-    #[inline]
+    #[inline(always)]
     pub fn evaluate(&self, span: &Span, at: impl Fn(Leaf) -> Value) -> Value {
         let fault = |cause| Undefined::Fault { span: *span, cause };
         match *self {

@@ -16,7 +16,6 @@ pub struct Schedule {
     pub memories: Vec<Memory>,
     pub asserts: Vec<Assert>,
     pub outputs: Vec<Leaf>,
-    pub input_count: usize,
 }
 
 const UNSEEN: Leaf = Leaf::MAX;
@@ -93,7 +92,6 @@ pub fn schedule(model: &Model, mut all: Unfolded) -> Result<Schedule, Error> {
             })
             .collect(),
         outputs: all.outputs.iter().map(|&leaf| slot(leaf)).collect(),
-        input_count: all.input_count,
     })
 }
 

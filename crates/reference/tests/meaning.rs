@@ -7,6 +7,7 @@ use reference::{Interpreter, Undefined};
 fn run(text: &str, inputs: &str) -> String {
     let model = lustre::load_text("m.lus", text, None).unwrap_or_else(|error| panic!("{error}"));
     let mut interpreter = Interpreter::new(&model).unwrap_or_else(|error| panic!("{error}"));
+    let mut in_pieces = Interpreter::in_parts_of(1, &model).unwrap();
     let line = |span| model.sources.locate(span).1;
     let rows = inputs.split(';').map(|row| {
         let cells = row.split_whitespace().zip(model.inputs());
@@ -14,6 +15,7 @@ fn run(text: &str, inputs: &str) -> String {
             .map(|(cell, column)| (cell != "?").then(|| column.kind.parse(cell).unwrap()))
             .collect();
         let step = interpreter.step(&row);
+        assert_eq!(in_pieces.step(&row), step);
         let outputs =
             step.outputs.iter().zip(model.outputs()).map(|(value, column)| match *value {
                 Ok(bits) => column.kind.format(bits),

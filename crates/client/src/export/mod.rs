@@ -65,7 +65,7 @@ pub fn export(cluster: &Cluster, options: &Options, out: impl Write) -> Result<(
         Format::Csv => {
             let mut trace = TraceWriter::new(out, &heads)?.starting_at(from);
             rows::for_each(&mut archive, &progress, ticks, false, |row| {
-                Ok(trace.write_row(row.values())?)
+                Ok(trace.write_row(row.values.iter().copied())?)
             })?;
             Ok(trace.finish()?)
         }
@@ -77,14 +77,15 @@ pub fn export(cluster: &Cluster, options: &Options, out: impl Write) -> Result<(
             let heads: Vec<_> = heads.iter().flat_map(|head| [head.clone(), time(head)]).collect();
             let mut trace = TraceWriter::new(out, &heads)?.starting_at(from);
             rows::for_each(&mut archive, &progress, ticks, true, |row| {
-                Ok(trace.write_row(row.values().zip(row.times_ms()).flat_map(<[_; 2]>::from))?)
+                let pairs = row.values.iter().zip(row.times_ms);
+                Ok(trace.write_row(pairs.flat_map(|(&value, &time)| [value, time]))?)
             })?;
             Ok(trace.finish()?)
         }
         Format::Vcd => {
             let mut waveform = Waveform::new(out, &heads, from)?;
             rows::for_each(&mut archive, &progress, ticks, false, |row| {
-                Ok(waveform.write_row(row.values())?)
+                Ok(waveform.write_row(row.values.iter().copied())?)
             })?;
             Ok(waveform.finish()?)
         }

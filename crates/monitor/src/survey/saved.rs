@@ -67,9 +67,10 @@ impl Saved {
     pub fn read(cluster: &Cluster) -> Self {
         let (sender, statuses) = std::sync::mpsc::channel();
         let deadline = std::time::Instant::now() + DISK_LIMIT;
-        for zone in 0..cluster.manifest.zones.len() as u32 {
-            let (sender, cluster) = (sender.clone(), cluster.clone());
-            std::thread::spawn(move || sender.send(read_zone(&cluster, zone)?).ok());
+        let shared = std::sync::Arc::new(cluster.clone());
+        for configs in cluster.recorder_configs().unwrap_or_default() {
+            let (sender, cluster) = (sender.clone(), shared.clone());
+            std::thread::spawn(move || sender.send(read_zone(&cluster, &configs)?).ok());
         }
         drop(sender);
         let next = || {
@@ -112,10 +113,9 @@ pub(crate) fn recorder_name<'a>(manifest: &'a Manifest, status: &Status) -> &'a 
 }
 
 /// Outwaits a recorder that is still dying, or another reader, but gives way to a new `run`.
-fn read_zone(cluster: &Cluster, zone: u32) -> Option<Status> {
-    let configs = cluster.recorder_configs(zone).ok()?;
+fn read_zone(cluster: &Cluster, configs: &[recorder::Config; 3]) -> Option<Status> {
     while cluster.is_stopped() {
-        match recorder::Stopped::open(&configs) {
+        match recorder::Stopped::open(configs) {
             Err(recorder::Error::InUse(_)) => std::thread::sleep(Duration::from_millis(10)),
             disks => return disks.ok()?.status().ok(),
         }

@@ -9,13 +9,20 @@ use port::bytes::{Put, Take};
 use protocol::entry::{Encoder, Record, SetId, StopCause, decode};
 use quorum::Entry;
 use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::ControlFlow;
+use zstd::bulk::Decompressor;
 
 pub const MAX_ENTRIES: u64 = 4096;
 /// More than any block of [`MAX_ENTRIES`] entries takes before it is compressed.
 const MAX_BYTES: usize = 64 << 20;
 const ZSTD_LEVEL: i32 = 3;
+
+thread_local! {
+    /// Making one takes as long as unpacking a block.
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Block {
@@ -151,7 +158,8 @@ impl Block {
     /// None, here and below, if the bytes are not a block.
     pub fn decode(mut bytes: &[u8]) -> Option<Self> {
         let length = bytes.number().filter(|&length| length <= MAX_BYTES)?;
-        postcard::from_bytes(&zstd::bulk::decompress(bytes, length).ok()?).ok()
+        let plain = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(bytes, length));
+        postcard::from_bytes(&plain.ok()?).ok()
     }
 
     pub fn visit(&self, mut visit: impl FnMut(Stored) -> ControlFlow<()>) -> Option<()> {

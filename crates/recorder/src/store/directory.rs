@@ -36,7 +36,8 @@ impl Identity {
 
 pub struct Directory {
     root: PathBuf,
-    _lock: File,
+    /// Its holder empties it, and whoever is kept out gives it a byte.
+    lock: File,
 }
 
 impl Directory {
@@ -47,10 +48,17 @@ impl Directory {
         let path = root.join("lock");
         let lock = File::create(&path).at(&path)?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self { root: root.into(), _lock: lock }),
-            Err(TryLockError::WouldBlock) => Err(Error::InUse(root.into())),
+            Ok(()) => Ok(Self { root: root.into(), lock }),
+            Err(TryLockError::WouldBlock) => {
+                lock.set_len(1).at(&path)?;
+                Err(Error::InUse(root.into()))
+            }
             Err(TryLockError::Error(error)) => Err(error).at(&path),
         }
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        !self.lock.metadata().is_ok_and(|lock| lock.len() == 0)
     }
 
     pub fn store(&self) -> PathBuf {

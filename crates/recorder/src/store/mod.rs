@@ -153,6 +153,11 @@ impl Store {
         &self.reader
     }
 
+    /// Whether another process has tried to open the store since this one did.
+    pub fn is_wanted(&self) -> bool {
+        self.directory.is_wanted()
+    }
+
     /// Tells readers what they may say, from the latest commit on.
     pub fn announce(&self, standing: Standing) {
         self.send(Update::Standing(standing));
