@@ -60,6 +60,30 @@ host was short of CPU in all but the second run of `cd77537`:
 The 27.5 is the price: more traffic makes a starved machine worse. [Performance](../docs/performance.md) has the
 figures after the changes below, and after exports became cheaper.
 
+## Not every stage needs as many
+
+Over a network, `junctions` needs more than two copies, and five of everything sent nine times the rows. At 10,000
+controllers that overwhelmed the hosts. So we gave each class of stage its own count. A *bridge* is a section
+that hears two junctions or more. Predicted Hz and exports, at `89063a0` with the counts set by hand:
+
+| Copies of: junction, bridge, section with one junction, with none | 2,500 controllers, 1 ms each way | 640, 4 ms |
+|---|---|---|
+| 2, 2, 2, 2 | 46.6, 38,747 | 44.1, 9,638 |
+| 5, 2, 2, 2 | 47.3, 48,924 | 43.9, 11,992 |
+| 3, 3, 3, 3 | 49.9, 70,664 | 47.9, 17,514 |
+| 3, 3, 1, 1 | 46.8, 47,327 | 42.7, 11,215 |
+| **2, 3, 2, 2** | 49.7, 53,732 | 46.9, 13,101 |
+| 1, 5, 2, 2 | 47.3, 71,198 | 46.3, 17,014 |
+| **2, 5, 2, 2** | 49.9, 82,743 | 49.5, 19,617 |
+| 5, 5, 5, 5 | 49.9, 140,920 | 49.9, 34,276 |
+| 5, 5, 5, 5, of which a junction hears two | 47.3, 111,567 | 42.9, 27,236 |
+
+We expected the junctions to need the copies. More than two of them gain almost nothing, and the bridges gain
+nearly all. That fits [why the rate falls](ceiling-without-shadows.md): a miss costs a tick only if it passes from junction to
+junction, and it can pass only over a bridge. Recipes with five and eight copies now give those to bridges
+alone, and two or four to the rest. They send 25 to 35% fewer rows, and are predicted within 1.3 Hz of the old
+ones. Three copies of everything stayed as a recipe too: without it, 1,000 controllers went from 30,000 exports to 40,000.
+
 ## Rate against budget
 
 Predicted Hz of the planner's own choice (`--budgets`), at `8f3fdeb`:

@@ -34,9 +34,9 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let mut trials = vec![("none".to_string(), Options { shadows: false, ..standard })];
     if budgets.is_empty() {
-        for recipe @ Recipe { core, with_halo, racers } in RECIPES.concat() {
+        for recipe @ Recipe { core, with_halo, racers, at_bridges } in RECIPES.concat() {
             let options = Options { shadow_recipe: Some(recipe), ..standard };
-            trials.push((format!("{core}/{with_halo}/{racers}"), options));
+            trials.push((format!("{core}/{with_halo}/{racers}-{at_bridges}"), options));
         }
         trials.push(("chosen".into(), standard));
     }
@@ -54,7 +54,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             |ids: std::ops::Range<u32>| ids.map(|it| stages.body(it).nodes.len()).sum::<usize>();
         let times = work(stages.ids()) as f64 / work(0..stages.bodies.len() as u32) as f64;
         println!(
-            "{name:>10}: {hertz:5.1} Hz, {times:.1} times the work, {} links, {} exports, planned in {seconds:.1} s",
+            "{name:>12}: {hertz:5.1} Hz, {times:.1} times the work, {} links, {} exports, planned in {seconds:.1} s",
             stages.links(),
             stages.exports()
         );

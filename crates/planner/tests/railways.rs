@@ -4,7 +4,7 @@ mod support;
 
 use clap::ValueEnum;
 use planner::report::Subject;
-use planner::{Conditions, Options, Placement, plan, predict};
+use planner::{Conditions, Options, Placement, Recipe, plan, predict};
 use railway::Kind;
 use support::railway;
 
@@ -36,6 +36,20 @@ fn racing_copies_lift_what_no_budget_can_gather() {
             .map(|shadows| share_of_bound(kind, Options { shadows, conditions, ..options() }));
         assert!(without < 0.95 && with > 0.97, "{kind}: {without} {with}");
     }
+}
+
+#[test]
+fn rivals_at_the_bridges_between_junctions_do_the_work_of_rivals_everywhere() {
+    let (graph, placement) = railway(Kind::Junctions, 640, 1);
+    let conditions = Conditions { network_ms: 2.0, ..Conditions::default() };
+    let [few, graded, all] = [(2, 2), (2, 3), (3, 3)].map(|(racers, at_bridges)| {
+        let shadow_recipe = Some(Recipe { core: 0, with_halo: 0, racers, at_bridges });
+        let options = Options { conditions, shadow_recipe, ..Options::default() };
+        let stages = plan(&graph, &placement, &options).unwrap().stages;
+        (predict::rates(&stages, &options, predict::THOROUGH / 10).hertz, stages.exports())
+    });
+    assert!(few.0 + 0.5 < graded.0 && graded.0 + 0.5 > all.0, "{few:?} {graded:?} {all:?}");
+    assert!(10 * graded.1 < 9 * all.1, "{graded:?} {all:?}");
 }
 
 #[test]

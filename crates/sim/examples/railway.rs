@@ -36,8 +36,8 @@ struct Args {
     no_shadows: bool,
     #[arg(long)]
     shadow_budget: Option<u32>,
-    /// The percent of the budget for cores, and for cores with their halos; the racers of a core.
-    #[arg(long, num_args = 3)]
+    /// The percent of the budget for cores, and with their halos; racers of a core, and of a bridge.
+    #[arg(long, num_args = 3..=4)]
     recipe: Option<Vec<u32>>,
     /// Gives every read this window beyond its delay.
     #[arg(long)]
@@ -84,6 +84,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             core: it[0],
             with_halo: it[1],
             racers: it[2],
+            at_bridges: it[it.len() - 1],
         }),
         windows: args.uniform.map_or(standard.windows, Windows::Uniform),
         bank: args.bank.unwrap_or(standard.bank),

@@ -111,6 +111,7 @@ fn options(random: &mut SmallRng) -> Options {
             core,
             with_halo,
             racers,
+            at_bridges: racers,
         }),
     }
 }

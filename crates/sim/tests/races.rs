@@ -20,7 +20,7 @@ tel";
 fn racing(seed: u64) -> (Plan, Cluster) {
     let graph = flatten::flatten(&lustre::load_text("all.lus", ALL_TO_ALL, None).unwrap()).unwrap();
     let placement = Placement::numbered(6, (0..6).collect());
-    let shadow_recipe = Some(Recipe { core: 0, with_halo: 0, racers: 3 });
+    let shadow_recipe = Some(Recipe { core: 0, with_halo: 0, racers: 3, at_bridges: 3 });
     let options = Options { shadow_recipe, ..Options::default() };
     let plan = planner::plan(&graph, &placement, &options).unwrap();
     assert!(plan.stages.ids().any(|id| plan.stages.races(id).any(|race| race.len() > 1)));

@@ -45,29 +45,31 @@ pub struct Recipe {
     pub with_halo: u32,
     /// The copies of each core that race to their readers.
     pub racers: u32,
+    /// The same for a core that joins two hubs, and for every core of a knot with no such bridge.
+    pub at_bridges: u32,
 }
 
 impl Recipe {
     const fn new(core: u32, with_halo: u32, racers: u32) -> Self {
-        Self { core, with_halo, racers }
+        Self { core, with_halo, racers, at_bridges: racers }
+    }
+
+    const fn race(racers: u32, at_bridges: u32) -> Self {
+        Self { core: 0, with_halo: 0, racers, at_bridges }
     }
 }
 
 /// Rounds in rising order of cost. The recipes of a round are tried all at once.
 pub const RECIPES: [&[Recipe]; 3] = [
-    &[
-        Recipe::new(100, 0, 1),
-        Recipe::new(75, 100, 1),
-        Recipe::new(0, 0, 2),
-        Recipe::new(100, 0, 2),
-    ],
+    &[Recipe::new(100, 0, 1), Recipe::new(75, 100, 1), Recipe::race(2, 2), Recipe::new(100, 0, 2)],
     &[
         Recipe::new(50, 100, 1),
         Recipe::new(75, 100, 2),
-        Recipe::new(0, 0, 3),
+        Recipe::race(2, 3),
+        Recipe::race(3, 3),
         Recipe::new(100, 0, 3),
     ],
-    &[Recipe::new(0, 100, 1), Recipe::new(0, 0, 5), Recipe::new(0, 0, 8)],
+    &[Recipe::new(0, 100, 1), Recipe::race(2, 5), Recipe::race(4, 8)],
 ];
 
 pub fn add(stages: StageGraph, options: &Options) -> StageGraph {

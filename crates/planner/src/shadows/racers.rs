@@ -5,13 +5,15 @@
 
 use super::Recipe;
 use super::cores::Ties;
-use super::layout::Copies;
+use super::layout::{Copies, Layout};
 use crate::stages::StageId;
+use rustc_hash::FxHashSet;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
 /// The controllers that are asked to hold one core, nearest first.
 const MAX_CANDIDATES: usize = 256;
+const HUB_TIMES_USUAL: usize = 3;
 
 /// Large cores choose first, since few controllers have room for them.
 ///
@@ -22,8 +24,10 @@ pub fn enter(copies: &mut Copies, knot: &[StageId], ties: &Ties, recipe: Recipe)
     controllers.sort_unstable();
     let mut cores = Vec::from_iter(copies.cores(knot));
     cores.sort_by_cached_key(|(_, core)| Reverse(copies.layout.work(core)));
-    let count = recipe.racers as usize - 1;
+    let bridges = bridges(copies.layout, knot);
     for (host, core) in cores {
+        let is_bridge = bridges.is_empty() || core.iter().any(|stage| bridges.contains(stage));
+        let count = if is_bridge { recipe.at_bridges } else { recipe.racers } as usize - 1;
         let mut rivals = Vec::new();
         for number in 0..count {
             let start = if number == 0 || recipe.core > 0 {
@@ -41,6 +45,19 @@ pub fn enter(copies: &mut Copies, knot: &[StageId], ties: &Ties, recipe: Recipe)
         }
         core.iter().for_each(|&stage| copies.rivals_of[stage as usize] = rivals.clone());
     }
+}
+
+/// The stages that read two hubs or more. A hub reads many times as many stages as most do, and one
+/// of them is nearly always late. That slows a knot only if it passes from hub to hub.
+fn bridges(layout: &Layout, knot: &[StageId]) -> FxHashSet<StageId> {
+    let mut widths = Vec::from_iter(knot.iter().map(|&it| (layout.cyclic_inputs(it).count(), it)));
+    widths.sort_unstable();
+    let usual = widths[widths.len() / 2].0;
+    let hubs = widths.into_iter().filter(|&(width, _)| width > HUB_TIMES_USUAL * usual);
+    let hubs: FxHashSet<StageId> = hubs.map(|(_, stage)| stage).collect();
+    let hubs_read =
+        |stage| layout.cyclic_inputs(stage).filter(|it| hubs.contains(&it.from)).count();
+    knot.iter().copied().filter(|&stage| hubs_read(stage) > 1).collect()
 }
 
 /// The members, and then always the controller with the strongest tie to one before it. A near
