@@ -81,8 +81,8 @@ that hears two junctions or more. Predicted Hz and exports, at `89063a0` with th
 We expected the junctions to need the copies. More than two of them gain almost nothing, and the bridges gain
 nearly all. That fits [why the rate falls](ceiling-without-shadows.md): a miss costs a tick only if it passes from junction to
 junction, and it can pass only over a bridge. Recipes with five and eight copies now give those to bridges
-alone, and two or four to the rest. They send 25 to 35% fewer rows, and are predicted within 1.3 Hz of the old
-ones. Three copies of everything stayed as a recipe too: without it, 1,000 controllers went from 30,000 exports to 40,000.
+alone, and two or four to the rest. Where the planner chose one of those, its plan now sends 25 to 35% fewer rows,
+and is predicted at most 1 Hz slower. Three copies of everything stayed as a recipe too: without it, 1,000 controllers went from 30,000 exports to 40,000.
 
 ## Rate against budget
 

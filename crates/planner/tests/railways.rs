@@ -41,15 +41,15 @@ fn racing_copies_lift_what_no_budget_can_gather() {
 #[test]
 fn rivals_at_the_bridges_between_junctions_do_the_work_of_rivals_everywhere() {
     let (graph, placement) = railway(Kind::Junctions, 640, 1);
-    let conditions = Conditions { network_ms: 2.0, ..Conditions::default() };
-    let [few, graded, all] = [(2, 2), (2, 3), (3, 3)].map(|(racers, at_bridges)| {
+    let conditions = Conditions { network_ms: 4.0, ..Conditions::default() };
+    let [few, graded, all] = [(2, 2), (2, 5), (5, 5)].map(|(racers, at_bridges)| {
         let shadow_recipe = Some(Recipe { core: 0, with_halo: 0, racers, at_bridges });
         let options = Options { conditions, shadow_recipe, ..Options::default() };
         let stages = plan(&graph, &placement, &options).unwrap().stages;
-        (predict::rates(&stages, &options, predict::THOROUGH / 10).hertz, stages.exports())
+        (predict::rates(&stages, &options, predict::THOROUGH).hertz, stages.exports())
     });
-    assert!(few.0 + 0.5 < graded.0 && graded.0 + 0.5 > all.0, "{few:?} {graded:?} {all:?}");
-    assert!(10 * graded.1 < 9 * all.1, "{graded:?} {all:?}");
+    assert!(few.0 + 2.0 < graded.0 && graded.0 + 1.0 > all.0, "{few:?} {graded:?} {all:?}");
+    assert!(10 * graded.1 < 7 * all.1, "{graded:?} {all:?}");
 }
 
 #[test]
