@@ -9,13 +9,19 @@ use railway::{Kind, Railway};
 use sim::{Cluster, Column, Inputs, MILLISECOND, SECOND, Setup, Violation, check};
 use std::collections::{HashMap, HashSet};
 use std::error::Error;
+use std::fs::read_to_string;
+use std::path::PathBuf;
 
 /// Reaction is measured from this long after an outage.
 const RECOVERY_NS: u64 = 15 * SECOND;
 
 #[derive(Parser)]
 struct Args {
-    kind: Kind,
+    #[arg(required_unless_present = "dir")]
+    kind: Option<Kind>,
+    /// Takes model.lus and placement.csv from here, instead of generating them.
+    #[arg(long, conflicts_with = "kind")]
+    dir: Option<PathBuf>,
     #[arg(long, default_value_t = 640)]
     controllers: usize,
     #[arg(long, default_value_t = 1)]
@@ -64,10 +70,19 @@ struct Args {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let args = Args::parse();
-    let railway = Railway::new(args.kind, args.controllers, args.seed)?;
-    let model = lustre::load_text("model.lus", &railway.model(), None)?;
+    let (model, placement) = match (args.kind, &args.dir) {
+        (Some(kind), _) => {
+            let railway = Railway::new(kind, args.controllers, args.seed)?;
+            (railway.model(), railway.placement())
+        }
+        (None, dir) => {
+            let read = |name| read_to_string(dir.as_ref().expect("clap wants one").join(name));
+            (read("model.lus")?, read("placement.csv")?)
+        }
+    };
+    let model = lustre::load_text("model.lus", &model, None)?;
     let graph = flatten::flatten(&model)?;
-    let rows = trace::read_placement(railway.placement().as_bytes(), "placement.csv".as_ref())?;
+    let rows = trace::read_placement(placement.as_bytes(), "placement.csv".as_ref())?;
     let placement = Placement::from_rows(&graph, &rows)?;
     let (Args { jitter_ms, medium_ms, triggers_per_tick, .. }, standard) =
         (&args, Options::default());
@@ -107,7 +122,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     cluster.run_to(1, 60 * SECOND)?;
     cluster.run_for(args.settle.unwrap_or(args.seconds) * SECOND)?;
     for strike in 0..args.storm {
-        let struck = strike * 37 % args.controllers as u32;
+        let struck = strike * 37 % plan.programs.len() as u32;
         take_down(&mut cluster, struck, u64::from(strike % 4) * 60, args.pause)?;
         cluster.run_for(if strike + 1 < args.storm { 150 * MILLISECOND } else { SECOND })?;
     }

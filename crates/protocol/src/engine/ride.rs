@@ -1,37 +1,31 @@
 //! How far a producer may run past a consumer that has fallen behind, and how it gives that back.
 //!
 //! A consumer is paced too, so it never catches up by itself: each tick of lead is paid for later
-//! by running slower. A producer therefore takes a lead only as fast as it can give it back without
-//! breaking the promised rate. It may run up to the further of two edges:
+//! by running slower. A producer therefore takes only the lead that it can *afford*: what it can give
+//! back in time out of its rate above the promised one. It may run up to the further of two edges:
 //!
-//! - One moves on its own clock, so it feels neither a stall nor the uneven pace after one.
+//! - One moves on its own clock, so it feels neither a stall nor the uneven pace after one. Past
+//!   what is affordable it only creeps, and those ticks are given back as the stall ends.
 //! - One stays a shrinking lead ahead of the consumer. So if the consumer's rate has been
 //!   underestimated, the producer still loses no more against it than was meant.
 //!
-//! Rates are in ticks a trigger.
+//! Times are in ticks of the clocks, and rates are shares of theirs.
 
+use super::usual::{Usual, over_several_pauses};
 use crate::ring::Tick;
 use machine::program::Pacing;
 
 /// The share of the bound that every stream is promised.
 const PROMISED: f64 = 0.8;
-/// The most that draining takes of the rate above that.
-const SLACK_USED: f64 = 0.6;
-/// The lead from a stall of the first time, in ticks, is given back within the second. Where the
-/// slack allows, any lead is.
-const STALL_TICKS: f64 = 50.0;
-const DRAIN_TICKS: f64 = 700.0;
-/// Shares of a producer's own rate. It can spare the first even with no slack, and so creeps on in a
-/// stall. It never spares more than the second, however low the bound.
-const LEAST_SPARE: f64 = 0.0025;
-const MOST_SPARE: f64 = 0.16;
-/// A consumer's rate is a mean over this many ticks' time, and at least this many of its pauses.
-const MEMORY_TICKS: u32 = 400;
-const MEMORY_PAUSES: u32 = 8;
-/// After a stall, the consumer's rate says nothing for this many ticks' time.
-const UNSETTLED_TICKS: u32 = 100;
-/// Ticks' time by which a consumer may be late before the producer goes on by its own clock.
-const GRACE_TICKS: f64 = 2.0;
+/// Draining takes at most these shares of the rate above that, and of the whole rate.
+const OF_SLACK: f64 = 0.75;
+const OF_RATE: f64 = 0.16;
+/// The time in which an affordable lead is given back.
+const DRAIN_TIME: u32 = 700;
+/// The rate at which a stream stays alive once it can afford no more lead.
+const CREEP: f64 = 0.04;
+/// How late a consumer may be before the producer goes on by its own clock.
+const GRACE_TIME: f64 = 2.0;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Ride {
@@ -84,90 +78,53 @@ impl Ride {
         let is_first = self.due.is_none();
         let before = self.due.unwrap_or(at.due);
         let due = *self.due.insert(before.max(at.due));
-        self.usual.count(due - before, pacing);
-        self.held = if due > before { 0 } else { self.held.saturating_add(at.held_back.into()) };
+        let advance = due - before;
+        self.usual.count(advance, pacing);
+        self.held = if advance > 0 { 0 } else { self.held.saturating_add(at.held_back.into()) };
 
-        let clocks = 1.0 / f64::from(pacing.triggers_per_tick);
-        let usual = self.usual.rate(clocks);
-        let spare = self.usual.spare(usual, cycle_ratio * clocks, pacing);
-        let drain = spare.min(f64::from(self.most) * clocks / DRAIN_TICKS);
-        let riding = usual.min(spare * DRAIN_TICKS / STALL_TICKS);
-        let grace = GRACE_TICKS * usual / clocks;
+        let trigger = 1.0 / f64::from(pacing.triggers_per_tick);
+        let (usual, most, bank) = (self.usual.rate(), f64::from(self.most), f64::from(pacing.bank));
+        let slack = self.usual.distance_from(PROMISED * cycle_ratio);
+        let drain_time = f64::from(over_several_pauses(DRAIN_TIME, pacing));
+        let affordable = most.min((OF_SLACK * slack).min(OF_RATE * usual) * drain_time);
+        // A lead can outlive the slack that it was taken on.
+        let drain = affordable.max(1.0) / drain_time;
         let (due, head, made) = (due as f64, at.head as f64, at.made as f64);
-        // Room that the producer cannot use now would only have to drain later.
-        let furthest = (due + f64::from(self.most)).min(made + f64::from(pacing.bank) + 1.0);
 
-        self.steady = self.steady.max(head - grace);
-        self.lead -= drain;
+        self.lead -= drain * trigger;
+        self.steady = self.steady.max(head - GRACE_TIME * usual);
         if pacing.warm_up > 0 {
             // Consumers are still starting, so no new lead is taken. One from before the start is
-            // kept, or the buffer would stand still until they had made up all of it.
+            // kept, or the buffer would stand still until they had made up all of it. What a consumer
+            // only lacks until it has replayed is no lead.
             if is_first || made > head {
-                self.lead = self.lead.max(made - due);
+                self.lead = made - due;
+            } else if advance > 2 {
+                self.lead -= advance as f64;
             }
-        } else if self.held >= pacing.patience {
-            self.steady += riding + if self.held == pacing.patience { grace } else { 0.0 };
-            self.lead = self.steady.max(head) - due;
+            if self.lead <= bank {
+                self.lead = 0.0;
+            }
         } else {
-            self.steady += riding.min(usual - drain);
+            let is_stalled = self.held >= pacing.patience;
+            if self.held == pacing.patience {
+                self.steady += GRACE_TIME * usual;
+            }
+            let rate = if is_stalled { usual } else { usual - drain };
+            let afforded = (self.steady + rate * trigger).min(due + affordable);
+            let crept = self.steady + rate.min(CREEP) * trigger;
+            self.steady = if advance > 0 { afforded } else { afforded.max(crept) };
+            if is_stalled {
+                self.lead = self.lead.max(affordable.min(self.steady - due));
+            }
         }
+        // Room that the producer cannot use now would only have to drain later.
+        let furthest = (due + most).min(made + bank + 1.0);
         self.steady = self.steady.min(furthest);
         self.lead = self.lead.min(furthest - due).max(0.0);
-        let following = if self.lead >= 1.0 { due + self.lead } else { 0.0 };
-        self.edge = self.steady.max(following) as Tick;
+        let edge = self.steady.max(due + self.lead);
+        self.edge = if edge >= due + 1.0 { edge as Tick } else { 0 };
     }
-}
-
-/// The rate of a consumer while nothing is wrong.
-#[derive(Clone, Copy, Debug, Default)]
-struct Usual {
-    mean: f32,
-    /// How many triggers the mean is over.
-    samples: u32,
-    /// Triggers for which the consumer has stood still.
-    still: u32,
-    /// Triggers until the last stall is forgotten.
-    unsettled: u32,
-}
-
-impl Usual {
-    fn count(&mut self, advance: Tick, pacing: &Pacing) {
-        self.unsettled = self.unsettled.saturating_sub(1);
-        self.still = self.still.saturating_add(1);
-        if advance == 0 {
-            return;
-        }
-        let gap = std::mem::take(&mut self.still);
-        if gap > pacing.patience {
-            // The wait for a consumer's first move is no stall.
-            self.unsettled = self.samples.min(UNSETTLED_TICKS * pacing.triggers_per_tick);
-        } else if self.unsettled == 0 {
-            // A replay moves a consumer faster than any clock.
-            let ticks = advance.min(pacing.bank.max(2).into()) as f32;
-            self.samples = (self.samples + gap).min(memory(pacing));
-            self.mean += (ticks - gap as f32 * self.mean) / self.samples as f32;
-        }
-    }
-
-    /// Of a consumer that has never moved, it is that of the clocks.
-    fn rate(&self, clocks: f64) -> f64 {
-        if self.samples == 0 { clocks } else { clocks.min(self.mean.into()) }
-    }
-
-    /// How much of the `usual` rate may go to giving back a lead.
-    fn spare(&self, usual: f64, bound: f64, pacing: &Pacing) -> f64 {
-        let above = usual - PROMISED * bound;
-        // A consumer that has long been under the promise leaves none to keep.
-        let slack = if self.samples == memory(pacing) { above.abs() } else { above };
-        // A count of ticks is off by one at either end.
-        let doubt = 2.0 / f64::from(self.samples.max(1));
-        (SLACK_USED * (slack - doubt)).clamp(LEAST_SPARE * usual, MOST_SPARE * usual)
-    }
-}
-
-/// In triggers.
-fn memory(pacing: &Pacing) -> u32 {
-    (MEMORY_TICKS * pacing.triggers_per_tick).max(MEMORY_PAUSES * pacing.patience)
 }
 
 #[cfg(test)]
@@ -225,6 +182,8 @@ mod tests {
             for stall in [1, 3, 60] {
                 let mut pair = Pair::new(bound_hz, hertz);
                 assert!(pair.run(stall, 0.0) > 0.0);
+                // The ticks that crept are given back at once.
+                pair.run(1 + stall / 15, hertz);
                 for _ in 0..6 {
                     let rate = pair.run(10, hertz);
                     assert!(rate >= 0.8 * bound_hz, "{rate} of {hertz} after {stall} s");
@@ -234,12 +193,12 @@ mod tests {
     }
 
     #[test]
-    fn a_seconds_lead_is_gone_in_fifteen_whatever_the_slack() {
+    fn a_lead_is_gone_in_fifteen_seconds_whatever_the_slack() {
         for (bound_hz, hertz) in
             [(50.0, 49.0), (50.0, 42.0), (50.0, 40.3), (50.0, 31.0), (12.5, 17.0)]
         {
             let mut pair = Pair::new(bound_hz, hertz);
-            pair.run(1, 0.0);
+            pair.run(5, 0.0);
             pair.run(15, hertz);
             assert!(pair.lead() <= 0, "{} at {hertz} Hz", pair.lead());
         }
@@ -247,13 +206,13 @@ mod tests {
 
     #[test]
     fn a_consumer_that_seemed_slow_during_a_storm_is_followed_at_its_true_rate_afterwards() {
-        let mut pair = Pair::new(50.0, 40.4);
+        let mut pair = Pair::new(50.0, 44.0);
         for _ in 0..40 {
             pair.run(1, 0.0);
             pair.run(1, 30.0);
         }
-        assert!(pair.lead() > 32);
-        assert!(pair.run(10, 40.4) >= 40.0);
+        assert!(pair.lead() > 20);
+        assert!(pair.run(10, 44.0) >= 41.0);
     }
 
     #[test]
