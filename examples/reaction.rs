@@ -6,7 +6,7 @@
 //! It follows only the sections that it changes, so it adds little load of its own, unless it is
 //! told to `--watch-all`.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use client::Setter;
 use client::watch::{Event, Options, Start, Watch};
@@ -18,7 +18,8 @@ use std::time::{Duration, Instant};
 const SECTIONS: usize = 64;
 const SETTERS: usize = 4;
 const OUTPUTS: [&str; 2] = ["occupied", "aspect"];
-const PATIENCE: Duration = Duration::from_secs(5);
+/// A signal on a ring without shadows may wait for more than a lap, which takes 11 s at 1,000.
+const PATIENCE: Duration = Duration::from_secs(40);
 
 #[derive(Parser)]
 struct Args {
@@ -53,19 +54,23 @@ fn main() -> Result<()> {
     let end = Instant::now() + Duration::from_secs(args.seconds);
 
     let mut arrivals = HashMap::new();
+    let mut follow = |arrivals: &mut HashMap<_, _>| -> Result<()> {
+        for event in watch.poll()?.context("the run ended")? {
+            if let Event::Values { stream, first, values, .. } = event
+                && timed.contains(&stream)
+            {
+                let ticks = (first..).take(values.len());
+                arrivals.extend(ticks.map(|tick| ((stream, tick), Instant::now())));
+            }
+        }
+        Ok(())
+    };
     let changes = std::thread::scope(|scope| -> Result<Vec<_>> {
         let shares = sections.chunks(sections.len().div_ceil(SETTERS).max(1));
         let setters: Vec<_> =
             shares.map(|share| scope.spawn(|| toggle(&cluster, share, end))).collect();
-        while Instant::now() < end + PATIENCE / 2 {
-            for event in watch.poll()?.context("the run ended")? {
-                if let Event::Values { stream, first, values, .. } = event
-                    && timed.contains(&stream)
-                {
-                    let ticks = (first..).take(values.len());
-                    arrivals.extend(ticks.map(|tick| ((stream, tick), Instant::now())));
-                }
-            }
+        while !setters.iter().all(|setter| setter.is_finished()) {
+            follow(&mut arrivals)?;
         }
         setters.into_iter().map(|setter| setter.join().expect("a setter panicked")).collect()
     })?;
@@ -73,18 +78,19 @@ fn main() -> Result<()> {
     for output in OUTPUTS {
         let mut times = Vec::new();
         for Change { section, sent, tick } in changes.iter().flatten() {
-            let stream = client::find_stream(&cluster.manifest, &format!("{output}_{section}"))?;
-            times.push(*arrivals.get(&(stream, *tick)).context("a tick never arrived")? - *sent);
+            let name = format!("{output}_{section}");
+            let value = (client::find_stream(&cluster.manifest, &name)?, *tick);
+            while !arrivals.contains_key(&value) {
+                ensure!(sent.elapsed() < PATIENCE, "tick {tick} of {name} never arrived");
+                follow(&mut arrivals)?;
+            }
+            times.push(arrivals[&value] - *sent);
         }
         times.sort_unstable();
-        let at = |percent: usize| times[(times.len() - 1) * percent / 100].as_millis();
-        println!(
-            "{output}: p50 {} ms, p99 {} ms, worst {} ms, of {}",
-            at(50),
-            at(99),
-            at(100),
-            times.len()
-        );
+        let last = times.len().checked_sub(1).context("nothing was set")?;
+        let [median, p99, worst] =
+            [50, 99, 100].map(|percent| times[last * percent / 100].as_millis());
+        println!("{output}: p50 {median} ms, p99 {p99} ms, worst {worst} ms, of {}", times.len());
     }
     Ok(())
 }

@@ -251,3 +251,20 @@ fn sensors_on_a_slow_ring_ride_through_a_pause_that_is_shorter_than_a_lap() {
         assert!(fewest.iter().all(|&ticks| ticks >= 3), "{kind}: {fewest:?}");
     }
 }
+
+#[test]
+fn a_region_with_no_rate_to_spare_has_no_lead_left_after_an_outage_or_a_cold_start() {
+    let options = Options { shadows: false, ..Options::default() };
+    let (mut cluster, graph) = support::railway(Kind::Clique, 128, &options);
+    let [track, signal] = ["occupied_9", "aspect_9"].map(|name| support::stream(&graph, name));
+    cluster.run_for(4 * SECOND).unwrap();
+    for victims in [vec![VICTIM], cluster.nodes()] {
+        victims.iter().for_each(|&node| cluster.kill(node));
+        victims.iter().for_each(|&node| cluster.wipe_port(node));
+        cluster.run_for(2 * SECOND).unwrap();
+        victims.iter().for_each(|&node| cluster.start(node));
+        cluster.run_for(2 * SECOND).unwrap();
+        let saved = saved(&cluster);
+        assert!(saved[track] <= saved[signal] + 3, "{} {}", saved[track], saved[signal]);
+    }
+}

@@ -200,16 +200,37 @@ impl Engine {
     #[inline]
     pub(super) fn watch_for_stalls(&mut self) {
         for &buffer in &self.makers {
-            let Flow { due, ref ride, replay_to, .. } = self.flows[buffer];
+            let Flow { due, ref ride, .. } = self.flows[buffer];
             if ride.is_granted() && due < Tick::MAX {
                 let head = self.rings[buffer].head();
                 let held_back = ride.stands_at(due)
                     && self.limit(buffer).is_some_and(|(limit, _)| head >= limit);
-                let at = Position { due, head, made: head.max(replay_to), held_back };
+                if ride.is_new() {
+                    let lead = self.earlier_lead(buffer);
+                    self.flows[buffer].ride.resume(lead);
+                }
+                let at = Position { due, head, made: self.made(buffer), held_back };
                 self.flows[buffer].ride.observe(at, &self.pacing, self.cycle_ratio);
             }
         }
         self.pacing.warm_up = self.pacing.warm_up.saturating_sub(1);
+    }
+
+    /// The first row that no boot has made, as far as this one knows.
+    #[inline]
+    fn made(&self, buffer: usize) -> Tick {
+        self.rings[buffer].head().max(self.flows[buffer].replay_to)
+    }
+
+    /// How far an earlier boot was past its consumers' windows. It holds only at the first trigger.
+    /// A consumer that has restarted too is behind until it has replayed, which is no lead.
+    #[cold]
+    fn earlier_lead(&self, buffer: usize) -> Tick {
+        let local = self.readers[buffer].iter().map(|&Reader { stage, delay, window }| {
+            self.made(buffer) - self.made(stage as usize) - Tick::from(window - delay)
+        });
+        let remote = self.flows[buffer].exports.iter().map(|it| it.ack.got - it.ack.limit);
+        local.chain(remote).filter(|&lead| lead > self.pacing.bank.into()).max().unwrap_or(0)
     }
 
     #[inline]

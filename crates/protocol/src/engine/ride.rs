@@ -63,6 +63,15 @@ impl Ride {
         self.most > 0
     }
 
+    pub fn is_new(&self) -> bool {
+        self.due.is_none()
+    }
+
+    /// Keeps a lead from before the start, or the buffer would stand still until it was all made up.
+    pub fn resume(&mut self, lead: Tick) {
+        self.lead = lead as f64;
+    }
+
     /// Whether `due` is no news.
     pub fn stands_at(&self, due: Tick) -> bool {
         self.due >= Some(due)
@@ -75,7 +84,6 @@ impl Ride {
     /// Moves the edges, once a trigger. `cycle_ratio` is the bound's share of the clocks' rate.
     #[inline]
     pub fn observe(&mut self, at: Position, pacing: &Pacing, cycle_ratio: f64) {
-        let is_first = self.due.is_none();
         let before = self.due.unwrap_or(at.due);
         let due = *self.due.insert(before.max(at.due));
         let advance = due - before;
@@ -93,19 +101,8 @@ impl Ride {
 
         self.lead -= drain * trigger;
         self.steady = self.steady.max(head - GRACE_TIME * usual);
-        if pacing.warm_up > 0 {
-            // Consumers are still starting, so no new lead is taken. One from before the start is
-            // kept, or the buffer would stand still until they had made up all of it. What a consumer
-            // only lacks until it has replayed is no lead.
-            if is_first || made > head {
-                self.lead = made - due;
-            } else if advance > 2 {
-                self.lead -= advance as f64;
-            }
-            if self.lead <= bank {
-                self.lead = 0.0;
-            }
-        } else {
+        // Consumers that are still starting only seem to have stalled.
+        if pacing.warm_up == 0 {
             let is_stalled = self.held >= pacing.patience;
             if self.held == pacing.patience {
                 self.steady += GRACE_TIME * usual;
