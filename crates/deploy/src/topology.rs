@@ -11,6 +11,8 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 /// The most controllers. Media cost by the pair that share cells, so few large segments are cheap.
 const SEGMENT_SIZE: usize = 220;
 const ZONE_SIZE: usize = 240;
+/// A hub has this many times the links of its median neighbour.
+const HUB_RATIO: usize = 3;
 pub(crate) const SEATS: usize = 3;
 
 /// What a host is given to run.
@@ -62,16 +64,44 @@ impl Neighbours {
         Self(lists)
     }
 
-    /// Splits `members`, which are in order, into groups of even size. Each grows from the lowest
-    /// free member by taking the one with the largest share of its links already inside, which
-    /// keeps a junction from drawing in all that it talks to.
+    fn links(&self, controller: u32) -> usize {
+        self.0[controller as usize].len()
+    }
+
+    /// A member of a dense group is no hub, since its neighbours have as many links.
+    fn is_hub(&self, controller: u32) -> bool {
+        let mut theirs =
+            Vec::from_iter(self.0[controller as usize].iter().map(|&it| self.links(it)));
+        let own = theirs.len();
+        own > 0 && own > HUB_RATIO * *theirs.select_nth_unstable(own / 2).1
+    }
+
+    /// Gives each hub, from the largest down, to the group with room whose hubs have the fewest links.
+    fn deal_hubs(&self, members: &[u32], sizes: &[usize]) -> Vec<Vec<u32>> {
+        let mut hubs = Vec::from_iter(members.iter().copied().filter(|&it| self.is_hub(it)));
+        hubs.sort_by_key(|&hub| Reverse(self.links(hub)));
+        let (mut groups, mut links) = (vec![Vec::new(); sizes.len()], vec![0; sizes.len()]);
+        for hub in hubs {
+            let open = (0..sizes.len()).filter(|&it| groups[it].len() < sizes[it]);
+            let group = open.min_by_key(|&it| links[it]).expect("the sizes add up to the members");
+            links[group] += self.links(hub);
+            groups[group].push(hub);
+        }
+        groups
+    }
+
+    /// Splits `members`, which are in order, into groups of even size. No group can keep a hub's
+    /// links inside, so hubs are dealt out evenly. Each group then grows from the lowest free
+    /// member by taking the one with the largest share of its links already inside.
     pub fn split(&self, members: &[u32], groups: usize) -> Vec<Vec<u32>> {
         let mut free = vec![false; self.0.len()];
         members.iter().for_each(|&member| free[member as usize] = true);
+        let sizes =
+            Vec::from_iter((0..groups).map(|it| (members.len() + groups - 1 - it) / groups));
+        let hubs = self.deal_hubs(members, &sizes);
+        hubs.iter().flatten().for_each(|&hub| free[hub as usize] = false);
         let mut seeds = members.iter().copied();
-        let grow = |group: usize| {
-            let size = (members.len() + groups - 1 - group) / groups;
-            let mut taken = Vec::with_capacity(size);
+        let grow = |(mut taken, size): (Vec<u32>, usize)| {
             let mut inside = std::collections::HashMap::<u32, usize>::new();
             let mut frontier = BinaryHeap::new();
             while taken.len() < size {
@@ -84,14 +114,14 @@ impl Neighbours {
                 for &neighbour in self.0[next as usize].iter().filter(|&&it| free[it as usize]) {
                     let links = inside.entry(neighbour).or_default();
                     *links += 1;
-                    let share = (*links << 16) / self.0[neighbour as usize].len();
+                    let share = (*links << 16) / self.links(neighbour);
                     frontier.push((share, Reverse(neighbour)));
                 }
             }
             taken.sort_unstable();
             taken
         };
-        (0..groups).map(grow).collect()
+        hubs.into_iter().zip(sizes).map(grow).collect()
     }
 }
 
