@@ -13,6 +13,8 @@ const SEGMENT_SIZE: usize = 220;
 const ZONE_SIZE: usize = 240;
 /// A hub has this many times the links of its median neighbour.
 const HUB_RATIO: usize = 3;
+/// The links of hubs that a segment takes while others have room: about a fifth of a core's worth.
+const HUB_LINKS: usize = 2_500;
 pub(crate) const SEATS: usize = 3;
 
 /// What a host is given to run.
@@ -76,29 +78,33 @@ impl Neighbours {
         own > 0 && own > HUB_RATIO * *theirs.select_nth_unstable(own / 2).1
     }
 
-    /// Gives each hub, from the largest down, to the group with room whose hubs have the fewest links.
-    fn deal_hubs(&self, members: &[u32], sizes: &[usize]) -> Vec<Vec<u32>> {
+    /// No group can keep a hub's links inside, so a group with a hub exchanges datagrams with all
+    /// others. Hubs therefore go to as few groups, the last ones, as have the media to carry them.
+    fn gather_hubs(&self, members: &[u32], sizes: &[usize]) -> Vec<Vec<u32>> {
         let mut hubs = Vec::from_iter(members.iter().copied().filter(|&it| self.is_hub(it)));
         hubs.sort_by_key(|&hub| Reverse(self.links(hub)));
+        let size = sizes.last().map_or(1, |&size| size.max(1));
+        let all_links: usize = hubs.iter().map(|&hub| self.links(hub)).sum();
+        let needed = all_links.div_ceil(HUB_LINKS * size.div_ceil(SEGMENT_SIZE));
+        let first = sizes.len().saturating_sub(needed.max(hubs.len().div_ceil(size)));
         let (mut groups, mut links) = (vec![Vec::new(); sizes.len()], vec![0; sizes.len()]);
         for hub in hubs {
-            let open = (0..sizes.len()).filter(|&it| groups[it].len() < sizes[it]);
-            let group = open.min_by_key(|&it| links[it]).expect("the sizes add up to the members");
+            let open = (first..sizes.len()).filter(|&it| groups[it].len() < sizes[it]);
+            let group = open.min_by_key(|&it| links[it]).expect("these groups have room for all");
             links[group] += self.links(hub);
             groups[group].push(hub);
         }
         groups
     }
 
-    /// Splits `members`, which are in order, into groups of even size. No group can keep a hub's
-    /// links inside, so hubs are dealt out evenly. Each group then grows from the lowest free
-    /// member by taking the one with the largest share of its links already inside.
+    /// Splits `members`, which are in order, into groups of even size. After the hubs, each grows
+    /// from the lowest free member by taking the one with the largest share of its links inside.
     pub fn split(&self, members: &[u32], groups: usize) -> Vec<Vec<u32>> {
         let mut free = vec![false; self.0.len()];
         members.iter().for_each(|&member| free[member as usize] = true);
         let sizes =
             Vec::from_iter((0..groups).map(|it| (members.len() + groups - 1 - it) / groups));
-        let hubs = self.deal_hubs(members, &sizes);
+        let hubs = self.gather_hubs(members, &sizes);
         hubs.iter().flatten().for_each(|&hub| free[hub as usize] = false);
         let mut seeds = members.iter().copied();
         let grow = |(mut taken, size): (Vec<u32>, usize)| {
@@ -138,16 +144,11 @@ impl Topology {
         }
 
         let mut segment_of = vec![0; neighbours.0.len()];
-        let (mut zone, mut size) = (0, 0);
-        for (segment, number) in segments.iter_mut().zip(0..) {
-            size += segment.controllers.len();
-            if size > ZONE_SIZE {
-                (zone, size) = (zone + 1, segment.controllers.len());
-            }
-            segment.zone = zone;
+        let zones = form_zones(&mut segments, hosts);
+        for (segment, number) in segments.iter().zip(0..) {
             segment.controllers.iter().for_each(|&it| segment_of[it as usize] = number);
         }
-        let seats = seat_recorders(&segments, hosts, zone + 1);
+        let seats = seat_recorders(&segments, hosts, zones);
         Self { segments, seats, segment_of }
     }
 
@@ -164,6 +165,25 @@ fn segment_counts(hosts: &[Allotment]) -> Vec<usize> {
     let seats: usize = keepers().map(|host| counts[host]).sum();
     keepers().cycle().take(SEATS.saturating_sub(seats)).for_each(|host| counts[host] += 1);
     counts
+}
+
+/// Returns how many zones there are. One ends when it is full, or when it has a host for each
+/// recorder and enough are left for another. Each host then shares logs with only two others.
+fn form_zones(segments: &mut [Segment], hosts: &[Allotment]) -> u32 {
+    let mut keepers_left = hosts.iter().filter(|host| host.recorders).count();
+    let (mut zone, mut size, mut keepers, mut last_host) = (0, 0, 0, None);
+    for segment in segments {
+        let added = segment.controllers.len();
+        let is_new = last_host.replace(segment.host) != Some(segment.host);
+        let is_seated = is_new && keepers >= SEATS && keepers_left >= SEATS;
+        if size + added > ZONE_SIZE || is_seated && size > 0 && added > 0 {
+            (zone, size, keepers) = (zone + 1, 0, 0);
+        }
+        let keeper = usize::from(is_new && hosts[segment.host as usize].recorders);
+        (size, keepers, keepers_left) = (size + added, keepers + keeper, keepers_left - keeper);
+        segment.zone = zone;
+    }
+    zone + 1
 }
 
 fn seat_recorders(segments: &[Segment], hosts: &[Allotment], zones: u32) -> Vec<[u32; SEATS]> {
