@@ -133,6 +133,7 @@ impl Neighbours {
 
 impl Topology {
     pub fn new(neighbours: &Neighbours, hosts: &[Allotment]) -> Self {
+        let hosts = &spare_hubs(neighbours, hosts);
         let mut segments = Vec::new();
         for ((host, allotment), count) in (0..).zip(hosts).zip(segment_counts(hosts)) {
             let groups = neighbours.split(&allotment.controllers, count);
@@ -155,6 +156,18 @@ impl Topology {
     pub fn zone_of(&self, controller: u32) -> u32 {
         self.segments[self.segment_of[controller as usize] as usize].zone
     }
+}
+
+/// Keeps recorders off the hosts of hubs, which are the busiest, if those are few.
+fn spare_hubs(neighbours: &Neighbours, hosts: &[Allotment]) -> Vec<Allotment> {
+    let spare = |host: &Allotment| Allotment {
+        recorders: host.recorders && !host.controllers.iter().any(|&it| neighbours.is_hub(it)),
+        ..host.clone()
+    };
+    let spared = Vec::from_iter(hosts.iter().map(spare));
+    let keepers = |hosts: &[Allotment]| hosts.iter().filter(|host| host.recorders).count();
+    let enough = SEATS.max((3 * keepers(hosts)).div_ceil(4));
+    if keepers(&spared) >= enough { spared } else { hosts.to_vec() }
 }
 
 /// Every host has one at least, and the hosts that take recorders have three between them.
