@@ -160,8 +160,8 @@ fn hang_limit(settings: &Settings) -> Duration {
 async fn ask_host(client: &Client, patience: &Patience, host: u32) -> Result<HostAnswer, String> {
     let supervisor = api::supervisor(host);
     let answer = tokio::try_join!(
-        patience.wait(client.get_json(supervisor, api::NODES, AT_MOST)),
-        patience.wait(client.get_packed(supervisor, api::INSTRUMENTS, AT_MOST)),
+        patience.wait(|| client.get_json(supervisor, api::NODES, AT_MOST)),
+        patience.wait(|| client.get_packed(supervisor, api::INSTRUMENTS, AT_MOST)),
     );
     answer.map_err(|error| error.to_string())
 }

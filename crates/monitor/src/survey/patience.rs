@@ -1,8 +1,9 @@
 //! How long a survey waits for those that have not answered.
 //!
 //! While answers keep coming, the asker or its link is the slow one, and silence proves nothing.
+//! Once they stop, the rest are asked again: TCP takes 200 ms or more to repeat a lost packet.
 
-use std::pin::pin;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use std::sync::Mutex;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
@@ -11,38 +12,48 @@ use tokio::time::{Instant, timeout_at};
 const AT_LEAST: Duration = Duration::from_millis(400);
 /// What the rest get after any answer.
 const LULL: Duration = Duration::from_millis(200);
+/// The quiet after which a request is made again, beside those that are open.
+const ASK_AGAIN: Duration = Duration::from_millis(60);
 /// An asker that wakes this late has not been running, and the rest get another lull.
 const OVERSLEPT: Duration = Duration::from_millis(100);
 /// For one request, however many others are answered.
 pub const AT_MOST: Duration = Duration::from_secs(10);
 
-pub struct Patience(Mutex<Instant>);
+pub struct Patience {
+    began: Instant,
+    /// When anyone last answered, or the asker overslept.
+    heard: Mutex<Option<Instant>>,
+}
 
 impl Patience {
     pub fn begin() -> Self {
-        Self(Mutex::new(Instant::now() + AT_LEAST))
+        Self { began: Instant::now(), heard: Mutex::default() }
     }
 
-    pub async fn wait<T>(
+    /// `ask` may be called several times, so it must change nothing.
+    pub async fn wait<T, F: Future<Output = Result<T, net::Error>>>(
         &self,
-        request: impl Future<Output = Result<T, net::Error>>,
+        mut ask: impl FnMut() -> F,
     ) -> Result<T, net::Error> {
-        let deadline = || self.0.lock().expect("nothing panics while it holds the deadline");
-        let extend = || {
-            let mut deadline = deadline();
-            *deadline = deadline.max(Instant::now() + LULL);
-        };
-        let mut request = pin!(request);
+        let heard = || self.heard.lock().expect("nothing panics while it holds the time");
+        let (mut open, mut asked) = (FuturesUnordered::from_iter([ask()]), Instant::now());
         loop {
-            let until = *deadline();
-            match timeout_at(until, &mut request).await {
-                Ok(answer) => {
-                    extend();
-                    return answer;
-                }
-                Err(_) if until.elapsed() > OVERSLEPT => extend(),
-                Err(_) if *deadline() == until => return Err(net::Error::TimedOut),
-                Err(_) => {}
+            let (now, last) = (Instant::now(), *heard());
+            let end = (self.began + AT_LEAST).max(last.unwrap_or(self.began) + LULL);
+            if now >= end {
+                return Err(net::Error::TimedOut);
+            }
+            if last.is_some_and(|last| now >= last.max(asked) + ASK_AGAIN) {
+                open.push(ask());
+                asked = now;
+            }
+            let until = end.min(last.unwrap_or(now).max(asked) + ASK_AGAIN);
+            let answer = timeout_at(until, open.select_next_some()).await;
+            if answer.is_ok() || until.elapsed() > OVERSLEPT {
+                *heard() = Some(Instant::now());
+            }
+            if let Ok(answer) = answer {
+                return answer;
             }
         }
     }
@@ -51,25 +62,39 @@ impl Patience {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use futures_util::future::join_all;
+    use futures_util::future::{FutureExt, join_all};
+    use std::cell::Cell;
 
-    /// Which of some servers are heard, and when the survey ends, all in milliseconds.
-    async fn survey(delays: &[u64]) -> (Vec<bool>, u128) {
-        let (patience, began) = (Patience::begin(), Instant::now());
-        let ask = async |&delay: &u64| {
-            let answer = async {
-                tokio::time::sleep(Duration::from_millis(delay)).await;
-                Ok(())
+    /// Which of some servers are heard, when the survey ends, and how many requests it makes. A
+    /// server's requests take these milliseconds in turn, and further ones as long as the last.
+    async fn survey(servers: &[&[u64]]) -> (Vec<bool>, u128, usize) {
+        let (patience, began, requests) = (Patience::begin(), Instant::now(), Cell::new(0));
+        let ask = async |delays: &&[u64]| {
+            let mut delays = delays.iter().chain(delays.last().into_iter().cycle());
+            let request = || {
+                requests.set(requests.get() + 1);
+                tokio::time::sleep(Duration::from_millis(*delays.next().unwrap())).map(Ok)
             };
-            patience.wait(answer).await.is_ok()
+            patience.wait(request).await.is_ok()
         };
-        (join_all(delays.iter().map(ask)).await, began.elapsed().as_millis())
+        (join_all(servers.iter().map(ask)).await, began.elapsed().as_millis(), requests.get())
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_silent_server_is_given_up_on_only_once_the_others_have_stopped_answering() {
-        assert_eq!(survey(&[10, 5000]).await, (vec![true, false], 400));
-        let (heard, ended) = survey(&[350, 500, 650, 5000]).await;
+        let (heard, ended, _) = survey(&[&[10], &[5000]]).await;
+        assert_eq!((heard, ended), (vec![true, false], 400));
+        let (heard, ended, _) = survey(&[&[350], &[500], &[650], &[5000]]).await;
         assert_eq!((heard, ended), (vec![true, true, true, false], 850));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_whose_requests_lose_packets_is_still_heard() {
+        assert_eq!(survey(&[&[10], &[620, 620, 10]]).await, (vec![true, true], 140, 4));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nobody_is_asked_twice_while_answers_keep_coming() {
+        assert_eq!(survey(&[&[300], &[350], &[400], &[450]]).await, (vec![true; 4], 450, 4));
     }
 }

@@ -124,8 +124,8 @@ fn read_zone(cluster: &Cluster, configs: &[recorder::Config; 3]) -> Option<Statu
 }
 
 async fn ask_zone(client: &Client, patience: &Patience, seats: &[Service]) -> Vec<Status> {
-    let ask = |seat: &Service| {
-        patience.wait(client.get_packed::<Status>(seat.endpoint, api::PACKED_STATUS, AT_MOST))
+    let ask = |&Service { endpoint, .. }| {
+        patience.wait(move || client.get_packed::<Status>(endpoint, api::PACKED_STATUS, AT_MOST))
     };
     let mut asked: FuturesUnordered<_> = seats.iter().map(ask).collect();
     let (mut statuses, mut witnesses) = (Vec::new(), 0);
