@@ -68,6 +68,20 @@ fn media_of_one_host_send_long_datagrams_and_heal_their_loss() {
 }
 
 #[test]
+fn a_slow_medium_carries_as_much_a_second_between_one_hosts_segments() {
+    for period_ms in [2, 10] {
+        let mut world = World::on_one_host(2, 40, 6);
+        world.set_period(Duration::from_millis(period_ms));
+        world.run(100 * MS);
+        // 1.6 MB each way, which is 20 bursts of a 2 ms medium.
+        world.write_all(1, 1_000);
+        world.run(25 * MS);
+        assert!(!world.all_see(1), "a burst has no limit at {period_ms} ms");
+        world.expect_all(1, 30);
+    }
+}
+
+#[test]
 fn cells_move_soon_after_a_partition_heals() {
     for outage_ms in [5, 100, 30_000] {
         let mut world = World::running(2, 5, 3);

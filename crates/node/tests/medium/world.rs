@@ -96,6 +96,16 @@ impl World {
         world
     }
 
+    /// Restarts every medium with another time between refreshes.
+    pub fn set_period(&mut self, period: Duration) {
+        for site in 0..self.sites.len() {
+            let Site { config, schedule, .. } = &mut self.sites[site];
+            config.clock.period = period;
+            *schedule = Schedule::new(config.clock, self.now_ns);
+            self.restart(site);
+        }
+    }
+
     /// A blank machine at a new address, which no other is told of.
     pub fn add_site(&mut self, segment: usize, generation: u32) {
         let site = self.sites.len();
