@@ -13,8 +13,8 @@ const SEGMENT_SIZE: usize = 220;
 const ZONE_SIZE: usize = 240;
 /// A hub has this many times the links of its median neighbour.
 const HUB_RATIO: usize = 3;
-/// The links of hubs that a segment takes while others have room: about a fifth of a core's worth.
-const HUB_LINKS: usize = 2_500;
+/// The links of hubs that a segment takes while others have room: about a tenth of a core's worth.
+const HUB_LINKS: usize = 1_250;
 pub(crate) const SEATS: usize = 3;
 
 /// What a host is given to run.

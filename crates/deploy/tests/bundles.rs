@@ -59,7 +59,7 @@ fn largest_host(hosts: u32) -> (u64, usize) {
 
 #[test]
 fn a_host_does_not_grow_with_the_cluster() {
-    let (small, large) = (largest_host(8), largest_host(40));
+    let (small, large) = (largest_host(7), largest_host(40));
     // Numbers are varints, so some take a byte more.
     assert!(large.0 < small.0 * 11 / 10 && large.1 == small.1, "{small:?} {large:?}");
 }

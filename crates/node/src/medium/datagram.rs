@@ -42,6 +42,8 @@ pub enum Body {
         to_boot: Boot,
         number: u64,
         receipt: Receipt,
+        /// Asks for fewer datagrams.
+        strained: bool,
     },
     Greeting(Greeting),
     /// The receiver's segment has a later generation.
@@ -82,7 +84,7 @@ pub struct Codec {
 impl Codec {
     pub fn new(deployment_key: &[u8; 32], run: u64) -> Self {
         let material = [&deployment_key[..], &run.to_le_bytes()].concat();
-        let key = blake3::derive_key("lockstep medium datagrams, format 1", &material);
+        let key = blake3::derive_key("lockstep medium datagrams, format 2", &material);
         Self { key, bytes: Vec::with_capacity(MAX_LOOPBACK_DATAGRAM) }
     }
 

@@ -10,6 +10,7 @@ use super::datagram::{Body, Boot, Codec, Greeting, Header, MAX_DATAGRAM, Samples
 use super::fabric::{CELLS_AT_ONCE, Fabric, Shared};
 use super::outbox::Outbox;
 use super::session::Session;
+use super::strain::Strain;
 use super::window::Receipt;
 use super::{Counts, LinkReport, MILLISECOND_NS, Station, Wire};
 use port::cache::warm_at;
@@ -38,6 +39,7 @@ pub struct Context {
     pub counts: Counts,
     /// Links share a network, so loss on one is a warning for all.
     pub lossy_until_ns: u64,
+    pub strain: Strain,
 }
 
 pub struct Link {
@@ -57,8 +59,9 @@ pub struct Link {
     written_by: Vec<u64>,
     /// The slots that were last sent, if the link is lossy.
     repeats: Vec<u32>,
-    /// Whether a refresh has passed with nothing sent.
+    /// Whether a refresh has passed with nothing sent, or cells are left from the last.
     rested: bool,
+    peer_is_strained: bool,
     /// A receipt is due once `received` has reached this number.
     receipt_at: u64,
     heartbeat_at_ns: u64,
@@ -87,6 +90,7 @@ impl Link {
             datagram,
             repeats: Vec::new(),
             rested: false,
+            peer_is_strained: false,
             receipt_at: 0,
             heartbeat_at_ns: 0,
             greet_at_ns: 0,
@@ -136,10 +140,14 @@ impl Link {
         }
         let due = now_ns >= self.heartbeat_at_ns || self.received.highest >= self.receipt_at;
         let rested = std::mem::replace(&mut self.rested, true);
+        if !rested && (self.peer_is_strained || context.strain.is_felt()) {
+            return;
+        }
         let busy = self.outbox.front().is_some() || rested && !self.repeats.is_empty();
         if let Some(to_boot) = self.session.adopted.filter(|_| due || busy) {
             self.send_cells(to_boot, now_ns < context.lossy_until_ns, context, wire);
-            self.rested = false;
+            // A full burst has no datagram to save.
+            self.rested = self.outbox.front().is_some();
             self.heartbeat_at_ns = now_ns + HEARTBEAT_NS;
             self.receipt_at = self.received.highest.saturating_add(RECEIPT_EVERY);
         }
@@ -157,7 +165,8 @@ impl Link {
         let periods = self.period.div_duration_f64(BURST_PERIOD).max(1.0) as usize;
         for _ in 0..BURST.min(periods * BURST * MAX_DATAGRAM / self.datagram) {
             self.number += 1;
-            let body = Body::Cells { to_boot, number: self.number, receipt: self.received };
+            let (receipt, strained) = (self.received, context.strain.is_felt());
+            let body = Body::Cells { to_boot, number: self.number, receipt, strained };
             context.codec.begin(&self.header(body, context));
             while let Some(slot) = self.outbox.front() {
                 let Some(carried) = self.pack(slot, context) else { break };
@@ -204,7 +213,7 @@ impl Link {
         }
         match header.body {
             Body::Greeting(greeting) => self.greeted(&header, &greeting, context, wire),
-            Body::Cells { to_boot, number, receipt } => {
+            Body::Cells { to_boot, number, receipt, strained } => {
                 let after_gap = number.saturating_sub(self.received.highest) > 1;
                 let live = to_boot == context.boot && self.session.adopted == Some(header.boot);
                 if !(live && self.received.admit(number)) {
@@ -212,6 +221,7 @@ impl Link {
                     return;
                 }
                 self.heard_ns = Some(now_ns);
+                self.peer_is_strained = strained;
                 self.greet_at_ns = now_ns + SILENCE_NS;
                 if after_gap {
                     self.receipt_at = 0;

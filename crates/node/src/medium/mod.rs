@@ -19,6 +19,7 @@ mod panel;
 mod process;
 mod segment;
 mod session;
+mod strain;
 mod window;
 
 pub use config::{Attached, Config, Peer, Station};

@@ -4,6 +4,7 @@ use super::datagram::{Body, Codec, MAX_DATAGRAM, MAX_LOOPBACK_DATAGRAM};
 use super::fabric::Fabric;
 use super::link::{Context, Link};
 use super::panel::Display;
+use super::strain::Strain;
 use super::{Config, Cut, MILLISECOND_NS, Peer, Station, Wire};
 use crate::Error;
 use std::collections::HashMap;
@@ -45,8 +46,17 @@ impl Medium {
         let links = shared.into_iter().map(link).collect::<Result<Vec<_>, Error>>()?;
         let station = config.station(config.segment, config.endpoint)?;
         let codec = Codec::new(&config.key, config.run);
+        let strain = Strain::new(links.len(), config.clock.period);
         Ok(Self {
-            context: Context { station, boot: nonce, codec, fabric, counts, lossy_until_ns: 0 },
+            context: Context {
+                station,
+                boot: nonce,
+                codec,
+                fabric,
+                counts,
+                lossy_until_ns: 0,
+                strain,
+            },
             link_of_segment: links.iter().map(|link| link.peer().segment).zip(0..).collect(),
             links,
             display,
@@ -86,6 +96,7 @@ impl Medium {
                 self.rejoin();
             }
         }
+        self.context.strain.note_refresh(now_ns);
         self.sweep_owed += self.sweep_per_refresh;
         self.context.fabric.sweep(self.sweep_owed as usize);
         self.sweep_owed = self.sweep_owed.fract();
