@@ -253,6 +253,48 @@ mod tests {
         assert_eq!(topology.seats, [[0, 1, 2], [1, 0, 2], [2, 1, 0]]);
     }
 
+    /// A line with a junction of 100 links for every `spacing` controllers, on hosts of 40.
+    fn junctions(hosts: usize, spacing: usize) -> (Neighbours, Vec<Allotment>) {
+        let count = 40 * hosts as u32;
+        let spokes = |hub: u32| (1..=100).map(move |it| (hub, (hub + it * 61) % count));
+        let line = (1..count).map(|to| (to - 1, to));
+        let links = line.chain((7..count).step_by(spacing).flat_map(spokes));
+        let neighbours = Neighbours::from_links(count as usize, links);
+        let groups = neighbours.split(&Vec::from_iter(0..count), hosts).into_iter();
+        let hosts = groups.map(|controllers| Allotment { controllers, recorders: true }).collect();
+        (neighbours, hosts)
+    }
+
+    fn hub_links(neighbours: &Neighbours, host: &Allotment) -> usize {
+        host.controllers.iter().map(|&it| neighbours.links(it)).filter(|&it| it >= 100).sum()
+    }
+
+    #[test]
+    fn a_few_hubs_share_one_host_which_holds_no_recorder() {
+        let (neighbours, hosts) = junctions(16, 80);
+        assert!(hosts[..15].iter().all(|host| hub_links(&neighbours, host) == 0));
+        let mut seats = Topology::new(&neighbours, &hosts).seats;
+        seats.iter_mut().for_each(|zone| zone.sort_unstable());
+        assert_eq!(seats, [[0, 1, 2], [3, 4, 5], [6, 7, 8], [9, 10, 11], [12, 13, 14]]);
+    }
+
+    #[test]
+    fn the_busiest_host_does_not_grow_with_the_number_of_hubs() {
+        for hosts in [16, 64, 250] {
+            let (neighbours, hosts) = junctions(hosts, 40);
+            let most = hosts.iter().map(|host| hub_links(&neighbours, host)).max().unwrap();
+            assert!(most < HUB_LINKS + 120, "{most} links on one of {} hosts", hosts.len());
+        }
+    }
+
+    #[test]
+    fn a_dense_group_has_no_hub() {
+        let pairs = (0..200).flat_map(|from| (0..from).map(move |to| (from, to)));
+        let neighbours =
+            Neighbours::from_links(640, pairs.chain((200..640).map(|it| (it - 1, it))));
+        assert!((0..640).all(|it| !neighbours.is_hub(it)));
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 

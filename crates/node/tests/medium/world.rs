@@ -33,6 +33,8 @@ pub struct Site {
     pub config: Config,
     pub nodes: Vec<NodeSide>,
     pub medium: Option<Medium>,
+    /// The share of its refreshes that come most of a period late.
+    pub lateness: f64,
     schedule: Schedule,
     refresh_ns: u64,
 }
@@ -147,7 +149,14 @@ impl World {
         let open = |port: &Attached| NodeSide::open(&port.path, &port.layout).unwrap();
         let nodes = config.ports.iter().map(open).collect();
         let schedule = Schedule::new(config.clock, self.now_ns);
-        self.sites.push(Site { config, nodes, medium: None, schedule, refresh_ns: self.now_ns });
+        self.sites.push(Site {
+            config,
+            nodes,
+            medium: None,
+            lateness: 0.0,
+            schedule,
+            refresh_ns: self.now_ns,
+        });
     }
 
     pub fn nodes(&self) -> usize {
@@ -235,6 +244,9 @@ impl World {
     fn refresh(&mut self, site: usize) {
         let (site, mut sent) = (&mut self.sites[site], Vec::new());
         site.refresh_ns = site.schedule.next_ns(self.now_ns);
+        if site.lateness > 0.0 && self.rng.random_bool(site.lateness) {
+            site.refresh_ns += 3 * MS / 2;
+        }
         let mut wire = |to, datagram: &[u8]| sent.push((to, datagram.to_vec()));
         site.medium.take_if(|medium| medium.refresh(self.now_ns, &mut wire).is_err());
         self.send(sent);
