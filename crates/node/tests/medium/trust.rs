@@ -159,7 +159,7 @@ fn a_replacement_at_a_new_address_is_learnt_and_the_old_host_is_told() {
 #[test]
 fn no_authentic_datagram_however_malformed_makes_a_medium_panic() {
     let material = [&[7; 32][..], &1u64.to_le_bytes()].concat();
-    let key = blake3::derive_key("lockstep medium datagrams, format 1", &material);
+    let key = blake3::derive_key("lockstep medium datagrams, format 2", &material);
     let mut accepted = 0;
     for seed in 0..200 {
         let mut world = World::running(2, 2, seed);
