@@ -150,6 +150,10 @@ impl Client {
         let body = Full::new(body.unwrap_or_default().1);
         let response = self.pool.request(request.body(body).map_err(malformed)?).await;
         let response = response.map_err(|error| match root_cause(&error) {
+            cause if error.is_connect() && cause.starts_with("invalid peer certificate") => {
+                let cause = format!("it may belong to another deployment ({cause})");
+                Error::Unreachable { address, cause }
+            }
             cause if error.is_connect() => Error::Unreachable { address, cause },
             cause => Error::Broken(cause),
         })?;
