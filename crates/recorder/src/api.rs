@@ -15,6 +15,7 @@ pub const PACKED_STATUS: &str = "/v1/status.packed";
 /// `POST` a [`Read`]: answers with one [`Batch`], or 503 while the recorder starts.
 pub const READ: &str = "/v1/read";
 /// `POST` a [`Read`]: answers with frames until every span is done, or 503 while the recorder starts.
+/// With `?pause_ms=N`, up to 255, frames that are up to date come at least that far apart.
 pub const FOLLOW: &str = "/v1/follow";
 
 /// A follow stream sends a frame at least this often, empty if need be.

@@ -7,7 +7,7 @@ use crate::api::{self, Batch, History, Read, Series};
 use crate::error::{Error, Result};
 use crate::store::Reader;
 use axum::body::{Body, Bytes};
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -95,12 +95,23 @@ async fn read(
     answer.await
 }
 
-async fn follow(State(shared): State<Shared>, body: Bytes) -> Result<Body> {
+#[derive(serde::Deserialize)]
+struct Pace {
+    #[serde(default)]
+    pause_ms: u8,
+}
+
+async fn follow(
+    State(shared): State<Shared>,
+    Query(pace): Query<Pace>,
+    body: Bytes,
+) -> Result<Body> {
     let request = parse(&body)?;
     shared.reader.draft(&request, 0)?;
+    let pause = Duration::from_millis(pace.pause_ms.into());
     let (frames, mut queue) = mpsc::channel(1);
     tokio::spawn(async move {
-        if let Err(error) = send_frames(&shared, request, &frames).await {
+        if let Err(error) = send_frames(&shared, request, pause, &frames).await {
             // This breaks the connection, so that the client does not take it for the end.
             let _ = frames.send(Err(error)).await;
         }
@@ -112,6 +123,7 @@ async fn follow(State(shared): State<Shared>, body: Bytes) -> Result<Body> {
 async fn send_frames(
     shared: &Shared,
     mut request: Read,
+    pause: Duration,
     frames: &mpsc::Sender<Result<Vec<u8>>>,
 ) -> Result<()> {
     let send = async |batch: &Batch| frames.send(Ok(api::frame(batch))).await.is_ok();
@@ -157,7 +169,7 @@ async fn send_frames(
             return Ok(());
         }
         if !behind {
-            sleep(poll).await;
+            sleep(poll.max(pause)).await;
         }
     }
 }

@@ -24,6 +24,10 @@ const RECONNECT: Duration = Duration::from_millis(50);
 /// Far above the heartbeat: the other two recorders cover the wait.
 const SILENCE: Duration = Duration::from_secs(3);
 const QUEUE: usize = 2;
+/// A frame costs a client much the same for one tick as for five. So for each stream beyond these,
+/// recorders pause a little longer between frames.
+const PROMPT_STREAMS: usize = 4_000;
+const PAUSE_US_PER_STREAM: usize = 3;
 
 enum News {
     Batch(Batch),
@@ -61,6 +65,8 @@ impl Followers {
         for (stream, _) in super::lock(cursors).open() {
             zones.entry(cluster.manifest.streams[stream as usize].zone).or_default().push(stream);
         }
+        let extra = zones.values().map(Vec::len).sum::<usize>().saturating_sub(PROMPT_STREAMS);
+        let pause_ms = u8::try_from(extra * PAUSE_US_PER_STREAM / 1_000).unwrap_or(u8::MAX);
         let (runtime, client) = (net::runtime()?, cluster.client()?);
         let (queue, news) = sync_channel(QUEUE);
         let mut hosts = BTreeMap::new();
@@ -73,6 +79,7 @@ impl Followers {
                         recorder: seat.endpoint,
                         streams: streams.iter().map(|&stream| (stream, 0)).collect(),
                         to,
+                        path: format!("{}?pause_ms={pause_ms}", api::FOLLOW),
                         cursors: cursors.clone(),
                         queue: queue.clone(),
                     };
@@ -121,6 +128,7 @@ struct Follower {
     /// Each with the most ticks that this recorder has vouched for.
     streams: FxHashMap<u32, u64>,
     to: Option<u64>,
+    path: String,
     cursors: Arc<Mutex<Cursors>>,
     queue: SyncSender<News>,
 }
@@ -143,7 +151,7 @@ impl Follower {
         let request =
             serde_json::to_vec(&Read { spans, times: false }).expect("a request serializes");
         let mut reply =
-            self.client.post_stream(self.recorder, api::FOLLOW, request, SILENCE).await.ok()?;
+            self.client.post_stream(self.recorder, &self.path, request, SILENCE).await.ok()?;
         let mut received = Vec::new();
         loop {
             received.extend_from_slice(&timeout(SILENCE, reply.chunk()).await.ok()?.ok()??);

@@ -88,6 +88,23 @@ fn a_follow_stream_ends_with_its_spans_and_reads_and_status_match_the_store() {
 }
 
 #[test]
+fn a_follower_can_ask_for_a_pause_between_frames() {
+    let root = tempfile::tempdir().unwrap();
+    let store = created(&settings(root.path(), 0));
+    let (client, endpoint) = serve(&store);
+    net::runtime().unwrap().block_on(async {
+        let (path, began) = (format!("{}?pause_ms=200", api::FOLLOW), std::time::Instant::now());
+        let mut reply =
+            client.post_stream(endpoint, &path, json(&everything()), PATIENCE).await.unwrap();
+        let mut received = Vec::new();
+        for _ in 0..3 {
+            next_frame(&mut reply, &mut received).await.unwrap();
+        }
+        assert!(began.elapsed().as_millis() >= 400);
+    });
+}
+
+#[test]
 fn bad_requests_and_a_starting_recorder_are_refused_with_the_cause() {
     let root = tempfile::tempdir().unwrap();
     let (ready, starting) =
