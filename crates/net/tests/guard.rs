@@ -75,7 +75,8 @@ async fn another_runs_credentials_read_nothing() {
 
     let stranger = Client::new(&deployment()).unwrap();
     let outcome = stranger.get(serve(&deployment()), "/open", LIMIT).await;
-    assert!(matches!(outcome, Err(Error::Unreachable { .. })), "{outcome:?}");
+    let Err(Error::Unreachable { cause, .. }) = &outcome else { panic!("{outcome:?}") };
+    assert!(cause.contains("another deployment"), "{cause}");
 }
 
 #[tokio::test]
