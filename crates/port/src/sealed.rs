@@ -9,7 +9,7 @@ pub const SEAL_BYTES: usize = 8;
 const USUAL_SAMPLE: usize = 128;
 /// Raise it in each release that changes what any cell holds. Hosts of two versions then hear
 /// nothing of each other, where they might have misread a value.
-const CELL_FORMAT: u64 = 1;
+const CELL_FORMAT: u64 = 2;
 
 /// Turns raw [`Cells`] into a [`Port`].
 #[derive(Clone, Debug)]

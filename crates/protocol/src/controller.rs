@@ -6,13 +6,15 @@
 use crate::engine::Engine;
 use crate::entries::Entries;
 use crate::feeds::Feeds;
-use crate::health::{self, HEALTH_INTERVAL, Item, Summary};
+use crate::health::{self, HEALTH_INTERVAL, Health, Item, Summary};
 use crate::image::ControllerImage;
-use crate::link::{Receivers, Senders};
+use crate::link::{Links, Receivers, Senders};
+use crate::roll_call::RollCall;
 use crate::snapshots::{self, Snapshots};
 use port::Port;
 use port::cache::warm;
 use quorum::{Event, Writer};
+use serde::{Deserialize, Serialize};
 
 /// Bounds one trigger's work while a long replay is under way.
 const MAX_REFILLS: usize = 64;
@@ -27,6 +29,7 @@ pub struct Controller {
     feeds: Feeds,
     running: Option<Running>,
     summary: Summary,
+    is_new: bool,
 }
 
 /// What a controller has once its log is back.
@@ -36,21 +39,83 @@ struct Running {
     snapshots: Snapshots,
     receivers: Receivers,
     senders: Senders,
+    roll: RollCall,
+}
+
+/// What a boot is told of the boots before it, by their host.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witnessed {
+    /// Any earlier [`Summary::committed`]: no shorter log is taken up.
+    pub committed: u64,
+    pub standing: Standing,
+}
+
+/// Whether a controller's log may have been put back from a backup, with all its witnesses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It may, so the boot begins with a roll call.
+    #[default]
+    Doubtful,
+    /// Its host started on an empty disk. If the log is empty too, the run is only beginning.
+    New,
+    Cleared,
+}
+
+impl Witnessed {
+    /// Adds the last boot's report, from a port that has outlived it.
+    pub fn and(self, last: Option<Health>) -> Self {
+        let last = last.unwrap_or_default().summary;
+        Self {
+            committed: self.committed.max(last.committed),
+            standing: if last.is_cleared { Standing::Cleared } else { self.standing },
+        }
+    }
+}
+
+impl Running {
+    /// Returns whether the engine has run.
+    #[inline]
+    fn exchange(&mut self, links: &Links, log: &mut Entries, port: &mut impl Port) -> bool {
+        let Self { engine, snapshots, receivers, senders, roll } = self;
+        let mut rows_left = receivers.sample(engine, roll, port);
+        roll.step(engine);
+        if roll.is_calling() {
+            roll.show(links, engine, port);
+            return false;
+        }
+        log.count_room();
+        engine.begin_trigger(log);
+        // In a replay, a cell holds more rows than a mirror does.
+        for _ in 0..MAX_REFILLS {
+            if !engine.advance(log) || !rows_left {
+                break;
+            }
+            rows_left = receivers.sample(engine, roll, port);
+        }
+        snapshots.note_commit(engine, log);
+        roll.show(links, engine, port);
+        senders.show(engine, roll, port);
+        // Neighbours wait for these cells, so they go before the work on the log.
+        port.publish();
+        log.flush();
+        snapshots.step(engine, log);
+        true
+    }
 }
 
 impl Controller {
     /// `nonce` is random, so that no two boots share one. Nothing fires at or past `tick_limit`.
-    /// `committed` is any earlier boot's [`Summary::committed`], or 0: no shorter log is taken up.
     /// `cycle_ratio` is the share of the clocks' rate to which the model's cycles bound it.
     pub fn new(
         image: &ControllerImage,
         nonce: u64,
         tick_limit: Option<u64>,
-        committed: u64,
+        Witnessed { committed, standing }: Witnessed,
         cycle_ratio: f64,
     ) -> Self {
         let log = Entries::new(Writer::new(&image.log.writer, nonce, committed));
-        let summary = Summary::default();
+        let summary = Summary { is_cleared: standing == Standing::Cleared, ..Summary::default() };
+        let is_new = standing == Standing::New;
         let feeds = Feeds::new(image, nonce);
         Self {
             image: image.clone(),
@@ -61,6 +126,7 @@ impl Controller {
             feeds,
             running: None,
             summary,
+            is_new,
         }
     }
 
@@ -94,22 +160,7 @@ impl Controller {
 
         self.feeds.sample(&self.image.feed, port, self.running.as_mut().map(|it| &mut it.engine));
         if let Some(running) = &mut self.running {
-            let mut rows_left = running.receivers.sample(&mut running.engine, port);
-            self.log.count_room();
-            running.engine.begin_trigger(&self.log);
-            // In a replay, a cell holds more rows than a mirror does.
-            for _ in 0..MAX_REFILLS {
-                if !running.engine.advance(&mut self.log) || !rows_left {
-                    break;
-                }
-                rows_left = running.receivers.sample(&mut running.engine, port);
-            }
-            running.snapshots.note_commit(&mut running.engine, &self.log);
-            running.senders.show(&mut running.engine, port);
-            // Neighbours wait for these cells, so they go before the work on the log.
-            port.publish();
-            self.log.flush();
-            running.snapshots.step(&mut running.engine, &mut self.log);
+            self.summary.is_cleared = running.exchange(&self.image.links, &mut self.log, port);
         }
         self.feeds.show(&self.image.feed, port, self.running.as_mut().map(|it| &mut it.engine));
         self.log.writer.show(port);
@@ -123,11 +174,17 @@ impl Controller {
         snapshots::recover(&mut engine, self.log.writer.replay().map(|(_, entry)| entry.payload))
             .expect("the log belongs to this controller's program");
         self.log.resume();
+        let standing = match self.summary.is_cleared {
+            true => Standing::Cleared,
+            false if self.is_new && self.log.next_index() == 0 => Standing::New,
+            false => Standing::Doubtful,
+        };
         Running {
             engine,
             snapshots: Snapshots::new(image, self.nonce),
             receivers: Receivers::new(&image.links.incoming),
             senders: Senders::new(&image.links.outgoing),
+            roll: RollCall::new(image, self.nonce, standing),
         }
     }
 
@@ -135,6 +192,7 @@ impl Controller {
         if self.summary.triggers.is_multiple_of(HEALTH_INTERVAL) {
             self.summary.committed = self.log.writer.floor();
             self.summary.running = self.running.is_some();
+            self.summary.hold = self.running.as_ref().and_then(|running| running.roll.hold());
             let engine = self.running.as_mut().map(|running| running.engine.health(&self.log));
             let items =
                 [Item::Summary(self.summary)].into_iter().chain(engine.into_iter().flatten());

@@ -33,6 +33,18 @@ pub struct Summary {
     pub log_silence: u32,
     /// The most entries of its log that it has known to be committed.
     pub committed: u64,
+    /// Whether it may read its sensors: a roll call or a witness has shown that its log is not old.
+    pub is_cleared: bool,
+    /// Why a roll call keeps it from firing.
+    pub hold: Option<Hold>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hold {
+    /// For word from this controller.
+    Awaits(u32),
+    /// An alarm: another controller has used inputs that are not in this one's log.
+    OldLog,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ pub mod entry;
 pub mod health;
 pub mod wiring;
 
-pub use controller::Controller;
+pub use controller::{Controller, Standing, Witnessed};
 pub use feeder::{Feeder, MAX_QUEUED_SETS, Refused, Supply};
 pub use feeds::LEASE_TICKS;
 pub use image::{ControllerImage, FeederImage, LogColumns, RecorderImage};
@@ -23,5 +23,6 @@ mod image;
 mod link;
 mod lists;
 mod ring;
+mod roll_call;
 mod scalar;
 mod snapshots;

@@ -28,5 +28,8 @@ fn main() -> ExitCode {
         "{} of {count} seeds passed, with {faults} faults and {values} saved values",
         passed.len()
     );
+    let restored = passed.iter().filter(|it| it.restored).count();
+    let refused = passed.iter().filter(|it| it.refused).count();
+    println!("{restored} restored a zone, and in {refused} a roll call found an old log");
     ExitCode::from(u8::from(passed.len() as u64 != count))
 }

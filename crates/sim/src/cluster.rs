@@ -10,7 +10,7 @@ use node::clock::{Clock, Schedule};
 use planner::Conditions;
 use port::{Layout, NodeId, Sealed};
 use protocol::wiring::{Wiring, wire};
-use protocol::{Controller, Feeder, RecorderImage};
+use protocol::{Controller, Feeder, RecorderImage, Standing, Witnessed};
 use quorum::{MemoryStore, Recorder, Reply, Request, SEATS, Tuning};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -72,6 +72,8 @@ pub struct Cluster {
     pub(crate) newest: BTreeMap<NodeId, usize>,
     /// The disks of the recorders that are down.
     pub(crate) disks: BTreeMap<NodeId, MemoryStore>,
+    /// What each controller's host knew when it started.
+    pub(crate) witnessed: Vec<Witnessed>,
     pub(crate) seed: u64,
     controllers_per_zone: u32,
     pub(crate) saved: Saved,
@@ -102,6 +104,7 @@ impl Cluster {
             boots: Vec::new(),
             newest: BTreeMap::new(),
             disks: BTreeMap::new(),
+            witnessed: vec![Witnessed { committed: 0, standing: Standing::New }; zone_of.len()],
             seed: setup.seed,
             controllers_per_zone: setup.controllers_per_zone as u32,
             now_ns: 0,
@@ -155,12 +158,12 @@ impl Cluster {
         let (machine, period_ms, jitter_ms) = match node {
             NodeId::Controller(index) => {
                 let image = &self.wiring.controllers[index as usize];
-                let committed = self.health(index).map_or(0, |it| it.summary.committed);
+                let witnessed = self.witnessed[index as usize].and(self.health(index));
                 let controller = Box::new(Controller::new(
                     image,
                     nonce,
                     self.tick_limit,
-                    committed,
+                    witnessed,
                     self.cycle_ratio,
                 ));
                 (Machine::Controller(controller), TICK_MS / f64::from(triggers_per_tick), jitter_ms)

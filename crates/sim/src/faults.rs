@@ -1,13 +1,17 @@
 //! What can be done to a simulated cluster.
 
 use crate::boot::{Boot, Machine, RecorderBoot};
-use crate::{Cluster, Noise};
+use crate::{Cluster, Noise, SECOND, Saved, Violation};
 use port::NodeId;
 use protocol::health::Health;
-use quorum::{DiskFault, MemoryStore, RecorderPhase};
+use protocol::{Standing, Witnessed};
+use quorum::{DiskFault, MemoryStore, RecorderPhase, SEATS};
 
 /// A recorder's disk. The default is an empty one.
 pub type Disk = MemoryStore;
+
+/// How long a restore takes. No sample is under way for as long.
+const RESTORE_NS: u64 = 4 * SECOND;
 
 impl Cluster {
     fn boot(&mut self, node: NodeId) -> Option<&mut Boot> {
@@ -52,20 +56,47 @@ impl Cluster {
         }
     }
 
-    /// Empties a node's port, as the restart of its whole host does.
+    /// Empties a node's port, as the restart of its whole host does. The host has noted a
+    /// controller's count.
     pub fn wipe_port(&mut self, node: NodeId) {
-        self.medium.borrow_mut().wipe_port(node);
-    }
-
-    /// Leaves nobody who knows what a stopped zone had saved: no host's note, and no client.
-    pub fn forget_zone(&mut self, zone: usize) {
-        let image = &self.wiring.recorders[quorum::SEATS * zone];
-        self.saved.forget(image);
-        for log in &image.logs {
-            for cell in &self.wiring.controllers[log.controller as usize].layout.outgoing {
+        if let NodeId::Controller(index) = node {
+            let known = self.witnessed[index as usize].and(self.health(index));
+            self.witnessed[index as usize] = Witnessed { standing: Standing::Doubtful, ..known };
+            for cell in &self.wiring.controllers[index as usize].layout.outgoing {
                 self.medium.borrow_mut().unrouted.remove(&cell.id);
             }
         }
+        self.medium.borrow_mut().wipe_port(node);
+    }
+
+    /// A copy of a zone's three disks.
+    pub fn back_up(&mut self, zone: u32) -> [Disk; SEATS] {
+        std::array::from_fn(|seat| self.disk(NodeId::Recorder { zone, seat: seat as u8 }).clone())
+    }
+
+    /// Stops all of a zone's hosts and puts them back from a backup, which leaves nobody there who
+    /// knows what it had saved. Returns what had been, the zone's true disks included.
+    pub fn restore(&mut self, zone: u32, backup: [Disk; SEATS]) -> Result<Saved, Violation> {
+        let image = self.wiring.recorders[SEATS * zone as usize].clone();
+        let recorders = [0, 1, 2].map(|seat| NodeId::Recorder { zone, seat });
+        let controllers = image.logs.iter().map(|log| NodeId::Controller(log.controller));
+        self.fence_old_boots();
+        let nodes = Vec::from_iter(controllers.chain(recorders).chain([NodeId::Feeder(zone)]));
+        for &node in &nodes {
+            self.kill(node);
+            self.wipe_port(node);
+        }
+        self.run_for(RESTORE_NS)?;
+        nodes.into_iter().for_each(|node| self.wipe_port(node));
+        image.logs.iter().for_each(|log| self.witnessed[log.controller as usize].committed = 0);
+        let mut disks = self.back_up(zone);
+        self.disks.extend(recorders.into_iter().zip(backup));
+        quorum::recover(disks.each_mut(), &vec![0; image.logs.len()], self.now_ns())
+            .expect("at most one disk is lost");
+        let mut before = self.saved.clone();
+        before.read_disk(&disks[0], &image, self.now_ns())?;
+        self.saved.forget(&image);
+        Ok(before)
     }
 
     /// Loses everything that `from` sends to `to`.

@@ -1,7 +1,7 @@
 //! Everything that any recorder has ever shown a client, checked as it is shown.
 
-use crate::Violation;
 use crate::boot::RecorderBoot;
+use crate::{Disk, Violation};
 use protocol::RecorderImage;
 use protocol::entry::{Record, StopCause, decode};
 
@@ -71,6 +71,21 @@ impl Saved {
                     &boot.store.entries(log)[index as usize].payload,
                     now_ns,
                 )?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads all of a recovered disk.
+    pub(crate) fn read_disk(
+        &mut self,
+        disk: &Disk,
+        image: &RecorderImage,
+        now_ns: u64,
+    ) -> Result<(), Violation> {
+        for (log, columns) in image.logs.iter().enumerate() {
+            for (index, entry) in (0..).zip(disk.entries(log)) {
+                self.see(columns.controller, index, &entry.payload, now_ns)?;
             }
         }
         Ok(())

@@ -1,9 +1,10 @@
 //! One seed: a random model and placement, a fault phase, and a healed phase in which every stream
-//! must move again.
+//! must move again. Some seeds then put a whole zone back from a backup, under more faults.
 
 use crate::{Cluster, Disk, Inputs, MILLISECOND, Noise, SECOND, Setup, Violation, check};
 use planner::{Conditions, Options, Placement, Windows};
 use port::NodeId;
+use protocol::health::Hold;
 use quorum::DiskFault;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -21,6 +22,9 @@ const HEALED_TICKS: u64 = 300;
 pub struct Passed {
     pub faults: u64,
     pub saved_values: u64,
+    /// Whether a zone was restored, and whether a roll call then found a log to be old.
+    pub restored: bool,
+    pub refused: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +33,7 @@ enum Fault {
     Restart,
     RestartSome,
     PowerLoss,
+    RebootSome,
     Pause,
     OldBoot,
     CutOff,
@@ -75,7 +80,8 @@ pub fn run(seed: u64, trace: bool) -> Result<Passed, Violation> {
         check::inputs_are_as_given(cluster, &model)?;
         check::keeps_pace(cluster)?;
         let saved_values = cluster.saved().outputs.iter().map(|it| it.values.len() as u64).sum();
-        Ok(Passed { faults, saved_values })
+        let passed = Passed { faults, saved_values, ..Passed::default() };
+        storm.restore_a_zone(&model, passed)
     });
     if trace && outcome.is_err() {
         (0..controllers)
@@ -151,18 +157,71 @@ impl Storm {
         kinds.retain(|_| self.random.random_bool(0.6));
         kinds.extend([StartAll, StartAll, StartAll, Wake, Wake, Mend, Mend]);
         let longest_gap_ns = pick(&mut self.random, &[30, 150, 400, 1_000]) * MILLISECOND;
-        let mut faults = 0;
-        for _ in 0..self.random.random_range(10..60) {
-            self.cluster.run_for(self.random.random_range(0..longest_gap_ns))?;
-            let fault = pick(&mut self.random, &kinds);
-            faults += u64::from(!matches!(fault, CopyDisk | StartAll | Wake | Mend));
-            self.inject(fault);
-        }
+        let count = self.random.random_range(10..60);
+        let faults = self.strike(&kinds, count, longest_gap_ns)?;
         self.heal()?;
         Ok(faults)
     }
 
-    fn heal(&mut self) -> Result<(), Violation> {
+    fn strike(
+        &mut self,
+        kinds: &[Fault],
+        count: i32,
+        longest_gap_ns: u64,
+    ) -> Result<u64, Violation> {
+        use Fault::*;
+        let mut faults = 0;
+        for _ in 0..count {
+            self.cluster.run_for(self.random.random_range(0..longest_gap_ns))?;
+            let fault = pick(&mut self.random, kinds);
+            faults += u64::from(!matches!(fault, CopyDisk | StartAll | Wake | Mend));
+            self.inject(fault);
+        }
+        Ok(faults)
+    }
+
+    /// In a run of several zones: restarts hosts under faults, which must stop no stream, and then
+    /// puts one zone back, under more.
+    fn restore_a_zone(
+        &mut self,
+        model: &lustre::Model,
+        mut passed: Passed,
+    ) -> Result<Passed, Violation> {
+        use Fault::*;
+        let zones = self.cluster.wiring.feeders.len() as u32;
+        if zones < 2 {
+            return Ok(passed);
+        }
+        let mut kinds = vec![Kill, Restart, RestartSome, RebootSome, RebootSome, Pause, OldBoot];
+        kinds.extend([CutOff, CutAtRandom, Noise, StartAll, StartAll, Wake, Mend]);
+        let longest_gap_ns = pick(&mut self.random, &[30, 150, 400]) * MILLISECOND;
+        passed.faults += self.strike(&kinds, 15, longest_gap_ns)?;
+        self.heal()?;
+
+        self.inject(StartAll);
+        let [before_backup, before_restore] =
+            [(); 2].map(|()| pick(&mut self.random, &[0, 0, 1, 4]));
+        self.cluster.run_for(2 * SECOND)?;
+        passed.faults += self.strike(&kinds, before_backup, longest_gap_ns)?;
+        let zone = self.random.random_range(0..zones);
+        let backup = self.cluster.back_up(zone);
+        self.cluster.run_for(pick(&mut self.random, &[0, 30, 100, 500, 3_000]) * MILLISECOND)?;
+        passed.faults += self.strike(&kinds, before_restore, longest_gap_ns)?;
+        if self.trace {
+            eprintln!("zone {zone} is restored");
+        }
+        let before = self.cluster.restore(zone, backup)?;
+        passed.faults += self.strike(&kinds, 15, longest_gap_ns)?;
+        self.mend()?;
+        self.cluster.run_for(5 * SECOND)?;
+        check::has_one_history(&self.cluster, &before, model)?;
+        let controllers = 0..self.cluster.wiring.controllers.len() as u32;
+        let mut reports = controllers.filter_map(|it| self.cluster.health(it));
+        let refused = reports.any(|it| it.summary.hold == Some(Hold::OldLog));
+        Ok(Passed { restored: true, refused, ..passed })
+    }
+
+    fn mend(&mut self) -> Result<(), Violation> {
         self.cluster.fence_old_boots();
         [Fault::Mend, Fault::Wake].into_iter().for_each(|fault| self.inject(fault));
         // A commit that was set to fail may stop its recorder only now.
@@ -170,6 +229,11 @@ impl Storm {
             self.inject(Fault::StartAll);
             self.cluster.run_for(500 * MILLISECOND)?;
         }
+        Ok(())
+    }
+
+    fn heal(&mut self) -> Result<(), Violation> {
+        self.mend()?;
         let saved = self.cluster.saved();
         let furthest = saved.inputs.iter().chain(&saved.outputs).map(|it| it.values.len()).max();
         self.cluster.run_to(furthest.unwrap_or(0) as u64 + HEALED_TICKS, PATIENCE_NS)?;
@@ -219,6 +283,14 @@ impl Storm {
                 for &node in &nodes {
                     cluster.kill(node);
                     cluster.wipe_port(node);
+                }
+            }
+            Fault::RebootSome => {
+                cluster.fence_old_boots();
+                for &node in nodes.iter().filter(|_| random.random()) {
+                    cluster.kill(node);
+                    cluster.wipe_port(node);
+                    cluster.start(node);
                 }
             }
             Fault::Pause => cluster.pause(node, true),

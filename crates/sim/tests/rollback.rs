@@ -2,7 +2,6 @@
 
 use planner::{Options, Placement};
 use port::NodeId;
-use protocol::health::Wait;
 use sim::{Cluster, Disk, Inputs, SECOND, Setup, check};
 
 /// Controller 0 is zone 0, and feeds controller 1, which is zone 1.
@@ -54,16 +53,4 @@ fn a_controller_that_knows_its_count_stops_the_zone_until_a_true_disk_is_back() 
     cluster.start(first);
     cluster.run_to(500, 2 * SECOND).unwrap();
     check::equals_reference(&cluster, &model).unwrap();
-}
-
-#[test]
-fn with_no_other_witness_a_sensor_stops_where_the_next_zone_has_used_more() {
-    let (mut cluster, ..) = rolled_back();
-    let used = cluster.saved().outputs[1].values.len();
-    cluster.forget_zone(0);
-    cluster.nodes().into_iter().for_each(|node| cluster.start(node));
-    cluster.run_for(10 * SECOND).unwrap();
-    assert!(cluster.health(0).unwrap().buffers.iter().any(|it| it.wait == Wait::Forgotten));
-    assert!(cluster.saved().inputs[0].values.len() < used / 2 + 10);
-    assert_eq!(cluster.saved().outputs[1].values.len(), used);
 }

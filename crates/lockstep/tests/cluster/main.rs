@@ -12,3 +12,4 @@ mod storage;
 mod streams;
 #[path = "../support/mod.rs"]
 mod support;
+mod zones;

@@ -41,7 +41,7 @@ pub struct Chains<'a> {
 impl<'a> Chains<'a> {
     pub fn new(survey: &'a Survey) -> Self {
         let faults = Faults::new(survey);
-        let blocked = (0..survey.health.len()).map(|it| faults.of_controller(it)).collect();
+        let blocked = faults.of_controllers();
         Self { survey, faults, blocked, known: HashMap::new() }
     }
 

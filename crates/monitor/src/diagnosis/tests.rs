@@ -6,7 +6,7 @@ use crate::{Status, Why};
 use deploy::api::{MediumReport, NodeStatus};
 use deploy::{Atlas, Input, Manifest, Node, Role, Service, atlas};
 use proptest::prelude::*;
-use protocol::health::{BufferHealth, Health, Summary};
+use protocol::health::{BufferHealth, Health, Hold, Summary};
 use recorder::api::{Disk, Phase};
 
 const CONTROLLERS: u32 = 6;
@@ -98,6 +98,11 @@ impl Survey {
         self
     }
 
+    fn held(mut self, controller: usize, hold: Hold) -> Self {
+        self.health[controller].as_mut().unwrap().summary.hold = Some(hold);
+        self
+    }
+
     fn deaf(mut self, segment: u32, peer: u32) -> Self {
         self.media.get_mut(&segment).unwrap().silent_ms.insert(peer, Some(5000));
         self
@@ -147,6 +152,24 @@ fn a_row_that_is_made_and_does_not_arrive_is_blamed_on_its_path_only_once_that_l
     let lost = |idle| healthy().waiting(1, LONG, made).waiting(2, idle, Wait::Done).summary();
     assert_eq!(lost(5), "healthy");
     assert_eq!(lost(LONG), "values from c2 do not reach c1; 1 stream waits on it");
+}
+
+#[test]
+fn a_roll_call_is_blamed_on_what_holds_it_up() {
+    let calling = || healthy().held(2, Hold::Awaits(1)).held(1, Hold::Awaits(0));
+    assert_eq!(calling().killed("c0").summary(), "c0 is down; 3 streams wait on it");
+    assert_eq!(
+        calling().held(0, Hold::OldLog).summary(),
+        "the log of c0 lacks inputs that others have used; 3 streams wait on it"
+    );
+    assert_eq!(
+        calling().deaf(0, 1).summary(),
+        "the link between med-0 and med-1 is down; 2 streams wait on it"
+    );
+    assert_eq!(
+        calling().held(0, Hold::Awaits(1)).summary(),
+        "c0 is starting; 3 streams wait on it"
+    );
 }
 
 #[test]

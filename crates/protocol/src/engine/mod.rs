@@ -13,6 +13,7 @@ mod sensor;
 mod snapshot;
 mod stage;
 mod stream;
+mod used;
 mod usual;
 
 pub use flow::Ack;
