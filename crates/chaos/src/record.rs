@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::time::Instant;
+use std::time::{Instant, UNIX_EPOCH};
 
 pub const FORMAT: u32 = 1;
 /// An [`About`].
@@ -21,6 +21,8 @@ pub const WATCH: &str = "watch.txt.zst";
 /// The last exports, from tick 0.
 pub const OUTPUTS: &str = "outputs.csv.zst";
 pub const INPUTS: &str = "inputs.csv.zst";
+/// The user's own, if any: on each line the Unix time at which a fault ended, and its name.
+pub const HEALS: &str = "heals.txt";
 
 pub type Time = u64;
 /// Each stream's `saved`, as `status` gave it.
@@ -30,6 +32,9 @@ pub type Counts = Vec<Option<u64>>;
 pub struct About {
     pub format: u32,
     pub seed: u64,
+    /// The Unix time of the record's time 0.
+    #[serde(default)]
+    pub began: f64,
     pub model: ModelText,
     pub inputs: InputMode,
     pub controllers: usize,
@@ -203,6 +208,11 @@ impl Record {
 
     pub fn now(&self) -> Time {
         self.began.elapsed().as_micros() as Time
+    }
+
+    /// The Unix time of its time 0.
+    pub fn began(&self) -> f64 {
+        UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(self.began.elapsed()).as_secs_f64()
     }
 
     pub fn note(&self, event: &Event) -> Result<()> {

@@ -1,6 +1,6 @@
 //! What a check found, as JSON and as text.
 
-use crate::check::{Verdict, Verdicts};
+use crate::check::{UNDER_WAY, Verdict, Verdicts};
 use crate::faults::{ALONE, Fault};
 use crate::record::Time;
 use serde::Serialize;
@@ -44,6 +44,15 @@ pub struct Figures {
     pub tether: Option<TetherFigures>,
     pub rollbacks_refused: u64,
     pub rollbacks_repaired: u64,
+    pub heals: Vec<HealFigures>,
+}
+
+/// From the end of a fault until every stream had one new value, and ten; none if one never had.
+#[derive(Debug, Serialize)]
+pub struct HealFigures {
+    pub name: String,
+    pub moved_s: Option<f64>,
+    pub under_way_s: Option<f64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -168,6 +177,14 @@ impl Display for Report {
             writeln!(
                 out,
                 "healed:    {hertz:.1} Hz after the last fault ({share:.0}% of the bound)"
+            )?;
+        }
+        for HealFigures { name, moved_s, under_way_s } in &figures.heals {
+            let [first, last] = [moved_s, under_way_s]
+                .map(|time| time.map_or("never".into(), |time| format!("after {time:.2} s")));
+            writeln!(
+                out,
+                "heal:      {name}: all moved {first}, and had {UNDER_WAY} ticks {last}"
             )?;
         }
         for (label, reaction) in [

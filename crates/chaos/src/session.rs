@@ -56,11 +56,17 @@ impl Options {
         self.out.read_dir()?.next().map_or(Ok(()), |_| Err(Error::Occupied(self.out.clone())))
     }
 
-    fn about(&self, cluster: &Cluster, placement: Option<Vec<u32>>) -> Result<About> {
+    fn describe(
+        &self,
+        record: &Record,
+        cluster: &Cluster,
+        placement: Option<Vec<u32>>,
+    ) -> Result<()> {
         let Cluster { manifest, settings, .. } = cluster;
-        Ok(About {
+        record.describe(&About {
             format: record::FORMAT,
             seed: self.seed,
+            began: record.began(),
             model: cluster.model()?,
             inputs: settings.inputs,
             controllers: manifest.nodes.iter().filter(|it| it.role == Role::Controller).count(),
@@ -83,7 +89,7 @@ pub fn torment(options: &Options, launch: &Launch, campaign: &Campaign) -> Resul
     };
     let record = Arc::new(Record::create(options.record_dir())?);
     let subject = Subject::start(&program, &launch.arguments, &record)?;
-    record.describe(&options.about(&subject.cluster, Some(launch.placement.clone()))?)?;
+    options.describe(&record, &subject.cluster, Some(launch.placement.clone()))?;
     let clients = Clients::new(&program, &record, subject.cluster.clone(), 0);
     clients.during(options, || {
         let shape = Shape { graph: &launch.graph, placement: &launch.placement };
@@ -108,7 +114,7 @@ pub fn observe(options: &Options, dir: &Path) -> Result<()> {
     let program = Program { binary: options.binary.clone(), dir: dir.into() };
     let cluster = Arc::new(Cluster::open(dir)?);
     let record = Arc::new(Record::create(options.record_dir())?);
-    record.describe(&options.about(&cluster, None)?)?;
+    options.describe(&record, &cluster, None)?;
     let from = await_some("the recorders vouch for every stream", || {
         Ok(program.status()?.saved().into_iter().min().unwrap_or(Some(0)))
     })?;

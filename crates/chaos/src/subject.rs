@@ -75,6 +75,10 @@ impl Subject {
         ))?)
     }
 
+    pub fn pid(&self) -> u32 {
+        self.process.child.id()
+    }
+
     pub fn pid_of(&self, node: &str) -> Result<Option<u32>> {
         let nodes = self.runtime.block_on(host(&self.client))?.nodes;
         Ok(nodes.into_iter().find(|it| it.name == node).and_then(|it| it.pid))

@@ -64,6 +64,16 @@ fn files_that_change_under_a_recorder_and_disks_put_back_together_lose_nothing()
 }
 
 #[test]
+fn spoilt_stores_and_a_paused_supervisor_lose_nothing() {
+    let report = keeps_every_promise(
+        &Sandbox::with_passing_loop(),
+        "--model model.lus --placement placement.csv --rounds 2 --outage 0 --faults 8 \
+         --only mixed-disk,damaged-disk,pause-supervisor",
+    );
+    assert_eq!(report["faults"].as_object().unwrap().len(), 3);
+}
+
+#[test]
 fn the_rate_before_and_after_the_faults_is_judged_only_on_request() {
     let sandbox = Sandbox::with_passing_loop();
     keeps_every_promise(
@@ -239,4 +249,36 @@ fn each_checker_fails_on_a_doctored_record() {
     let noted = |kind: &str| json!({kind: {"at": 1, "message": "doctored"}}).to_string();
     record.lines("events.jsonl", &["no-crash"], |lines| lines.push(noted("crash")));
     record.lines("events.jsonl", &["in-order"], |lines| lines.push(noted("watch_ended")));
+
+    record.lines("watch.txt.zst", &["named"], |lines| {
+        let stall = lines.iter_mut().find(|line| line.contains(r#""stalled""#)).unwrap();
+        *stall = stall.replace(r#""tick":"#, r#""tick":1"#);
+    });
+    heals_are_timed_from_the_record(&record.0);
+    stalls_must_be_reported_if_speed_is_judged(&record.0);
+}
+
+fn heals_are_timed_from_the_record(sandbox: &Sandbox) {
+    let read = |file: &str| fs::read_to_string(sandbox.path("trial/record").join(file)).unwrap();
+    let about: Value = serde_json::from_str(&read("about.json")).unwrap();
+    let outage = read("events.jsonl").lines().find_map(|line| {
+        serde_json::from_str::<Value>(line).unwrap().get("outage")?["released"].as_f64()
+    });
+    let healed = about["began"].as_f64().unwrap() + outage.unwrap() / 1e6;
+    let heals = format!("{healed} outage\n{} early\n{} late\n", healed - 1.0, healed + 1e6);
+    fs::write(sandbox.path("trial/record/heals.txt"), heals).unwrap();
+    let heals = &chaos(sandbox, "--check trial").0["heals"];
+    let [moved, under_way] = ["moved_s", "under_way_s"].map(|it| heals[0][it].as_f64().unwrap());
+    assert!(0.0 < moved && moved <= under_way, "{heals}");
+    assert!(heals[1]["moved_s"].as_f64() > Some(1.0), "{heals}");
+    assert_eq!(heals[2], json!({"name": "late", "moved_s": null, "under_way_s": null}));
+}
+
+fn stalls_must_be_reported_if_speed_is_judged(sandbox: &Sandbox) {
+    let path = sandbox.path("trial/record/watch.txt.zst");
+    let text = String::from_utf8(zstd::decode_all(&*fs::read(&path).unwrap()).unwrap()).unwrap();
+    let silent: String = text.split_inclusive('\n').filter(|it| !it.contains("event")).collect();
+    fs::write(path, zstd::encode_all(silent.as_bytes(), 1).unwrap()).unwrap();
+    assert!(chaos(sandbox, "--check trial").1.is_empty());
+    assert!(chaos(sandbox, "--check trial --judge-speed").1.contains(&"named".into()));
 }

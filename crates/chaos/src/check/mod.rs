@@ -2,6 +2,7 @@
 //!
 //! Values are streamed through tables on disk. Memory grows only with the number of `set`s.
 
+mod heals;
 mod outage;
 mod pace;
 mod sets;
@@ -10,6 +11,7 @@ mod values;
 mod verdicts;
 mod watch;
 
+pub(crate) use heals::UNDER_WAY;
 pub use verdicts::{Promise, Verdict, Verdicts};
 
 use crate::record::{self, About, Answer, Event, Set, Time, read_lines};
@@ -194,7 +196,8 @@ impl Checker<'_> {
                 sets::judge(input, sets, about, &mut oracle, &mut verdicts)?;
             }
         }
-        let answers = watch::judge(dir, about, &mut oracle, &questions, &mut verdicts)?;
+        let answers = watch::judge(dir, about, self.speed, &mut oracle, &questions, &mut verdicts)?;
+        figures.heals = answers.heals;
         for ((end, floor), column) in answers.ends.iter().zip(&self.floors).zip(&oracle.streams) {
             verdicts.judge(Promise::InOrder, end >= floor, || {
                 format!("watch ended at tick {end} of {}, though {floor} were saved", column.name)

@@ -38,7 +38,7 @@ impl Promise {
         (Self::Tether, "they get no further than its tether"),
         (Self::Lease, "the inputs of a dead feeder stall"),
         (Self::RunsOn, "other streams run until buffers fill"),
-        (Self::Named, "`status` names the dead node"),
+        (Self::Named, "`status` names the dead node, and `watch` the stall"),
         (Self::Resumes, "every stream moves again once healed"),
         (Self::Rate, "80% of the bound with all nodes up"),
         (Self::NoCrash, "no node ends without a fault"),

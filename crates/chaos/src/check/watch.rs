@@ -2,12 +2,16 @@
 
 use super::pace::Pace;
 use super::values::Oracle;
-use super::{Promise, Verdicts};
+use super::{Promise, Speed, Verdicts, heals};
 use crate::record::{self, About, Time, WatchLine, read_lines};
+use crate::report::HealFigures;
 use crate::{Fault, Result};
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::path::Path;
+
+/// `watch` reports a stall after a second. A gap of twice that must have had its report.
+const LONG_GAP: Time = 2_000_000;
 
 /// What the events say to look for among the watched values. The lists are in order of time.
 #[derive(Default)]
@@ -56,6 +60,7 @@ pub struct Answers {
     pub slowest: [Option<(u64, usize)>; 2],
     /// For `set`s sent in the first, the time until their echo was seen, and whether they queued.
     pub reactions: Vec<(Time, bool)>,
+    pub heals: Vec<HealFigures>,
 }
 
 #[derive(Clone, Default)]
@@ -66,6 +71,7 @@ struct Stream {
     end: u64,
     arrived: Time,
     is_stopped: bool,
+    is_reported_stalled: bool,
     calm_ticks: [u64; 2],
     /// In the present recovery.
     recovered_ticks: u64,
@@ -74,6 +80,7 @@ struct Stream {
 pub fn judge(
     dir: &Path,
     about: &About,
+    speed: Speed,
     oracle: &mut Oracle,
     questions: &Questions,
     verdicts: &mut Verdicts,
@@ -87,12 +94,16 @@ pub fn judge(
     if about.placement.is_some() {
         paces.iter_mut().for_each(|pace| pace.made_after(0, 0));
     }
+    let mut heals = heals::read(dir, about, columns.len())?;
     let (mut answers, mut now, mut phase) = (Answers::default(), 0, None);
+    // When the present `watch` first printed anything.
+    let mut watching_since = None;
 
     read_lines(&dir.join(record::WATCH), |text| {
         if let Some(from) = text.strip_prefix('+') {
             let from = from.parse()?;
             streams.iter_mut().for_each(|stream| stream.due = from);
+            watching_since = None;
             return Ok(());
         }
         if let Some(time) = text.strip_prefix('@') {
@@ -110,7 +121,26 @@ pub fn judge(
         let &number: &usize = numbers.get(name).ok_or("it has a stream that the model lacks")?;
         let stream = &mut streams[number];
         stream.is_stopped |= event == Some("stopped");
+        let since = *watching_since.get_or_insert(now);
+        if let Some(event @ ("stalled" | "resumed")) = event {
+            stream.is_reported_stalled = true;
+            verdicts.judge(Promise::Named, tick == stream.due, || {
+                format!(
+                    "watch says that {name} {event} at tick {tick}, where {} is due",
+                    stream.due
+                )
+            });
+        }
         let Some(value) = value else { return Ok(()) };
+        let was_reported = std::mem::take(&mut stream.is_reported_stalled);
+        if speed == Speed::Judged
+            && now - stream.arrived.max(since) > LONG_GAP
+            && tick == stream.end
+        {
+            verdicts.judge(Promise::Named, was_reported, || {
+                format!("watch reported no stall of {name} before tick {tick}")
+            });
+        }
 
         let due = std::mem::replace(&mut stream.due, tick + 1);
         verdicts.judge(Promise::InOrder, tick == due, || {
@@ -125,6 +155,7 @@ pub fn judge(
         let gap = now - std::mem::replace(&mut stream.arrived, now);
         stream.end = tick + 1;
         stream.recovered_ticks += u64::from(recoveries.peek().is_some_and(|it| it.from <= now));
+        heals.iter_mut().for_each(|heal| heal.see(number, now));
         paces[number].judge(name, tick, now, verdicts);
         for (ticks, calm) in stream.calm_ticks.iter_mut().zip(&questions.calms) {
             *ticks += u64::from(calm.contains(&now));
@@ -143,6 +174,7 @@ pub fn judge(
     let running = || streams.iter().zip(0..).filter(|(stream, _)| !stream.is_stopped);
     answers.slowest =
         [0, 1].map(|calm| running().map(|(it, number)| (it.calm_ticks[calm], number)).min());
+    answers.heals = heals.into_iter().map(|it| it.figures(|it| !streams[it].is_stopped)).collect();
     answers.ends = streams.iter().map(|stream| stream.end).collect();
     Ok(answers)
 }

@@ -10,8 +10,9 @@ use dircpy::CopyBuilder;
 use rand::prelude::*;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use std::{fs, io, path::PathBuf, slice};
+use std::{fs, io, slice};
 
 /// A first copy of a disk is this old when it is put back. Later ones are from the swap before.
 const AGE: Duration = Duration::from_millis(500);
@@ -70,6 +71,31 @@ impl<'a> Injector<'a> {
         await_some(&format!("{name} notices that its files have changed"), || {
             Ok((self.subject.pid_of(name)? != before).then_some(()))
         })
+    }
+
+    /// While a recorder is down, gives its store some files of an earlier copy, which may be from
+    /// before it was last emptied, or else damages a file that every start reads.
+    pub(super) fn spoil(&mut self, recorder: usize, with_old: bool) -> Result<()> {
+        let Disk { name, path, old } = self.claim_disk(recorder, with_old)?;
+        self.await_remedies()?;
+        self.await_serving(&[name])?;
+        self.subject.excuse(Some(name));
+        self.subject.order(Action::Hold, slice::from_ref(name))?;
+        let store = path.join(STORE);
+        if with_old {
+            // Each file has a bit of one draw, so that later draws do not depend on their number.
+            let chosen: u64 = self.rng.random();
+            let mut files = fs::read_dir(old.join(STORE))?.collect::<io::Result<Vec<_>>>()?;
+            files.sort_by_key(|file| file.file_name());
+            for (_, file) in (0..64).zip(files).filter(|(bit, _)| chosen >> bit & 1 == 1) {
+                fs::copy(file.path(), store.join(file.file_name()))?;
+            }
+        } else {
+            let file = FILES[..3].choose(&mut self.rng).expect("there are three");
+            damage(&store.join(file), self.rng.random(), self.rng.random())?;
+        }
+        self.subject.order(Action::Restart, slice::from_ref(name))?;
+        Ok(())
     }
 
     /// Puts back old copies of two or three of a zone's disks, and at times restarts its
@@ -186,4 +212,18 @@ impl<'a> Injector<'a> {
             Ok(recorders.iter().all(|recorder| status.serves(recorder)).then_some(()))
         })
     }
+}
+
+/// Cuts a file short, or flips a bit, at `place` from 0 to 1 among its bytes that are not zero.
+fn damage(file: &Path, place: f64, cuts: bool) -> io::Result<()> {
+    let mut bytes = fs::read(file)?;
+    let written = (0..bytes.len()).filter(|&at| bytes[at] != 0);
+    let Some(at) = written.clone().nth((place * written.count() as f64) as usize) else {
+        return Ok(());
+    };
+    match cuts {
+        true => bytes.truncate(at),
+        false => bytes[at] ^= 1,
+    }
+    fs::write(file, bytes)
 }

@@ -35,6 +35,10 @@ pub enum Fault {
     KillAll,
     KillRun,
     OldZone,
+    MixedDisk,
+    DamagedDisk,
+    PauseSupervisor,
+    DeletePorts,
 }
 
 /// What is done to one node.
@@ -97,8 +101,15 @@ impl Fault {
             Self::EmptyDisk | Self::OldDisk | Self::FullDisk => 4,
             Self::KillAll | Self::KillRun | Self::LoneRecorder => 2,
             Self::DeleteLive | Self::OverwriteLive => 2,
-            Self::OldZone => 1,
+            Self::MixedDisk | Self::DamagedDisk | Self::PauseSupervisor => 4,
+            Self::OldZone | Self::DeletePorts => 1,
         }
+    }
+
+    /// Whether a storm draws it only if it was named. A seed that once broke a promise must keep
+    /// its storms, so the default mix never grows.
+    pub(super) fn is_by_request(self) -> bool {
+        self > Self::OldZone
     }
 }
 

@@ -4,6 +4,7 @@
 //! up to the machine.
 
 mod disks;
+mod host;
 mod kinds;
 mod outage;
 mod strikes;
@@ -17,6 +18,7 @@ use crate::record::Event;
 use crate::session::Options;
 use crate::shape::Shape;
 use crate::subject::Subject;
+use clap::ValueEnum;
 use deploy::api::Action;
 use rand::prelude::*;
 use std::collections::BTreeSet;
@@ -48,6 +50,12 @@ pub struct Campaign {
 impl Campaign {
     pub fn is_empty(&self) -> bool {
         self.rounds == 0 && self.outage.is_zero() && self.faults == 0
+    }
+
+    /// The kinds that storms draw from.
+    fn mix(&self) -> Vec<Fault> {
+        let is_default = self.kinds == Fault::value_variants();
+        self.kinds.iter().copied().filter(|it| !(is_default && it.is_by_request())).collect()
     }
 }
 
@@ -110,11 +118,10 @@ impl<'a> Injector<'a> {
         {
             return Ok(false);
         }
+        let mix = campaign.mix();
         for done in 1..=campaign.faults {
-            let &fault = campaign
-                .kinds
-                .choose_weighted(&mut self.rng, |fault| fault.weight())
-                .expect("a campaign has a kind");
+            let &fault =
+                mix.choose_weighted(&mut self.rng, |it| it.weight()).expect("a mix has a kind");
             let [lasts, gap] = [STORM_FAULT, STORM_GAP].map(|most| most.mul_f64(self.rng.random()));
             self.strike(fault, lasts)?;
             self.wait(gap)?;

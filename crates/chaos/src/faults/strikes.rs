@@ -37,6 +37,9 @@ impl Injector<'_> {
                 self.tamper(first, fault == Fault::OverwriteLive)
             }
             Fault::OldZone => self.roll_back_zone(&victims),
+            Fault::MixedDisk | Fault::DamagedDisk => self.spoil(first, fault == Fault::MixedDisk),
+            Fault::PauseSupervisor => self.pause_supervisor(&nodes[0], lasts),
+            Fault::DeletePorts => self.delete_ports(&nodes[0]),
             Fault::KillRun => self.kill_run(),
             Fault::LoneRecorder => {
                 let (lone, others) = nodes.split_at(1);
@@ -106,6 +109,7 @@ impl Injector<'_> {
                 seats.shuffle(rng);
                 seats
             }
+            Fault::PauseSupervisor | Fault::DeletePorts => vec![controller],
             Fault::KillAll | Fault::KillRun => (0..nodes.len()).collect(),
             _ => zone.choose(rng).into_iter().collect(),
         }

@@ -1,0 +1,57 @@
+//! Faults of what a host's nodes share: their supervisor, and the files that hold their cells.
+
+use super::Injector;
+use crate::Result;
+use crate::session::await_some;
+use deploy::api::Action;
+use rand::prelude::*;
+use rustix::process::{Pid, Signal, kill_process};
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{fs, io, slice, thread};
+
+impl Injector<'_> {
+    /// A controller dies while nothing can restart it.
+    pub(super) fn pause_supervisor(&mut self, controller: &str, lasts: Duration) -> Result<()> {
+        let (supervisor, victim) = (self.subject.pid(), self.await_pid(controller)?);
+        signal(supervisor, Signal::STOP)?;
+        // It may have ended since.
+        let _ = signal(victim, Signal::KILL);
+        thread::sleep(lasts);
+        Ok(signal(supervisor, Signal::CONT)?)
+    }
+
+    /// Deletes a controller's port, every port, or all of their directory, and kills the controller.
+    pub(super) fn delete_ports(&mut self, controller: &String) -> Result<()> {
+        self.await_remedies()?;
+        let port = await_some(&format!("{controller} has opened its port"), || {
+            Ok(shared_file(self.await_pid(controller)?))
+        })?;
+        let reach = self.rng.random_range(0..3);
+        let directory = port.parent().expect("a mapped file has a whole path");
+        let files = fs::read_dir(directory)?.map(|file| Ok(file?.path()));
+        for file in files.collect::<io::Result<Vec<_>>>()? {
+            if [file == port, file.extension() == port.extension(), true][reach] {
+                fs::remove_file(file)?;
+            }
+        }
+        self.subject.order(Action::Kill, slice::from_ref(controller))?;
+        Ok(())
+    }
+
+    fn await_pid(&self, node: &str) -> Result<u32> {
+        await_some(&format!("{node} runs"), || self.subject.pid_of(node))
+    }
+}
+
+fn signal(pid: u32, signal: Signal) -> io::Result<()> {
+    let pid = Pid::from_raw(pid as i32).ok_or(io::ErrorKind::InvalidInput)?;
+    Ok(kill_process(pid, signal)?)
+}
+
+/// The file that a process has mapped to share its writes, unless it has been deleted.
+fn shared_file(pid: u32) -> Option<PathBuf> {
+    let maps = fs::read_to_string(format!("/proc/{pid}/maps")).ok()?;
+    let line = maps.lines().find(|line| line.contains(" rw-s "))?;
+    Some(PathBuf::from(&line[line.find('/')?..])).filter(|file| file.exists())
+}
