@@ -12,6 +12,7 @@ use crate::frames::{
 use crate::store::Store;
 use crate::tail::Tail;
 use crate::wiring::{LOGS_PER_CELL, Link, PeerLink, RUN_BYTES, RecorderWiring};
+use fixedbitset::FixedBitSet;
 use port::Port;
 use port::cache::warm;
 use std::ops::{ControlFlow, Range};
@@ -127,7 +128,7 @@ impl Cells {
         }
         if self.shown_starts != Some(ledger.disk.starts) {
             self.shown_starts = Some(ledger.disk.starts);
-            ledger.touched.extend(0..self.logs.len());
+            ledger.touched.insert_range(..);
         }
         nothing_lost
     }
@@ -140,7 +141,7 @@ impl Cells {
         ledger: &Ledger,
     ) -> Result<(), S::Error> {
         let mut shown_row = None;
-        for &log in &ledger.touched {
+        for log in ledger.touched.ones() {
             self.logs[log].show(port, store, &mut self.scribe, log, ledger)?;
             let row = log / LOGS_PER_CELL;
             if shown_row.replace(row) == Some(row) {
@@ -161,7 +162,8 @@ impl Cells {
         ledger: &mut Ledger,
         catch_up: &mut CatchUp,
     ) -> bool {
-        let mut changed = Vec::from_iter(std::mem::take(&mut ledger.touched));
+        let none = FixedBitSet::with_capacity(self.logs.len());
+        let mut changed = std::mem::replace(&mut ledger.touched, none);
         let all = std::mem::take(&mut self.sample_all_peers);
         let mut current = true;
         for (peer, link) in self.peers.iter().enumerate() {
@@ -173,7 +175,7 @@ impl Cells {
                     if heard.1 != holding || !heard.0.iter().eq(&starts) {
                         *heard = (starts, holding);
                         catch_up.note(peer, log, holding.rank);
-                        changed.push(log);
+                        changed.insert(log);
                         if starts[ledger.seat] == ledger.disk.starts[ledger.seat] {
                             ledger.replicas[log].compare(holding.rank);
                         }
@@ -181,7 +183,7 @@ impl Cells {
                 }
             }
         }
-        for log in changed {
+        for log in changed.ones() {
             let replica = &mut ledger.replicas[log];
             let mut words = [(ledger.disk.starts, holding(replica)); SEATS];
             (0..2).for_each(|peer| words[ledger.peers[peer]] = self.logs[log].heard[peer]);

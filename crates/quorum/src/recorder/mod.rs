@@ -13,11 +13,11 @@ use crate::store::{Batch, DiskMeta, Store};
 use crate::wiring::RecorderWiring;
 use catch_up::CatchUp;
 use cells::Cells;
+use fixedbitset::FixedBitSet;
 use port::Port;
 use replica::Replica;
 use serde::{Deserialize, Serialize};
 use start::Start;
-use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -117,7 +117,7 @@ struct Ledger {
     /// By log. This alone is not stored.
     floors: Vec<Floor>,
     /// The logs that may have changed since their cells were last shown.
-    touched: BTreeSet<usize>,
+    touched: FixedBitSet,
 }
 
 impl Ledger {
@@ -127,8 +127,8 @@ impl Ledger {
     }
 
     fn commit<S: Store>(&mut self, store: &mut S) -> Result<(), S::Error> {
-        let mut changes = Vec::with_capacity(self.touched.len());
-        changes.extend(self.touched.iter().filter_map(|&log| self.replicas[log].take_change(log)));
+        let mut changes = Vec::with_capacity(self.touched.count_ones(..));
+        changes.extend(self.touched.ones().filter_map(|log| self.replicas[log].take_change(log)));
         let disk = (self.disk != self.stored_disk).then_some(self.disk);
         let batch = Batch { disk, changes };
         if batch.disk.is_some() || !batch.changes.is_empty() {
@@ -172,7 +172,7 @@ impl Recorder {
             stored_disk: disk,
             replicas: replicas.collect::<Result<_, _>>()?,
             floors: vec![Floor::default(); logs],
-            touched: BTreeSet::new(),
+            touched: FixedBitSet::with_capacity(logs),
         };
         Ok(Self {
             tuning,
@@ -202,12 +202,14 @@ impl Recorder {
 
     /// How many entries of `log` clients may be shown: they are committed, and in this store.
     /// None unless the recorder is serving. It never falls within one boot.
+    #[inline]
     pub fn servable(&self, log: usize) -> Option<u64> {
         (self.start.is_none() && !self.stopped).then(|| self.ledger.replicas[log].meta().settled)
     }
 
     /// Whether [`servable`](Self::servable) covers all that any recorder served before this one
     /// started. Until then it is a safe length to read to, but no count of what is saved.
+    #[inline]
     pub fn vouches(&self, log: usize) -> bool {
         self.servable(log) >= Some(self.ledger.floors[log].committed)
             && self.ledger.replicas[log].vouches()
