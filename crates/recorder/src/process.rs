@@ -34,7 +34,8 @@ pub fn run(config: Config) -> Result<()> {
     std::thread::Builder::new().name("http".into()).spawn(serve).map_err(Error::Thread)?;
 
     let (mut timer, start) = (Timer::new(config.clock), Instant::now());
-    let mut announced = None;
+    let logs = vec![Reach::default(); config.image.logs.len()];
+    let mut standing = Standing { phase: Phase::Starting { why: String::new() }, logs };
     loop {
         let mut questions = Vec::new();
         for message in peers.inbox.try_iter() {
@@ -49,9 +50,8 @@ pub fn run(config: Config) -> Result<()> {
         let requests = core.step(&mut port, &mut store, start.elapsed())?;
         port.cells().end_batch();
         requests.into_iter().for_each(|request| peers.send(request));
-        let standing = standing(&core, config.image.logs.len());
-        if announced.as_ref() != Some(&standing) {
-            store.announce(announced.insert(standing).clone());
+        if update(&mut standing, &core) {
+            store.announce(standing.clone());
         }
         // After the step, so that a peer's catch-up holds up no receipt.
         for (request, asker) in questions.into_iter().filter(|(_, asker)| !asker.is_closed()) {
@@ -77,12 +77,17 @@ fn open_when_free(config: &Config) -> Result<Store> {
     }
 }
 
-fn standing(core: &Recorder, logs: usize) -> Standing {
+/// Returns whether anything has changed.
+fn update(standing: &mut Standing, core: &Recorder) -> bool {
     let phase = match core.phase() {
         RecorderPhase::Serving => Phase::Serving,
         other => Phase::Starting { why: other.to_string() },
     };
-    let reach =
-        |log| Reach { settled: core.servable(log).unwrap_or(0), vouches: core.vouches(log) };
-    Standing { phase, logs: (0..logs).map(reach).collect() }
+    let mut changed = standing.phase != phase;
+    standing.phase = phase;
+    for (log, known) in standing.logs.iter_mut().enumerate() {
+        let reach = Reach { settled: core.servable(log).unwrap_or(0), vouches: core.vouches(log) };
+        changed |= std::mem::replace(known, reach) != reach;
+    }
+    changed
 }

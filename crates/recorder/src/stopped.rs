@@ -7,6 +7,9 @@ use crate::store::{Settings, Standing, Store};
 use quorum::{RecoverError, SEATS, Store as _};
 use std::time::Duration;
 
+/// About what an open store takes, and under the 32 MiB above which glibc always maps apart.
+const HEAP_BYTES: usize = 30 << 20;
+
 /// It holds the three disks, so no recorder of the zone can start until it is dropped.
 pub struct Stopped {
     stores: [Store; SEATS],
@@ -38,8 +41,7 @@ impl Stopped {
 /// Sets a damaged store aside only if the other two are whole, and so can fill its place.
 fn open(settings: &[Settings; SEATS]) -> Result<[Store; SEATS]> {
     let mut opened = std::thread::scope(|scope| {
-        let opening =
-            settings.each_ref().map(|seat| scope.spawn(|| Store::open_unless_damaged(seat)));
+        let opening = settings.each_ref().map(|seat| scope.spawn(|| read_in(seat)));
         opening.map(|thread| thread.join().expect("opening a store does not panic"))
     });
     let (mut whole, mut causes) = (0, String::new());
@@ -61,6 +63,17 @@ fn open(settings: &[Settings; SEATS]) -> Result<[Store; SEATS]> {
     let repaired =
         |store: Result<Store>, seat: usize| store.or_else(|_| Store::open(&settings[seat]));
     Ok([repaired(a, 0)?, repaired(b, 1)?, repaired(c, 2)?])
+}
+
+/// Opens a store, and lays out its recent values, in a heap that has grown beforehand.
+///
+/// glibc grows a thread's heap by one `mprotect` for each allocation, and the threads of a large run
+/// then spin on the kernel's lock for that. It maps the first of these blocks apart, and once that
+/// is freed takes such blocks from the heap, so the second grows the heap in one step.
+fn read_in(settings: &Settings) -> Result<Store> {
+    (0..2).for_each(|_| drop(std::hint::black_box(Vec::<u8>::with_capacity(HEAP_BYTES))));
+    let store = Store::open_unless_damaged(settings)?;
+    store.reader().status().map(|_| store)
 }
 
 fn other_than_damage(opened: Result<Store>) -> Option<Error> {

@@ -8,9 +8,9 @@ use crate::api::Column;
 use port::bytes::{Put, Take};
 use protocol::entry::{Encoder, Record, SetId, StopCause, decode};
 use quorum::Entry;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
-use std::collections::{BTreeMap, HashMap};
 use std::ops::ControlFlow;
 use zstd::bulk::Decompressor;
 
@@ -77,8 +77,8 @@ impl Steps {
 #[derive(Default)]
 pub struct Builder {
     block: Block,
-    shapes: HashMap<Vec<Item>, usize>,
-    tracks: BTreeMap<Column, usize>,
+    shapes: FxHashMap<Vec<Item>, usize>,
+    tracks: FxHashMap<Column, usize>,
     shape: Vec<Item>,
 }
 

@@ -5,42 +5,41 @@
 use super::archive::{Archive, Checkpoint};
 use super::block::{self, Builder};
 use super::blocks::BlockFile;
-use super::state::State;
+use super::state::{Log, State};
 use crate::api::Column;
 use crate::error::Result;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 /// How many old blocks a checkpoint reads back for each log, to find damage while peers can mend it.
 const SCRUBS_PER_LOG: usize = 4;
 
-/// Moves into blocks what no restart needs, and stores the rest of `state` as it is. Only each
-/// log's first `sound` entries are known to be sound.
+/// Stores `rest`, and moves the entries between the last checkpoint and that into blocks. `fetch`
+/// gives them by log, and they are sound.
 pub fn checkpoint(
     archive: &Archive,
     last: &mut Checkpoint,
-    state: State,
-    sound: &[u64],
+    rest: State,
+    fetch: impl Fn(usize, Range<u64>) -> Log,
 ) -> Result<()> {
     scrub(archive, last)?;
-    last.state = state;
     archive.blocks.cut(&last.blocks)?;
     let transaction = archive.begin()?;
-    for (number, (log, tally)) in (0..).zip(last.state.logs.iter_mut().zip(&mut last.tallies)) {
-        let goal = log.sealable().min(sound[number as usize]);
-        for first in (log.sealed..goal).step_by(block::MAX_ENTRIES as usize) {
+    for (number, tally) in last.tallies.iter_mut().enumerate() {
+        let (sealed, goal) = (last.state.logs[number].sealed, rest.logs[number].sealed);
+        for first in (sealed..goal).step_by(block::MAX_ENTRIES as usize) {
             let end = goal.min(first + block::MAX_ENTRIES);
             let mut builder = Builder::default();
-            for stored in log.entries(first..end) {
+            for stored in fetch(number, first..end).entries(first..end) {
                 tally.add(stored, |_, _| {}).expect("the entry is sound");
                 builder.push(stored, |_, _| true);
             }
             let next = tally.counts.iter().map(|count| count.next).collect();
-            let (key, block) = ((number, end), builder.finish());
+            let (key, block) = ((number as u32, end), builder.finish());
             let place = archive.blocks.append(&mut last.blocks, key, first, next, &block)?;
             transaction.name(&archive.blocks, &place)?;
         }
-        log.trim(goal);
     }
+    last.state = rest;
     archive.blocks.sync()?;
     transaction.commit(last)
 }

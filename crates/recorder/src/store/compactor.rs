@@ -76,10 +76,11 @@ fn checkpoint(
     since: &mut Option<(Instant, u64)>,
 ) -> Report {
     let mirror = reader.mirror();
-    let sound: Vec<_> = mirror.views.iter().map(|view| view.counted).collect();
-    let (state, serving) = (mirror.state.clone(), mirror.standing.phase == Phase::Serving);
+    let (rest, serving) = (mirror.rest(), mirror.standing.phase == Phase::Serving);
     drop(mirror);
-    compact::checkpoint(&reader.archive, last, state, &sound)?;
+    // Settled entries never change, so clients need wait for only one log's to be copied.
+    let fetch = |log: usize, entries| reader.mirror().state.logs[log].part(entries);
+    compact::checkpoint(&reader.archive, last, rest, fetch)?;
 
     let mut mirror = reader.mirror();
     mirror.trim(last);

@@ -5,9 +5,11 @@
 //! harm an earlier record. Only the last record can be torn: opening looks at every page of both
 //! files, and a missing record with a later one behind it is damage.
 
+use super::checked;
 use crate::error::{At, Error, Result};
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io::{self, BufReader, ErrorKind, Read};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -17,6 +19,7 @@ const PAGE: usize = 4096;
 const HEADER: usize = 24;
 /// A file grows by this many zeros at a time.
 const GROWTH: usize = 64 * PAGE;
+const READ_AHEAD: usize = 16 * PAGE;
 const NAMES: [&str; 2] = ["journal-0", "journal-1"];
 
 pub struct Journal {
@@ -63,25 +66,31 @@ impl Journal {
         first: u64,
         mut replay: impl FnMut(&[u8]) -> Result<()>,
     ) -> Result<Self> {
-        let (mut a, mut b) = (Half::open(dir.join(NAMES[0]))?, Half::open(dir.join(NAMES[1]))?);
-        let mut records = a.scan(seed, first)?;
-        records.extend(b.scan(seed, first)?);
-        records.sort_by_key(|&(number, _)| number);
+        let mut halves = [Half::open(dir.join(NAMES[0]))?, Half::open(dir.join(NAMES[1]))?];
+        let mut records = Vec::new();
+        for (index, half) in halves.iter_mut().enumerate() {
+            let found = half.scan(seed, first).at(&half.path)?;
+            records.extend(found.into_iter().map(|(number, place)| (number, index, place)));
+        }
+        records.sort_by_key(|record| record.0);
         let missing = |number| Error::Damaged(format!("journal record {number} is unreadable"));
         if records.is_empty() {
             return Err(missing(first));
         }
         let (mut written, mut last) = (0, Vec::new());
-        for (expected, (number, bytes)) in (first..).zip(records) {
-            if number != expected {
+        for (expected, (number, half, place)) in (first..).zip(records) {
+            let Half { file, path, .. } = &halves[half];
+            last.resize(place.len(), 0);
+            file.read_exact_at(&mut last, place.start as u64).at(path)?;
+            if number != expected || checked::unwrap(&last, seed).is_none() {
                 return Err(missing(expected));
             }
-            written += padded(bytes.len() - HEADER) as u64;
+            written += padded(last.len() - HEADER) as u64;
             if number > first {
-                replay(&bytes[HEADER..])?;
+                replay(&last[HEADER..])?;
             }
-            last = bytes;
         }
+        let [a, b] = halves;
         let halves = if a.end > b.end { [a, b] } else { [b, a] };
         // After a kill, the last record may be only in the kernel's cache. After a failed fsync the
         // kernel even takes it for written, so it is written again and not only synced.
@@ -103,8 +112,12 @@ impl Journal {
         buffer[..8].copy_from_slice(&checksum.to_le_bytes());
         let end = half.offset + padded(record.len());
         let reach = if end > half.size { end.next_multiple_of(GROWTH) } else { end };
-        buffer.resize(reach - half.offset, 0);
+        buffer.resize(end - half.offset, 0);
         half.file.write_all_at(buffer, half.offset as u64).at(&half.path)?;
+        // The kernel caches a large write as one piece, and goes through all of that at each fsync.
+        for page in (end..reach).step_by(PAGE) {
+            half.file.write_all_at(&[0; PAGE], page as u64).at(&half.path)?;
+        }
         half.file.sync_data().at(&half.path)?;
         half.follow(checksum.to_le_bytes())?;
         self.written += (end - half.offset) as u64;
@@ -160,39 +173,31 @@ impl Half {
         if found == expected { Ok(()) } else { Err(Error::Changed(self.path.clone())) }
     }
 
-    /// Finds every whole record numbered `first` or more, with its header, and moves behind the
-    /// last. Only those take memory.
-    fn scan(&mut self, seed: u64, first: u64) -> Result<Vec<(u64, Vec<u8>)>> {
-        let mut records = Vec::new();
-        let mut offset = 0;
+    /// Finds the number and the bytes of every whole record from `first` on, and moves behind the last.
+    fn scan(&mut self, seed: u64, first: u64) -> io::Result<Vec<(u64, Range<usize>)>> {
+        let mut file = BufReader::with_capacity(READ_AHEAD, &self.file);
+        let (mut records, mut bytes, mut offset) = (Vec::new(), Vec::new(), 0);
         while offset + HEADER <= self.size {
-            let Some((number, bytes)) = self.record_at(offset, seed, first).at(&self.path)? else {
-                offset += PAGE;
-                continue;
-            };
-            self.last = bytes.first_chunk().map(|&checksum| (offset, checksum));
-            offset += padded(bytes.len() - HEADER);
-            (self.offset, self.end) = (offset, number + 1);
-            records.push((number, bytes));
+            let mut header = [[0; 8]; HEADER / 8];
+            file.read_exact(header.as_flattened_mut())?;
+            let [_, number, length] = header.map(u64::from_le_bytes);
+            bytes.clear();
+            bytes.extend_from_slice(header.as_flattened());
+            let mut step = PAGE;
+            if number >= first && length <= (self.size - offset - HEADER) as u64 {
+                bytes.resize(HEADER + length as usize, 0);
+                file.read_exact(&mut bytes[HEADER..])?;
+                if checked::unwrap(&bytes, seed).is_some() {
+                    step = padded(length as usize);
+                    self.last = Some((offset, header[0]));
+                    (self.offset, self.end) = (offset + step, number + 1);
+                    records.push((number, offset..offset + bytes.len()));
+                }
+            }
+            file.seek_relative(step as i64 - bytes.len() as i64)?;
+            offset += step;
         }
         Ok(records)
-    }
-
-    fn record_at(
-        &self,
-        offset: usize,
-        seed: u64,
-        first: u64,
-    ) -> io::Result<Option<(u64, Vec<u8>)>> {
-        let mut header = [[0; 8]; HEADER / 8];
-        self.file.read_exact_at(header.as_flattened_mut(), offset as u64)?;
-        let [checksum, number, length] = header.map(u64::from_le_bytes);
-        if number < first || length > (self.size - offset - HEADER) as u64 {
-            return Ok(None);
-        }
-        let mut bytes = vec![0; HEADER + length as usize];
-        self.file.read_exact_at(&mut bytes, offset as u64)?;
-        Ok((xxh3_64_with_seed(&bytes[8..], seed) == checksum).then_some((number, bytes)))
     }
 }
 

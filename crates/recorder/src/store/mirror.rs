@@ -5,10 +5,12 @@
 
 use super::archive::Checkpoint;
 use super::state::{Log, State};
-use super::tally::Tally;
-use crate::api::Phase;
+use super::tally::{Tally, value_of};
+use crate::api::{Column, Phase};
 use port::cache::{warm, warm_at};
+use protocol::entry::decode;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::mpsc::Receiver;
 
 pub enum Update {
@@ -54,8 +56,8 @@ pub struct View {
     /// The next entry is unsound, so the log's columns go no further.
     stuck: bool,
     pub tally: Tally,
-    /// By slot, the bits and times of the latest ticks: at least all that are in no block.
-    pub recent: Vec<VecDeque<(u64, u64)>>,
+    /// By slot, the bits of the latest ticks: at least all that are in no block.
+    pub recent: Vec<VecDeque<u64>>,
 }
 
 impl View {
@@ -104,7 +106,7 @@ impl Mirror {
                 view.warm();
             }
             for stored in log.entries(view.counted..end) {
-                let keep = |slot: usize, bits| view.recent[slot].push_back((bits, stored.time_ms));
+                let keep = |slot: usize, bits| view.recent[slot].push_back(bits);
                 if let Err(unsound) = view.tally.add(stored, keep) {
                     super::say(format!(
                         "log {number} is served no further than entry {}: {unsound}",
@@ -116,6 +118,36 @@ impl Mirror {
                 view.counted += 1;
             }
         }
+    }
+
+    /// When the values of these recent ticks were stored. Few ask, so it is looked up in the entries.
+    pub fn times_ms(&self, log: usize, column: Column, ticks: Range<u64>) -> Vec<u64> {
+        let (log, view) = (&self.state.logs[log], &self.views[log]);
+        let mut times_ms = vec![0; (ticks.end - ticks.start) as usize];
+        for stored in log.entries(log.sealed..view.counted + u64::from(view.stuck)).rev() {
+            let values = decode(stored.entry.payload).map_while(Result::ok).filter_map(value_of);
+            let mut is_earliest = false;
+            for (_, tick, _) in values.filter(|value| value.0 == column && ticks.contains(&value.1))
+            {
+                times_ms[(tick - ticks.start) as usize] = stored.time_ms;
+                is_earliest |= tick == ticks.start;
+            }
+            if is_earliest {
+                break;
+            }
+        }
+        times_ms
+    }
+
+    /// The state without the entries that may go into blocks: those that are sound, and that no
+    /// restart needs.
+    pub fn rest(&self) -> State {
+        let State { record, digest, disk, ref logs, .. } = self.state;
+        let rest = |(log, view): (&Log, &View)| {
+            log.part(log.sealable().min(view.counted)..log.meta.length)
+        };
+        let logs = logs.iter().zip(&self.views).map(rest).collect();
+        State { record, digest, disk, logs, ..State::default() }
     }
 
     /// Forgets what a durable checkpoint has put in blocks.

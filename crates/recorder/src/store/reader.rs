@@ -123,10 +123,12 @@ impl Reader {
                 let held = recent
                     .range(split.saturating_sub(base) as usize..end.saturating_sub(base) as usize);
                 series.values.resize((split - first) as usize, 0);
-                series.values.extend(held.clone().map(|&(bits, _)| bits));
+                series.values.extend(held);
                 if request.times {
                     series.times_ms.resize((split - first) as usize, 0);
-                    series.times_ms.extend(held.map(|&(_, time_ms)| time_ms));
+                    if split < end {
+                        series.times_ms.extend(mirror.times_ms(log, span.column, split..end));
+                    }
                 }
             }
             draft.batch.series.push(series);

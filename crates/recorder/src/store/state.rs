@@ -222,12 +222,22 @@ impl Log {
     }
 
     /// `range` lies between `sealed` and the log's length.
-    pub fn entries(&self, range: Range<u64>) -> impl Iterator<Item = Stored<'_>> {
+    pub fn entries(&self, range: Range<u64>) -> impl DoubleEndedIterator<Item = Stored<'_>> {
         range.map(|index| {
             let Head { end, replay_from, time_ms } = self.heads[(index - self.sealed) as usize];
             let payload = &self.payloads[self.start(index)..end];
             Stored { entry: Entry { replay_from, payload }, time_ms }
         })
+    }
+
+    /// A copy with only these entries.
+    pub fn part(&self, range: Range<u64>) -> Self {
+        let bytes = self.start(range.start)..self.start(range.end);
+        let heads = self.heads
+            [(range.start - self.sealed) as usize..(range.end - self.sealed) as usize]
+            .iter();
+        let heads = heads.map(|head| Head { end: head.end - bytes.start, ..*head }).collect();
+        Self { meta: self.meta, sealed: range.start, heads, payloads: self.payloads[bytes].into() }
     }
 
     /// No restart reads an entry below this index, and no such entry is ever dropped.
