@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 const STEPS_PER_FIRING: usize = 10;
 /// Fewer are not worth waking another thread for.
 const STEPS_PER_TASK: usize = 25_000;
+const TASKS_PER_LEVEL: usize = 6;
 
 /// A stage's latest firings, in a part of one long array.
 #[derive(Clone, Copy, Default)]
@@ -46,8 +47,12 @@ struct Firer {
 }
 
 pub struct Network {
-    /// Within a tick, a firer waits only for those of earlier levels.
+    /// In same-tick order.
     levels: Vec<Vec<Firer>>,
+    /// The firers that a thread takes at once, where none waits for its own level within a tick.
+    /// A graph too narrow for that is one level, for one thread.
+    per_task: Option<usize>,
+    steps: usize,
     waits: Vec<Wait>,
     slots: usize,
     controllers: u32,
@@ -79,7 +84,18 @@ impl Network {
         let rings: Vec<Ring> = furthest_back.into_iter().map(ring).collect();
         let depths = depths(stages);
         let (mut levels, mut waits) = (Vec::<Vec<Firer>>::new(), Vec::new());
-        for (level, stage) in in_levels(stages) {
+        let steps = STEPS_PER_FIRING * awaited.len()
+            + awaited.iter().flatten().map(Vec::len).sum::<usize>()
+            + 1;
+        let mut order = in_levels(stages);
+        let height = order.iter().map(|it| it.0 + 1).max().unwrap_or(1);
+        let is_wide = steps / height >= TASKS_PER_LEVEL * STEPS_PER_TASK;
+        match is_wide {
+            true => order.sort_unstable(),
+            false => order.iter_mut().for_each(|it| it.0 = 0),
+        }
+        let per_task = is_wide.then(|| (STEPS_PER_TASK * order.len()).div_ceil(steps));
+        for (level, stage) in order {
             let first = waits.len();
             let ends = awaited[stage as usize].each_ref().map(|own| {
                 waits.extend(own.iter().map(|&(other, back, has_rival)| Wait {
@@ -99,15 +115,18 @@ impl Network {
                 waits: [first..ends[0], ends[0]..ends[1], ends[1]..ends[2]],
             });
         }
-        Self { levels, waits, slots: slots as usize, controllers: stages.controllers }
-    }
-
-    fn firers(&self) -> usize {
-        self.levels.iter().map(Vec::len).sum()
+        Self {
+            levels,
+            per_task,
+            steps,
+            waits,
+            slots: slots as usize,
+            controllers: stages.controllers,
+        }
     }
 
     pub fn steps_per_tick(&self) -> usize {
-        STEPS_PER_FIRING * self.firers() + self.waits.len() + 1
+        self.steps
     }
 
     /// Each stage's rate and gap. The rate compares the mean times of two long runs of ticks,
@@ -125,7 +144,6 @@ impl Network {
         let start = |firer: &Firer| Tally { earned_at: firer.depth.into(), ..Tally::default() };
         let mut tallies: Vec<Vec<Tally>> =
             self.levels.iter().map(|level| level.iter().map(start).collect()).collect();
-        let per_task = (STEPS_PER_TASK * self.firers()).div_ceil(self.steps_per_tick());
         let (warm_up, half) = (ticks as u32 / 5, ticks as u32 * 2 / 5);
         for tick in 0..warm_up + 2 * half {
             let sign = tick.checked_sub(warm_up).map_or(0.0, |t| if t < half { -1.0 } else { 1.0 });
@@ -147,9 +165,9 @@ impl Network {
                 tally.elapsed += sign * fired.time;
             };
             for (level, tallies) in self.levels.iter().zip(&mut tallies) {
-                match level.len() < 2 * per_task {
-                    true => level.iter().zip(tallies).for_each(fire),
-                    false => level.par_iter().zip(tallies).with_min_len(per_task).for_each(fire),
+                match self.per_task {
+                    Some(least) => level.par_iter().zip(tallies).with_min_len(least).for_each(fire),
+                    None => level.iter().zip(tallies).for_each(fire),
                 }
             }
         }
@@ -228,14 +246,13 @@ fn depths(stages: &StageGraph) -> Vec<u32> {
     depths
 }
 
-/// Every stage after its level, which is above those of all that it reads undelayed. Sorted.
+/// Every stage in same-tick order, with a level above those of all that it reads undelayed.
 fn in_levels(stages: &StageGraph) -> Vec<(usize, StageId)> {
     let mut levels = vec![0; stages.stages.len()];
-    for to in stages.same_tick_order() {
+    let level = |to: StageId| {
         let undelayed = stages.stage(to).inputs.iter().filter(|it| it.delay == 0);
         levels[to as usize] = undelayed.map(|it| levels[it.from as usize] + 1).max().unwrap_or(0);
-    }
-    let mut sorted = Vec::from_iter(levels.into_iter().zip(0..));
-    sorted.sort_unstable();
-    sorted
+        (levels[to as usize], to)
+    };
+    stages.same_tick_order().into_iter().map(level).collect()
 }
