@@ -95,7 +95,7 @@ fn merge<S: Store>(
             peers: [peer(1), peer(2)],
         };
         let recorder = Recorder::new(&wiring, tuning, nonce, *store).map_err(failed(seat))?;
-        recorders.push(recorder.expecting(floors));
+        recorders.push(recorder.expecting(if without!(RecoveryFloor) { &[] } else { floors }));
     }
     for seat in 0..SEATS {
         loop {

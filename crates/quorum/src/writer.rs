@@ -256,7 +256,7 @@ impl Writer {
         else {
             return;
         };
-        self.short = rank.length < self.floor && !without!(Floor);
+        self.short = rank.length < self.floor && !without!(WriterFloor);
         if self.short {
             return;
         }

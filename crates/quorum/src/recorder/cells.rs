@@ -79,7 +79,9 @@ impl Cells {
             let control = port.sample(cells.link.control).and_then(decode::<Control>);
             let needed = control.map_or(0, |control| control.demand.floor());
             floor.raise(needed, needed);
-            if let Some((run, _)) = port.sample(cells.link.entries.start).and_then(Run::decode) {
+            if let Some((run, _)) = port.sample(cells.link.entries.start).and_then(Run::decode)
+                && !without!(EntriesFloor)
+            {
                 floor.raise(run.dropped, run.settled);
             }
         }
@@ -92,7 +94,8 @@ impl Cells {
             }
         }
         for (floor, receipts) in floors.iter_mut().zip(receipts) {
-            floor.raise(0, mark(receipts).map_or(0, |mark| mark.length));
+            let mark = mark(receipts).filter(|_| !without!(ReceiptsFloor));
+            floor.raise(0, mark.map_or(0, |mark| mark.length));
         }
     }
 
@@ -254,7 +257,7 @@ impl LogCells {
                     return Some(Lack::Lost);
                 }
                 Demand::Find { .. } | Demand::Read { .. }
-                    if replica.meta().length < committed && !without!(Floor) =>
+                    if replica.meta().length < committed && !without!(PromiseFloor) =>
                 {
                     return Some(Lack::Lost);
                 }

@@ -346,11 +346,14 @@ impl Recorder {
 
 #[cfg(test)]
 impl Recorder {
+    pub(crate) fn forget_floors(&mut self) {
+        self.ledger.floors.fill(Floor::default());
+    }
+
     /// Drops what the next step can sample or ask afresh, so that the model check meets fewer
     /// states.
     pub(crate) fn forget_samples(&mut self, wiring: &RecorderWiring) {
         self.cells = Cells::new(wiring);
-        self.ledger.floors.fill(Floor::default());
         self.cells.revisit_all();
         self.ledger.replicas.iter_mut().for_each(Replica::forget_comparison);
         match self.start {

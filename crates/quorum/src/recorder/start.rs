@@ -65,6 +65,7 @@ impl Start {
             (Round::Starts, Answer::Starts(disk)) => Some((disk, Vec::new())),
             (Round::Survey, Answer::Survey(disk, logs)) if logs.len() == ledger.replicas.len() => {
                 let (logs, committed): (_, Vec<_>) = logs.into_iter().unzip();
+                let committed = committed.into_iter().filter(|_| !without!(PeersFloor));
                 ledger.floors.iter_mut().zip(committed).for_each(|(floor, it)| floor.raise(0, it));
                 Some((disk, logs))
             }
@@ -136,7 +137,7 @@ impl Start {
 
     fn is_below_a_floor(&self, ledger: &Ledger) -> bool {
         let mut logs = ledger.replicas.iter().zip(&ledger.floors).enumerate();
-        !without!(Floor)
+        !without!(MergeFloor)
             && logs.any(|(log, (own, floor))| {
                 own.meta().rank().max(self.best(log)).length < floor.needed
             })

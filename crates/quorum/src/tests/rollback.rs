@@ -1,7 +1,6 @@
 //! Rule 11: two or three disks that are put back from old copies together.
 
 use super::disk::Disk;
-use super::rules::{Rule, removing};
 use super::zone::Zone;
 use crate::{MemoryStore, RecorderPhase, RecoverError, SEATS, WriterPhase, recover};
 
@@ -106,14 +105,4 @@ fn recovery_refuses_old_disks_and_leaves_a_true_one_the_best() {
     assert_eq!(recover(zone.disks.each_mut(), &floors, 1), Err(RecoverError::Outdated));
     zone.disks[2] = Disk::holding(new[2].clone());
     zone.recover();
-}
-
-#[test]
-#[should_panic(expected = "committed entries are lost")]
-fn without_the_rule_a_restart_loses_committed_entries() {
-    let (mut zone, _) = rolled_back();
-    zone.forget_served();
-    zone.boot_controller(0);
-    (0..SEATS).for_each(|seat| zone.boot_recorder(seat));
-    removing(Some(Rule::Floor), || zone.run(20));
 }

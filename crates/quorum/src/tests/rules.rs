@@ -1,7 +1,7 @@
 //! Each rule is needed: with it taken out, the model check finds a violation.
 //! With it in place, the same scenario passes in `model::scenarios`.
 
-use super::model::{Fault::*, Harm, Scenario};
+use super::model::{Fault::*, Harm, Scenario, Witness::*};
 use Rule::*;
 use std::cell::Cell;
 
@@ -26,7 +26,13 @@ pub enum Rule {
     FreshNonce,
     TwoWholeDisks,
     RecoveryEpoch,
-    Floor,
+    WriterFloor,
+    MergeFloor,
+    RecoveryFloor,
+    EntriesFloor,
+    ReceiptsFloor,
+    PeersFloor,
+    PromiseFloor,
 }
 
 thread_local! {
@@ -145,4 +151,39 @@ fn rule_9_a_start_needs_two_whole_disks() {
 #[test]
 fn rule_10_recovery_commits_in_an_epoch_of_its_own() {
     shows(Harm::Lost, RecoveryEpoch, Scenario::of(&[1, 1]).with(&[Recover]));
+}
+
+#[test]
+fn rule_11_a_writer_adopts_no_log_below_its_floor() {
+    shows(Harm::Lost, WriterFloor, Scenario::of(&[1, 1]).with(&[Restore(3, Controller)]).merged());
+}
+
+#[test]
+fn rule_11_a_merge_does_not_end_below_a_floor() {
+    shows(Harm::Lost, MergeFloor, Scenario::of(&[1, 1]).with(&[Restore(3, Note)]).merged());
+}
+
+#[test]
+fn rule_11_recovery_refuses_logs_below_a_floor() {
+    shows(Harm::Lost, RecoveryFloor, Scenario::of(&[1, 1]).with(&[Restore(3, Note)]).merged());
+}
+
+#[test]
+fn rule_11_a_start_reads_the_floor_in_the_writers_cells() {
+    shows(Harm::Lost, EntriesFloor, Scenario::of(&[1, 1]).with(&[Restore(3, Entries)]).merged());
+}
+
+#[test]
+fn rule_11_a_start_reads_the_receipts_that_are_left() {
+    shows(Harm::Lost, ReceiptsFloor, Scenario::of(&[1, 1]).with(&[Restore(2, Receipts)]).merged());
+}
+
+#[test]
+fn rule_11_a_start_learns_its_peers_floors() {
+    shows(Harm::Lost, PeersFloor, Scenario::of(&[1, 1]).with(&[Restore(2, Receipts)]).merged());
+}
+
+#[test]
+fn rule_11_no_promise_while_committed_entries_are_lacking() {
+    shows(Harm::Lost, PromiseFloor, Scenario::of(&[1, 1]).with(&[Restore(2, Receipts)]).merged());
 }

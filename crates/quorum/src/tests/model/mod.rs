@@ -8,11 +8,14 @@
 //! - Stopping everything and recovering finds every such entry, also with one more disk lost.
 
 mod moves;
+mod restore;
 mod scenarios;
 mod search;
 
 use super::rules::Rule;
+pub use restore::Witness;
 pub use search::{Harm, Violation};
+use std::ops::Range;
 
 /// How much may happen.
 #[derive(Clone, Copy, Debug)]
@@ -25,6 +28,9 @@ pub struct Scenario {
     pub tail: usize,
     /// Whether recorders sample each other, and so find marks and catch up.
     pub peers: bool,
+    /// How many times the recorders of a restore all hear each other, before anything may happen
+    /// in any order. A merge takes four rounds, and two more for each entry that it copies.
+    pub head_start: usize,
     /// The recorder restarts, in order. The first hits seat 0, by symmetry, and later ones any.
     pub faults: &'static [Fault],
 }
@@ -41,11 +47,14 @@ pub enum Fault {
     EmptyTooSoon,
     /// All three stop, are recovered and read, and start again.
     Recover,
+    /// So many disks at once, from seat 0 on. It must be the only fault, and the last boot of the
+    /// writer begins with it.
+    Restore(usize, Witness),
 }
 
 impl Scenario {
     pub const fn of(boots: &'static [u8]) -> Self {
-        Self { boots, counters: 1, tail: 2, peers: false, faults: &[] }
+        Self { boots, counters: 1, tail: 2, peers: false, head_start: 0, faults: &[] }
     }
 
     pub const fn with_peers(self) -> Self {
@@ -56,12 +65,35 @@ impl Scenario {
         Self { faults, ..self }
     }
 
+    /// A restore whose merges have ended, or been refused, before the writer is heard.
+    pub const fn merged(self) -> Self {
+        self.after(8)
+    }
+
+    pub const fn after(self, head_start: usize) -> Self {
+        Self { head_start, ..self }
+    }
+
     pub const fn with_short_tail(self) -> Self {
         Self { tail: 1, ..self }
     }
 
     pub const fn with_retries(self) -> Self {
         Self { counters: 2, ..self }
+    }
+
+    fn restores(&self) -> bool {
+        matches!(self.faults, [Fault::Restore(..)])
+    }
+
+    /// The boots that may take steps, after so many faults.
+    fn live_boots(&self, faults: u8) -> Range<usize> {
+        let all = self.boots.len();
+        match faults {
+            _ if !self.restores() => 0..all,
+            0 => 0..all - 1,
+            _ => all - 1..all,
+        }
     }
 
     fn entries(&self) -> usize {

@@ -1,6 +1,6 @@
 //! Everything that one node can do next, given all that was ever sent to it.
 
-use super::Scenario;
+use super::{Fault, Scenario};
 use crate::Store;
 use crate::epoch::{Epoch, Rank, Starts};
 use crate::frames::{Holding, Promise, Status, decode};
@@ -153,20 +153,42 @@ impl Rules {
             Message::Request(request) => Some(End::Recorder(request.to().into())),
             Message::Reply(reply) => Some(End::Recorder(reply.route.from.into())),
             Message::Backup(seat, _) => {
-                self.scenario.faults.contains(&super::Fault::Old).then_some(End::Recorder(*seat))
+                let is_used = |&fault: &Fault| match fault {
+                    Fault::Restore(disks, _) => *seat < disks,
+                    _ => fault == Fault::Old,
+                };
+                self.scenario.faults.iter().any(is_used).then_some(End::Recorder(*seat))
             }
         }
     }
 
+    /// Whether it is a sample from one recorder to the one in `seat`.
+    pub fn is_between_peers(&self, message: &Message, seat: usize) -> bool {
+        let mut peers = self.wires.recorders[seat].peers.iter();
+        peers.any(|peer| message.sample_of(peer.incoming.start).is_some())
+    }
+
     /// A boot after its first trigger, in which it has sampled nothing.
-    pub fn boot_writer(&self, boot: usize) -> Move {
-        let writer = Writer::new(&self.wires.writers[0], boot as u64 + 1, 0);
+    pub fn boot_writer(&self, boot: usize, floor: u64) -> Move {
+        let writer = Writer::new(&self.wires.writers[0], boot as u64 + 1, floor);
         self.trigger(&writer, 16 * boot as u8 + self.scenario.boots[boot], &[])
     }
 
-    pub fn boot_recorder(&self, seat: usize, nonce: u64, mut store: MemoryStore) -> Move {
+    pub fn boot_recorder(&self, seat: usize, nonce: u64, store: MemoryStore) -> Move {
+        self.boot_recorder_with(seat, nonce, store, 0, &[])
+    }
+
+    /// With its host's note, and samples that are left in its cells.
+    pub fn boot_recorder_with(
+        &self,
+        seat: usize,
+        nonce: u64,
+        mut store: MemoryStore,
+        note: u64,
+        cells: &[&Message],
+    ) -> Move {
         let recorder = Recorder::new(&self.wires.recorders[seat], TUNING, nonce, &mut store);
-        self.step(seat, &recorder.unwrap(), &store, &[])
+        self.step(seat, &recorder.unwrap().expecting(&[note]), &store, cells)
     }
 
     /// Three recorders that have started together, with the replies that they got on the way.
@@ -174,15 +196,21 @@ impl Rules {
         let mut zone = from_fn(|seat| self.boot_recorder(seat, nonce, stores[seat].clone()));
         let mut replies = Vec::new();
         while !zone.iter().all(|done| done.node.is_serving()) {
-            let sent: Vec<_> = zone.iter_mut().flat_map(|done| take(&mut done.sent)).collect();
-            replies.extend(sent.iter().filter(|sent| matches!(sent, Message::Reply(_))).cloned());
-            for (seat, done) in zone.iter_mut().enumerate() {
-                let mine = |message: &&Message| self.reader(message) == Some(End::Recorder(seat));
-                *done = self.apply(&done.node, &Vec::from_iter(sent.iter().filter(mine)));
-            }
+            let sent = self.exchange(&mut zone);
+            replies.extend(sent.into_iter().filter(|sent| matches!(sent, Message::Reply(_))));
         }
         zone[0].sent.extend(replies);
         zone
+    }
+
+    /// One round, in which each recorder takes in all that was last sent to it. Returns that.
+    pub fn exchange(&self, zone: &mut [Move; SEATS]) -> Vec<Message> {
+        let sent: Vec<_> = zone.iter_mut().flat_map(|done| take(&mut done.sent)).collect();
+        for (seat, done) in zone.iter_mut().enumerate() {
+            let mine = |message: &&Message| self.reader(message) == Some(End::Recorder(seat));
+            *done = self.apply(&done.node, &Vec::from_iter(sent.iter().filter(mine)));
+        }
+        sent
     }
 
     pub fn choices(&self, node: &Node, inbox: &[&Message]) -> Vec<Choice> {
@@ -256,6 +284,10 @@ impl Rules {
                 let better = suffixes[0].meta.rank() > store.clone().meta(0).unwrap().rank();
                 current && self.may_fetch(recorder) && (better || !node.is_serving())
             }
+            // A restore comes only once, and gives its recorders the nonce 1.
+            (Node::Recorder { recorder, .. }, Message::Backup(..)) if self.scenario.restores() => {
+                recorder.attempt().nonce == 0
+            }
             _ => true,
         }
     }
@@ -286,7 +318,7 @@ impl Rules {
     }
 
     /// The writer's cells for recorders that need the log from each index.
-    fn every_run(&self, writer: &Writer) -> Vec<Message> {
+    pub fn every_run(&self, writer: &Writer) -> Vec<Message> {
         let mut shown = Vec::new();
         for gathered in 0..=writer.len() {
             let promise = Promise { epoch: writer.epoch(), replay_from: 0, settled: 0, gathered };
@@ -305,7 +337,13 @@ impl Rules {
     }
 
     pub fn is_in_bounds(&self, node: &Node) -> bool {
-        !matches!(node, Node::Writer { writer, .. } if writer.epoch().counter > self.scenario.counters)
+        match node {
+            Node::Writer { writer, .. } => writer.epoch().counter <= self.scenario.counters,
+            // A writer's demand, of any age, can make a recorder start again any number of times.
+            Node::Recorder { recorder, .. } => {
+                !self.scenario.restores() || recorder.attempt().counter == 0
+            }
+        }
     }
 
     fn step(
@@ -339,6 +377,9 @@ impl Rules {
         sent.push(Message::Backup(seat, store.clone()));
         let claims = claims_of(&store.entries(0)[..recorder.servable(0).unwrap_or(0) as usize]);
         recorder.forget_samples(&self.wires.recorders[seat]);
+        if !self.scenario.restores() {
+            recorder.forget_floors();
+        }
         Move { node: Node::Recorder { seat, recorder, store }, sent, claims }
     }
 
@@ -365,6 +406,10 @@ impl Rules {
 impl Node {
     pub fn is_serving(&self) -> bool {
         matches!(self, Self::Recorder { recorder, .. } if recorder.phase() == RecorderPhase::Serving)
+    }
+
+    pub fn refuses(&self) -> bool {
+        matches!(self, Self::Recorder { recorder, .. } if recorder.phase() == RecorderPhase::Outdated)
     }
 
     pub fn store(&self) -> &MemoryStore {

@@ -1,7 +1,19 @@
 //! The sizes that are checked. The deep ones take minutes and gigabytes:
 //! `cargo test -p quorum -- --ignored --nocapture`.
 
-use super::{Fault::*, Scenario};
+use super::{Fault, Fault::*, Scenario, Witness::*};
+use std::slice::from_ref;
+
+/// Receipts outlive a restore only on a host that was spared.
+static RESTORES: [Fault; 7] = [
+    Restore(2, Controller),
+    Restore(2, Note),
+    Restore(2, Entries),
+    Restore(2, Receipts),
+    Restore(3, Controller),
+    Restore(3, Note),
+    Restore(3, Entries),
+];
 
 #[track_caller]
 fn holds(scenario: Scenario) {
@@ -56,6 +68,16 @@ fn an_empty_disk_under_two_boots_loses_nothing() {
 #[test]
 fn what_recovery_shows_stays_when_the_run_resumes() {
     holds(Scenario::of(&[1, 1]).with(&[Recover]));
+}
+
+#[test]
+fn two_or_three_old_disks_lose_nothing_that_a_witness_knows_of() {
+    RESTORES.iter().for_each(|fault| holds(Scenario::of(&[1, 1]).with(from_ref(fault)).merged()));
+}
+
+#[test]
+fn nor_do_two_while_their_merges_end_in_any_order() {
+    holds(Scenario::of(&[1, 1]).with(&[Restore(2, Receipts)]).after(4));
 }
 
 #[test]
@@ -128,4 +150,16 @@ fn a_disk_lost_during_another_recorders_merge_loses_nothing() {
 #[ignore = "deep"]
 fn recovery_during_a_merge_loses_nothing() {
     holds(Scenario::of(&[1, 0]).with(&[Empty, Recover]));
+}
+
+#[test]
+#[ignore = "deep"]
+fn old_disks_lose_nothing_while_their_merges_end_in_any_order() {
+    RESTORES.iter().for_each(|fault| holds(Scenario::of(&[1, 1]).with(from_ref(fault)).after(4)));
+}
+
+#[test]
+#[ignore = "deep"]
+fn disks_that_have_some_of_what_a_witness_knows_of_are_still_old() {
+    RESTORES.iter().for_each(|fault| holds(Scenario::of(&[2, 1]).with(from_ref(fault)).merged()));
 }

@@ -5,10 +5,11 @@
 //! is skipped if another has the same nodes and all of its messages.
 
 use super::moves::{Claim, Message, Move, Node, Rules, claims_of};
-use super::{Fault, Scenario};
-use crate::tests::rules::removing;
+use super::restore::Evidence;
+use super::{Fault, Scenario, Witness};
+use crate::tests::rules::{Rule, is_removed, removing};
 use crate::tests::wires::End;
-use crate::{MemoryStore, RecoverError, SEATS, recover};
+use crate::{MemoryStore, RecoverError, SEATS, Store, recover};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -31,6 +32,9 @@ struct Core {
     faults: u8,
     /// Whose disk is lost or old, and not yet merged.
     lost: [bool; SEATS],
+    /// How many entries the witness of a restore knew of, and whether no disk had as many.
+    floor: u8,
+    may_refuse: bool,
 }
 
 type Inboxes = [u32; SEATS + 1];
@@ -76,6 +80,8 @@ pub enum Harm {
     Lost,
     /// Recovery fails, with no more than one disk lost.
     Unrecoverable,
+    /// A recorder refuses to start, although a disk has all that a witness knows of.
+    Refused,
 }
 
 impl fmt::Display for Violation {
@@ -100,7 +106,7 @@ struct Search {
     /// For each node, the most steps known to lead to it.
     depths: Vec<u32>,
     edges: FxHashMap<(u32, u32), Rc<Edges>>,
-    recovered: FxHashMap<([u32; SEATS], bool), Recovered>,
+    recovered: FxHashMap<([u32; SEATS], bool, u8), Recovered>,
     /// Each state that was kept, and the one before it.
     states: Vec<(State, u32)>,
     /// For each core, the states whose messages no other's include.
@@ -108,6 +114,10 @@ struct Search {
     /// Shallow states first, so that most of a core's rivals are known before it is searched.
     queue: BinaryHeap<Reverse<(u32, u32)>>,
     summary: Summary,
+}
+
+fn length_of(store: &MemoryStore) -> u64 {
+    store.clone().meta(0).unwrap().rank().length
 }
 
 pub fn search(scenario: Scenario) -> (Result<(), Violation>, Summary) {
@@ -134,9 +144,9 @@ pub fn search(scenario: Scenario) -> (Result<(), Violation>, Summary) {
 
 impl Search {
     fn run(&mut self) -> Result<(), Violation> {
-        let boots = self.rules.scenario.boots.len();
+        let boots = self.rules.scenario.live_boots(0);
         let recorders = self.rules.cold_start(0, std::array::from_fn(|_| MemoryStore::whole()));
-        let writers: Vec<_> = (0..boots).map(|boot| self.rules.boot_writer(boot)).collect();
+        let writers: Vec<_> = boots.map(|boot| self.rules.boot_writer(boot, 0)).collect();
         let first = recorders.into_iter().chain(writers).enumerate().collect();
         self.make_moves(State::default(), first, 0)?;
         while let Some(Reverse((_, number))) = self.queue.pop() {
@@ -145,7 +155,7 @@ impl Search {
                 continue;
             }
             self.summary.states += 1;
-            for place in 0..SEATS + boots {
+            for place in self.places(&state.core) {
                 for edge in &self.edges_from(&state, place).changes {
                     self.follow(state, &[(place, edge)], number)?;
                 }
@@ -155,6 +165,11 @@ impl Search {
         Ok(())
     }
 
+    /// The nodes that may take steps.
+    fn places(&self, core: &Core) -> impl Iterator<Item = usize> + use<> {
+        (0..SEATS).chain(self.rules.scenario.live_boots(core.faults).map(|boot| SEATS + boot))
+    }
+
     fn inject_fault(&mut self, mut state: State, number: u32) -> Result<(), Violation> {
         let Some(&fault) = self.rules.scenario.faults.get(usize::from(state.core.faults)) else {
             return Ok(());
@@ -162,6 +177,9 @@ impl Search {
         state.core.faults += 1;
         let nonce = state.core.faults.into();
         let mut stores = self.stores(&state.core);
+        if let Fault::Restore(disks, witness) = fault {
+            return self.restore(&state, disks, witness, number);
+        }
         if fault == Fault::Recover {
             let length = recover(stores.each_mut(), &[0], 100 + nonce).unwrap()[0];
             let claims = claims_of(&stores[0].entries(0)[..length as usize]);
@@ -182,6 +200,45 @@ impl Search {
             for disk in disks {
                 let boot = self.rules.boot_recorder(seat, nonce, disk);
                 self.make_moves(next, vec![(seat, boot)], number)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn restore(
+        &mut self,
+        before: &State,
+        disks: usize,
+        witness: Witness,
+        number: u32,
+    ) -> Result<(), Violation> {
+        let node = |place: usize| &self.nodes[before.core.nodes[place] as usize];
+        let last_boot = SEATS + self.rules.scenario.live_boots(1).start;
+        let evidence = Evidence::of(witness, &self.rules, [0, 1, 2].map(node), node(last_boot - 1));
+        let [first, second, mut third] = [0, 1, 2].map(|seat| self.backups(before, seat));
+        let third_node = node(2).clone();
+        if disks < SEATS {
+            third = vec![third_node.store().clone()];
+        }
+        let mut core = Core { faults: 1, floor: evidence.count as u8, ..Core::default() };
+        let known = ..evidence.count as usize;
+        core.committed[known].copy_from_slice(&before.core.committed[known]);
+        core.lost[..disks].fill(true);
+        let pairs = first.iter().flat_map(|a| second.iter().map(move |b| (a, b)));
+        for stores in pairs.flat_map(|(a, b)| third.iter().map(move |c| [a, b, c])) {
+            core.may_refuse = stores.iter().all(|&store| length_of(store) < evidence.count);
+            let may_run_on = disks < SEATS && !evidence.needs_a_start();
+            for runs_on in [false, true].into_iter().filter(|&runs_on| may_run_on || !runs_on) {
+                let recorder = |seat: usize| match seat {
+                    2 if runs_on => self.rules.apply(&third_node, &[]),
+                    _ => evidence.boot_recorder(&self.rules, seat, stores[seat].clone()),
+                };
+                let mut zone = std::array::from_fn(recorder);
+                (0..self.rules.scenario.head_start)
+                    .for_each(|_| drop(self.rules.exchange(&mut zone)));
+                let mut moves = Vec::from_iter(zone.into_iter().enumerate());
+                moves.push((last_boot, evidence.boot_writer(&self.rules)));
+                self.make_moves(State { core, ..State::default() }, moves, number)?;
             }
         }
         Ok(())
@@ -230,6 +287,8 @@ impl Search {
                 harm = harm.or((before != 0 && before != payload).then_some(Harm::Changed));
                 self.summary.most_committed = self.summary.most_committed.max(index + 1);
             }
+            let refuses = self.nodes[edge.node as usize].refuses();
+            harm = harm.or((refuses && !state.core.may_refuse).then_some(Harm::Refused));
             if state.core.lost.get(place) == Some(&true) {
                 state.core.lost[place] = !self.nodes[edge.node as usize].is_serving();
             }
@@ -266,7 +325,7 @@ impl Search {
     fn send_quietly(&mut self, state: &mut State) {
         loop {
             let before = state.inboxes;
-            for place in 0..SEATS + self.rules.scenario.boots.len() {
+            for place in self.places(&state.core) {
                 let quiet = self.edges_from(state, place).quiet;
                 state.inboxes = self.join(state.inboxes, quiet);
             }
@@ -276,16 +335,21 @@ impl Search {
         }
     }
 
-    /// Recovers copies of the disks, with every rule in place.
+    /// Recovers copies of the disks, with every rule in place but those by which it refuses them.
     fn try_recovery(&mut self, core: &Core) -> Option<Harm> {
         let lost = core.lost.iter().filter(|lost| **lost).count();
-        let key = ([core.nodes[0], core.nodes[1], core.nodes[2]], lost == 0);
+        let key = ([core.nodes[0], core.nodes[1], core.nodes[2]], lost == 0, core.floor);
         if !self.recovered.contains_key(&key) {
             let also_lost = (0..SEATS).filter(|_| lost == 0).map(Some).chain([None]);
             let logs = also_lost.filter_map(|also_lost| {
                 let mut stores = self.stores(core);
                 also_lost.into_iter().for_each(|seat| stores[seat] = MemoryStore::default());
-                match removing(None, || recover(stores.each_mut(), &[0], 200)) {
+                let floor = core.floor.into();
+                let is_short = stores.iter().all(|store| length_of(store) < floor);
+                let removed =
+                    [Rule::MergeFloor, Rule::RecoveryFloor].into_iter().find(|&it| is_removed(it));
+                match removing(removed, || recover(stores.each_mut(), &[floor], 200)) {
+                    Err(RecoverError::Outdated) if is_short => None,
                     Err(RecoverError::TooFewDisks { .. }) if lost > 1 => None,
                     outcome => Some(outcome.ok().map(|_| claims_of(stores[0].entries(0)))),
                 }
@@ -348,7 +412,7 @@ impl Search {
             *inbox = recorders.iter().fold(*inbox, |set, &node| self.useful(node, set));
         }
         let all = std::mem::take(&mut state.inboxes[WRITERS]);
-        for &node in &writers[..self.rules.scenario.boots.len()] {
+        for &node in &writers[self.rules.scenario.live_boots(state.core.faults)] {
             let useful = self.useful(node, all);
             state.inboxes[WRITERS] = self.union(state.inboxes[WRITERS], useful);
         }
@@ -416,7 +480,7 @@ impl Search {
         let mut lines = Vec::new();
         while let Some(&(before, earlier)) = self.states.get(parent as usize) {
             let nodes = state.core.nodes.into_iter().zip(before.core.nodes);
-            let changed = nodes.filter(|(now, then)| now != then);
+            let changed = nodes.filter(|&(now, then)| now != then && now != 0);
             lines.extend(changed.map(|(node, _)| self.nodes[node as usize].describe()));
             (state, parent) = (before, if parent == 0 { u32::MAX } else { earlier });
         }
