@@ -7,7 +7,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::{fs, path::Path};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Of every file but a [`crate::share::Share`].
+/// Of every file but a [`crate::share::Share`] and a [`crate::Witness`].
 const FORMAT: u32 = 1;
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {

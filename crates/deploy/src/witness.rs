@@ -6,19 +6,33 @@
 
 use crate::error::{At, Error};
 use crate::{names, stored};
+use quorum::Rank;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 const HALVES: [&str; 2] = ["0", "1"];
+/// Format 1 had counts without their epochs.
+const FORMAT: u32 = 2;
+
+/// The run, and each controller's floor.
+type Note<Floor> = (u64, Vec<(u32, Floor)>);
+
+fn decode(format: u32, body: &[u8]) -> postcard::Result<Note<Rank>> {
+    if format == FORMAT {
+        return postcard::from_bytes(body);
+    }
+    let (run, counts): Note<u64> = postcard::from_bytes(body)?;
+    Ok((run, counts.into_iter().map(|(of, count)| (of, Rank::of_length(count))).collect()))
+}
 
 #[derive(Clone)]
 pub struct Witness {
     dir: PathBuf,
     run: u64,
     /// By controller.
-    committed: BTreeMap<u32, u64>,
+    committed: BTreeMap<u32, Rank>,
     /// The half to overwrite.
     next: usize,
     unsaved: bool,
@@ -27,7 +41,7 @@ pub struct Witness {
 impl Witness {
     pub(crate) fn read(data: &Path, run: u64) -> Self {
         let dir = data.join(names::WITNESS);
-        let halves = HALVES.map(|half| stored::read::<(u64, Vec<(u32, u64)>)>(&dir.join(half)));
+        let halves = HALVES.map(|half| stored::read_up_to(&dir.join(half), FORMAT, decode));
         let halves = halves.map(|half| half.ok().filter(|it| it.0 == run).map(|it| it.1));
         // Counts only rise, so the lesser half is the older, or one that was torn.
         let next = usize::from(halves[1] < halves[0]);
@@ -36,16 +50,16 @@ impl Witness {
         witness
     }
 
-    pub(crate) fn committed(&self, controller: u32) -> u64 {
-        self.committed.get(&controller).copied().unwrap_or(0)
+    pub(crate) fn committed(&self, controller: u32) -> Rank {
+        self.committed.get(&controller).copied().unwrap_or_default()
     }
 
     /// Takes in what controllers say that they have had committed.
-    pub fn note(&mut self, counts: impl IntoIterator<Item = (u32, u64)>) {
+    pub fn note(&mut self, counts: impl IntoIterator<Item = (u32, Rank)>) {
         for (controller, count) in counts {
             let known = self.committed.entry(controller).or_default();
-            self.unsaved |= count > *known;
-            *known = count.max(*known);
+            self.unsaved |= !known.reaches(count);
+            *known = known.raised(count);
         }
     }
 
@@ -56,7 +70,7 @@ impl Witness {
             return Ok(());
         }
         let path = self.dir.join(HALVES[self.next]);
-        let bytes = stored::encode(&(self.run, Vec::from_iter(&self.committed)));
+        let bytes = stored::encode_as(FORMAT, &(self.run, Vec::from_iter(&self.committed)));
         match File::options().write(true).open(&path) {
             Ok(file) if file.metadata().is_ok_and(|it| it.len() <= bytes.len() as u64) => {
                 file.write_all_at(&bytes, 0).and_then(|()| file.sync_data())
@@ -79,13 +93,22 @@ mod tests {
         let data = tempfile::tempdir().unwrap();
         let mut witness = Witness::read(data.path(), 1);
         for count in [100, 200, 50, 300] {
-            witness.note([(7, count)]);
+            witness.note([(7, Rank::of_length(count))]);
             witness.save().unwrap();
         }
-        let committed = |run| Witness::read(data.path(), run).committed(7);
+        let committed = |run| Witness::read(data.path(), run).committed(7).length;
         assert_eq!([committed(1), committed(2)], [300, 0]);
         std::fs::write(data.path().join(names::WITNESS).join(HALVES[0]), [1; 40]).unwrap();
         assert_eq!(committed(1), 200);
+    }
+
+    #[test]
+    fn a_note_without_epochs_still_gives_its_counts() {
+        let data = tempfile::tempdir().unwrap();
+        let dir = data.path().join(names::WITNESS);
+        std::fs::create_dir(&dir).unwrap();
+        stored::write(&dir.join(HALVES[0]), &(1u64, vec![(7u32, 100u64)])).unwrap();
+        assert_eq!(Witness::read(data.path(), 1).committed(7), Rank::of_length(100));
     }
 
     #[test]
@@ -94,7 +117,7 @@ mod tests {
         let halves = HALVES.map(|half| data.path().join(names::WITNESS).join(half));
         let save = |witness: &mut Witness, count| {
             let before = halves.each_ref().map(|path| std::fs::read(path).ok());
-            witness.note([(7, count)]);
+            witness.note([(7, Rank::of_length(count))]);
             witness.save().unwrap();
             halves
                 .iter()
@@ -109,7 +132,7 @@ mod tests {
         }
         for _ in 0..3 {
             std::fs::write(save(&mut Witness::read(data.path(), 1), 400), [1; 8]).unwrap();
-            assert_eq!(Witness::read(data.path(), 1).committed(7), 300);
+            assert_eq!(Witness::read(data.path(), 1).committed(7).length, 300);
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::roll_call::RollCall;
 use crate::snapshots::{self, Snapshots};
 use port::Port;
 use port::cache::warm;
-use quorum::{Event, Writer};
+use quorum::{Event, Rank, Writer};
 use serde::{Deserialize, Serialize};
 
 /// Bounds one trigger's work while a long replay is under way.
@@ -45,8 +45,8 @@ struct Running {
 /// What a boot is told of the boots before it, by their host.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witnessed {
-    /// Any earlier [`Summary::committed`]: no shorter log is taken up.
-    pub committed: u64,
+    /// Any earlier [`Summary::committed`]: no log that falls short of it is taken up.
+    pub committed: Rank,
     pub standing: Standing,
 }
 
@@ -66,7 +66,7 @@ impl Witnessed {
     pub fn and(self, last: Option<Health>) -> Self {
         let last = last.unwrap_or_default().summary;
         Self {
-            committed: self.committed.max(last.committed),
+            committed: self.committed.raised(last.committed),
             standing: if last.is_cleared { Standing::Cleared } else { self.standing },
         }
     }

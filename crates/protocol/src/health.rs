@@ -6,6 +6,7 @@
 use crate::entry::StopCause;
 use machine::program::BufferRef;
 use port::{MAX_PAYLOAD, Port};
+use quorum::Rank;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -31,8 +32,8 @@ pub struct Summary {
     pub running: bool,
     /// Triggers for which it has had no answer that it needs from two recorders.
     pub log_silence: u32,
-    /// The most entries of its log that it has known to be committed.
-    pub committed: u64,
+    /// The most of its log that it has known to be committed.
+    pub committed: Rank,
     /// Whether it may read its sensors: a roll call or a witness has shown that its log is not old.
     pub is_cleared: bool,
     /// Why a roll call keeps it from firing.

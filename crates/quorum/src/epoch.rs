@@ -26,12 +26,28 @@ impl Epoch {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize,
 )]
-pub(crate) struct Rank {
+pub struct Rank {
     pub epoch: Epoch,
     pub length: u64,
 }
 
 impl Rank {
+    /// Whether this log has the entries that were committed at `floor`. Its length alone does not
+    /// say so: an earlier epoch's log may end with others, which never were (rule 11).
+    pub fn reaches(self, floor: Self) -> bool {
+        self.length >= floor.length && (self.epoch >= floor.epoch || without!(FloorEpoch))
+    }
+
+    /// A floor that says as much as both.
+    pub fn raised(self, floor: Self) -> Self {
+        Self { epoch: self.epoch.max(floor.epoch), length: self.length.max(floor.length) }
+    }
+
+    /// A floor of `length` entries, committed in any epoch.
+    pub fn of_length(length: u64) -> Self {
+        Self { epoch: Epoch::default(), length }
+    }
+
     /// How many entries the two logs are known, from their ranks alone, to have in common.
     pub fn shared_with(self, other: Self) -> u64 {
         if self.epoch == other.epoch { self.length.min(other.length) } else { 0 }

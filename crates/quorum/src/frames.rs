@@ -20,20 +20,20 @@ pub(crate) struct Control {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Demand {
     /// Read the log back from this index, or else from where a replay of it begins.
-    /// `floor` entries are known to have been committed.
-    Read { from: Option<u64>, floor: u64 },
+    /// `floor` is known to have been committed.
+    Read { from: Option<u64>, floor: Rank },
     /// This epoch's log begins with `adopted`. Its first `settled` entries were committed before.
     Write { adopted: Rank, settled: u64 },
-    /// Two recorders have promised, and neither has the `floor` entries that were committed.
-    Find { floor: u64 },
+    /// Two recorders have promised, and neither reaches `floor`.
+    Find { floor: Rank },
 }
 
 impl Demand {
-    /// How many committed entries the writer knows of, and cannot supply (rule 11).
-    pub fn floor(self) -> u64 {
+    /// The committed entries that the writer knows of, and cannot supply (rule 11).
+    pub fn floor(self) -> Rank {
         match self {
             Self::Read { floor, .. } | Self::Find { floor } => floor,
-            Self::Write { settled, .. } => settled,
+            Self::Write { settled, .. } => Rank::of_length(settled),
         }
     }
 }

@@ -23,7 +23,7 @@ mod wiring;
 mod writer;
 
 pub use entry::{Entry, MAX_ENTRY};
-pub use epoch::Epoch;
+pub use epoch::{Epoch, Rank};
 pub use memory::{DiskFault, MemoryStore};
 pub use message::{MAX_MESSAGE, Reply, Request};
 pub use recorder::{Recorder, RecorderPhase, Tuning};

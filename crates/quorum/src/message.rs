@@ -2,7 +2,7 @@
 //! may be lost, late or repeated.
 
 use crate::entry::Entry;
-use crate::epoch::Epoch;
+use crate::epoch::{Epoch, Rank};
 use crate::store::{DiskMeta, LogMeta};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -54,8 +54,8 @@ pub(crate) enum Question {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Answer {
     Starts(DiskMeta),
-    /// With each log, how many of its entries the peer has heard to be committed.
-    Survey(DiskMeta, Vec<(LogMeta, u64)>),
+    /// With each log, what the peer has heard to be committed.
+    Survey(DiskMeta, Vec<(LogMeta, Rank)>),
     /// For as many of the wanted logs as fit.
     Fetch(Vec<Suffix>),
 }

@@ -5,6 +5,7 @@
 //! cell. So after the merge this takes a turn as the writer, and commits the log in a new epoch.
 
 use crate::SEATS;
+use crate::epoch::Rank;
 use crate::recorder::{Recorder, RecorderPhase, Tuning};
 use crate::store::{Batch, Change, LogMeta, Store};
 use crate::wiring::{Link, PeerLink, RecorderWiring};
@@ -23,13 +24,14 @@ pub enum RecoverError<E> {
 }
 
 /// Recovers a zone whose recorders are all stopped. `stores` go by seat, and one may be empty or
-/// old. `floors` has, for each log, a count of entries that is known to have been committed. `nonce` must be fresh. It adds no entries, and may be cut short safely.
+/// old. `floors` has, for each log, what is known to have been committed.
+/// `nonce` must be fresh. It adds no entries, and may be cut short safely.
 ///
 /// Returns each log's length. All three stores then hold the log to that length, it has every
 /// entry that was ever committed, and none of it will change when the run resumes.
 pub fn recover<S: Store>(
     mut stores: [&mut S; SEATS],
-    floors: &[u64],
+    floors: &[Rank],
     nonce: u64,
 ) -> Result<Vec<u64>, RecoverError<S::Error>> {
     merge(&mut stores, floors, nonce)?;
@@ -80,7 +82,7 @@ fn failed<E>(seat: usize) -> impl Fn(E) -> RecoverError<E> {
 /// Starts three recorders that have no cells, and carries their messages until all are serving.
 fn merge<S: Store>(
     stores: &mut [&mut S; SEATS],
-    floors: &[u64],
+    floors: &[Rank],
     nonce: u64,
 ) -> Result<(), RecoverError<S::Error>> {
     let tuning = Tuning { reply_bytes: 16 << 20, ..Tuning::default() };

@@ -42,9 +42,9 @@ pub struct Writer {
     adopted: Rank,
     /// How much of the adopted log was known to be committed when it was adopted.
     adopted_settled: u64,
-    /// How many entries were known to be committed before this epoch (rule 11).
-    floor: u64,
-    /// Whether this epoch's promises have only logs that are shorter than that.
+    /// What was known to be committed before this epoch (rule 11).
+    floor: Rank,
+    /// Whether this epoch's promises have only logs that fall short of that.
     short: bool,
     tail: Tail,
     replay_from: u64,
@@ -57,8 +57,8 @@ pub struct Writer {
 
 impl Writer {
     /// `nonce` must differ from that of every other writer of this log, past ones included.
-    /// `floor` is any count of entries that an earlier one knew to be committed, or 0.
-    pub fn new(wiring: &WriterWiring, nonce: u64, floor: u64) -> Self {
+    /// `floor` is any earlier one's [`floor`](Self::floor), or the default.
+    pub fn new(wiring: &WriterWiring, nonce: u64, floor: Rank) -> Self {
         Self {
             wiring: wiring.clone(),
             epoch: Epoch { counter: 0, nonce },
@@ -103,9 +103,14 @@ impl Writer {
         if self.phase == WriterPhase::Running { self.tail.settled } else { 0 }
     }
 
-    /// The most entries that it has ever known to be committed.
-    pub fn floor(&self) -> u64 {
-        self.floor.max(self.committed())
+    /// The most entries that it has ever known to be committed, and the latest epoch that had them.
+    pub fn floor(&self) -> Rank {
+        match self.phase {
+            WriterPhase::Running => {
+                self.floor.raised(Rank { epoch: self.epoch, length: self.tail.settled })
+            }
+            _ => self.floor,
+        }
     }
 
     /// The entries from the last one's `replay_from` to the end, with their indices. They are all
@@ -167,8 +172,8 @@ impl Writer {
         let promised = self.statuses.iter().flatten().map(Status::promised);
         let highest = promised.fold(self.epoch, Epoch::max);
         if highest > self.epoch || self.epoch.counter == 0 || self.out_of_patience() {
-            self.epoch = highest.next(self.epoch.nonce);
             (self.floor, self.short) = (self.floor(), false);
+            self.epoch = highest.next(self.epoch.nonce);
             self.enter(WriterPhase::Electing);
             return was_running.then_some(Event::Superseded);
         }
@@ -256,7 +261,7 @@ impl Writer {
         else {
             return;
         };
-        self.short = rank.length < self.floor && !without!(WriterFloor);
+        self.short = !rank.reaches(self.floor) && !without!(WriterFloor);
         if self.short {
             return;
         }

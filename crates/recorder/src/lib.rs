@@ -37,8 +37,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The zone's recorders by seat, this one included.
     pub peers: [net::Endpoint; quorum::SEATS],
-    /// By log, how many entries this host knew to be committed when it started.
-    pub committed: Vec<u64>,
+    /// By log, what this host knew to be committed when it started.
+    pub committed: Vec<quorum::Rank>,
 }
 
 impl Config {

@@ -4,7 +4,7 @@ use crate::Config;
 use crate::api::{Batch, History, Read, Status};
 use crate::error::{Error, Result};
 use crate::store::{Settings, Standing, Store};
-use quorum::{RecoverError, SEATS, Store as _};
+use quorum::{Rank, RecoverError, SEATS, Store as _};
 use std::time::Duration;
 
 /// About what an open store takes, and under the 32 MiB above which glibc always maps apart.
@@ -22,8 +22,8 @@ impl Stopped {
         Self::with(configs.each_ref().map(Config::settings), &configs[0].committed)
     }
 
-    /// `committed` has a count for each log, below which the disks are refused.
-    pub fn with(settings: [Settings; SEATS], committed: &[u64]) -> Result<Self> {
+    /// `committed` has a floor for each log, below which the disks are refused.
+    pub fn with(settings: [Settings; SEATS], committed: &[Rank]) -> Result<Self> {
         // Damage that the first attempt meets has that store set aside in the second.
         let stores = match recover(&settings, committed) {
             Err(Error::Damaged(_)) => recover(&settings, committed),
@@ -80,7 +80,7 @@ fn other_than_damage(opened: Result<Store>) -> Option<Error> {
     opened.err().filter(|error| !matches!(error, Error::Damaged(_)))
 }
 
-fn recover(settings: &[Settings; SEATS], committed: &[u64]) -> Result<[Store; SEATS]> {
+fn recover(settings: &[Settings; SEATS], committed: &[Rank]) -> Result<[Store; SEATS]> {
     let (zone, logs) = (settings[0].identity.zone, settings[0].columns.len());
     let mut stores = open(settings)?;
     match quorum::recover(stores.each_mut(), committed, rand::random()) {

@@ -104,7 +104,10 @@ impl Cluster {
             boots: Vec::new(),
             newest: BTreeMap::new(),
             disks: BTreeMap::new(),
-            witnessed: vec![Witnessed { committed: 0, standing: Standing::New }; zone_of.len()],
+            witnessed: vec![
+                Witnessed { standing: Standing::New, ..Witnessed::default() };
+                zone_of.len()
+            ],
             seed: setup.seed,
             controllers_per_zone: setup.controllers_per_zone as u32,
             now_ns: 0,

@@ -5,7 +5,7 @@ use crate::{Cluster, Noise, SECOND, Saved, Violation};
 use port::NodeId;
 use protocol::health::Health;
 use protocol::{Standing, Witnessed};
-use quorum::{DiskFault, MemoryStore, RecorderPhase, SEATS};
+use quorum::{DiskFault, MemoryStore, Rank, RecorderPhase, SEATS};
 
 /// A recorder's disk. The default is an empty one.
 pub type Disk = MemoryStore;
@@ -88,10 +88,13 @@ impl Cluster {
         }
         self.run_for(RESTORE_NS)?;
         nodes.into_iter().for_each(|node| self.wipe_port(node));
-        image.logs.iter().for_each(|log| self.witnessed[log.controller as usize].committed = 0);
+        image
+            .logs
+            .iter()
+            .for_each(|log| self.witnessed[log.controller as usize].committed = Rank::default());
         let mut disks = self.back_up(zone);
         self.disks.extend(recorders.into_iter().zip(backup));
-        quorum::recover(disks.each_mut(), &vec![0; image.logs.len()], self.now_ns())
+        quorum::recover(disks.each_mut(), &vec![Rank::default(); image.logs.len()], self.now_ns())
             .expect("at most one disk is lost");
         let mut before = self.saved.clone();
         before.read_disk(&disks[0], &image, self.now_ns())?;

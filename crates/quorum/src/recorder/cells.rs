@@ -5,7 +5,7 @@ use super::catch_up::CatchUp;
 use super::replica::{Offer, Replica};
 use super::{Floor, Ledger};
 use crate::SEATS;
-use crate::epoch::{Rank, Starts, Vote, mark};
+use crate::epoch::{Epoch, Rank, Starts, Vote, mark};
 use crate::frames::{
     Control, Demand, Holding, Promise, Rest, Run, RunCells, Scribe, Status, decode,
 };
@@ -77,12 +77,16 @@ impl Cells {
     pub fn sample_floors(&self, port: &mut impl Port, floors: &mut [Floor]) {
         for (cells, floor) in self.logs.iter().zip(&mut *floors) {
             let control = port.sample(cells.link.control).and_then(decode::<Control>);
-            let needed = control.map_or(0, |control| control.demand.floor());
+            let needed = control.map(|control| control.demand.floor()).unwrap_or_default();
             floor.raise(needed, needed);
             if let Some((run, _)) = port.sample(cells.link.entries.start).and_then(Run::decode)
                 && !without!(EntriesFloor)
             {
-                floor.raise(run.dropped, run.settled);
+                // Beyond what the epoch adopted as settled, the count is that of its own commits.
+                let is_own =
+                    control.is_some_and(|it| it.epoch == run.epoch && run.settled > needed.length);
+                let epoch = if is_own { run.epoch } else { Epoch::default() };
+                floor.raise(Rank::of_length(run.dropped), Rank { epoch, length: run.settled });
             }
         }
         let mut receipts = vec![[None; SEATS]; floors.len()];
@@ -95,7 +99,7 @@ impl Cells {
         }
         for (floor, receipts) in floors.iter_mut().zip(receipts) {
             let mark = mark(receipts).filter(|_| !without!(ReceiptsFloor));
-            floor.raise(0, mark.map_or(0, |mark| mark.length));
+            floor.raise(Rank::default(), mark.unwrap_or_default());
         }
     }
 
@@ -242,7 +246,7 @@ impl LogCells {
         &mut self,
         port: &mut impl Port,
         replica: &mut Replica,
-        committed: u64,
+        committed: Rank,
     ) -> Option<Lack> {
         let control = port.sample(self.link.control).and_then(decode::<Control>);
         // Rule 2.
@@ -252,12 +256,13 @@ impl LogCells {
         self.read_from = None;
         if let Some(Control { epoch, demand }) = control {
             replica.promise(epoch);
+            let stored = Rank { epoch: replica.meta().epoch, length: replica.meta().length };
             match demand {
-                Demand::Find { floor } if replica.meta().rank().length < floor => {
+                Demand::Find { floor } if !replica.meta().rank().reaches(floor) => {
                     return Some(Lack::Lost);
                 }
                 Demand::Find { .. } | Demand::Read { .. }
-                    if replica.meta().length < committed && !without!(PromiseFloor) =>
+                    if !stored.reaches(committed) && !without!(PromiseFloor) =>
                 {
                     return Some(Lack::Lost);
                 }

@@ -7,7 +7,7 @@ mod cells;
 mod replica;
 mod start;
 
-use crate::epoch::Epoch;
+use crate::epoch::{Epoch, Rank};
 use crate::message::{Answer, Question, Reply, Request, Route};
 use crate::store::{Batch, DiskMeta, Store};
 use crate::wiring::RecorderWiring;
@@ -93,15 +93,16 @@ impl fmt::Display for RecorderPhase {
 /// What witnesses have said of a log while the recorder started (rule 11).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Floor {
-    /// The zone's disks must hold this many entries.
-    needed: u64,
-    /// This many were committed. Only the epoch that wrote them can supply those beyond `needed`.
-    committed: u64,
+    /// The zone's disks must reach this.
+    needed: Rank,
+    /// This was committed. Only the epoch that wrote it can supply what lies beyond `needed`.
+    committed: Rank,
 }
 
 impl Floor {
-    fn raise(&mut self, needed: u64, committed: u64) {
-        (self.needed, self.committed) = (self.needed.max(needed), self.committed.max(committed));
+    fn raise(&mut self, needed: Rank, committed: Rank) {
+        (self.needed, self.committed) =
+            (self.needed.raised(needed), self.committed.raised(committed));
     }
 }
 
@@ -186,8 +187,8 @@ impl Recorder {
         })
     }
 
-    /// Has it refuse to start unless the zone's logs are at least this long (rule 11).
-    pub fn expecting(mut self, floors: &[u64]) -> Self {
+    /// Has it refuse to start unless the zone's logs reach these (rule 11).
+    pub fn expecting(mut self, floors: &[Rank]) -> Self {
         self.ledger.floors.iter_mut().zip(floors).for_each(|(floor, &it)| floor.raise(it, it));
         self
     }
@@ -211,7 +212,7 @@ impl Recorder {
     /// started. Until then it is a safe length to read to, but no count of what is saved.
     #[inline]
     pub fn vouches(&self, log: usize) -> bool {
-        self.servable(log) >= Some(self.ledger.floors[log].committed)
+        self.servable(log) >= Some(self.ledger.floors[log].committed.length)
             && self.ledger.replicas[log].vouches()
     }
 

@@ -66,7 +66,11 @@ impl Start {
             (Round::Survey, Answer::Survey(disk, logs)) if logs.len() == ledger.replicas.len() => {
                 let (logs, committed): (_, Vec<_>) = logs.into_iter().unzip();
                 let committed = committed.into_iter().filter(|_| !without!(PeersFloor));
-                ledger.floors.iter_mut().zip(committed).for_each(|(floor, it)| floor.raise(0, it));
+                ledger
+                    .floors
+                    .iter_mut()
+                    .zip(committed)
+                    .for_each(|(floor, it)| floor.raise(Rank::default(), it));
                 Some((disk, logs))
             }
             _ => return,
@@ -139,7 +143,7 @@ impl Start {
         let mut logs = ledger.replicas.iter().zip(&ledger.floors).enumerate();
         !without!(MergeFloor)
             && logs.any(|(log, (own, floor))| {
-                own.meta().rank().max(self.best(log)).length < floor.needed
+                !own.meta().rank().max(self.best(log)).reaches(floor.needed)
             })
     }
 

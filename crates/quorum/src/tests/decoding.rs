@@ -21,7 +21,7 @@ fn the_largest_of_everything_fits() {
     let most = u64::MAX;
     let epoch = Epoch { counter: most, nonce: most };
     let (rank, starts) = (Rank { epoch, length: most }, [most; SEATS]);
-    let read = Demand::Read { from: Some(most), floor: most };
+    let read = Demand::Read { from: Some(most), floor: rank };
     for demand in [read, Demand::Write { adopted: rank, settled: most }] {
         assert!(size(&Control { epoch, demand }) <= crate::CONTROL_BYTES);
     }

@@ -1,8 +1,9 @@
 //! Rule 11: two or three disks that are put back from old copies together.
 
 use super::disk::Disk;
+use super::rules::{Rule, removing};
 use super::zone::Zone;
-use crate::{MemoryStore, RecorderPhase, RecoverError, SEATS, WriterPhase, recover};
+use crate::{MemoryStore, Rank, RecorderPhase, RecoverError, SEATS, WriterPhase, recover};
 
 /// A zone whose recorders have just been given disks from 30 triggers ago, and its true disks.
 fn rolled_back() -> (Zone, [MemoryStore; SEATS]) {
@@ -101,8 +102,43 @@ fn a_commit_that_only_two_restored_disks_had_stops_the_zone_once_its_writer_is_g
 #[test]
 fn recovery_refuses_old_disks_and_leaves_a_true_one_the_best() {
     let (mut zone, new) = rolled_back();
-    let floors = [zone.committed[0].len() as u64, 0];
+    let floors = [zone.floor(0), Rank::default()];
     assert_eq!(recover(zone.disks.each_mut(), &floors, 1), Err(RecoverError::Outdated));
     zone.disks[2] = Disk::holding(new[2].clone());
     zone.recover();
+}
+
+/// A zone whose old disks end with entries of a dead boot, which its successor has replaced by fewer.
+fn with_a_dead_tail() -> (Zone, MemoryStore) {
+    let mut zone = Zone::running(1, 2);
+    zone.witnessed = true;
+    (zone.processes[1], zone.processes[2]) = (None, None);
+    let before = zone.disks[0].store.clone();
+    zone.run(30);
+    let old = zone.disks.each_ref().map(|disk| disk.store.clone());
+    zone.disks[0] = Disk::holding(before);
+    zone.cells.fill_with(Default::default);
+    zone.boot_controller(0);
+    (0..SEATS).for_each(|seat| zone.boot_recorder(seat));
+    zone.run(12);
+    let new = std::mem::replace(&mut zone.disks, old.map(Disk::holding));
+    assert!(zone.disks[0].store.entries(0).len() > zone.committed[0].len());
+    zone.cells.fill_with(Default::default);
+    zone.forget_served();
+    zone.boot_controller(0);
+    (0..SEATS).for_each(|seat| zone.boot_recorder(seat));
+    (zone, new[1].store.clone())
+}
+
+#[test]
+fn an_old_log_is_not_made_long_enough_by_entries_that_were_never_committed() {
+    let (mut zone, new) = with_a_dead_tail();
+    zone.run_until(30, refuses);
+    assert_mended_by(&mut zone, &new);
+}
+
+#[test]
+#[should_panic(expected = "has changed")]
+fn a_floor_without_its_epoch_lets_committed_entries_change() {
+    removing(Some(Rule::FloorEpoch), || with_a_dead_tail().0.run(30));
 }

@@ -27,6 +27,7 @@ pub enum Rule {
     TwoWholeDisks,
     RecoveryEpoch,
     WriterFloor,
+    FloorEpoch,
     MergeFloor,
     RecoveryFloor,
     EntriesFloor,
@@ -186,4 +187,10 @@ fn rule_11_a_start_learns_its_peers_floors() {
 #[test]
 fn rule_11_no_promise_while_committed_entries_are_lacking() {
     shows(Harm::Lost, PromiseFloor, Scenario::of(&[1, 1]).with(&[Restore(2, Receipts)]).merged());
+}
+
+#[test]
+#[ignore = "deep"]
+fn rule_11_a_floor_has_an_epoch() {
+    shows(Harm::Lost, FloorEpoch, Scenario::of(&[1, 1, 0]).with(&[Restore(2, Receipts)]).merged());
 }

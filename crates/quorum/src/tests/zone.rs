@@ -3,8 +3,8 @@
 use super::disk::Disk;
 use super::wires::{End, Wires};
 use crate::{
-    Event, Limits, MemoryStore, Recorder, RecorderPhase, Reply, Request, SEATS, Tuning, Writer,
-    recover,
+    Event, Limits, MemoryStore, Rank, Recorder, RecorderPhase, Reply, Request, SEATS, Tuning,
+    Writer, recover,
 };
 use port::Port;
 use std::array::from_fn;
@@ -120,6 +120,7 @@ pub struct Zone {
     pub now: Duration,
     /// By log: the name of each entry that was called committed.
     pub committed: Vec<Vec<Option<[u8; NAME_BYTES]>>>,
+    writers_floors: Vec<Rank>,
     served: Vec<u64>,
     /// Whether a controller's boot is told how many entries were committed before it.
     pub witnessed: bool,
@@ -144,6 +145,7 @@ impl Zone {
             cuts: Vec::new(),
             now: Duration::ZERO,
             committed: vec![Vec::new(); logs],
+            writers_floors: vec![Rank::default(); logs],
             served: vec![0; logs],
             witnessed: false,
             counter: 0,
@@ -165,10 +167,15 @@ impl Zone {
         self.counter.wrapping_mul(0x9e37_79b9_7f4a_7c15)
     }
 
+    /// All that is known to be committed.
+    pub fn floor(&self, log: usize) -> Rank {
+        self.writers_floors[log].raised(Rank::of_length(self.committed[log].len() as u64))
+    }
+
     /// Returns the boot that this one replaces.
     pub fn boot_controller(&mut self, log: usize) -> Option<Controller> {
         let nonce = self.fresh();
-        let floor = if self.witnessed { self.committed[log].len() as u64 } else { 0 };
+        let floor = if self.witnessed { self.floor(log) } else { Rank::default() };
         self.controllers[log].replace(Controller {
             log,
             writer: Writer::new(&self.wires.writers[log], nonce, floor),
@@ -269,6 +276,7 @@ impl Zone {
         let mut port = View { end: End::Writer(*log), seen, wires, cells, writes };
         let event = writer.sample(&mut port);
         events.extend(event);
+        self.writers_floors[*log] = self.writers_floors[*log].raised(writer.floor());
         if event == Some(Event::Started) {
             assert!(writer.len() >= *committed_at_boot as u64, "committed entries are lost");
             *replay_from = writer.replay().last().map_or(0, |(_, entry)| entry.replay_from);
@@ -315,7 +323,7 @@ impl Zone {
         self.processes = Default::default();
         self.controllers.fill_with(|| None);
         let nonce = self.fresh();
-        let floors: Vec<_> = self.committed.iter().map(|log| log.len() as u64).collect();
+        let floors: Vec<_> = (0..self.committed.len()).map(|log| self.floor(log)).collect();
         let lengths = recover(self.disks.each_mut(), &floors, nonce).unwrap();
         for (log, &length) in lengths.iter().enumerate() {
             assert!(length >= self.committed[log].len() as u64, "committed entries are lost");

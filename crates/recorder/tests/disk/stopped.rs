@@ -18,7 +18,7 @@ fn zone(root: &Path) -> ([Settings; 3], Traffic, Files) {
 }
 
 fn open(seats: &[Settings; 3]) -> Stopped {
-    Stopped::with(seats.clone(), &[0; LOGS]).unwrap()
+    Stopped::with(seats.clone(), &[Default::default(); LOGS]).unwrap()
 }
 
 fn prune(seats: &[Settings; 3], before: u64) -> Stopped {
@@ -53,7 +53,7 @@ fn two_lost_disks_are_refused_every_time() {
     seats[1..].iter().for_each(|seat| fs::remove_dir_all(&seat.dir).unwrap());
     for _ in 0..2 {
         assert!(matches!(
-            Stopped::with(seats.clone(), &[0; LOGS]),
+            Stopped::with(seats.clone(), &[Default::default(); LOGS]),
             Err(Error::TooFewDisks { whole: 1, .. })
         ));
     }
@@ -65,7 +65,8 @@ fn a_damaged_disk_is_not_moved_while_a_second_is_damaged_too() {
     let (seats, traffic, _) = zone(root.path());
     let sound = files(&seats[1]);
     seats[1..].iter().for_each(|seat| fs::write(seat.dir.join("store/identity"), "?").unwrap());
-    let message = Stopped::with(seats.clone(), &[0; LOGS]).err().unwrap().to_string();
+    let message =
+        Stopped::with(seats.clone(), &[Default::default(); LOGS]).err().unwrap().to_string();
     assert!(message.contains("seat-2: the store is damaged: its identity"), "{message}");
     assert!(seats.iter().all(|seat| !seat.dir.join("damaged-1").exists()));
     restore(&seats[1], &sound);
@@ -127,7 +128,7 @@ fn damage_to_the_last_commit_of_a_resting_journal_counts_as_a_lost_disk() {
     let lost = files(&seats[1]);
     fs::remove_dir_all(&seats[1].dir).unwrap();
     assert!(matches!(
-        Stopped::with(seats.clone(), &[0; LOGS]),
+        Stopped::with(seats.clone(), &[Default::default(); LOGS]),
         Err(Error::TooFewDisks { whole: 1, .. })
     ));
 

@@ -169,13 +169,13 @@ impl Rules {
     }
 
     /// A boot after its first trigger, in which it has sampled nothing.
-    pub fn boot_writer(&self, boot: usize, floor: u64) -> Move {
+    pub fn boot_writer(&self, boot: usize, floor: Rank) -> Move {
         let writer = Writer::new(&self.wires.writers[0], boot as u64 + 1, floor);
         self.trigger(&writer, 16 * boot as u8 + self.scenario.boots[boot], &[])
     }
 
     pub fn boot_recorder(&self, seat: usize, nonce: u64, store: MemoryStore) -> Move {
-        self.boot_recorder_with(seat, nonce, store, 0, &[])
+        self.boot_recorder_with(seat, nonce, store, Rank::default(), &[])
     }
 
     /// With its host's note, and samples that are left in its cells.
@@ -184,7 +184,7 @@ impl Rules {
         seat: usize,
         nonce: u64,
         mut store: MemoryStore,
-        note: u64,
+        note: Rank,
         cells: &[&Message],
     ) -> Move {
         let recorder = Recorder::new(&self.wires.recorders[seat], TUNING, nonce, &mut store);

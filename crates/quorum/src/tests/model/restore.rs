@@ -5,7 +5,7 @@
 //! others may be lost.
 
 use super::moves::{Message, Move, Node, Rules};
-use crate::epoch::{Vote, mark};
+use crate::epoch::{Rank, Vote, mark};
 use crate::{MemoryStore, SEATS, Store};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,14 +23,14 @@ pub enum Witness {
 /// What outlives a restore.
 pub struct Evidence {
     witness: Witness,
-    /// How many entries it shows to have been committed.
-    pub count: u64,
+    /// What it shows to have been committed.
+    pub floor: Rank,
     cells: Vec<Message>,
 }
 
 impl Evidence {
     pub fn of(witness: Witness, rules: &Rules, recorders: [&Node; SEATS], writer: &Node) -> Self {
-        let (count, cells) = if witness == Witness::Receipts {
+        let (floor, cells) = if witness == Witness::Receipts {
             let receipt = |seat: usize| {
                 let mut store = recorders[seat].store().clone();
                 let (meta, starts) = (store.meta(0).unwrap(), store.disk().unwrap().starts);
@@ -38,13 +38,13 @@ impl Evidence {
             };
             let shown = recorders[..2].iter().flat_map(|node| rules.apply(node, &[]).sent);
             let cells = shown.filter(|message| rules.is_between_peers(message, 2)).collect();
-            (mark(std::array::from_fn(receipt)).map_or(0, |mark| mark.length), cells)
+            (mark(std::array::from_fn(receipt)).unwrap_or_default(), cells)
         } else {
             let Node::Writer { writer, .. } = writer else { unreachable!("it is a writer") };
             let is_left = witness == Witness::Entries;
             (writer.floor(), if is_left { rules.every_run(writer) } else { Vec::new() })
         };
-        Self { witness, count, cells }
+        Self { witness, floor, cells }
     }
 
     /// Whether the third recorder must start again to learn of it.
@@ -53,12 +53,12 @@ impl Evidence {
     }
 
     pub fn boot_recorder(&self, rules: &Rules, seat: usize, disk: MemoryStore) -> Move {
-        let note = if self.witness == Witness::Note { self.count } else { 0 };
+        let note = if self.witness == Witness::Note { self.floor } else { Rank::default() };
         rules.boot_recorder_with(seat, 1, disk, note, &Vec::from_iter(&self.cells))
     }
 
     pub fn boot_writer(&self, rules: &Rules) -> Move {
-        let floor = if self.witness == Witness::Controller { self.count } else { 0 };
+        let floor = if self.witness == Witness::Controller { self.floor } else { Rank::default() };
         rules.boot_writer(rules.scenario.boots.len() - 1, floor)
     }
 }

@@ -163,3 +163,11 @@ fn old_disks_lose_nothing_while_their_merges_end_in_any_order() {
 fn disks_that_have_some_of_what_a_witness_knows_of_are_still_old() {
     RESTORES.iter().for_each(|fault| holds(Scenario::of(&[2, 1]).with(from_ref(fault)).merged()));
 }
+
+#[test]
+#[ignore = "deep"]
+fn old_disks_with_entries_that_were_never_committed_are_still_old() {
+    RESTORES
+        .iter()
+        .for_each(|fault| holds(Scenario::of(&[1, 1, 0]).with(from_ref(fault)).merged()));
+}

@@ -9,7 +9,7 @@ use super::restore::Evidence;
 use super::{Fault, Scenario, Witness};
 use crate::tests::rules::{Rule, is_removed, removing};
 use crate::tests::wires::End;
-use crate::{MemoryStore, RecoverError, SEATS, Store, recover};
+use crate::{MemoryStore, Rank, RecoverError, SEATS, Store, recover};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -32,7 +32,8 @@ struct Core {
     faults: u8,
     /// Whose disk is lost or old, and not yet merged.
     lost: [bool; SEATS],
-    /// How many entries the witness of a restore knew of, and whether no disk had as many.
+    /// What the witness of a restore knew of, as a place in `Search::floors`, and whether no disk
+    /// reached it.
     floor: u8,
     may_refuse: bool,
 }
@@ -97,6 +98,7 @@ struct Search {
     rules: Rules,
     nodes: Numbered<Node>,
     messages: Numbered<Message>,
+    floors: Numbered<Rank>,
     /// Sorted message numbers. Set 0 is empty.
     sets: Numbered<Vec<u32>>,
     unions: FxHashMap<(u32, u32), u32>,
@@ -116,8 +118,9 @@ struct Search {
     summary: Summary,
 }
 
-fn length_of(store: &MemoryStore) -> u64 {
-    store.clone().meta(0).unwrap().rank().length
+fn falls_short(store: &MemoryStore, floor: Rank) -> bool {
+    let rank = store.clone().meta(0).unwrap().rank();
+    rank.length < floor.length || rank.epoch < floor.epoch
 }
 
 pub fn search(scenario: Scenario) -> (Result<(), Violation>, Summary) {
@@ -125,6 +128,7 @@ pub fn search(scenario: Scenario) -> (Result<(), Violation>, Summary) {
         rules: Rules::new(scenario),
         nodes: Default::default(),
         messages: Default::default(),
+        floors: Numbered::from_iter([Rank::default()]),
         sets: Numbered::from_iter([Vec::new()]),
         unions: Default::default(),
         useful: Default::default(),
@@ -146,7 +150,8 @@ impl Search {
     fn run(&mut self) -> Result<(), Violation> {
         let boots = self.rules.scenario.live_boots(0);
         let recorders = self.rules.cold_start(0, std::array::from_fn(|_| MemoryStore::whole()));
-        let writers: Vec<_> = boots.map(|boot| self.rules.boot_writer(boot, 0)).collect();
+        let writers: Vec<_> =
+            boots.map(|boot| self.rules.boot_writer(boot, Rank::default())).collect();
         let first = recorders.into_iter().chain(writers).enumerate().collect();
         self.make_moves(State::default(), first, 0)?;
         while let Some(Reverse((_, number))) = self.queue.pop() {
@@ -181,7 +186,7 @@ impl Search {
             return self.restore(&state, disks, witness, number);
         }
         if fault == Fault::Recover {
-            let length = recover(stores.each_mut(), &[0], 100 + nonce).unwrap()[0];
+            let length = recover(stores.each_mut(), &[Rank::default()], 100 + nonce).unwrap()[0];
             let claims = claims_of(&stores[0].entries(0)[..length as usize]);
             let mut zone = self.rules.cold_start(nonce, stores);
             zone[0].claims = claims;
@@ -220,13 +225,14 @@ impl Search {
         if disks < SEATS {
             third = vec![third_node.store().clone()];
         }
-        let mut core = Core { faults: 1, floor: evidence.count as u8, ..Core::default() };
-        let known = ..evidence.count as usize;
+        let floor = self.floors.insert_full(evidence.floor).0 as u8;
+        let mut core = Core { faults: 1, floor, ..Core::default() };
+        let known = ..evidence.floor.length as usize;
         core.committed[known].copy_from_slice(&before.core.committed[known]);
         core.lost[..disks].fill(true);
         let pairs = first.iter().flat_map(|a| second.iter().map(move |b| (a, b)));
         for stores in pairs.flat_map(|(a, b)| third.iter().map(move |c| [a, b, c])) {
-            core.may_refuse = stores.iter().all(|&store| length_of(store) < evidence.count);
+            core.may_refuse = stores.iter().all(|&store| falls_short(store, evidence.floor));
             let may_run_on = disks < SEATS && !evidence.needs_a_start();
             for runs_on in [false, true].into_iter().filter(|&runs_on| may_run_on || !runs_on) {
                 let recorder = |seat: usize| match seat {
@@ -344,10 +350,11 @@ impl Search {
             let logs = also_lost.filter_map(|also_lost| {
                 let mut stores = self.stores(core);
                 also_lost.into_iter().for_each(|seat| stores[seat] = MemoryStore::default());
-                let floor = core.floor.into();
-                let is_short = stores.iter().all(|store| length_of(store) < floor);
-                let removed =
-                    [Rule::MergeFloor, Rule::RecoveryFloor].into_iter().find(|&it| is_removed(it));
+                let floor = self.floors[usize::from(core.floor)];
+                let is_short = stores.iter().all(|store| falls_short(store, floor));
+                let removed = [Rule::FloorEpoch, Rule::MergeFloor, Rule::RecoveryFloor]
+                    .into_iter()
+                    .find(|&it| is_removed(it));
                 match removing(removed, || recover(stores.each_mut(), &[floor], 200)) {
                     Err(RecoverError::Outdated) if is_short => None,
                     Err(RecoverError::TooFewDisks { .. }) if lost > 1 => None,
