@@ -108,4 +108,3 @@ have changed rules that were checked exhaustively.
 
 - At most one disk of a zone is old. More are noticed only while [a witness](old-disks.md) is left.
 - No virtual machine is rolled back with its memory. Its recorder would not start, so it would not merge.
-- Nothing deletes single ports and leaves their directory. A node that then restarts is cut off until its host does.

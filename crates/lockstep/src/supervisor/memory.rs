@@ -4,12 +4,13 @@
 //! pipe closed. If both are, the user's next run does, on finding the directory unlocked.
 
 use crate::commands::node;
+use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::io;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirEntryExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Child;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use tempfile::TempDir;
 
 const SHARED_MEMORY: &str = "/dev/shm";
@@ -23,6 +24,8 @@ pub struct Memory {
     path: PathBuf,
     janitor: Child,
     _lock: File,
+    /// The inodes of its files, and when the directory had last changed.
+    inventory: (BTreeSet<u64>, Option<SystemTime>),
 }
 
 impl Memory {
@@ -33,17 +36,30 @@ impl Memory {
         lock.lock()?;
         File::create(dir.path().join(OWNED))?;
         dir.path().parent().map(sweep);
-        Ok(Self { janitor: node::spawn_janitor(dir.path())?, path: dir.keep(), _lock: lock })
+        let janitor = node::spawn_janitor(dir.path())?;
+        Ok(Self { janitor, path: dir.keep(), _lock: lock, inventory: Default::default() })
     }
 
     pub fn path(&self) -> &Path {
         &self.path
     }
 
+    /// Notes the files that are there now. Returns false if one that was noted before is gone.
+    pub fn take_inventory(&mut self) -> io::Result<bool> {
+        let changed = Some(self.path.metadata()?.modified()?);
+        if changed == self.inventory.1 {
+            return Ok(true);
+        }
+        let inodes = fs::read_dir(&self.path)?.map(|entry| Ok(entry?.ino()));
+        let now = (inodes.collect::<io::Result<_>>()?, changed);
+        let (before, _) = std::mem::replace(&mut self.inventory, now);
+        Ok(before.is_subset(&self.inventory.0))
+    }
+
     /// By default systemd empties `/dev/shm` of an ordinary user's files when that user logs out.
-    /// Running nodes keep their mappings, but none could start again.
-    pub fn was_deleted(&self) -> bool {
-        self.path.join(OWNED).try_exists().is_ok_and(|exists| !exists)
+    /// Running nodes keep their mappings, but one that starts again would not find the same port.
+    pub fn has_lost_a_file(&mut self) -> bool {
+        self.take_inventory().map_or_else(|it| it.kind() == io::ErrorKind::NotFound, |whole| !whole)
     }
 }
 

@@ -17,6 +17,8 @@ use memory::Memory;
 pub use processes::Policy;
 use processes::Processes;
 use rayon::prelude::*;
+use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -73,7 +75,7 @@ impl Host {
 
     /// Gives every node its file and its port, in a new directory.
     fn furnish(&self) -> anyhow::Result<()> {
-        let memory = Memory::create(self.bundle.port_bytes())
+        let mut memory = Memory::create(self.bundle.port_bytes())
             .context("cannot make a directory for the ports")?;
         let mut instruments = Instruments::default();
         let written = self.bundle.nodes(memory.path()).map(|(node, id, config)| {
@@ -87,10 +89,17 @@ impl Host {
             } else {
                 None
             };
+            if let Config::Medium(config) = &config {
+                // So that every port is in the first inventory.
+                for port in &config.ports {
+                    File::options().create(true).append(true).mode(0o600).open(&port.path)?;
+                }
+            }
             self.processes().place(node, file, data_dir);
             instruments.add(node, id, &config)?;
             crate::discard(config);
         }
+        memory.take_inventory()?;
         *self.instruments() = instruments;
         *self.memory() = Some(memory);
         Ok(())
@@ -183,7 +192,7 @@ async fn interrupted([interrupt, terminate]: &mut [Signal; 2]) {
 
 async fn keep_running(host: Arc<Host>, mut deaths: Signal) -> anyhow::Result<()> {
     loop {
-        if host.memory().as_ref().is_some_and(Memory::was_deleted) {
+        if host.memory().as_mut().is_some_and(Memory::has_lost_a_file) {
             crate::notice::post("the ports were deleted; restarting every node on new ones".into());
             host.furnish()?;
         }

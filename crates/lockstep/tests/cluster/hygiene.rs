@@ -92,10 +92,23 @@ fn the_next_run_removes_the_ports_of_one_whose_every_process_was_killed() {
 
 #[test]
 fn a_node_comes_back_after_the_ports_were_deleted_and_the_new_ones_are_removed_too() {
+    comes_back_after("c1", |ports| fs::remove_dir_all(ports).unwrap());
+}
+
+#[test]
+fn a_node_comes_back_after_only_its_own_port_was_deleted() {
+    for node in ["c1", "feed-0"] {
+        comes_back_after(node, |ports| {
+            fs::remove_file(ports.join(format!("{node}.port"))).unwrap()
+        });
+    }
+}
+
+fn comes_back_after(node: &str, delete: impl Fn(&std::path::Path)) {
     let site = sandbox();
     let (run, traces) = start(&site);
-    fs::remove_dir_all(&traces.ports).unwrap();
-    site.signal("c1", Signal::KILL);
+    delete(&traces.ports);
+    site.signal(node, Signal::KILL);
     site.await_more("run", 100);
     let renewed = Traces::of(&site, &run);
     site.ok("stop --dir run");
