@@ -83,10 +83,12 @@ impl Neighbours {
     fn gather_hubs(&self, members: &[u32], sizes: &[usize]) -> Vec<Vec<u32>> {
         let mut hubs = Vec::from_iter(members.iter().copied().filter(|&it| self.is_hub(it)));
         hubs.sort_by_key(|&hub| Reverse(self.links(hub)));
-        let size = sizes.last().map_or(1, |&size| size.max(1));
+        // With fewer members than groups, the last groups stay empty.
+        let filled = sizes.len().min(members.len());
+        let size = sizes[..filled].last().copied().unwrap_or(1);
         let all_links: usize = hubs.iter().map(|&hub| self.links(hub)).sum();
         let needed = all_links.div_ceil(HUB_LINKS * size.div_ceil(SEGMENT_SIZE));
-        let first = sizes.len().saturating_sub(needed.max(hubs.len().div_ceil(size)));
+        let first = filled.saturating_sub(needed.max(hubs.len().div_ceil(size)));
         let (mut groups, mut links) = (vec![Vec::new(); sizes.len()], vec![0; sizes.len()]);
         for hub in hubs {
             let open = (first..sizes.len()).filter(|&it| groups[it].len() < sizes[it]);
@@ -284,6 +286,17 @@ mod tests {
             let (neighbours, hosts) = junctions(hosts, 40);
             let most = hosts.iter().map(|host| hub_links(&neighbours, host)).max().unwrap();
             assert!(most < HUB_LINKS + 120, "{most} links on one of {} hosts", hosts.len());
+        }
+    }
+
+    #[test]
+    fn a_hub_finds_a_place_when_there_are_more_groups_than_members() {
+        let star = Neighbours::from_links(6, (1..6).map(|spoke| (0, spoke)));
+        assert!(star.is_hub(0));
+        for (members, groups) in [(vec![0], 3), (Vec::from_iter(0..6), 8)] {
+            let mut placed = star.split(&members, groups).concat();
+            placed.sort_unstable();
+            assert_eq!(placed, members);
         }
     }
 
