@@ -130,14 +130,20 @@ pub fn size(stages: &mut StageGraph, options: &Options) -> Vec<Tempo> {
             };
             channel.window = channel.delay + rows;
         }
-        let body = |channel: &Channel| stages.stage(channel.from).home;
-        for race in inputs.chunk_by_mut(|a, b| body(a) == body(b)) {
-            let widest = race.iter().map(|channel| channel.window).fold(0, u32::max);
-            race.iter_mut().for_each(|channel| channel.window = widest);
-        }
         stages.stages[to as usize].inputs = inputs;
+        share_widest_windows(stages, to);
     }
     tempos
+}
+
+/// The rivals of a race fill one mirror, so they have one window.
+fn share_widest_windows(stages: &mut StageGraph, reader: StageId) {
+    let widest = |race: &[Channel]| {
+        std::iter::repeat_n(race.iter().map(|channel| channel.window).fold(0, u32::max), race.len())
+    };
+    let windows: Vec<u32> = stages.races(reader).flat_map(widest).collect();
+    let inputs = stages.stages[reader as usize].inputs.iter_mut();
+    inputs.zip(windows).for_each(|(channel, window)| channel.window = window);
 }
 
 fn solve_offsets(
