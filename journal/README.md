@@ -23,6 +23,7 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 | [bank-depth](bank-depth.md) | How many missed ticks may a stage make up? |
 | [trade-offs-pace](trade-offs-pace.md) | What do a faster medium, two triggers, frequent snapshots and ride-through cost? |
 | [ride-through](ride-through.md) | How does a producer outlast a stalled consumer without wide windows? |
+| [affordable-lead](affordable-lead.md) | How much lead may a producer take, if giving it back must not break the promised rate? |
 | [reaction](reaction.md) | Where did the reaction time go, and which waits could be dropped? |
 | [shadows](shadows.md) | Which stages are copied to beat the cycle bound: cores, halos or both? |
 | [racing-shadows](racing-shadows.md) | How does a junction reach 50 Hz when no budget can gather its neighbours? |

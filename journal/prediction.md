@@ -89,6 +89,23 @@ path of 640 hops with no cycle, and with `pre`s along it. Those let every stream
 tick of the far end needs a value from further up, and we take that to be the limit until the path is full.
 Holding the early ticks back would level the rate, and make no value come sooner, so we did not build it.
 
+We then checked whether any protocol could do better. Firing early delays nothing, so windows and a bank too large to bind give
+[the ceiling](ceiling-without-shadows.md#method). **Simulated**, the slowest stream in Hz, from the time when every stream has its first tick
+(`railway reconvergent`, or `railway --dir` on what `search --write` saves):
+
+| Options | Seed 464, 0 to 8 s | `reconvergent`, 0 to 8 s | `reconvergent`, 1 to 18 s | Median reaction of its signals, ms |
+|---|---|---|---|---|
+| none | 35.6 | 41.9 | 47.5 | 40 |
+| `--ride 0` | 35.6 | 41.9 | | |
+| `--uniform 200` | 37.2 | 46.3 | 48.5 | 2,709 |
+| the same, and `--bank 200` | 37.7 | 47.9 | 49.3 | 2,145 |
+| `--jitter-ms 0` | 40.7 | 49.0 | | |
+| `--triggers-per-tick 2` | 49.3 | 48.4 | | |
+
+So seed 464 is under 80% for any protocol that runs each block only where it was placed, at one trigger a tick. It has 49.4 Hz from 8 to 16 s. Copies of upstream stages would
+shorten the path, but shadows are planned only for cycles. `reconvergent` is not at its ceiling, but the hertz that it lacks took windows that make
+its signals seconds late. We tried nothing between the two.
+
 ## What went wrong
 
 **Deep paths looked slow.** A chain of 10,000 hops was predicted at 30.8 Hz. Its first tick meets

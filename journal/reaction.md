@@ -63,6 +63,21 @@ We had not tried a clique. With racing shadows it fell from 49 to 46 Hz, since a
 is always making up a tick for one of them. Exempting sensors with over six exports gave 48.0 Hz. Exempting controllers with
 over 16 mirrors gave 49.5, and that is the rule. These are single runs.
 
+We later tried to replace that threshold by a governor, in a temporary edit. A sensor whose reader was found waiting for it took
+its spare rows for a while, which limited such waits to one in so many triggers. **Simulated**; rate in Hz, then the p99 of `aspect_N` in ms:
+
+| Sensors take their spare row | `clique`, 200, shadows | `junctions`, 320, no shadows | `line`, 120, after a restart |
+|---|---|---|---|
+| always | 49.89, 85 | 46.86, 81 | 49.77, 85 |
+| **with over 16 mirrors** | 49.89, 85 | 46.86, 70 | 49.77, 68 |
+| on no count of mirrors | 46.78, 88 | 46.86, 64 | 49.77, 68 |
+| to keep waits to 1 in 10 triggers | 46.78, 88 | 46.86, 66 | 49.79, 64 |
+| to keep them to 1 in 50 | 46.86, 85 | 46.83, 77 | 49.78, 84 |
+
+It gave up the reaction time and did not win back the rate. So the clique's loss is not a local reader waiting for its sensor, as we had
+thought. A clique of 96 without shadows loses nothing by the rule (41.95 against 41.96 Hz), so we suspect the shadows elsewhere that read the sensor.
+The threshold stays.
+
 ## What is left
 
 A region that a cycle holds to 17 Hz latches a sensor only every 60 ms, and one at 5 Hz every 190. No buffer of

@@ -94,7 +94,7 @@ was short of CPU throughout, and in the first of three rounds both fell to about
 kills the controller where this script pauses it, does not show that. Our guess is that far from the pause the stall has
 broken up into gaps too short to start a ride. We did not test it.
 
-### What is left
-
-A ring that shadows do not speed up still waits nearly a lap, so it does not ride through one second. Its
+A ring that shadows do not speed up waited nearly a lap, so it did not ride through one second. Its
 normal pauses are up to 0.7 s long, or a whole lap if its delays are bunched.
+
+Both were mended by [the third design](affordable-lead.md).
