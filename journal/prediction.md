@@ -70,6 +70,23 @@ low on *some* stream, and the benchmark takes the slowest. `scripts/bench` now a
 45 s at 1,000 controllers gave `bunched-ring` 4.39 Hz the old way and 5.19 over whole laps, for 5.39 predicted. `ring`
 gave 5.46 and 5.52, for 5.45; its earlier 3.8 came from a short run on a machine that lacked CPU.
 
+## A miss that is not the burst limit
+
+With racing shadows, `junctions --jitter-ms 5 --medium-ms 10` runs up to 9% under its prediction. We blamed the medium's burst limit,
+which the predictor ignores, and tested that before modelling it. Seed 1 at 640 on real processes, one run of 10 s each on a busy machine:
+
+| Change | Predicted Hz | Measured Hz |
+|---|---|---|
+| none | 47.95 | 43.82 |
+| a burst 16 times as large | 47.95 | 43.88 |
+| stores in memory, so no fsync | 47.95 | 43.81 |
+| windows sized for 5 ms more a hop | | 43.44 |
+| `--no-shadows` | 33.9 | 33.93 |
+
+The full simulator gives 48.68, so the protocol and the windows are not at fault either. The cause is not found. A millisecond more on each
+hop costs this plan 1.7 Hz, and the predictor allows 0.15 ms for a trigger and as much for a refresh, however much they carry. So we suspect the
+time that hubs and media take over three times the traffic, but did not measure it, and left the constants alone.
+
 ## Why `routes` stops at 1.33 times its bound
 
 A cycle of four controllers with one delay needs a whole number of triggers for a lap, since it ends on the
