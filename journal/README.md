@@ -71,6 +71,7 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 | [first-start](first-start.md) | How is a first start told from a wiped disk? |
 | [scale](scale.md) | What broke on the way from one machine to 10,000 controllers? |
 | [watch-follows-every-recorder](watch-follows-every-recorder.md) | Does a client follow one recorder, or all three? |
+| [hubs-and-hosts](hubs-and-hosts.md) | Which controllers and recorders share a host, when a network costs by the packet? |
 | [surveys](surveys.md) | How does one client hear 168 servers within a second? |
 | [diagnosis](diagnosis.md) | How is one cause found among thousands of stalled streams? |
 

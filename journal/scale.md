@@ -12,6 +12,7 @@ The figures are in [performance](../docs/performance.md#separate-machines). No c
 | 1,000 on 6 machines of 2 cores | `line` ran at 38.6 Hz. | Nothing. 167 controllers, recorders and the network's tunnels seem too much for 2 cores. |
 | 10,000 on 58 machines of 2 cores | The same shortage, and `status` gave up on every host. | Larger machines. |
 | 10,000 on 24 machines of 8 cores | The rate held. `status` still left most streams' counts out. | [Cheaper surveys](surveys.md). |
+| 10,000 on 24 machines of 8 cores, again | `line` and `ring` held their rate on every stream. A `watch` of all streams fell behind, and `junctions` ran at 8 Hz. | [Fewer frames](surveys.md#watching-40000-streams), and [a limit on the hubs of a host](hubs-and-hosts.md). |
 | 10,000 on 16 machines of 2 cores | The hosts starved, and the slowest streams stood still. `status` gave every count. | Nothing. |
 | 3,000 and 6,000 on one machine of 32 cores | `line` fell to 1 and 10 Hz, once each, while other work ran there too. | Measured again on an idle machine, with cheaper nodes: 6,000 hold their rate, with 84 recorders on one disk. So that suspect was innocent. |
 | 8,000 on that machine | `line` ran at 40 Hz, with under 15% of the CPU left. `verify` of the stopped run took over 10 s, as it did at 6,000. | Nothing. At 3,000, over half of a profile of `verify` was threads spinning on a kernel lock. |
@@ -28,7 +29,7 @@ machines gave 42.8 to 43.4 at 1 ms and 42.2 at 2. So the 86% was the network's d
 | Guess | Result |
 |---|---|
 | The default `network_ms` of 0.5 makes windows too small. | No: 42.8 Hz with it, and 43.4 with 6. It matters for the choice of shadows. |
-| Default hosts part neighbours. | They keep runs of the line together. A junction's sections lie anywhere, and the largest junctions exceed a host. No other allotment was tried. |
+| Default hosts part neighbours. | They keep runs of the line together. A junction's sections lie anywhere, and the largest junctions exceed a host. [Other allotments](hubs-and-hosts.md) lower the load, but not the delay. |
 | Media and controllers wait for a core. | [Priorities gave nothing](loss-healing.md#on-real-machines). |
 | Lost cells heal too slowly. | The repeats cost more than the loss. |
 
@@ -59,7 +60,7 @@ fastest had 1,621. On the large ones the spread was 44 ticks, and a host's CPU a
 cluster an eighth the size.
 
 The client is the one part whose load grows with the cluster. Twelve calls of `status` in twelve came back
-incomplete; [surveys](surveys.md) has the causes. The run on large machines has not been repeated since.
+incomplete; [surveys](surveys.md) has the causes. When the run was repeated, every call gave every count.
 
 ## The systemd unit
 

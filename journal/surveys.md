@@ -17,6 +17,24 @@ The figures are from 24 hosts on loopback addresses of one machine, with the con
 
 A longer limit alone would have made every `status` with a dead host slower than its promised second.
 
+## A supervisor wrongly called silent
+
+With 1% loss, one `status` in 40 still called a supervisor silent. Only the connecting was doubled, and TCP waits 200 ms or
+more to repeat any later packet, so two losses on one connection outlast the 400 ms. That is our reading; we kept no trace of the call.
+
+Now, once nobody has answered for 60 ms, each open request is made again on a new connection, and the first answer counts. A survey's
+requests change nothing. Repeating on a fixed timer would have multiplied them in a large cluster, where the client is
+the slow one. On 16 machines with that loss, none of 119 calls then missed a host or a count, and the slowest took 0.28 s.
+
+## Watching 40,000 streams
+
+A `watch` of everything at 10,000 controllers read old ticks at 23 million a second, but printed only 4.0 million lines in 4 s of
+live ones, half of what was saved. Recorders sent every tick by itself, three times over, and a series costs the client about the same whatever
+its length. Socket buffers hide a slow client for seconds, so waiting for back pressure does not help. The client now asks for a pause between frames that
+grows with its streams, and printed 7.6 million in the same 4 s, its start included.
+
+While such a watch reads a long history, it still reports streams as stalled that have only waited a second for their turn.
+
 ## Not built
 
 Supervisors could answer for their recorders, which would save most connections. But nodes outlive a
