@@ -15,7 +15,7 @@ datagram's time on the way above its link's least.
 | At 10,000, most hosts sent 150 to 230 Mbit/s, and the last one 790. Its two media took 1.7 cores. | A group grows by taking whoever has the largest share of its links inside. That is never a junction, so all were left for the last host, whose load grew with the cluster. |
 | At 640, our processes took about 0.4 of a host's cores, and the network's tunnel about 0.85. | The tunnel costs by the packet, and a medium sends one to each busy peer at every refresh: up to 7,500 a second. |
 | Above about 1.4 busy cores, datagrams waited 3 to 15 ms at the median, against 0.5 elsewhere. Two trials fell to 28 Hz. | In the one whose logs we read, a slow machine held hubs and a recorder. Every tick waits for the slowest host. This is probably the unexplained run too. |
-| Without shadows, a recorder's host passed five to ten times as many cells for logs as between controllers. | A zone of 240 controllers spanned six hosts, and each of those sent to all three recorders. |
+| Without shadows, a recorder's host passed up to seven times as many cells for logs as between controllers. | A zone of 240 controllers spanned six hosts, and each of those sent to all three recorders. |
 
 So the thing to lower is the packet rate of the *busiest* host.
 
