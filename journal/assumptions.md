@@ -18,6 +18,7 @@ pages and the sources of nix and rustls too. "Holds" means by that reading, unle
 | After a failed fsync, a restart may trust what it reads. | Rebello and others, *Can Applications Recover from fsync Failures?* (2020), abstract: ext4, XFS and Btrfs all mark the pages clean. | Holds only because opening *writes* the last record again before it syncs. No earlier one can be affected, since the first failure ends the process. |
 | A failed fsync or a full disk costs time and nothing else. | fsync(2), write(2). | Holds; it was untested. Two tests now have strace fail the journal's calls on all three recorders, again and again, under a watching client. They cannot make the kernel drop a page. |
 | Writing zeros ahead reserves the journal's room. | Not promised on copy-on-write file systems. | Nothing depends on it: any write may fail. |
+| Zeros that are written a page at a time make later fsyncs cheaper. | Not documented: it is how this kernel sizes its cached pieces. | Only speed depends on it. |
 | A host can start on a full disk. | | **Did not hold**: it rewrote `disk.json` at each start, which kept its controllers down too. Fixed. |
 | A torn write harms no bytes outside it. | redb's design notes assume the same ("powersafe overwrite"). | Journal records start on 4 KiB boundaries. A new block shares a page with the last; on a disk that breaks the assumption, that is found by checksum and counts as damage. |
 | An unreadable last record was never confirmed. | | **Did not hold**; see below. |
@@ -57,6 +58,9 @@ within those 30 ms, damage to that record, and a second lost disk.
 | A node's image in `/dev/shm` is what the supervisor wrote. | | It had no checksum, and a changed constant decodes. It has one now. |
 | A port's lock lasts as long as its mapping, with the file closed. | fcntl(2) frees it at the last close of the open file description. That a mapping counts is not written there. | Holds by test (`a_side_has_one_holder_until_it_lets_go`). |
 | A directory's lock ends with its process, and no child keeps it. | flock(2); Rust opens files close-on-exec. | Holds. On NFS an exclusive lock needs a file open for writing, so a run there should be refused; not tried. |
+| A process that is refused a directory's lock can still change the lock file's size, to ask for it. | flock(2): the lock is advisory. ftruncate(2): a longer file takes no block. | Holds, also on a full disk. Opening the file empties it for a moment, so a request may be seen one look later. |
+| Freeing a large block makes glibc take the next one from the heap. | mallopt(3): the threshold for mapping apart rises to the size of a freed block, up to 32 MiB. | Holds, unless `MALLOC_*` variables fix the thresholds. Only the speed of reading a stopped run depends on it. |
+| The ports' directory has a new time once a file in it is deleted. | inode(7). | Holds, but for a deletion within one clock tick of the last change, which is the start. |
 | Nodes die with their supervisor. | prctl(2): the signal follows the parent *thread*, and only a later death. | Holds: nodes are started from the main thread, and check their parent after asking. |
 | No signal reaches a stranger. | wait(2): a process keeps its id until it is reaped. | Holds. The console, which the same loop may reap, is held by a pidfd. |
 | Starting a node is quick. | The parent waits until the child has run. | **Did not hold** under overload: sixteen starts in a row kept the supervisor silent, and `status` called its nodes down. With 100 controllers and 60 busy loops on one core of a loaded machine, one run each, 14 of 43 calls got no answer before, and 2 of 61 with starts limited to 3 ms a turn. Such nodes now show as unknown. |
