@@ -313,6 +313,10 @@ impl Writer {
 
 #[cfg(test)]
 impl Writer {
+    pub(crate) fn shown_floor(&self) -> Rank {
+        Rank::of_length(if self.phase == WriterPhase::Committing { self.tail.settled } else { 0 })
+    }
+
     /// Drops what the next trigger can sample afresh, so that the model check meets fewer states.
     pub(crate) fn forget_samples(&mut self) {
         (self.statuses, self.entry_cells) = Default::default();

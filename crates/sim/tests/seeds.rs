@@ -2,10 +2,13 @@
 
 use rayon::prelude::*;
 
+const ONCE_FAILED: [u64; 2] = [816, 1033];
+
 #[test]
 fn every_promise_holds_under_faults() {
     let run =
         |seed| sim::scenario::run(seed, false).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
-    let saved: u64 = (0..300).into_par_iter().map(|seed| run(seed).saved_values).sum();
+    let saved: u64 =
+        (0..300).into_par_iter().chain(ONCE_FAILED).map(|seed| run(seed).saved_values).sum();
     assert!(saved > 0);
 }

@@ -83,8 +83,10 @@ impl Cells {
                 && !without!(EntriesFloor)
             {
                 // Beyond what the epoch adopted as settled, the count is that of its own commits.
-                let is_own =
-                    control.is_some_and(|it| it.epoch == run.epoch && run.settled > needed.length);
+                let is_own = control.is_some_and(|Control { epoch, demand }| {
+                    epoch == run.epoch
+                        && matches!(demand, Demand::Write { settled, .. } if run.settled > settled)
+                });
                 let epoch = if is_own { run.epoch } else { Epoch::default() };
                 floor.raise(Rank::of_length(run.dropped), Rank { epoch, length: run.settled });
             }

@@ -41,8 +41,13 @@ impl Evidence {
             (mark(std::array::from_fn(receipt)).unwrap_or_default(), cells)
         } else {
             let Node::Writer { writer, .. } = writer else { unreachable!("it is a writer") };
-            let is_left = witness == Witness::Entries;
-            (writer.floor(), if is_left { rules.every_run(writer) } else { Vec::new() })
+            match witness {
+                // A boot that is still committing shows what it adopted as settled.
+                Witness::Entries => {
+                    (writer.floor().raised(writer.shown_floor()), rules.every_run(writer))
+                }
+                _ => (writer.floor(), Vec::new()),
+            }
         };
         Self { witness, floor, cells }
     }
