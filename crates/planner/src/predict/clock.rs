@@ -44,8 +44,8 @@ impl<'a> Clock<'a> {
     /// The first trigger from number `least` on that is not before `time`.
     pub fn first_after(&self, least: f64, time: f64) -> Trigger {
         let &Conditions { jitter_ms, medium_ms, network_ms, .. } = self.conditions;
-        let too_early = (time - self.phase - jitter_ms) / self.period;
-        let mut number = later(least, f64::from(too_early as i32));
+        let first_possible = (time - self.phase - jitter_ms) / self.period + 1.0;
+        let mut number = later(least, f64::from(first_possible as i32));
         let (time, disk, way_back) = loop {
             let [jitter, disk, way_back, _] = draws(self.seed, number as u64);
             let comes = self.phase + number * self.period + jitter_ms * (2.0 * jitter - 1.0);
