@@ -30,6 +30,7 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 | [ceiling-without-shadows](ceiling-without-shadows.md) | Could any protocol make junctions and all-to-all groups faster without copies? |
 | [placement](placement.md) | How are blocks placed for the best cycle ratio? |
 | [prediction](prediction.md) | How does `plan` predict a rate, and how well? |
+| [plan-time](plan-time.md) | Where did the seconds before the first tick go? |
 
 ## Controllers and the medium
 

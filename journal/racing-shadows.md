@@ -84,6 +84,10 @@ junction, and it can pass only over a bridge. Recipes with five and eight copies
 alone, and two or four to the rest. Where the planner chose one of those, its plan now sends 25 to 35% fewer rows,
 and is predicted at most 1 Hz slower. Three copies of everything stayed as a recipe too: without it, 1,000 controllers went from 30,000 exports to 40,000.
 
+Across machines the dearest recipe still lost. With 1% loss and a 4 ms round trip, seed 22722 took eight copies at its bridges for
+a trial that was 5% faster, sent three times the rows, and ran at 39.9 Hz where the older plan gave 44.3 (one run each). So over a network
+a recipe now has to pay for its traffic.
+
 ## Rate against budget
 
 Predicted Hz of the planner's own choice (`--budgets`), at `8f3fdeb`:

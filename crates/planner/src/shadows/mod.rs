@@ -24,8 +24,8 @@ use serde::{Deserialize, Serialize};
 
 /// A region that is predicted to run this fast needs nothing more.
 const ENOUGH_HZ: f64 = 49.5;
-/// A dearer recipe must be faster by this factor, since copies cost CPU and a prediction can err.
-const WORTHWHILE: f64 = 1.02;
+/// A dearer recipe must be faster by this share, since copies cost CPU and a prediction can err.
+const WORTHWHILE: f64 = 0.02;
 /// What each link of the mean controller adds to a hop, in controllers and media together. It keeps
 /// a recipe from winning by traffic that would cost more time than it saves.
 const MS_PER_LINK: f64 = 0.02;
@@ -80,22 +80,32 @@ pub fn add(stages: StageGraph, options: &Options) -> StageGraph {
     let mut chosen = vec![options.shadow_recipe; layout.regions.count];
     if options.shadow_recipe.is_none() {
         let mut rates = predicted(stages.clone(), options);
+        let plain = stages.exports();
+        let mut exports = vec![plain; rates.len()];
         let dense = stages.links() > DENSE_LINKS * stages.controllers as usize;
         for round in RECIPES {
             let recipes = Vec::from_iter(round.iter().copied().filter(|it| !dense || it.core > 0));
             let wanting: Vec<bool> = rates.iter().map(|&hertz| hertz < ENOUGH_HZ).collect();
             for trial in trials(&layout, &recipes, &wanting, options) {
                 for (region, hertz) in trial.rates.into_iter().enumerate() {
-                    let enough = hertz >= ENOUGH_HZ && hertz >= rates[region] * WORTHWHILE.sqrt();
-                    if rates[region] < ENOUGH_HZ && (enough || hertz >= rates[region] * WORTHWHILE)
-                    {
+                    let added = trial.exports.saturating_sub(exports[region]);
+                    let gain = least_gain(hertz, added as f64 / plain as f64, options);
+                    if rates[region] < ENOUGH_HZ && hertz >= rates[region] * (1.0 + gain) {
                         (chosen[region], rates[region]) = (Some(trial.recipe), hertz);
+                        exports[region] = trial.exports;
                     }
                 }
             }
         }
     }
     layout.copy(&chosen)
+}
+
+/// The share by which a recipe that reaches `hertz` must beat the best so far. Between hosts every
+/// packet costs, so it must also pay for what it adds, in multiples of the traffic without shadows.
+fn least_gain(hertz: f64, added_traffic: f64, options: &Options) -> f64 {
+    let least = if hertz >= ENOUGH_HZ { WORTHWHILE / 2.0 } else { WORTHWHILE };
+    if options.conditions.network_ms > 0.0 { least.max(WORTHWHILE * added_traffic) } else { least }
 }
 
 struct Trial {

@@ -1,0 +1,36 @@
+# The time before the first tick
+
+## Problem
+
+`clique` has 550,000 operations and 94,000 reads, six times as many as the other kinds. `plan` took 1.8 s against
+a goal of 1, and the first tick 2.6 s against 2. With shadows, `plan` took 20 s at 50,000 blocks.
+
+A flat profile had no function over 7%. Samples sorted into slices of 50 ms said more: one core worked, and a
+second passed between the end of planning and the first process, in copying, serialising and freeing.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| mimalloc, or huge pages in `malloc` | No gain that showed through the noise, in three runs each on a loaded machine. We had blamed page faults, which have a quarter of the samples. |
+| Build the netlist, the stage graph and the node files on all cores; sort in parallel; free on another thread | Kept. Plans are byte-identical. |
+| Simulate each level of a tick on all cores | Kept for wide graphs. |
+| Flatten each block on its own core | Not built. Flattening is now 0.6 s of `clique`'s plan, but a same-tick cycle must be found in the whole model before anything is simplified. |
+
+`d059d9e` and `b3a3fe7` in turn on an idle machine with 32 cores, with fresh seeds. Seconds, as the median and range of three runs:
+
+| | Before | After |
+|---|---|---|
+| `clique --no-shadows`, first tick | 2.56 (2.56-2.56) | 1.85 (1.80-2.05) |
+| the same, `plan --json` | 1.89 (1.74-2.49) | 1.58 (1.56-1.59) |
+| `clique`, first tick | 3.9 (3.8-4.9) | 2.9 (2.9-3.4) |
+| `junctions` at 50,000 blocks, `plan` | 19.9 (17.1-20.0) | 14.1 (12.5-15.9) |
+| `ring` at 50,000 blocks, `plan` | 15.1 (13.7-15.2) | **28.2** (23.9-30.4) |
+| the same, `--no-shadows` | 9.3 (9.1-9.6) | **11.8** (10.9-12.4) |
+
+## What failed
+
+We tuned the parallel simulation on `junctions` and `clique`, which have a few wide levels. A ring has many
+narrow ones, and woke threads for each: it took twice as long. Now a narrow graph stays on one thread, which
+gave the old time again with shadows, side by side on a loaded machine. Threads cannot share a cache of recent triggers, so that
+went, and a ring without shadows is still a fifth slower than it was.
