@@ -68,7 +68,7 @@ impl<'a> Injector<'a> {
         if takes_time {
             self.subject.order(Action::Resume, slice::from_ref(name))?;
         }
-        await_some(&format!("{name} notices that its files have changed"), || {
+        await_some(&format!("{name} notices the change to its {}", file.unwrap_or(&STORE)), || {
             Ok((self.subject.pid_of(name)? != before).then_some(()))
         })
     }
