@@ -64,13 +64,13 @@ fn files_that_change_under_a_recorder_and_disks_put_back_together_lose_nothing()
 }
 
 #[test]
-fn spoilt_stores_and_a_paused_supervisor_lose_nothing() {
+fn spoilt_stores_deleted_ports_and_a_paused_supervisor_lose_nothing() {
     let report = keeps_every_promise(
         &Sandbox::with_passing_loop(),
         "--model model.lus --placement placement.csv --rounds 2 --outage 0 --faults 8 \
-         --only mixed-disk,damaged-disk,pause-supervisor",
+         --only mixed-disk,damaged-disk,pause-supervisor,delete-ports",
     );
-    assert_eq!(report["faults"].as_object().unwrap().len(), 3);
+    assert_eq!(report["faults"].as_object().unwrap().len(), 4);
 }
 
 #[test]
