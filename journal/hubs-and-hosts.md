@@ -56,6 +56,24 @@ Packets are thousands sent a second with shadows, by the median host and the bus
 
 Sending cells between controllers ahead of those for logs was not built: on a sound host a whole refresh took 0.1 to 0.2 ms.
 
+## Result
+
+Against `d059d9e`, in turn on 16 new machines, with the same three fresh seeds. Other changes landed between the two commits too.
+
+| Hz | `d059d9e` | `06756d7` |
+|---|---|---|
+| 1% loss, 4 ms, with shadows | 45.1, 46.8, 44.3 | 46.2, 48.8, 39.9 |
+| the same, without | 41.1, 40.8, 39.2 | 40.9, 41.5, 40.7 |
+| no loss, 2 ms, with shadows | 47.5, 47.0, 48.8 | 47.1, 48.3, 48.1 |
+| the same, without | 42.1, 42.1, 40.9 | 42.7, 43.2, 42.0 |
+
+The median host sent about 30% fewer packets with shadows, and half as many without. The rate gained little, because these machines were seldom
+starved. For the 39.9 the planner had bought 3,340 shadows, where the others had about 1,000, and the hosts sent over twice the bytes. Once recipes had to pay
+for their traffic (`2279da2`), those three seeds gave 48.5, 48.6 and 48.9.
+
+At 10,000, three seeds gave 38.9, 37.4 and 31.5 Hz, where one had given 8.1, with a planner that also sent about a third fewer rows. The busiest host sent
+200 to 230 Mbit/s, and its two media took 0.9 of a core at most. In the slowest run, one machine lost 1.5 cores to its own host.
+
 ## What is left
 
 Without shadows the rate hardly moved, since it is set by [the network's delay](scale.md#junctions-over-a-network). No allotment can remove that: a junction's

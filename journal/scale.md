@@ -62,6 +62,14 @@ cluster an eighth the size.
 The client is the one part whose load grows with the cluster. Twelve calls of `status` in twelve came back
 incomplete; [surveys](surveys.md) has the causes. When the run was repeated, every call gave every count.
 
+## The guide, followed again
+
+At `06756d7`, on three machines, a fourth as the client and a fifth as the spare, with the bundles made elsewhere and copied by other means
+than `scp`. Steps 1 to 5 and `replace` worked as written. The replaced host came back, exited 2, and `verify` passed. Starting at boot was not repeated.
+
+- A `status` straight after `begin` said that the zone had no quorum, since its recorders were still starting. The guide now says so.
+- In another test, a client met a host that ran a different bundle, and said only "invalid peer certificate". It now names the likely cause.
+
 ## The systemd unit
 
 The example unit ran as the guide has it under systemd 252, in a container on one of three hosts, while
