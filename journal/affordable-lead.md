@@ -66,5 +66,18 @@ and no stall need be recognised. That removed the dip. It also lets a slow ring 
 | `ring --no-shadows` | 2, 0, 0 | 4, 4, 4 |
 | `bunched-ring --no-shadows` | 0, 0, 0 | 4, 3, 3 |
 
+On real processes, `SECONDS_TO_RUN=10 scripts/bench-stall KIND` at 640: `d059d9e` in turn with `58845fc`, three runs each with fresh seeds, four
+clusters at a time on 8 cores each. A cell has each run's fewest ticks in the pause, then its fewest in any second after.
+
+| Kind | Second design | Third | p99 of `aspect_N` 15 s after, ms: second; third |
+|---|---|---|---|
+| `line` | 45, 45, 45; 38, 34, 37 | 47, 46, 47; 43, 42, 42 | 66 to 69; 66 to 72 |
+| `junctions` | 45, 46, 45; 43, 43, 43 | 48, 48, 47; 43, 43, 43 | 89 to 102; 88 to 92 |
+| `junctions --no-shadows` | 42, 43, 43; 40, 40, 40 | 43, 44, 44; 40, 40, 40 | 71 to 74; 69 to 73 |
+| `ring --no-shadows` | 0, 0, 0; 1, 0, 0 | 4, 4, 4; 4, 4, 4 | 846 to 1,581; 1,079 to 1,395 |
+
+A model at 50 Hz still drains at about 45 Hz for 11 s. That is the least slowing that gives back 64 ticks in 14 s.
+
 On a ring, a sensor that runs evenly is ahead of its signal for most of a lap. On `bunched-ring` the p99 of `occupied_N` fell
-from 2,142 to 262 ms, and that of `aspect_N` rose from 2,246 to 3,435. Those are from four seconds of a lap of seven, so they are rough.
+from 2,142 to 262 ms, and that of `aspect_N` rose from 2,246 to 3,435. Those are from four seconds of a lap of seven, so they are rough. On real processes the median
+of `aspect_N` on `ring` rose from about 270 ms to about 420 (655 in one run), while the p99 of `occupied_N` fell from over 650 ms to under 270.
