@@ -4,7 +4,8 @@
 //! at the file's end, which the next checkpoint overwrites. redb does not check what it reads, so
 //! every row and block carries a checksum that also covers its key.
 
-use super::blocks::{BlockFile, Extent};
+use super::blocks::{BlockFile, Extent, Tag};
+use super::guarded::Guarded;
 use super::state::State;
 use super::tally::Tally;
 use super::{checked, directory, upgrade};
@@ -56,6 +57,7 @@ pub struct Archive {
     /// The checkpoint's checksum takes its complement, which tells it from one in format 2.
     seed: u64,
     index: Database,
+    index_file: Guarded,
     pub blocks: BlockFile,
 }
 
@@ -72,21 +74,30 @@ pub struct Transaction<'a> {
 
 impl Archive {
     pub fn create(dir: &Path, seed: u64, checkpoint: &Checkpoint) -> Result<()> {
-        let index = in_index(dir, || Ok(Database::create(dir.join(INDEX))?))?;
+        let (index, index_file) = in_index(dir, || {
+            fs::File::create_new(dir.join(INDEX))?;
+            let file = Guarded::open(&dir.join(INDEX))?;
+            Ok((Database::builder().create_with_backend(file.clone())?, file))
+        })?;
         let (blocks, _) = BlockFile::create(dir, checkpoint.blocks.generation)?;
-        Self { dir: dir.into(), seed, index, blocks }.begin()?.commit(checkpoint)
+        Self { dir: dir.into(), seed, index, index_file, blocks }.begin()?.commit(checkpoint)
     }
 
     pub fn open(dir: &Path, seed: u64) -> Result<(Self, Checkpoint)> {
-        let (index, bytes) = in_index(dir, || {
+        let (index, index_file, bytes) = in_index(dir, || {
             let path = dir.join(INDEX);
+            let (file, size) = (Guarded::open(&path)?, fs::metadata(&path)?.len());
+            if size == 0 {
+                // redb would make a new index of it.
+                return Err(std::io::Error::from(UnexpectedEof).into());
+            }
             let index = Database::builder()
                 .set_cache_size(CACHE_BYTES)
-                .set_check_integrity_on_open(fs::metadata(&path)?.len() <= CHECKED_INDEX_BYTES)
-                .open(path)?;
+                .set_check_integrity_on_open(size <= CHECKED_INDEX_BYTES)
+                .create_with_backend(file.clone())?;
             let table = index.begin_read()?.open_table(CHECKPOINT)?;
             let bytes = table.get(())?.map(|bytes| bytes.value().to_vec());
-            Ok((index, bytes.unwrap_or_default()))
+            Ok((index, file, bytes.unwrap_or_default()))
         })?;
         let mut checkpoint: Checkpoint = match checked::decode(&bytes, !seed, "its checkpoint") {
             Err(Error::Damaged(_)) => upgrade::checkpoint(&bytes, seed)?,
@@ -98,7 +109,7 @@ impl Archive {
         for other in [generation.wrapping_sub(1), generation + 1] {
             let _ = fs::remove_file(BlockFile::path(dir, other));
         }
-        let archive = Self { dir: dir.into(), seed, index, blocks };
+        let archive = Self { dir: dir.into(), seed, index, index_file, blocks };
         if checkpoint.state.untied {
             upgrade::tie(&archive, &mut checkpoint)?;
         }
@@ -107,6 +118,12 @@ impl Archive {
 
     pub fn dir(&self) -> &Path {
         &self.dir
+    }
+
+    /// Fails if something else has written the index, or the blocks have lost their last.
+    pub fn check(&self, last_block: Option<Tag>) -> Result<()> {
+        in_index(&self.dir, || Ok(self.index_file.check()?))?;
+        self.blocks.expect(last_block)
     }
 
     /// The files that a checkpoint writes.

@@ -14,8 +14,8 @@ pub struct Custody {
     checked: Instant,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Stamp {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
     /// The device and the inode.
     file: (u64, u64),
     /// The size and the time of the last write. A backup, a link or a change of mode alters neither.
@@ -28,8 +28,14 @@ impl Stamp {
             Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return Ok(None),
             found => found.at(path)?,
         };
+        Ok(Some(found.into()))
+    }
+}
+
+impl From<fs::Metadata> for Stamp {
+    fn from(found: fs::Metadata) -> Self {
         let contents = (found.size(), found.mtime(), found.mtime_nsec());
-        Ok(Some(Self { file: (found.dev(), found.ino()), contents }))
+        Self { file: (found.dev(), found.ino()), contents }
     }
 }
 

@@ -14,6 +14,7 @@ mod compactor;
 mod custody;
 mod directory;
 mod format;
+mod guarded;
 mod journal;
 mod mirror;
 mod reader;
@@ -245,7 +246,7 @@ impl Store {
         let archive = &self.reader.archive;
         let Covered { record, sealed, last_block } = condemning(archive.dir(), report)?;
         // After the stamps, which from here on show any further write.
-        condemning(archive.dir(), archive.blocks.expect(last_block))?;
+        condemning(archive.dir(), archive.check(last_block))?;
         self.state.catch_up();
         self.state.logs.iter_mut().zip(sealed).for_each(|(log, sealed)| log.trim(sealed));
         (self.covered, self.compacting) = (record, false);

@@ -85,3 +85,29 @@ fn a_backup_and_a_stray_file_do_not_stop_a_store() {
     fs::remove_file(dir.join("notes")).unwrap();
     store.commit(&Batch::default()).unwrap();
 }
+
+#[test]
+fn an_old_copy_of_the_index_or_the_blocks_is_noticed_at_any_moment_of_a_checkpoint() {
+    for (name, delay_us) in
+        (0..24).map(|step| (["index.redb", "blocks-0"][step % 2], 10 * step * step))
+    {
+        let root = tempfile::tempdir().unwrap();
+        let settings = settings(root.path(), 0);
+        let (mut store, mut traffic) = (created(&settings), Traffic::new(7));
+        let old = files(&settings);
+        traffic.feed(&mut [&mut store], 8);
+        store.checkpoint().unwrap();
+        traffic.feed(&mut [&mut store], 8);
+        drop(store);
+        // A checkpoint is now due, and goes on in another thread.
+        let mut store = serving(&Settings { checkpoint_bytes: 16 << 10, ..settings.clone() });
+        store.tend().unwrap();
+        std::thread::sleep(std::time::Duration::from_micros(delay_us as u64));
+        fs::write(settings.dir.join("store").join(name), &old[name]).unwrap();
+        let outcome = store.checkpoint();
+        assert!(
+            matches!(outcome, Err(Error::Changed(_) | Error::Damaged(_))),
+            "{name}: {outcome:?}"
+        );
+    }
+}
