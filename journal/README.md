@@ -56,8 +56,10 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 | [log-catch-up](log-catch-up.md) | How does a recorder find where its log parts from a peer's? |
 | [log-recovery](log-recovery.md) | What may be shown after a restart, or of a stopped zone? |
 | [group-commit](group-commit.md) | Why is there a journal in front of redb? |
+| [recorder-cpu](recorder-cpu.md) | What can a recorder spare without a longer step, and what holds it up? |
 | [history-blocks](history-blocks.md) | How does a day of history fit in 5 GB? |
 | [files-under-a-recorder](files-under-a-recorder.md) | How does a running recorder notice that its files are gone? |
+| [mixed-files](mixed-files.md) | How are files from two histories of one store kept from making a third? |
 | [old-disks](old-disks.md) | Who can tell that a zone was put back from backups? |
 | [damaged-stores](damaged-stores.md) | Is a damaged store mended, or set aside? |
 
@@ -73,6 +75,7 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 | [scale](scale.md) | What broke on the way from one machine to 10,000 controllers? |
 | [watch-follows-every-recorder](watch-follows-every-recorder.md) | Does a client follow one recorder, or all three? |
 | [hubs-and-hosts](hubs-and-hosts.md) | Which controllers and recorders share a host, when a network costs by the packet? |
+| [reading-large-runs](reading-large-runs.md) | Why was `verify` hardly quicker than the cluster, and what spun on a stopped run? |
 | [surveys](surveys.md) | How does one client hear 168 servers within a second? |
 | [diagnosis](diagnosis.md) | How is one cause found among thousands of stalled streams? |
 

@@ -42,11 +42,14 @@ A file from before a store was last emptied passes every checksum, as those cove
 runs copied one in. The journal then did not fit the checkpoint, the recorder took that for a newer format, and it exited at
 every start. A record that can be read but does not fit now counts as damage (`92a62d8`), and both stores then repaired themselves.
 
+A mix whose lengths happened to fit still passed, until the files were [tied to one history](mixed-files.md).
+
+The index and the blocks were at first not stamped while a checkpoint wrote them. Once no foreign row or block could pass
+its checksum, we took that window for harmless and left it open for the index. `chaos` then hit it, once in 80 tampers, and the
+recorder gave receipts for a minute on a spoilt disk. So redb now writes through a file of ours that checks the stamp
+before each write and after each read. A stamp alone would miss a copy that comes between the check and the write, so each
+write also reads back the last three. Reads are checked because redb panicked on a foreign page in another run of that seed.
+
 ## What is left
 
-Such a mix goes unnoticed if its record numbers and every log's length happen to fit. A random number for each store, in its
-checksums, would close that, and needs a new format.
-
-The index and the blocks are not stamped while a checkpoint writes them. An overwrite of only those, in just
-that time, is found later as damage. A recorder could also rescue a deleted store through its open files. That
-was not built, since its peers have the same entries.
+A recorder could rescue a deleted store through its open files. That was not built, since its peers have the same entries.
