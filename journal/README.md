@@ -61,6 +61,7 @@ current ones, and [the architecture](../docs/architecture.md) shows where each p
 | [files-under-a-recorder](files-under-a-recorder.md) | How does a running recorder notice that its files are gone? |
 | [mixed-files](mixed-files.md) | How are files from two histories of one store kept from making a third? |
 | [old-disks](old-disks.md) | Who can tell that a zone was put back from backups? |
+| [restored-zones](restored-zones.md) | How is a zone kept from feeding others from a second history? |
 | [damaged-stores](damaged-stores.md) | Is a damaged store mended, or set aside? |
 
 ## Running and operating

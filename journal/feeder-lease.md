@@ -31,6 +31,21 @@ The lease is 16 ticks and is renewed after 8, the same two figures as for a file
 after the round trip, about 6 ticks, covers a feeder's restart: in the simulator 20 restarts in 20 s cost
 no tick. A shorter lease would turn each late wake-up of a feeder into a gap in 70 controllers' streams.
 
+Shorter leases were tried later in the simulator, on `junctions` at 100 with live inputs and one seed. Every length from
+4 to 16 gave the same rate while the feeder lived: 49.96 Hz under the standard conditions, 49.85 with 5 ms of jitter, and
+49.97 with a 10 ms medium as well. They differ when the feeder is away, here once a second:
+
+| Lease | Away 20 ms: Hz, longest gap in ms | 50 ms | 100 ms |
+|---|---|---|---|
+| 16, 12 | 49.97, 68 | 49.89, 64 | 49.90, 64 |
+| 10 | 49.97, 68 | 49.89, 64 | 49.45, 83 |
+| 8 | 49.97, 68 | 49.89, 64 | 48.73, 99 |
+| 6 | 49.97, 68 | 49.89, 75 | 48.01, 124 |
+| 4 | 49.89, 80 | 49.26, 95 | 46.84, 140 |
+
+So 8 costs no rate there, and would hold a dead input for 160 ms instead of 320. It stays at 16 all the same. A
+simulated feeder is never late and a real one is, the renewals would double, and neither was measured on real processes.
+
 Each pair of cells is written about five more times a second each way. A feeder is on its controllers'
 segment, so no datagram is added. The challenge fits the cells as the first release sized them.
 

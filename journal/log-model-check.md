@@ -106,6 +106,37 @@ removal under the seeded fault test (200 seeds of 1,500 steps), run once at ee17
 The quick seeds miss 8 of the 19. A seed "fails" on any of its checks, a store's included, and not
 only on a lost entry.
 
+## Restores
+
+Two or three disks get any state that they have ever had, every cell and message is gone, and a new boot of the writer
+begins. One witness is left: the boot's floor, the recorders' note, the last boot's entries in their cells, or two
+receipts in the third's. What it knew of must never change, recovery must find that or refuse, and no recorder may
+refuse while one disk has it.
+
+Three merges in any order are too many: two searches passed 10 million states each without an end or a violation. So
+the recorders first take some rounds of messages in step. Seven cases are two or three disks by each witness.
+
+| Boots | Rounds in step | Cases | States in each | In the quick tests |
+|---|---|---|---|---|
+| [1, 1] | 8, which ends the merges | 7 | 1,100 to 2,900 | yes |
+| [1, 1] | 4 | 7 | 29,000 to 42,000 | one |
+| [2, 1] | 8 | 7 | 4,300 to 11,100 | |
+| [1, 1] | 2 | three disks and the note, run once | 2,465,175 | |
+
+| Taken out | States to a violation |
+|---|---|
+| a writer adopts no log below its floor | 442 |
+| a merge does not end below a floor; recovery is given the floors | 64 each |
+| a start reads the writer's entry cell | 442 |
+| a start reads the receipts that are left | 575 |
+| a start learns its peers' floors | 474 |
+| no promise while committed entries are lacking | 575 |
+| a floor has an epoch | 3,894, with [1, 1, 0] |
+
+The last row began as [a real loss](old-disks.md#details-that-mattered), which needs two boots before the restore.
+The merge's clause is caught only through recovery: in a live zone the clause on promises covers for it. The floor in
+the control cell and `Find` make a zone say why it stands, and have scripted cases only.
+
 ## What each method found in the real code
 
 None of these lost or changed an entry.

@@ -45,6 +45,10 @@ a restore of all three recorders' hosts leaves witnesses.
 - **A serving recorder does not stop on a floor alone.** It may just be behind, with one peer down, and could
   not start again. It stops when the controller has two fresh promises that are both short, which no covered
   fault can cause.
+- **A count is not enough.** An old disk may end with a dead boot's entries, which were never committed. If its
+  successor had committed no more than that many, the old log was long enough, and was adopted in place of the saved
+  one. [The model check](log-model-check.md#restores) found this. A floor now has an epoch. The first version took that
+  from any run of entries beside any demand of the same epoch, and stopped a sound zone in 2 of 2,400 seeds.
 - **Recovery refuses before it takes an epoch.** Otherwise one `export` would lift the old logs above the true
   disk, and putting that back would no longer help.
 - **The note is overwritten in place**, in two files by turns. A rename would commit the file system's own
@@ -55,8 +59,8 @@ a restore of all three recorders' hosts leaves witnesses.
 If all of a zone's hosts are restored, another zone has still used rows that the logs lack. A sensor would be
 read again for those ticks, and in the end feed the other zone from a different history: a wrong value, and not
 only a lost one. A boot already learns from its consumers how far to replay, so a sensor now stops when it is
-asked to replay what its log does not hold. That demand does not cross to a further controller, as an
-acknowledgement has no field for it.
+asked to replay what its log does not hold. That demand does not cross to a further controller, so
+[neighbours became witnesses too](restored-zones.md).
 
 A `watch` in a deployment outlives a restore of every host, and in a test it was still running a minute later.
 A count below its cursor proves nothing, since another recorder may have been ahead. But one recorder's own

@@ -7,7 +7,6 @@ use net::{Endpoint, Host, Network};
 use node::clock::Clock;
 use node::{controller, feeder, medium};
 use port::NodeId;
-use protocol::{Standing, Witnessed};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::fs;
@@ -51,7 +50,6 @@ pub struct HostBundle {
     pub listen: IpAddr,
     /// As it was when the bundle was opened.
     pub witness: Witness,
-    pub(crate) standing: Standing,
 }
 
 impl HostBundle {
@@ -91,9 +89,7 @@ impl HostBundle {
             _ => Ipv4Addr::UNSPECIFIED.into(),
         };
         let witness = Witness::read(&data, share.run);
-        let has_run = [names::RECORDERS, names::WITNESS].iter().any(|it| data.join(it).exists());
-        let standing = if has_run { Standing::Doubtful } else { Standing::New };
-        Ok(Self { dir, data, share, settings, network, listen, witness, standing })
+        Ok(Self { dir, data, share, settings, network, listen, witness })
     }
 
     pub fn number(&self) -> u32 {
@@ -192,10 +188,7 @@ impl HostBundle {
                 port: port_of(node),
                 clock: clock(TICK_MS / f64::from(self.share.triggers_per_tick), settings.jitter_ms),
                 tick_limit: settings.tick_limit,
-                witnessed: Witnessed {
-                    committed: self.witness.committed(image.controller),
-                    standing: self.standing,
-                },
+                committed: self.witness.committed(image.controller),
                 cycle_ratio: self.share.cycle_ratio,
             }),
             Job::Recorder { image, seat, peers, .. } => Config::Recorder(recorder::Config {

@@ -116,10 +116,6 @@ impl RunDir {
         let file = self.check_history(cluster, &bundle, wishes.file.as_deref());
         bundle.settings =
             wishes.settle(file.inspect_err(|_| feed::tidy(&self.path, cluster.settings.inputs))?);
-        // One zone on one host has no witness elsewhere, so a roll call could tell it nothing.
-        if cluster.manifest.zones.len() == 1 {
-            bundle.standing = protocol::Standing::Cleared;
-        }
         let last_port = bundle.host().base_port;
         self.announce(&mut bundle, Some(last_port))?;
         Ok(bundle)

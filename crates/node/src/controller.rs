@@ -6,7 +6,7 @@ use crate::clock::{Clock, Timer};
 use cells::{NodeSide, Observer};
 use port::Sealed;
 use protocol::health::Health;
-use protocol::{Controller, ControllerImage, Witnessed};
+use protocol::{Controller, ControllerImage, Rank, Witnessed};
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 
@@ -18,22 +18,27 @@ pub struct Config {
     pub clock: Clock,
     /// No stage fires this tick or a later one.
     pub tick_limit: Option<u64>,
-    /// What its host knew when it started.
-    pub witnessed: Witnessed,
+    /// How much of its log was known to be committed when its host started.
+    pub committed: Rank,
     /// The share of the clocks' rate to which the model's cycles bound it.
     pub cycle_ratio: f64,
 }
 
 /// Fires at every trigger until the process is ended.
 pub fn run(config: Config) -> Result<(), Error> {
-    let Config { image, run, port, clock, tick_limit, witnessed, cycle_ratio } = config;
+    let Config { image, run, port, clock, tick_limit, committed, cycle_ratio } = config;
     // The port outlives a boot, and still holds the last one's word.
     let mut own = Observer::open(&port, &image.layout)?.sealed(&image.layout, run);
     let last = Health::sample(&mut own, image.health.clone());
     drop(own);
     let mut port = Sealed::new(NodeSide::open(&port, &image.layout)?, &image.layout, run);
-    let mut controller =
-        Controller::new(&image, rand::random(), tick_limit, witnessed.and(last), cycle_ratio);
+    let mut controller = Controller::new(
+        &image,
+        rand::random(),
+        tick_limit,
+        Witnessed::new(committed, last),
+        cycle_ratio,
+    );
     drop(image);
     let mut timer = Timer::new(clock);
     loop {

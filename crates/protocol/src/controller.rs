@@ -8,13 +8,12 @@ use crate::entries::Entries;
 use crate::feeds::Feeds;
 use crate::health::{self, HEALTH_INTERVAL, Health, Item, Summary};
 use crate::image::ControllerImage;
-use crate::link::{Links, Receivers, Senders};
-use crate::roll_call::RollCall;
+use crate::link::{Receivers, Senders};
+use crate::neighbours::Neighbours;
 use crate::snapshots::{self, Snapshots};
 use port::Port;
 use port::cache::warm;
 use quorum::{Event, Rank, Writer};
-use serde::{Deserialize, Serialize};
 
 /// Bounds one trigger's work while a long replay is under way.
 const MAX_REFILLS: usize = 64;
@@ -29,7 +28,6 @@ pub struct Controller {
     feeds: Feeds,
     running: Option<Running>,
     summary: Summary,
-    is_new: bool,
 }
 
 /// What a controller has once its log is back.
@@ -39,66 +37,61 @@ struct Running {
     snapshots: Snapshots,
     receivers: Receivers,
     senders: Senders,
-    roll: RollCall,
+    neighbours: Neighbours,
 }
 
 /// What a boot is told of the boots before it, by their host.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Witnessed {
-    /// Any earlier [`Summary::committed`]: no log that falls short of it is taken up.
+    /// No log that falls short of it is taken up.
     pub committed: Rank,
-    pub standing: Standing,
-}
-
-/// Whether a controller's log may have been put back from a backup, with all its witnesses.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
-    /// It may, so the boot begins with a roll call.
-    #[default]
-    Doubtful,
-    /// Its host started on an empty disk. If the log is empty too, the run is only beginning.
-    New,
-    Cleared,
+    /// No disk keeps this, so no backup brings it back.
+    is_cleared: bool,
 }
 
 impl Witnessed {
-    /// Adds the last boot's report, from a port that has outlived it.
-    pub fn and(self, last: Option<Health>) -> Self {
-        let last = last.unwrap_or_default().summary;
-        Self {
-            committed: self.committed.raised(last.committed),
-            standing: if last.is_cleared { Standing::Cleared } else { self.standing },
-        }
+    /// From the host's note, and the last boot's report if the port has outlived that boot.
+    pub fn new(noted: Rank, last: Option<Health>) -> Self {
+        let Summary { committed, is_cleared, .. } = last.unwrap_or_default().summary;
+        Self { committed: noted.raised(committed), is_cleared }
     }
 }
 
 impl Running {
-    /// Returns whether the engine has run.
     #[inline]
-    fn exchange(&mut self, links: &Links, log: &mut Entries, port: &mut impl Port) -> bool {
-        let Self { engine, snapshots, receivers, senders, roll } = self;
-        let mut rows_left = receivers.sample(engine, roll, port);
-        roll.step(engine);
-        if roll.is_calling() {
-            roll.show(links, engine, port);
+    fn sample(&mut self, port: &mut impl Port) -> bool {
+        self.receivers.sample(&mut self.engine, &mut self.neighbours, port)
+    }
+
+    #[inline]
+    fn show(&mut self, log: &Entries, port: &mut impl Port) {
+        self.senders.show(&mut self.engine, &self.neighbours, log.committed(), port);
+    }
+
+    /// Returns whether the engine has run. Until then the log does not grow, so that a later boot
+    /// finds it as short.
+    #[inline]
+    fn exchange(&mut self, log: &mut Entries, port: &mut impl Port) -> bool {
+        let mut rows_left = self.sample(port);
+        if !log.writer.require(self.neighbours.told()) || self.neighbours.awaited().is_some() {
+            self.show(log, port);
             return false;
         }
         log.count_room();
-        engine.begin_trigger(log);
+        self.engine.begin_trigger(log);
         // In a replay, a cell holds more rows than a mirror does.
         for _ in 0..MAX_REFILLS {
-            if !engine.advance(log) || !rows_left {
+            if !self.engine.advance(log) || !rows_left {
                 break;
             }
-            rows_left = receivers.sample(engine, roll, port);
+            rows_left = self.sample(port);
         }
-        snapshots.note_commit(engine, log);
-        roll.show(links, engine, port);
-        senders.show(engine, roll, port);
+        self.snapshots.note_commit(&mut self.engine, log);
+        self.show(log, port);
         // Neighbours wait for these cells, so they go before the work on the log.
         port.publish();
         log.flush();
-        snapshots.step(engine, log);
+        self.snapshots.step(&mut self.engine, &self.neighbours, log);
         true
     }
 }
@@ -110,12 +103,11 @@ impl Controller {
         image: &ControllerImage,
         nonce: u64,
         tick_limit: Option<u64>,
-        Witnessed { committed, standing }: Witnessed,
+        Witnessed { committed, is_cleared }: Witnessed,
         cycle_ratio: f64,
     ) -> Self {
         let log = Entries::new(Writer::new(&image.log.writer, nonce, committed));
-        let summary = Summary { is_cleared: standing == Standing::Cleared, ..Summary::default() };
-        let is_new = standing == Standing::New;
+        let summary = Summary { is_cleared, ..Summary::default() };
         let feeds = Feeds::new(image, nonce);
         Self {
             image: image.clone(),
@@ -126,7 +118,6 @@ impl Controller {
             feeds,
             running: None,
             summary,
-            is_new,
         }
     }
 
@@ -139,6 +130,7 @@ impl Controller {
         self.log.writer.warm();
         if let Some(running) = &self.running {
             running.receivers.warm();
+            running.neighbours.warm();
             running.engine.warm();
             running.senders.warm();
         }
@@ -160,7 +152,7 @@ impl Controller {
 
         self.feeds.sample(&self.image.feed, port, self.running.as_mut().map(|it| &mut it.engine));
         if let Some(running) = &mut self.running {
-            self.summary.is_cleared = running.exchange(&self.image.links, &mut self.log, port);
+            self.summary.is_cleared = running.exchange(&mut self.log, port);
         }
         self.feeds.show(&self.image.feed, port, self.running.as_mut().map(|it| &mut it.engine));
         self.log.writer.show(port);
@@ -171,20 +163,20 @@ impl Controller {
         let image = &self.image;
         let mut engine =
             Engine::new(image.controller, &image.program, self.tick_limit, self.cycle_ratio);
-        snapshots::recover(&mut engine, self.log.writer.replay().map(|(_, entry)| entry.payload))
-            .expect("the log belongs to this controller's program");
+        let mut neighbours = Neighbours::new(image, self.summary.is_cleared);
+        snapshots::recover(
+            &mut engine,
+            &mut neighbours,
+            self.log.writer.replay().map(|(_, entry)| entry.payload),
+        )
+        .expect("the log belongs to this controller's program");
         self.log.resume();
-        let standing = match self.summary.is_cleared {
-            true => Standing::Cleared,
-            false if self.is_new && self.log.next_index() == 0 => Standing::New,
-            false => Standing::Doubtful,
-        };
         Running {
             engine,
-            snapshots: Snapshots::new(image, self.nonce),
+            snapshots: Snapshots::new(image, &neighbours, self.nonce),
             receivers: Receivers::new(&image.links.incoming),
             senders: Senders::new(&image.links.outgoing),
-            roll: RollCall::new(image, self.nonce, standing),
+            neighbours,
         }
     }
 
@@ -192,7 +184,7 @@ impl Controller {
         if self.summary.triggers.is_multiple_of(HEALTH_INTERVAL) {
             self.summary.committed = self.log.writer.floor();
             self.summary.running = self.running.is_some();
-            self.summary.hold = self.running.as_ref().and_then(|running| running.roll.hold());
+            self.summary.awaits = self.running.as_ref().and_then(|it| it.neighbours.awaited());
             let engine = self.running.as_mut().map(|running| running.engine.health(&self.log));
             let items =
                 [Item::Summary(self.summary)].into_iter().chain(engine.into_iter().flatten());

@@ -34,18 +34,10 @@ pub struct Summary {
     pub log_silence: u32,
     /// The most of its log that it has known to be committed.
     pub committed: Rank,
-    /// Whether it may read its sensors: a roll call or a witness has shown that its log is not old.
+    /// Whether its neighbours have vouched for its log, to some boot since its host started.
     pub is_cleared: bool,
-    /// Why a roll call keeps it from firing.
-    pub hold: Option<Hold>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Hold {
-    /// For word from this controller.
-    Awaits(u32),
-    /// An alarm: another controller has used inputs that are not in this one's log.
-    OldLog,
+    /// A neighbour whose word on that it needs before it fires.
+    pub awaits: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

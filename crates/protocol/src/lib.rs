@@ -8,10 +8,11 @@ pub mod entry;
 pub mod health;
 pub mod wiring;
 
-pub use controller::{Controller, Standing, Witnessed};
+pub use controller::{Controller, Witnessed};
 pub use feeder::{Feeder, MAX_QUEUED_SETS, Refused, Supply};
 pub use feeds::LEASE_TICKS;
 pub use image::{ControllerImage, FeederImage, LogColumns, RecorderImage};
+pub use quorum::Rank;
 
 mod controller;
 mod engine;
@@ -22,7 +23,7 @@ mod feeds;
 mod image;
 mod link;
 mod lists;
+mod neighbours;
 mod ring;
-mod roll_call;
 mod scalar;
 mod snapshots;

@@ -1,19 +1,18 @@
 //! The cells between two controllers.
 //!
 //! ```text
-//!   | ack | ack | first, rows, values.. | first, rows, values.. |
-//!     for the reader's exports            of the writer's exports
+//!   | count | ack | ack | first, rows, values.. | first, rows, values.. |
+//!             for the reader's exports            of the writer's exports
 //! ```
 //!
-//! During a [roll call](crate::roll_call) a cell holds a word of that instead.
-//!
 //! Every run has a reserved share that holds `RESERVED_ROWS` of the longest values. Most values are
-//! short, and the room that they leave goes to catching up.
+//! short, and the room that they leave goes to catching up. The [count](crate::neighbours) has no
+//! share: it fits beside any tick below 2^41, since each of those is allowed the longest varint.
 
 use crate::engine::{Ack, Engine};
 use crate::lists::Lists;
+use crate::neighbours::Neighbours;
 use crate::ring::{Rings, Tick};
-use crate::roll_call::{RollCall, Word};
 use crate::scalar::{MAX_VALUE, put_value, take_value};
 use port::bytes::{MAX_VARINT, Pen, Put, Take};
 use port::cache::warm;
@@ -189,13 +188,17 @@ impl Senders {
         warm(&self.scratch[..2 * MEMO_BYTES]);
     }
 
-    pub fn show(&mut self, engine: &mut Engine, roll: &RollCall, port: &mut impl Port) {
+    pub fn show(
+        &mut self,
+        engine: &mut Engine,
+        neighbours: &Neighbours,
+        committed: u64,
+        port: &mut impl Port,
+    ) {
         self.encoded.encode(engine);
         for (link, &(cell, bytes)) in self.cells.iter().enumerate() {
-            if roll.has_taken(link) {
-                continue;
-            }
             let mut out = Pen { bytes: &mut self.scratch, at: 0 };
+            neighbours.show(link, committed, &mut out);
             self.acks[link].iter().for_each(|&ack| self.encoded.copy(ack as usize, &mut out));
             for run in &self.runs[link] {
                 let (buffer, choice) = (run.buffer as usize, run.choice as usize);
@@ -280,25 +283,18 @@ impl Receivers {
     pub fn sample(
         &mut self,
         engine: &mut Engine,
-        roll: &mut RollCall,
+        neighbours: &mut Neighbours,
         port: &mut impl Port,
     ) -> bool {
         let mut rows_left = false;
         for (link, (cell, unread)) in self.cells.iter_mut().enumerate() {
             if (*unread || port.changed(*cell as usize))
-                && let Some(payload) = port.sample(*cell as usize)
+                && let Some(mut payload) = port.sample(*cell as usize)
             {
-                let acks = &self.acks[link];
-                let outcome = if Word::is_in(payload) {
-                    roll.hear(link, payload, acks.iter().map(|ack| ack.0 as usize)).map(|()| false)
-                } else {
-                    roll.hear_rows(link);
-                    match roll.is_calling() {
-                        true => Some(true),
-                        false => apply(acks, &self.mirrors[link], engine, payload),
-                    }
-                };
-                *unread = outcome.expect("a sealed cell is whole");
+                *unread = neighbours
+                    .hear(link, &mut payload)
+                    .and_then(|()| apply(&self.acks[link], &self.mirrors[link], engine, payload))
+                    .expect("a sealed cell is whole");
                 rows_left |= *unread;
             }
         }

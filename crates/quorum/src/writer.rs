@@ -113,6 +113,14 @@ impl Writer {
         }
     }
 
+    /// For a running writer: raises the floor to `length` entries, and returns whether the log has
+    /// them. If not, the next sample gives [`Event::Superseded`].
+    #[inline]
+    pub fn require(&mut self, length: u64) -> bool {
+        self.floor = self.floor.raised(Rank::of_length(length));
+        self.len() >= length
+    }
+
     /// The entries from the last one's `replay_from` to the end, with their indices. They are all
     /// there from [`Event::Started`] until the next [`append`](Self::append).
     pub fn replay(&self) -> impl Iterator<Item = (u64, Entry<&[u8]>)> {
@@ -171,7 +179,8 @@ impl Writer {
         let was_running = self.phase == WriterPhase::Running;
         let promised = self.statuses.iter().flatten().map(Status::promised);
         let highest = promised.fold(self.epoch, Epoch::max);
-        if highest > self.epoch || self.epoch.counter == 0 || self.out_of_patience() {
+        let is_old = was_running && self.len() < self.floor.length && !without!(WriterFloor);
+        if highest > self.epoch || self.epoch.counter == 0 || is_old || self.out_of_patience() {
             (self.floor, self.short) = (self.floor(), false);
             self.epoch = highest.next(self.epoch.nonce);
             self.enter(WriterPhase::Electing);

@@ -30,6 +30,6 @@ fn main() -> ExitCode {
     );
     let restored = passed.iter().filter(|it| it.restored).count();
     let refused = passed.iter().filter(|it| it.refused).count();
-    println!("{restored} restored a zone, and in {refused} a roll call found an old log");
+    println!("{restored} restored a zone, and {refused} of those refused their disks");
     ExitCode::from(u8::from(passed.len() as u64 != count))
 }

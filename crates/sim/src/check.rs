@@ -2,38 +2,38 @@
 //! the run goes: no gap, no repeat, nothing saved is changed or lost.
 
 use crate::track::Inputs;
-use crate::{Cluster, Column, Saved, Violation};
+use crate::{Cluster, Saved, Violation};
 use trace::TICK_HZ;
 
 /// Every stream is a prefix of the reference's on the committed inputs, and stops exactly where
 /// the reference's is undefined. An input that is not committed is unknown to the reference, so a
 /// guess shows as a difference too.
 pub fn equals_reference(cluster: &Cluster, model: &lustre::Model) -> Result<(), Violation> {
-    streams_follow_from(cluster.saved(), &cluster.saved().inputs, model)
+    streams_follow_from(cluster.saved(), model)
 }
 
-/// After a restore, every stream is still a prefix of the reference's on one history of the
-/// inputs. `before` supplies an input's lost values, unless its sensor has been read anew.
-pub fn has_one_history(
+/// After a restore, every other zone's streams still follow from the inputs that the zone had
+/// `before`, and from no later ones of its.
+pub fn others_keep_their_history(
     cluster: &Cluster,
+    zone: u32,
     before: &Saved,
     model: &lustre::Model,
 ) -> Result<(), Violation> {
-    let inputs = cluster.saved().inputs.iter().zip(&before.inputs);
-    let inputs =
-        inputs.map(|(now, then)| if then.values.starts_with(&now.values) { then } else { now });
-    streams_follow_from(cluster.saved(), &Vec::from_iter(inputs.cloned()), model)
+    let image = &cluster.wiring.recorders[quorum::SEATS * zone as usize];
+    let mut saved = cluster.saved().clone();
+    saved.forget(image);
+    for &input in image.logs.iter().flat_map(|log| &log.inputs) {
+        saved.inputs[input as usize] = before.inputs[input as usize].clone();
+    }
+    streams_follow_from(&saved, model)
 }
 
-fn streams_follow_from(
-    saved: &Saved,
-    inputs: &[Column],
-    model: &lustre::Model,
-) -> Result<(), Violation> {
+fn streams_follow_from(saved: &Saved, model: &lustre::Model) -> Result<(), Violation> {
     let mut reference = reference::Interpreter::new(model).expect("a planned model can be run");
     let ticks = saved.outputs.iter().map(|it| it.values.len() + usize::from(it.stop.is_some()));
     for tick in 0..ticks.max().unwrap_or(0) {
-        let inputs: Vec<_> = inputs.iter().map(|it| it.values.get(tick).copied()).collect();
+        let inputs: Vec<_> = saved.inputs.iter().map(|it| it.values.get(tick).copied()).collect();
         let expected = reference.step(&inputs).outputs;
         for (output, (column, expected)) in (0..).zip(saved.outputs.iter().zip(expected)) {
             let agrees = match column.values.get(tick) {

@@ -2,7 +2,7 @@
 
 use crate::boot::{Boot, Machine, RecorderBoot};
 use crate::medium::{Medium, Sample, SimCells};
-use crate::saved::Saved;
+use crate::saved::{Column, Saved};
 use crate::track::{Inputs, Track};
 use crate::{MILLISECOND, Violation};
 use machine::program::Program;
@@ -10,7 +10,7 @@ use node::clock::{Clock, Schedule};
 use planner::Conditions;
 use port::{Layout, NodeId, Sealed};
 use protocol::wiring::{Wiring, wire};
-use protocol::{Controller, Feeder, RecorderImage, Standing, Witnessed};
+use protocol::{Controller, Feeder, Rank, RecorderImage, Witnessed};
 use quorum::{MemoryStore, Recorder, Reply, Request, SEATS, Tuning};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -72,8 +72,8 @@ pub struct Cluster {
     pub(crate) newest: BTreeMap<NodeId, usize>,
     /// The disks of the recorders that are down.
     pub(crate) disks: BTreeMap<NodeId, MemoryStore>,
-    /// What each controller's host knew when it started.
-    pub(crate) witnessed: Vec<Witnessed>,
+    /// Each controller's floor, as its host had noted it when it started.
+    pub(crate) noted: Vec<Rank>,
     pub(crate) seed: u64,
     controllers_per_zone: u32,
     pub(crate) saved: Saved,
@@ -104,10 +104,7 @@ impl Cluster {
             boots: Vec::new(),
             newest: BTreeMap::new(),
             disks: BTreeMap::new(),
-            witnessed: vec![
-                Witnessed { standing: Standing::New, ..Witnessed::default() };
-                zone_of.len()
-            ],
+            noted: vec![Rank::default(); zone_of.len()],
             seed: setup.seed,
             controllers_per_zone: setup.controllers_per_zone as u32,
             now_ns: 0,
@@ -161,7 +158,7 @@ impl Cluster {
         let (machine, period_ms, jitter_ms) = match node {
             NodeId::Controller(index) => {
                 let image = &self.wiring.controllers[index as usize];
-                let witnessed = self.witnessed[index as usize].and(self.health(index));
+                let witnessed = Witnessed::new(self.noted[index as usize], self.health(index));
                 let controller = Box::new(Controller::new(
                     image,
                     nonce,
@@ -232,29 +229,49 @@ impl Cluster {
     /// Runs until every stream has ended or has `ticks` values, and fails if nothing at all moves
     /// towards that for `patience_ns`.
     pub fn run_to(&mut self, ticks: u64, patience_ns: u64) -> Result<(), Violation> {
-        let ticks = ticks.min(self.tick_limit.unwrap_or(u64::MAX)) as usize;
+        self.run_to_goals(|_| ticks, patience_ns)
+    }
+
+    /// The same until each has `ticks` more than now.
+    pub fn run_on(&mut self, ticks: u64, patience_ns: u64) -> Result<(), Violation> {
+        self.run_to_goals(|column| column.values.len() as u64 + ticks, patience_ns)
+    }
+
+    fn run_to_goals(
+        &mut self,
+        goal: impl Fn(&Column) -> u64,
+        patience_ns: u64,
+    ) -> Result<(), Violation> {
+        let limit = self.tick_limit.unwrap_or(u64::MAX);
+        let goals = Vec::from_iter(self.columns().map(|it| goal(it).min(limit) as usize));
         let (mut least_missing, mut since_ns) = (usize::MAX, self.now_ns);
         loop {
-            let missing = |column: &crate::Column| match column.stop {
+            let missing = self.columns().zip(&goals).map(|(column, goal)| match column.stop {
                 Some(_) => 0,
-                None => ticks.saturating_sub(column.values.len()),
-            };
-            let Saved { inputs, outputs, .. } = &self.saved;
-            match inputs.iter().chain(outputs).map(missing).sum() {
+                None => goal.saturating_sub(column.values.len()),
+            });
+            let missing = Vec::from_iter(missing);
+            match missing.iter().sum() {
                 0 => return Ok(()),
                 sum if sum < least_missing => (least_missing, since_ns) = (sum, self.now_ns),
                 _ if self.now_ns - since_ns > patience_ns => {
                     let behind =
-                        |columns: &[crate::Column]| columns.iter().position(|it| missing(it) > 0);
-                    return Err(Violation::Stuck(match behind(outputs) {
-                        Some(output) => format!("output {output}"),
-                        None => format!("input {}", behind(inputs).unwrap_or(0)),
-                    }));
+                        missing.iter().position(|&it| it > 0).expect("something is missing");
+                    return Err(Violation::Stuck(
+                        match behind.checked_sub(self.saved.outputs.len()) {
+                            None => format!("output {behind}"),
+                            Some(input) => format!("input {input}"),
+                        },
+                    ));
                 }
                 _ => {}
             }
             self.run_for(50 * MILLISECOND)?;
         }
+    }
+
+    fn columns(&self) -> impl Iterator<Item = &Column> {
+        self.saved.outputs.iter().chain(&self.saved.inputs)
     }
 
     fn schedule(&mut self, at_ns: u64, event: Event) {

@@ -1,11 +1,14 @@
 //! What can be done to a simulated cluster.
 
 use crate::boot::{Boot, Machine, RecorderBoot};
+use crate::medium::Sample;
 use crate::{Cluster, Noise, SECOND, Saved, Violation};
 use port::NodeId;
+use protocol::Witnessed;
 use protocol::health::Health;
-use protocol::{Standing, Witnessed};
 use quorum::{DiskFault, MemoryStore, Rank, RecorderPhase, SEATS};
+use std::cell::RefMut;
+use std::collections::BTreeMap;
 
 /// A recorder's disk. The default is an empty one.
 pub type Disk = MemoryStore;
@@ -60,8 +63,8 @@ impl Cluster {
     /// controller's count.
     pub fn wipe_port(&mut self, node: NodeId) {
         if let NodeId::Controller(index) = node {
-            let known = self.witnessed[index as usize].and(self.health(index));
-            self.witnessed[index as usize] = Witnessed { standing: Standing::Doubtful, ..known };
+            self.noted[index as usize] =
+                Witnessed::new(self.noted[index as usize], self.health(index)).committed;
             for cell in &self.wiring.controllers[index as usize].layout.outgoing {
                 self.medium.borrow_mut().unrouted.remove(&cell.id);
             }
@@ -72,6 +75,19 @@ impl Cluster {
     /// A copy of a zone's three disks.
     pub fn back_up(&mut self, zone: u32) -> [Disk; SEATS] {
         std::array::from_fn(|seat| self.disk(NodeId::Recorder { zone, seat: seat as u8 }).clone())
+    }
+
+    /// Every controller's last report, which a backup has if it is an image of a host's memory too.
+    pub fn reports(&mut self) -> RefMut<'_, BTreeMap<u32, Sample>> {
+        RefMut::map(self.medium.borrow_mut(), |medium| &mut medium.unrouted)
+    }
+
+    /// Whether a zone's recorders have all found its disks to be old.
+    pub fn refuses(&mut self, zone: u32) -> bool {
+        (0..SEATS as u8).all(|seat| {
+            let boot = self.recorder(NodeId::Recorder { zone, seat });
+            boot.is_some_and(|boot| boot.recorder.phase() == RecorderPhase::Outdated)
+        })
     }
 
     /// Stops all of a zone's hosts and puts them back from a backup, which leaves nobody there who
@@ -88,10 +104,7 @@ impl Cluster {
         }
         self.run_for(RESTORE_NS)?;
         nodes.into_iter().for_each(|node| self.wipe_port(node));
-        image
-            .logs
-            .iter()
-            .for_each(|log| self.witnessed[log.controller as usize].committed = Rank::default());
+        image.logs.iter().for_each(|log| self.noted[log.controller as usize] = Rank::default());
         let mut disks = self.back_up(zone);
         self.disks.extend(recorders.into_iter().zip(backup));
         quorum::recover(disks.each_mut(), &vec![Rank::default(); image.logs.len()], self.now_ns())

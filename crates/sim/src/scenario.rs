@@ -4,7 +4,6 @@
 use crate::{Cluster, Disk, Inputs, MILLISECOND, Noise, SECOND, Setup, Violation, check};
 use planner::{Conditions, Options, Placement, Windows};
 use port::NodeId;
-use protocol::health::Hold;
 use quorum::DiskFault;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -16,13 +15,16 @@ use std::collections::BTreeMap;
 const PATIENCE_NS: u64 = 30 * SECOND;
 /// More than any buffer holds, so that no stream gets there on what was already made.
 const HEALED_TICKS: u64 = 300;
+/// A restore must be noticed if it loses this much: two of the longest snapshot intervals, for one
+/// end of a link to commit and for the other to keep that, and the commits themselves.
+const SURE_TICKS: u64 = 120;
 
 /// What a seed that passed went through.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Passed {
     pub faults: u64,
     pub saved_values: u64,
-    /// Whether a zone was restored, and whether a roll call then found a log to be old.
+    /// Whether a zone was restored, and whether it then refused its disks.
     pub restored: bool,
     pub refused: bool,
 }
@@ -199,13 +201,11 @@ impl Storm {
         self.heal()?;
 
         self.inject(StartAll);
-        let [before_backup, before_restore] =
-            [(); 2].map(|()| pick(&mut self.random, &[0, 0, 1, 4]));
-        self.cluster.run_for(2 * SECOND)?;
-        passed.faults += self.strike(&kinds, before_backup, longest_gap_ns)?;
+        self.cluster.run_on(10, PATIENCE_NS)?;
         let zone = self.random.random_range(0..zones);
         let backup = self.cluster.back_up(zone);
-        self.cluster.run_for(pick(&mut self.random, &[0, 30, 100, 500, 3_000]) * MILLISECOND)?;
+        self.cluster.run_on(SURE_TICKS, PATIENCE_NS)?;
+        let before_restore = pick(&mut self.random, &[0, 0, 1, 4]);
         passed.faults += self.strike(&kinds, before_restore, longest_gap_ns)?;
         if self.trace {
             eprintln!("zone {zone} is restored");
@@ -214,11 +214,8 @@ impl Storm {
         passed.faults += self.strike(&kinds, 15, longest_gap_ns)?;
         self.mend()?;
         self.cluster.run_for(5 * SECOND)?;
-        check::has_one_history(&self.cluster, &before, model)?;
-        let controllers = 0..self.cluster.wiring.controllers.len() as u32;
-        let mut reports = controllers.filter_map(|it| self.cluster.health(it));
-        let refused = reports.any(|it| it.summary.hold == Some(Hold::OldLog));
-        Ok(Passed { restored: true, refused, ..passed })
+        check::others_keep_their_history(&self.cluster, zone, &before, model)?;
+        Ok(Passed { restored: true, refused: self.cluster.refuses(zone), ..passed })
     }
 
     fn mend(&mut self) -> Result<(), Violation> {

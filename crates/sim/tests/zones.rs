@@ -2,8 +2,11 @@
 
 use planner::{Options, Placement, Recipe};
 use port::NodeId;
-use protocol::health::Hold;
+use protocol::health::Wait;
 use sim::{Cluster, Inputs, MILLISECOND, SECOND, Saved, Setup, check};
+
+/// Two snapshot intervals and their commits, since the controllers in between log nothing else.
+const LEAST_LOSS: u64 = 50;
 
 /// The controllers of zone 0 pass a sum along, and zone 1 has two more. Only the last saves it.
 struct Line {
@@ -73,16 +76,14 @@ impl Line {
         self.cluster.run_for(10 * SECOND).unwrap();
     }
 
-    fn hold(&self, controller: u32) -> Option<Hold> {
-        self.cluster.health(controller).unwrap().summary.hold
+    fn awaits(&self, controller: u32) -> Option<u32> {
+        self.cluster.health(controller).unwrap().summary.awaits
     }
 
     #[track_caller]
-    fn assert_stopped(&self, before: &Saved) {
-        check::has_one_history(&self.cluster, before, &self.model).unwrap();
-        let (now, then) = (&self.cluster.saved().inputs[0].values, &before.inputs[0].values);
-        assert!(now.len() < then.len() && then.starts_with(now), "the sensor was read again");
-        assert_eq!(self.hold(0), Some(Hold::OldLog));
+    fn assert_stopped(&mut self, before: &Saved) {
+        check::others_keep_their_history(&self.cluster, 0, before, &self.model).unwrap();
+        assert!(self.cluster.refuses(0));
     }
 }
 
@@ -90,7 +91,7 @@ fn cases() -> impl Iterator<Item = (Line, u64)> {
     let shapes = [Shape::Open, Shape::Cycle, Shape::CycleWithRivals];
     let lines = [1, 2, 3, 20].into_iter().flat_map(move |depth| shapes.map(|shape| (depth, shape)));
     lines.flat_map(|(depth, shape)| {
-        [2, 30, 300].into_iter().map(move |ticks| {
+        [LEAST_LOSS, 300].into_iter().map(move |ticks| {
             println!("{depth} deep, {shape:?}, {ticks} ticks lost");
             (Line::new(depth, shape), ticks)
         })
@@ -98,7 +99,7 @@ fn cases() -> impl Iterator<Item = (Line, u64)> {
 }
 
 #[test]
-fn a_sensor_is_not_read_again_however_far_away_its_rows_were_used() {
+fn no_second_history_leaves_the_zone_however_deep_in_it_the_sensor_lies() {
     for (mut line, ticks) in cases() {
         let before = line.roll_back(ticks);
         line.start_all_but(&[]);
@@ -128,13 +129,13 @@ fn nor_while_the_other_zone_is_cut_off() {
 }
 
 #[test]
-fn nor_when_the_other_zone_restarts_and_the_one_that_knows_comes_last() {
+fn nor_when_both_ends_of_the_link_restart_before_they_meet() {
     for (mut line, ticks) in cases() {
         let before = line.roll_back(ticks);
         line.other_zone().into_iter().for_each(|node| line.cluster.kill(node));
-        line.start_all_but(&line.other_zone()[1..]);
-        line.start_all_but(&[]);
-        line.cluster.kill(NodeId::Controller(0));
+        line.other_zone().into_iter().for_each(|node| line.cluster.wipe_port(node));
+        line.start_all_but(&line.other_zone());
+        line.cluster.kill(NodeId::Controller(line.depth - 1));
         line.start_all_but(&[]);
         line.assert_stopped(&before);
     }
@@ -148,7 +149,7 @@ fn a_zone_goes_on_once_its_true_disks_are_back() {
     let new = line.cluster.back_up(0);
     line.cluster.restore(0, old).unwrap();
     line.start_all_but(&[]);
-    assert_eq!(line.hold(0), Some(Hold::OldLog));
+    assert!(line.cluster.refuses(0));
     line.cluster.restore(0, new).unwrap();
     line.start_all_but(&[]);
     line.cluster.run_to(500, SECOND).unwrap();
@@ -162,7 +163,7 @@ fn a_host_that_starts_names_the_neighbour_that_it_waits_for_and_then_goes_on() {
     line.cluster.restore(0, disks).unwrap();
     line.cluster.kill(NodeId::Controller(3));
     line.start_all_but(&[NodeId::Controller(3)]);
-    assert_eq!(line.hold(2), Some(Hold::Awaits(3)));
+    assert_eq!([0, 1, 2].map(|it| line.awaits(it)), [None, None, Some(3)]);
     line.cluster.start(NodeId::Controller(3));
     line.cluster.run_to(300, 500 * MILLISECOND).unwrap();
     check::equals_reference(&line.cluster, &line.model).unwrap();
@@ -174,5 +175,16 @@ fn a_controller_that_restarts_alone_waits_for_no_neighbour() {
     line.cluster.kill(NodeId::Controller(1));
     line.cluster.kill(NodeId::Controller(0));
     line.start_all_but(&[NodeId::Controller(1)]);
-    assert_eq!(line.hold(0), None);
+    assert_eq!(line.awaits(0), None);
+}
+
+#[test]
+fn a_sensor_beside_the_other_zone_stops_even_if_its_controller_asks_nobody() {
+    let mut line = Line::new(1, Shape::Open);
+    let reports = line.cluster.reports().clone();
+    let before = line.roll_back(10);
+    *line.cluster.reports() = reports;
+    line.start_all_but(&[]);
+    check::others_keep_their_history(&line.cluster, 0, &before, &line.model).unwrap();
+    assert!(line.cluster.health(0).unwrap().buffers.iter().any(|it| it.wait == Wait::Forgotten));
 }

@@ -1,4 +1,4 @@
-//! A run of two zones, of which one is put back from a backup with no witness left.
+//! A run of two zones, of which one is put back from a backup with no host's note left.
 
 use crate::fixture::{RUN, copy};
 use crate::support::{Sandbox, eventually};
@@ -44,7 +44,7 @@ fn restore_zone(site: &Sandbox, backup: &str) {
 }
 
 #[test]
-fn a_sensor_far_from_the_next_zone_stops_after_a_restore_and_goes_on_with_its_true_disks() {
+fn a_restored_zone_stops_however_far_its_sensor_is_from_the_next_and_goes_on_with_its_true_disks() {
     let site = line();
     for (backup, step) in [("old", 1), ("new", 2)] {
         run_until_saved(&site, step);
@@ -52,17 +52,15 @@ fn a_sensor_far_from_the_next_zone_stops_after_a_restore_and_goes_on_with_its_tr
     }
     let saved = site.ok("export --dir run end");
     restore_zone(&site, "old");
-    let inputs = site.ok("export --dir run --inputs");
 
     let run = site.spawn(RUN);
-    eventually("the old log is named", || {
+    eventually("the zone refuses", || {
         let status = String::from_utf8(site.output("status --dir run").stdout).unwrap();
-        status.contains("the log of c000 lacks inputs that others have used").then_some(())
+        status.contains("are older than what was saved").then_some(())
     });
     site.ok("stop --dir run");
     run.expect(0, "");
-    assert_eq!(site.ok("export --dir run --inputs"), inputs);
-    assert_eq!(site.ok("export --dir run end"), saved);
+    site.expect(1, "are older than what was saved", RUN);
 
     restore_zone(&site, "new");
     run_until_saved(&site, 3);

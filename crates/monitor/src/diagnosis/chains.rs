@@ -41,7 +41,8 @@ pub struct Chains<'a> {
 impl<'a> Chains<'a> {
     pub fn new(survey: &'a Survey) -> Self {
         let faults = Faults::new(survey);
-        let blocked = faults.of_controllers();
+        let cause = |it| faults.of_controller(it).or_else(|| faults.of_witness(it));
+        let blocked = (0..survey.health.len()).map(cause).collect();
         Self { survey, faults, blocked, known: HashMap::new() }
     }
 

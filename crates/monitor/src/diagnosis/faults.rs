@@ -5,7 +5,6 @@
 use super::{Cause, LONG_WAIT};
 use crate::survey::Survey;
 use deploy::Role;
-use protocol::health::Hold;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A medium hears from each of its peers at least 25 times a second.
@@ -79,32 +78,17 @@ impl<'a> Faults<'a> {
 
     /// What keeps a controller from running and saving, whatever its buffers say. A start comes
     /// last, as a lack of recorders is what makes one slow.
-    fn of_controller(&self, controller: usize) -> Option<Cause> {
+    pub fn of_controller(&self, controller: usize) -> Option<Cause> {
         let own = self.own[controller].clone();
         let hard = own.clone().filter(|fault| !matches!(fault, Cause::Starting(_)));
         hard.or_else(|| self.of_log(controller)).or(own)
     }
 
-    /// The same for every controller. One that a roll call holds has the cause of the one that it
-    /// waits for.
-    pub fn of_controllers(&self) -> Vec<Option<Cause>> {
-        let all = 0..self.survey.health.len();
-        let mut causes = Vec::from_iter(all.clone().map(|it| self.of_controller(it)));
-        for mut at in all {
-            let mut held = Vec::new();
-            while let (None, Some(Hold::Awaits(next))) = (&causes[at], hold(self.survey, at)) {
-                held.push(at);
-                causes[at] = Some(Cause::Starting(at));
-                match self.of_path(at, next as usize) {
-                    Some(fault) => causes[at] = Some(fault),
-                    None => at = next as usize,
-                }
-            }
-            if let Some(root) = causes[at].clone() {
-                held.into_iter().for_each(|it| causes[it] = Some(root.clone()));
-            }
-        }
-        causes
+    /// What keeps a controller on a host that has started from the neighbour that it must hear.
+    pub fn of_witness(&self, controller: usize) -> Option<Cause> {
+        let neighbour = self.survey.health[controller].as_ref()?.summary.awaits? as usize;
+        let fault = self.of_controller(neighbour).or_else(|| self.of_path(controller, neighbour));
+        fault.or(Some(Cause::Starting(controller)))
     }
 
     fn of_log(&self, controller: usize) -> Option<Cause> {
@@ -140,10 +124,6 @@ impl<'a> Faults<'a> {
         };
         of_medium(a).or_else(|| of_medium(b)).or_else(|| self.links.get(&pair(a, b))).cloned()
     }
-}
-
-fn hold(survey: &Survey, node: usize) -> Option<Hold> {
-    survey.health.get(node)?.as_ref()?.summary.hold
 }
 
 fn pair(a: u32, b: u32) -> (u32, u32) {
@@ -198,7 +178,6 @@ fn own_fault(survey: &Survey, alive: &[bool], node: usize) -> Option<Cause> {
         _ if now.paused => Cause::Paused(node),
         _ if now.cut => Cause::CutOff(node),
         _ if survey.hung.get(node) == Some(&true) => Cause::Hung(node),
-        _ if hold(survey, node) == Some(Hold::OldLog) => Cause::OldLog(node),
         _ => is_starting().then_some(Cause::Starting(node))?,
     })
 }

@@ -6,7 +6,7 @@ use crate::{Status, Why};
 use deploy::api::{MediumReport, NodeStatus};
 use deploy::{Atlas, Input, Manifest, Node, Role, Service, atlas};
 use proptest::prelude::*;
-use protocol::health::{BufferHealth, Health, Hold, Summary};
+use protocol::health::{BufferHealth, Health, Summary};
 use recorder::api::{Disk, Phase};
 
 const CONTROLLERS: u32 = 6;
@@ -98,8 +98,8 @@ impl Survey {
         self
     }
 
-    fn held(mut self, controller: usize, hold: Hold) -> Self {
-        self.health[controller].as_mut().unwrap().summary.hold = Some(hold);
+    fn awaiting(mut self, controller: usize, neighbour: u32) -> Self {
+        self.health[controller].as_mut().unwrap().summary.awaits = Some(neighbour);
         self
     }
 
@@ -155,21 +155,14 @@ fn a_row_that_is_made_and_does_not_arrive_is_blamed_on_its_path_only_once_that_l
 }
 
 #[test]
-fn a_roll_call_is_blamed_on_what_holds_it_up() {
-    let calling = || healthy().held(2, Hold::Awaits(1)).held(1, Hold::Awaits(0));
-    assert_eq!(calling().killed("c0").summary(), "c0 is down; 3 streams wait on it");
+fn a_controller_that_must_hear_a_neighbour_waits_on_what_keeps_that_away() {
+    let asking = || healthy().awaiting(1, 0);
+    assert_eq!(asking().killed("c0").summary(), "c0 is down; 2 streams wait on it");
     assert_eq!(
-        calling().held(0, Hold::OldLog).summary(),
-        "the log of c0 lacks inputs that others have used; 3 streams wait on it"
+        asking().deaf(0, 1).summary(),
+        "the link between med-0 and med-1 is down; 1 stream waits on it"
     );
-    assert_eq!(
-        calling().deaf(0, 1).summary(),
-        "the link between med-0 and med-1 is down; 2 streams wait on it"
-    );
-    assert_eq!(
-        calling().held(0, Hold::Awaits(1)).summary(),
-        "c0 is starting; 3 streams wait on it"
-    );
+    assert_eq!(asking().summary(), "c1 is starting; 1 stream waits on it");
 }
 
 #[test]

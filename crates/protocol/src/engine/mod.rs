@@ -13,7 +13,6 @@ mod sensor;
 mod snapshot;
 mod stage;
 mod stream;
-mod used;
 mod usual;
 
 pub use flow::Ack;

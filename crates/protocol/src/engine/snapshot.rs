@@ -61,8 +61,9 @@ impl Engine {
         }
     }
 
-    /// Loads a committed snapshot into a new engine. `None` if it is not one of this program.
-    pub fn restore(&mut self, mut snapshot: &[u8]) -> Option<()> {
+    /// Loads a committed snapshot into a new engine, and returns what follows the engine's part.
+    /// `None` if it is not one of this program.
+    pub fn restore<'a>(&mut self, mut snapshot: &'a [u8]) -> Option<&'a [u8]> {
         let bytes = &mut snapshot;
         for (buffer, source) in self.sources.iter_mut().enumerate() {
             let ring = &mut self.rings[buffer];
@@ -96,7 +97,7 @@ impl Engine {
             flow.resume_at(ring.head());
         }
         self.snapshot_committed();
-        bytes.is_empty().then_some(())
+        Some(snapshot)
     }
 
     /// Takes the committed records that follow the restored snapshot, in order. `None` if one is

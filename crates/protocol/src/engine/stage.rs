@@ -78,14 +78,10 @@ impl Stage {
     /// Each buffer and row that the firing of `tick` needs and may not use yet.
     #[inline]
     pub fn missing(&self, tick: Tick, rings: &Rings) -> impl Iterator<Item = (usize, Tick)> {
+        let needs =
+            self.reads.iter().map(move |it| (it.buffer as usize, tick - Tick::from(it.delay)));
         let end = |ring: &Ring| if self.is_private { ring.head() } else { ring.usable() };
-        self.rows_read_by(tick).filter(move |&(buffer, row)| row >= end(&rings[buffer]))
-    }
-
-    /// Each buffer that it reads, and the row of it that the firing of `tick` needs.
-    #[inline(always)]
-    pub fn rows_read_by(&self, tick: Tick) -> impl Iterator<Item = (usize, Tick)> {
-        self.reads.iter().map(move |it| (it.buffer as usize, tick - Tick::from(it.delay)))
+        needs.filter(move |&(buffer, row)| row >= end(&rings[buffer]))
     }
 
     pub fn differs_from(&self) -> Option<usize> {
