@@ -26,7 +26,8 @@ pages and the sources of nix and rustls too. "Holds" means by that reading, unle
 | A checkpoint that a killed process left only in the cache is durable before the journal is overwritten. | redb's `begin_writable`, at every open, writes the header and syncs. | Holds. |
 | redb may panic on a damaged page. | `set_check_integrity_on_open`. | True, and handled: see [damaged stores](damaged-stores.md). |
 | The manifest is written after the whole-disk marks, and they are durable by then. | The order of calls. | Holds. `disk.json`, `moves.json` and `roll.json` are each durable before anyone is told. |
-| A file's device, inode, size and time show that [something else has changed it](files-under-a-recorder.md). | inode(7): a write or a truncation sets the time, and a link or a change of mode does not. ext2 and ext3 keep whole seconds only. | Holds, but for a write of the same size within the time's grain, which is left to the checksums. A `touch` restarts the recorder, and costs nothing else. |
+| A file's device, inode, size and time show that [something else has changed it](files-under-a-recorder.md). | inode(7): a write or a truncation sets the time, and a link or a change of mode does not. ext2 and ext3 keep whole seconds only. | Holds, but for a write of the same size within the time's grain, which is left to the checksums. A `touch` restarts the recorder. One of the index during a checkpoint counts as damage, by reading. |
+| redb can be given a backend of ours for the index. | `StorageBackend`: without its lock methods redb takes no lock, and `create_with_backend` makes a new index of an empty file. | Holds: the directory's lock keeps out a second process, and an empty file is refused first. The backend stamps before the sync, so a file system that sets the time at a flush, as NFS may, would look like another writer. |
 | `O_NOATIME` can be set on an open file. | fcntl(2) allows it, and open(2) only to the owner. `F_SETFL` also clears `O_APPEND`, `O_DIRECT` and `O_NONBLOCK`. | Holds: the journal has none of those, and a refusal only costs time. |
 | A witness's note may be overwritten in place, as the other half stays whole. | A torn write fails its checksum. | **Did not hold** across starts. Each began with the first half, even if that was the only whole one, so two torn writes could lose every note. It now begins with the lesser half. Tested. |
 | A store that is salvaged is whole, or not there. | The draft is synced before two renames in one directory. | Holds. A kill between the renames leaves no store, which is an empty disk. |
