@@ -121,6 +121,7 @@ the recorders first take some rounds of messages in step. Seven cases are two or
 | [1, 1] | 8, which ends the merges | 7 | 1,100 to 2,900 | yes |
 | [1, 1] | 4 | 7 | 29,000 to 42,000 | one |
 | [2, 1] | 8 | 7 | 4,300 to 11,100 | |
+| [1, 1, 0] | 8 | the 4 with two disks, of which 2 are kept as tests | 16,600 to 27,800 | |
 | [1, 1] | 2 | three disks and the note, run once | 2,465,175 | |
 
 | Taken out | States to a violation |
