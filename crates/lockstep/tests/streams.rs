@@ -163,6 +163,23 @@ fn a_stall_is_reported_when_no_recorder_answers_and_a_killed_run_still_gives_eve
 }
 
 #[test]
+fn a_stall_is_reported_while_a_watch_waits_for_an_ended_runs_disks() {
+    let sandbox = Sandbox::with_passing_loop();
+    let _run = sandbox.start(&format!("{LOOP} --random-inputs"));
+    let [mut watcher, mut paused] = [(); 2].map(|()| Watcher::new(&sandbox, "west_home"));
+    watcher.until(|line| line["tick"] == 5);
+    paused.until(|line| line["tick"] == 100);
+    // The run keeps its disks until its last watch lets go.
+    support::signal(paused.process.pid(), Signal::STOP);
+    let _stop = sandbox.spawn("stop --dir run");
+    watcher.until(|line| line["event"] == "stalled");
+    support::signal(paused.process.pid(), Signal::CONT);
+    let seen = [watcher, paused].map(Watcher::finish);
+    let saved = columns(&sandbox.ok("export --dir run west_home"));
+    assert_eq!(seen, [saved.clone(), saved]);
+}
+
+#[test]
 fn set_prints_the_tick_that_latched_it_and_refuses_bad_values() {
     let sandbox = Sandbox::new();
     sandbox.write(

@@ -7,6 +7,7 @@
 mod cursors;
 mod followers;
 mod lines;
+mod rest;
 
 pub use lines::print;
 
@@ -15,10 +16,9 @@ use crate::{Archive, Error, rows};
 use cursors::{Cursors, Gap};
 use deploy::Cluster;
 use followers::Followers;
-use recorder::api::{Column, Progress, Series, Span, Stop};
-use std::collections::HashMap;
+use recorder::api::{Column, Series, Stop};
+use rest::Rest;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::thread;
 use std::time::{Duration, Instant};
 
 /// How long [`Watch::poll`] waits for news, and so how late a stall may be reported.
@@ -72,11 +72,12 @@ pub enum Event {
 pub struct Watch<'a> {
     cluster: &'a Cluster,
     cursors: Arc<Mutex<Cursors>>,
-    /// None once they have no more use. They keep an ended run's recorders up.
+    /// Until the run is over.
     followers: Option<Followers>,
-    archive: Archive<'a>,
-    /// Once the run has ended: where each stream that still has events to come ends.
-    ends: Option<HashMap<Column, Progress>>,
+    /// From then on.
+    rest: Option<Rest>,
+    /// A run that had ended before the watch began has no stalls.
+    was_live: bool,
     /// When the streams were last searched for stalls, which costs more than most batches do.
     searched: Instant,
 }
@@ -84,12 +85,11 @@ pub struct Watch<'a> {
 impl<'a> Watch<'a> {
     pub fn new(cluster: &'a Cluster, options: &Options) -> Result<Self, Error> {
         let streams = select_streams(&cluster.manifest, &options.streams)?;
-        let mut archive = Archive::new(cluster);
         let starts = match options.from {
             Start::Oldest => vec![None; streams.len()],
             Start::Tick(tick) => vec![Some(tick); streams.len()],
             Start::Latest => {
-                let progress = archive
+                let progress = Archive::new(cluster)
                     .progress(&streams.iter().copied().map(Column::Output).collect::<Vec<_>>())?;
                 progress
                     .iter()
@@ -104,7 +104,8 @@ impl<'a> Watch<'a> {
         let followers = (!cluster.is_stopped())
             .then(|| Followers::start(cluster, &cursors, options.to))
             .transpose()?;
-        Ok(Self { cluster, cursors, followers, archive, ends: None, searched: Instant::now() })
+        let was_live = followers.is_some();
+        Ok(Self { cluster, cursors, followers, rest: None, was_live, searched: Instant::now() })
     }
 
     /// The next events, which may be none; it waits about 10 ms for them. `None` is the end: the run
@@ -113,71 +114,25 @@ impl<'a> Watch<'a> {
         if lock(&self.cursors).open().next().is_none() {
             return Ok(None);
         }
-        let Some(followers) = self.followers.as_mut().filter(|followers| !followers.run_is_over())
-        else {
-            return self.read_the_rest()?.map(|series| self.accept(series)).transpose();
+        let series = match (&mut self.followers, &mut self.rest) {
+            (Some(followers), _) if !followers.run_is_over() => {
+                followers.receive(self.cluster, POLL)?
+            }
+            (_, Some(rest)) => {
+                let Some(page) = rest.receive(POLL)? else { return Ok(None) };
+                page
+            }
+            (followers, rest) => {
+                *rest = Some(Rest::start(self.cluster, &self.cursors, followers.take())?);
+                Vec::new()
+            }
         };
-        let series = followers.receive(self.cluster, POLL)?;
         let mut events = self.accept(series)?;
-        if self.searched.elapsed() >= POLL {
+        if self.was_live && self.searched.elapsed() >= POLL {
             self.searched = Instant::now();
             lock(&self.cursors).find_stalls(self.searched, &mut events);
         }
         Ok(Some(events))
-    }
-
-    /// Where each open stream ends. A run that is cut short may leave values on a disk that become
-    /// saved only when its zone is recovered, so a local run's disks have the last word.
-    fn final_progress(&mut self) -> Result<Vec<Progress>, Error> {
-        let open: Vec<_> =
-            lock(&self.cursors).open().map(|(stream, _)| Column::Output(stream)).collect();
-        let cluster = self.cluster;
-        if cluster.manifest.local && !cluster.is_stopped() {
-            if let Some(limit) = cluster.settings.tick_limit
-                && let Ok(ends) = self.archive.progress(&open)
-                && ends.iter().all(|end| end.stop.is_some() || rows::length(end) >= limit)
-            {
-                return Ok(ends);
-            }
-            self.followers = None;
-            let began = Instant::now();
-            while !cluster.is_stopped() && began.elapsed() < 2 * deploy::api::LINGER {
-                thread::sleep(POLL);
-            }
-        }
-        self.archive.progress(&open)
-    }
-
-    /// A page of what is saved but not yet delivered.
-    fn read_the_rest(&mut self) -> Result<Option<Vec<Series>>, Error> {
-        let ends = match &mut self.ends {
-            Some(ends) => ends,
-            None => {
-                let ends = self.final_progress()?.into_iter().map(|end| (end.column, end));
-                self.ends.insert(ends.collect())
-            }
-        };
-        let page = rows::page_ticks(ends.len());
-        let span = |(stream, from): (u32, u64)| {
-            let end = ends.get(&Column::Output(stream))?;
-            // If that passes over ticks which were asked for, the cursor refuses the series.
-            let from = from.max(end.first);
-            Some(Span {
-                column: end.column,
-                from,
-                to: Some(rows::length(end).min(from.saturating_add(page)).max(from)),
-            })
-        };
-        let spans: Vec<_> = lock(&self.cursors).open().filter_map(span).collect();
-        let mut all = self.archive.read(&spans, false)?;
-        for series in &mut all {
-            let end = ends[&series.column];
-            (series.next, series.stop) = (end.next, end.stop);
-            if crate::archive::end(series) >= rows::length(&end) {
-                ends.remove(&series.column);
-            }
-        }
-        Ok((!all.is_empty()).then_some(all))
     }
 
     fn accept(&self, all: Vec<Series>) -> Result<Vec<Event>, Error> {
