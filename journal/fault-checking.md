@@ -111,6 +111,47 @@ until they refused. No value was wrong. A controller now shows its floor with it
 commit, and the controllers that knew of it were killed. The zone now refuses that too. After both fixes, 480
 rollbacks broke nothing: 231 were refused, and 249 repaired.
 
+## A third list, and real machines
+
+The promises were listed from the docs again, for version 0.2.0. Five had no check from outside: a store with files of two
+times, a damaged store, a paused supervisor, deleted ports, and `watch`'s reports of a stall.
+
+| Question | Chosen | Why |
+|---|---|---|
+| How do new kinds of fault join the storms? | Only when `--only` names them; they always come alone | The last new kinds changed every seed's faults. A seed that once broke a promise has to keep its storms, or its passing shows nothing. |
+| Is the reference oracle enough? | A second evaluator, written once for this check and not kept | `chaos` and `verify` share the front end and the interpreter, which had just been rewritten for speed. The second had its own parser, for the part of Lustre that the railways use, and read only the record. It agreed on every run below, and reported 578,132 wrong values when one recorded input was changed. |
+| When have streams moved after a heal? | At the first new value of every stream, and at the tenth | After a power cut, the first may have been saved before it. The tenth came 0.1 to 0.35 s after the first. |
+| Whole zones put back with their witnesses | A script on nine loopback hosts, not kept | Counts do fall then, so `chaos` would have to excuse its own checks. The script put the true disks back after each refusal and checked the whole history. |
+
+No run had a wrong, lost or repeated value, or a lost `set`. They found five other faults.
+
+**`watch` was silent after a crash.** Two of eight runs at `b474b56` had 2.2 and 2.4 s with no value and no report of a stall, so a
+lamp would have kept its green. The first guess was a mistake in the new check, which might have mistimed a `watch`
+that had just begun. The record showed one process throughout: its run had been killed, and it was opening the
+disks on the thread that looks for stalls. `51ac003` gives that a thread of its own, and both seeds then passed unchanged. Since a
+seed does not fix the timing, it was also tried directly: after SIGKILL of a run, with `--stall-ms 300`, the old `watch`
+reported nothing in three of three tries, and the new one reported after 0.26 s in all three.
+
+**One deleted port stalled the railway for good.** The supervisor looked only for its own marker file, so a restarted controller
+made a new port that its medium never mapped. The new fault found this at its first try.
+
+**An index overwritten during a checkpoint went unnoticed.** The docs stated this window, and the check demanded notice all the
+same. It was left strict. One storm of disk faults hit the window at its 80th change under a live recorder, and a replay of
+that seed made redb panic instead. The store now [checks round each write](files-under-a-recorder.md), and the seed passes.
+
+**The first roll call took 13.1 s** to restart `line` at 640, against a target of 3 s. It was replaced, and the same seed then took 1.3 s.
+Under it, 2 of 4 series of restores also did not resume when the true disks came back, a third stood still for a cause
+that was not found, and in an earlier series one stall was named `undelivered`. Those series included backups under a second old.
+With the replacement, only backups of 80 ticks or more were tried: all 100 were refused, and resumed on their true disks.
+
+**Streams run on less far than they did.** This one is stated in the promises, and not mended. `runs-on` asks only for some gain, so the creep
+of 2 Hz passes it, and only the printed figure showed the change. In a 6 s outage of `mesh` at 64, a second after a cold start, linked
+streams got 13 ticks further, where `d059d9e` got 68. After a calm both get 68. The same shortfall blunts the check of
+the tether, which needs sensors that are ahead.
+
+On 16 real machines, four runs with power cuts, partitions, slow disks and stepped clocks found nothing. One wiped host and one
+replaced host in each of the last three is little evidence beside the thousands of faults on one machine.
+
 ## The checker's own mistakes
 
 - It ran the reference only as far as the last export went. A doctored, shortened export was then blamed on
