@@ -31,6 +31,7 @@ second passed between the end of planning and the first process, in copying, ser
 ## What failed
 
 We tuned the parallel simulation on `junctions` and `clique`, which have a few wide levels. A ring has many
-narrow ones, and woke threads for each: it took twice as long. Now a narrow graph stays on one thread, which
-gave the old time again with shadows, side by side on a loaded machine. Threads cannot share a cache of recent triggers, so that
-went, and a ring without shadows is still a fifth slower than it was.
+narrow ones, and woke threads for each: it took twice as long. Now a narrow graph stays on one thread. Threads cannot
+share a cache of recent triggers, though, so that went, and a ring pays for it. Side by side on a loaded machine the
+loss with shadows seemed gone. In turn on an idle one it was not: 17.0 s (15.4-17.2) at `d059d9e`, and 23.4 s (20.4-23.6) at
+`51ac003`. The cache should come back for narrow graphs.
