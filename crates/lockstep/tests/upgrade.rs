@@ -2,6 +2,8 @@
 //!
 //! `scripts/record-release` made the archives. Each run in them ended as in a power cut.
 
+#[path = "upgrade/same_plan.rs"]
+mod same_plan;
 mod support;
 
 use rustix::process::Signal;
@@ -35,12 +37,16 @@ fn assert_whole(site: &Sandbox, name: &str, dir: &str) {
         let then = fs::read_to_string(site.path(&format!("{name}.{columns}.csv"))).unwrap();
         let now = site.ok(&format!("export --dir {dir} {option}"));
         assert!(then.lines().count() > 130 && now.lines().count() >= then.lines().count());
-        for (then, now) in then.lines().zip(now.lines()) {
-            let mut cells = then.split(',').zip(now.split(','));
-            assert!(cells.all(|(then, now)| then.is_empty() || then == now), "{then} is now {now}");
-        }
+        then.lines().zip(now.lines()).for_each(|(then, now)| assert_has(now, then));
     }
     site.ok(&format!("verify --dir {dir}"));
+}
+
+/// For two rows of a trace.
+#[track_caller]
+fn assert_has(now: &str, then: &str) {
+    let mut cells = then.split(',').zip(now.split(','));
+    assert!(cells.all(|(then, now)| then.is_empty() || then == now), "{then} is now {now}");
 }
 
 /// Goes on past a restart from a snapshot that this version took under the new plan.

@@ -1,0 +1,110 @@
+//! What 0.4.0 wrote has this version's formats, and so also goes on under the plan that it has.
+
+use super::support::{Sandbox, eventually};
+use super::{HOSTS, RUN, SECOND, assert_adds_seven, assert_goes_on, assert_whole, bundle_from};
+use std::fs;
+use std::net::UdpSocket;
+
+fn unpack() -> Sandbox {
+    super::unpack("09e9a1b")
+}
+
+#[test]
+fn a_run_resumes_on_its_input_file_and_one_with_shadows_on_the_value_that_was_set() {
+    let site = unpack();
+    assert_whole(&site, "run-plain", "run-plain");
+    fs::remove_dir_all(site.path("run-plain/recorders/rec-0b")).unwrap();
+    site.ok(&format!("{RUN} --no-shadows --inputs inputs.csv --ticks 220 --dir run-plain"));
+    let reference = site.ok("reference model.lus --inputs inputs.csv");
+    assert!(site.ok("export --dir run-plain").lines().eq(reference.lines().take(221)));
+
+    assert_whole(&site, "run-shadows", "run-shadows");
+    let _run = site.spawn(&format!("{RUN} --dir run-shadows"));
+    assert_goes_on(&site, "run-shadows");
+    assert_whole(&site, "run-shadows", "run-shadows");
+    let inputs = site.ok("export --dir run-shadows --inputs");
+    assert!(inputs.lines().skip(100).all(|row| row.split(',').nth(1) != Some("false")));
+}
+
+#[test]
+fn a_run_or_backup_with_a_past_goes_on_through_a_change_and_so_does_its_cursor() {
+    for name in ["run-changed", "backup-changed"] {
+        let site = unpack();
+        assert_whole(&site, name, name);
+        let _run = site.spawn(&format!("run {SECOND} --dir {name}"));
+        site.await_more(name, 10);
+        site.ok(&format!("change --dir {name} {SECOND} --yes"));
+        site.await_more(name, 10);
+        assert_whole(&site, name, name);
+        assert_adds_seven(&site, name);
+        let rest = site.ok(&format!("watch --dir {name} --cursor {name}.cursor --to 140 sum"));
+        assert_eq!(rest, site.ok(&format!("watch --dir {name} --from 131 --to 140 sum")));
+        assert_eq!(rest.lines().count(), 9);
+    }
+}
+
+#[test]
+fn a_backup_is_brought_up_to_date() {
+    let site = unpack();
+    site.ok("backup --dir run-changed --out backup-changed");
+    assert_whole(&site, "run-changed", "backup-changed");
+}
+
+/// A later version may show more of the oldest ticks, so rows are matched by their ticks.
+fn assert_keeps(site: &Sandbox, name: &str) {
+    for (columns, option) in [("outputs", ""), ("inputs", "--inputs")] {
+        let then = fs::read_to_string(site.path(&format!("{name}.{columns}.csv"))).unwrap();
+        let then = Vec::from_iter(then.lines().skip(1));
+        let first = then[0].split(',').next().unwrap();
+        let now = site.ok(&format!("export --dir {name} {option} --from {first}"));
+        assert!(then.len() > 100 && now.lines().count() > then.len());
+        then.iter().zip(now.lines().skip(1)).for_each(|(then, now)| super::assert_has(now, then));
+    }
+    site.ok(&format!("verify --dir {name}"));
+}
+
+#[test]
+fn a_run_that_has_dropped_or_pruned_ticks_keeps_the_others_and_its_field() {
+    let site = unpack();
+    for name in ["run-kept", "run-pruned"] {
+        assert_keeps(&site, name);
+        let _run = site.spawn(&format!("run {SECOND} --dir {name}"));
+        site.await_more(name, 10);
+        assert_keeps(&site, name);
+    }
+    assert!(site.ok("export --dir run-pruned --inputs").ends_with(",9\n"));
+    let settings = deploy::Cluster::read(&site.path("run-pruned")).unwrap().settings;
+    assert!(settings.field.is_field("step"));
+}
+
+/// One test has them all, since the hosts' addresses are signed.
+#[test]
+fn deployments_go_on_with_their_bundles_and_through_a_change() {
+    let _addresses = eventually("they are free", || UdpSocket::bind("127.255.0.254:7400").ok());
+    let site = unpack();
+    for name in ["bundles-shadows", "bundles-changed"] {
+        assert_whole(&site, name, name);
+        let _hosts = HOSTS.map(|host| site.spawn(&format!("host {name}/hosts/{host}")));
+        let reader = format!("{name}/reader");
+        site.await_more(&reader, 10);
+        if name == "bundles-changed" {
+            site.ok(&format!("change --bundles {name} {SECOND} --hosts hosts.toml --yes"));
+            site.await_more(&reader, 10);
+            assert_adds_seven(&site, &reader);
+        }
+        assert_whole(&site, name, &reader);
+        site.ok(&format!("replace h1 --bundles {name}"));
+    }
+}
+
+#[test]
+fn a_deployment_comes_forward_into_new_bundles() {
+    let site = unpack();
+    bundle_from(&site, "bundles-changed", SECOND);
+    fs::remove_dir_all(site.path("bundles-changed")).unwrap();
+    let _hosts = HOSTS.map(|host| site.spawn(&format!("host new/hosts/{host}")));
+    site.ok("begin --bundles new");
+    site.await_more("new/client", 10);
+    assert_whole(&site, "bundles-changed", "new/client");
+    assert_adds_seven(&site, "new/client");
+}
