@@ -40,7 +40,9 @@ struct Shared {
 pub fn routes(reader: Arc<Reader>, hosts: BTreeSet<u32>) -> Router {
     let shared =
         Router::new().route(api::PACKED_STATUS, get(packed_status)).route(api::SEAL, post(seal));
-    let for_hosts = shared.clone().route(api::READ, post(read_for_host));
+    // A checkpoint is as large as the model's state.
+    let for_hosts = shared.clone().layer(DefaultBodyLimit::disable());
+    let for_hosts = for_hosts.route(api::READ, post(read_for_host));
     let only_hosts = move |Extension(Sender(host)), request: Request, next: Next| {
         let is_known = hosts.contains(&host);
         async move { if is_known { Ok(next.run(request).await) } else { Err(StatusCode::FORBIDDEN) } }

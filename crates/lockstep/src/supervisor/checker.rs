@@ -1,14 +1,15 @@
-//! Runs the [`service::Checker`] in a process of its own, at idle priority, and takes in its findings.
+//! Runs the [`service::Checker`] in a process of its own, at idle priority, and takes in its reports.
 
 use super::Host;
 use crate::commands::node;
 use anyhow::Result;
+use deploy::events::{Checking, Finding};
 use deploy::{Cluster, stored};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::unix::pipe::Receiver;
 
@@ -24,6 +25,41 @@ struct Config {
     seat: u8,
 }
 
+/// A round's outcome, as [`service::Checker::round`] has it, and all findings so far.
+type Report = (Result<bool, String>, Vec<Finding>);
+
+/// What they add up to, and when a round last got through.
+pub struct Reports(Mutex<(Checking, Instant)>);
+
+impl Reports {
+    pub fn new() -> Self {
+        Self((Checking::default(), Instant::now()).into())
+    }
+
+    fn lock(&self) -> MutexGuard<'_, (Checking, Instant)> {
+        self.0.lock().expect("a panic ends the process")
+    }
+
+    fn take(&self, (outcome, findings): Report) {
+        let (checking, through) = &mut *self.lock();
+        if outcome == Ok(true) {
+            *through = Instant::now();
+        }
+        // A process that has yet to read a checkpoint does not know what the last one found.
+        if outcome.is_ok() || !findings.is_empty() {
+            checking.findings = findings;
+        }
+        checking.failure = outcome.err();
+    }
+}
+
+/// None unless the host has a checker.
+pub fn checking(host: &Host) -> Option<Checking> {
+    let (checking, through) = &*host.checker.lock();
+    host.bundle.share.first_zone_seat()?;
+    Some(Checking { idle: through.elapsed(), ..checking.clone() })
+}
+
 /// The process ends when this is dropped, which closes its stdin.
 pub async fn keep_running(host: Arc<Host>, seat: u8) -> Result<()> {
     loop {
@@ -32,39 +68,41 @@ pub async fn keep_running(host: Arc<Host>, seat: u8) -> Result<()> {
             Config { dir: host.bundle.client_dir(), network: host.bundle.network.clone(), seat };
         let file = host.memory().as_ref().map(|memory| memory.node_file(NAME));
         let written = file.filter(|file| std::fs::write(file, stored::encode(&config)).is_ok());
-        // Without it, replays only take longer.
         let Some(mut child) = written.and_then(|file| node::spawn_checker(&file).ok()) else {
+            host.checker.take((Err("its process cannot be started".into()), Vec::new()));
             continue;
         };
         host.processes().relief.outlive(&child);
         let stdout = child.stdout.take().expect("it has a pipe");
         let mut lines = BufReader::new(Receiver::from_owned_fd(stdout.into())?).lines();
         while let Ok(Some(line)) = lines.next_line().await {
-            *host.findings() = serde_json::from_str(&line).unwrap_or_default();
+            serde_json::from_str(&line).into_iter().for_each(|it| host.checker.take(it));
         }
+        host.checker.lock().0.failure.get_or_insert_with(|| "its process has ended".into());
     }
 }
 
-/// The process's whole life. It prints all findings as a line of JSON whenever they change.
+/// The process's whole life. It prints each [`Report`] as a line of JSON.
 pub fn run(file: &Path) -> Result<()> {
     std::thread::spawn(|| {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
         std::process::exit(0)
     });
     ::node::idle::enter();
+    check(file).or_else(|error| print(&(Err(format!("{error:#}")), Vec::new())))
+}
+
+fn check(file: &Path) -> Result<()> {
     let Config { dir, network, seat } = deploy::read(file)?;
     let cluster = Cluster::of_host(&dir, network)?;
-    let (mut checker, mut told) = (service::Checker::new(&cluster, seat), None);
+    let mut checker = service::Checker::new(&cluster, seat)?;
     loop {
-        // `status` says why a zone does not answer, and it is asked again.
-        let _ = checker.round();
-        if told.as_deref() != Some(checker.findings()) {
-            writeln!(
-                io::stdout(),
-                "{}",
-                serde_json::to_string(told.insert(checker.findings().to_vec()))?
-            )?;
-        }
+        let outcome = checker.round().map_err(|error| error.to_string());
+        print(&(outcome, checker.findings().to_vec()))?;
         std::thread::sleep(checker.pause());
     }
+}
+
+fn print(report: &Report) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{}", serde_json::to_string(report)?)?)
 }

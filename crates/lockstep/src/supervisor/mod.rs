@@ -16,7 +16,7 @@ mod routes;
 mod witness;
 
 pub use change::Successor;
-use deploy::events::{Fact, Finding};
+use deploy::events::Fact;
 use deploy::{HostBundle, Role, api};
 use events::EventLog;
 use instruments::Instruments;
@@ -70,8 +70,7 @@ pub struct Host {
     changed: Notify,
     prospect: change::Prospect,
     events: &'static EventLog,
-    /// The checker's, if this host runs it.
-    findings: Mutex<Vec<Finding>>,
+    checker: checker::Reports,
     /// Each receiver is a client that holds [`api::ENDING`].
     ended: watch::Sender<bool>,
 }
@@ -83,10 +82,6 @@ impl Host {
 
     fn instruments(&self) -> MutexGuard<'_, Instruments> {
         self.instruments.lock().expect("a panic ends the process")
-    }
-
-    fn findings(&self) -> MutexGuard<'_, Vec<Finding>> {
-        self.findings.lock().expect("a panic ends the process")
     }
 
     /// Samples the controllers' health, and writes down what is new in it.
@@ -156,7 +151,7 @@ impl Supervisor {
             stop: Notify::new(),
             changed: Notify::new(),
             prospect: Default::default(),
-            findings: Mutex::default(),
+            checker: checker::Reports::new(),
             ended: watch::Sender::new(false),
         });
         host.furnish(quarters)?;

@@ -1,6 +1,6 @@
 //! The routes of [`deploy::api`].
 
-use super::Host;
+use super::{Host, checker};
 use axum::extract::{Path, State};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
@@ -27,6 +27,7 @@ pub fn routes(host: Arc<Host>) -> Router {
         .route(api::MEDIA, get(async |host: Shared| Json(host.instruments().media())))
         .route(api::INSTRUMENTS, get(instruments))
         .route(&format!("{}/{{cursor}}", api::SURVEY), get(survey))
+        .route(api::CHECKING, get(async |host: Shared| Json(checker::checking(&host))))
         .route(api::MOVES, get(moves))
         .route(api::ORDER, post(order))
         .route(api::STOP, post(stop))
@@ -55,7 +56,7 @@ async fn instruments(host: Shared) -> Packed<(Vec<ControllerHealth>, Vec<MediumR
 async fn survey(host: Shared, Path(cursor): Path<u64>) -> impl IntoResponse {
     let status = serde_json::to_string(&nodes(host.clone()).await.0).expect("it serializes");
     let (health, media) = (host.observe(), host.instruments().media());
-    let recent = Recent { findings: host.findings().clone(), ..host.events.recent(cursor) };
+    let recent = Recent { checking: checker::checking(&host), ..host.events.recent(cursor) };
     Packed((status, (health, media), recent))
 }
 

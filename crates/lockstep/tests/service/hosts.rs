@@ -437,10 +437,11 @@ fn recorders_that_were_down_or_wiped_while_the_floor_moved_each_serve_all_above_
     {
         take_down(&mut it, host);
         floor = await_floor(&it, "client", floor + 200);
-        let checker = pause_checker(it.hosts[first - 1].as_ref().unwrap());
+        let mut checkers = Vec::from_iter(it.hosts.iter().flatten().map(pause_checker));
         it.install(host);
+        checkers.extend(it.hosts[host - 1].iter().map(pause_checker));
         it.await_health();
-        signal(checker, Signal::CONT);
+        checkers.into_iter().for_each(|checker| signal(checker, Signal::CONT));
     }
     it.kill(first);
     for (seat, host) in [('b', second), ('c', third)] {

@@ -69,9 +69,9 @@ fn old_ticks_go_and_the_rest_outlives_a_wiped_disk_and_a_restore() {
     fs::remove_dir_all(site.path("run/recorders/rec-0a")).unwrap();
     site.signal("rec-0a", Signal::KILL);
     let checker = pause_checker(&run);
-    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
-    let mut archive = client::Archive::new(&cluster);
-    eventually("it serves", || archive.serves_before(0, 1).unwrap().then_some(()));
+    eventually("it serves", || {
+        site.node("run", "rec-0a").filter(|it| it["disk"].is_object() && it["starting"].is_null())
+    });
     signal(checker, Signal::CONT);
     await_floor(&site, "run", passed + 100);
     let floor = stop(&site, run);

@@ -3,6 +3,7 @@
 mod backup;
 mod carry;
 mod change;
+mod checker;
 mod full_disk;
 mod hosts;
 mod keep;

@@ -80,24 +80,18 @@ impl<'a> Archive<'a> {
 
     /// By zone.
     pub fn standings(&mut self) -> Result<Vec<Standing>, Error> {
+        self.standings_of(0..)
+    }
+
+    pub fn standings_of(
+        &mut self,
+        zones: impl Iterator<Item = u32>,
+    ) -> Result<Vec<Standing>, Error> {
         let standing = |Status { era, head, .. }| Standing { era, head };
-        self.in_each(0.., |zone| {
+        self.in_each(zones, |zone| {
             let running = |recorders: &mut Recorders| recorders.status().map(standing);
             zone.ask(running, |disks| Ok(Ok(standing(disks.status()?))))
         })
-    }
-
-    /// Whether a recorder of a running zone serves, in any seat before this one.
-    pub fn serves_before(&mut self, zone: u32, seat: usize) -> Result<bool, Error> {
-        let seats = &self.cluster.manifest.zones[zone as usize][..seat];
-        let serves = |zone: &mut Zone| {
-            let endpoints = seats.iter().map(|seat| seat.endpoint).collect();
-            let all = std::mem::replace(&mut zone.recorders.endpoints, endpoints);
-            let serves = zone.recorders.status().is_ok();
-            zone.recorders.endpoints = all;
-            Ok(serves)
-        };
-        Ok(self.in_each(zone..zone + 1, serves)?[0])
     }
 
     /// By zone, a volume that ends its chain and is `enough`, with no earlier floor than has been told

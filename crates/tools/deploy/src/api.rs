@@ -42,6 +42,8 @@ pub const BEGIN: &str = "/v1/begin";
 pub const HELLO: &str = "/peer/plan/hello";
 /// `GET`, by any host: how many plans came before the one that the host runs.
 pub const TURN: &str = "/peer/plan/turn";
+/// `GET`, between the hosts of the first zone's recorders: a [`Checking`](crate::events::Checking).
+pub const CHECKING: &str = "/peer/checking";
 /// `POST` [`Excerpts`](crate::events::Excerpts) as postcard, to a host with a recorder of the sender's zone:
 /// it stores them, and answers with the bytes that it has of each page.
 pub const COPY_EVENTS: &str = "/peer/plan/events";

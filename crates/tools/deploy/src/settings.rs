@@ -20,6 +20,12 @@ pub struct Settings {
     pub keep_seconds: Option<u64>,
 }
 
+impl Settings {
+    pub fn keep_ticks(&self) -> Option<u64> {
+        self.keep_seconds.map(|it| (it as f64 * trace::TICK_HZ) as u64)
+    }
+}
+
 /// Where inputs come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -15,7 +15,18 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 
 const STREAM_STATES: [&str; 6] =
     ["moving", "waiting", "held_back", "finished", "stopped", "unknown"];
-const ALARMS: [&str; 4] = ["shadow_differs", "stream_stopped", "low_disk", "supervisor_silent"];
+const ALARMS: [&str; 10] = [
+    "shadow_differs",
+    "values_differ",
+    "stream_stopped",
+    "broken_assert",
+    "wrong_value",
+    "unchecked",
+    "keep_exceeded",
+    "history_damaged",
+    "low_disk",
+    "supervisor_silent",
+];
 
 pub fn render(survey: Arc<Survey>, ages_ms: BTreeMap<usize, u32>) -> String {
     let (mut registry, mut text) = (Registry::with_prefix("lockstep"), String::new());

@@ -166,7 +166,7 @@ impl EventLog {
             _ => None,
         });
         let (observations, recovered) = (new.collect(), recovered.collect());
-        Recent { observations, cursor, takeovers, recovered, findings: Vec::new() }
+        Recent { observations, cursor, takeovers, recovered, checking: None }
     }
 
     /// A full disk must not end the host.

@@ -27,8 +27,25 @@ pub struct Recent {
     pub takeovers: u64,
     /// Each node here that is back from a fault so lately that its speeds still show it, as often as it is.
     pub recovered: Vec<String>,
-    /// Of the checker, if this host runs it.
+    /// If this host has a checker.
+    pub checking: Option<Checking>,
+}
+
+/// How one host's checker is getting on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Checking {
+    /// Since it last got through a round, or else since its supervisor began.
+    pub idle: std::time::Duration,
+    /// Why its last round failed, or its process ended.
+    pub failure: Option<String>,
     pub findings: Vec<Finding>,
+}
+
+impl Checking {
+    /// Whether the other hosts' checkers may stand by.
+    pub fn gets_on(&self) -> bool {
+        self.failure.is_none() && self.idle.as_secs() < 25
+    }
 }
 
 /// What the reference has found wrong with the present plan's ticks.
@@ -37,6 +54,17 @@ pub struct Finding {
     pub flaw: Flaw,
     pub first_tick: u64,
     pub last_tick: u64,
+}
+
+impl Finding {
+    /// Each flaw is listed once.
+    pub fn add_to(self, findings: &mut Vec<Self>) {
+        let Some(known) = findings.iter_mut().find(|it| it.flaw == self.flaw) else {
+            return findings.push(self);
+        };
+        known.first_tick = known.first_tick.min(self.first_tick);
+        known.last_tick = known.last_tick.max(self.last_tick);
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 mod cause;
 mod chains;
+mod checks;
 mod faults;
 mod slowness;
 #[cfg(test)]
@@ -12,7 +13,6 @@ pub(crate) use chains::Chains;
 
 use crate::survey::{Survey, recorder_name};
 use chains::End;
-use deploy::events::Flaw;
 use machine::program::BufferRef;
 use protocol::health::Wait;
 use serde::Serialize;
@@ -210,18 +210,7 @@ impl<'a> Diagnosis<'a> {
                 raise("stream_stopped", format!("{} has ended: {why}", stream.column.name));
             }
         }
-        for deploy::events::Finding { flaw, first_tick, last_tick } in &survey.findings {
-            let when = format!("first at tick {first_tick} and last at {last_tick}");
-            match flaw {
-                Flaw::BrokenAssert { file, line } => raise(
-                    "broken_assert",
-                    format!("{file}:{line}: assert is broken, {when}, which voids the proof"),
-                ),
-                Flaw::WrongValue { stream } => {
-                    raise("wrong_value", format!("{stream} differs from the reference, {when}"))
-                }
-            }
-        }
+        checks::alarms(survey, &mut raise);
         for status in &survey.saved.recorders {
             let name = recorder_name(&survey.manifest, status);
             status

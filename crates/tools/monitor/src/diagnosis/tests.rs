@@ -23,7 +23,7 @@ fn row(controller: u32) -> Wait {
 }
 
 /// Controller `cN` has one stage, `sN`, at tick 100, and is on segment N mod 3. All is well.
-fn healthy() -> Survey {
+pub(super) fn healthy() -> Survey {
     let node = |name, role, segment| Node { name, role, host: 0, segment, zone: Some(0) };
     let mut nodes: Vec<_> =
         (0..CONTROLLERS).map(|n| node(format!("c{n}"), Role::Controller, n % 3)).collect();
@@ -96,7 +96,8 @@ fn healthy() -> Survey {
     let up = |node| NodeStatus { pid: Some(1), ..NodeStatus::down(node, None) };
     let host = net::Network::loopback().directory.hosts[&0].clone();
     Survey {
-        findings: Vec::new(),
+        checkers: Vec::new(),
+        keep_ticks: None,
         recovered: Vec::new(),
         stopped: false,
         tick_limit: None,

@@ -51,7 +51,10 @@ pub struct Survey {
     pub(crate) recovered: Vec<String>,
     /// The controllers that their standbys lead.
     pub(crate) away: BTreeSet<u32>,
-    pub(crate) findings: Vec<deploy::events::Finding>,
+    /// Of each host that has a checker, with its name.
+    pub(crate) checkers: Vec<(String, deploy::events::Checking)>,
+    /// How much history the run is to keep.
+    pub(crate) keep_ticks: Option<u64>,
 }
 
 impl Survey {
@@ -134,13 +137,13 @@ impl Surveyor {
 
         let (mut hosts, mut nodes, mut media) = (Vec::new(), HashMap::new(), BTreeMap::new());
         let mut health = vec![None; self.pulses.len()];
-        let (mut findings, mut recovered) = (Vec::new(), Vec::new());
+        let (mut checkers, mut recovered) = (Vec::new(), Vec::new());
         for ((number, host), answer) in cluster.network.directory.all().into_iter().zip(answers) {
             let mut takeovers = 0;
             let answer = answer.map(|(status, (controllers, reports), mut recent)| {
                 self.history.hear(number, &mut recent);
                 takeovers = recent.takeovers;
-                findings.extend(recent.findings);
+                checkers.extend(recent.checking.map(|it| (host.name.clone(), it)));
                 recovered.extend(recent.recovered);
                 nodes.extend(status.nodes.into_iter().map(|node| (node.name.clone(), node)));
                 for ControllerHealth { controller, instance, health: report } in controllers {
@@ -175,7 +178,8 @@ impl Surveyor {
             media,
             saved,
             events: Arc::default(),
-            findings,
+            checkers,
+            keep_ticks: self.cluster.settings.keep_ticks(),
             recovered,
             away: BTreeSet::new(),
         };

@@ -1,0 +1,227 @@
+//! The reference, run beside the railway: it checks every saved value and every `assert`, and leaves a
+//! checkpoint for each minute of ticks. If history is not kept for ever, it also moves the floor: so
+//! nothing is dropped that it has not checked.
+//!
+//! One host does this for all. It is the first of those with the first zone's recorders whose checker
+//! gets through its rounds.
+
+mod findings;
+mod scouts;
+
+use crate::Error;
+use crate::ends::{Ends, wrong};
+use client::replay::{Envelope, INTERVAL, Replay, base_before};
+use client::timeline::{Timeline, Track};
+use deploy::events::{Checking, Finding, Flaw};
+use deploy::{Cluster, api};
+use findings::Sightings;
+use futures_util::future::join_all;
+use quorum::Epoch;
+use recorder::api::Seal;
+use scouts::Scouts;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// Between two rounds, which each ask every zone a few times.
+const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
+const PAUSE_PER_ZONE: Duration = Duration::from_millis(500);
+/// For another host's word on its checker.
+const ANSWER_LIMIT: Duration = Duration::from_secs(3);
+
+pub struct Checker<'a> {
+    timeline: Timeline<'a>,
+    /// The hosts that come before this one.
+    seniors: &'a [deploy::Service],
+    caller: (tokio::runtime::Runtime, net::Client),
+    progress: Option<Progress>,
+    findings: Vec<Finding>,
+}
+
+/// It holds for as long as no zone opens another era, in which history might be another.
+struct Progress {
+    eras: Vec<Option<Epoch>>,
+    ends: Ends,
+    replay: Replay,
+    /// The tick of the next checkpoint.
+    due: u64,
+    scouts: Scouts,
+}
+
+impl<'a> Checker<'a> {
+    /// For the host of the first zone's recorder in `seat`.
+    pub fn new(cluster: &'a Cluster, seat: u8) -> Result<Self, Error> {
+        Ok(Self {
+            timeline: Timeline::new(cluster),
+            seniors: &cluster.manifest.zones[0][..seat.into()],
+            caller: (net::runtime().map_err(client::Error::from)?, cluster.client()?),
+            progress: None,
+            findings: Vec::new(),
+        })
+    }
+
+    pub fn pause(&self) -> Duration {
+        SHORTEST_PAUSE.max(PAUSE_PER_ZONE * self.timeline.cluster.manifest.zones.len() as u32)
+    }
+
+    pub fn findings(&self) -> &[Finding] {
+        &self.findings
+    }
+
+    /// Checks all that has been saved since the last round, unless another host does, and says whether
+    /// it did. It fails if any part of that does, once it has done the others. The next round tries again.
+    pub fn round(&mut self) -> Result<bool, Error> {
+        if self.is_relieved() {
+            (self.progress, self.findings) = Default::default();
+            return Ok(false);
+        }
+        let whole = self.replay_whole();
+        let outcome = self.scout(whole.is_err()).and(whole);
+        if let Err(Error::Client(client::Error::Pruned { .. } | client::Error::Dropped { .. })) =
+            outcome
+        {
+            // Another host's checker has gone on meanwhile.
+            self.progress = None;
+        }
+        outcome.map(|()| true)
+    }
+
+    fn is_relieved(&self) -> bool {
+        let (runtime, client) = &self.caller;
+        let ask = |seat: &deploy::Service| {
+            let host = api::supervisor(seat.endpoint.host);
+            client.get_json::<Checking>(host, api::CHECKING, ANSWER_LIMIT)
+        };
+        let answers = runtime.block_on(join_all(self.seniors.iter().map(ask)));
+        answers.iter().flatten().any(Checking::gets_on)
+    }
+
+    /// Up to the column that has come least far, with the checkpoints on the way.
+    fn replay_whole(&mut self) -> Result<(), Error> {
+        let (cluster, timeline) = (self.timeline.cluster, &mut self.timeline);
+        let keep = cluster.settings.keep_ticks();
+        let interval = keep.unwrap_or(INTERVAL).clamp(1, INTERVAL);
+        let next_checkpoint = |tick: u64| (tick + 1).next_multiple_of(interval);
+        let eras = ask_eras(timeline, 0..)?;
+        let Progress { eras, ends, replay, due, .. } =
+            match self.progress.take().filter(|it| it.eras == eras) {
+                Some(progress) => self.progress.insert(progress),
+                None => {
+                    *timeline = Timeline::new(cluster);
+                    let (ends, editions) = (Ends::ask(timeline)?, cluster.editions()?);
+                    let mut replay =
+                        Replay::at(timeline, &editions, cluster.edition().0, ends.least())?;
+                    self.findings = std::mem::take(&mut replay.findings);
+                    let (due, scouts) = (next_checkpoint(replay.tick()), Scouts::default());
+                    self.progress.insert(Progress { eras, ends, due, replay, scouts })
+                }
+            };
+        ends.refresh(timeline)?;
+        loop {
+            let mut sightings = Sightings::default();
+            let replayed =
+                ends.replay(timeline, replay, ends.least().min(*due), |tick, saved, step| {
+                    sightings.note(tick, step.broken_asserts, wrong(saved, &step));
+                    Ok(())
+                });
+            sightings.add_to(&mut self.findings, &replay.model, &cluster.manifest);
+            replayed?;
+            // The floor makes one step in a round, so that readers have time to follow.
+            let keep = keep.filter(|_| ends.least() < next_checkpoint(*due));
+            if replay.tick() < *due || !save(timeline, replay, (eras, keep), &self.findings)? {
+                return Ok(());
+            }
+            *due = next_checkpoint(*due);
+        }
+    }
+
+    /// Checks what is ahead of that replay, in every zone that answers. It `must_ask` for the eras and
+    /// the ends if that replay has failed.
+    fn scout(&mut self, mut must_ask: bool) -> Result<(), Error> {
+        let mut silent = BTreeSet::new();
+        loop {
+            match self.scout_without(&silent, must_ask) {
+                Err(Error::Client(client::Error::Unavailable { zone, .. }))
+                    if silent.insert(zone) =>
+                {
+                    must_ask = true
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn scout_without(&mut self, silent: &BTreeSet<u32>, must_ask: bool) -> Result<(), Error> {
+        let Some(Progress { eras, ends, replay, scouts, .. }) = &mut self.progress else {
+            return Ok(());
+        };
+        let (manifest, timeline) = (&self.timeline.cluster.manifest, &mut self.timeline);
+        let zones = manifest.inputs.iter().map(|it| it.zone);
+        let zones = zones.chain(manifest.streams.iter().map(|it| it.zone));
+        let within_reach = |(track, zone): (&Track, u32)| match silent.contains(&zone) {
+            true => Track { pieces: Vec::new(), ..track.clone() },
+            false => track.clone(),
+        };
+        let mut tracks = Vec::from_iter(ends.all().zip(zones).map(within_reach));
+        if must_ask {
+            let zones = (0..eras.len() as u32).filter(|zone| !silent.contains(zone));
+            let known = Vec::from_iter(zones.clone().map(|zone| eras[zone as usize]));
+            if ask_eras(timeline, zones)? != known {
+                return Ok(());
+            }
+            timeline.refresh(tracks.iter_mut())?;
+        }
+        let mut sightings = Sightings::default();
+        let outcome = scouts.round(timeline, replay, &tracks, &mut sightings);
+        sightings.add_to(&mut self.findings, &replay.model, manifest);
+        outcome
+    }
+}
+
+fn ask_eras(
+    timeline: &mut Timeline,
+    zones: impl Iterator<Item = u32>,
+) -> Result<Vec<Option<Epoch>>, Error> {
+    Ok(timeline.archive.standings_of(zones)?.into_iter().map(|it| it.era).collect())
+}
+
+/// What drops the ticks below `tick`, as far as they have a checkpoint. A wrong value stays, as evidence.
+fn floor(
+    timeline: &mut Timeline,
+    tick: u64,
+    eras: &[Option<Epoch>],
+    findings: &[Finding],
+) -> Result<Option<Seal>, Error> {
+    let wrong = findings.iter().filter(|it| matches!(it.flaw, Flaw::WrongValue { .. }));
+    let base = base_before(timeline, wrong.map(|it| it.first_tick).fold(tick, u64::min))?;
+    Ok(base.map(|base| Seal::Floor { base: base.bytes().into(), eras: eras.into() }))
+}
+
+/// Stores the replay's state, tied to volumes that have its inputs, and drops what is more than `keep`
+/// ticks older. Returns false if it is too early, or if an era has opened.
+fn save(
+    timeline: &mut Timeline,
+    replay: &mut Replay,
+    (eras, keep): (&[Option<Epoch>], Option<u64>),
+    findings: &[Finding],
+) -> Result<bool, Error> {
+    let (tick, state) = (replay.tick(), replay.checkpoint(timeline)?.to_bytes(&replay.model));
+    let oldest = keep.and_then(|keep| tick.checked_sub(keep));
+    let floor = oldest.map_or(Ok(None), |oldest| floor(timeline, oldest, eras, findings))?;
+    let mut rests_on = Vec::new();
+    for (zone, name) in (0..).zip(timeline.archive.seal(0.., &floor.unwrap_or(Seal::Plain))?) {
+        let head = timeline.libraries.of(zone).head(name)?;
+        if head.extents().any(|it| it.column.is_input() && it.next < tick) {
+            return Ok(false);
+        }
+        rests_on.push((head.contents.number, name));
+    }
+    let is_one_history = ask_eras(timeline, 0..)? == eras;
+    if is_one_history {
+        // What lies beyond the checkpoint may come to be of another history.
+        let findings = findings.iter().filter(|it| it.first_tick < tick);
+        let cut = |it: &Finding| Finding { last_tick: it.last_tick.min(tick - 1), ..it.clone() };
+        let envelope = Envelope { state, rests_on, findings: findings.map(cut).collect() };
+        timeline.archive.seal(0..1, &Seal::Checkpoint(tick, envelope.bytes()))?;
+    }
+    Ok(is_one_history)
+}
