@@ -2,8 +2,9 @@
 
 use crate::exit::BadInput;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use deploy::ModelText;
 use flatten::{Begins, Graph};
-use lustre::{Prover, Reading};
+use lustre::{Dialect, Model, Prover, Reading, Rules};
 use std::path::PathBuf;
 use std::sync::OnceLock;
 use trace::PlacementRow;
@@ -31,22 +32,35 @@ fn prover() -> impl TypedValueParser<Value = Prover> {
 }
 
 impl ModelArgs {
-    pub fn reading(&self) -> Reading {
-        self.how.verified_with.into()
-    }
-
     /// Reads and checks the model, and shows its warnings.
-    pub fn load(&self) -> anyhow::Result<lustre::Model> {
-        self.load_as(self.reading())
+    pub fn load(&self) -> anyhow::Result<Model> {
+        Ok(self.load_after(None)?.1)
     }
 
-    pub fn load_as(&self, reading: Reading) -> anyhow::Result<lustre::Model> {
-        let model = reading.load(&self.model, self.how.main.as_deref()).bad_input()?;
+    /// The same for a run whose model has been `stored` until now. Its prover counts unless another is
+    /// named, and the rules that it was read by count as long as the text is the same.
+    pub fn load_after(&self, stored: Option<&ModelText>) -> anyhow::Result<(ModelText, Model)> {
+        let Dialect { reading, rules } = stored.map(|it| it.dialect).unwrap_or_default();
+        let reading = self.how.verified_with.map_or(reading, Reading::Of);
+        let load = |rules| {
+            let dialect = Dialect { reading, rules };
+            let model = dialect.load(&self.model, self.how.main.as_deref());
+            model.map(|model| (ModelText::of(&model, dialect), model))
+        };
+        stored.into_iter().for_each(tell_if_outdated);
+        let kept = stored
+            .filter(|_| rules != Rules::Current)
+            .and_then(|stored| load(rules).ok().filter(|it| it.0.has_files_of(stored)));
+        let (text, model) = kept.map_or_else(|| load(Rules::Current), Ok).bad_input()?;
         for warning in &model.warnings {
             eprintln!("{}\n", warning.render(&model.sources));
         }
-        Ok(model)
+        Ok((text, model))
     }
+}
+
+pub fn tell_if_outdated(stored: &ModelText) {
+    stored.outdated().inspect(|warning| eprintln!("warning: {warning}\n"));
 }
 
 /// Exactly one of the two is given.

@@ -86,13 +86,10 @@ impl LaunchArgs {
         })
     }
 
-    pub fn load(&self) -> Result<(ModelText, Graph)> {
-        self.load_as(self.model.reading())
-    }
-
-    pub fn load_as(&self, reading: lustre::Reading) -> Result<(ModelText, Graph)> {
-        let model = self.model.load_as(reading)?;
-        Ok((ModelText::of(&model, reading), self.placement.flatten(&model, &[])?))
+    /// `stored` is the model of any run that is to go on.
+    pub fn load(&self, stored: Option<&ModelText>) -> Result<(ModelText, Graph)> {
+        let (text, model) = self.model.load_after(stored)?;
+        Ok((text, self.placement.flatten(&model, &[])?))
     }
 
     pub fn place(&self, graph: &Graph) -> Result<Placement> {

@@ -5,7 +5,7 @@ use crate::launch::LaunchArgs;
 use crate::notice;
 use anyhow::Result;
 use deploy::{Cluster, Form, Handover, ModelText};
-use lustre::{Model, Reading};
+use lustre::Model;
 use provision::{Deployment, Planned};
 use service::Error::{Client, Differs};
 use service::Resumption;
@@ -16,11 +16,16 @@ pub fn plan(
     cluster: &Cluster,
     deployment: Option<&Deployment>,
 ) -> Result<(Planned, Handover, Cluster)> {
-    let (stored, asked) = (cluster.model()?, launch.model.reading());
-    let reading = if asked == Reading::Agreed { stored.reading } else { asked };
-    let model = launch.model.load_as(reading)?;
-    let text = ModelText::of(&model, reading);
+    let stored = cluster.model()?;
+    let (text, model) = launch.model.load_after(Some(&stored))?;
     let resumption = resume(cluster, &stored, (&text, &model))?;
+    // The resumption has compared the last model's values, and a release checked none as it ran.
+    if cluster.form == Form::Released && resumption.cluster.past.editions.len() > 1 {
+        let report = client::verify::verify(&resumption.cluster).map_err(crate::exit::blame)?;
+        if let Some(fault) = report.faults.first() {
+            anyhow::bail!("an earlier model's saved value differs from the reference: {fault}");
+        }
+    }
     let graph = launch.placement.flatten(&model, &resumption.begins(&model))?;
     let planned = launch.plan((text, graph), deployment)?;
     let handover = resumption.hand_over(&planned).map_err(blame)?;
@@ -40,16 +45,21 @@ fn resume(
     let manifest = &cluster.manifest;
     let has_columns = manifest.inputs.iter().map(|it| &it.column).eq(&model.inputs())
         && manifest.streams.iter().map(|it| &it.column).eq(&model.outputs());
+    let is_alike = || {
+        cluster.form == Form::Released
+            && text.has_files_of(stored)
+            && stored.load().is_ok_and(|it| it.difference(model).is_none())
+    };
     match as_stored {
         Err(error) if text.is_same(stored) && is_misread => Err(anyhow::anyhow!(
             "{error}\nThe release that began this run may have read the model in another way. Give it with the --verified-with, or in the words, that yield the saved values."
         )),
         outcome if text.is_same(stored) => outcome.map_err(blame),
-        _ if is_misread && has_columns => {
+        _ if (is_misread && has_columns) || is_alike() => {
             Resumption::new(cluster, Some(text.clone()), &tell).map_err(blame)
         }
-        _ if text.reading != stored.reading => {
-            refuse!("{dir} holds a run that began {}; go on with it so", stored.reading)
+        _ if text.dialect.reading != stored.dialect.reading => {
+            refuse!("{dir} holds a run that began {}; go on with it so", stored.dialect.reading)
         }
         _ => refuse!("{dir} holds a run of a different model; give that model to go on with it"),
     }

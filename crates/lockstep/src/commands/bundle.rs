@@ -27,7 +27,7 @@ pub struct Args {
 pub fn run(Args { launch, hosts, out, from }: Args) -> anyhow::Result<()> {
     let deployment = Deployment::load(&hosts)?;
     let (planned, field, past) = match from {
-        None => (launch.plan(launch.load()?, Some(&deployment))?, Default::default(), None),
+        None => (launch.plan(launch.load(None)?, Some(&deployment))?, Default::default(), None),
         Some(from) => {
             let cluster = Cluster::open(&from)?;
             if !cluster.is_stopped() {

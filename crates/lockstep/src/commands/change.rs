@@ -71,12 +71,7 @@ fn change(args: &Args, may_begin_again: bool) -> Result<Option<u64>> {
     let deployment = args.hosts.as_deref().map(Deployment::load).transpose()?;
     let answers = args.carry.as_deref().map(carry::Answers::open).transpose().bad_input()?;
     let cluster = open(args)?;
-    let (reading, old_reading) = (launch.model.reading(), cluster.model()?.reading);
-    let is_kept =
-        reading == lustre::Reading::Agreed && matches!(old_reading, lustre::Reading::Of(_));
-    let reading = if is_kept { old_reading } else { reading };
-    let model = launch.model.load_as(reading)?;
-    let text = deploy::ModelText::of(&model, reading);
+    let (text, model) = launch.model.load_after(Some(&cluster.model()?))?;
     flatten::flatten(&model).bad_input()?;
     let answers = answers.unwrap_or_default();
     if let Some(time) = args.rehearse {

@@ -1,8 +1,9 @@
+use crate::arguments::tell_if_outdated;
 use crate::exit::refuse;
 use crate::notice;
 use crate::supervisor::neighbours::NeighbourHosts;
 use crate::supervisor::{End, Policy, Relief, Successor, Supervisor};
-use deploy::{Disk, HostBundle};
+use deploy::{Cluster, Disk, HostBundle};
 use std::net::IpAddr;
 use std::path::PathBuf;
 
@@ -31,6 +32,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let data = args.data.clone().unwrap_or_else(|| args.bundle.join("data"));
     let mut bundle = HostBundle::open(&args.bundle, &data)?;
     bundle.listen = args.listen.unwrap_or(bundle.listen);
+    // What is wrong with these files is reported where they are needed.
+    let model = Cluster::read(&bundle.dir).and_then(|cluster| cluster.model());
+    model.iter().for_each(tell_if_outdated);
     let mut next = run_plan(&args, (bundle, None), Relief::default())?;
     while let Some((Successor { bundle, is_announced }, relief)) = next {
         next = run_plan(&args, (bundle, Some(is_announced)), relief)?;

@@ -8,7 +8,6 @@ use crate::{notice, takeover};
 use anyhow::{Result, ensure};
 use deploy::{Cluster, HostBundle, ModelText};
 use flatten::Graph;
-use lustre::Reading;
 use provision::{Origin, RunDir, RunOptions};
 use std::io::{self, Write};
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -62,7 +61,9 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn supervise(args: &Args) -> Result<Summary> {
-    let model = args.launch.load_as(reading(args)?)?;
+    // What is wrong with a run that cannot be opened is reported once it is locked.
+    let stored = Cluster::read(&args.dir).and_then(|cluster| cluster.model()).ok();
+    let model = args.launch.load(stored.as_ref())?;
     let mut dir = RunDir::lock(&args.dir)?;
     let (mut bundle, mut console) = (open(args, &mut dir, model)?, None);
     let mut relief = Relief::default();
@@ -108,16 +109,6 @@ fn run_plan(
         supervisor.finish().await;
         Ok(Break(tracker.summary()))
     })
-}
-
-/// A run goes on with the reading that it began with.
-fn reading(args: &Args) -> Result<Reading> {
-    let asked = args.launch.model.reading();
-    // What is wrong with a run that cannot be opened is reported once it is locked.
-    let Ok(stored) = Cluster::read(&args.dir).and_then(|cluster| cluster.model()) else {
-        return Ok(asked);
-    };
-    Ok(if asked == Reading::Agreed { stored.reading } else { asked })
 }
 
 /// Creates the run, or takes up the one that is there.
@@ -178,10 +169,10 @@ fn check_same(
 ) -> Result<()> {
     let (launch, dir) = (&args.launch, args.dir.display());
     let stored = cluster.model()?;
-    if stored.reading != text.reading {
+    if stored.dialect.reading != text.dialect.reading {
         refuse!(
             "{dir} holds a run that began {}; resume it so, or choose another --dir",
-            stored.reading
+            stored.dialect.reading
         );
     }
     if !stored.is_same(text) {

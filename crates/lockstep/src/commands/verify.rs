@@ -1,4 +1,4 @@
-use crate::arguments::DirArgs;
+use crate::arguments::{DirArgs, tell_if_outdated};
 use anyhow::ensure;
 use deploy::Cluster;
 use std::io::{self, Write};
@@ -20,6 +20,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// Prints the verdict, and fails if any stream differs.
 pub fn check(cluster: &Cluster) -> anyhow::Result<()> {
+    tell_if_outdated(&cluster.model()?);
     let report = client::verify::verify(cluster)?;
     report.broken_asserts.iter().for_each(|broken| eprintln!("warning: {broken}"));
     report.undefined.iter().take(LISTED).for_each(|ended| eprintln!("note: {ended}"));

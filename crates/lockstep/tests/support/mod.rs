@@ -47,12 +47,36 @@ impl Sandbox {
         sandbox
     }
 
+    /// With what a release wrote, from `tests/releases`.
+    pub fn with_archive(name: &str) -> Self {
+        println!("archive {name}");
+        let site = Self::new();
+        let releases = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases");
+        let archive = fs::File::open(releases.join(format!("{name}.tar.zst"))).unwrap();
+        zstd::stream::copy_decode(archive, fs::File::create(site.path("all.tar")).unwrap())
+            .unwrap();
+        let mut tar = Command::new("tar");
+        tar.current_dir(site.path(".")).args(["--no-same-owner", "-xf", "all.tar"]);
+        assert!(tar.status().unwrap().success());
+        site
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
     }
 
     pub fn write(&self, name: &str, text: &str) {
         fs::write(self.path(name), text).unwrap();
+    }
+
+    /// Replaces the first `text` in a binary file by another of its length, and mends the checksum.
+    pub fn forge(&self, name: &str, text: &str, other: &str) {
+        let mut bytes = fs::read(self.path(name)).unwrap();
+        let place = bytes.windows(text.len()).position(|it| it == text.as_bytes()).unwrap();
+        bytes[place..][..text.len()].copy_from_slice(other.as_bytes());
+        let checksum = xxhash_rust::xxh3::xxh3_64(&bytes[12..]).to_le_bytes();
+        bytes[4..12].copy_from_slice(&checksum);
+        fs::write(self.path(name), bytes).unwrap();
     }
 
     /// `lockstep` with these arguments, which are split at spaces.

@@ -1,7 +1,7 @@
 //! Constants as the provers have them: a real is a fraction, and is rounded only when it is used
 //! with something that varies.
 
-use crate::{Binary, Cause, Num, Unary, limits};
+use crate::{Binary, Cause, Num, Rules, Unary, limits};
 use num_bigint::BigInt;
 use num_rational::BigRational;
 use num_traits::{Pow, ToPrimitive, Zero};
@@ -54,6 +54,11 @@ impl Leaf {
             (mantissa * scale).into()
         };
         real(fraction)?.ok()
+    }
+
+    /// Without its fraction, for rules that have none.
+    pub fn under(self, rules: Rules) -> Leaf {
+        if rules == Rules::V02 { self.bits.into() } else { self }
     }
 
     /// What an operation on this costs beyond one on an ordinary number, counted as leaves are.

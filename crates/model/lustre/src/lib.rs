@@ -10,6 +10,7 @@
 mod arithmetic;
 mod check;
 mod diagnostic;
+mod difference;
 mod exact;
 pub mod limits;
 mod members;
@@ -26,7 +27,7 @@ pub use diagnostic::{Diagnostic, Error};
 pub use model::{Assert, Equation, Expr, ExprId, Form, Model, Node, NodeId, Table, Var, VarId};
 pub use ops::{Binary, Cause, Num, Unary, Word};
 pub use paths::equation_of;
-pub use reading::{Prover, Reading};
+pub use reading::{Dialect, Prover, Reading, Rules};
 pub use source::{File, Sources, Span};
 pub use types::{Layout, Type};
 
@@ -50,6 +51,22 @@ pub fn load_files(files: &[(String, String)], main: Option<&str>) -> Result<Mode
 
 impl Reading {
     /// Like [`load`], which refuses what the provers read differently.
+    pub fn load(self, path: &Path, main: Option<&str>) -> Result<Model, Error> {
+        Dialect::from(self).load(path, main)
+    }
+
+    /// Like [`load_files`].
+    pub fn load_files(
+        self,
+        files: &[(String, String)],
+        main: Option<&str>,
+    ) -> Result<Model, Error> {
+        Dialect::from(self).load_files(files, main)
+    }
+}
+
+impl Dialect {
+    /// Like [`load`].
     pub fn load(self, path: &Path, main: Option<&str>) -> Result<Model, Error> {
         self.load_from(path, &mut Disk::default(), main)
     }

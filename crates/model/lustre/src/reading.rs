@@ -1,4 +1,4 @@
-//! Whose reading counts where the provers differ.
+//! Whose reading counts where the provers differ, or where releases of lockstep do.
 
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
@@ -30,6 +30,46 @@ impl FromStr for Prover {
     fn from_str(name: &str) -> Result<Self, String> {
         let found = Prover::ALL.into_iter().find(|prover| prover.name() == name);
         found.ok_or_else(|| format!("expected one of {}", Prover::ALL.map(Prover::name).join(", ")))
+    }
+}
+
+/// The release by whose rules a text is read. A stored model keeps those with which it began, since
+/// its saved values and its state follow them. Runs store it by position, so a new one goes last.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Rules {
+    /// As [`Rules::V03`], but every `pre` starts at its type's zero, and no real is exact.
+    V02,
+    /// As [`Rules::V04`], but a `pre` starts as if every variable were zero, an ascription is no call,
+    /// and what a prover misreads is not refused.
+    V03,
+    /// An update or a `pre` is never constant, Kind 2's marks count for JKind too, and what is skipped
+    /// runs to the next `;`, whatever is in between.
+    V04,
+    #[default]
+    Current,
+}
+
+impl fmt::Display for Rules {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Rules::V02 => "lockstep 0.2",
+            Rules::V03 => "lockstep 0.3",
+            Rules::V04 => "lockstep 0.4.0",
+            Rules::Current => "this version",
+        })
+    }
+}
+
+/// All that decides what a text means.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Dialect {
+    pub reading: Reading,
+    pub rules: Rules,
+}
+
+impl From<Reading> for Dialect {
+    fn from(reading: Reading) -> Self {
+        Dialect { reading, rules: Rules::Current }
     }
 }
 

@@ -1,5 +1,6 @@
 //! What is refused, how the message reads, and what never causes a refusal.
 
+use lustre::{Prover, Reading};
 use std::fs;
 
 fn refusal(text: &str) -> String {
@@ -108,7 +109,8 @@ fn the_main_node_is_the_chosen_one_else_the_marked_one_else_the_last() {
     let nodes =
         |mark: &str| format!("node a() returns (); let {mark} tel node b() returns (); let tel");
     let main = |text: &str, chosen| {
-        lustre::load_text("m.lus", text, chosen).map(|model| model.main().name.clone())
+        let model = Reading::Of(Prover::Kind2V3).load_files(&[("m.lus".into(), text.into())], chosen);
+        model.map(|model| model.main().name.clone())
     };
     for mark in ["--%MAIN\n", "--%MAIN;", "--!MAIN : true;", "(*%MAIN\n*)", "/*!MAIN: true; */"] {
         assert_eq!(main(&nodes(mark), None).unwrap(), "a", "{mark}");

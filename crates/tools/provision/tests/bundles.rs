@@ -27,7 +27,7 @@ fn bundle_line(hosts: u32) -> TempDir {
         flatten::flatten(&lustre::load_text("line.lus", &(text + "tel"), None).unwrap()).unwrap();
     let placement = Placement::numbered(count, (0..count).chain(0..count).collect());
     let options = Options::default();
-    let model = ModelText { main: "line".into(), files: Vec::new(), reading: Default::default() };
+    let model = ModelText { main: "line".into(), files: Vec::new(), dialect: Default::default() };
 
     let dir = tempfile::tempdir().unwrap();
     let file = dir.path().join("hosts.toml");

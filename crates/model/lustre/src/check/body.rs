@@ -4,7 +4,7 @@ use crate::diagnostic::Failure;
 use crate::exact::Leaf;
 use crate::members::Members;
 use crate::propagate::Notes;
-use crate::{Binary, Cause, Expr, ExprId, Form, Span, Type, Unary, limits};
+use crate::{Binary, Cause, Expr, ExprId, Form, Rules, Span, Type, Unary, limits};
 use std::rc::Rc;
 
 #[derive(Clone)]
@@ -66,9 +66,14 @@ pub struct Body {
     pub unnestable: Option<Span>,
     pub notes: Notes,
     members: Members,
+    rules: Rules,
 }
 
 impl Body {
+    pub fn new(rules: Rules) -> Self {
+        Body { rules, ..Body::default() }
+    }
+
     pub fn next_id(&self) -> ExprId {
         self.exprs.len() as ExprId
     }
@@ -155,6 +160,7 @@ impl Body {
 
     pub fn unary(&mut self, op: Unary, a: &Value, ty: Type, span: Span) -> Value {
         if let Some(result) = a.leaf().and_then(|a| a.unary(op)) {
+            let result = result.map(|leaf| leaf.under(self.rules));
             return self.folded(result, ty, span);
         }
         let form = Form::Unary(op, self.id(a, span));
@@ -190,7 +196,7 @@ impl Body {
 
     /// `is_guarded` says that its first value is never read.
     pub fn pre(&mut self, value: &Value, is_guarded: bool, span: Span) -> Value {
-        if value.known().is_some() {
+        if value.known().is_some() && self.rules > Rules::V02 {
             return value.clone();
         }
         let of = self.id(value, span);
@@ -244,7 +250,7 @@ impl Body {
 
     /// The -7 of `[-7, x][0]`, which Kind 2 folds like any other constant.
     fn constant_int(&mut self, of: ExprId, position: u32, ty: &Type) -> Option<u64> {
-        ty.is_int().then_some(())?;
+        (ty.is_int() && self.rules > Rules::V02).then_some(())?;
         let (leaf, _) = self.members.source(&self.exprs, of, position);
         if let Form::Const(bits) = self.exprs[leaf as usize].form { Some(bits) } else { None }
     }

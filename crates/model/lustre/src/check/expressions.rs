@@ -80,7 +80,7 @@ impl<'a> Checker<'a> {
                 };
                 Value::of_leaf(
                     Type::Real,
-                    Leaf::parse(self.sources.text(span)).ok_or_else(too_long)?,
+                    Leaf::parse(self.sources.text(span)).ok_or_else(too_long)?.under(self.rules),
                 )
             }
             Kind::Tuple(members) => self.tuple(members, span)?,

@@ -22,7 +22,7 @@ use crate::diagnostic::{Failure, Result};
 use crate::exact::Leaf;
 use crate::propagate::{Notes, propagate};
 use crate::syntax::tree::{self, Id, Name, Program};
-use crate::{Diagnostic, Node, Reading, Sources, Span, Table, limits};
+use crate::{Diagnostic, Dialect, Node, Reading, Rules, Sources, Span, Table, limits};
 use body::Body;
 use names::{Globals, Scope};
 use nature::Outline;
@@ -35,18 +35,20 @@ pub fn check<'a>(
     program: &'a Program<'a>,
     sources: &'a Sources,
     main: Option<&str>,
-    reading: Reading,
+    dialect: Dialect,
 ) -> Result<(Vec<Node>, Vec<Diagnostic>), Vec<Diagnostic>> {
+    let Dialect { reading, rules } = dialect;
     let mut checker = Checker {
         program,
         sources,
         reading,
+        rules,
         outlines: FxHashMap::default(),
         notes: Vec::new(),
         tables: FxHashMap::default(),
         globals: Globals::new(program),
         scope: Scope::default(),
-        body: Body::default(),
+        body: Body::new(rules),
         variants: FxHashMap::default(),
         callers: Vec::new(),
         nodes: Vec::new(),
@@ -55,7 +57,9 @@ pub fn check<'a>(
         nesting: 0,
         work: 0,
     };
-    if let Err(failure) = main_name(program, sources, main).and_then(|name| checker.main(name)) {
+    if let Err(failure) =
+        main_name(program, sources, main, dialect).and_then(|name| checker.main(name))
+    {
         // What is unsupported may only follow from an earlier mistake.
         if checker.errors.is_empty() || !matches!(failure, Failure::Unsupported(_)) {
             checker.errors.push(failure.into_diagnostic());
@@ -65,13 +69,14 @@ pub fn check<'a>(
         return Err(checker.errors);
     }
     checker.warn_of_unread_declarations();
-    Ok((propagate(checker.nodes, &checker.notes), checker.warnings))
+    Ok((propagate(checker.nodes, &checker.notes, rules), checker.warnings))
 }
 
 fn main_name<'a>(
     program: &Program<'a>,
     sources: &Sources,
     chosen: Option<&str>,
+    dialect: Dialect,
 ) -> Result<Name<'a>> {
     let file = &sources.files[0].name;
     let mut names = program.nodes.iter().map(|node| node.name);
@@ -83,6 +88,17 @@ fn main_name<'a>(
                 .help(format!("its nodes are: {}{more}", some.join(", ")))
                 .suggest(chosen, names.map(|name| name.text))
         }),
+        (None, [only])
+            if program.is_marked_for_kind2
+                && dialect == Reading::Agreed.into()
+                && program.last.is_some_and(|last| last.text != only.text) =>
+        {
+            Err(Diagnostic::at(
+                only.span,
+                "this node's mark is a comment to JKind, which takes the last node",
+            )
+            .help("write `--%MAIN;`, give --main, or name the prover with --verified-with"))
+        }
         (None, [only]) => Ok(*only),
         (None, []) => program
             .last
@@ -104,6 +120,7 @@ struct Checker<'a> {
     program: &'a Program<'a>,
     sources: &'a Sources,
     reading: Reading,
+    rules: Rules,
     globals: Globals<'a>,
     outlines: FxHashMap<Id, Outline>,
     /// The names of the node that is being checked.
@@ -166,7 +183,8 @@ impl<'a> Checker<'a> {
 
     /// Runs `inner` with no local names and a body of its own.
     fn apart<V>(&mut self, inner: impl FnOnce(&mut Self) -> V) -> V {
-        let outer = (std::mem::take(&mut self.scope), std::mem::take(&mut self.body));
+        let body = std::mem::replace(&mut self.body, Body::new(self.rules));
+        let outer = (std::mem::take(&mut self.scope), body);
         let result = inner(self);
         (self.scope, self.body) = outer;
         result

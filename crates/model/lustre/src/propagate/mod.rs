@@ -8,10 +8,11 @@ mod instances;
 mod values;
 
 use crate::exact::Leaf;
-use crate::{ExprId, Form, Node, NodeId, Num, Unary, limits};
+use crate::{ExprId, Form, Node, NodeId, Num, Rules, Unary, limits};
 use instances::{At, Instances};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::rc::Rc;
+use values::Variables;
 
 /// What the checker knows of a node beyond its expressions.
 #[derive(Default)]
@@ -23,10 +24,14 @@ pub struct Notes {
 }
 
 /// `nodes`, with the main one still last. `notes` has an entry for each.
-pub fn propagate(mut nodes: Vec<Node>, notes: &[Notes]) -> Vec<Node> {
+pub fn propagate(mut nodes: Vec<Node>, notes: &[Notes], rules: Rules) -> Vec<Node> {
+    if rules == Rules::V02 {
+        return nodes;
+    }
     let mut pass = Pass {
         nodes: &nodes,
         notes,
+        rules,
         instances: Instances::new(&nodes),
         constants: FxHashMap::default(),
         rests: FxHashMap::default(),
@@ -52,8 +57,9 @@ type Changes = Vec<(ExprId, Form)>;
 struct Pass<'a> {
     nodes: &'a [Node],
     notes: &'a [Notes],
+    rules: Rules,
     instances: Instances<'a>,
-    constants: FxHashMap<At, Option<Leaf>>,
+    constants: FxHashMap<(At, Variables), Option<Leaf>>,
     rests: FxHashMap<At, u64>,
     /// They will follow the callees that there were.
     copies: Vec<(NodeId, Changes)>,
@@ -79,7 +85,8 @@ impl Pass<'_> {
                 (a.binary(op, &b)?, op.apply(a.bits, b.bits))
             }
             Form::Pre { of, ref initial, ref ty } if self.note(at).unguarded.contains(&at.expr) => {
-                let leaves = (0..ty.width()).map(|position| self.at_rest(At { position, ..at }));
+                let leaves =
+                    (0..ty.width()).map(|position| self.first_value(At { position, ..at }, of, ty));
                 let settled = Vec::from_iter(leaves);
                 return (settled != *initial).then(|| Form::Pre {
                     of,

@@ -8,24 +8,46 @@
 use super::Pass;
 use super::instances::At;
 use crate::exact::Leaf;
-use crate::{Form, limits};
+use crate::{ExprId, Form, Rules, Type, limits};
+
+/// What a variable stands for while an expression is folded.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Variables {
+    Defined,
+    /// Its type's zero. No real is exact then.
+    Zero,
+}
 
 impl Pass<'_> {
     pub(super) fn constant(&mut self, at: At) -> Option<Leaf> {
+        self.folded(at, Variables::Defined)
+    }
+
+    /// A leaf of a `pre` of this expression and type, at the first tick.
+    pub(super) fn first_value(&mut self, at: At, of: ExprId, ty: &Type) -> u64 {
+        if self.rules > Rules::V03 {
+            return self.at_rest(at);
+        }
+        let known = self.folded(at.leaf(of, at.position), Variables::Zero);
+        known.map_or_else(|| ty.nearest(at.position, 0), |leaf| leaf.bits)
+    }
+
+    fn folded(&mut self, at: At, variables: Variables) -> Option<Leaf> {
         let at = self.instances.source(at);
-        if let Some(known) = self.constants.get(&at) {
+        if let Some(known) = self.constants.get(&(at, variables)) {
             return known.clone();
         }
         // What depends on itself learns nothing from that.
-        self.constants.insert(at, None);
-        let known = limits::with_stack(|| self.fold(at));
-        self.constants.insert(at, known.clone());
+        self.constants.insert((at, variables), None);
+        let known = limits::with_stack(|| self.fold(at, variables));
+        let known = known.map(|it| if variables == Variables::Zero { it.bits.into() } else { it });
+        self.constants.insert((at, variables), known.clone());
         known
     }
 
-    fn fold(&mut self, at: At) -> Option<Leaf> {
-        let expr = self.instances.expr(at);
-        let mut scalar = |id| self.constant(at.scalar(id));
+    fn fold(&mut self, at: At, variables: Variables) -> Option<Leaf> {
+        let (expr, is_current) = (self.instances.expr(at), self.rules == Rules::Current);
+        let mut scalar = |id| self.folded(at.scalar(id), variables);
         let mut element = |index, length: u32| {
             let index = scalar(index).filter(|index| index.bits < length.into())?;
             Some(index.bits as u32 * expr.width + at.position)
@@ -46,12 +68,28 @@ impl Pass<'_> {
             Form::If { condition, then, otherwise } => {
                 at.leaf(if scalar(condition)?.bits == 1 { then } else { otherwise }, at.position)
             }
-            _ => self.instances.variable(at)?.definition?,
+            Form::Update { array, length, index, value }
+                if is_current || variables == Variables::Zero =>
+            {
+                let index = scalar(index).filter(|index| index.bits < length.into())?;
+                updated(at, (array, value), expr.width / length, index.bits)
+            }
+            // Its first value is that constant too, unless the type lacks it.
+            Form::Pre { of, ref ty, .. } if is_current => {
+                let known = self.constant(at.leaf(of, at.position));
+                return known.filter(|leaf| ty.nearest(at.position, leaf.bits) == leaf.bits);
+            }
+            _ => match (self.instances.variable(at)?, variables) {
+                (variable, Variables::Defined) => variable.definition?,
+                (variable, Variables::Zero) => {
+                    return Some(variable.ty.nearest(variable.position, 0).into());
+                }
+            },
         };
-        self.constant(next)
+        self.folded(next, variables)
     }
 
-    pub(super) fn at_rest(&mut self, at: At) -> u64 {
+    fn at_rest(&mut self, at: At) -> u64 {
         let at = self.instances.source(at);
         if let Some(&bits) = self.rests.get(&at) {
             return bits;
@@ -67,6 +105,11 @@ impl Pass<'_> {
         if let Some(variable) = self.instances.variable(at) {
             let bits = variable.definition.map_or(0, |definition| self.copied(definition));
             return variable.ty.nearest(variable.position, bits);
+        }
+        if self.rules == Rules::Current
+            && let Some(exact) = self.constant(at)
+        {
+            return exact.bits;
         }
         let expr = self.instances.expr(at);
         let mut scalar = |id| self.at_rest(at.scalar(id));
@@ -89,11 +132,7 @@ impl Pass<'_> {
                 at.leaf(if scalar(condition) == 1 { then } else { otherwise }, at.position)
             }
             Form::Update { array, length, index, value } => {
-                let width = expr.width / length;
-                match scalar(index) == u64::from(at.position / width) {
-                    true => at.leaf(value, at.position % width),
-                    false => at.leaf(array, at.position),
-                }
+                updated(at, (array, value), expr.width / length, scalar(index))
             }
             _ => return 0,
         };
@@ -107,5 +146,13 @@ impl Pass<'_> {
             Some(_) => self.at_rest(source),
             None => self.constant(source).map_or(0, |leaf| leaf.bits),
         }
+    }
+}
+
+/// Where a leaf of an update comes from, if `value` replaces the element `index`, of `width` leaves.
+fn updated(at: At, (array, value): (ExprId, ExprId), width: u32, index: u64) -> At {
+    match index == u64::from(at.position / width) {
+        true => at.leaf(value, at.position % width),
+        false => at.leaf(array, at.position),
     }
 }

@@ -1,5 +1,6 @@
 //! Types, constants and nodes. One that cannot be read is kept under its name with the reason.
 
+use super::token::is_jkind_comment;
 use super::tree::{Constant, Declared, Group, Name, Node, Type};
 use super::{Parser, T};
 use crate::Diagnostic;
@@ -40,10 +41,10 @@ impl<'a> Parser<'a> {
             parse(self).and_then(|value| self.expect(T::Semicolon, ";").map(|()| value));
         if let Err(failure) = &definition {
             self.at = start;
-            self.skip_phrase();
-            let swallowed = self.tokens[start..self.at]
-                .iter()
-                .any(|token| matches!(token.kind, T::Const | T::Type | T::Function));
+            let swallowed = self.skip_phrase().is_err()
+                || self.tokens[start..self.at]
+                    .iter()
+                    .any(|token| matches!(token.kind, T::Const | T::Type | T::Function));
             if matches!(failure, Failure::TooLarge(_)) || swallowed || !self.eat(T::Semicolon) {
                 return Err(failure.clone());
             }
@@ -146,8 +147,11 @@ impl<'a> Parser<'a> {
             }
             _ => {}
         }
-        if self.tokens[start..self.at].iter().any(|token| token.kind == T::Main) {
+        let marks = self.tokens[start..self.at].iter().filter(|token| token.kind == T::Main);
+        if let Some(is_comment) = marks.map(|it| is_jkind_comment(self.sources.text(it.span))).min()
+        {
             self.program.marked.push(name);
+            self.program.is_marked_for_kind2 = is_comment;
         }
         if has_body {
             self.program.last = Some(name);
@@ -168,7 +172,7 @@ impl<'a> Parser<'a> {
     fn without_body(&mut self, name: Name, is_imported: bool) -> Result<Failure> {
         let is_function = self.tokens[self.at - 2].kind == T::Function;
         if self.eat(T::Eq) {
-            self.skip_phrase();
+            self.skip_phrase()?;
             return Ok(Failure::unsupported(
                 name.span,
                 &format!("`{}`, an instance of a generic node", name.text),
@@ -183,10 +187,7 @@ impl<'a> Parser<'a> {
         }
         self.skip_past(T::Returns, "returns")?;
         self.expect(T::Open, "(")?;
-        self.semicolons(T::Close, ")", |parser| {
-            parser.skip_phrase();
-            Ok(())
-        })?;
+        self.semicolons(T::Close, ")", Self::skip_phrase)?;
         self.after_signature()?;
         let kind = if is_imported { "imported node" } else { "uninterpreted function" };
         Ok(Failure::unsupported(name.span, &format!("the {kind} `{}`", name.text))

@@ -6,7 +6,7 @@
 use super::tree::{Id, Infix, Kind, Prefix, Selector};
 use super::{Parser, T};
 use crate::diagnostic::{Failure, Result};
-use crate::{Num, Prover, Reading, limits};
+use crate::{Num, Prover, Reading, Rules, limits};
 
 /// From the loosest to the tightest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -150,7 +150,7 @@ impl<'a> Parser<'a> {
         let is_jkind = self.reading == Reading::Of(Prover::JKind);
         let (op, operand) = match self.number_type()? {
             // The `>` of `uint@<8>` gives the cast the precedence of a comparison.
-            Some(num) if is_sized => (Prefix::Cast(num), Binding::Sum),
+            Some(num) if is_sized && self.rules > Rules::V02 => (Prefix::Cast(num), Binding::Sum),
             // To Kind 2, `uint8 (a) + b` is `uint8 (a + b)`.
             Some(num @ Num::Word(_)) => (Prefix::Cast(num), Binding::When),
             Some(num) => (Prefix::Cast(num), Binding::Repeat),

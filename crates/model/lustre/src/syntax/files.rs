@@ -1,8 +1,9 @@
 //! A model's file and its includes, as one run of tokens. Each file is read once.
 
+use super::skipped::refuse_run_on;
 use super::token::{self, T, Token};
 use crate::diagnostic::{Failure, Result};
-use crate::{Diagnostic, Reading, Sources, Span, limits};
+use crate::{Diagnostic, Dialect, Sources, Span, limits};
 use rustc_hash::FxHashSet;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -35,12 +36,12 @@ impl Origin for Disk {
 /// The files of a model that was read before, in the order that they were read.
 pub struct Saved<'a> {
     unread: &'a [(String, String)],
-    has_includes: bool,
+    is_first: bool,
 }
 
 impl<'a> Saved<'a> {
     pub fn new(files: &'a [(String, String)]) -> Self {
-        Saved { unread: files, has_includes: files.len() > 1 }
+        Saved { unread: files, is_first: true }
     }
 }
 
@@ -48,10 +49,10 @@ impl Origin for Saved<'_> {
     fn read_once(&mut self, path: &Path) -> io::Result<Option<String>> {
         match self.unread {
             [(name, text), rest @ ..] if *name == path.to_string_lossy() => {
-                self.unread = rest;
+                (self.unread, self.is_first) = (rest, false);
                 Ok(Some(text.clone()))
             }
-            _ if self.has_includes => Ok(None),
+            _ if !self.is_first => Ok(None),
             _ => Err(io::ErrorKind::NotFound.into()),
         }
     }
@@ -62,65 +63,80 @@ pub fn read(
     path: &Path,
     origin: &mut dyn Origin,
     sources: &mut Sources,
-    reading: Reading,
+    dialect: Dialect,
 ) -> Result<Vec<Token>> {
-    let (mut tokens, mut room) = (Vec::new(), limits::TOKENS);
-    splice(path, None, origin, sources, &mut tokens, &mut room, reading)?;
+    let (tokens, annotations) = Default::default();
+    let mut reader = Reader { origin, sources, dialect, tokens, annotations, room: limits::TOKENS };
+    reader.splice(path, None)?;
+    let Reader { mut tokens, mut annotations, .. } = reader;
     let end = sources.files.first().map_or(0, |file| file.text.trim_end().len() as u32);
     tokens.push(Token { kind: T::End, span: Span { start: end, end } });
-    token::free_declared_keywords(&mut tokens);
+    token::free_declared_keywords(&mut tokens, &mut annotations);
+    annotations.iter().try_for_each(|it| refuse_run_on(it, sources))?;
     Ok(tokens)
 }
 
-fn splice(
-    path: &Path,
-    included_at: Option<Span>,
-    origin: &mut dyn Origin,
-    sources: &mut Sources,
-    tokens: &mut Vec<Token>,
-    room: &mut u32,
-    reading: Reading,
-) -> Result<()> {
-    let refuse = |cause: String| {
-        let labels = included_at.map(|span| (span, String::new())).into_iter().collect();
-        Failure::from(Diagnostic {
-            labels,
-            ..Diagnostic::error(format!("cannot read {}: {cause}", path.display()))
-        })
-    };
-    let Some(text) = origin.read_once(path).map_err(|error| refuse(error.to_string()))? else {
-        return Ok(());
-    };
-    if sources.end() as usize + text.len() > limits::SOURCE_BYTES {
-        return Err(refuse(format!(
-            "the model is too large (the limit is {} MiB)",
-            limits::SOURCE_BYTES >> 20
-        )));
-    }
-    if sources.files.len() == limits::FILES {
-        return Err(refuse(format!(
-            "the model has too many files (the limit is {})",
-            limits::FILES
-        )));
-    }
-    if text.contains('\0') {
-        return Err(refuse(
-            "it is not UTF-8 or ASCII text; if it is UTF-16, save it as UTF-8".to_owned(),
-        ));
-    }
-    let file = sources.add(path.to_string_lossy().into_owned(), text);
-    let mut own = token::tokenize(&file.text, file.base, room, reading)?.into_iter().peekable();
-    while let Some(token) = own.next() {
-        match own.next_if(|next| token.kind == T::Include && next.kind == T::String) {
-            Some(name) => {
-                let included =
-                    path.parent().unwrap_or(path).join(sources.text(name.span).trim_matches('"'));
-                limits::with_stack(|| {
-                    splice(&included, Some(name.span), origin, sources, tokens, room, reading)
-                })?;
-            }
-            None => tokens.push(token),
+struct Reader<'a> {
+    origin: &'a mut dyn Origin,
+    sources: &'a mut Sources,
+    dialect: Dialect,
+    tokens: Vec<Token>,
+    annotations: Vec<Vec<Token>>,
+    /// How many more tokens there may be.
+    room: u32,
+}
+
+impl Reader<'_> {
+    fn splice(&mut self, path: &Path, included_at: Option<Span>) -> Result<()> {
+        let refuse = |cause: String| {
+            let labels = included_at.map(|span| (span, String::new())).into_iter().collect();
+            Failure::from(Diagnostic {
+                labels,
+                ..Diagnostic::error(format!("cannot read {}: {cause}", path.display()))
+            })
+        };
+        let Some(text) = self.origin.read_once(path).map_err(|error| refuse(error.to_string()))?
+        else {
+            return Ok(());
+        };
+        if self.sources.end() as usize + text.len() > limits::SOURCE_BYTES {
+            return Err(refuse(format!(
+                "the model is too large (the limit is {} MiB)",
+                limits::SOURCE_BYTES >> 20
+            )));
         }
+        if self.sources.files.len() == limits::FILES {
+            return Err(refuse(format!(
+                "the model has too many files (the limit is {})",
+                limits::FILES
+            )));
+        }
+        if text.contains('\0') {
+            return Err(refuse(
+                "it is not UTF-8 or ASCII text; if it is UTF-16, save it as UTF-8".to_owned(),
+            ));
+        }
+        let file = self.sources.add(path.to_string_lossy().into_owned(), text);
+        let mut own = token::tokenize(
+            (&file.text, file.base),
+            &mut self.room,
+            &mut self.annotations,
+            self.dialect,
+        )?
+        .into_iter()
+        .peekable();
+        while let Some(token) = own.next() {
+            match own.next_if(|next| token.kind == T::Include && next.kind == T::String) {
+                Some(name) => {
+                    let included = path
+                        .parent()
+                        .unwrap_or(path)
+                        .join(self.sources.text(name.span).trim_matches('"'));
+                    limits::with_stack(|| self.splice(&included, Some(name.span)))?;
+                }
+                None => self.tokens.push(token),
+            }
+        }
+        Ok(())
     }
-    Ok(())
 }

@@ -4,24 +4,27 @@ mod declarations;
 mod expressions;
 pub mod files;
 mod operands;
+mod skipped;
 mod statements;
 mod token;
 pub mod tree;
 mod types;
 
 use crate::diagnostic::{Failure, Result};
-use crate::{Reading, Sources, Span, limits};
+use crate::{Dialect, Reading, Rules, Sources, Span, limits};
 use token::{T, Token};
 use tree::{Expr, Id, Kind, Name, Program};
 
 /// Parses tokens that end with [`T::End`].
-pub fn parse(tokens: Vec<Token>, sources: &Sources, reading: Reading) -> Result<Program<'_>> {
+pub fn parse(tokens: Vec<Token>, sources: &Sources, dialect: Dialect) -> Result<Program<'_>> {
+    let Dialect { reading, rules } = dialect;
     let has_carets = tokens.iter().any(|token| token.kind == T::Caret);
     let mut parser = Parser {
         tokens,
         at: 0,
         sources,
         reading,
+        rules,
         program: Program { has_carets, ..Program::default() },
         nesting: 0,
         levels: 0,
@@ -37,6 +40,7 @@ struct Parser<'a> {
     at: usize,
     sources: &'a Sources,
     reading: Reading,
+    rules: Rules,
     program: Program<'a>,
     /// Expressions that are open.
     nesting: u32,
@@ -133,14 +137,18 @@ impl<'a> Parser<'a> {
     }
 
     /// Skips to the next `;` or closing bracket that is outside any bracket opened on the way.
-    fn skip_phrase(&mut self) {
-        let mut open = 0;
+    fn skip_phrase(&mut self) -> Result<()> {
+        let (start, mut open) = (self.at, 0);
         while !matches!(self.peek(), T::End | T::Tel | T::Let | T::Node) {
             open += self.peek().nesting();
             if open < 0 || (open == 0 && self.is(T::Semicolon)) {
                 break;
             }
             self.take();
+        }
+        match self.rules {
+            Rules::Current => skipped::refuse_run_on(&self.tokens[start..self.at], self.sources),
+            _ => Ok(()),
         }
     }
 
@@ -162,7 +170,7 @@ impl<'a> Parser<'a> {
         match phrase(self) {
             Err(failure @ Failure::Unsupported(_)) => {
                 self.at = start;
-                self.skip_phrase();
+                self.skip_phrase()?;
                 Ok(otherwise(self, failure))
             }
             other => other,

@@ -2,6 +2,7 @@
 
 use super::tree::{Call, Id, Kind};
 use super::{Parser, T};
+use crate::Rules;
 use crate::diagnostic::{Failure, Result};
 
 impl<'a> Parser<'a> {
@@ -100,7 +101,10 @@ impl<'a> Parser<'a> {
                 }
                 Kind::Update { of, path: path.into(), value: self.expr()? }
             }
-            [of] if self.eat(T::Colon) => self.ty().map(|_| Kind::Ascribed(of))?,
+            [of] if self.eat(T::Colon) => {
+                self.ty()?;
+                if self.rules > Rules::V03 { Kind::Ascribed(of) } else { Kind::List(members) }
+            }
             _ => Kind::List(members),
         };
         self.expect(T::Close, ")")?;

@@ -2,6 +2,7 @@
 
 use super::tree::{Equation, Id, Item, Kind, Target};
 use super::{Parser, T};
+use crate::Rules;
 use crate::diagnostic::Result;
 
 impl<'a> Parser<'a> {
@@ -12,7 +13,12 @@ impl<'a> Parser<'a> {
             let start = self.span();
             match self.peek() {
                 T::Main | T::Semicolon => _ = self.take(),
-                T::Check => self.skip_phrase(),
+                T::Check => {
+                    self.skip_phrase()?;
+                    if self.rules == Rules::Current {
+                        self.expect(T::Semicolon, ";")?;
+                    }
+                }
                 T::Assert => {
                     self.take();
                     let holds = self.right_side()?;

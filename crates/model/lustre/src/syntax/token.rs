@@ -1,7 +1,7 @@
 //! Text to tokens. Comments, properties and contracts in comments go no further.
 
 use crate::diagnostic::{Failure, Result};
-use crate::{Prover, Reading, Span, limits};
+use crate::{Dialect, Prover, Reading, Rules, Span, limits};
 use logos::{FilterResult, Lexer, Logos};
 
 #[derive(Clone, Copy, Debug)]
@@ -10,9 +10,19 @@ pub struct Token {
     pub span: Span,
 }
 
+/// Which marks count.
+#[derive(Clone, Copy)]
+pub struct Marks {
+    lists: ListMarks,
+    /// Those that are spelt like a comment of JKind.
+    of_kind2: bool,
+    /// Whether `--!MAIN: false;` ends at its `;`, and not with its line.
+    ends_unmarking: bool,
+}
+
 /// What follows `--%IVC` and `--%REALIZABLE`.
 #[derive(Clone, Copy)]
-pub enum ListMarks {
+enum ListMarks {
     /// To JKind, names up to a `;`.
     List,
     /// To Kind 2, a comment.
@@ -24,7 +34,7 @@ pub enum ListMarks {
 /// The kinds of token. Those from `Activate` to `With` are keywords to only some tools or versions.
 #[rustfmt::skip]
 #[derive(Logos, Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[logos(extras = ListMarks)]
+#[logos(extras = Marks)]
 #[logos(skip r"[ \t\r\n\f\u{a0}\u{feff}]+")]
 pub enum T {
     #[regex(r"[A-Za-z_~][A-Za-z0-9_~]*")] Name,
@@ -66,15 +76,16 @@ pub enum T {
     #[token("&&")] BitAnd, #[token("||")] BitOr, #[token("!")] BitNot, #[token("++")] BitConcat,
 
     #[regex(r"--[%!]MAIN[ \t]*(:[ \t]*true)?", line_mark)]
-    #[regex(r"\(\*[%!]MAIN\s*(:\s*true\s*)?(;\s*)?\*\)")]
+    #[regex(r"\(\*[%!]MAIN\s*(:\s*true\s*)?(;\s*)?\*\)", block_mark)]
     #[regex(r"/\*[%!]MAIN\s*(:\s*true\s*)?(;\s*)?\*/")]
     Main,
     /// Runs to the next `;`, on whatever line.
     #[regex(r"--[%!]PROPERTY", line_mark)]
+    #[regex(r"--!MAIN[ \t]*:[ \t]*false", unmarking)]
     #[regex(r"--[%!](REALIZABLE|IVC)", list_mark)]
     Annotation,
     /// Holds tokens, and so comments, up to its `BlockEnd`.
-    #[token("(*@contract")] #[token("/*@contract")]
+    #[token("(*@contract", contract)] #[token("/*@contract")]
     BlockAnnotation,
     #[token("*)")] #[token("*/")]
     BlockEnd,
@@ -92,11 +103,30 @@ fn rest_of_line(lexer: &mut Lexer<T>) -> FilterResult<(), ()> {
     FilterResult::Skip
 }
 
-/// `--%MAINTAINER` and `--!MAIN: false` are comments.
+/// Whether JKind takes a mark that is spelt so for a comment.
+pub fn is_jkind_comment(mark: &str) -> bool {
+    mark.starts_with("--!") || mark.starts_with("(*")
+}
+
+fn block_mark(lexer: &mut Lexer<T>) -> FilterResult<(), ()> {
+    if lexer.extras.of_kind2 { FilterResult::Emit(()) } else { FilterResult::Skip }
+}
+
+fn contract(lexer: &mut Lexer<T>) -> FilterResult<(), ()> {
+    if lexer.extras.of_kind2 { FilterResult::Emit(()) } else { comment(lexer, "*)") }
+}
+
+fn unmarking(lexer: &mut Lexer<T>) -> FilterResult<(), ()> {
+    let has_end = lexer.remainder().trim_start_matches([' ', '\t']).starts_with(';');
+    if has_end && lexer.extras.ends_unmarking { line_mark(lexer) } else { rest_of_line(lexer) }
+}
+
+/// `--%MAINTAINER` and `--%MAIN: false` are comments.
 fn line_mark(lexer: &mut Lexer<T>) -> FilterResult<(), ()> {
     let word_goes_on = lexer.slice().ends_with(char::is_alphabetic)
         && lexer.remainder().starts_with(char::is_alphabetic);
-    if word_goes_on || lexer.remainder().starts_with(':') {
+    let is_foreign = !lexer.extras.of_kind2 && is_jkind_comment(lexer.slice());
+    if word_goes_on || is_foreign || lexer.remainder().starts_with(':') {
         rest_of_line(lexer)
     } else {
         FilterResult::Emit(())
@@ -104,17 +134,17 @@ fn line_mark(lexer: &mut Lexer<T>) -> FilterResult<(), ()> {
 }
 
 fn list_mark(lexer: &mut Lexer<T>) -> FilterResult<(), ()> {
-    let is_list = match lexer.extras {
+    let is_list = match lexer.extras.lists {
         ListMarks::List => true,
         ListMarks::Comment => false,
-        ListMarks::Either => starts_with_list(lexer.remainder()),
+        ListMarks::Either => starts_with_list(lexer.remainder(), lexer.extras),
     };
     if is_list { line_mark(lexer) } else { rest_of_line(lexer) }
 }
 
 /// Whether the text starts with `a, b[1].c;`, and no prose follows on that line.
-fn starts_with_list(text: &str) -> bool {
-    let tokens = |text| T::lexer_with_extras(text, ListMarks::List);
+fn starts_with_list(text: &str, marks: Marks) -> bool {
+    let tokens = |text| T::lexer_with_extras(text, Marks { lists: ListMarks::List, ..marks });
     let mut lexer = tokens(text);
     let mut after_word = false;
     while let Some(Ok(kind)) = lexer.next() {
@@ -167,18 +197,46 @@ impl T {
     }
 }
 
-/// The tokens of a file whose first byte has the offset `base`. They are taken from `room`.
-pub fn tokenize(text: &str, base: u32, room: &mut u32, reading: Reading) -> Result<Vec<Token>> {
-    if reading != Reading::Of(Prover::JKind) {
+/// The tokens of a file whose first byte has the offset `base`. They are taken from `room`. Those of each
+/// annotation are added to `annotations` instead.
+pub fn tokenize(
+    (text, base): (&str, u32),
+    room: &mut u32,
+    annotations: &mut Vec<Vec<Token>>,
+    Dialect { reading, rules }: Dialect,
+) -> Result<Vec<Token>> {
+    let (is_jkind, is_current) = (reading == Reading::Of(Prover::JKind), rules == Rules::Current);
+    if !is_jkind {
         refuse_carriage_return(text, base)?;
     }
-    let marks = if reading.is_kind2() { ListMarks::Comment } else { ListMarks::Either };
+    let lists = match rules {
+        Rules::V02 => ListMarks::List,
+        _ if reading.is_kind2() => ListMarks::Comment,
+        _ => ListMarks::Either,
+    };
+    let marks = Marks { lists, of_kind2: !(is_jkind && is_current), ends_unmarking: is_current };
     let mut all = T::lexer_with_extras(text, marks).spanned().map(|(kind, bytes)| Token {
         kind: kind.unwrap_or(T::Unknown),
         span: Span { start: base + bytes.start as u32, end: base + bytes.end as u32 },
     });
     let mut tokens = Vec::new();
+    // Up to here, the line is a comment to JKind.
+    let mut disputed_until = 0;
     while let Some(token) = all.next() {
+        let rest = &text[(token.span.start - base) as usize..];
+        if token.span.start < disputed_until && !matches!(token.kind, T::Semicolon | T::Annotation)
+        {
+            let message = "after a `--!` mark, this is code to Kind 2 and a comment to JKind";
+            let help = "move it to a line of its own, or name the prover with --verified-with";
+            return Err(Failure::invalid(token.span, message).help(help));
+        } else if is_current
+            && reading == Reading::Agreed
+            && rest.starts_with("--!")
+            && token.span.start >= disputed_until
+        {
+            disputed_until =
+                token.span.start + rest.find(['\n', '\r']).unwrap_or(rest.len()) as u32;
+        }
         let (closed, what) = match token.kind {
             T::Name if token.span.end - token.span.start > limits::NAME_BYTES => {
                 return Err(Failure::too_large(
@@ -195,7 +253,10 @@ pub fn tokenize(text: &str, base: u32, room: &mut u32, reading: Reading) -> Resu
                     open += kind.nesting();
                     kind == T::Semicolon && open <= 0
                 };
-                (ends(&mut all, is_end), "annotation")
+                let mut phrase = vec![token];
+                let closed = ends(&mut all.by_ref().inspect(|&it| phrase.push(it)), is_end);
+                annotations.extend(is_current.then_some(phrase));
+                (closed, "annotation")
             }
             _ => {
                 let what = "the model has too many names, numbers and signs";
@@ -238,7 +299,7 @@ fn ends(tokens: &mut impl Iterator<Item = Token>, mut is_end: impl FnMut(T) -> b
 
 /// Turns a soft keyword into a name throughout a model that declares it: `restart` is an operator
 /// to Kind 2 and an ordinary variable to JKind, and no model that a tool accepts uses it as both.
-pub fn free_declared_keywords(tokens: &mut [Token]) {
+pub fn free_declared_keywords(tokens: &mut [Token], annotations: &mut [Vec<Token>]) {
     let kind = |at: usize| tokens.get(at).map_or(T::End, |token| token.kind);
     let mut declared = Vec::new();
     for at in 0..tokens.len() {
@@ -264,7 +325,8 @@ pub fn free_declared_keywords(tokens: &mut [Token]) {
     }
     let declared: rustc_hash::FxHashSet<T> =
         declared.into_iter().filter(|kind| kind.is_soft_keyword()).collect();
-    for token in tokens.iter_mut().filter(|token| declared.contains(&token.kind)) {
+    let all = tokens.iter_mut().chain(annotations.iter_mut().flatten());
+    for token in all.filter(|token| declared.contains(&token.kind)) {
         token.kind = T::Name;
     }
 }

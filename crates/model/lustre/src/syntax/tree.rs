@@ -13,6 +13,8 @@ pub struct Program<'a> {
     pub nodes: Vec<Declared<'a, Node<'a>>>,
     /// The nodes marked `--%MAIN`.
     pub marked: Vec<Name<'a>>,
+    /// Whether the last of them has only marks that are comments to JKind.
+    pub is_marked_for_kind2: bool,
     /// The last node with a body.
     pub last: Option<Name<'a>>,
     pub has_subranges: bool,

@@ -19,7 +19,7 @@ impl<'a> Parser<'a> {
             |_, failure| Type::Unsupported(failure),
         )?;
         if self.eat(T::Bar) {
-            self.skip_phrase();
+            self.skip_phrase()?;
         }
         Ok(Group { names, ty, is_const })
     }

@@ -14,6 +14,8 @@ fn a_variable_that_is_constant_was_so_before_the_first_tick() {
         "| | y = delay(7);",
         "| | y = delay(seven()) + 0 * delay(3) + delay(0);",
         "| a: int^2; | a = [7, a[0]]; y = pre a[1];",
+        "| a: int^2; j: int; | j = 1; a = (0^2)[j := 7]; y = pre a[1];",
+        "| v: int; | v = pre seven(); y = pre v;",
         "| v: int; | v = 3; y = pre (2 * v + 1);",
     ] {
         gives(&format!("{NODES} {rest}"), &ALL, [7; 5]);
@@ -66,4 +68,14 @@ fn kind_2_confines_the_first_value_of_some_arrays_to_the_wrong_subrange() {
     }
     gives(&case("a = [0, 0] -> pre [s, 9]; b = 0^2; y = a[1];"), &ALL, [0, 9, 9, 9, 9]);
     gives(&case("a = 0^2; b = 0^2; y = pre (10 + s);"), &ALL, [12; 5]);
+}
+
+#[test]
+fn a_real_stays_exact_through_an_update_at_an_index_that_a_variable_holds() {
+    let nodes = "node put(old: real^2; at: int; v: real) returns (new: real^2);
+        let new = old[at := v]; tel";
+    for (at, read) in [(1, 1), (0, 1)] {
+        let equation = format!("y = int(put([1.0, 0.58], {at}, 0.58)[{read}] / 0.02);");
+        gives(&format!("{nodes} | | {equation}"), &ALL, [29; 5]);
+    }
 }

@@ -5,6 +5,7 @@ mod arrays;
 mod blocks;
 mod calls;
 mod first_values;
+mod marks;
 
 use lustre::{Prover, Reading};
 use reference::Interpreter;
@@ -93,6 +94,11 @@ fn constant_reals_are_exact_however_they_reach_an_operation() {
         "ticks(1.0) + ticks(DELAY) - 50",
         "y = ticks(r); r = DELAY;",
         "b = [0, 580, t]; y = ticks(seconds(b[1]));",
+        "r = DELAY; y = ticks(pre r);",
+        "r = DELAY; y = pre int(r / PERIOD);",
+        "r = DELAY; y = 29 -> int(pre pre r / PERIOD);",
+        "r = DELAY; y = ticks(DELAYS[0 := r][0]);",
+        "r = 0.1; y = if pre (r + 0.2 = 0.3) then 29 else 28;",
         "if 0.1 + 0.2 = 0.3 then 29 else 28",
         "r = 0.1; y = if r + 0.2 <= 0.3 then 29 else 28;",
     ] {

@@ -2,7 +2,7 @@
 
 use crate::past::{Edition, Ended, FirstState, Kept};
 use crate::{Error, Input, Manifest, ModelText, Node, Role, Service, Site, Stream, names, stored};
-use lustre::{Prover, Reading};
+use lustre::{Dialect, Prover, Reading, Rules};
 use net::Endpoint;
 use serde::Deserialize;
 use std::ops::Range;
@@ -110,7 +110,6 @@ type OldText = (String, Vec<(String, String)>);
 enum OldReading {
     Agreed,
     Of(OldProver),
-    /// Its own, of which the present front end knows nothing.
     Version02,
 }
 
@@ -122,13 +121,14 @@ enum OldProver {
 }
 
 fn text(((main, files), reading): (OldText, OldReading)) -> ModelText {
+    let rules = if let OldReading::Version02 = reading { Rules::V02 } else { Rules::V03 };
     let reading = match reading {
         OldReading::Agreed | OldReading::Version02 => Reading::Agreed,
         OldReading::Of(OldProver::Kind2V2) => Reading::Of(Prover::Kind2V2),
         OldReading::Of(OldProver::Kind2V3) => Reading::Of(Prover::Kind2V3),
         OldReading::Of(OldProver::JKind) => Reading::Of(Prover::JKind),
     };
-    ModelText { main, files, reading }
+    ModelText { main, files, dialect: Dialect { reading, rules } }
 }
 
 /// The file of 0.2 ends before the reading.

@@ -14,7 +14,7 @@ mod numbers;
 use super::Checker;
 use crate::diagnostic::{Failure, Result};
 use crate::syntax::tree::{Id, Kind, Prefix, Selector};
-use crate::{Diagnostic, Prover, Reading, Span};
+use crate::{Diagnostic, Prover, Reading, Rules, Span};
 
 const AGREED: Reading = Reading::Agreed;
 const KIND2_V2: Reading = Reading::Of(Prover::Kind2V2);
@@ -82,6 +82,11 @@ impl<'a> Checker<'a> {
         self.reading == AGREED || provers.contains(&self.reading)
     }
 
+    /// A model that ran before its misreading was known must still be read, as it is written.
+    fn may_be_misread(&self, by: &[Reading]) -> bool {
+        self.rules > Rules::V03 && self.may_be(by)
+    }
+
     /// Refuses what these provers get wrong, and the others read as it is written or cannot parse.
     fn misread(&self, by: &[Reading], span: Span, message: &str, rewrite: String) -> Result<()> {
         let refusal = if self.reading == AGREED { disputed } else { erratic };
@@ -91,7 +96,7 @@ impl<'a> Checker<'a> {
             (false, true) => by == [JKIND],
             _ => false,
         };
-        if self.may_be(by) && !(self.reading == AGREED && is_ruled_out) {
+        if self.may_be_misread(by) && !(self.reading == AGREED && is_ruled_out) {
             Err(refusal(span, message, rewrite))
         } else {
             Ok(())
@@ -100,7 +105,7 @@ impl<'a> Checker<'a> {
 
     /// The same for both versions of Kind 2, in a construct that JKind does not have.
     fn misread_by_kind2(&self, span: Span, message: &str, rewrite: String) -> Result<()> {
-        if self.may_be(KIND2) { Err(erratic(span, message, rewrite)) } else { Ok(()) }
+        if self.may_be_misread(KIND2) { Err(erratic(span, message, rewrite)) } else { Ok(()) }
     }
 
     fn name_it(&self, expression: Span, then: &str) -> String {

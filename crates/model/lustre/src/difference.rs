@@ -1,0 +1,33 @@
+//! Where two readings of one text part.
+
+use crate::{Form, Model, Span};
+use rustc_hash::FxHashSet;
+
+impl Model {
+    /// A place that `other`, which was read from the same files, computes in another way. With none, the
+    /// two have the same streams, state and assertions.
+    pub fn difference(&self, other: &Model) -> Option<Span> {
+        let mains = (self.nodes.len() - 1, other.nodes.len() - 1);
+        let (mut pairs, mut seen) = (vec![mains], FxHashSet::from_iter([mains]));
+        while let Some((ours, theirs)) = pairs.pop() {
+            let (ours, theirs) = (&self.nodes[ours], &other.nodes[theirs]);
+            for (a, b) in ours.exprs.iter().zip(&theirs.exprs) {
+                let mut form = b.form.clone();
+                if let (Form::Call { node: a, .. }, Form::Call { node: b, .. }) =
+                    (&a.form, &mut form)
+                {
+                    let callees = (*a as usize, std::mem::replace(b, *a) as usize);
+                    pairs.extend(seen.insert(callees).then_some(callees));
+                }
+                if (&a.form, a.span) != (&form, b.span) {
+                    return Some(a.span);
+                }
+            }
+            let shared = ours.exprs.len().min(theirs.exprs.len());
+            if let Some(extra) = ours.exprs.get(shared).or(theirs.exprs.get(shared)) {
+                return Some(extra.span);
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,66 @@
+//! Text that is skipped up to its `;` must not take the next statement with it, if it lacks that `;`.
+
+use super::token::{T, Token};
+use crate::diagnostic::{Failure, Result};
+use crate::{Sources, Span};
+
+/// Words that may follow an operand in a property, a choice or a type, and are names elsewhere.
+const JOINING: [&str; 6] = ["provided", "from", "within", "at", "assuming", "of"];
+/// Those that may begin a property.
+const OPENING: [&str; 2] = ["invariant", "reachable"];
+
+/// Fails if a statement or a declaration begins within a phrase, after its first token.
+pub fn refuse_run_on(phrase: &[Token], sources: &Sources) -> Result<()> {
+    let (mut open, mut choices, mut is_binding) = (0, 0, false);
+    let mut ends_operand = false;
+    for (at, &token) in phrase.iter().enumerate() {
+        let (before, rest) = (phrase[at.saturating_sub(1)], &phrase[at + 1..]);
+        let word = sources.text(token.span);
+        let gap = Span { start: before.span.end.min(token.span.start), end: token.span.start };
+        let begins = match token.kind {
+            _ if at == 0 => false,
+            T::Assert | T::Frame | T::Check | T::Fi | T::Elsif | T::Main | T::Annotation => true,
+            T::Var | T::Type | T::Function => true,
+            T::Const => open == 0,
+            _ if open > 0 || !ends_operand => false,
+            T::Else => choices == 0,
+            T::If => true,
+            T::Name => {
+                !JOINING.contains(&word) || rest.first().is_some_and(|next| next.kind == T::Eq)
+            }
+            T::Open => lists_targets(rest) && sources.text(gap).contains(['\n', '\r']),
+            _ => false,
+        };
+        if begins {
+            let end = Span { start: gap.start, end: gap.start };
+            let found = format!("expected `;`, found `{word:.40}`");
+            return Err(Failure::invalid(end, found));
+        }
+        match token.kind {
+            _ if open > 0 => {}
+            T::Then if before.kind != T::And => choices += 1,
+            T::Else if before.kind != T::Or => choices -= 1,
+            T::Forall | T::Exists => is_binding = true,
+            _ => {}
+        }
+        open += token.kind.nesting();
+        ends_operand = match token.kind {
+            // `forall (x: int)` has its operand to come.
+            T::Close => open > 0 || !std::mem::take(&mut is_binding),
+            T::CloseSquare | T::CloseCurly | T::True | T::False => true,
+            T::Integer | T::Decimal | T::HexDecimal => true,
+            T::Dot => before.kind == T::Integer && gap.start == gap.end,
+            T::Name if at == 1 && OPENING.contains(&word) => false,
+            T::Name => !ends_operand,
+            _ => false,
+        };
+    }
+    Ok(())
+}
+
+/// Whether what follows a `(` is `a, b[i]) =`.
+fn lists_targets(tokens: &[Token]) -> bool {
+    let is_target = |kind: &T| matches!(kind, T::Name | T::Comma | T::OpenSquare | T::CloseSquare);
+    let after = tokens.iter().map(|token| token.kind).skip_while(is_target);
+    after.take(2).eq([T::Close, T::Eq])
+}
