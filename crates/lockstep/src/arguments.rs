@@ -4,7 +4,7 @@ use crate::exit::BadInput;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use deploy::ModelText;
 use flatten::{Begins, Graph};
-use lustre::{Dialect, Model, Prover, Reading, Rules};
+use lustre::{Dialect, Error, Model, Prover, Reading, Rules};
 use std::path::PathBuf;
 use std::sync::OnceLock;
 use trace::PlacementRow;
@@ -34,29 +34,38 @@ fn prover() -> impl TypedValueParser<Value = Prover> {
 impl ModelArgs {
     /// Reads and checks the model, and shows its warnings.
     pub fn load(&self) -> anyhow::Result<Model> {
-        Ok(self.load_after(None)?.1)
+        Ok(self.load_like(None)?.1)
     }
 
-    /// The same for a run whose model has been `stored` until now. Its prover counts unless another is
-    /// named, and the rules that it was read by count as long as the text is the same.
-    pub fn load_after(&self, stored: Option<&ModelText>) -> anyhow::Result<(ModelText, Model)> {
-        let Dialect { reading, rules } = stored.map(|it| it.dialect).unwrap_or_default();
-        let reading = self.how.verified_with.map_or(reading, Reading::Of);
-        let load = |rules| {
-            let dialect = Dialect { reading, rules };
-            let model = dialect.load(&self.model, self.how.main.as_deref());
-            model.map(|model| (ModelText::of(&model, dialect), model))
-        };
+    /// The same by the rules of the `stored` model of a run that is to go on.
+    pub fn load_like(&self, stored: Option<&ModelText>) -> anyhow::Result<(ModelText, Model)> {
         stored.into_iter().for_each(tell_if_outdated);
-        let kept = stored
-            .filter(|_| rules != Rules::Current)
-            .and_then(|stored| load(rules).ok().filter(|it| it.0.has_files_of(stored)));
-        let (text, model) = kept.map_or_else(|| load(Rules::Current), Ok).bad_input()?;
-        for warning in &model.warnings {
-            eprintln!("{}\n", warning.render(&model.sources));
-        }
-        Ok((text, model))
+        warned(self.read(stored.map(|it| it.dialect).unwrap_or_default()))
     }
+
+    /// The same for a change from the `stored` model, whose rules count only while the text is the same.
+    pub fn load_after(&self, stored: &ModelText) -> anyhow::Result<(ModelText, Model)> {
+        tell_if_outdated(stored);
+        let kept = (stored.dialect.rules != Rules::Current).then(|| self.read(stored.dialect));
+        let kept = kept.filter(|it| it.as_ref().is_ok_and(|it| it.0.has_files_of(stored)));
+        warned(kept.unwrap_or_else(|| self.read(stored.dialect.reading.into())))
+    }
+
+    /// A prover that is named replaces the dialect's.
+    fn read(&self, Dialect { reading, rules }: Dialect) -> Result<(ModelText, Model), Error> {
+        let dialect =
+            Dialect { reading: self.how.verified_with.map_or(reading, Reading::Of), rules };
+        let model = dialect.load(&self.model, self.how.main.as_deref())?;
+        Ok((ModelText::of(&model, dialect), model))
+    }
+}
+
+fn warned(read: Result<(ModelText, Model), Error>) -> anyhow::Result<(ModelText, Model)> {
+    let (text, model) = read.bad_input()?;
+    for warning in &model.warnings {
+        eprintln!("{}\n", warning.render(&model.sources));
+    }
+    Ok((text, model))
 }
 
 pub fn tell_if_outdated(stored: &ModelText) {

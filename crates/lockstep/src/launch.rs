@@ -88,7 +88,7 @@ impl LaunchArgs {
 
     /// `stored` is the model of any run that is to go on.
     pub fn load(&self, stored: Option<&ModelText>) -> Result<(ModelText, Graph)> {
-        let (text, model) = self.model.load_after(stored)?;
+        let (text, model) = self.model.load_like(stored)?;
         Ok((text, self.placement.flatten(&model, &[])?))
     }
 

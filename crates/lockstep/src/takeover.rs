@@ -17,7 +17,7 @@ pub fn plan(
     deployment: Option<&Deployment>,
 ) -> Result<(Planned, Handover, Cluster)> {
     let stored = cluster.model()?;
-    let (text, model) = launch.model.load_after(Some(&stored))?;
+    let (text, model) = launch.model.load_like(Some(&stored))?;
     let resumption = resume(cluster, &stored, (&text, &model))?;
     // The resumption has compared the last model's values, and a release checked none as it ran.
     if cluster.form == Form::Released && resumption.cluster.past.editions.len() > 1 {
@@ -33,7 +33,8 @@ pub fn plan(
 }
 
 /// The model must be the stored one. But an earlier release may have read that text in another way than
-/// this one does, and any other that gives the saved values may then take its place.
+/// this one does, or have taken one that is now refused. Any other that gives the saved values may then take
+/// its place, and is read by that release's rules.
 fn resume(
     cluster: &Cluster,
     stored: &ModelText,
@@ -45,17 +46,16 @@ fn resume(
     let manifest = &cluster.manifest;
     let has_columns = manifest.inputs.iter().map(|it| &it.column).eq(&model.inputs())
         && manifest.streams.iter().map(|it| &it.column).eq(&model.outputs());
-    let is_alike = || {
+    let is_refused_now = || {
         cluster.form == Form::Released
-            && text.has_files_of(stored)
-            && stored.load().is_ok_and(|it| it.difference(model).is_none())
+            && stored.dialect.reading.load_files(&stored.files, Some(&stored.main)).is_err()
     };
     match as_stored {
         Err(error) if text.is_same(stored) && is_misread => Err(anyhow::anyhow!(
             "{error}\nThe release that began this run may have read the model in another way. Give it with the --verified-with, or in the words, that yield the saved values."
         )),
         outcome if text.is_same(stored) => outcome.map_err(blame),
-        _ if (is_misread && has_columns) || is_alike() => {
+        _ if has_columns && (is_misread || is_refused_now()) => {
             Resumption::new(cluster, Some(text.clone()), &tell).map_err(blame)
         }
         _ if text.dialect.reading != stored.dialect.reading => {

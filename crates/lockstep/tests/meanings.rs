@@ -1,4 +1,4 @@
-//! A stored model keeps the meaning that its release gave it, and says so where that is out of date.
+//! A model and its files mean what they say, and a stored model keeps the meaning that its release gave it.
 //!
 //! `scripts/record-meanings` made the archive.
 
@@ -44,6 +44,14 @@ fn an_upgrade_reads_earlier_models_as_their_release_did() {
     assert_eq!(resume("edge", "--controllers 2", "computes edge.lus:5 in another way"), [7; 20]);
     assert_eq!(resume("nested", "--controllers 2", "This version refuses it"), [3; 20]);
     assert_eq!(resume("nested", "--controllers 2 --verified-with jkind", ""), [3; 20]);
+
+    let site = Sandbox::with_archive("meanings");
+    site.write(
+        "new.lus",
+        "node nested(x, a, b: bool) returns (y: int); let y = if a then 40 else 3; tel",
+    );
+    let ticks = values(&site, "nested").len() + 5;
+    site.ok(&format!("run new.lus --controllers 2 --ticks {ticks} --dir nested"));
 }
 
 /// A text that gives other values stands in for one that this version reads in another way.
@@ -71,4 +79,57 @@ fn a_change_keeps_the_old_meaning_for_the_same_text_and_takes_the_new_one_for_an
         assert_eq!(values(&site, "timer").last(), Some(&value));
     }
     assert_eq!(site.stderr(0, "verify --dir timer"), "");
+}
+
+#[test]
+fn a_resume_refuses_a_placement_that_moves_another_part() {
+    let site = Sandbox::with_archive("meanings");
+    site.write("other.csv", "signal,controller\ntrack,west\ntrack[1],east\ny,west\n");
+    let run =
+        |placement, dir| format!("run parts.lus --placement {placement} --ticks 30 --dir {dir}");
+    for dir in ["parts", "fresh"] {
+        site.ok(&run("parts.csv", dir));
+        site.expect(2, "a different placement", &run("other.csv", dir));
+    }
+}
+
+#[test]
+fn a_row_above_the_header_is_refused_in_each_kind_of_file() {
+    let site = Sandbox::with_archive("meanings");
+    site.write("sorted.csv", "track[0],east\nsignal,controller\ntrack,west\ny,west\n");
+    let refusal = "sorted.csv:1: this row is above the header";
+    site.expect(2, refusal, "plan parts.lus --placement sorted.csv");
+    site.write("sorted.csv", "delay,afresh\nsignal,from\ny,y\n");
+    site.expect(2, refusal, "change --dir timer timer.lus --controllers 1 --carry sorted.csv");
+    site.write("speed.lus", "node m(speed: real) returns (y: real); let y = speed; tel");
+    site.write("sorted.csv", "speed;12,5\nsignal;value\n*;0,0\n");
+    site.expect(2, refusal, "run speed.lus --controllers 1 --ticks 1 --safe sorted.csv --dir run");
+}
+
+#[test]
+fn a_model_that_includes_itself_is_read_again_as_it_was() {
+    let site = Sandbox::new();
+    site.write("m.lus", "include \"m.lus\"\nnode m(x: int) returns (y: int); let y = x; tel");
+    site.ok("run m.lus --controllers 1 --ticks 5 --dir run");
+    site.ok("verify --dir run");
+}
+
+#[test]
+fn a_variable_that_becomes_an_input_holds_its_last_value() {
+    let site = Sandbox::new();
+    let head = "returns (y: int); var";
+    site.write("old.lus", &format!("node m(x: int) {head} k: int; let k = 7; y = k + x; tel"));
+    site.write("new.lus", &format!("node m(x, k: int) {head} let y = k + x; tel"));
+    let _run = site.start("old.lus --controllers 1");
+    site.ok("change --dir run new.lus --controllers 1 --yes");
+    site.await_more("run", 5);
+    assert_eq!(values(&site, "run").last(), Some(&7));
+}
+
+#[test]
+fn a_plan_with_several_triggers_to_a_tick_passes_its_own_check() {
+    let site = Sandbox::with_passing_loop();
+    site.ok(
+        "plan model.lus --placement placement.csv --triggers-per-tick 4 --snapshot-interval 100",
+    );
 }

@@ -71,7 +71,7 @@ fn change(args: &Args, may_begin_again: bool) -> Result<Option<u64>> {
     let deployment = args.hosts.as_deref().map(Deployment::load).transpose()?;
     let answers = args.carry.as_deref().map(carry::Answers::open).transpose().bad_input()?;
     let cluster = open(args)?;
-    let (text, model) = launch.model.load_after(Some(&cluster.model()?))?;
+    let (text, model) = launch.model.load_after(&cluster.model()?)?;
     flatten::flatten(&model).bad_input()?;
     let answers = answers.unwrap_or_default();
     if let Some(time) = args.rehearse {

@@ -183,7 +183,7 @@ fn check_same(
     // Another version of the planner may place the same request differently.
     let count = origin.placement.controllers.len() as u32;
     let same_request = origin.automatic && launch.placement.controllers == Some(count);
-    if !same_request && launch.place(graph)? != origin.placement {
+    if !same_request && !origin.has_placement(&cluster.manifest, graph, &launch.place(graph)?) {
         refuse!(
             "{dir} holds a run with a different placement; give that placement to resume it, or choose another --dir"
         );

@@ -109,7 +109,8 @@ fn the_main_node_is_the_chosen_one_else_the_marked_one_else_the_last() {
     let nodes =
         |mark: &str| format!("node a() returns (); let {mark} tel node b() returns (); let tel");
     let main = |text: &str, chosen| {
-        let model = Reading::Of(Prover::Kind2V3).load_files(&[("m.lus".into(), text.into())], chosen);
+        let model =
+            Reading::Of(Prover::Kind2V3).load_files(&[("m.lus".into(), text.into())], chosen);
         model.map(|model| model.main().name.clone())
     };
     for mark in ["--%MAIN\n", "--%MAIN;", "--!MAIN : true;", "(*%MAIN\n*)", "/*!MAIN: true; */"] {

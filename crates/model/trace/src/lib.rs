@@ -17,7 +17,7 @@ pub use error::{FileError, Problem};
 pub use pattern::{matches, patterns_of, variable_of};
 pub use placement::{PlacementRow, open_placement, read_placement};
 pub use reader::InputReader;
-pub use rows::{Row, Sheet, open_rows, open_sheet};
+pub use rows::{Row, Sheet, open_sheet};
 pub use value::ValueError;
 pub use wording::{Hint, counted, excerpt, suggest};
 pub use writer::TraceWriter;

@@ -1,6 +1,6 @@
 //! Reads the rows of a placement file. What they mean for a model is `flatten`'s job.
 
-use crate::rows::{Row, read_rows};
+use crate::rows::{Row, Sheet, read_sheet};
 use crate::{FileError, table};
 use std::io::Read;
 use std::path::Path;
@@ -28,5 +28,18 @@ pub fn read_placement(source: impl Read, path: &Path) -> Result<Vec<PlacementRow
         signal,
         controller: controller.nfc().collect(),
     };
-    Ok(read_rows(source, path, HEADER, HEADER.len())?.into_iter().map(placed).collect())
+    let Sheet { rows, title, .. } = read_sheet(source, path, HEADER, HEADER.len())?;
+    // A block with no row is missed later, but a part would just stay with its whole.
+    let is_row = |above: &&Row<2>| {
+        !above.cells[1].is_empty() && rows.iter().any(|row| variable(row) == variable(above))
+    };
+    match title.iter().find(is_row) {
+        Some(row) => Err(row.above_header(path)),
+        None => Ok(rows.into_iter().map(placed).collect()),
+    }
+}
+
+/// The main node's variable with which a row's signal begins.
+fn variable(row: &Row<2>) -> Option<&str> {
+    row.cells[0].split(['/', '[', '.']).next()
 }

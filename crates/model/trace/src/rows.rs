@@ -28,9 +28,14 @@ impl<const N: usize> Row<N> {
         check_marks(column, text, &mut None)?;
         Ok(text.replace(',', "."))
     }
+
+    /// For a line of the title that turns out to be a row.
+    pub fn above_header(&self, file: &Path) -> FileError {
+        FileError { file: file.into(), line: Some(self.line), problem: Problem::AboveHeader }
+    }
 }
 
-/// A table's rows, and what [`open_rows`] passes over in silence.
+/// A table's rows, and what else it holds.
 #[derive(Clone, Debug, Default)]
 pub struct Sheet<const N: usize> {
     pub rows: Vec<Row<N>>,
@@ -41,15 +46,6 @@ pub struct Sheet<const N: usize> {
 }
 
 /// The file must have the first `required` columns of `header`. Any other reads as empty if absent.
-pub fn open_rows<const N: usize>(
-    path: &Path,
-    header: [&str; N],
-    required: usize,
-) -> Result<Vec<Row<N>>, FileError> {
-    read_rows(table::open(path)?, path, header, required)
-}
-
-/// As [`open_rows`], for a file in which a row or column that is ignored can do harm.
 pub fn open_sheet<const N: usize>(
     path: &Path,
     header: [&str; N],
@@ -58,16 +54,7 @@ pub fn open_sheet<const N: usize>(
     read_sheet(table::open(path)?, path, header, required)
 }
 
-pub(crate) fn read_rows<const N: usize>(
-    source: impl Read,
-    path: &Path,
-    header: [&str; N],
-    required: usize,
-) -> Result<Vec<Row<N>>, FileError> {
-    Ok(read_sheet(source, path, header, required)?.rows)
-}
-
-fn read_sheet<const N: usize>(
+pub(crate) fn read_sheet<const N: usize>(
     source: impl Read,
     path: &Path,
     header: [&str; N],

@@ -55,7 +55,13 @@ impl Answers {
     }
 
     pub fn open(path: &Path) -> Result<Self, FileError> {
-        Ok(Self { file: path.into(), rows: trace::open_rows(path, ["signal", "from"], 2)? })
+        let sheet = trace::open_sheet(path, ["signal", "from"], 2)?;
+        // No name or value has a space, and any word may be one.
+        let is_word = |cell: &String| cell.split_whitespace().count() == 1;
+        match sheet.title.iter().find(|row| row.cells.iter().all(is_word)) {
+            Some(row) => Err(row.above_header(path)),
+            None => Ok(Self { file: path.into(), rows: sheet.rows }),
+        }
     }
 
     pub(crate) fn refuse(&self, line: u64, cause: impl Display) -> Refusal {

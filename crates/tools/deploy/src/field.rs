@@ -10,7 +10,7 @@ use protocol::field::{Declared, FieldImage, Shape, feeder_lease};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
-use trace::{Column, Hint, Kind, Problem, Row};
+use trace::{Column, Hint, Kind, Row};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FieldSettings {
@@ -50,12 +50,10 @@ impl FieldSettings {
         self.safe.clear();
         let sheet = trace::open_sheet(path, ["signal", "value"], 2)?;
         let is_row = |Row { cells: [signal, value], .. }: &&Row<2>| {
-            columns
-                .iter()
-                .any(|it| trace::matches(signal, &it.name) && it.kind.parse(value).is_ok())
+            !value.is_empty() && columns.iter().any(|it| trace::matches(signal, &it.name))
         };
         if let Some(row) = sheet.title.iter().find(is_row) {
-            return Err(refuse(row.line, Problem::AboveHeader.to_string()));
+            return Err(row.above_header(path).into());
         }
         for row in sheet.rows {
             let value =

@@ -1,11 +1,13 @@
 //! The deployment file: which hosts there are, and which controllers each holds.
 
 mod planning;
+mod ranges;
 
 use deploy::Error;
 use net::Host;
 use planner::hosts::Standby;
 use planner::topology::Adjacency;
+use ranges::NaturalOrder;
 use serde::Deserialize;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::Read;
@@ -174,18 +176,19 @@ impl Deployment {
         controllers: &[String],
         neighbours: &Adjacency,
     ) -> Result<Vec<Vec<u32>>, Error> {
-        let numbers: HashMap<&str, u32> = controllers.iter().map(String::as_str).zip(0..).collect();
+        let order = NaturalOrder::of(controllers);
         let mut holder: Vec<Option<usize>> = vec![None; controllers.len()];
         let mut problems = Vec::new();
         for (host, entry) in self.hosts.iter().enumerate() {
             for item in entry.controllers.iter().flatten() {
-                let named = range(item.trim(), &numbers, controllers);
+                let named = order.range(item.trim());
                 let Ok(named) =
                     named.map_err(|cause| problems.push(format!("host `{}`: {cause}", entry.name)))
                 else {
                     continue;
                 };
-                let taken = named.filter_map(|it| Some((it, holder[it as usize].replace(host)?)));
+                let taken =
+                    named.iter().filter_map(|&it| Some((it, holder[it as usize].replace(host)?)));
                 if let Some((controller, other)) = taken.filter(|&(_, other)| other != host).last()
                 {
                     let (controller, other) =
@@ -251,25 +254,6 @@ fn is_name(name: &str) -> bool {
     name.len() <= 200
         && name.starts_with(|letter: char| letter.is_ascii_alphanumeric())
         && name.chars().all(|letter| letter.is_ascii_alphanumeric() || ".-_".contains(letter))
-}
-
-fn range(
-    item: &str,
-    numbers: &HashMap<&str, u32>,
-    names: &[String],
-) -> Result<std::ops::RangeInclusive<u32>, String> {
-    let number = |name: &str| {
-        numbers.get(name.trim()).copied().ok_or_else(|| {
-            format!(
-                "there is no controller `{name}`{}",
-                trace::Hint::new(name, names.iter().map(String::as_str))
-            )
-        })
-    };
-    let (first, last) =
-        item.split_once("..").filter(|_| !numbers.contains_key(item)).unwrap_or((item, item));
-    let range = number(first)?..=number(last)?;
-    if range.is_empty() { Err(format!("the range `{item}` runs backwards")) } else { Ok(range) }
 }
 
 fn refusal(path: &Path, cause: impl std::fmt::Display) -> Error {

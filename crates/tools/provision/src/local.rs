@@ -11,12 +11,14 @@ use deploy::host::in_parallel;
 use deploy::{At, Error};
 use deploy::{Cluster, DirLock, HostBundle, InputMode, names, stored};
 use deploy::{Form, Handover, handover};
+use flatten::Graph;
 use net::Network;
 use node::feeder::spool::Spool;
 use planner::{Options, Placement};
 use recorder::Error::{Outdated, TooFewDisks};
 use recorder::Stopped;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -33,9 +35,44 @@ pub struct Origin {
     pub automatic: bool,
     /// The planner's options, as text, so that a later version can still read this file.
     options: String,
+    /// Release 0.4.0 did not store them.
+    #[serde(deserialize_with = "unless_at_end")]
+    parts: Option<Parts>,
+}
+
+/// The controller of each part of a block that the placement names.
+type Parts = BTreeMap<String, u32>;
+
+fn parts(graph: &Graph, placement: &Placement) -> Parts {
+    let controller = |block: u32| placement.of_block[block as usize];
+    graph.parts.iter().map(|(name, &block)| (name.clone(), controller(block))).collect()
+}
+
+fn unless_at_end<'a, D: Deserializer<'a>>(from: D) -> Result<Option<Parts>, D::Error> {
+    Ok(Option::deserialize(from).unwrap_or_default())
 }
 
 impl Origin {
+    /// Whether a placement of the run's model puts everything where `manifest` and this have it.
+    pub fn has_placement(
+        &self,
+        manifest: &deploy::Manifest,
+        graph: &Graph,
+        placement: &Placement,
+    ) -> bool {
+        let home = |signal: u32| placement.of_block[graph.signals[signal as usize].block as usize];
+        let mut inputs = graph.inputs.iter().zip(&manifest.inputs);
+        let mut streams = graph.outputs.iter().zip(&manifest.streams);
+        *placement == self.placement
+            && match &self.parts {
+                Some(stored) => *stored == parts(graph, placement),
+                None => {
+                    inputs.all(|(input, stored)| home(input.signal) == stored.controller)
+                        && streams.all(|(output, stored)| home(output.signal) == stored.controller)
+                }
+            }
+    }
+
     pub fn has_options(&self, options: &Options) -> bool {
         self.options == Self::describe(options)
     }
@@ -261,6 +298,7 @@ pub(crate) fn write_plan(
         placement: planned.placement.clone(),
         automatic,
         options: Origin::describe(&planned.options),
+        parts: Some(parts(&planned.graph, &planned.placement)),
     };
     stored::write(&dir.join(names::ORIGIN), &origin)?;
     stored::write(&dir.join(names::MODEL), &planned.model)?;

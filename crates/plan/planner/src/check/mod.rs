@@ -114,9 +114,10 @@ fn check_capacities(cluster: Cluster) -> Result<(), PlanError> {
         let local = BufferRef { buffer: read.buffer, ..at };
         let source = cluster.buffer(producer);
         let running = u64::from(read.window) + u64::from(source.ride);
+        let pacing = cluster.programs[at.controller as usize].pacing;
         let unreleased = match source.exports.is_empty() {
             true => 0,
-            false => cluster.programs[at.controller as usize].pacing.snapshot_interval,
+            false => pacing.snapshot_interval.div_ceil(pacing.triggers_per_tick),
         };
         let holds = |at, rows| u64::from(cluster.buffer(at).capacity) >= rows;
         require(holds(local, running), local, "too small for a reader's window")?;
