@@ -102,6 +102,11 @@ impl Driver {
         &self.inputs.entries[number].signal
     }
 
+    /// Whether a change of model has dropped it, so that its readings are ignored, whatever they are.
+    pub fn is_dropped(&self, Input(number): Input) -> bool {
+        self.inputs.entries[number].places.is_empty()
+    }
+
     /// The signals in use that changes of model have dropped since the last call. The driver goes
     /// on: such an input's readings are ignored, and such a stream is not live.
     pub fn take_notices(&mut self) -> Vec<Error> {
@@ -115,7 +120,7 @@ impl Driver {
         let mut new = Vec::new();
         for &(Input(number), bits) in &scan.readings {
             let entry = &self.inputs.entries[number];
-            if entry.to_cells(bits).is_none() {
+            if entry.to_cells(bits).is_none() && !entry.places.is_empty() {
                 return Err(Error::OutsideType(entry.signal.column.name.clone()));
             }
             new.extend(entry.state.is_none().then_some(number));
@@ -190,12 +195,16 @@ impl Driver {
                 places.iter().map(|&(port, place)| self.links[port].scanner().alarm(place));
             owned.push((number, reading, alarms.min().flatten()));
         }
+        let entries = self.inputs.entries.iter();
+        let was_dropped = Vec::from_iter(entries.map(|entry| entry.places.is_empty()));
         let Catalogue { inputs, streams, .. } = self.host.catalogue();
         self.links = self.host.ports().map(|_| Link::default()).collect();
         self.followed.ports.clear();
         self.notices.extend(self.inputs.update(inputs, self.host.ports().map(|it| &it.inputs)));
         self.notices.extend(self.streams.update(streams, self.host.ports().map(|it| &it.streams)));
         self.inputs.entries.iter_mut().for_each(|entry| entry.state = None);
+        // An input that comes back has not been watched meanwhile.
+        owned.retain(|&(number, ..)| !was_dropped[number] || self.is_dropped(Input(number)));
         self.restart_lamps(is_same_run)?;
         self.claim(owned.iter().map(|&(number, ..)| number).collect())?;
         for (number, reading, alarm) in owned {

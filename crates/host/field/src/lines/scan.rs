@@ -64,6 +64,9 @@ impl Parser {
                 .try_for_each(|(name, it)| self.add(driver, name, it.get(), depth + 1));
         }
         let input = driver.input(name).map_err(|error| error.to_string())?;
+        if driver.is_dropped(input) {
+            return Ok(());
+        }
         let text = match json.starts_with('"') {
             true => serde_json::from_str::<Name>(json).map_err(malformed)?.0,
             false => Cow::Borrowed(json),
