@@ -3,7 +3,8 @@
 //! A command returns `anyhow::Result<()>`. An error exits 1, unless it was marked with
 //! [`BadInput::bad_input`] or made by [`refuse!`].
 
-use std::io::{self, Write};
+use std::io;
+use std::time::Duration;
 use std::{fmt, process::ExitCode};
 
 /// An error that the user's input or usage caused.
@@ -47,14 +48,14 @@ macro_rules! refuse {
 pub(crate) use refuse;
 
 /// Reports a command's outcome. A reader that closed our stdout, such as `head`, is no failure.
-pub fn code(outcome: anyhow::Result<()>) -> ExitCode {
+/// The message waits for stderr no longer than `patience`.
+pub fn code(outcome: anyhow::Result<()>, patience: Duration) -> ExitCode {
     let Err(error) = outcome else { return ExitCode::SUCCESS };
     let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
     if kind == Some(io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }
-    // In one write, since nodes share their supervisor's stderr and may be killed at any moment.
-    let _ = io::stderr().write_all(format!("error: {error:#}\n").as_bytes());
+    node::stderr::say(format!("error: {error:#}"), patience);
     let refused =
         error.is::<Refusal>() || error.downcast_ref().is_some_and(deploy::Error::is_bad_input);
     ExitCode::from(if refused { 2 } else { 1 })

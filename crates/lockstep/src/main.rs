@@ -14,7 +14,9 @@ mod takeover;
 mod window;
 
 use clap::Parser;
+use commands::Command::{Field, Host, Modbus, Node, Run};
 use std::process::ExitCode;
+use std::time::Duration;
 
 /// Runs a verified Lustre model on free-running controllers, identical to lockstep.
 #[derive(Parser)]
@@ -39,8 +41,10 @@ fn discard(value: impl Send + 'static) {
 fn main() -> ExitCode {
     let Cli { command } = Cli::parse();
     // There are hundreds of nodes, and each says nothing until it ends.
-    if !matches!(command, commands::Command::Node(_)) {
+    if !matches!(command, Node(_)) {
         notice::subscribe();
     }
-    exit::code(command.run())
+    // These are started again, or catch the signals that would end them.
+    let is_service = matches!(command, Node(_) | Run(_) | Host(_) | Field(_) | Modbus(_));
+    exit::code(command.run(), if is_service { notice::PATIENCE } else { Duration::MAX })
 }

@@ -11,6 +11,8 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 const BACKLOG: usize = 4096;
+/// How long a process that ends waits for its last lines.
+pub const PATIENCE: Duration = Duration::from_secs(3);
 /// Between progress lines, where stderr is not a terminal.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -74,9 +76,10 @@ pub fn progress(line: String) {
     let _ = NOTICES.try_send(Notice::Progress(line));
 }
 
-/// Waits until everything is written, and takes the progress line away.
+/// Waits until everything is written, unless stderr is held up, and takes the progress line away.
 pub fn flush() {
     let (done, written) = sync_channel(1);
-    let _ = NOTICES.send(Notice::Flush(done));
-    let _ = written.recv();
+    // The queue may be full.
+    std::thread::spawn(|| NOTICES.send(Notice::Flush(done)).is_ok());
+    let _ = written.recv_timeout(PATIENCE);
 }

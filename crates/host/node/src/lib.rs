@@ -6,6 +6,7 @@ pub mod feeder;
 pub mod hold;
 pub mod idle;
 pub mod medium;
+pub mod stderr;
 
 use std::io;
 use std::net::SocketAddr;

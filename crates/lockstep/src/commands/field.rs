@@ -1,11 +1,12 @@
 use crate::exit::{Refusal, refuse};
+use crate::notice;
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use deploy::DirLock;
 use field::lines::{self, Program};
 use field::{Driver, Instance};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
@@ -97,13 +98,15 @@ pub fn run(args: Args) -> Result<()> {
         refusals += 1;
         if refusals <= ALL_TOLD || told.elapsed() >= Duration::from_secs(1) {
             told = Instant::now();
-            let _ = writeln!(io::stderr(), "refused the scan on line {line}: {cause}");
+            tracing::warn!("refused the scan on line {line}: {cause}");
         }
     };
     let scans = has_scans.then(|| stdin.as_fd());
     let noticed = |notice| tracing::warn!("warning: {notice}");
     let program = Program { scans, outputs: stdout.as_fd(), refused: &mut refused, noticed };
-    match lines::serve(&mut driver, &streams, program, &*stop_flag()?) {
+    let outcome = lines::serve(&mut driver, &streams, program, &*stop_flag()?);
+    notice::flush();
+    match outcome {
         Err(lines::Error::Io(error)) => Err(error.into()),
         Err(lines::Error::Driver(error)) => Err(blame(error)),
         Ok(()) if refusals > 0 => refuse!("refused {}", trace::counted(refusals as usize, "scan")),

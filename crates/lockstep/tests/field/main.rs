@@ -4,6 +4,7 @@
 mod support;
 
 mod assertions;
+mod blocked;
 mod change;
 mod events;
 mod lines;

@@ -5,6 +5,8 @@ use crate::clock::Moment;
 use crate::lamps::News;
 use crate::{Driver, Output, Stream};
 use rustix::event::PollFlags;
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+use rustix::io::Errno;
 use std::collections::VecDeque;
 use std::fmt::Write;
 use std::io;
@@ -23,11 +25,13 @@ pub struct Outbox<'a> {
     fd: BorrowedFd<'a>,
     queue: VecDeque<News>,
     text: String,
+    /// How much of the text is written. A terminal or a socket may take only a part.
+    sent: usize,
 }
 
 impl<'a> Outbox<'a> {
     pub fn new(fd: BorrowedFd<'a>) -> Self {
-        Self { fd, queue: VecDeque::new(), text: String::new() }
+        Self { fd, queue: VecDeque::new(), text: String::new(), sent: 0 }
     }
 
     pub fn push(&mut self, news: News) {
@@ -35,25 +39,32 @@ impl<'a> Outbox<'a> {
     }
 
     pub fn is_held_up(&self) -> bool {
-        !self.queue.is_empty()
+        !self.queue.is_empty() || self.sent < self.text.len()
     }
 
     /// Writes what it can without waiting, and returns whether that was all.
     pub fn send(&mut self, driver: &Driver) -> io::Result<bool> {
         while self.is_held_up() && is_ready(self.fd, PollFlags::OUT)? {
-            self.text.clear();
-            let moment = Moment::take();
-            while self.text.len() < FILL_BYTES
-                && let Some(news) = self.queue.pop_front()
-            {
-                self.print(driver, news, moment);
+            if self.sent == self.text.len() {
+                self.fill(driver);
             }
-            let mut rest = self.text.as_bytes();
-            while !rest.is_empty() {
-                rest = &rest[rustix::io::retry_on_intr(|| rustix::io::write(self.fd, rest))?..];
+            match write_at_once(self.fd, &self.text.as_bytes()[self.sent..]) {
+                Err(Errno::AGAIN | Errno::INTR) => break,
+                written => self.sent += written?,
             }
         }
         Ok(!self.is_held_up())
+    }
+
+    fn fill(&mut self, driver: &Driver) {
+        self.text.clear();
+        self.sent = 0;
+        let moment = Moment::take();
+        while self.text.len() < FILL_BYTES
+            && let Some(news) = self.queue.pop_front()
+        {
+            self.print(driver, news, moment);
+        }
     }
 
     /// Says of each stream that it is not live.
@@ -98,4 +109,12 @@ impl<'a> Outbox<'a> {
         };
         written.expect("a String takes any text");
     }
+}
+
+/// Other processes may share the open file, and expect it to block. So that is off for this write alone.
+fn write_at_once(fd: BorrowedFd, bytes: &[u8]) -> Result<usize, Errno> {
+    let flags = fcntl_getfl(fd)?;
+    fcntl_setfl(fd, flags | OFlags::NONBLOCK)?;
+    let written = rustix::io::write(fd, bytes);
+    fcntl_setfl(fd, flags).and(written)
 }

@@ -386,7 +386,6 @@ impl quorum::Store for Store {
     }
 }
 
-/// Writes a line in one piece, since all of a host's nodes share their stderr.
 fn say(line: String) {
-    eprint!("{}", line + "\n");
+    node::stderr::say(line, std::time::Duration::from_millis(50));
 }

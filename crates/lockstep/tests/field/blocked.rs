@@ -1,0 +1,83 @@
+//! Drivers whose stdout or stderr takes nothing more.
+
+use crate::support::{Sandbox, eventually, signal};
+use crate::{CLEAR, DECLARED, RUN, sandbox};
+use remote_io::{Device, Limits, Table};
+use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::process::Signal;
+use std::fs::File;
+use std::io::{PipeReader, PipeWriter, Write};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+/// It is killed if its test fails.
+struct Process(Child);
+
+impl Process {
+    /// Gives it `first`, and then `scan` every 10 ms.
+    fn scanning(command: &mut Command, first: &'static str, scan: &'static str) -> Self {
+        let mut child = command.stdin(Stdio::piped()).spawn().unwrap();
+        let mut stdin = child.stdin.take().unwrap();
+        std::thread::spawn(move || {
+            std::iter::once(first).chain(std::iter::repeat(scan)).try_for_each(|line| {
+                std::thread::sleep(Duration::from_millis(10));
+                stdin.write_all(format!("{line}\n").as_bytes())
+            })
+        });
+        Self(child)
+    }
+
+    fn terminate(mut self) -> Option<i32> {
+        signal(self.0.id(), Signal::TERM);
+        eventually("it ends", || self.0.try_wait().unwrap()).code()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn full_pipe() -> (PipeReader, PipeWriter) {
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    fcntl_setfl(&writer, OFlags::NONBLOCK).unwrap();
+    while writer.write(&[b'\n'; 4_096]).is_ok() {}
+    fcntl_setfl(&writer, OFlags::empty()).unwrap();
+    (reader, writer)
+}
+
+#[test]
+fn a_full_stderr_holds_up_neither_scans_nor_a_drivers_end() {
+    let (site, (_unread, stderr)) = (sandbox(""), full_pipe());
+    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    let mut field = site.command("field --dir run");
+    let field = Process::scanning(field.stderr(stderr.try_clone().unwrap()), "{", CLEAR);
+    // The inputs have no safe values, so ticks show that scans are taken.
+    site.await_saved(20);
+
+    let device = Device::new(Limits { addresses: 1, ..Limits::default() }).unwrap();
+    let address = device.listen(0).unwrap();
+    let rows = format!("aspect,{address},coil,0,Green\naspect,{address},holding,9,,Red=1 Green=2");
+    site.write("map.csv", &format!("signal,device,table,address,on,codes\n{rows}\n"));
+    let mut gateway = site.command("modbus --dir run --map map.csv");
+    let gateway = Process(gateway.stderr(stderr).spawn().unwrap());
+    eventually("it is green", || (device.get(Table::Coil.at(0), 1) == [1]).then_some(()));
+    let gateway = std::thread::spawn(|| gateway.terminate());
+    assert_eq!(field.terminate(), Some(2));
+    assert!(gateway.join().unwrap().is_some());
+    assert_eq!(device.get(Table::Coil.at(0), 1), [0]);
+}
+
+#[test]
+fn nor_does_a_terminal_that_nobody_reads() {
+    let site = Sandbox::new();
+    site.write("model.lus", "node main(a: int) returns (x: int^200); let x = a^200; tel");
+    site.write("placement.csv", "signal,controller\na,hut\nx,hut\n");
+    let _run = site.spawn(&format!("{RUN} --field a"));
+    let terminal = File::options().write(true).open("/dev/ptmx").unwrap();
+    let scan = r#"{"a": 1}"#;
+    let field = Process::scanning(site.command("field --dir run x").stdout(terminal), scan, scan);
+    site.await_saved(100);
+    assert_eq!(field.terminate(), Some(0));
+}

@@ -1,0 +1,33 @@
+# W13: a blocked stderr or terminal hung a driver with Green as its last word
+
+Found by model-run outside testing of 0.4.0.
+
+## How it showed
+
+With Ctrl-S pressed on its terminal, `lockstep field` stopped at the first line that it refused. It printed no Red, took no more scans, and SIGTERM did not end it.
+The same happened with stdout on a terminal that nobody read. `lockstep modbus` served on, but never ended.
+
+## Cause
+
+Five places waited for a reader without limit:
+
+| Place | Now |
+|---|---|
+| The cause of a refused scan was written by the one thread that serves. | It goes through the queue of notices. |
+| The outbox wrote 4 KiB once `poll` showed any room. Only a pipe promises to take that much. | The write does not block, and what is left over goes first the next time. |
+| `notice::flush`, at the end of `modbus`, `run` and `host`. | It waits 3 s. |
+| The last error of a process. A node that failed would never have ended, and so never been started again. | `field`, `modbus`, `run`, `host` and nodes wait 3 s. Other commands still wait, since a pager may be reading, and a signal ends them. |
+| A recorder's warnings, on the threads that store and serve. | They wait 50 ms. |
+
+## What was weighed
+
+A thread for stdout would have put two wake-ups into every 4 KiB, on a path that carries megabytes a second. Opening `/proc/self/fd/1` anew fails for a socket, and for
+another user's terminal. Leaving `O_NONBLOCK` set would break the shell that shares the terminal. So the flag is set for one write at a time.
+
+## Cost
+
+Three more system calls for each write of `lockstep field`. A process that ends with its stderr blocked loses its last lines.
+
+## Tests
+
+`crates/lockstep/tests/field/blocked.rs`. The recorder's warnings share the code of the last error, and have no test of their own.
