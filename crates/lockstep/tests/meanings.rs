@@ -115,7 +115,7 @@ fn a_model_that_includes_itself_is_read_again_as_it_was() {
 }
 
 #[test]
-fn a_variable_that_becomes_an_input_holds_its_last_value() {
+fn a_variable_that_becomes_an_input_starts_at_zero() {
     let site = Sandbox::new();
     let head = "returns (y: int); var";
     site.write("old.lus", &format!("node m(x: int) {head} k: int; let k = 7; y = k + x; tel"));
@@ -123,7 +123,7 @@ fn a_variable_that_becomes_an_input_holds_its_last_value() {
     let _run = site.start("old.lus --controllers 1");
     site.ok("change --dir run new.lus --controllers 1 --yes");
     site.await_more("run", 5);
-    assert_eq!(values(&site, "run").last(), Some(&7));
+    assert_eq!(values(&site, "run").last(), Some(&0));
 }
 
 #[test]

@@ -110,9 +110,8 @@ impl Carry {
 
     /// For each input of the new model, the position of the old one that it is, if any.
     pub fn inputs(&self) -> impl Iterator<Item = Option<usize>> {
-        let both = &self.mapping.both;
-        let old = |it| both.pairs.variables[it].filter(|&old| old < both.graphs.old.input_count);
-        (0..both.graphs.new.input_count).map(move |it| Some(old(it)? as usize))
+        let count = self.mapping.both.graphs.new.input_count;
+        (0..count).map(|it| Some(self.mapping.old_input(it)? as usize))
     }
 
     /// How each new memory begins, whatever K is.

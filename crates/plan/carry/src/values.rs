@@ -112,9 +112,14 @@ impl Mapping {
         both.map(|(old, new)| (&old.kind, &new.kind)).expect("an atom is a variable")
     }
 
+    /// The old input that a new one is. One that was a variable is a new sensor.
+    pub fn old_input(&self, input: Leaf) -> Option<Leaf> {
+        self.both.pairs.variables[input].filter(|&old| old < self.both.graphs.old.input_count)
+    }
+
     /// A new input's value in a row of the old inputs, if it is one of those. It may be unknown.
     pub fn input(&self, input: Leaf, old: &[Option<u64>]) -> Option<Option<u64>> {
-        let source = self.both.pairs.variables[input]?;
+        let source = self.old_input(input)?;
         let (from, to) = self.kinds(source, input);
         Some(old.get(source as usize)?.and_then(|bits| from.convert(bits, to)))
     }
@@ -131,7 +136,7 @@ impl Mapping {
             let source = match self.both.answers.answer(input) {
                 Some(Answer::Value(bits)) => return Some(bits),
                 Some(Answer::Afresh) => return None,
-                _ => self.both.pairs.variables[input]?,
+                _ => self.old_input(input)?,
             };
             let bits = at.held.get(source as usize).copied().unwrap_or(old[source].ok())?;
             let (from, to) = self.kinds(source, input);

@@ -209,3 +209,14 @@ fn a_constructor_that_is_gone_is_refused_until_it_has_a_new_name() {
     assert_eq!(run.questions(&text("Held"), ""), "x");
     assert_eq!(run.changed(&text("Held"), "Held,Locked").ticks(""), "x=Held");
 }
+
+/// The edit changes the only stream that shows the lock, so the trial takes the new code for meant.
+#[test]
+#[should_panic(expected = "no question was asked")]
+fn known_issue_a_code_that_is_renumbered_beside_another_edit_of_its_stream_is_refused() {
+    let text = |locked, shown| {
+        let state = format!("s = if a then {locked} else if rel then 0 else (0 -> pre s);");
+        main_of("x: bool", &format!("var s: int; let {state} x = s <> {locked} {shown}; tel"))
+    };
+    assert_eq!(after(&text(1, ""), "a=true; a=false").questions(&text(2, "and not b"), ""), "s");
+}
