@@ -53,6 +53,11 @@ impl Key {
     pub fn public(&self) -> Self {
         Self(MontgomeryPoint::mul_base_clamped(self.0).to_bytes())
     }
+
+    /// The secret that a private key has in common with the holder of a public one.
+    pub fn shared_with(&self, public: &Self) -> [u8; 32] {
+        MontgomeryPoint(public.0).mul_clamped(self.0).to_bytes()
+    }
 }
 
 impl Credentials {

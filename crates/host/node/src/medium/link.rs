@@ -41,6 +41,8 @@ pub struct Context {
     pub packers: Vec<Packer>,
     /// How many more handshakes this refresh may begin.
     pub initiations_left: usize,
+    /// How many more it may answer that may be recordings.
+    pub doubtful_left: usize,
     pub fabric: Fabric,
     pub counts: Counts,
     /// Links share a network, so loss on one is a warning for all.
@@ -288,15 +290,16 @@ impl Link {
         let (boot, is_second) = (self.sessions.adopted(), frame.envelope.is_by_second_route);
         match frame.envelope.kind {
             Kind::Initiation { generation } => {
+                let (own, left) = (&context.identity, &mut context.doubtful_left);
                 let (kind, response) =
-                    self.sessions.respond(&context.identity, generation, frame.message)?;
+                    self.sessions.respond(own, generation, frame.message, left)?;
                 let (packer, envelope) = self.courier.by(is_second, kind).ok_or(Refusal::Forged)?;
                 context.packers[packer].copy(envelope.bytes(), response);
                 context.counts.greetings += 1;
                 Ok(true)
             }
             Kind::Response { initiation } => {
-                self.sessions.complete(now_ns, initiation, frame.message)?;
+                self.sessions.complete(&context.identity, now_ns, initiation, frame.message)?;
                 self.note_boot(now_ns, boot);
                 // The peer waits to see the session used.
                 self.begin(now_ns, true, context);

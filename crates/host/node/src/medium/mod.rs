@@ -27,6 +27,7 @@ mod process;
 mod rest;
 mod segment;
 mod session;
+mod voucher;
 mod window;
 
 pub use config::{Attached, Config, NextHop, Peer, Station};

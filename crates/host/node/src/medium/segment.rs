@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 const SWEEP_NS: u64 = 10_000 * MILLISECOND_NS;
 /// Each takes about 0.15 ms, and a junction has 1,000 to make while it carries cells.
 const INITIATIONS_PER_REFRESH: usize = 8;
+const DOUBTFUL_PER_REFRESH: usize = 2;
 const REPORT_NS: u64 = 50 * MILLISECOND_NS;
 
 pub struct Medium {
@@ -56,6 +57,7 @@ impl Medium {
                 contents: Contents::default(),
                 packers,
                 initiations_left: 0,
+                doubtful_left: 0,
                 fabric,
                 counts,
                 lossy_until_ns: 0,
@@ -130,6 +132,7 @@ impl Medium {
             }
         });
         self.context.initiations_left = INITIATIONS_PER_REFRESH;
+        self.context.doubtful_left = DOUBTFUL_PER_REFRESH;
         for packer in 0..self.context.packers.len() {
             self.fill(now_ns, packer);
         }

@@ -15,17 +15,17 @@
 //! put back uses nonces again before it can know. With this cipher, that shows only which frames are equal.
 
 use super::frame::{Frame, Id, Kind, TAG_BYTES};
+use super::voucher::{NOISE_BYTES, Stamp, Vouchers};
 use super::{MILLISECOND_NS, Station};
 use aes_gcm_siv::{AeadInOut, Aes256GcmSiv, KeyInit, Nonce};
 use net::Key;
 use serde::{Deserialize, Serialize};
 use snow::resolvers::{DefaultResolver, FallbackResolver, RingResolver};
 use snow::{Builder, HandshakeState};
+use std::cell::OnceCell;
 
 const PROTOCOL: &str = "Noise_KK_25519_AESGCM_SHA256";
-const PURPOSE: &str = "lockstep medium frames, format 4";
-/// Room for a handshake's message.
-const GREETING_BYTES: usize = 128;
+const PURPOSE: &str = "lockstep medium frames, format 5";
 /// Both ends may begin one at once, while frames of the one before are still under way.
 const SESSIONS: usize = 3;
 /// Keys are replaced after half to all of this, WireGuard's time, so that a host's do not age together.
@@ -55,9 +55,6 @@ pub enum Refusal {
     Replayed,
     Fenced,
 }
-
-/// What a handshake's messages carry: a boot, and how many it has begun on this link.
-type Stamp = (Boot, u64);
 
 pub struct Session {
     pub id: Id,
@@ -89,13 +86,17 @@ pub struct Sessions {
     offers: Vec<Offer>,
     initiation: Option<Initiation>,
     initiations: u64,
+    /// Of all initiations that have come. A lower one is a recording, or its clock has gone back.
+    greatest: Option<Stamp>,
+    /// Made when first needed.
+    vouchers: OnceCell<Box<Vouchers>>,
     rekey_at_ns: u64,
 }
 
 impl Sessions {
     pub fn new(peer: Station) -> Self {
-        let (live, offers) = Default::default();
-        Self { peer, live, offers, initiation: None, initiations: 0, rekey_at_ns: 0 }
+        let (live, offers, initiation, greatest, vouchers) = Default::default();
+        Self { peer, live, offers, initiation, initiations: 0, greatest, vouchers, rekey_at_ns: 0 }
     }
 
     /// Takes in news of where the peer is, unless it is about a machine that has been replaced.
@@ -133,18 +134,19 @@ impl Sessions {
         if self.initiation.is_none() {
             self.initiations += 1;
             let mut handshake = Box::new(self.handshake(own, true));
-            let message = self.greeting(own, &mut handshake);
+            let message = self.greeting(own, &mut handshake, None);
             self.initiation = Some(Initiation { id: id_of(&message), handshake, message });
         }
         self.initiation.as_ref().map_or(&[], |initiation| &initiation.message)
     }
 
-    /// Gives the response to an initiation.
+    /// Gives the response to an initiation. One that may be a recording takes from `doubtful_left`.
     pub fn respond(
         &mut self,
         own: &Identity,
         generation: u32,
         message: &[u8],
+        doubtful_left: &mut usize,
     ) -> Result<(Kind, &[u8]), Refusal> {
         if generation < self.peer.tenure.generation {
             return Err(Refusal::Fenced);
@@ -153,9 +155,14 @@ impl Sessions {
         if let Some(known) = self.offers.iter().position(|offer| offer.initiation == message) {
             return Ok((kind, &self.offers[known].response));
         }
+        let (noise, stamp) = self.vouchers(own).open(message, None)?;
+        if Some(stamp) <= self.greatest {
+            *doubtful_left = doubtful_left.checked_sub(1).ok_or(Refusal::Replayed)?;
+        }
+        self.greatest = self.greatest.max(Some(stamp));
         let mut handshake = self.handshake(own, false);
-        let stamp = read(&mut handshake, message)?;
-        let response = self.greeting(own, &mut handshake);
+        read(&mut handshake, noise)?;
+        let response = self.greeting(own, &mut handshake, Some(id_of(message)));
         let session = Session::new(&mut handshake, stamp.0);
         let greatest = self.offers.drain(..).max_by_key(|offer| offer.stamp);
         self.offers.extend(greatest);
@@ -164,10 +171,17 @@ impl Sessions {
     }
 
     /// Takes in the response to our initiation.
-    pub fn complete(&mut self, now_ns: u64, id: Id, message: &[u8]) -> Result<(), Refusal> {
+    pub fn complete(
+        &mut self,
+        own: &Identity,
+        now_ns: u64,
+        id: Id,
+        message: &[u8],
+    ) -> Result<(), Refusal> {
+        let (noise, (boot, _)) = self.vouchers(own).open(message, Some(id))?;
         let initiation = self.initiation.as_mut().filter(|it| it.id == id);
         let Initiation { handshake, .. } = initiation.ok_or(Refusal::Replayed)?;
-        let (boot, _) = read(handshake, message)?;
+        read(handshake, noise)?;
         let session = Session::new(handshake, boot);
         self.initiation = None;
         self.adopt(now_ns, session);
@@ -225,12 +239,19 @@ impl Sessions {
     }
 
     /// Our message of a handshake.
-    fn greeting(&self, own: &Identity, handshake: &mut HandshakeState) -> Vec<u8> {
-        let stamp: Stamp = (own.boot, self.initiations);
-        let stamp = postcard::to_stdvec(&stamp).expect("a vector has room");
-        let mut message = [0; GREETING_BYTES];
-        let written = handshake.write_message(&stamp, &mut message);
-        message[..written.expect("it is our turn, and there is room")].into()
+    fn greeting(
+        &self,
+        own: &Identity,
+        handshake: &mut HandshakeState,
+        answers: Option<Id>,
+    ) -> Vec<u8> {
+        let mut noise = [0; NOISE_BYTES];
+        handshake.write_message(&[], &mut noise).expect("it is our turn, and there is room");
+        self.vouchers(own).seal(&noise, answers, (own.boot, self.initiations))
+    }
+
+    fn vouchers(&self, own: &Identity) -> &Vouchers {
+        self.vouchers.get_or_init(|| Box::new(Vouchers::new(own, &self.peer)))
     }
 }
 
@@ -268,13 +289,8 @@ fn nonce(number: u64) -> Nonce {
     nonce
 }
 
-fn read(handshake: &mut HandshakeState, message: &[u8]) -> Result<Stamp, Refusal> {
-    let mut stamp = [0; GREETING_BYTES];
-    if message.len() > stamp.len() {
-        return Err(Refusal::Forged);
-    }
-    let length = handshake.read_message(message, &mut stamp).map_err(|_| Refusal::Forged)?;
-    postcard::from_bytes(&stamp[..length]).map_err(|_| Refusal::Forged)
+fn read(handshake: &mut HandshakeState, noise: &[u8]) -> Result<(), Refusal> {
+    handshake.read_message(noise, &mut []).map(drop).map_err(|_| Refusal::Forged)
 }
 
 /// Of a hash, or of a message that begins with a fresh public key.

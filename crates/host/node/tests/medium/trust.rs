@@ -121,6 +121,39 @@ fn replays_neither_undo_nor_delay_a_value_whoever_restarts() {
     }
 }
 
+/// A key exchange allocates, and nothing else that a medium does with a frame.
+#[test]
+fn a_forged_handshake_costs_no_key_exchange() {
+    let mut world = World::running(2, 1, 1);
+    let to = world.sites[0].config.listen;
+    world.run(50 * MS);
+    world.conditions.loss = 1.0;
+    world.recording = Some(Vec::new());
+    world.restart(1);
+    world.run(5 * MS);
+    let (_, sound) = world.recording.take().unwrap().into_iter().find(|it| it.0 == to).unwrap();
+    let flipped = |at: usize| [&sound[..at], &[!sound[at]], &sound[at + 1..]].concat();
+    let forged = Vec::from_iter((7..sound.len()).map(flipped));
+    let (now_ns, medium) = (world.now_ns, world.sites[0].medium.as_mut().unwrap());
+    let mut wire = |_, _: &[u8]| panic!("a forgery was answered");
+    let receive = || forged.iter().for_each(|it| medium.receive(now_ns, it, &mut wire));
+    assert_eq!(allocation_counter::measure(receive).count_total, 0);
+    assert_eq!(world.counts(0).forged, forged.len() as u64);
+}
+
+#[test]
+fn recorded_handshakes_cost_only_a_few_key_exchanges_at_each_refresh() {
+    let mut world = World::running(2, 1, 1);
+    world.recording = Some(Vec::new());
+    for _ in 0..50 {
+        world.restart(1);
+        world.run(10 * MS);
+    }
+    let (replays, before) = (world.recording.take().unwrap(), world.counts(0).greetings);
+    replays.iter().for_each(|(to, datagram)| world.inject(*to, datagram));
+    assert!(world.counts(0).greetings - before <= 4);
+}
+
 #[test]
 fn a_held_back_handshake_of_a_dead_boot_does_not_displace_the_live_one() {
     let mut world = World::running(2, 1, 4);
@@ -189,7 +222,7 @@ fn a_replacement_is_heard_once_the_directory_has_it_and_the_old_key_never_again(
 fn own_peer(world: &mut World) -> impl Fn(&mut World, u64, Vec<u8>) + use<> {
     use aes_gcm_siv::{AeadInOut, Aes256GcmSiv, KeyInit};
     use snow::resolvers::{DefaultResolver, FallbackResolver, RingResolver};
-    let prologue = ("lockstep medium frames, format 4", 1u64, [1u32, 0]);
+    let prologue = ("lockstep medium frames, format 5", 1u64, [1u32, 0]);
     let (prologue, own, theirs) =
         (postcard::to_stdvec(&prologue).unwrap(), key(1), key(0).public());
     let resolver = FallbackResolver::new(Box::new(RingResolver), Box::new(DefaultResolver));
@@ -198,10 +231,16 @@ fn own_peer(world: &mut World) -> impl Fn(&mut World, u64, Vec<u8>) + use<> {
     let builder = builder.prologue(&prologue).unwrap().local_private_key(&own.0).unwrap();
     let mut noise = builder.remote_public_key(&theirs.0).unwrap().build_initiator().unwrap();
     let (to, mut room) = (world.sites[0].config.listen, [0; 256]);
-    let length = noise.write_message(&[1, 1, 1], &mut room).unwrap();
+    let length = noise.write_message(&[], &mut room).unwrap();
+    let material = postcard::to_stdvec(&(own.shared_with(&theirs), 1u64, [1u32, 0])).unwrap();
+    let voucher = blake3::derive_key("lockstep medium vouchers, format 1", &material);
+    let (voucher, mut stamp) = (Aes256GcmSiv::new(&voucher.into()), [1, 1, 1]);
+    let tag =
+        voucher.encrypt_inout_detached(&[0; 12].into(), &room[..length], (&mut stamp[..]).into());
+    let message = [&room[..length], &stamp, &tag.unwrap()].concat();
     world.recording = Some(Vec::new());
-    world.inject(to, &[&[1, 0, 0, 0, 0, 0, length as u8], &room[..length]].concat());
-    noise.read_message(&world.recording.take().unwrap()[0].1[10..], &mut room).unwrap();
+    world.inject(to, &[&[1, 0, 0, 0, 0, 0, message.len() as u8], &message[..]].concat());
+    noise.read_message(&world.recording.take().unwrap()[0].1[10..][..length], &mut room).unwrap();
     let envelope = [&[1, 0, 0, 0, 2], &noise.get_handshake_hash()[..4]].concat();
     let cipher = Aes256GcmSiv::new(&noise.dangerously_get_raw_split().0.into());
     move |world, number, mut bytes| {
