@@ -97,14 +97,20 @@ impl Directory {
         self.hosts.keys().filter_map(|&host| Some((host, self.latest(host, &moved)?))).collect()
     }
 
-    /// The hosts that are known to be replacements.
+    /// The hosts that are known to be replacements, whether or not this process may talk to them.
     pub fn replacements(&self) -> BTreeMap<u32, Host> {
-        self.all().into_iter().filter(|(_, host)| host.generation > 0).collect()
+        let all = self.moved().into_iter().chain(self.all());
+        all.filter(|(_, host)| host.generation > 0).collect()
+    }
+
+    /// The latest that is known of any host. A machine with a lower one has been replaced.
+    pub fn tenure(&self, host: u32) -> Option<Tenure> {
+        [&self.hosts, &self.moved()].iter().filter_map(|it| it.get(&host)).map(Host::tenure).max()
     }
 
     /// Whether `host` replaces what is known of the host with this number.
     pub fn is_news(&self, number: u32, host: &Host) -> bool {
-        self.find(number).is_some_and(|known| known.tenure() < host.tenure())
+        self.tenure(number).map_or(host.generation > 0, |known| known < host.tenure())
     }
 
     /// Durably records a replacement, and says whether it was news. One that comes from another

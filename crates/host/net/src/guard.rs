@@ -80,10 +80,12 @@ fn identify<B>(
     if network.directory.retired.contains(&host) {
         return Err((StatusCode::GONE, "the calling host has been retired"));
     }
-    let known = network.directory.find(host).map(|known| known.tenure());
-    let stranger = request.uri().path().starts_with(FOR_ANY_HOST).then_some(tenure);
-    if tenure < known.or(stranger).ok_or(only_peers)? {
+    if Some(tenure) < network.directory.tenure(host) {
         return Err((StatusCode::GONE, "the calling host has been replaced"));
+    }
+    let is_neighbour = network.directory.hosts.contains_key(&host);
+    if !is_neighbour && !request.uri().path().starts_with(FOR_ANY_HOST) {
+        return Err(only_peers);
     }
     let is_own = network.credentials.member.as_ref().is_some_and(|own| own.host == host);
     match (for_peers, is_own) {

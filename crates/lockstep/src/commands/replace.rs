@@ -28,11 +28,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (written, revocation) =
         bundles::replace(&args.bundles, &args.host, args.address, args.base_port)?;
     writeln!(io::stdout(), "{written}")?;
-    match net::runtime()?.block_on(revocation.carry_out(args.now))? {
+    match net::runtime_for(revocation.hosts())?.block_on(revocation.carry_out(args.now))? {
         None => eprintln!("the old machine still answers, so it runs on until the new one starts"),
         Some(untold) if untold.is_empty() => eprintln!("the old key is revoked"),
         Some(untold) => eprintln!(
-            "the old key is revoked; {} will hear of it from the new machine",
+            "the old key is revoked; {} will hear of it from other hosts",
             untold.join(", ")
         ),
     }

@@ -191,8 +191,7 @@ impl Supervisor {
             () = self.host.stop.notified() => Ok(End::Run),
             () = interrupted(&mut self.interrupts) => {
                 self.host.events.stop();
-                // It may be off for long.
-                let _ = tokio::time::timeout(PARTING, events::copy(&self.host)).await;
+                part(&self.host).await;
                 Ok(End::Host)
             }
         }
@@ -216,11 +215,16 @@ impl Supervisor {
         tokio::time::sleep(SETTLING).await;
     }
 
-    /// Gives connected clients the time to read the last values, and ends the other nodes.
+    /// Gives connected clients the time to read the last values, passes on the last events, and ends the other nodes.
     pub async fn finish(mut self) {
         self.host.ended.send_replace(true);
+        let (host, bundle) = (&self.host, &self.host.bundle);
+        let clients = tokio::time::timeout(api::LINGER, host.ended.closed());
+        // The other hosts end too, and bring their last events.
+        let is_keeper = !bundle.is_local() && bundle.share.has_recorders();
+        let others = tokio::time::sleep(if is_keeper { PARTING } else { Duration::ZERO });
         tokio::select! {
-            _ = tokio::time::timeout(api::LINGER, self.host.ended.closed()) => {}
+            _ = async { tokio::join!(clients, others, part(host)) } => {}
             () = interrupted(&mut self.interrupts) => {}
         }
     }
@@ -238,6 +242,11 @@ impl Drop for Supervisor {
         self.host.processes().relief = Relief::default();
         self.host.memory().take();
     }
+}
+
+/// Passes on the last events, since the host may be off for long, or for good.
+async fn part(host: &Host) {
+    let _ = tokio::time::timeout(PARTING, events::copy(host)).await;
 }
 
 async fn interrupted([interrupt, terminate]: &mut [Signal; 2]) {

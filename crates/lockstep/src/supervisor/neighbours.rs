@@ -3,7 +3,8 @@
 //! A host greets each neighbour at its start, and from then on only those that its media do not
 //! hear. A greeting makes a replacement's address and key known, and its answer says whether this is
 //! the sender's first disk, or that the sender has itself been replaced or retired. Both pass on the latest change
-//! of plan, and the answer the replacements too. No host talks to all others.
+//! of plan and the replacements. A host that hears of a new replacement greets its neighbours again, so the
+//! old key is soon refused everywhere. No host talks to all others.
 
 use super::Host;
 use axum::{Extension, Json, Router, http::StatusCode, routing::post};
@@ -60,9 +61,10 @@ impl NeighbourHosts {
         let hello = async move |Extension(Sender(sender)), Json(hello): Json<Hello>| {
             neighbours.welcome(&own, sender, &hello).map(Json).map_err(failed)
         };
-        let own = host.clone();
-        let moves =
-            async move |Json(moves): Json<Moves>| learn(&own, moves).map(Json).map_err(failed);
+        let (neighbours, own) = (self.clone(), host.clone());
+        let moves = async move |Json(moves): Json<Moves>| {
+            neighbours.learn(&own, moves).map(Json).map_err(failed)
+        };
         Router::new()
             .route(api::HELLO, post(hello))
             .route(api::BEGIN, post(begin))
@@ -70,7 +72,7 @@ impl NeighbourHosts {
     }
 
     fn welcome(&self, host: &Host, sender: u32, hello: &Hello) -> anyhow::Result<Welcome> {
-        learn(host, [(sender, hello.host.clone())].into())?;
+        self.learn(host, hello.moves.clone())?;
         hello.succession.iter().for_each(|succession| host.hear(succession));
         host.events.copies.doubt(sender);
         let mut disk = self.disk();
@@ -81,6 +83,19 @@ impl NeighbourHosts {
             first_disk: first_disk.unwrap_or(true),
             succession: host.succession(),
         })
+    }
+
+    fn learn(&self, host: &Host, moves: Moves) -> anyhow::Result<()> {
+        for (number, news) in moves {
+            if host.bundle.network.learn(number, &news)? {
+                let net::Host { name, generation, address, .. } = news;
+                tracing::info!(
+                    "host {name} has been replaced by generation {generation}, at {address}"
+                );
+                self.prompts.values().for_each(|prompt| prompt.notify_one());
+            }
+        }
+        Ok(())
     }
 
     /// Has those greeted again that have not answered yet, or that no medium hears. A host with nothing
@@ -110,7 +125,7 @@ impl NeighbourHosts {
         let bundle = &host.bundle;
         let client = net::Client::new(&bundle.network)?;
         let (disk, succession) = (self.disk().to_witness(bundle), host.succession());
-        let hello = Hello { host: bundle.host().clone(), disk, succession };
+        let hello = Hello { moves: Moves::new(), disk, succession };
         let (sender, mut answers) = mpsc::channel(1);
         let mut unheard = BTreeSet::from_iter(self.prompts.keys().copied());
         // This host may be back from before a change, so its recorders wait for a word from each of these.
@@ -148,7 +163,7 @@ impl NeighbourHosts {
                         // A full disk must not end the host, and the next greeting tries again.
                         let witnessed = disk.map(|number| self.disk().witness(neighbour, number));
                         denied |= !first_disk;
-                        if learn(host, moves).is_ok() && witnessed.transpose().is_ok() {
+                        if self.learn(host, moves).is_ok() && witnessed.transpose().is_ok() {
                             unheard.remove(&neighbour);
                         }
                     }
@@ -158,7 +173,7 @@ impl NeighbourHosts {
                 _ = rounds.tick() => {
                     awaited.clear();
                     replaced = bundle.network.directory.find(bundle.number()).as_ref() != Some(bundle.host());
-                    replaced |= take_leave(host, &hello).await;
+                    replaced |= take_leave(host).await;
                     self.prompt(host, &unheard);
                 }
                 _ = reminders.tick(), if waiting => remind(host, &unheard),
@@ -172,12 +187,13 @@ impl NeighbourHosts {
 
 /// If a change has left this host out, tells the new plan's keepers of that change, since they may hear
 /// of it from nobody else. Returns whether one of them has switched, so that this host may end.
-async fn take_leave(host: &Host, hello: &Hello) -> bool {
+async fn take_leave(host: &Host) -> bool {
     let retires = |it: &Succession| it.retired.contains(&host.bundle.number());
     let Some(succession) = host.succession().filter(retires) else { return false };
     let network = deploy::change::reaching(&host.bundle.network, &succession.keepers);
     let Ok(client) = net::Client::new(&network) else { return false };
-    let hello = Hello { succession: Some(succession.clone()), disk: None, ..hello.clone() };
+    let moves = network.directory.replacements();
+    let hello = Hello { succession: Some(succession.clone()), disk: None, moves };
     let tell = |&keeper: &u32| {
         client.post_json::<Welcome>(api::supervisor(keeper), api::HELLO, &hello, ROUND)
     };
@@ -189,18 +205,6 @@ fn is_gone(answer: &Result<Welcome, net::Error>) -> bool {
     matches!(answer, Err(net::Error::Refused { status, .. }) if *status == StatusCode::GONE)
 }
 
-fn learn(host: &Host, moves: Moves) -> anyhow::Result<()> {
-    for (number, news) in moves {
-        if host.bundle.network.learn(number, &news)? {
-            let net::Host { name, generation, address, .. } = news;
-            tracing::info!(
-                "host {name} has been replaced by generation {generation}, at {address}"
-            );
-        }
-    }
-    Ok(())
-}
-
 async fn greet(
     client: net::Client,
     neighbour: u32,
@@ -209,6 +213,7 @@ async fn greet(
     answers: mpsc::Sender<(u32, Result<Welcome, net::Error>)>,
 ) {
     loop {
+        let hello = Hello { moves: client.network().directory.replacements(), ..hello.clone() };
         let answer = client.post_json(api::supervisor(neighbour), api::HELLO, &hello, LIMIT).await;
         let _ = answers.send((neighbour, answer)).await;
         prompt.notified().await;

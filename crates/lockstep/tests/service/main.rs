@@ -7,6 +7,7 @@ mod checker;
 mod full_disk;
 mod hosts;
 mod keep;
+mod outposts;
 mod replay;
 mod retiring;
 #[path = "../support/mod.rs"]

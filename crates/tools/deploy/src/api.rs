@@ -159,7 +159,8 @@ pub type Moves = BTreeMap<u32, net::Host>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
-    pub host: net::Host,
+    /// The replacements that the sender knows of, itself included.
+    pub moves: Moves,
     /// Drawn when the sender first found its data directory empty. None if it has no recorder.
     pub disk: Option<u64>,
     /// By which the sender's plan came.

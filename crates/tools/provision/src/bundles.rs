@@ -218,9 +218,7 @@ pub fn replace(
             .at(&copy)
     })?;
     write_common(&cluster.dir, &cluster.settings, cluster.network.credentials.clone(), directory)?;
-    let others = first.share.acquaintances().into_iter().filter(|&it| it != number).collect();
-    let (network, successor, neighbours) = (cluster.network, host.clone(), others);
-    let revocation = Revocation { network, number, successor, neighbours };
+    let revocation = Revocation { network: cluster.network, number, successor: host.clone() };
     Ok((Written { dir, host, ports: first.share.ports }, revocation))
 }
 

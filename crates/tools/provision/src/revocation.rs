@@ -1,4 +1,4 @@
-//! Telling a replaced host's neighbours at once, so that its key is void before the new machine starts.
+//! Telling all hosts of a replacement at once, so that the old key is void before the new machine starts.
 
 use deploy::Error;
 use deploy::api::{self, Moves};
@@ -14,11 +14,15 @@ pub struct Revocation {
     pub(crate) network: Network,
     pub(crate) number: u32,
     pub(crate) successor: Host,
-    pub(crate) neighbours: BTreeSet<u32>,
 }
 
 impl Revocation {
-    /// Gives the names of the neighbours that could not be told. Gives `None`, and tells nobody, if
+    /// How many there are.
+    pub fn hosts(&self) -> usize {
+        self.network.directory.hosts.len()
+    }
+
+    /// Gives the names of the hosts that could not be told. Gives `None`, and tells nobody, if
     /// the old machine still answers, unless `regardless`.
     pub async fn carry_out(self, regardless: bool) -> Result<Option<Vec<String>>, Error> {
         let client = Client::new(&self.network)?;
@@ -34,7 +38,8 @@ impl Revocation {
                 told.await.err().map(|_| host)
             }
         };
-        let untold = self.neighbours.iter().map(tell).collect::<JoinSet<_>>().join_all().await;
+        let others = self.network.directory.hosts.keys().filter(|&&it| it != self.number);
+        let untold = others.map(tell).collect::<JoinSet<_>>().join_all().await;
         let untold = BTreeSet::from_iter(untold.into_iter().flatten());
         Ok(Some(
             untold.iter().map(|host| self.network.directory.hosts[host].name.clone()).collect(),

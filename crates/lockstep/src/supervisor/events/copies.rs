@@ -23,7 +23,10 @@ const PAUSE_MS: Range<u64> = 1_000..5_000;
 /// Before a keeper that has failed is tried again, unless it greets this host or more has happened.
 const RETRY: Duration = Duration::from_secs(60);
 const LIMIT: Duration = Duration::from_secs(10);
-const REQUEST_BYTES: usize = 1 << 20;
+/// A request has this much and one line more, so that it crosses a slow link in time.
+const REQUEST_BYTES: usize = 1 << 16;
+/// What a keeper takes. That is room for any line, and for the names of all pages.
+pub const MAX_REQUEST_BYTES: usize = 64 << 20;
 
 type Lengths = BTreeMap<Page, u64>;
 

@@ -6,7 +6,7 @@ mod copies;
 mod lookout;
 
 use super::Host;
-use axum::extract::{Path, State};
+use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::routing::{get, post};
 use axum::{Json, Router, http::StatusCode};
 use copies::Copies;
@@ -211,6 +211,9 @@ pub fn routes(host: Arc<Host>) -> Router {
     Router::new()
         .route(&format!("{}/{{day}}", api::LOGBOOK), get(pages))
         .route(api::COMMAND, post(command))
-        .route(api::COPY_EVENTS, post(copies::take))
+        .route(
+            api::COPY_EVENTS,
+            post(copies::take).layer(DefaultBodyLimit::max(copies::MAX_REQUEST_BYTES)),
+        )
         .with_state(host.events)
 }

@@ -1,0 +1,78 @@
+//! Hosts with no recorder, which few others know of.
+
+use crate::hosts::Deployment;
+use crate::support::{PATIENCE, Sandbox, eventually};
+use deploy::events::{Fact, Logbook, Observation, Page, unix_ms};
+use deploy::{Cluster, HostBundle, api};
+
+/// h4 and h5 have no recorder, and share no signal.
+fn deployment() -> Deployment {
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(a, b: int) returns (sum, y: int); let sum = a; y = b; tel");
+    site.write("m.csv", "signal,controller\na,west\nsum,west\nb,east\ny,east\n");
+    let host = |(number, controllers): (u8, &str)| {
+        let (address, recorders) = (format!("{}.{number}", site.subnet()), controllers.is_empty());
+        format!(
+            "[[host]]\nname = 'h{number}'\naddress = '{address}'\nrecorders = {recorders}\ncontrollers = [{controllers}]\n"
+        )
+    };
+    let hosts = (1..).zip(["", "", "", "'west'", "'east'"]).map(host);
+    site.write("hosts.toml", &String::from_iter(hosts));
+    Deployment::begin(site, 5, "m.lus --placement m.csv")
+}
+
+/// What h1 to h4 answer to the first machine of h5.
+fn answers_to_first_h5(it: &Deployment) -> [u16; 4] {
+    let stolen = HostBundle::open(&it.path("h5"), &it.path("nothing")).unwrap().network;
+    let directory = Cluster::read(&it.path("client")).unwrap().network.directory;
+    let client = net::Client::new(&net::Network { directory, ..stolen }).unwrap();
+    let runtime = net::runtime().unwrap();
+    [0, 1, 2, 3].map(|host| {
+        match runtime.block_on(client.get(api::supervisor(host), api::TURN, PATIENCE)) {
+            Ok(_) => 200,
+            Err(net::Error::Refused { status, .. }) => status,
+            Err(_) => 0,
+        }
+    })
+}
+
+#[test]
+fn every_host_refuses_a_replaced_machine_whether_it_is_revoked_at_once_or_by_its_successor() {
+    for option in ["--now", ""] {
+        let it = deployment();
+        assert_eq!(answers_to_first_h5(&it), [200; 4]);
+        it.ok(&format!("replace h5 --bundles bundles --address {}.6 {option}", it.subnet()));
+        let _successor = option.is_empty().then(|| it.spawn("host bundles/hosts/h5@1"));
+        eventually("all refuse it", || (answers_to_first_h5(&it) == [410; 4]).then_some(()));
+    }
+}
+
+fn keeps(it: &Deployment, host: u8, text: &str) -> usize {
+    let events = Logbook::within(&it.path(&format!("data-h{host}"))).latest(usize::MAX);
+    events.iter().filter(|it| String::from_utf8(it.line()).unwrap().contains(text)).count()
+}
+
+#[test]
+fn megabytes_of_events_reach_the_keepers() {
+    let mut it = deployment();
+    it.kill(4);
+    let (now, host) = (unix_ms(), "x".repeat(1_000));
+    let line = |n| Observation { time_ms: now - n, host: host.clone(), fact: Fact::Stopped }.line();
+    let (page, lines) = (Page { day: Page::day_of(now), writer: 1 }, (0..2_500).flat_map(line));
+    Logbook::within(&it.path("data-h4")).append(page, &Vec::from_iter(lines)).unwrap();
+    it.start(4);
+    eventually("each has all", || (1..=3).all(|at| keeps(&it, at, &host) == 2_500).then_some(()));
+}
+
+#[test]
+fn the_last_events_before_a_stop_reach_the_keepers() {
+    let mut it = deployment();
+    it.ok("restart --dir client west");
+    it.ok("stop --dir client");
+    it.hosts.iter_mut().flatten().for_each(|host| assert_eq!(host.exit_code(), Some(0)));
+    let own = Logbook::within(&it.path("data-h4")).latest(usize::MAX);
+    let kept =
+        [1, 2, 3].map(|at| Logbook::within(&it.path(&format!("data-h{at}"))).latest(usize::MAX));
+    assert!(own.iter().any(|it| it.fact == Fact::Stopped));
+    assert!(own.iter().all(|event| kept.iter().any(|it| it.contains(event))));
+}
