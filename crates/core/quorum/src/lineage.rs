@@ -75,6 +75,12 @@ impl Lineage {
         id <= self.forgotten || self.era(id).is_some()
     }
 
+    /// Whether it has been through the last era that `earlier` saw open. A disk that trades that lineage
+    /// for one that has not is leaving an abandoned history.
+    pub fn follows(&self, earlier: &Self) -> bool {
+        self.knows(earlier.opened)
+    }
+
     /// The last era in which a writer has had any of these logs.
     pub(crate) fn last_used(&self, logs: impl Iterator<Item = Rank>) -> Epoch {
         let used = |log: Rank| {

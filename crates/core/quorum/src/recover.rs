@@ -11,7 +11,7 @@ use crate::era::audit::{Motion, Objection, Replays, audit};
 use crate::era::auditor::Audit;
 use crate::era::report::Testimony;
 use crate::lineage::Fate;
-use crate::message::Question;
+use crate::message::Answer;
 use crate::recorder::{Recorder, RecorderPhase, Tuning};
 use crate::store::Store;
 use crate::wiring::{Link, PeerLink, RecorderWiring};
@@ -100,10 +100,15 @@ pub fn recover_linked<S: Store>(
                 let place = linked.binary_search(&to.zone).expect("it asks only linked zones");
                 let (recorder, store) = &mut nodes[SEATS * place + usize::from(to.seat)];
                 let reply = recorder.answer(*store, &request)?;
-                nodes[asker].0.receive(reply.expect("a running recorder answers"));
-                let is_copying =
-                    matches!(request.question, Question::Fetch(_) | Question::Examine { .. });
+                let reply = reply.expect("a running recorder answers");
+                let is_copying = match &reply.answer {
+                    Answer::Fetch { suffixes, .. } => {
+                        suffixes.iter().any(|it| !it.entries.is_empty())
+                    }
+                    answer => matches!(answer, Answer::Evidence { .. }),
+                };
                 idle -= idle.min(is_copying.into());
+                nodes[asker].0.receive(reply);
             }
             match nodes[asker].0.phase() {
                 RecorderPhase::Refused { whole } => {

@@ -124,6 +124,8 @@ pub struct Status {
     pub head: Option<Name>,
     /// The base of that chain's floor.
     pub base: Option<Name>,
+    /// The tick below which it has no outputs, of this plan or of the earlier ones that it keeps.
+    pub pruned: u64,
     /// Every input and output of the zone.
     pub columns: Vec<Progress>,
     pub disk: Disk,

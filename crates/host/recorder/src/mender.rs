@@ -1,7 +1,7 @@
 //! The threads that keep a running recorder's shelf whole.
 //!
 //! A recorder tells its peers of each volume that it seals, and asks for their heads only while it is
-//! behind. So a calm zone trades two requests for each volume.
+//! behind, and when it begins to serve. So a calm zone trades two requests for each volume.
 
 use crate::Config;
 use crate::error::{Error, Result};
@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
-use volumes::Name;
+use volumes::{Inventory, Name};
 
 const PATH: &str = "/peer/head";
 const LIMIT: Duration = Duration::from_secs(2);
@@ -36,17 +36,29 @@ const SCRUB_PAUSE: Duration = Duration::from_secs(24 * 60 * 60);
 struct Trade {
     seat: u8,
     head: Option<Name>,
+    pruned: u64,
     wants_seal: bool,
+}
+
+impl Trade {
+    fn of(reader: &Reader, wants_seal: bool) -> Self {
+        Self { seat: reader.seat(), head: reader.head(), pruned: reader.sure_pruned(), wants_seal }
+    }
+
+    fn tell(&self, reader: &Reader) {
+        reader.hear_prune(self.pruned);
+        reader.hear_head(self.seat, self.head);
+    }
 }
 
 pub fn routes(reader: Arc<Reader>) -> Router {
     let answer = async |State(reader): State<Arc<Reader>>, Json(trade): Json<Trade>| {
-        reader.hear_head(trade.seat, trade.head);
-        let head = move || {
+        let answer = move || {
+            trade.tell(&reader);
             trade.wants_seal.then(|| reader.seal(crate::api::Seal::Plain));
-            reader.head()
+            Json(Trade::of(&reader, false))
         };
-        Json(tokio::task::spawn_blocking(head).await.ok().flatten())
+        tokio::task::spawn_blocking(answer).await.or(Err(StatusCode::INTERNAL_SERVER_ERROR))
     };
     let times = async |State(reader): State<Arc<Reader>>, body: Bytes| {
         let answer = move || {
@@ -82,13 +94,15 @@ pub fn spawn(config: &Config, reader: Arc<Reader>, runtime: Handle) -> Result<Jo
         loop {
             // What it cannot mend, it leaves to the other thread.
             let _ = scrubbed.scrub(&spares, |bytes| thread::sleep(pace(bytes)));
-            thread::sleep(SCRUB_PAUSE);
+            scrubbed.await_scrub(SCRUB_PAUSE);
         }
     };
     thread::Builder::new().name("scrub".into()).spawn(scrub).map_err(Error::Thread)?;
 
     let mend = move || {
-        let (mut gap_since, mut checked) = (None, Instant::now());
+        let (mut gap_since, mut checked, mut inventory) =
+            (None, Instant::now(), Inventory::default());
+        reader.take_stock(&mut inventory);
         loop {
             if let Err(error) = reader.repair(&sources) {
                 return error;
@@ -97,18 +111,19 @@ pub fn spawn(config: &Config, reader: Arc<Reader>, runtime: Handle) -> Result<Jo
             if checked.elapsed() >= TIMES_PERIOD {
                 // Early, so that answers are short and no client waits for one.
                 (_, checked) = (reader.check_times(), Instant::now());
+                reader.take_stock(&mut inventory);
             }
             if !reader.await_need(20 * ROUND) {
                 continue;
             }
             gap_since = reader.has_gap().then(|| gap_since.unwrap_or_else(Instant::now));
             let wants_seal = gap_since.take_if(|it| it.elapsed() >= GAP_PATIENCE).is_some();
-            for &(seat, peer) in &peers {
+            for &(_, peer) in &peers {
                 let (client, reader) = (client.clone(), reader.clone());
-                let trade = Trade { seat: own, head: reader.head(), wants_seal };
+                let trade = Trade::of(&reader, wants_seal);
                 runtime.spawn(async move {
-                    reader.hear_head(seat, client.post_json(peer, PATH, &trade, LIMIT).await.ok()?);
-                    Some(())
+                    let answer: Trade = client.post_json(peer, PATH, &trade, LIMIT).await.ok()?;
+                    tokio::task::spawn_blocking(move || answer.tell(&reader)).await.ok()
                 });
             }
         }

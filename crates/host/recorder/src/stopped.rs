@@ -6,7 +6,6 @@ use crate::error::{Error, Result};
 use crate::store::{Reach, Reader, Readiness, Settings, StandIn, Store};
 use quorum::{Audit, Claim, RecoverError, SEATS, StoppedZone, Store as _};
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use volumes::{Shelf, Sources, Volume};
 
@@ -153,13 +152,7 @@ fn mend(stores: &mut [Store; SEATS], zone: &Zone) -> Result<()> {
     let own = zone.settings.iter().map(|it| Shelf::within(&it.dir));
     let sources = Sources::new(own.chain(zone.shelves.iter().cloned()));
     let heads = stores.each_ref().map(|store| store.reader().head());
-    for store in stores {
-        store.reader().is_offline.store(true, Relaxed);
-        (0..).zip(heads).for_each(|(seat, head)| store.reader().hear_head(seat, head));
-        store.reader().repair(&sources)?;
-        store.flush()?;
-    }
-    Ok(())
+    stores.iter_mut().try_for_each(|store| store.mend(sources.clone(), heads))
 }
 
 /// Opens a store, and lays out its recent values, in a heap that has grown beforehand.
@@ -223,6 +216,7 @@ fn try_recover(linked: &[Zone]) -> Result<Vec<Stopped>> {
         }
         for store in &*stores {
             let readers = stores.iter().map(Store::reader);
+            readers.clone().for_each(|reader| store.reader().hear_prune(reader.pruned()));
             store.reader().compare_times(|it| readers.map(|reader| reader.times(it)).collect());
         }
     }
@@ -233,13 +227,7 @@ impl History for Stopped {
     type Error = Error;
 
     fn status(&self) -> Result<Status> {
-        let mut status = self.highest().status()?;
-        for store in &self.stores {
-            for (ours, theirs) in status.columns.iter_mut().zip(store.reader().status()?.columns) {
-                ours.first = ours.first.max(theirs.first);
-            }
-        }
-        Ok(status)
+        self.highest().status()
     }
 
     fn read(&self, request: &Read) -> Result<Batch> {

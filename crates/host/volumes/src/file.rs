@@ -8,8 +8,8 @@
 //! The name is the hash of all up to the index's end, and the index has the hash of each part. So any
 //! part can be read and checked by itself. A prune puts its tick in place of the prunable parts.
 
-use crate::FORMAT;
 use crate::chain::Contents;
+use crate::{Extent, FORMAT};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -114,8 +114,8 @@ pub struct Volume {
     name: Name,
     file: Vec<u8>,
     pub(crate) index: Index,
-    /// If its outputs have been deleted: the tick below which its shelf had none.
-    pub(crate) pruned: Option<u64>,
+    /// Whether its outputs have been deleted.
+    pub(crate) is_pruned: bool,
 }
 
 impl Volume {
@@ -137,7 +137,7 @@ impl Volume {
         index.start = file.len() as u64;
         let name = Name { reach, digest: digest(&file) };
         parts.iter().for_each(|part| file.extend_from_slice(part));
-        Self { name, file, index, pruned: None }
+        Self { name, file, index, is_pruned: false }
     }
 
     /// Any files, by their paths, and the volumes that go with them.
@@ -158,11 +158,10 @@ impl Volume {
         let index = Index::with_digest(digest, &file)?;
         let name = Name { reach: index.reach, digest };
         let tail = file.get(index.bytes(0..index.kept).end as usize..)?;
-        let pruned = tail.first_chunk().map(|&tick| u64::from_le_bytes(tick));
-        let pruned = pruned.filter(|&tick| tail == prune_mark(tick));
-        let parts = if pruned.is_some() { index.kept } else { index.parts.len() };
+        let is_pruned = read_prune_mark(tail).is_some();
+        let parts = if is_pruned { index.kept } else { index.parts.len() };
         let is_sound = (0..parts).all(|part| index.part(part, &file, 0).is_some());
-        is_sound.then_some(Self { name, file, index, pruned })
+        is_sound.then_some(Self { name, file, index, is_pruned })
     }
 
     pub fn name(&self) -> Name {
@@ -188,6 +187,20 @@ impl Volume {
         paths.iter().enumerate().filter_map(file).collect()
     }
 
+    /// How far each output that has values here has come, whether or not a prune has deleted those.
+    pub(crate) fn outputs(&self) -> impl Iterator<Item = Extent> {
+        let columns = match &self.index.label {
+            Label::Ticks(contents) => &contents.columns[..],
+            Label::Files(_) => &[],
+        };
+        columns.iter().filter(|it| !it.0.column.is_input() && it.1 > 0).map(|it| it.0)
+    }
+
+    /// The same for those that a prune has deleted from this copy.
+    pub fn pruned_outputs(&self) -> impl Iterator<Item = Extent> {
+        self.outputs().filter(|_| self.is_pruned)
+    }
+
     pub(crate) fn into_index(self) -> Index {
         self.index
     }
@@ -195,12 +208,16 @@ impl Volume {
     pub(crate) fn without_outputs(mut self, before: u64) -> Self {
         self.file.truncate(self.index.bytes(0..self.index.kept).end as usize);
         self.file.extend(prune_mark(before));
-        Self { pruned: Some(before), ..self }
+        Self { is_pruned: true, ..self }
     }
 }
 
 pub(crate) fn prune_mark(tick: u64) -> Vec<u8> {
     [tick, !tick].map(u64::to_le_bytes).concat()
+}
+
+pub(crate) fn read_prune_mark(mark: &[u8]) -> Option<u64> {
+    mark.first_chunk().map(|&tick| u64::from_le_bytes(tick)).filter(|&it| mark == prune_mark(it))
 }
 
 pub(crate) fn compress(bytes: &[u8]) -> Vec<u8> {

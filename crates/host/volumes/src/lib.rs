@@ -7,9 +7,10 @@
 //! ```
 //!
 //! A name stands for a volume and for all that it links to. A [`Shelf`] stores a volume only after
-//! those, so whoever has a chain's last volume has the whole chain. [`Shelf::fetch`] is the one way
-//! in which volumes are copied: to repair a disk, to move a recorder, to back up, and to hand out a
-//! plan. A [`Library`] reads them from whichever copy is sound.
+//! those, so a copy that is cut short goes on where it was. [`Shelf::fetch`] is the one way in which
+//! volumes are copied: to repair a disk, to move a recorder, to back up, and to hand out a plan.
+//! Whoever is about to rely on a copy reads it first, with [`Shelf::secure`]. A [`Library`] reads
+//! from whichever copy is sound.
 //!
 //! History may have a *floor*: a tick below which it has been dropped. A name says how far its volume
 //! reaches, so a link that leads below the floor is known as such without being followed.
@@ -17,6 +18,7 @@
 mod chain;
 mod columns;
 mod file;
+mod inventory;
 mod library;
 mod shelf;
 mod sources;
@@ -24,6 +26,7 @@ mod sources;
 pub use chain::{Contents, Cut, Head, Marks};
 pub use columns::{Column, Extent, Run, Stop};
 pub use file::{Name, Volume};
+pub use inventory::Inventory;
 pub use library::Library;
 pub use shelf::{Shelf, walk};
 pub use sources::{PEER_ROUTE, ROUTE, Sources, serve};

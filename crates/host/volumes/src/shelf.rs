@@ -1,13 +1,14 @@
 //! A directory of volumes. Each is stored only after all that it links to.
 
-use crate::file::{FOR_EVER, Index, Label, Name, Volume, prune_mark};
+use crate::file::{FOR_EVER, Index, Label, Name, Volume, prune_mark, read_prune_mark};
 use crate::{Contents, Error, Sources, at};
 use serde::{Deserialize, Serialize};
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-/// Holds the tick below which outputs have been deleted.
+/// Holds the tick below which the store that owns the shelf gives no outputs.
 const PRUNED: &str = "pruned";
 /// Volumes share a directory if they reach into the same span of so many ticks: about 90 minutes.
 const SPAN: u64 = 250_000;
@@ -33,6 +34,12 @@ impl Shelf {
         })
     }
 
+    /// The volume of ticks that belongs in this file.
+    pub(crate) fn name_at(path: &Path) -> Option<Name> {
+        let (reach, digest) = path.file_name()?.to_str()?.split_once('-')?;
+        Some(Name { reach: reach.parse().ok()?, digest: hex::FromHex::from_hex(digest).ok()? })
+    }
+
     /// It looks at no byte, so the volume may be damaged.
     pub fn has(&self, name: Name) -> bool {
         self.path(name).exists()
@@ -40,9 +47,6 @@ impl Shelf {
 
     /// Durably stores a volume whose links are here.
     pub fn put(&self, volume: &Volume) -> Result<(), Error> {
-        if let Some(before) = volume.pruned {
-            self.note_prune(before)?;
-        }
         let path = self.path(volume.name());
         write(&path, volume.bytes()).map_err(at(&path))
     }
@@ -64,7 +68,26 @@ impl Shelf {
         if is_done { Ok(()) } else { self.add(&sources.volume(name)?, sources, stored) }
     }
 
-    /// The same for a volume that is at hand. It takes the place of any damaged copy.
+    /// Reads a volume from this shelf, once it has replaced a copy that is missing or damaged, or that
+    /// lacks outputs which are wanted. It looks at none that the volume links to: [`walk`] does.
+    pub fn secure(
+        &self,
+        name: Name,
+        sources: &Sources,
+        stored: &mut impl FnMut(&Volume),
+    ) -> Result<Volume, Error> {
+        let volume = match self.read(name) {
+            Some(own) if sources.is_enough(&own) => return Ok(own),
+            Some(own) => match sources.volume(name) {
+                Ok(whole) if !whole.is_pruned => whole,
+                _ => return Ok(own),
+            },
+            None => sources.volume(name)?,
+        };
+        self.add(&volume, sources, stored).map(|()| volume)
+    }
+
+    /// Fetches the links of a volume that is at hand, and stores it. It takes the place of any copy.
     pub fn add(
         &self,
         volume: &Volume,
@@ -80,17 +103,26 @@ impl Shelf {
         Sources::new([self.clone()]).volume(name).ok()
     }
 
-    /// The tick below which it gives no outputs.
+    /// The tick below which its store gives no outputs. It says nothing of any other zone or history, so
+    /// it goes with no copy of a volume.
     pub fn pruned(&self) -> u64 {
-        let mark = fs::read(self.0.join(PRUNED)).unwrap_or_default();
-        let tick = mark.first_chunk().map(|&tick| u64::from_le_bytes(tick));
-        tick.filter(|&tick| mark == prune_mark(tick)).unwrap_or(0)
+        read_prune_mark(&fs::read(self.0.join(PRUNED)).unwrap_or_default()).unwrap_or(0)
     }
 
-    fn note_prune(&self, before: u64) -> Result<(), Error> {
+    /// Raises that tick, and frees no room.
+    pub fn note_prune(&self, before: u64) -> Result<(), Error> {
         let path = self.0.join(PRUNED);
         if before <= self.pruned() { Ok(()) } else { write(&path, &prune_mark(before)) }
             .map_err(at(&path))
+    }
+
+    /// Durably sets that tick back to 0.
+    pub fn forget_prune(&self) -> Result<(), Error> {
+        let path = self.0.join(PRUNED);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.and_then(|()| net::files::sync(&self.0)).map_err(at(&path)),
+        }
     }
 
     /// Gives up the outputs below a tick, and frees the room of each volume that has no others. Names
@@ -99,10 +131,9 @@ impl Shelf {
         self.note_prune(before)?;
         for path in self.files() {
             let volume = fs::read(&path).ok().and_then(Volume::check);
-            let Some(volume) = volume.filter(|it| it.pruned.is_none()) else { continue };
-            let Label::Ticks(contents) = &volume.index.label else { continue };
-            let mut outputs = contents.columns.iter().filter(|it| !it.0.column.is_input());
-            if outputs.all(|(extent, count)| extent.next <= before || *count == 0) {
+            let Some(volume) = volume.filter(|it| !it.is_pruned) else { continue };
+            let is_of_ticks = matches!(volume.index.label, Label::Ticks(_));
+            if is_of_ticks && volume.outputs().all(|it| it.next <= before) {
                 self.put(&volume.without_outputs(before))?;
             }
         }
@@ -146,24 +177,31 @@ impl Shelf {
     }
 }
 
-fn entries(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+pub(crate) fn entries(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path())
 }
 
-/// Has a volume read, and once each all that it links to, directly or not.
-pub fn walk(name: Name, read: &mut impl FnMut(Name) -> Option<Volume>) {
-    walk_after(0, name, read)
+/// Has a volume read, and once each all that it links to, directly or not. `read` is also told the number
+/// of any that it has come to within a chain.
+pub fn walk(name: Name, read: &mut impl FnMut(Name, Option<u64>) -> Option<Volume>) {
+    walk_after(0, (name, None), read)
 }
 
 /// Leaves out a chain's volumes up to number `done`.
-fn walk_after(mut done: u64, name: Name, read: &mut impl FnMut(Name) -> Option<Volume>) {
-    let Some(Index { links, label, .. }) = read(name).map(Volume::into_index) else { return };
+fn walk_after(
+    mut done: u64,
+    (name, number): (Name, Option<u64>),
+    read: &mut impl FnMut(Name, Option<u64>) -> Option<Volume>,
+) {
+    let Some(Index { links, label, .. }) = read(name, number).map(Volume::into_index) else {
+        return;
+    };
     let Label::Ticks(Contents { number, .. }) = label else {
         return links.into_iter().for_each(|link| walk(link, read));
     };
     for (number, link) in Contents::linked(number).zip(links) {
         if number > done {
-            walk_after(std::mem::replace(&mut done, number), link, read);
+            walk_after(std::mem::replace(&mut done, number), (link, Some(number)), read);
         }
     }
 }

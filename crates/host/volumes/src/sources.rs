@@ -22,23 +22,14 @@ const LIMIT: Duration = Duration::from_secs(5);
 #[derive(Serialize, Deserialize)]
 enum Question {
     /// `copy` counts those that the host has.
-    Bytes {
-        name: Name,
-        bytes: Range<u64>,
-        copy: usize,
-    },
-    Pruned,
+    Bytes { name: Name, bytes: Range<u64>, copy: usize },
 }
 
 /// A host's answer to a request for [`ROUTE`]. None if it has no such copy.
 pub fn serve(shelves: &[Shelf], request: &[u8]) -> Option<Vec<u8>> {
-    match postcard::from_bytes(request).ok()? {
-        Question::Bytes { name, bytes, copy } => {
-            let piece = bytes.start..bytes.end.min(bytes.start.saturating_add(PIECE_BYTES));
-            read(shelves.iter().filter(|it| it.has(name)).nth(copy)?, name, piece)
-        }
-        Question::Pruned => Some(shelves.iter().map(Shelf::pruned).max()?.to_le_bytes().into()),
-    }
+    let Question::Bytes { name, bytes, copy } = postcard::from_bytes(request).ok()?;
+    let piece = bytes.start..bytes.end.min(bytes.start.saturating_add(PIECE_BYTES));
+    read(shelves.iter().filter(|it| it.has(name)).nth(copy)?, name, piece)
 }
 
 /// As much of `bytes` as the file has.
@@ -59,6 +50,8 @@ pub struct Sources {
     favourite: Arc<AtomicUsize>,
     given_up: BTreeSet<Name>,
     floor: u64,
+    /// The tick from which outputs are wanted.
+    outputs_from: u64,
 }
 
 struct Caller {
@@ -140,6 +133,15 @@ impl Sources {
         Self { floor, ..self.clone() }
     }
 
+    /// The same, but a copy will do that lacks the outputs below this tick.
+    pub fn pruned_below(&self, tick: u64) -> Self {
+        Self { outputs_from: tick, ..self.clone() }
+    }
+
+    pub(crate) fn is_enough(&self, copy: &Volume) -> bool {
+        copy.pruned_outputs().all(|it| it.next <= self.outputs_from)
+    }
+
     pub(crate) fn has_given_up(&self, name: Name) -> bool {
         name.is_below(self.floor) || self.given_up.contains(&name)
     }
@@ -179,15 +181,13 @@ impl Sources {
         Err(failure)
     }
 
+    /// A copy that lacks outputs which are wanted is given only if no other is found.
     pub fn volume(&self, name: Name) -> Result<Volume, Error> {
-        self.find(name, 0..u64::MAX, |file| Volume::check(file).filter(|it| it.name() == name))
-    }
-
-    /// The tick below which outputs may have been deleted: on any shelf, or on the first host to answer.
-    pub fn pruned(&self) -> u64 {
-        let ask = |(_, host, caller): (_, _, &Caller)| {
-            Some(u64::from_le_bytes(*caller.ask(host, &Question::Pruned).ok()??.first_chunk()?))
-        };
-        self.shelves.iter().map(Shelf::pruned).chain(self.hosts().find_map(ask)).max().unwrap_or(0)
+        let mut pruned = None;
+        let whole = self.find(name, 0..u64::MAX, |file| {
+            pruned = Some(Volume::check(file).filter(|it| it.name() == name)?);
+            pruned.take_if(|it| self.is_enough(it))
+        });
+        whole.or_else(|error| pruned.ok_or(error))
     }
 }

@@ -117,7 +117,7 @@ fn a_fetch_copies_only_what_is_missing_and_each_volume_after_its_links() {
     assert!(order.into_iter().eq(chain.heads.iter().map(|it| it.name)));
     chain.read(&[&copy], |_| true).unwrap();
     let mut scrubbed = Vec::new();
-    volumes::walk(chain.head(), &mut |name| copy.read(name).inspect(|_| scrubbed.push(name)));
+    volumes::walk(chain.head(), &mut |name, _| copy.read(name).inspect(|_| scrubbed.push(name)));
     assert_eq!(scrubbed.len(), 40);
     assert!(chain.heads.iter().all(|it| scrubbed.contains(&it.name)));
 }
@@ -156,14 +156,14 @@ fn a_volume_that_is_lost_everywhere_is_named_and_the_rest_is_copied() {
 }
 
 #[test]
-fn a_prune_frees_outputs_keeps_inputs_and_names_and_goes_with_a_copy() {
+fn a_prune_frees_outputs_keeps_inputs_and_names_and_leaves_the_rest_to_be_copied() {
     let (chain, (_dir, copy)) = (chain(30), shelf());
     let bytes = || chain.shelf.files().map(|it| it.metadata().unwrap().len()).sum::<u64>();
     let whole = bytes();
     chain.shelf.prune(100).unwrap();
     assert!(bytes() < whole * 7 / 8);
     copy.fetch(chain.head(), &Sources::new([chain.shelf.clone()]), &mut |_| {}).unwrap();
-    assert_eq!(copy.pruned(), 100);
+    assert_eq!([chain.shelf.pruned(), copy.pruned()], [100, 0]);
     chain.read(&[&copy], Column::is_input).unwrap();
     let library = Library::new(Sources::new([copy]), 0);
     for (column, all) in chain.columns.iter().filter(|it| it.1.values.len() > 100) {

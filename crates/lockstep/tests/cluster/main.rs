@@ -9,6 +9,7 @@ mod histories;
 mod hosts;
 mod hygiene;
 mod images;
+mod one_host;
 mod resume;
 mod rollback;
 mod shadows;

@@ -8,6 +8,7 @@ mod full_disk;
 mod hosts;
 mod keep;
 mod outposts;
+mod repeated_backup;
 mod replay;
 mod retiring;
 #[path = "../support/mod.rs"]

@@ -72,6 +72,18 @@ impl<'a> Archive<'a> {
         self.in_each(0.., |zone| zone.progress(&[])).map(drop)
     }
 
+    /// For each of these zones, the tick below which it has no outputs. It asks only those that have
+    /// not told of their progress.
+    pub fn pruned(&mut self, zones: &[u32]) -> Result<Vec<u64>, Error> {
+        let ask = |zone: &mut Zone, asked: &[u32]| {
+            if zone.pruned.is_none() {
+                zone.progress(&[])?;
+            }
+            Ok(vec![zone.pruned.unwrap_or(0); asked.len()])
+        };
+        self.by_zone(zones, |&zone| zone, ask)
+    }
+
     /// Every value of each span. Each span must lie within [`Self::progress`], or be empty.
     pub fn read(&mut self, spans: &[Span], times: bool) -> Result<Vec<Series>, Error> {
         let manifest = &self.cluster.manifest;
@@ -177,6 +189,7 @@ struct Zone<'a> {
     configs: Arc<Configs>,
     disks: Option<Disks>,
     base: Option<Name>,
+    pruned: Option<u64>,
 }
 
 impl<'a> Zone<'a> {
@@ -185,19 +198,19 @@ impl<'a> Zone<'a> {
             cluster.manifest.zones[number as usize].iter().map(|seat| seat.endpoint).collect();
         let recorders =
             Recorders { runtime: net::runtime()?, client: cluster.client()?, endpoints };
-        Ok(Self { cluster, number, recorders, configs, disks: None, base: None })
+        Ok(Self { cluster, number, recorders, configs, disks: None, base: None, pruned: None })
     }
 
     fn progress(&mut self, columns: &[Column]) -> Result<Vec<Progress>, Error> {
-        let (progress, base) = self.ask(
+        let (progress, base, pruned) = self.ask(
             |recorders| recorders.progress(columns),
             |disks| {
                 let (mut known, status) = (Furthest::default(), disks.status()?);
                 known.add(status.columns);
-                Ok(vouched(&known, columns, 1).map(|it| (it, status.base)))
+                Ok(vouched(&known, columns, 1).map(|it| (it, status.base, status.pruned)))
             },
         )?;
-        self.base = self.base.max(base);
+        (self.base, self.pruned) = (self.base.max(base), self.pruned.max(Some(pruned)));
         Ok(progress)
     }
 
@@ -291,8 +304,8 @@ impl Recorders {
         [if self.is_host() { api::FOR_HOSTS } else { "" }, path].concat()
     }
 
-    /// With the latest base of any that has answered.
-    fn progress(&self, columns: &[Column]) -> Result<(Vec<Progress>, Option<Name>), String> {
+    /// With the latest base and prune of any that has answered.
+    fn progress(&self, columns: &[Column]) -> Result<(Vec<Progress>, Option<Name>, u64), String> {
         self.runtime.block_on(async {
             let mut asked = JoinSet::new();
             for &endpoint in &self.endpoints {
@@ -301,7 +314,7 @@ impl Recorders {
                     async move { client.get_packed::<Status>(endpoint, &path, PATIENCE).await },
                 );
             }
-            let (mut known, mut base) = (Furthest::default(), None);
+            let (mut known, mut base, mut pruned) = (Furthest::default(), None, 0);
             let (mut best, mut failure) = (None, String::new());
             loop {
                 let wait = if let Some(Ok(_)) = best { STRAGGLERS } else { PATIENCE };
@@ -312,8 +325,10 @@ impl Recorders {
                         }
                         Ok(status) => {
                             known.add(status.columns);
-                            base = base.max(status.base);
-                            best = Some(vouched(&known, columns, WITNESSES).map(|it| (it, base)));
+                            (base, pruned) = (base.max(status.base), pruned.max(status.pruned));
+                            best = Some(
+                                vouched(&known, columns, WITNESSES).map(|it| (it, base, pruned)),
+                            );
                         }
                         Err(error) => failure = error.to_string(),
                     },

@@ -4,14 +4,14 @@
 use crate::columns::look_up;
 use crate::{Archive, Error, Libraries, at_once, rows};
 use deploy::Cluster;
-use deploy::past::{Base, Ended, Kept};
+use deploy::past::{Base, Ended, Kept, Past};
 use protocol::entry::StopCause;
 use recorder::api::{Column, Progress, Series, Span, Stop};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use trace::Kind;
-use volumes::{Name, Run};
+use volumes::{Name, Run, Shelf};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
@@ -183,7 +183,7 @@ impl<'a> Timeline<'a> {
         all
     }
 
-    /// What earlier plans saved of each column, whatever the floor.
+    /// What earlier plans saved of each column, whatever the floor and the present plan's prunes.
     pub fn past(&self, side: Side, columns: &[trace::Column]) -> Vec<Track> {
         let past = &self.cluster.past;
         let track = |column: &trace::Column| Track {
@@ -199,18 +199,14 @@ impl<'a> Timeline<'a> {
             let find = |track: &Track| {
                 named.get(&track.column.name).filter(|it| it.0.column.kind.fits(&track.column.kind))
             };
-            let is_prunable = side == Side::Streams;
-            let zones = tracks.iter().filter(|_| is_prunable).filter_map(find).map(|it| it.0.zone);
-            self.libraries.ask_pruned(zones);
             for track in &mut tracks {
                 let Some(&(&Kept { ref column, zone, ref ticks, stop }, place)) = find(track)
                 else {
                     continue;
                 };
-                let pruned = if is_prunable { self.libraries.pruned(zone) } else { 0 };
                 let (column, kind) = (side.column(place), column.kind.clone());
                 let piece = Piece {
-                    ticks: pruned.clamp(ticks.start, ticks.end)..ticks.end,
+                    ticks: ticks.clone(),
                     stop: stop.map(|ended| self.stop(ended)),
                     edition: chapter.edition,
                     source: Source::Chapter { chapter: number, zone, column, kind },
@@ -219,6 +215,57 @@ impl<'a> Timeline<'a> {
             }
         }
         tracks
+    }
+
+    /// Takes from tracks of the [past](Self::past) the outputs that have been pruned.
+    pub fn leave_out_pruned<'t>(
+        &mut self,
+        tracks: impl Iterator<Item = &'t mut Track>,
+    ) -> Result<(), Error> {
+        let outputs = |piece: &Piece| match piece.source {
+            Source::Chapter { zone, column: Column::Output(_), .. } => {
+                Some((zone, piece.ticks.clone()))
+            }
+            _ => None,
+        };
+        let tracks = Vec::from_iter(tracks);
+        let zones = tracks.iter().flat_map(|it| &it.pieces).filter_map(outputs).map(|it| it.0);
+        let pruned = self.pruned(zones.collect())?;
+        for track in tracks {
+            let cut = |(zone, ticks): (u32, Range<u64>)| {
+                (pruned[&zone] > ticks.start).then(|| pruned[&zone].min(ticks.end))
+            };
+            let first = track.pieces.iter().filter_map(outputs).filter_map(cut).max();
+            track.drop_below(first.unwrap_or(0));
+        }
+        Ok(())
+    }
+
+    /// The cluster's past, in which each stream begins after what has been pruned. A prune holds for one
+    /// plan, so this is how the next plan, or a backup, knows of it.
+    pub fn pruned_past(&mut self) -> Result<Past, Error> {
+        let mut past =
+            Past { editions: self.cluster.editions()?, ..Past::clone(&self.cluster.past) };
+        let streams = Vec::from_iter(past.chapters.iter_mut().flat_map(|it| &mut it.streams));
+        let pruned = self.pruned(streams.iter().map(|it| it.zone).collect())?;
+        for Kept { zone, ticks, .. } in streams {
+            ticks.start = pruned[zone].clamp(ticks.start, ticks.end);
+        }
+        Ok(past)
+    }
+
+    /// For these zones of earlier plans, the tick below which those that keep their chains have no outputs.
+    fn pruned(&mut self, zones: BTreeSet<u32>) -> Result<BTreeMap<u32, u64>, Error> {
+        let cluster = self.cluster;
+        let ticks = if cluster.has_logs() {
+            let keeper = |zone| zone % cluster.manifest.zones.len() as u32;
+            self.archive.pruned(&Vec::from_iter(zones.iter().map(keeper)))?
+        } else {
+            // A backup of release 0.4.0 has the tick on its shelf, and not in its past.
+            let is_stored = cluster.scratch.is_empty();
+            vec![if is_stored { Shelf::within(&cluster.dir).pruned() } else { 0 }; zones.len()]
+        };
+        Ok(zones.into_iter().zip(ticks).collect())
     }
 
     /// The tracks of the present model's columns.
@@ -243,6 +290,7 @@ impl<'a> Timeline<'a> {
         &mut self,
         mut sides: [(Side, Vec<Track>); N],
     ) -> Result<[Vec<Track>; N], Error> {
+        self.leave_out_pruned(sides.iter_mut().flat_map(|it| &mut it.1))?;
         let (cluster, mut live, mut columns) = (self.cluster, Vec::new(), Vec::new());
         for (side, tracks) in sides.iter_mut().filter(|_| cluster.has_logs()) {
             let numbers: HashMap<_, _> =

@@ -183,7 +183,10 @@ impl HostBundle {
 
     /// All that this host has, those of recorders that it had under earlier plans included.
     pub fn shelves(&self) -> Vec<Shelf> {
-        crate::stopped::shelves([&self.data, &self.original])
+        // Those of its own recorders may be yet to come.
+        let own = self.share.members.iter().filter(|it| matches!(it.job, Job::Recorder { .. }));
+        let disks = Vec::from_iter(own.map(|it| self.disk_of(&it.node.name)));
+        crate::stopped::shelves(disks.iter().chain([&self.data, &self.original]))
     }
 
     /// What had happened to the run that the deployment goes on from, if its bundle may have that.

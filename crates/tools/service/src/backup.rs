@@ -1,15 +1,15 @@
 //! A backup is a run that has a past and no plan. It is brought up to date by adding what it lacks,
-//! and keeps what the run has dropped since.
+//! and keeps what the run has dropped or pruned since. Each time, all of it is read back.
 
 use crate::{Error, Resumption, Tell};
-use client::timeline::Timeline;
+use client::timeline::{Side, Timeline};
 use client::{Libraries, at_once};
-use deploy::past::Chapter;
+use deploy::past::{Base, Chapter, Kept};
 use deploy::{Cluster, DirLock, Form};
 use provision::bundles;
 use std::path::Path;
 use std::sync::Arc;
-use volumes::{Column, Name, Shelf};
+use volumes::{Column, Extent, Name, Shelf, Sources, Volume};
 
 /// How many ticks of every column are compared at a time.
 const PAGE_TICKS: u64 = 256;
@@ -27,12 +27,16 @@ pub fn backup(cluster: &Cluster, out: &Path, tell: Tell) -> Result<u64, Error> {
     }
     let mut resumption = Resumption::new(cluster, None, tell)?;
     if let Some(earlier) = &earlier {
-        Arc::make_mut(&mut resumption.cluster.past).base = earlier.past.base;
+        keep_starts(earlier, &mut resumption.cluster, out)?;
     }
     write(&resumption.cluster, earlier.as_ref(), out).map_err(|error| {
         let Error::Deploy(deploy::Error::Volume(volumes::Error::Lost(name))) = error else {
             return error;
         };
+        // It is there, but for the values that were to be compared.
+        if Libraries::new(&resumption.cluster).has_pruned(name) {
+            return pruned(out);
+        }
         match Timeline::new(cluster).ask_floor() {
             Ok(floor) if name.is_below(floor) => Error::Deploy(deploy::Error::Refused(format!(
                 "the run has dropped its ticks below {floor}, and {} does not have them all; back up into a new directory, and more often than --keep",
@@ -44,20 +48,75 @@ pub fn backup(cluster: &Cluster, out: &Path, tell: Tell) -> Result<u64, Error> {
     Ok(resumption.least())
 }
 
+/// Has the history of a later backup begin where that of the earlier does.
+fn keep_starts(earlier: &Cluster, later: &mut Cluster, out: &Path) -> Result<(), Error> {
+    let (own, past) = (Timeline::new(earlier).pruned_past()?, Arc::make_mut(&mut later.past));
+    past.base = own.base;
+    for (ours, theirs) in
+        own.chapters.iter().zip(&mut past.chapters).filter(|it| it.0.plan == it.1.plan)
+    {
+        for (Kept { ticks: had, .. }, Kept { ticks, .. }) in
+            ours.streams.iter().zip(&mut theirs.streams)
+        {
+            ticks.start = had.start.min(ticks.end);
+        }
+    }
+    // A later chapter that begins after a prune would hide all before it.
+    let (had, has) = (Timeline::new(earlier), Timeline::new(later));
+    let columns = Vec::from_iter(had.columns(Side::Streams).into_iter().map(|it| it.1));
+    let [had, has] = [had, has].map(|it| it.past(Side::Streams, &columns));
+    let is_whole = had.iter().zip(&has).all(|(had, has)| has.first() <= had.first());
+    is_whole.then_some(()).ok_or_else(|| pruned(out))
+}
+
+fn pruned(out: &Path) -> Error {
+    Error::Deploy(deploy::Error::Refused(format!(
+        "the run has pruned outputs that {} needs to go on; back up into a new directory, and before each prune",
+        out.display()
+    )))
+}
+
+/// Reads every volume of one zone of a chapter from the backup's shelf, once it has put it there.
+fn copy_chain(
+    (chapter, zone): (&Chapter, u32),
+    (sources, floor): (&Sources, u64),
+    shelf: &Shelf,
+    out: &Path,
+) -> Result<(), Error> {
+    let starts = chapter.streams.iter().filter(|it| it.zone == zone).map(|it| it.ticks.start);
+    let (sources, mut outcome) = (sources.pruned_below(starts.max().unwrap_or(0)), Ok(()));
+    volumes::walk(chapter.heads[zone as usize], &mut |name, _| {
+        if outcome.is_err() || name.is_below(floor) {
+            return None;
+        }
+        let volume = shelf.secure(name, &sources, &mut |_| {}).map_err(Error::from);
+        let is_spare = |it: Extent| it.next <= kept(chapter, it.column).start.max(floor);
+        let whole = |it: Volume| {
+            let is_whole = it.pruned_outputs().all(is_spare);
+            is_whole.then_some(it).ok_or_else(|| pruned(out))
+        };
+        volume.and_then(whole).map_err(|error| outcome = Err(error)).ok()
+    });
+    outcome
+}
+
 fn write(ended: &Cluster, earlier: Option<&Cluster>, out: &Path) -> Result<(), Error> {
     let libraries = Libraries::new(ended);
     let fill = |dir: &Path| {
-        let shelf = Shelf::within(dir);
-        let copy = |(zone, name)| shelf.fetch(name, libraries.of(zone).sources(), &mut |_| {});
+        let (shelf, sources) = (Shelf::within(dir), |zone| libraries.of(zone).sources());
         // The oldest go first, before the floor can reach them.
-        ended.past.base.map(|base| copy((base.zone, base.name))).transpose()?;
+        let base = |Base { name, zone }| shelf.secure(name, sources(zone), &mut |_| {});
+        ended.past.base.map(base).transpose()?;
         for chapter in &ended.past.chapters {
-            at_once((0..).zip(chapter.heads.iter().copied()), copy)
-                .into_iter()
-                .collect::<Result<(), _>>()?;
+            let copy = |zone| {
+                copy_chain((chapter, zone), (sources(zone), ended.past.floor()), &shelf, out)
+            };
+            at_once(0..chapter.heads.len() as u32, copy).into_iter().collect::<Result<(), _>>()?;
         }
         ended.back_up_events(dir)?;
-        Ok::<_, Error>(ended.write_backup(dir)?)
+        ended.write_backup(dir)?;
+        // Its past now has any prune that its shelf told of.
+        Ok::<_, Error>(shelf.forget_prune()?)
     };
     match earlier {
         None => bundles::write_whole(out, fill)?,
@@ -92,8 +151,7 @@ fn superseded(
     else {
         return Ok(None);
     };
-    let is_as_long =
-        |(a, b): (&deploy::past::Kept, &deploy::past::Kept)| a.ticks.end <= b.ticks.end;
+    let is_as_long = |(a, b): (&Kept, &Kept)| a.ticks.end <= b.ticks.end;
     if !closed.iter().zip(theirs).all(|(a, b)| a.heads == b.heads)
         || last.plan != same.plan
         || !last
@@ -117,15 +175,9 @@ fn superseded(
             }
             let mut spans = Vec::from_iter(head.contents.columns.iter().map(|(extent, count)| {
                 let [ours, theirs] = [last, same].map(|it| kept(it, extent.column));
-                let pruned = if extent.column.is_input() {
-                    0
-                } else {
-                    libraries.pruned(zone).max(own.pruned(zone))
-                };
                 let first = (extent.next - count)
                     .max(ours.start)
                     .max(theirs.start)
-                    .max(pruned)
                     .max(earlier.past.floor());
                 (extent.column, first..extent.next.min(ours.end))
             }));

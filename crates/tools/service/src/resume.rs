@@ -39,7 +39,7 @@ impl Resumption {
         let (mut timeline, began) = (Timeline::new(cluster), Instant::now());
         let saved = Ends::ask(&mut timeline)?;
         loop {
-            let mut past = Past { editions: cluster.editions()?, ..Past::clone(&cluster.past) };
+            let mut past = timeline.pruned_past()?;
             past.editions
                 .last_mut()
                 .zip(restated.clone())

@@ -9,7 +9,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use volumes::FORMAT;
+use volumes::{FORMAT, Shelf};
 use xxhash_rust::xxh3::xxh3_64;
 
 const STORE: &str = "store";
@@ -112,6 +112,8 @@ impl Directory {
     fn install(&self, draft: &Path) -> Result<()> {
         // A disk that is put back must not end its host's plan by what an earlier store had decided.
         let _ = fs::remove_file(self.root.join(crate::process::SUCCESSOR));
+        // Nor does another store's prune hold for this one.
+        Shelf::within(&self.root).forget_prune()?;
         fs::rename(draft, self.store()).at(draft)?;
         sync(&self.root)
     }

@@ -6,9 +6,12 @@
 use super::Reader;
 use super::sealed::Sealed;
 use crate::error::Result;
+use std::cmp::Ordering;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 pub struct Floor {
+    /// That of earlier plans.
+    inherited: u64,
     tick: AtomicU64,
     /// It still serves the ticks from this on.
     served: AtomicU64,
@@ -19,27 +22,34 @@ pub struct Floor {
 impl Floor {
     pub fn new(inherited: u64, chain: &Sealed) -> Self {
         let tick = inherited.max(chain.floor());
-        Self { tick: tick.into(), served: tick.into(), doomed: 0.into() }
+        Self { inherited, tick: tick.into(), served: tick.into(), doomed: 0.into() }
     }
 
     pub fn tick(&self) -> u64 {
         self.tick.load(SeqCst)
     }
 
+    /// What it would be with a chain that has this floor.
+    pub fn with(&self, chain: u64) -> u64 {
+        self.inherited.max(chain)
+    }
+
     pub fn served(&self) -> u64 {
         self.served.load(SeqCst)
     }
 
-    /// The store has durably gone from one chain to the next. Returns whether the floor has moved.
-    pub fn follow(&self, before: &Sealed, now: &Sealed) -> bool {
-        let (old, new) = (self.tick.fetch_max(now.floor(), SeqCst), now.floor());
-        if new > old {
+    /// The store has durably gone from one chain to the next. Returns how the floor has moved. It falls
+    /// with a chain that closes gaps, since the one before may have been of another history.
+    pub fn follow(&self, before: &Sealed, now: &Sealed) -> Ordering {
+        let new = self.with(now.floor());
+        let old = self.tick.swap(new, SeqCst);
+        if new != old {
             // A store that was far behind has fetched nothing below the new floor.
             let has_all = before.head.as_ref().is_some_and(|head| !head.name.is_below(new));
-            self.served.store(if has_all { old } else { new }, SeqCst);
-            self.doomed.store(old, SeqCst);
+            self.served.store(if has_all { old.min(new) } else { new }, SeqCst);
+            self.doomed.store(if new > old { old } else { 0 }, SeqCst);
         }
-        new > old
+        new.cmp(&old)
     }
 }
 

@@ -15,6 +15,7 @@ mod floor;
 mod format;
 mod journal;
 mod mirror;
+mod offers;
 mod reader;
 mod repair;
 mod sealed;
@@ -51,7 +52,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
-use volumes::Name;
+use volumes::{Name, Sources};
 
 /// Journal bytes between volumes. More gives larger volumes, and takes more memory.
 pub const CHECKPOINT_BYTES: u64 = 16 << 20;
@@ -97,6 +98,8 @@ pub struct Store {
     updates: Sender<Update>,
     reports: Receiver<Result<Report>>,
     settings: Settings,
+    /// In a stopped zone: where the volumes are, and by seat the heads of its peers.
+    peers: Option<(Sources, [Option<Name>; quorum::SEATS])>,
     is_furnished: bool,
     is_serving: bool,
     /// Whether it has asked for a checkpoint since the last.
@@ -187,6 +190,7 @@ impl Store {
             updates,
             reports,
             settings: settings.clone(),
+            peers: None,
             is_furnished,
             is_serving: false,
             is_long: false,
@@ -209,10 +213,25 @@ impl Store {
         self.directory.is_wanted()
     }
 
+    /// For a stopped zone: gets the volumes that it lacks, and the chains of its peers, which go by seat.
+    pub fn mend(&mut self, sources: Sources, heads: [Option<Name>; quorum::SEATS]) -> Result<()> {
+        self.reader.is_offline.store(true, Relaxed);
+        let peers = (0..).zip(heads).filter(|it| it.0 != self.settings.identity.seat);
+        peers.for_each(|(seat, head)| self.reader.hear_head(seat, head));
+        self.reader.repair(&sources)?;
+        self.peers = Some((sources, heads));
+        self.flush()
+    }
+
     /// Tells readers what they may say, from the latest commit on.
     pub fn announce(&mut self, readiness: Readiness) {
-        self.is_serving = readiness.phase == Phase::Serving;
+        let was_serving =
+            std::mem::replace(&mut self.is_serving, readiness.phase == Phase::Serving);
         self.send(Update::Readiness(readiness));
+        if self.is_serving && !was_serving {
+            // It can now tell its peers of a prune, and hear of theirs.
+            self.reader.repair.note_lag();
+        }
     }
 
     /// Takes in what the sealer has done or failed to do, and asks it for a volume if one is due.
@@ -335,8 +354,9 @@ impl quorum::Store for Store {
             "the store is of another history than its peers'; it is kept in {}",
             aside.display()
         ));
+        let peers = self.peers.take();
         *self = Self::load(&self.settings, self.directory.clone())?;
-        Ok(())
+        peers.map_or(Ok(()), |(sources, heads)| self.mend(sources, heads))
     }
 
     fn meta(&mut self, log: usize) -> Result<LogMeta> {
@@ -375,6 +395,11 @@ impl quorum::Store for Store {
 
     fn commit(&mut self, batch: &Batch) -> Result<()> {
         self.tend()?;
+        if batch.lineage.as_ref().is_some_and(|it| !it.follows(&self.state.lineage)) {
+            self.reader.shelf.forget_prune()?;
+            self.reader.pruned.store(0, Relaxed);
+            self.reader.repair.ask_scrub();
+        }
         let record = self.state.record(batch, crate::unix_ms());
         // A record that could not be replayed must not reach the disk.
         self.state.stage(&record).expect("a batch keeps every settled entry and leaves no gap");

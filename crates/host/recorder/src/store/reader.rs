@@ -31,7 +31,6 @@ pub struct Reader {
     pub(super) layout: Layout,
     pub(super) shelf: Shelf,
     pub(super) library: Library,
-    /// The tick below which it has no outputs.
     pub(super) pruned: AtomicU64,
     pub(super) floor: Floor,
     /// Whether its store is only being read, so that no controller waits for a commit.
@@ -88,6 +87,10 @@ impl Reader {
         }
     }
 
+    pub fn seat(&self) -> u8 {
+        self.identity.seat
+    }
+
     /// The clock by which ages are told.
     pub fn clock(&self) -> Code {
         self.dial.at(node::clock::since_boot())
@@ -105,6 +108,24 @@ impl Reader {
     /// Finds out how much room its volumes take. It looks at every file.
     pub fn measure(&self) {
         self.usage.measure(&self.shelf);
+    }
+
+    /// The tick below which it gives no outputs.
+    pub fn pruned(&self) -> u64 {
+        self.pruned.load(Relaxed)
+    }
+
+    /// The same once it serves, which shows that it is of its zone's history.
+    pub fn sure_pruned(&self) -> u64 {
+        self.serving().map_or(0, |_| self.pruned())
+    }
+
+    /// Takes on that of a peer, from which it may have copied pruned volumes.
+    pub fn hear_prune(&self, before: u64) {
+        if self.pruned.fetch_max(before, Relaxed) < before {
+            // A disk that is full will hear of it again.
+            let _ = self.shelf.note_prune(before);
+        }
     }
 
     /// The mirror, up to date.
@@ -125,7 +146,7 @@ impl Reader {
     /// The first tick that it has of the column in this place, with this floor.
     fn first(&self, mirror: &Mirror, (log, slot): (usize, usize), floor: u64) -> u64 {
         let origin = self.layout.origins[log].extents[slot];
-        let pruned = if origin.column.is_input() { 0 } else { self.pruned.load(Relaxed) };
+        let pruned = if origin.column.is_input() { 0 } else { self.pruned() };
         origin.next.max(pruned.max(floor).min(mirror.views[log].tally.extents[slot].next))
     }
 
@@ -243,7 +264,7 @@ impl api::History for Reader {
             ..self.usage.disk(&self.dir).at(&self.dir)?
         };
         let Identity { zone, seat, .. } = self.identity;
-        Ok(Status { zone, seat, phase, era, head, base, columns, disk })
+        Ok(Status { zone, seat, phase, era, head, base, pruned: self.pruned(), columns, disk })
     }
 
     fn read(&self, request: &Read) -> Result<Batch> {

@@ -1,7 +1,7 @@
 //! Getting the volumes that a store lacks, and finding those that are damaged.
 //!
 //! A store keeps its zone's chain, and the chains of earlier plans that it has *inherited*. It also
-//! fetches its peers' heads, which it may [adopt](super::sealer).
+//! has its peers' heads [examined](super::offers).
 
 use super::Reader;
 use super::sealer::Job;
@@ -12,7 +12,7 @@ use std::mem::take;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
-use volumes::{Error, Head, Name, Sources};
+use volumes::{Error, Inventory, Name, Sources, Volume};
 
 pub struct Repair {
     inherited: Vec<Name>,
@@ -22,10 +22,12 @@ pub struct Repair {
     is_behind: AtomicBool,
     needs: Mutex<Needs>,
     wake: Condvar,
+    wake_scrub: Condvar,
 }
 
 #[derive(Default)]
 struct Needs {
+    /// Of the chains that it keeps, until a scrub shows otherwise.
     damaged: BTreeSet<Name>,
     /// Those of them that no source had either.
     lost: BTreeSet<Name>,
@@ -34,21 +36,23 @@ struct Needs {
     peers_floor: u64,
     /// By seat: a head that has yet to be fetched.
     heads: [Option<Name>; SEATS],
+    /// By seat: the last head whose chain it has read, and found sound.
+    read: [Option<Name>; SEATS],
     /// Whether the peers have yet to hear of this store's head.
     has_news: bool,
     /// A store that is not whole may have taken the place of a damaged one, and of its shelf. So it reads
-    /// all of the chains that it inherits, and of the first that it is offered.
+    /// all of the chains that it inherits.
     unread: Vec<Name>,
-    is_head_unread: bool,
+    is_scrub_due: bool,
     is_woken: bool,
 }
 
 impl Repair {
     pub fn new(inherited: Vec<Name>, is_whole: bool) -> Self {
-        let (has_all, is_behind, wake) = Default::default();
+        let (has_all, is_behind, wake, wake_scrub) = Default::default();
         let unread = if is_whole { Vec::new() } else { inherited.clone() };
-        let needs = Needs { unread, is_head_unread: !is_whole, ..Needs::default() }.into();
-        Self { inherited, has_all, is_behind, needs, wake }
+        let needs = Needs { unread, ..Needs::default() }.into();
+        Self { inherited, has_all, is_behind, needs, wake, wake_scrub }
     }
 
     fn needs(&self) -> MutexGuard<'_, Needs> {
@@ -77,9 +81,28 @@ impl Repair {
         }
     }
 
-    /// The store has left its chain for a peer's, in which the next scrub finds any damage.
-    pub fn forget_damage(&self) {
-        self.note(|needs| (needs.damaged, needs.lost) = Default::default());
+    pub fn ask_scrub(&self) {
+        self.needs().is_scrub_due = true;
+        self.wake_scrub.notify_one();
+    }
+
+    /// The store has taken a chain that lacks these volumes. If it `has_left` its own for that, some of
+    /// the damage that it knows of may be of no concern now.
+    pub fn note_adoption(&self, lost: BTreeSet<Name>, has_left: bool) {
+        if has_left && !self.needs().damaged.is_empty() {
+            self.ask_scrub();
+        }
+        let mut needs = self.needs();
+        needs.damaged.extend(&lost);
+        needs.lost.extend(lost);
+    }
+
+    pub(super) fn note_peers_floor(&self, floor: u64) {
+        self.needs().peers_floor = floor;
+    }
+
+    pub(super) fn lost(&self) -> BTreeSet<Name> {
+        self.needs().lost.clone()
     }
 
     /// A sentence for the operator, if the shelf lacks anything.
@@ -129,34 +152,39 @@ impl Reader {
         self.mirror().views.iter().any(|view| view.has_gap)
     }
 
+    /// Waits until something calls for a scrub, or for `limit`. Returns whether something has.
+    pub fn await_scrub(&self, limit: Duration) -> bool {
+        let needs = self.repair.needs();
+        let waited = self.repair.wake_scrub.wait_timeout_while(needs, limit, |it| !it.is_scrub_due);
+        waited.expect("nothing panics with it").0.is_scrub_due
+    }
+
+    /// Takes note of the files that have been deleted since the last call.
+    pub fn take_stock(&self, inventory: &mut Inventory) {
+        let vanished = inventory.vanished(&self.shelf);
+        for name in vanished.into_iter().filter(|it| !it.is_below(self.floor.tick())) {
+            self.repair.note_damage(name);
+            self.repair.ask_scrub();
+        }
+    }
+
     /// Fetches all that it is known to lack. What is out of reach is left for the next call.
     pub fn repair(&self, sources: &Sources) -> Result<()> {
         self.sweep()?;
         let mut needs = self.repair.needs();
-        let (heads, mut unread) = (take(&mut needs.heads), take(&mut needs.unread));
-        let first = heads.iter().flatten().find(|&&it| self.shelf.has(it));
-        unread.extend(first.filter(|_| take(&mut needs.is_head_unread)));
+        let (heads, unread, read) = (take(&mut needs.heads), take(&mut needs.unread), needs.read);
         drop(needs);
-        unread.into_iter().try_for_each(|it| self.read_all(it, sources, &mut |_| {}))?;
+        unread.into_iter().try_for_each(|it| self.read_all(it, sources, &mut |_, _| {}))?;
         self.mend(sources)?;
 
-        for (seat, name) in heads.into_iter().enumerate() {
-            let (Some(name), lost) = (name, self.repair.needs().lost.len()) else { continue };
-            if self.library.head(name).is_err() && self.fetch_as(name, true, sources)? != Some(true)
-            {
-                continue;
-            }
-            let head = self.library.head(name).ok().filter(|head| self.layout.fits(head));
-            let Some(head) = head else { continue };
-            let base = head.contents.base.filter(|it| !it.is_below(self.floor.tick()));
-            if let Some(base) = base.filter(|&it| !self.shelf.has(it))
-                && self.fetch(base, sources)? == Some(false)
-            {
-                continue;
-            }
-            let is_flawed = self.repair.needs().lost.len() > lost;
-            let _ = self.jobs.send(Job::Offer { seat, head, is_flawed });
+        let mut offers = Vec::new();
+        for (seat, name) in heads.into_iter().enumerate().filter_map(|it| Some((it.0, it.1?))) {
+            let Some(offer) = self.examine(name, read[seat], sources)? else { continue };
+            self.repair.needs().read[seat] = offer.lost.is_empty().then_some(name);
+            offers.push((seat, offer));
         }
+        offers.sort_by_key(|it| it.1.lost.len());
+        offers.into_iter().for_each(|(seat, it)| drop(self.jobs.send(Job::Offer(seat, it))));
         Ok(())
     }
 
@@ -169,83 +197,102 @@ impl Reader {
         let (damaged, mut has_all) = (needs.damaged.clone(), true);
         drop(needs);
         for name in damaged {
-            let is_here = self.fetch(name, sources)?;
-            let mut needs = self.repair.needs();
-            match is_here {
-                Some(true) => {
-                    needs.damaged.remove(&name);
-                    needs.lost.remove(&name);
-                }
-                Some(false) => has_all &= needs.lost.contains(&name),
-                None => _ = needs.lost.insert(name),
+            match self.restore(name, sources, false)? {
+                // No scrub could look beyond it.
+                Ok(_) => self.repair.ask_scrub(),
+                Err(_) => has_all &= self.repair.needs().lost.contains(&name),
             }
         }
         self.repair.has_all.fetch_or(has_all, Relaxed);
         Ok(())
     }
 
-    /// Returns whether the volume is here now, or None if no source has it. It goes on without any earlier
-    /// ones that none has, or a zone would be a recorder short for ever.
-    fn fetch(&self, name: Name, sources: &Sources) -> Result<Option<bool>> {
-        self.fetch_as(name, false, sources)
+    /// Secures a volume of a chain that it keeps, and notes how that went. It goes on without any earlier
+    /// ones that no source has, or a zone would be a recorder short for ever.
+    ///
+    /// Unless it has just been met in such a chain, a scrub may find meanwhile that it is in none.
+    fn restore(
+        &self,
+        name: Name,
+        sources: &Sources,
+        is_met: bool,
+    ) -> Result<Result<Volume, Error>> {
+        let before = self.repair.lost();
+        let mut lost = before.clone();
+        let sources = sources.above(self.floor.tick()).pruned_below(self.pruned());
+        let outcome = self.secure(name, &sources, &mut lost, true)?;
+        let mut needs = self.repair.needs();
+        needs.damaged.extend(lost.difference(&before));
+        needs.lost.extend(lost.difference(&before));
+        if let Err(error) = &outcome {
+            needs.damaged.extend(is_met.then_some(name));
+            let is_lost = matches!(error, Error::Lost(_)) && needs.damaged.contains(&name);
+            needs.lost.extend(is_lost.then_some(name));
+        } else {
+            needs.damaged.remove(&name);
+            needs.lost.remove(&name);
+        }
+        Ok(outcome)
     }
 
-    fn fetch_as(&self, name: Name, is_head: bool, sources: &Sources) -> Result<Option<bool>> {
+    /// Reads a volume from the shelf, and fetches it if need be, with what it links to but for the `lost`.
+    /// It adds to those if it `may_give_up`. The inner error says why the volume is not here.
+    pub(super) fn secure(
+        &self,
+        name: Name,
+        sources: &Sources,
+        lost: &mut BTreeSet<Name>,
+        may_give_up: bool,
+    ) -> Result<Result<Volume, Error>> {
         loop {
-            let sources = sources.giving_up(self.repair.needs().lost.clone());
-            let mend = || {
-                let volume = sources.volume(name)?;
-                let floor = self.floor_of(volume.head().filter(|_| is_head));
-                if is_head {
-                    self.repair.needs().peers_floor = floor;
-                }
-                self.shelf.add(&volume, &sources.above(floor), &mut |it| self.usage.add(it))
-            };
-            let outcome = self.at_leisure(mend)?;
-            self.pruned.store(self.shelf.pruned(), Relaxed);
-            match outcome {
-                Ok(()) => return Ok(Some(true)),
-                Err(Error::Lost(lost)) if lost == name => return Ok(None),
-                Err(Error::Lost(lost)) => {
-                    let mut needs = self.repair.needs();
-                    needs.damaged.insert(lost);
-                    needs.lost.insert(lost);
-                }
-                Err(Error::Unreachable { .. }) => return Ok(Some(false)),
-                Err(error) => return Err(error.into()),
+            let sources = sources.giving_up(lost.clone());
+            let secure = || self.shelf.secure(name, &sources, &mut |it| self.usage.add(it));
+            match self.at_leisure(secure)? {
+                Err(Error::Lost(link)) if link != name && may_give_up => _ = lost.insert(link),
+                Err(error @ Error::File { .. }) => return Err(error.into()),
+                outcome => return Ok(outcome),
             }
         }
     }
 
-    /// A peer's chain may have a later floor than its own. That of an earlier plan's chain does not count,
-    /// since the plan may have begun from a backup that had more.
-    fn floor_of(&self, head: Option<Head>) -> u64 {
-        let head = head.filter(|head| !self.repair.inherited.contains(&head.name));
-        head.map_or(0, |head| head.floor()).max(self.floor.tick())
-    }
-
     /// Reads all that it keeps, and mends what is missing or damaged. `pace` hears each volume's size.
     pub fn scrub(&self, sources: &Sources, mut pace: impl FnMut(usize)) -> Result<()> {
+        let mut needs = self.repair.needs();
+        needs.is_scrub_due = false;
+        let mut unmet = needs.damaged.clone();
+        drop(needs);
         self.at_leisure(|| (self.shelf.tidy(), self.measure()))?;
-        Vec::from_iter(self.roots())
-            .into_iter()
-            .try_for_each(|it| self.read_all(it, sources, &mut pace))
+        for root in Vec::from_iter(self.roots()) {
+            self.read_all(root, sources, &mut |name, bytes| {
+                unmet.remove(&name);
+                pace(bytes)
+            })?;
+        }
+        let Needs { damaged, lost, .. } = &mut *self.repair.needs();
+        [damaged, lost].into_iter().for_each(|all| all.retain(|it| !unmet.contains(it)));
+        Ok(())
     }
 
-    fn read_all(&self, root: Name, sources: &Sources, pace: &mut impl FnMut(usize)) -> Result<()> {
-        let (mut outcome, floor) = (Ok(()), self.floor_of(self.library.head(root).ok()));
-        volumes::walk(root, &mut |name| {
-            if name.is_below(floor.max(self.floor.tick())) {
+    /// `met` hears of each volume of the chain, and how many bytes of it were read.
+    fn read_all(
+        &self,
+        root: Name,
+        sources: &Sources,
+        met: &mut impl FnMut(Name, usize),
+    ) -> Result<()> {
+        let mut outcome = Ok(());
+        volumes::walk(root, &mut |name, _| {
+            if name.is_below(self.floor.tick()) {
                 return None;
             }
-            let volume = self.at_leisure(|| self.shelf.read(name)).ok()?.or_else(|| {
-                self.fetch(name, sources).map_err(|error| outcome = Err(error)).ok()?;
-                self.shelf.read(name)
+            // Only clients know how far an earlier plan's chain was pruned, so it takes its copy as it is.
+            let is_inherited = self.repair.inherited.contains(&root);
+            let own = is_inherited.then(|| self.at_leisure(|| self.shelf.read(name)).ok()?);
+            let volume = own.flatten().or_else(|| {
+                let restored = self.restore(name, sources, true);
+                restored.map_err(|error| outcome = Err(error)).ok()?.ok()
             });
-            match &volume {
-                Some(volume) => pace(volume.bytes().len()),
-                None => self.repair.note_damage(name),
-            }
+            met(name, volume.as_ref().map_or(0, |it| it.bytes().len()));
             volume
         });
         outcome

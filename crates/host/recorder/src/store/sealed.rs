@@ -87,6 +87,11 @@ impl Sealed {
         log.prefix(self.cuts[number].length) == Some(self.cuts[number])
     }
 
+    /// Whether no column of a log is further in `other` than here.
+    pub fn reaches(&self, log: usize, other: &Tally) -> bool {
+        self.tallies[log].extents.iter().zip(&other.extents).all(|(a, b)| a.next >= b.next)
+    }
+
     /// Whether it has all that `other` has, and should take its place. All recorders judge alike, so
     /// their chains come together again after two have sealed at once.
     pub fn outranks(&self, other: &Self) -> bool {

@@ -2,15 +2,17 @@
 //! writes the checkpoints. It also keeps the mirror's queue short while no client reads.
 
 use super::checkpoint::{Checkpoint, CheckpointFile};
+use super::offers::Offer;
 use super::sealed::{Sealed, cut};
 use super::{Reader, Report};
 use crate::api::Seal;
 use crate::error::{Error, Result};
+use std::cmp::Ordering;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
 use std::time::Duration;
-use volumes::{Head, Marks, Name, Volume};
+use volumes::{Marks, Name, Volume};
 
 const REFRESH: Duration = Duration::from_millis(100);
 
@@ -19,12 +21,8 @@ pub enum Job {
     Shorten,
     /// With whom to tell the head.
     Seal(Seal, Sender<Option<Name>>),
-    /// The chain of the peer in this seat, which is on the shelf. It is flawed if some of it is lost.
-    Offer {
-        seat: usize,
-        head: Head,
-        is_flawed: bool,
-    },
+    /// With the seat of the peer whose chain it is.
+    Offer(usize, Offer),
     /// Says when all before it is done.
     Flush(Sender<()>),
     End,
@@ -38,9 +36,7 @@ struct Work {
     file: Arc<CheckpointFile>,
     reports: Sender<Result<Report>>,
     /// By seat.
-    offers: [Option<Arc<Sealed>>; quorum::SEATS],
-    /// Whether one has been flawed since it last sealed. Its own volume will have those ticks.
-    has_met_flaw: bool,
+    offers: [Option<Offer>; quorum::SEATS],
 }
 
 impl Sealer {
@@ -51,8 +47,7 @@ impl Sealer {
         reports: Sender<Result<Report>>,
     ) -> Result<Self> {
         let sender = reader.jobs.clone();
-        let mut work =
-            Work { reader, file, reports, offers: Default::default(), has_met_flaw: false };
+        let mut work = Work { reader, file, reports, offers: Default::default() };
         let run = move || {
             if let Err(error) = work.run(&jobs) {
                 let _ = work.reports.send(Err(error));
@@ -78,11 +73,9 @@ impl Work {
     fn run(&mut self, jobs: &Receiver<Job>) -> Result<()> {
         loop {
             let job = jobs.recv_timeout(REFRESH);
-            if let Ok(Job::Offer { seat, head, is_flawed }) = &job {
-                self.has_met_flaw |= is_flawed;
-                let offer = Sealed::new(&self.reader.layout, Some(head.clone()));
-                self.report(Report::Offered(offer.cuts.iter().map(|it| it.length).collect()));
-                self.offers[*seat] = Some(offer.into());
+            if let Ok(Job::Offer(seat, offer)) = &job {
+                self.report(Report::Offered(offer.chain.cuts.iter().map(|it| it.length).collect()));
+                self.offers[*seat] = Some(offer.clone());
             }
             let has_adopted = self.adopt()?;
             match job {
@@ -111,9 +104,6 @@ impl Work {
         if *seal != Seal::Plain || sealed.head.is_none() || !rest.is_empty() {
             let marks = self.marks(seal)?;
             sealed = self.shelve(&self.reader.at_leisure(|| rest.bind(marks))?)?;
-        }
-        if !rest.is_empty() && std::mem::take(&mut self.has_met_flaw) {
-            self.reader.repair.forget_damage();
         }
         let name = sealed.head.as_ref().map(|head| head.name);
         self.write(sealed)?;
@@ -148,31 +138,38 @@ impl Work {
         let mirror = self.reader.mirror();
         let (own, logs) = (mirror.sealed.clone(), &mirror.state.logs);
         let gaps = Vec::from_iter(mirror.views.iter().map(|view| view.has_gap));
+        let has_gap = gaps.contains(&true);
         let is_further = |offer: &Sealed, log: usize| {
             !gaps[log] && own.cuts[log].length > offer.cuts[log].length
         };
-        let is_of_use = |offer: &&Arc<Sealed>| {
-            let fits = |log| is_further(offer, log) || offer.leads_into(log, &logs[log]);
-            (gaps.contains(&true) || (offer.outranks(&own) && !self.has_met_flaw))
-                && (0..logs.len()).all(fits)
+        let is_of_use = |Offer { chain, lost }: &&Offer| {
+            // Across a gap, nothing shows that its own chain is of the history of its logs.
+            let least = |log: usize| match gaps[log] {
+                true => &self.reader.layout.origins[log],
+                false => &own.tallies[log],
+            };
+            let goes_on = |log| chain.leads_into(log, &logs[log]) && chain.reaches(log, least(log));
+            (has_gap || (chain.outranks(&own) && lost.is_empty()))
+                && (0..logs.len()).all(|log| is_further(chain, log) || goes_on(log))
         };
-        let Some(mut offer) = self.offers.iter().flatten().find(is_of_use).cloned() else {
+        let offers = self.offers.iter().flatten().filter(is_of_use);
+        let Some(Offer { mut chain, lost }) = offers.min_by_key(|it| it.lost.len()).cloned() else {
             return Ok(false);
         };
         drop(mirror);
-        let longer = |log| if is_further(&offer, log) { &*own } else { &*offer };
-        if own.floor() > offer.floor() || (0..gaps.len()).any(|log| is_further(&offer, log)) {
+        let longer = |log| if is_further(&chain, log) { &*own } else { &*chain };
+        let base = own.base().filter(|_| !has_gap && own.floor() > chain.floor());
+        if base.is_some() || (0..gaps.len()).any(|log| is_further(&chain, log)) {
             // If its own volumes cannot be read, a later offer will have those ticks.
-            let Ok(joined) = self.join(&own, &offer, longer) else { return Ok(false) };
-            offer = self.shelve(&joined)?;
+            let Ok(joined) = self.join(&own, &chain, longer, base) else { return Ok(false) };
+            chain = self.shelve(&joined)?;
         }
-        if let Some((own, new)) = own.head.as_ref().zip(offer.head.as_ref()) {
-            let ancestor = self.reader.library.numbered(new.name, own.contents.number);
-            if ancestor.is_ok_and(|it| it != Some(own.name)) {
-                self.reader.repair.forget_damage();
-            }
-        }
-        self.write(offer).map(|()| true)
+        let has_left = own.head.as_ref().zip(chain.head.as_ref()).is_some_and(|(own, new)| {
+            !self.reader.is_in_chain(new.name, own.name, own.contents.number)
+        });
+        self.write(chain)?;
+        self.reader.repair.note_adoption(lost, has_left);
+        Ok(true)
     }
 
     /// The volume after a peer's that has what only this store's chain has: later ticks, or a later floor.
@@ -181,6 +178,7 @@ impl Work {
         own: &Sealed,
         theirs: &Sealed,
         longer: impl Fn(usize) -> &'a Sealed,
+        base: Option<Name>,
     ) -> Result<Volume> {
         let (mut extents, mut spans, mut cuts) = (Vec::new(), Vec::new(), Vec::new());
         for (log, tally) in theirs.tallies.iter().enumerate() {
@@ -192,7 +190,7 @@ impl Work {
         }
         let head = own.head.as_ref().expect("it has something that the other lacks");
         let runs = self.reader.library.read(head.name, &spans, true)?;
-        let marks = Marks { checkpoint: None, base: own.base() };
+        let marks = Marks { checkpoint: None, base };
         Ok(Volume::after(theirs.head.as_ref(), extents.into_iter().zip(runs), cuts, marks))
     }
 
@@ -202,11 +200,13 @@ impl Work {
         let record = state.record;
         self.file.write(&Checkpoint { state, head: sealed.head.clone() })?;
         let mut mirror = self.reader.mirror();
-        let has_moved = self.reader.floor.follow(&mirror.sealed, &sealed);
+        let moved = self.reader.floor.follow(&mirror.sealed, &sealed);
         mirror.follow(sealed.clone(), &firsts);
         drop(mirror);
-        if has_moved {
-            self.reader.repair.wake();
+        match moved {
+            Ordering::Less => self.reader.repair.ask_scrub(),
+            Ordering::Equal => {}
+            Ordering::Greater => self.reader.repair.wake(),
         }
         self.report(Report::Checkpoint { record, firsts, sealed });
         Ok(())

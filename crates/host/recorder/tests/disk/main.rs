@@ -1,5 +1,6 @@
 //! The store and its readers, on real files.
 
+mod abandoned;
 mod chains;
 mod crashes;
 mod custody;
@@ -9,5 +10,6 @@ mod http;
 mod journal;
 mod logs;
 mod mixes;
+mod replacements;
 mod stopped;
 mod traffic;

@@ -22,8 +22,13 @@ impl Earlier {
         };
         let numbers = Vec::from_iter(cursors.all().filter(|_| !cluster.past.chapters.is_empty()));
         let columns = Vec::from_iter(numbers.iter().map(|&it| column(it as usize)));
-        let timeline = Timeline::new(cluster);
-        let tracks = numbers.into_iter().zip(timeline.past(Side::Streams, &columns)).collect();
+        let mut timeline = Timeline::new(cluster);
+        let mut tracks =
+            Vec::from_iter(numbers.into_iter().zip(timeline.past(Side::Streams, &columns)));
+        let wanted =
+            tracks.iter_mut().filter(|(stream, track)| cursors.next(*stream) < track.end());
+        // Without the recorders' word, it reads the volumes that are left, and fails at any that is pruned.
+        let _ = timeline.leave_out_pruned(wanted.map(|it| &mut it.1));
         let mut earlier = Self { tracks, libraries: timeline.libraries };
         earlier.drop_below(cluster.past.floor());
         earlier

@@ -147,6 +147,7 @@ impl Survey {
                 era: None,
                 head: None,
                 base: None,
+                pruned: 0,
                 columns: Vec::new(),
                 disk,
             }
@@ -246,6 +247,7 @@ fn a_shadow_that_differs_and_a_low_disk_raise_alarms() {
         era: None,
         head: None,
         base: None,
+        pruned: 0,
         columns,
         disk,
     });

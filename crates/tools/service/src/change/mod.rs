@@ -242,9 +242,9 @@ impl<'a> Change<'a> {
     }
 
     /// The past with the old plan's chapter, which these volumes end in this state.
-    fn close(&self, rests: &[Volume], state: Vec<u8>) -> Result<Past, Error> {
+    fn close(&mut self, rests: &[Volume], state: Vec<u8>) -> Result<Past, Error> {
         let (cluster, ends) = (self.timeline.cluster, &self.ends);
-        let mut past = Past { editions: cluster.editions()?, ..Past::clone(&cluster.past) };
+        let mut past = self.timeline.pruned_past()?;
         let kept = |column| (ends.of(column).logged(), ends.of(column).stop());
         past.close(&cluster.manifest, rests.iter().map(Volume::name).collect(), kept);
         past.take_floor(rests);

@@ -1,0 +1,65 @@
+//! A backup that is brought up to date keeps all that it had, and can be restored.
+
+use crate::change::{NEW, OLD, site_with_new_model};
+use crate::support::Sandbox;
+use crate::{await_more, column};
+use std::fs;
+
+fn run_to(site: &Sandbox, ticks: u64) {
+    site.expect(
+        1,
+        "stopped early",
+        &format!("run {OLD} --random-inputs --ticks {ticks} --dir run"),
+    );
+}
+
+#[test]
+fn a_backup_keeps_the_outputs_that_the_run_has_pruned_since() {
+    let site = site_with_new_model();
+    // Each prune ends a volume.
+    for ticks in [25, 40] {
+        run_to(&site, ticks);
+        site.ok("prune --dir run --before 0");
+    }
+    run_to(&site, 50);
+    site.ok("backup --dir run --out copy");
+    site.ok("prune --dir run --before 30");
+    run_to(&site, 60);
+    site.ok("backup --dir run --out copy");
+    let kept = site.ok("export --dir copy sum");
+    assert_eq!(column(&kept, "sum").len(), 60);
+
+    // These prunes take the run's copy of the ticks in the backup's last volume.
+    for ticks in [61, 80] {
+        run_to(&site, ticks);
+        site.ok("prune --dir run --before 0");
+        run_to(&site, ticks + 10);
+        site.ok("prune --dir run --before 100");
+        site.expect(2, "has pruned", "backup --dir run --out copy");
+        assert_eq!(site.ok("export --dir copy sum"), kept);
+    }
+}
+
+#[test]
+fn a_backup_makes_good_its_own_lost_and_damaged_files_or_fails() {
+    let site = site_with_new_model();
+    let _run = site.spawn(&format!("run {OLD} --random-inputs --dir run"));
+    await_more(&site, "run", "sum", 10);
+    site.ok(&format!("change --dir run {NEW} --yes"));
+    await_more(&site, "run", "sum", 10);
+    site.ok("stop --dir run");
+    site.ok("backup --dir run --out copy");
+    let shelf = volumes::Shelf::within(&site.path("copy"));
+    for (file, sound) in Vec::from_iter(shelf.files().map(|it| (it.clone(), fs::read(it).unwrap())))
+    {
+        let mut damaged = sound.clone();
+        *damaged.last_mut().unwrap() ^= 1;
+        for harm in [None, Some(&damaged)] {
+            harm.map_or_else(|| fs::remove_file(&file), |it| fs::write(&file, it)).unwrap();
+            if site.output("backup --dir run --out copy").status.success() {
+                assert!(fs::read(&file).is_ok_and(|it| it == sound), "{}", file.display());
+            }
+            fs::write(&file, &sound).unwrap();
+        }
+    }
+}
