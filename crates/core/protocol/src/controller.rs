@@ -18,8 +18,8 @@
 //! | 6 | Note a committed snapshot, then show rows and acknowledgements. | The acknowledgements release what that snapshot covers. A neighbour's standby that has invited it is shown all since then. Neighbours wait for these cells, so they are published at once. |
 //! | 7 | Log the exported rows, close the entry, and go on with a snapshot. | A snapshot follows every record that it covers. |
 //! | 8 | Note the safe readings that are logged, and show the feeder what is needed next. | Both depend on what was latched. A starting controller shows its challenge alone. One that has met a sign of two histories then asks for an audit, and drops the engine. |
-//! | 9 | Show the drivers its role, the recorders its entries and note, and observers its health, and publish. | Nothing more is appended. The note says which lamps the drivers have written. |
-//! | 10 | Show the drivers committed outputs and receipts. | No medium carries these, so nobody else waits for them. |
+//! | 9 | Show the drivers its receipts and role, the recorders its entries and note, and observers its health, and publish. | Nothing more is appended. The next boot finds a receipt for each entry with an alarm. The note says which lamps the drivers have written. |
+//! | 10 | Show the drivers committed outputs. | No medium carries these, so nobody else waits for them. |
 
 use crate::age::Dial;
 use crate::appender::Appender;
@@ -244,6 +244,7 @@ impl Controller {
             self.io.show(feed, port, None, now);
         }
         if let Some(field) = &mut field {
+            self.io.show_receipts(*field);
             self.io.show_role(*field, &self.log.writer, now);
         }
         if self.summary.is_paired {
@@ -270,7 +271,7 @@ impl Controller {
                 port.enter_era(self.log.writer.era());
                 let routes = Routes::start(&self.image.routes, self.log.writer.epoch(), port);
                 let mut running = self.recover();
-                self.io.start(&mut running.engine, self.log.writer.epoch());
+                self.io.start(&mut running.engine, &self.log.writer);
                 self.running = Some((running, routes));
                 if self.log.writer.has_taken_over() {
                     self.summary.took_over_ms = Some(now.as_millis() as u64);

@@ -14,7 +14,7 @@ use core::time::Duration;
 use port::bytes::{Put, Take};
 use port::cache::warm_at;
 use port::{MAX_PAYLOAD, Port};
-use quorum::{Epoch, Lacks, Note, Writer};
+use quorum::{Lacks, Note, Writer};
 use smallvec::SmallVec;
 
 /// A challenge is shown for at least this long, so it changes at every second tick.
@@ -98,11 +98,11 @@ impl ProcessIo {
     }
 
     /// Call it for each new engine, before [`Self::sample`].
-    pub fn start(&mut self, engine: &mut Engine, epoch: Epoch) {
-        self.inputs.connect(engine, &self.field);
+    pub fn start(&mut self, engine: &mut Engine, log: &Writer) {
+        self.inputs.connect(engine, &self.field, log);
         self.sampled = false;
         self.unoffered.fill(0);
-        self.enter(Term::Epoch(epoch.counter));
+        self.enter(Term::Epoch(log.epoch().counter));
     }
 
     fn enter(&mut self, term: Term) {
@@ -223,9 +223,8 @@ impl ProcessIo {
         if self.field.inputs.is_empty() {
             return;
         }
-        let stands_by = log.stands_by();
-        self.inputs.count_lapses(now, stands_by);
-        if stands_by {
+        self.inputs.count_lapses(log, now);
+        if log.stands_by() {
             self.inputs.follow_leader(log, now);
         }
     }
@@ -253,6 +252,10 @@ impl ProcessIo {
         self.outputs.falls()
     }
 
+    pub fn show_receipts(&mut self, port: &mut impl Port) {
+        self.inputs.show_receipts(port);
+    }
+
     pub fn show_role(&mut self, port: &mut impl Port, log: &Writer, now: Duration) {
         if self.term != Term::Endless {
             self.outputs.show_role(port, log, now, self.field.feeder_lease);
@@ -266,6 +269,5 @@ impl ProcessIo {
         committed: u64,
     ) {
         engine.into_iter().for_each(|engine| self.outputs.show(port, engine, committed));
-        self.inputs.show_receipts(port);
     }
 }

@@ -11,8 +11,8 @@ pub struct Note {
     pub lacks: Lacks,
     /// Of two that lack as many, a punctual one is elected in place of a late one.
     pub timing: Timing,
-    /// It means nothing to the log: a standby's latest question, or the last that a leader answered.
-    pub question: u32,
+    /// It means nothing to the log: a standby's latest question, or a leader's answer, in 63 bits.
+    pub question: u64,
     /// Nor does this: the lamps that a leader's drivers have written.
     pub lamps: Lamps,
 }

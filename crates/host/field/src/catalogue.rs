@@ -1,6 +1,6 @@
 //! What a host tells its drivers: the signals on this machine, and the ports that carry them.
 //!
-//! The host replaces the file at each start. Drivers lock its bytes, to own inputs and seats.
+//! The host replaces the file at each start. Drivers lock its bytes, to take seats.
 
 use crate::Instance;
 use protocol::field::Shape;
@@ -14,7 +14,7 @@ use trace::Column;
 /// In a run's directory or a host's data directory.
 pub const FILE: &str = "field.json";
 /// Raise it with any change to this file or to the field's cells.
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
 /// How long a host waits for a driver that is paused or stuck.
 const JOINING: Duration = Duration::from_millis(500);
 
@@ -27,6 +27,8 @@ pub struct Catalogue {
     pub max_age_ms: u64,
     /// The field inputs.
     pub inputs: Vec<Signal>,
+    /// The [number](crate::owners::enrol) of each.
+    pub numbers: Vec<u32>,
     /// The names of the other inputs.
     pub fed: Vec<String>,
     pub streams: Vec<Signal>,

@@ -3,10 +3,12 @@
 
 use crate::catalogue::{Catalogue, Signal};
 use crate::lamps::{Followed, Listener};
-use crate::link::{Link, input_byte};
+use crate::link::Link;
 use crate::opened::{Opened, Scope};
+use crate::owners::Owner;
 use crate::signals::{Entry, Signals};
 use crate::{Error, Instance, since_boot};
+use protocol::field::Watch;
 use std::path::Path;
 use std::time::Duration;
 
@@ -34,6 +36,7 @@ impl Scan {
 
 pub struct Driver {
     pub(crate) host: Opened,
+    owner: Owner,
     /// One for each port that it serves.
     pub(crate) links: Vec<Link>,
     /// Those at which it has a seat.
@@ -69,8 +72,10 @@ impl Driver {
     }
 
     fn new(scope: Scope) -> Result<Self, Error> {
+        let host = Opened::read(scope)?;
         let mut driver = Self {
-            host: Opened::read(scope)?,
+            owner: host.scope.owner()?,
+            host,
             links: Vec::new(),
             seated: Vec::new(),
             inputs: Signals::new("field input"),
@@ -143,22 +148,23 @@ impl Driver {
     }
 
     fn show(&mut self) {
-        self.seated.iter().for_each(|&port| self.links[port].show(self.taken));
+        let now = since_boot();
+        self.seated.iter().for_each(|&port| self.links[port].show(self.taken, now));
     }
 
     /// Makes all of these inputs this driver's, or none.
     fn claim(&mut self, mut inputs: Vec<usize>) -> Result<(), Error> {
-        // The kernel joins locks on neighbouring bytes, and searches all the others each time.
-        inputs.sort_by_key(|&number| self.inputs.entries[number].position);
-        let (mut bytes, seated) = (Vec::new(), self.seated.len());
+        // One that a change has dropped has no number here.
+        inputs.retain(|&it| !self.inputs.entries[it].places.is_empty());
+        let lock = |it: usize| self.host.catalogue().numbers[self.inputs.entries[it].position];
+        inputs.sort_by_key(|&it| lock(it));
+        let (mut locks, seated) = (Vec::new(), self.seated.len());
         let outcome = inputs.iter().try_for_each(|&number| {
-            let entry = &self.inputs.entries[number];
-            for &(port, _) in &entry.places {
-                let byte = input_byte(entry.position, self.host.port(port).instance);
-                if !self.host.try_lock(byte)? {
-                    return Err(Error::Owned(self.inputs.name(number).into()));
-                }
-                bytes.push(byte);
+            locks.push(lock(number));
+            if !self.owner.take(lock(number))? {
+                return Err(Error::Owned(self.inputs.name(number).into()));
+            }
+            for &(port, _) in &self.inputs.entries[number].places {
                 if self.links[port].take_seat(&self.host, port)? {
                     self.seated.push(port);
                 }
@@ -167,7 +173,7 @@ impl Driver {
         });
         if outcome.is_err() {
             self.seated.drain(seated..).try_for_each(|it| self.links[it].leave_seat(&self.host))?;
-            bytes.into_iter().try_for_each(|byte| self.host.unlock(byte))?;
+            locks.into_iter().try_for_each(|it| self.owner.release(it))?;
         }
         outcome
     }
@@ -191,9 +197,9 @@ impl Driver {
         for (number, Entry { state, places, .. }) in self.inputs.entries.iter().enumerate() {
             let Some(reading) = *state else { continue };
             // A receipt from either instance shows that it is logged.
-            let alarms =
-                places.iter().map(|&(port, place)| self.links[port].scanner().alarm(place));
-            owned.push((number, reading, alarms.min().flatten()));
+            let watches =
+                places.iter().map(|&(port, place)| self.links[port].scanner().watch(place));
+            owned.push((number, reading, watches.reduce(Watch::merged)));
         }
         let entries = self.inputs.entries.iter();
         let was_dropped = Vec::from_iter(entries.map(|entry| entry.places.is_empty()));
@@ -206,11 +212,12 @@ impl Driver {
         // An input that comes back has not been watched meanwhile.
         owned.retain(|&(number, ..)| !was_dropped[number] || self.is_dropped(Input(number)));
         self.restart_lamps(is_same_run)?;
+        self.owner.review()?;
         self.claim(owned.iter().map(|&(number, ..)| number).collect())?;
-        for (number, reading, alarm) in owned {
+        for (number, reading, watch) in owned {
             self.read(number, reading);
             for &(port, place) in &self.inputs.entries[number].places {
-                self.links[port].scanner().hold(place, alarm);
+                watch.inspect(|&watch| self.links[port].scanner().resume(place, watch));
             }
         }
         self.show();

@@ -29,6 +29,7 @@ mod lamps;
 pub mod lines;
 mod link;
 mod opened;
+pub mod owners;
 mod signals;
 
 pub use clock::since_boot;

@@ -1,16 +1,11 @@
 //! A driver's hold on the field cells of one instance of a controller.
 
+use crate::Error;
 use crate::opened::Opened;
-use crate::{Error, Instance};
 use cells::DriverSide;
 use port::Sealed;
 use protocol::field::{Bell, MAX_DRIVERS, Pulse, Role, Scanner};
 use std::time::Duration;
-
-/// The bytes of the catalogue's file that drivers lock: one for each input on the homes, as many for
-/// the standbys, and then each port's seats for scans, its bell, and its seats for pulses.
-const INPUT_BYTES: u32 = 1 << 29;
-const PORT_BYTES: u32 = 2 * INPUT_BYTES;
 
 #[derive(Default)]
 pub(crate) struct Link {
@@ -25,12 +20,10 @@ pub(crate) struct Link {
     pub role: Role,
 }
 
-pub(crate) fn input_byte(position: usize, instance: Instance) -> u32 {
-    instance as u32 * INPUT_BYTES + position as u32
-}
-
+/// The bytes of the catalogue's file that drivers lock: each port's seats for scans, its bell, and its
+/// seats for pulses.
 fn byte(port: usize, seat: usize) -> u32 {
-    PORT_BYTES + (port * (2 * MAX_DRIVERS + 1) + seat) as u32
+    (port * (2 * MAX_DRIVERS + 1) + seat) as u32
 }
 
 impl Link {
@@ -54,8 +47,7 @@ impl Link {
         for seat in 0..port.shape().seats() {
             if host.try_lock(byte(host.position(number), seat))? {
                 let safe = port.inputs.iter().map(|&input| host.catalogue().inputs[input].safe);
-                let mut scanner = Scanner::new(port.shape(), seat, safe);
-                self.port.iter_mut().for_each(|cells| scanner.inherit(cells));
+                let scanner = Scanner::new(port.shape(), seat, safe);
                 self.seat = Some((scanner, byte(host.position(number), seat)));
                 return Ok(true);
             }
@@ -78,11 +70,9 @@ impl Link {
     }
 
     /// While the host is down, a train is held for its next start.
-    pub fn show(&mut self, taken: Duration) {
-        self.take_receipts();
-        self.scanner().end_scan(taken);
-        if let (Some((scanner, _)), Some(cells)) = (&mut self.seat, &mut self.port) {
-            scanner.show(cells);
+    pub fn show(&mut self, taken: Duration, now: Duration) {
+        if let Some((scanner, _)) = &mut self.seat {
+            scanner.write(self.port.as_mut(), taken, now);
         }
     }
 

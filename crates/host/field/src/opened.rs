@@ -4,6 +4,7 @@
 //! only the ports of its own signals, so that the work follows the map and not the machine.
 
 use crate::catalogue::{Catalogue, FILE, FORMAT, Port, clock_offsets};
+use crate::owners::Owner;
 use crate::{Error, Instance, since_boot};
 use serde::Deserialize;
 use std::collections::{BTreeSet, HashMap};
@@ -30,6 +31,10 @@ pub(crate) struct Scope {
 impl Scope {
     pub fn new(dir: &Path, instance: Option<Instance>) -> Self {
         Self { dir: dir.into(), instance, names: None, shared: Arc::default() }
+    }
+
+    pub fn owner(&self) -> Result<Owner, Error> {
+        Owner::new(&self.dir, self.instance)
     }
 
     fn shared(&self) -> MutexGuard<'_, Shared> {

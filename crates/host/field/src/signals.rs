@@ -2,7 +2,8 @@
 //! change of model.
 //!
 //! An enum keeps the constructors that the driver first saw, in their order, and gains later ones
-//! at its end. Bits are translated by name on their way to and from the cells.
+//! at its end. Bits are translated by name on their way to and from the cells. An integer's bits are
+//! not, so one that has had negative values cannot come to have values of 2^63 and more, or the reverse.
 
 use crate::Error;
 use crate::catalogue::Signal;
@@ -23,6 +24,8 @@ pub(crate) struct Entry<T> {
     pub signal: Signal,
     /// Its type in the cells, where that differs.
     present: Option<Kind>,
+    /// Whether an integer's highest bit stands for a sign, once some type of it has used that bit.
+    is_signed: Option<bool>,
     /// Where the catalogue lists it.
     pub position: usize,
     /// Each port that carries it, and its place there. None does once a change has dropped it.
@@ -44,8 +47,14 @@ impl<T> Entry<T> {
         self.present.as_ref().map_or(bits, |present| present.widen(bits, own))
     }
 
-    /// Follows a signal whose type is of the same class.
+    /// Whether all bits that the driver may hold keep their meaning in this type.
+    fn can_follow(&self, kind: &Kind) -> bool {
+        discriminant(&self.signal.column.kind) == discriminant(kind)
+            && self.is_signed.zip(is_signed(kind)).is_none_or(|(own, other)| own == other)
+    }
+
     fn update(&mut self, Signal { column, safe }: &Signal) {
+        self.is_signed = self.is_signed.or(is_signed(&column.kind));
         match (&mut self.signal.column.kind, &column.kind) {
             (Kind::Enum(own), Kind::Enum(present)) => {
                 let new = present.iter().filter(|&name| !own.contains(name));
@@ -56,6 +65,11 @@ impl<T> Entry<T> {
         self.present = (self.signal.column.kind != column.kind).then(|| column.kind.clone());
         self.signal.safe = safe.map(|bits| self.to_driver(bits));
     }
+}
+
+fn is_signed(kind: &Kind) -> Option<bool> {
+    let &Kind::Int { min, max } = kind else { return None };
+    (min < 0 || max > i64::MAX.into()).then_some(min < 0)
 }
 
 impl<T> Signals<T> {
@@ -90,15 +104,15 @@ impl<T> Signals<T> {
 
     /// The number of the entry with its name and class of type, which is new if there was none.
     fn follow(&mut self, signal: &Signal) -> usize {
-        let class = |signal: &Signal| discriminant(&signal.column.kind);
         let known = self.numbers.get(&signal.column.name).copied();
-        if let Some(number) = known.filter(|&it| class(&self.entries[it].signal) == class(signal)) {
+        if let Some(number) = known.filter(|&it| self.entries[it].can_follow(&signal.column.kind)) {
             self.entries[number].update(signal);
             return number;
         }
         self.numbers.insert(signal.column.name.clone(), self.entries.len());
         let signal = signal.clone();
         self.entries.push(Entry {
+            is_signed: is_signed(&signal.column.kind),
             signal,
             present: None,
             position: 0,

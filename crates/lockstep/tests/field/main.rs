@@ -9,9 +9,11 @@ mod change;
 mod events;
 mod lines;
 mod modbus;
+mod owners;
 mod sensors;
 mod standby;
 mod trains;
+mod watches;
 
 use serde_json::Value;
 use std::io::Write;

@@ -18,13 +18,19 @@ pub struct Sensors {
 
 impl Sensors {
     pub fn start(site: &Sandbox, inputs: &str) -> Self {
-        let mut driver = eventually("the run starts", || Driver::open(&site.path("run")).ok());
-        let (inputs, (trains, passing)) = (driver.inputs(inputs).unwrap(), channel());
+        Self::start_in(site, "run", inputs)
+    }
+
+    /// It takes the inputs up as soon as its machine has them.
+    pub fn start_in(site: &Sandbox, dir: &str, pattern: &str) -> Self {
+        let mut driver = eventually("the run starts", || Driver::open(&site.path(dir)).ok());
+        let (pattern, (trains, passing)) = (pattern.to_owned(), channel());
         let thread = thread::spawn(move || {
             let (mut last_began, mut longest) = (Instant::now(), Duration::ZERO);
             loop {
                 let train = passing.recv_timeout(Duration::from_millis(10));
                 let (began, mut scan) = (Instant::now(), Scan::begin());
+                let inputs = driver.inputs(&pattern).unwrap_or_default();
                 inputs.iter().for_each(|&input| scan.set(input, train.is_ok().into()));
                 driver.write(&scan).unwrap();
                 longest = longest.max(std::mem::replace(&mut last_began, began).elapsed());
@@ -41,11 +47,16 @@ impl Sensors {
         self.trains.send(()).unwrap();
     }
 
+    /// Ends the driver, and gives the greatest age that a reading reached before the next.
+    pub fn end(self) -> Duration {
+        drop(self.trains);
+        self.thread.join().unwrap()
+    }
+
     /// Ends the driver. `tracks` is an export that was made while it ran.
     #[track_caller]
     pub fn assert_invented_no_train(self, tracks: &str) {
-        drop(self.trains);
-        let longest = self.thread.join().unwrap();
+        let longest = self.end();
         assert!(
             !tracks.contains("true") || longest > LAPSE,
             "no reading got older than {longest:?}"

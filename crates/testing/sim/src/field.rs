@@ -85,14 +85,22 @@ impl Driver {
     }
 
     /// Writes a scan that is taken now. `reading` is asked about each of the controller's field inputs.
-    pub fn scan(&mut self, now_ns: u64, mut reading: impl FnMut(u32) -> Option<u64>) {
+    pub fn scan(&mut self, now_ns: u64, reading: impl FnMut(u32) -> Option<u64>) {
+        self.scan_late(self.clock(now_ns), now_ns, reading);
+    }
+
+    /// The same for one that was `taken` earlier, by its machine's clock.
+    pub fn scan_late(
+        &mut self,
+        taken: Duration,
+        now_ns: u64,
+        mut reading: impl FnMut(u32) -> Option<u64>,
+    ) {
         let Some(scanner) = &mut self.scanner else { return };
         for (place, input) in self.image.inputs.iter().enumerate() {
             reading(input.input).into_iter().for_each(|bits| scanner.read(place, bits));
         }
-        scanner.take_receipts(&mut self.side);
-        scanner.end_scan(self.clock.reading(now_ns));
-        scanner.show(&mut self.side);
+        scanner.write(Some(&mut self.side), taken, self.clock.reading(now_ns));
     }
 
     /// What the role cell shows, if it has changed.
@@ -141,15 +149,21 @@ impl Cluster {
         FieldImage::new(&self.image(node).program, lease, declared)
     }
 
+    /// Ends an instance, and empties its machine's field cells. Its drivers must not write again.
+    pub fn cut_power(&mut self, instance: NodeId) {
+        self.kill(instance);
+        let FieldCells { scans, outputs, .. } = &self.field_cells[&instance];
+        [scans, outputs].into_iter().for_each(|cells| cells.borrow_mut().clear());
+    }
+
     /// A new driver. No other that still writes may have its `seat`.
     pub fn driver(&self, instance: NodeId, seat: usize) -> Driver {
         let FieldCells { image, clock, scans, outputs } = &self.field_cells[&instance];
         let mut side = Side::new(outputs, scans);
         Bell::default().ring(&mut side);
         let safe = image.inputs.iter().map(|input| input.declared.safe);
-        let mut scanner =
+        let scanner =
             (seat < image.shape().seats()).then(|| Scanner::new(image.shape(), seat, safe));
-        scanner.iter_mut().for_each(|scanner| scanner.inherit(&mut side));
         Driver {
             scanner,
             side,

@@ -6,6 +6,7 @@ use crate::error::{At, Error};
 use crate::share::Job;
 use crate::{HostBundle, InputMode};
 use field::catalogue::{self, Catalogue, Signal};
+use field::owners;
 use protocol::field::{Declared, FieldImage, Shape, feeder_lease};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -173,7 +174,9 @@ impl HostBundle {
             ports.push(port);
         }
         let fed = columns.iter().filter(|(input, _)| !inputs.positions.contains_key(input));
+        let names = inputs.signals.iter().map(|it| it.column.name.as_str());
         let catalogue = Catalogue {
+            numbers: owners::enrol(&self.data, names).at(&self.data.join(owners::FILE))?,
             format: catalogue::FORMAT,
             run: self.share.run,
             clock_offsets: catalogue::clock_offsets(),

@@ -18,6 +18,8 @@ pub struct Sensor {
     pub(super) input: u32,
     /// The last value latched.
     pub(super) held: u64,
+    /// The first tick at which the input has had a value, in any plan.
+    pub(super) first: Tick,
     /// The last request latched.
     pub(super) last_set: Latched,
     /// The last request latched and committed.
@@ -59,6 +61,7 @@ impl Sensor {
         Self {
             input,
             held: zero,
+            first: 0,
             last_set: Latched::default(),
             committed_set: Latched::default(),
             unanswered: None,
@@ -173,8 +176,12 @@ impl Sensor {
     }
 
     /// How many of its values the log holds.
-    pub(super) fn logged(&self, ring: &Ring) -> Tick {
+    pub fn logged(&self, ring: &Ring) -> Tick {
         ring.head() + self.backlog.len() as Tick
+    }
+
+    pub fn has_past(&self, ring: &Ring) -> bool {
+        self.logged(ring) > self.first
     }
 
     /// What to tell the feeder. It changes seldom, so that the cell is mostly idle.

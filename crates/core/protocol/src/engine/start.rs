@@ -23,6 +23,7 @@ impl Engine {
                     let committed = sensors.next().expect("each sensor has a start");
                     sensor.backlog = committed.values.iter().copied().collect();
                     sensor.held = committed.held.unwrap_or(sensor.held);
+                    sensor.first = if committed.held.is_none() { first } else { 0 };
                 }
                 Source::Stage(stage) => stage.first = first,
                 Source::Mirror(mirror) => {

@@ -7,23 +7,25 @@
 //! | written | the epoch in which a driver has written a stream's lamp, one cell for each stream |
 //! | pulse | the lamps that a driver serves, and until when, if the controller has a standby |
 //! | role | a [`Role`](super::Role), if the controller has a standby |
-//! | receipt | for each input, the time up to which its alarms are committed |
+//! | receipt | a [`Receipt`] for each input |
 //! | output | for each stream, its latest saved values |
 
 use super::role::ROLE_BYTES;
-use super::{MAX_DRIVERS, Saved};
+use super::{MAX_DRIVERS, Saved, Watch};
 use alloc::vec::Vec;
 use core::ops::Range;
 use core::time::Duration;
 use port::bytes::{MAX_VARINT, Put, Take};
-use port::{Cell, Layout, MAX_PAYLOAD, SEAL_BYTES};
+use port::{Cell, Layout, MAX_PAYLOAD, Port, SEAL_BYTES};
 use quorum::Lamps;
 use serde::{Deserialize, Serialize};
 
 pub(super) const BELL: usize = 0;
 pub(super) const FALLS_SHOWN: usize = 32;
 pub(super) const ROLE: usize = 0;
-pub(super) const INPUTS_PER_CELL: usize = (MAX_PAYLOAD - MAX_VARINT) / (2 * MAX_VARINT);
+/// For a point or a receipt.
+const INPUT_BYTES: usize = 6 * MAX_VARINT;
+pub(super) const INPUTS_PER_CELL: usize = (MAX_PAYLOAD - MAX_VARINT) / INPUT_BYTES;
 /// A driver that looks at least once in this many ticks misses no value.
 pub(super) const VALUES_SHOWN: usize = 8;
 const STREAM_BYTES: usize = 1 + (1 + 2 * VALUES_SHOWN) * MAX_VARINT;
@@ -49,7 +51,7 @@ impl Shape {
             let bytes = (payload + SEAL_BYTES) as u16;
             ids.by_ref().take(count).map(|id| Cell { id, peer: None, bytes }).collect()
         };
-        let scan_bytes = (1 + 2 * self.inputs.min(INPUTS_PER_CELL)) * MAX_VARINT;
+        let scan_bytes = MAX_VARINT + self.inputs.min(INPUTS_PER_CELL) * INPUT_BYTES;
         let parts = self.parts();
         let outputs = self.streams.div_ceil(STREAMS_PER_CELL);
         Layout {
@@ -88,6 +90,20 @@ impl Shape {
         ROLE + 1..ROLE + 1 + self.parts()
     }
 
+    pub(super) fn show_receipts(
+        self,
+        port: &mut impl Port,
+        scratch: &mut Vec<u8>,
+        receipt: impl Fn(usize) -> Receipt,
+    ) {
+        for (cell, first) in self.receipt_cells().zip((0..).step_by(INPUTS_PER_CELL)) {
+            scratch.clear();
+            (first..self.inputs.min(first + INPUTS_PER_CELL))
+                .for_each(|it| receipt(it).put(scratch));
+            port.show(cell, scratch);
+        }
+    }
+
     pub(super) fn output_cells(self) -> Range<usize> {
         let first = self.receipt_cells().end;
         first..first + self.streams.div_ceil(STREAMS_PER_CELL)
@@ -107,21 +123,42 @@ pub(super) fn take_time(bytes: &mut &[u8]) -> Option<Duration> {
 pub(super) struct Point {
     /// None while the input is not this driver's.
     pub bits: Option<u64>,
-    /// When it last went to its safe value, unless there is a receipt for that.
-    pub alarm: Option<Duration>,
+    pub watch: Watch,
 }
 
 impl Point {
     pub fn put(self, out: &mut Vec<u8>) {
-        let alarm = self.alarm.map_or(0, |time| time.as_nanos() as u64);
-        out.put(alarm << 1 | u64::from(self.bits.is_some()));
+        self.watch.put(out);
+        out.put(u32::from(self.bits.is_some()));
         self.bits.into_iter().for_each(|bits| out.put(bits as i64));
     }
 
     pub fn take(bytes: &mut &[u8]) -> Option<Self> {
-        let tag: u64 = bytes.number()?;
-        let bits = if tag & 1 == 1 { Some(bytes.number::<i64>()? as u64) } else { None };
-        Some(Self { bits, alarm: (tag > 1).then(|| Duration::from_nanos(tag >> 1)) })
+        let (watch, has_bits) = (Watch::take(bytes)?, bytes.number::<u32>()? == 1);
+        let bits = if has_bits { Some(bytes.number::<i64>()? as u64) } else { None };
+        Some(Self { bits, watch })
+    }
+}
+
+/// One input as its instance knows it, for its drivers and its next boot.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Receipt {
+    pub watch: Watch,
+    /// An alarm that is not known to be committed, and the tick at which it was latched.
+    pub latched: Option<(Duration, u64)>,
+}
+
+impl Receipt {
+    fn put(self, out: &mut Vec<u8>) {
+        let (alarm, tick) = self.latched.unwrap_or_default();
+        self.watch.put(out);
+        put_time(out, alarm);
+        out.put(tick);
+    }
+
+    pub fn take(bytes: &mut &[u8]) -> Option<Self> {
+        let (watch, alarm, tick) = (Watch::take(bytes)?, take_time(bytes)?, bytes.number()?);
+        Some(Self { watch, latched: (!alarm.is_zero()).then_some((alarm, tick)) })
     }
 }
 

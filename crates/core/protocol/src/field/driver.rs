@@ -2,10 +2,11 @@
 //!
 //! Its port is the controller's, the other way round: it shows what the controller samples.
 
-use super::Saved;
 use super::cells::{
-    BELL, FALLS_SHOWN, INPUTS_PER_CELL, Point, STREAMS_PER_CELL, Shape, put_time, take_time,
+    BELL, FALLS_SHOWN, INPUTS_PER_CELL, Point, Receipt, STREAMS_PER_CELL, Shape, put_time,
+    take_time,
 };
+use super::{LEASE, Saved, Survey, Watch};
 use alloc::vec::Vec;
 use core::time::Duration;
 use port::Port;
@@ -22,45 +23,34 @@ pub struct Scanner {
     scratch: Vec<u8>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Line {
     safe: Option<u64>,
     /// As of the last scan.
     point: Point,
     /// What the next scan reads, if it names the input.
     next: Option<u64>,
+    /// A first reading that is written before this time leaves no gap.
+    watched_until: Duration,
 }
 
 impl Scanner {
     /// `safe` has each field input's safe value, in the order of the cells.
     pub fn new(shape: Shape, seat: usize, safe: impl Iterator<Item = Option<u64>>) -> Self {
-        let lines =
-            Vec::from_iter(safe.map(|safe| Line { safe, point: Point::default(), next: None }));
+        let lines = Vec::from_iter(safe.map(|safe| Line { safe, ..Line::default() }));
         assert!(seat < shape.seats() && lines.len() == shape.inputs);
         Self { shape, seat, taken: Duration::ZERO, lines, scratch: Vec::new() }
     }
 
-    /// Takes on the alarms that the seat's last driver has left, before the first scan replaces them.
-    pub fn inherit(&mut self, port: &mut impl Port) {
-        let parts = self.lines.chunks_mut(INPUTS_PER_CELL);
-        for (cell, lines) in self.shape.scan_cells(self.seat).zip(parts) {
-            let mut bytes = port.recall(cell).unwrap_or_default();
-            take_time(&mut bytes);
-            for line in lines {
-                line.point.alarm = Point::take(&mut bytes).and_then(|point| point.alarm);
-            }
-        }
+    /// For an input that it has read.
+    pub fn watch(&self, input: usize) -> Watch {
+        self.lines[input].point.watch
     }
 
-    /// The alarm of an input that has no receipt yet.
-    pub fn alarm(&self, input: usize) -> Option<Duration> {
-        self.lines[input].point.alarm
-    }
-
-    /// Takes on an alarm from the cells of an earlier start.
-    pub fn hold(&mut self, input: usize, alarm: Option<Duration>) {
-        let Line { safe, point, .. } = &mut self.lines[input];
-        point.alarm = point.alarm.max(alarm).filter(|_| safe.is_some());
+    /// Goes on with the watch that this driver has kept in other cells.
+    pub fn resume(&mut self, input: usize, watch: Watch) {
+        self.lines[input].watched_until = Duration::MAX;
+        self.lines[input].learn(watch);
     }
 
     /// Gives the next scan a reading.
@@ -68,21 +58,46 @@ impl Scanner {
         self.lines[input].next = Some(bits);
     }
 
-    /// Ends a scan whose readings were all true at `taken` or later. Those left out are kept.
-    pub fn end_scan(&mut self, taken: Duration) {
+    /// Ends a scan whose readings were all true at `taken` or later, and shows it. Those left out are
+    /// kept. With no `port`, its alarms are only held.
+    pub fn write(&mut self, mut port: Option<&mut impl Port>, taken: Duration, now: Duration) {
+        if let Some(port) = &mut port {
+            self.take_receipts(*port);
+            if self.lines.iter().any(|line| line.next.is_some() && line.point.bits.is_none()) {
+                self.inherit(*port);
+            }
+        }
         // The time also tells the cells of one scan from those of the next.
         self.taken = taken.max(self.taken + Duration::from_nanos(1));
-        for Line { safe, point, next } in &mut self.lines {
-            let Some(bits) = next.take() else { continue };
-            if *safe == Some(bits) && point.bits != Some(bits) {
-                point.alarm = point.alarm.max(Some(self.taken));
+        for line in self.lines.iter_mut() {
+            let (Line { safe, point, .. }, now) = (*line, now.max(self.taken));
+            line.point.bits = line.next.take().or(point.bits);
+            let (Some(safe), Some(bits), watch) = (safe, line.point.bits, &mut line.point.watch)
+            else {
+                continue;
+            };
+            if point.bits.is_none() && now >= line.watched_until {
+                watch.gap = now;
             }
-            point.bits = Some(bits);
+            if bits == safe {
+                watch.seen = watch.seen.max(self.taken);
+                watch.train = if point.bits == Some(safe) { watch.train } else { now };
+            }
+        }
+        port.into_iter().for_each(|port| self.show(port));
+    }
+
+    /// Takes on what other drivers have left, before a scan in their seat replaces it.
+    fn inherit(&mut self, port: &mut impl Port) {
+        for (line, found) in self.lines.iter_mut().zip(Survey::take(self.shape, port)) {
+            line.watched_until = found
+                .read
+                .map_or(line.watched_until, |taken| line.watched_until.max(taken + LEASE));
+            line.learn(found.watch);
         }
     }
 
-    /// Shows the last scan.
-    pub fn show(&mut self, port: &mut impl Port) {
+    fn show(&mut self, port: &mut impl Port) {
         let parts = self.lines.chunks(INPUTS_PER_CELL);
         for (cell, lines) in self.shape.scan_cells(self.seat).zip(parts) {
             self.scratch.clear();
@@ -92,15 +107,22 @@ impl Scanner {
         }
     }
 
-    /// Drops the alarms that are committed.
+    /// Drops the alarms that are committed, and takes on those that the instance has raised.
     pub fn take_receipts(&mut self, port: &mut impl Port) {
         for (cell, lines) in self.shape.receipt_cells().zip(self.lines.chunks_mut(INPUTS_PER_CELL))
         {
             let Some(mut bytes) = port.news(cell) else { continue };
             for line in lines {
-                let receipt = take_time(&mut bytes);
-                line.point.alarm.take_if(|alarm| Some(*alarm) <= receipt);
+                line.learn(Receipt::take(&mut bytes).unwrap_or_default().watch);
             }
+        }
+    }
+}
+
+impl Line {
+    fn learn(&mut self, watch: Watch) {
+        if self.safe.is_some() {
+            self.point.watch = self.point.watch.merged(watch);
         }
     }
 }

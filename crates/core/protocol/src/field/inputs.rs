@@ -1,15 +1,16 @@
 //! The controller's end of the sensor cells: whole scans, their leases, and safe values.
 //!
-//! An *alarm* is the time at which an input went to its safe value. The driver shows it until the
-//! safe value is committed at some later tick, so neither a stall nor a restart can miss it.
+//! An [alarm](Watch) is held until the safe value is committed at some later tick, so neither a stall
+//! nor a restart can miss it.
 //!
 //! An input has *failed* once its instance has itself had a number of triggers with no good reading.
 //! Only then does its safe value stand in. Time in which the instance did not run does not count,
 //! since the driver may have been held up with it.
 
-use super::cells::{INPUTS_PER_CELL, Point, Shape, put_time, take_time};
-use super::question::Questions;
-use super::{FieldImage, LEASE, MAX_DRIVERS, PROBATION};
+use super::cells::{INPUTS_PER_CELL, Point, Receipt, Shape, take_time};
+use super::line::Line;
+use super::question::{Answers, Questions, Word};
+use super::{FieldImage, PROBATION};
 use crate::appender::Appender;
 use crate::engine::{Engine, Scanned};
 use crate::offer::Offer;
@@ -21,8 +22,6 @@ use quorum::Writer;
 
 /// An attempt fails only if the driver was writing during it.
 const READ_ATTEMPTS: usize = 3;
-/// The seat of the inputs that no driver has.
-const NO_SEAT: u8 = MAX_DRIVERS as u8;
 
 #[derive(Clone, Debug)]
 pub struct Inputs {
@@ -35,53 +34,29 @@ pub struct Inputs {
     /// Whether the receipts of earlier boots have been read back.
     has_recalled: bool,
     has_new_receipt: bool,
+    /// Whether it has stood by since it last had an engine.
+    asks: bool,
     questions: Questions,
+    answers: Answers,
+    word: Word,
     lacks: u16,
     scratch: Vec<u8>,
-}
-
-#[derive(Clone, Debug)]
-struct Line {
-    buffer: usize,
-    safe: Option<u64>,
-    seat: u8,
-    /// The latest reading, and when it was taken.
-    reading: Option<(u64, Duration)>,
-    /// The triggers in a row that have had no good reading, and the end of the probation for them.
-    blind: u32,
-    trusted_from: Duration,
-    alarm: Duration,
-    /// Alarms up to this time are on their way to a receipt: in the log, or in a question.
-    pending: Duration,
-    /// The log has them committed once it has this many entries.
-    entries: u64,
-    /// Alarms up to this time are committed.
-    receipt: Duration,
 }
 
 impl Inputs {
     /// `nonce` is random.
     pub fn new(image: &FieldImage, patience: u32, nonce: u64) -> Self {
-        let line = |input: &super::FieldInput| Line {
-            buffer: input.buffer as usize,
-            safe: input.declared.safe,
-            seat: NO_SEAT,
-            reading: None,
-            blind: 0,
-            trusted_from: Duration::ZERO,
-            alarm: Duration::ZERO,
-            pending: Duration::ZERO,
-            entries: 0,
-            receipt: Duration::ZERO,
-        };
         Self {
             shape: image.shape(),
-            lines: image.inputs.iter().map(line).collect(),
+            lines: image.inputs.iter().map(Line::new).collect(),
             staged: vec![Point::default(); image.inputs.len()],
             patience,
             has_recalled: false,
             has_new_receipt: false,
+            asks: false,
             questions: Questions::new(nonce),
+            answers: Answers::new(image.feeder_lease),
+            word: Word::default(),
             lacks: 0,
             scratch: Vec::with_capacity(MAX_PAYLOAD),
         }
@@ -111,7 +86,9 @@ impl Inputs {
         for (cell, lines) in self.shape.receipt_cells().zip(self.lines.chunks_mut(INPUTS_PER_CELL))
         {
             let mut bytes = port.recall(cell).unwrap_or_default();
-            lines.iter_mut().for_each(|it| it.receipt = take_time(&mut bytes).unwrap_or_default());
+            lines
+                .iter_mut()
+                .for_each(|it| it.recall(Receipt::take(&mut bytes).unwrap_or_default()));
         }
     }
 
@@ -131,28 +108,49 @@ impl Inputs {
     }
 
     /// Counts this trigger against each input that has no good reading, whether or not it leads.
-    pub fn count_lapses(&mut self, now: Duration, stands_by: bool) {
+    pub fn count_lapses(&mut self, log: &Writer, now: Duration) {
+        let stands_by = log.stands_by();
         self.lacks = 0;
         for line in &mut self.lines {
-            if now < line.lease_end() && line.reading.is_some() {
+            if line.is_good(now) {
                 line.blind = 0;
             } else {
                 (line.blind, line.trusted_from) = (line.blind.saturating_add(1), now + PROBATION);
             }
-            self.lacks += u16::from(line.blind > 0 || stands_by && now < line.trusted_from);
+            let had_failed = core::mem::replace(&mut line.has_failed, line.blind > self.patience);
+            if line.has_failed && !had_failed && line.safe.is_some() {
+                (line.watch.gap, self.has_new_receipt) = (now, true);
+            }
+            // A standby that has watched through the gap gets as long to take over as for a failure.
+            line.defers = line.watch.gap > line.pending
+                && !(stands_by || line.has_failed || line.deferred >= self.patience)
+                && Word::of_other(log).is_whole;
+            line.deferred =
+                if line.watch.gap.is_zero() { 0 } else { line.deferred + u32::from(line.defers) };
+            let is_on_probation = stands_by && now < line.trusted_from;
+            self.lacks += u16::from(line.blind > 0 || line.defers || is_on_probation);
         }
     }
 
-    /// How many inputs it cannot read, and its question or answer for the other instance.
-    pub fn note(&self) -> (u16, u32) {
-        (self.lacks, self.questions.shown())
+    /// How many inputs it cannot read, and its word for the other instance.
+    pub fn note(&self) -> (u16, u64) {
+        (self.lacks, self.word.bits())
     }
 
     /// For an engine that has just taken over the log, in which uncommitted latches may be lost.
-    pub fn connect(&mut self, engine: &mut Engine, image: &FieldImage) {
-        self.questions.withdraw();
-        self.lines.iter_mut().for_each(|line| line.pending = line.receipt);
-        self.lines.iter().for_each(|line| engine.sensor(line.buffer).0.seat = Some(line.seat));
+    pub fn connect(&mut self, engine: &mut Engine, image: &FieldImage, log: &Writer) {
+        (self.asks, self.word, self.has_new_receipt) = (false, Word::default(), true);
+        self.answers = Answers::new(image.feeder_lease);
+        for line in &mut self.lines {
+            let (sensor, ring) = engine.sensor(line.buffer);
+            // The other instance may have latched that tick anew.
+            let is_logged = |tick| tick < sensor.logged(ring) as u64 && !log.has_taken_over();
+            if line.tick.is_some_and(is_logged) {
+                line.settle();
+            }
+            line.take_back();
+            sensor.seat = Some(line.seat);
+        }
         let scanned = |input: &super::FieldInput| Scanned {
             buffer: input.buffer as usize,
             continues: input.declared.continues,
@@ -163,19 +161,19 @@ impl Inputs {
     /// Tells each sensor what it may latch at this trigger.
     pub fn offer(&mut self, engine: &mut Engine) {
         for line in &mut self.lines {
-            let good = line.reading.filter(|_| line.blind == 0);
-            let has_failed = line.blind > self.patience;
-            // A train may pass unread, so a failure is held like one.
-            if has_failed && line.safe.is_some() {
-                line.alarm = line.alarm.max(line.lease_end());
+            let (sensor, ring) = engine.sensor(line.buffer);
+            // Nothing was to be watched before an input's first tick.
+            if !line.watch.gap.is_zero() && line.watch.train.is_zero() && !sensor.has_past(ring) {
+                line.watch.settle(line.watch.gap);
+                self.has_new_receipt = true;
             }
-            let is_held = line.alarm > line.pending;
-            let sensor = engine.sensor(line.buffer).0;
+            let good = line.reading.filter(|_| line.blind == 0 && !line.defers);
+            let is_held = line.watch.alarm() > line.pending;
             sensor.seat = Some(line.seat);
             sensor.offer = good.map(|(bits, _)| Offer::Level(bits));
             sensor.offered_at = good.map(|(_, taken)| taken);
             sensor.substitute = (line.safe)
-                .filter(|&safe| good.map_or(has_failed, |(bits, _)| is_held && bits != safe));
+                .filter(|&safe| good.map_or(line.has_failed, |(bits, _)| is_held && bits != safe));
         }
     }
 
@@ -187,64 +185,41 @@ impl Inputs {
         clock: impl Fn() -> Duration,
     ) {
         for line in &mut self.lines {
-            let has_latched = core::mem::take(&mut engine.sensor(line.buffer).0.has_read);
-            if line.receipt < line.pending && line.entries <= log.committed() {
-                (line.receipt, self.has_new_receipt) = (line.pending, true);
+            let (sensor, ring) = engine.sensor(line.buffer);
+            if line.is_pending() && line.carrier <= log.committed() {
+                line.settle();
+                self.has_new_receipt = true;
             }
-            if has_latched && line.pending < line.alarm {
-                (line.pending, line.entries) = (line.alarm, log.next_index());
+            if core::mem::take(&mut sensor.has_read) && line.pending < line.watch.alarm() {
+                (line.pending, line.carrier) = (line.watch.alarm(), log.next_index());
+                (line.tick, self.has_new_receipt) = (Some(sensor.logged(ring) as u64 - 1), true);
             }
         }
-        if let Some(other) = log.writer.other_note() {
-            let has_logged =
-                |until| self.lines.iter().all(|it| it.has_logged(until, self.patience));
-            self.questions.answer(other.question, clock, has_logged);
+        if let Some(question) = Word::of_other(&log.writer).question() {
+            self.has_new_receipt |= self.answers.hear(question, &mut self.lines, clock);
+            self.word = self.answers.word();
         }
     }
 
     /// For an instance that stands by. It holds its alarms until the leader has logged them.
     pub fn follow_leader(&mut self, log: &Writer, now: Duration) {
-        if self.questions.is_answered(|| Some(log.other_note()?.question)) {
-            self.lines.iter_mut().for_each(|line| line.receipt = line.pending);
+        if !core::mem::replace(&mut self.asks, true) {
+            self.questions.withdraw();
+            self.lines.iter_mut().for_each(Line::take_back);
             self.has_new_receipt = true;
         }
-        if self.lines.iter().any(|line| line.alarm > line.receipt) && self.questions.ask(now) {
-            self.lines.iter_mut().for_each(|line| line.pending = line.alarm.max(line.receipt));
+        if let Some(answer) = Word::of_other(log).answer() {
+            self.has_new_receipt |= self.questions.hear(answer, &mut self.lines);
         }
+        self.questions.ask(&mut self.lines, now);
+        let is_whole = |it: &Line| it.safe.is_none() || it.blind == 0 && it.watch.gap.is_zero();
+        self.word = self.questions.word(self.lines.iter().all(is_whole));
     }
 
+    /// Before the recorders are shown what the receipts speak of, since the next boot goes by them.
     pub fn show_receipts(&mut self, port: &mut impl Port) {
         if core::mem::take(&mut self.has_new_receipt) {
-            for (cell, lines) in self.shape.receipt_cells().zip(self.lines.chunks(INPUTS_PER_CELL))
-            {
-                self.scratch.clear();
-                lines.iter().for_each(|line| put_time(&mut self.scratch, line.receipt));
-                port.show(cell, &self.scratch);
-            }
+            self.shape.show_receipts(port, &mut self.scratch, |at| self.lines[at].receipt());
         }
-    }
-}
-
-impl Line {
-    fn hear(&mut self, seat: u8, Point { bits, alarm }: Point, taken: Duration) {
-        self.alarm = self.alarm.max(alarm.unwrap_or_default());
-        match bits {
-            // The seat of a driver that has ended still holds its last scan.
-            Some(bits) if self.reading.is_none_or(|(_, last)| last <= taken) => {
-                (self.seat, self.reading) = (seat, Some((bits, taken)));
-            }
-            None if self.seat == seat => self.seat = NO_SEAT,
-            _ => {}
-        }
-    }
-
-    fn lease_end(&self) -> Duration {
-        self.reading.map_or(Duration::ZERO, |(_, taken)| taken) + LEASE
-    }
-
-    /// Whether a safe value is committed for each time that it had one, or no reading, up to `until`.
-    fn has_logged(&self, until: Duration, patience: u32) -> bool {
-        let is_read = self.reading.is_some_and(|(_, taken)| taken >= until);
-        self.safe.is_none() || self.alarm <= self.receipt && (is_read || self.blind > patience)
     }
 }

@@ -11,21 +11,26 @@
 
 mod cells;
 mod driver;
+mod handover;
 mod inputs;
 mod lamp;
+mod line;
 mod outputs;
 mod pulse;
 mod question;
 mod role;
+mod watch;
 
 pub use crate::engine::Saved;
 pub use cells::Shape;
 pub use driver::{Bell, Fall, Scanner, sample_outputs};
+pub use handover::{Survey, give_receipts};
 pub(crate) use inputs::Inputs;
 pub use lamp::{Lamp, Turn};
 pub(crate) use outputs::Outputs;
 pub use pulse::Pulse;
 pub use role::{Role, report_written, sample_role};
+pub use watch::Watch;
 
 use alloc::vec::Vec;
 use core::time::Duration;

@@ -1,71 +1,303 @@
-//! How a standby learns that the leader has logged a train which its own driver has seen.
+//! How a standby has the leader log the trains that its own driver has seen. Both ends are here.
 //!
-//! The standby asks a question, which is a new number in its [note](quorum::Note). The leader shows
-//! the same number once all that its drivers had read when it heard the question is committed. The
-//! train came before the question, so no clocks are compared. While no train comes, nothing is sent.
+//! The standby asks a *question* in its [note](quorum::Note), which names some inputs and how long ago
+//! they had a train. The leader *takes* it, after raising an alarm for each that its own driver has
+//! missed. Later it says that all which it held at that point is committed, and that its driver was
+//! reading. That is the standby's receipt, for gaps too. While no train comes, nothing is sent.
+//!
+//! No clocks are compared. A question may be slow to arrive, which makes its train seem later than one
+//! that the leader has logged. So the leader has it asked *again* before it raises an alarm, and
+//! counts the age from its own request.
 
+use super::line::Line;
+use super::{LEASE, MAX_INPUTS};
 use core::time::Duration;
+use quorum::Writer;
 
-/// However many trains come, a standby leaves this long between two questions.
-const SPACING: Duration = Duration::from_millis(250);
+/// A question's inputs are all of one group of so many.
+const GROUP: usize = u32::BITS as usize;
+const GROUP_BITS: u32 = (MAX_INPUTS / GROUP).ilog2();
+const NUMBER_BITS: u32 = 14;
+const AGE_BITS: u32 = 9;
+/// Two drivers that read the safe value this close together have seen one train.
+const SAME_TRAIN: Duration = LEASE;
+/// A question that is asked again counts if it comes within so many of the feeder's leases.
+const ROUND_TRIP_LEASES: u32 = 4;
 
+/// An instance's part of its note. It takes 63 bits, for which the log's cells have room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Word {
+    /// Whether it stands by, reads all inputs that have a safe value, and holds no gap.
+    pub is_whole: bool,
+    is_question: bool,
+    body: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Question {
+    number: u64,
+    group: u64,
+    /// The code of a time. Each input had its safe value no longer ago.
+    age: u64,
+    inputs: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Answer {
+    number: u64,
+    is_taken: bool,
+    /// How many questions back the last one is whose alarms are committed.
+    unlogged: Option<u64>,
+}
+
+/// Takes a number off the low end.
+fn cut(bits: &mut u64, width: u32) -> u64 {
+    core::mem::replace(bits, *bits >> width) & ((1 << width) - 1)
+}
+
+fn wrapped(mut number: u64) -> u64 {
+    cut(&mut number, NUMBER_BITS)
+}
+
+/// There are sixteen codes to each doubling, up to a year.
+fn age_of(code: u64) -> Duration {
+    Duration::from_millis((16 + code % 16) << (code / 16) >> 1)
+}
+
+/// It is rounded up, also for the difference of two crystals.
+fn code_of(age: Duration) -> u64 {
+    let last = (1 << AGE_BITS) - 1;
+    (0..last).find(|&code| age_of(code) >= age + age / 256).unwrap_or(last)
+}
+
+impl Word {
+    pub fn of_other(log: &Writer) -> Self {
+        let mut body = log.other_note().map_or(0, |note| note.question);
+        Self { is_whole: cut(&mut body, 1) == 1, is_question: cut(&mut body, 1) == 1, body }
+    }
+
+    pub fn bits(self) -> u64 {
+        self.body << 2 | u64::from(self.is_question) << 1 | u64::from(self.is_whole)
+    }
+
+    pub fn question(self) -> Option<Question> {
+        let mut body = Some(self.body).filter(|_| self.is_question)?;
+        let [number, group, age] = [NUMBER_BITS, GROUP_BITS, AGE_BITS].map(|it| cut(&mut body, it));
+        Some(Question { number, group, age, inputs: body })
+    }
+
+    pub fn answer(self) -> Option<Answer> {
+        let mut body = Some(self.body).filter(|_| !self.is_question)?.checked_sub(1)?;
+        let (number, is_taken) = (cut(&mut body, NUMBER_BITS), cut(&mut body, 1) == 1);
+        Some(Answer { number, is_taken, unlogged: body.checked_sub(1) })
+    }
+}
+
+impl Question {
+    fn body(self) -> u64 {
+        ((self.inputs << AGE_BITS | self.age) << GROUP_BITS | self.group) << NUMBER_BITS
+            | self.number
+    }
+
+    fn names(self, input: usize) -> bool {
+        (input / GROUP) as u64 == self.group && self.inputs >> (input % GROUP) & 1 == 1
+    }
+}
+
+impl Answer {
+    fn body(self) -> u64 {
+        let unlogged = self.unlogged.map_or(0, |count| count + 1);
+        1 + ((unlogged << 1 | u64::from(self.is_taken)) << NUMBER_BITS | self.number)
+    }
+}
+
+/// The standby's end.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Questions {
-    /// This boot's latest question. The first is random, so that no old answer fits a new one.
-    own: u32,
+    /// That of its latest question. The first is random, so that no old answer fits a new one.
+    number: u64,
+    shown: Option<Question>,
     is_open: bool,
-    next_at: Duration,
-    /// The other instance's latest question, and a time at which it had been asked.
-    heard: (u32, Duration),
-    /// The question or the answer in this instance's note.
-    shown: u32,
+    must_repeat: bool,
 }
 
 impl Questions {
     pub fn new(nonce: u64) -> Self {
-        let (own, heard) = ((nonce >> 32) as u32, (0, Duration::ZERO));
-        Self { own, is_open: false, next_at: Duration::ZERO, heard, shown: 0 }
+        Self { number: nonce >> 32, shown: None, is_open: false, must_repeat: false }
     }
 
-    pub fn shown(&self) -> u32 {
-        self.shown
-    }
-
-    /// Returns false if it is too early for another question.
-    pub fn ask(&mut self, now: Duration) -> bool {
-        let may_ask = !self.is_open && now >= self.next_at;
-        if may_ask {
-            self.own = self.own.wrapping_add(1).max(1);
-            (self.is_open, self.next_at, self.shown) = (true, now + SPACING, self.own);
-        }
-        may_ask
-    }
-
-    /// True once for each question, when `answer` gives its number.
-    pub fn is_answered(&mut self, answer: impl FnOnce() -> Option<u32>) -> bool {
-        let is_answered = self.is_open && answer() == Some(self.own);
-        self.is_open &= !is_answered;
-        is_answered
-    }
-
-    /// For an instance that has begun to lead.
+    /// For an instance that has led since it last asked.
     pub fn withdraw(&mut self) {
-        self.is_open = false;
+        (self.shown, self.is_open, self.must_repeat) = (None, false, false);
     }
 
-    /// `has_logged` says whether all that was read up to a time is committed. The process may have
-    /// been paused since its trigger began, so a new question is dated by the `clock`.
-    pub fn answer(
-        &mut self,
-        question: u32,
-        clock: impl FnOnce() -> Duration,
-        has_logged: impl FnOnce(Duration) -> bool,
-    ) {
-        if question != self.heard.0 {
-            self.heard = (question, clock());
+    pub fn word(&self, is_whole: bool) -> Word {
+        Word {
+            is_whole,
+            is_question: self.shown.is_some(),
+            body: self.shown.map_or(0, Question::body),
         }
-        if question != self.shown && has_logged(self.heard.1) {
-            self.shown = question;
+    }
+
+    /// Returns whether there is a new receipt.
+    pub fn hear(&mut self, answer: Answer, lines: &mut [Line]) -> bool {
+        if self.shown.is_none_or(|own| own.number != answer.number) {
+            return false;
+        }
+        (self.is_open, self.must_repeat) = (false, !answer.is_taken);
+        let (logged, mut is_news) =
+            (answer.unlogged.map(|it| self.number.saturating_sub(it)), false);
+        for line in lines.iter_mut().filter(|line| line.is_pending()) {
+            if Some(line.carrier) <= logged {
+                line.settle();
+                is_news = true;
+            } else if self.must_repeat && line.carrier == self.number {
+                line.take_back();
+            }
+        }
+        is_news
+    }
+
+    /// Tells of the oldest train that the leader has not taken, and of those that are near it.
+    pub fn ask(&mut self, lines: &mut [Line], now: Duration) {
+        // A gap has no end while the input has no reading.
+        let due = |it: &Line| if it.blind == 0 { it.watch.alarm() } else { it.watch.train };
+        if self.is_open || !(self.must_repeat || lines.iter().any(|it| due(it) > it.pending)) {
+            return;
+        }
+        let has_train = |line: &Line| line.watch.train > line.pending;
+        let trains = lines.iter().enumerate().filter(|(_, line)| has_train(line));
+        let (seen, first) = trains.map(|(at, it)| (it.watch.seen, at)).min().unwrap_or((now, 0));
+        let (age, mut inputs) = (now.saturating_sub(seen), 0);
+        let near = seen + (age / 4).max(SAME_TRAIN / 2);
+        self.number += 1;
+        for (at, line) in lines.iter_mut().enumerate().filter(|(_, it)| due(it) > it.pending) {
+            let is_named =
+                has_train(line) && at / GROUP == first / GROUP && line.watch.seen <= near;
+            inputs |= u64::from(is_named) << (at % GROUP);
+            if is_named || !has_train(line) {
+                (line.pending, line.carrier) = (due(line), self.number);
+            }
+        }
+        let (number, group) = (wrapped(self.number), (first / GROUP) as u64);
+        self.shown = Some(Question { number, group, age: code_of(age), inputs });
+        (self.is_open, self.must_repeat) = (true, false);
+    }
+}
+
+/// The leader's end.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Answers {
+    longest_round_trip: Duration,
+    /// The latest question, and a time at which it had been asked.
+    heard: Option<(Question, Duration)>,
+    /// None until that is decided.
+    is_taken: Option<bool>,
+    /// When it last had a question asked again. The one that follows is no older.
+    requested: Option<Duration>,
+    /// The question whose alarms the lines await, and the last whose alarms are committed.
+    awaited: Option<u64>,
+    logged: Option<u64>,
+}
+
+impl Answers {
+    pub fn new(feeder_lease: Duration) -> Self {
+        Self { longest_round_trip: feeder_lease * ROUND_TRIP_LEASES, ..Self::default() }
+    }
+
+    pub fn word(&self) -> Word {
+        let answer =
+            self.heard.zip(self.is_taken).map(|((Question { number, .. }, _), is_taken)| {
+                let unlogged = self.logged.map(|logged| wrapped(number.wrapping_sub(logged)));
+                Answer { number, is_taken, unlogged }
+            });
+        Word { body: answer.map_or(0, Answer::body), ..Word::default() }
+    }
+
+    /// Returns whether it has raised an alarm. The process may have been paused since its trigger
+    /// began, so all is dated by the `clock`.
+    pub fn hear(
+        &mut self,
+        question: Question,
+        lines: &mut [Line],
+        clock: impl Fn() -> Duration,
+    ) -> bool {
+        let heard = match self.heard {
+            Some((last, heard)) if last == question => heard,
+            last => {
+                if last.is_none_or(|(last, _)| wrapped(last.number + 1) != question.number) {
+                    (self.requested, self.awaited, self.logged) = (None, None, None);
+                }
+                self.is_taken = None;
+                self.heard.insert((question, clock())).1
+            }
+        };
+        let has_raised = self.is_taken.is_none() && self.decide(question, heard, lines, clock);
+        // A driver that begins within a lease of another's last scan leaves no gap.
+        let is_watched = |it: &Line| it.safe.is_none() || it.has_failed || it.is_good(heard);
+        let is_due = self.is_taken == Some(true) && self.logged != Some(question.number);
+        if is_due && self.awaited.is_none() && lines.iter().all(is_watched) {
+            lines.iter_mut().for_each(|line| line.awaited = line.watch.alarm());
+            self.awaited = Some(question.number);
+        }
+        if self.awaited.is_some() && lines.iter().all(|line| line.awaited <= line.watch.receipt) {
+            self.logged = self.awaited.take();
+        }
+        has_raised
+    }
+
+    fn decide(
+        &mut self,
+        question: Question,
+        heard: Duration,
+        lines: &mut [Line],
+        clock: impl Fn() -> Duration,
+    ) -> bool {
+        let requested = self.requested.filter(|&it| heard <= it + self.longest_round_trip);
+        let passed = requested.unwrap_or(heard).saturating_sub(age_of(question.age));
+        let is_missed = |at: usize, line: &Line| {
+            question.names(at)
+                && line.safe.is_some()
+                && line.watch.last_safe() + SAME_TRAIN < passed
+        };
+        let mut missed = lines.iter().enumerate().filter(|&(at, line)| is_missed(at, line));
+        let has_missed = missed.clone().next().is_some();
+        // Its own driver may be about to report them.
+        if missed.any(|(_, line)| !line.is_read_since(heard)) {
+            return false;
+        }
+        let (now, is_taken) = (clock(), !has_missed || requested.is_some());
+        (self.is_taken, self.requested) = (Some(is_taken), (!is_taken).then_some(now));
+        for (at, line) in lines.iter_mut().enumerate() {
+            if is_taken && is_missed(at, line) {
+                line.watch.train = now;
+            }
+        }
+        is_taken && has_missed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_largest_words_come_back_and_fit_a_note() {
+        let [number, group, age, inputs] =
+            [NUMBER_BITS, GROUP_BITS, AGE_BITS, GROUP as u32].map(|bits| (1 << bits) - 1);
+        let question = Question { number, group, age, inputs };
+        let word = Word { is_whole: true, is_question: true, body: question.body() };
+        assert_eq!((word.question(), word.answer()), (Some(question), None));
+        assert_eq!(word.bits(), u64::MAX >> 1);
+        let answer = Answer { number, is_taken: true, unlogged: Some(number) };
+        let word = Word { body: answer.body(), ..Word::default() };
+        assert_eq!((word.question(), word.answer()), (None, Some(answer)));
+    }
+
+    #[test]
+    fn an_age_is_rounded_up_by_little() {
+        for age in (1..24).map(|power| Duration::from_millis(7 << power)) {
+            assert!((age..age + age / 8).contains(&age_of(code_of(age))), "{age:?}");
         }
     }
 }

@@ -31,7 +31,7 @@ fn the_largest_of_everything_fits() {
     let lamps = crate::Lamps { epoch: u64::MAX, streams: u64::MAX };
     let note = crate::Note {
         lacks: crate::Lacks { inputs: u16::MAX, lamps: u8::MAX },
-        question: u32::MAX,
+        question: most >> 1,
         lamps,
         timing: crate::Timing::Late,
     };

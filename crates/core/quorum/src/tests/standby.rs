@@ -191,7 +191,7 @@ fn a_leader_that_resigns_runs_on_until_the_other_has_echoed_and_needs_no_time_ou
     assert!(leads(&zone, STANDBY));
 }
 
-fn set_note(zone: &mut Zone, writer: usize, inputs: u16, question: u32) {
+fn set_note(zone: &mut Zone, writer: usize, inputs: u16, question: u64) {
     zone.controllers[writer].as_mut().unwrap().writer.set_note(Note {
         lacks: crate::Lacks { inputs, lamps: 0 },
         question,

@@ -1,0 +1,52 @@
+//! What a port shows of each input to whoever takes it over: the next driver, or another host.
+
+use super::Watch;
+use super::cells::{INPUTS_PER_CELL, Point, Receipt, Shape, take_time};
+use alloc::vec;
+use alloc::vec::Vec;
+use core::time::Duration;
+use port::Port;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Survey {
+    /// When the last scan with a reading was taken.
+    pub read: Option<Duration>,
+    pub(super) watch: Watch,
+}
+
+impl Survey {
+    /// One for each input. `port` is a driver's side.
+    pub fn take(shape: Shape, port: &mut impl Port) -> Vec<Self> {
+        let mut all = vec![Self::default(); shape.inputs];
+        for seat in 0..shape.seats() {
+            for (cell, part) in shape.scan_cells(seat).zip(all.chunks_mut(INPUTS_PER_CELL)) {
+                let mut bytes = port.recall(cell).unwrap_or_default();
+                let taken = take_time(&mut bytes);
+                for it in part {
+                    let Point { bits, watch } = Point::take(&mut bytes).unwrap_or_default();
+                    (it.read, it.watch) = (it.read.max(bits.and(taken)), it.watch.merged(watch));
+                }
+            }
+        }
+        for (cell, part) in shape.receipt_cells().zip(all.chunks_mut(INPUTS_PER_CELL)) {
+            let mut bytes = port.sample(cell).unwrap_or_default();
+            for it in part {
+                it.watch = it.watch.merged(Receipt::take(&mut bytes).unwrap_or_default().watch);
+            }
+        }
+        all
+    }
+
+    /// Whether the safe value is still to be latched, for a train or a gap.
+    pub fn is_held(self) -> bool {
+        !self.watch.alarm().is_zero()
+    }
+}
+
+/// Lets drivers forget each input's alarms up to a time. `port` is the side of a controller.
+pub fn give_receipts(shape: Shape, port: &mut impl Port, until: impl Fn(usize) -> Duration) {
+    shape.show_receipts(port, &mut Vec::new(), |input| Receipt {
+        watch: Watch { receipt: until(input), ..Watch::default() },
+        latched: None,
+    });
+}

@@ -1,0 +1,85 @@
+//! One field input, as an instance follows it.
+
+use super::cells::{Point, Receipt};
+use super::{FieldInput, LEASE, MAX_DRIVERS, Watch};
+use core::time::Duration;
+
+/// The seat of the inputs that no driver has.
+const NO_SEAT: u8 = MAX_DRIVERS as u8;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Line {
+    pub buffer: usize,
+    pub safe: Option<u64>,
+    pub seat: u8,
+    /// The latest reading, and when it was taken.
+    pub reading: Option<(u64, Duration)>,
+    /// The triggers in a row that have had no good reading, and the end of the probation for them.
+    pub blind: u32,
+    pub has_failed: bool,
+    pub trusted_from: Duration,
+    /// The triggers for which its gap has waited for the other instance, and whether this is one.
+    pub deferred: u32,
+    pub defers: bool,
+    pub watch: Watch,
+    /// Alarms up to this time are on their way to a receipt: in the log, or in a question.
+    pub pending: Duration,
+    /// The length of the log that holds them, or the number of that question.
+    pub carrier: u64,
+    /// The tick at which they were latched.
+    pub tick: Option<u64>,
+    /// The alarm that the standby waits to hear is committed.
+    pub awaited: Duration,
+}
+
+impl Line {
+    pub fn new(input: &FieldInput) -> Self {
+        let (buffer, safe) = (input.buffer as usize, input.declared.safe);
+        Self { buffer, safe, seat: NO_SEAT, ..Self::default() }
+    }
+
+    pub fn hear(&mut self, seat: u8, Point { bits, watch }: Point, taken: Duration) {
+        self.watch = self.watch.merged(watch);
+        match bits {
+            // The seat of a driver that has ended still holds its last scan.
+            Some(bits) if self.reading.is_none_or(|(_, last)| last <= taken) => {
+                (self.seat, self.reading) = (seat, Some((bits, taken)));
+            }
+            None if self.seat == seat => self.seat = NO_SEAT,
+            _ => {}
+        }
+    }
+
+    pub fn is_good(&self, time: Duration) -> bool {
+        self.reading.is_some_and(|(_, taken)| time < taken + LEASE)
+    }
+
+    /// Whether it has a scan from `time` or later, or is past waiting for one.
+    pub fn is_read_since(&self, time: Duration) -> bool {
+        self.has_failed || self.reading.is_some_and(|(_, taken)| taken >= time)
+    }
+
+    pub fn is_pending(&self) -> bool {
+        self.pending > self.watch.receipt
+    }
+
+    pub fn settle(&mut self) {
+        self.watch.settle(self.pending);
+        self.tick = None;
+    }
+
+    /// For pending alarms that may never get their receipt.
+    pub fn take_back(&mut self) {
+        (self.pending, self.tick) = (Duration::ZERO, None);
+    }
+
+    pub fn receipt(&self) -> Receipt {
+        Receipt { watch: self.watch, latched: self.tick.map(|tick| (self.pending, tick)) }
+    }
+
+    /// Takes on what the last boot has shown.
+    pub fn recall(&mut self, Receipt { watch, latched }: Receipt) {
+        let (pending, tick) = latched.unzip();
+        (self.watch, self.pending, self.tick) = (watch, pending.unwrap_or_default(), tick);
+    }
+}

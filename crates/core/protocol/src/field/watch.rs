@@ -1,0 +1,59 @@
+//! What is known of one input's safe values. Drivers and instances each add to it, and hand it to
+//! each other, so it outlives either of them.
+//!
+//! An *alarm* is a time after which the safe value has to be latched. It is raised for a *train*, when
+//! a driver reads that value, and for a *gap*, when one may have passed unread. It is dated when it is
+//! raised, so no earlier receipt covers it.
+
+use super::cells::{put_time, take_time};
+use alloc::vec::Vec;
+use core::time::Duration;
+
+/// Zero stands for none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Watch {
+    /// The latest alarm of each kind, unless it has a receipt.
+    pub(super) train: Duration,
+    pub(super) gap: Duration,
+    /// When the last scan with the safe value was taken.
+    pub(super) seen: Duration,
+    /// Alarms up to this time are committed.
+    pub(super) receipt: Duration,
+}
+
+impl Watch {
+    /// All that either knows. Both must be of one machine.
+    #[inline]
+    pub fn merged(self, other: Self) -> Self {
+        let receipt = self.receipt.max(other.receipt);
+        let held = |alarm: Duration| if alarm > receipt { alarm } else { Duration::ZERO };
+        let (train, gap) = (held(self.train.max(other.train)), held(self.gap.max(other.gap)));
+        Self { train, gap, seen: self.seen.max(other.seen), receipt }
+    }
+
+    pub(super) fn settle(&mut self, receipt: Duration) {
+        *self = self.merged(Self { receipt, ..Self::default() });
+    }
+
+    /// The latest that is held.
+    pub(super) fn alarm(self) -> Duration {
+        self.train.max(self.gap)
+    }
+
+    /// A train from before this time needs no tick of its own.
+    pub(super) fn last_safe(self) -> Duration {
+        self.alarm().max(self.seen).max(self.receipt)
+    }
+
+    pub(super) fn put(self, out: &mut Vec<u8>) {
+        [self.train, self.gap, self.seen, self.receipt]
+            .into_iter()
+            .for_each(|it| put_time(out, it));
+    }
+
+    #[inline]
+    pub(super) fn take(bytes: &mut &[u8]) -> Option<Self> {
+        let mut time = || take_time(bytes);
+        Some(Self { train: time()?, gap: time()?, seen: time()?, receipt: time()? })
+    }
+}

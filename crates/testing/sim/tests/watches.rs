@@ -1,0 +1,172 @@
+//! What an unbroken watch has seen is latched exactly, and a break in one is latched once.
+
+mod track;
+
+use sim::MILLISECOND;
+use std::time::Duration;
+use track::{HOME, OCCUPIED, READERS, STANDBY, Track, recorder};
+
+fn stalled(seed: u64, has_standby: bool) -> Track {
+    let mut track = Track::new(seed, has_standby, 0.0);
+    READERS[..1 + usize::from(has_standby)].iter().for_each(|&it| track.cluster.pause(it, true));
+    track.run(2_000);
+    track
+}
+
+/// A train passes in 40 ms, and only this instance's driver reports it.
+fn train_for_one(track: &mut Track, instance: usize, is_other_silent: bool) {
+    let mut other = track.drivers[1 - instance].take();
+    track.is_occupied = true;
+    for _ in 0..4 {
+        let now_ns = track.cluster.now_ns();
+        other.iter_mut().filter(|_| !is_other_silent).for_each(|it| it.scan(now_ns, |_| Some(0)));
+        track.run(10);
+    }
+    (track.is_occupied, track.drivers[1 - instance]) = (false, other);
+}
+
+#[test]
+fn a_power_cut_is_latched_once_since_a_train_may_have_been_held() {
+    let mut track = stalled(1, false);
+    track.train(300);
+    track.cluster.cut_power(HOME);
+    track.drivers[0] = Some(track.cluster.driver(HOME, 0));
+    track.run(500);
+    track.cluster.start(HOME);
+    track.cluster.wake_all();
+    assert_eq!(track.trains(), [1, 1]);
+    assert_eq!(track.input(1).substitutes.len(), 1);
+    track.restart(HOME);
+    assert_eq!(track.trains(), [1, 1]);
+}
+
+#[test]
+fn a_failure_outlives_the_boot_that_counted_it_even_if_that_never_had_its_log() {
+    for has_log in [true, false] {
+        let mut track = stalled(1, false);
+        if !has_log {
+            (0..2).for_each(|seat| track.cluster.pause(recorder(seat), true));
+            track.restart(HOME);
+        }
+        let driver = track.drivers[0].take();
+        track.run(1_000);
+        track.drivers[0] = driver;
+        track.run(500);
+        track.restart(HOME);
+        track.cluster.wake_all();
+        assert_eq!(track.trains(), [1, 1], "{has_log}");
+    }
+}
+
+#[test]
+fn a_train_in_a_scan_of_unknown_age_is_latched() {
+    let mut track = Track::new(1, false, 0.0);
+    track.train(50);
+    track.run(1_000);
+    let mut driver = track.cluster.driver(HOME, 0);
+    for bits in [OCCUPIED, 0] {
+        let reading = |input| Some(if input == 0 { bits } else { 0 });
+        driver.scan_late(Duration::ZERO, track.cluster.now_ns(), reading);
+    }
+    track.drivers[0] = Some(driver);
+    assert_eq!(track.trains(), [2, 0]);
+}
+
+#[test]
+fn a_standby_whose_watch_is_broken_too_latches_the_break_when_it_takes_over() {
+    let mut track = stalled(1, true);
+    track.drivers[1] = None;
+    track.train(300);
+    track.drivers[1] = Some(track.cluster.driver(STANDBY, 0));
+    track.run(1_000);
+    track.cluster.cut_power(HOME);
+    track.drivers[0] = None;
+    track.run(1_000);
+    track.cluster.wake_all();
+    assert_eq!(track.trains(), [1, 1]);
+}
+
+#[test]
+fn a_break_that_the_other_instance_has_watched_through_substitutes_nothing() {
+    for seed in 0..40 {
+        let mut track = Track::new(seed, true, 0.0);
+        let broken = seed as usize % 2;
+        track.drivers[broken] = None;
+        track.run(80 + 10 * (seed / 2));
+        track.drivers[broken] = Some(track.cluster.driver([HOME, STANDBY][broken], 0));
+        track.run(1_000);
+        track.cluster.resign(if track.leads(HOME) { HOME } else { STANDBY });
+        assert_eq!(track.trains(), [0, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_train_that_only_one_driver_reports_is_latched_once() {
+    for (seed, network_ms) in (0..).zip([0.0, 10.0, 40.0].repeat(4)) {
+        let mut track = Track::new(seed, true, network_ms);
+        for passed in 1..=4 {
+            train_for_one(&mut track, passed % 2, seed % 2 == 0);
+            assert_eq!(track.trains(), [passed, 0], "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn so_is_one_that_the_standby_tells_of_in_a_stall_or_long_after() {
+    let mut track = stalled(1, true);
+    train_for_one(&mut track, 1, false);
+    track.run(1_000);
+    track.cluster.wake_all();
+    assert_eq!(track.trains(), [1, 0]);
+
+    track.cluster.kill(STANDBY);
+    train_for_one(&mut track, 1, false);
+    track.run(5_000);
+    track.cluster.start(STANDBY);
+    assert_eq!(track.trains(), [2, 0]);
+}
+
+#[test]
+fn a_train_that_both_report_is_latched_once_however_late_the_leader_is_told() {
+    for seed in 0..30 {
+        let mut track = Track::new(seed, true, 0.0);
+        track.train(30);
+        let way = (0..3).map(recorder);
+        track.cluster.run_for(seed % 3 * 10 * MILLISECOND).unwrap();
+        way.for_each(|recorder| track.cluster.cut(STANDBY, recorder));
+        track.run(100 * seed);
+        if seed % 2 == 0 {
+            track.run(200);
+            track.restart(HOME);
+            track.run(500);
+        }
+        track.cluster.mend_cuts();
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_takeover_soon_after_two_trains_repeats_neither() {
+    for seed in 0..40 {
+        let mut track = Track::new(seed, true, 0.0);
+        track.train(30);
+        track.run(70);
+        track.train(30);
+        track.run(40 + 5 * (seed / 2));
+        track.cluster.pause(HOME, true);
+        track.run(500);
+        track.cluster.wake_all();
+        assert_eq!(track.trains(), [2, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_restart_at_any_moment_of_a_trains_commit_latches_it_once() {
+    for seed in 0..60 {
+        let mut track = Track::new(seed, false, 20.0);
+        track.train(30);
+        track.run(2 * seed);
+        track.restart(HOME);
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
+}
