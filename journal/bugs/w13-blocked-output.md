@@ -15,14 +15,16 @@ Five places waited for a reader without limit:
 |---|---|
 | The cause of a refused scan was written by the one thread that serves. | It goes through the queue of notices. |
 | The outbox wrote 4 KiB once `poll` showed any room. Only a pipe promises to take that much. | The write does not block, and what is left over goes first the next time. |
-| `notice::flush`, at the end of `modbus`, `run` and `host`. | It waits 3 s. |
-| The last error of a process. A node that failed would never have ended, and so never been started again. | `field`, `modbus`, `run`, `host` and nodes wait 3 s. Other commands still wait, since a pager may be reading, and a signal ends them. |
+| `notice::flush`, at the end of `modbus`, `run` and `host`. | It waits 2 s. |
+| The last error of a process. A node that failed would never have ended, and so never been started again. | `field`, `modbus`, `run`, `host` and nodes wait 2 s. Other commands still wait, since a pager may be reading, and a signal ends them. |
 | A recorder's warnings, on the threads that store and serve. | They wait 50 ms. |
 
 ## What was weighed
 
 A thread for stdout would have put two wake-ups into every 4 KiB, on a path that carries megabytes a second. Opening `/proc/self/fd/1` anew fails for a socket, and for
 another user's terminal. Leaving `O_NONBLOCK` set would break the shell that shares the terminal. So the flag is set for one write at a time.
+
+The first test of a terminal wrote to a bare `/dev/ptmx`, and passed without the fix. It needs a whole pseudo-terminal.
 
 ## Cost
 

@@ -12,7 +12,7 @@ use tracing_subscriber::prelude::*;
 
 const BACKLOG: usize = 4096;
 /// How long a process that ends waits for its last lines.
-pub const PATIENCE: Duration = Duration::from_secs(3);
+pub const PATIENCE: Duration = Duration::from_secs(2);
 /// Between progress lines, where stderr is not a terminal.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 

@@ -5,7 +5,6 @@ use crate::{CLEAR, DECLARED, RUN, sandbox};
 use remote_io::{Device, Limits, Table};
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::Signal;
-use std::fs::File;
 use std::io::{PipeReader, PipeWriter, Write};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -75,9 +74,10 @@ fn nor_does_a_terminal_that_nobody_reads() {
     site.write("model.lus", "node main(a: int) returns (x: int^200); let x = a^200; tel");
     site.write("placement.csv", "signal,controller\na,hut\nx,hut\n");
     let _run = site.spawn(&format!("{RUN} --field a"));
-    let terminal = File::options().write(true).open("/dev/ptmx").unwrap();
+    let terminal = nix::pty::openpty(None, None).unwrap();
     let scan = r#"{"a": 1}"#;
-    let field = Process::scanning(site.command("field --dir run x").stdout(terminal), scan, scan);
+    let mut field = site.command("field --dir run x");
+    let field = Process::scanning(field.stdout(terminal.slave), scan, scan);
     site.await_saved(100);
     assert_eq!(field.terminate(), Some(0));
 }
