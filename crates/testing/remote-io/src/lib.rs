@@ -73,6 +73,18 @@ pub struct Delays {
     pub is_shared: bool,
 }
 
+/// What the device does with one request, where that is not to serve it as usual.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// It serves it, and takes this much longer.
+    Slow(Duration),
+    /// It answers with this exception.
+    Refused(u8),
+    /// It answers as if it had been asked something else.
+    Misfit,
+    Ignored,
+}
+
 /// It serves on a thread of its own until it is dropped. Every bit and register begins as 0.
 pub struct Device {
     shared: Arc<Shared>,
@@ -110,6 +122,11 @@ impl Device {
     /// For requests that arrive from now on.
     pub fn delay(&self, delays: Delays) {
         self.shared.state().delays = delays;
+    }
+
+    /// `choose` sees each request as it arrives, with the words that are there if it is a read.
+    pub fn misbehave(&self, choose: impl FnMut(&Access) -> Option<Fault> + Send + 'static) {
+        self.shared.state().faults = Some(Box::new(choose));
     }
 
     /// The requests that it has served since the last call, oldest first. They pile up until then.

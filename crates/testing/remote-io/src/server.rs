@@ -1,7 +1,7 @@
 //! Connections, and what each request does to the memory.
 
 use crate::memory::Memory;
-use crate::{Access, Delays, Limits, Place, Table};
+use crate::{Access, Delays, Fault, Limits, Place, Table};
 use field::since_boot;
 use std::io;
 use std::pin::Pin;
@@ -18,8 +18,11 @@ pub(crate) struct Shared {
     line: tokio::sync::Mutex<()>,
 }
 
+type Faults = Box<dyn FnMut(&Access) -> Option<Fault> + Send>;
+
 #[derive(Default)]
 pub(crate) struct State {
+    pub faults: Option<Faults>,
     pub memory: Memory,
     pub delays: Delays,
     pub record: Vec<Access>,
@@ -89,24 +92,35 @@ impl Connection {
     }
 
     async fn answer(&self, unit: u8, request: Request<'static>) -> Answer {
-        let limits = &self.shared.limits;
-        if since_boot() < self.opened + limits.connect_wait {
+        if since_boot() < self.opened + self.shared.limits.connect_wait {
             return Ok(None);
         }
+        match self.serve(unit, request).await {
+            Ok(response) => Ok(Some(response)),
+            Err(Fault::Refused(code)) => Err(ExceptionCode::new(code)),
+            Err(Fault::Misfit) => Ok(Some(Response::WriteSingleRegister(u16::MAX, 0))),
+            Err(_) => Ok(None),
+        }
+    }
+
+    async fn serve(&self, unit: u8, request: Request<'static>) -> Result<Response, Fault> {
+        let limits = &self.shared.limits;
         let delays = self.shared.state().delays;
         let _turn = if delays.is_shared { Some(self.shared.line.lock().await) } else { None };
         let place = |table: Table, address| table.at(address).of_unit(unit);
         let read = async |table, address, count: u16| {
-            let words = self.access(place(table, address), count.into(), None)?;
-            pause(delays.read).await;
-            Ok::<_, ExceptionCode>(words)
+            let more = self.lateness(place(table, address), count.into(), None)?;
+            let words = self.access(place(table, address), count.into(), None).map_err(refusal)?;
+            pause(delays.read + more).await;
+            Ok(words)
         };
         let write = async |table, address, words: &[u16]| {
-            pause(delays.write).await;
-            self.access(place(table, address), words.len(), Some(words)).map(drop)
+            let more = self.lateness(place(table, address), words.len(), Some(words))?;
+            pause(delays.write + more).await;
+            self.access(place(table, address), words.len(), Some(words)).map(drop).map_err(refusal)
         };
         let bits = |words: Vec<u16>| words.into_iter().map(|word| word != 0).collect();
-        Ok(Some(match request {
+        Ok(match request {
             Request::ReadCoils(at, count) => {
                 Response::ReadCoils(bits(read(Table::Coil, at, count).await?))
             }
@@ -135,8 +149,37 @@ impl Connection {
                 write(Table::Holding, at, &words).await?;
                 Response::WriteMultipleRegisters(at, words.len() as u16)
             }
-            _ => return Err(ExceptionCode::IllegalFunction),
-        }))
+            _ => return Err(refusal(ExceptionCode::IllegalFunction)),
+        })
+    }
+
+    /// How much longer a request takes, unless it is not to be served.
+    fn lateness(
+        &self,
+        first: Place,
+        count: usize,
+        written: Option<&[u16]>,
+    ) -> Result<Duration, Fault> {
+        let State { faults: Some(choose), memory, .. } = &mut *self.shared.state() else {
+            return Ok(Duration::ZERO);
+        };
+        let words = written.map_or_else(|| memory.get(first, count), Vec::from);
+        match choose(&self.describe(first, written.is_some(), words)) {
+            None => Ok(Duration::ZERO),
+            Some(Fault::Slow(more)) => Ok(more),
+            Some(fault) => Err(fault),
+        }
+    }
+
+    fn describe(&self, first: Place, is_write: bool, words: Vec<u16>) -> Access {
+        Access {
+            at: since_boot(),
+            port: self.port,
+            connection: self.number,
+            is_write,
+            first,
+            words,
+        }
     }
 
     /// Returns the words as they then are.
@@ -164,11 +207,14 @@ impl Connection {
         if let Some(words) = written {
             state.memory.set(first, words);
         }
-        let (words, is_write) = (state.memory.get(first, count), written.is_some());
-        let (at, port, connection) = (since_boot(), self.port, self.number);
-        state.record.push(Access { at, port, connection, is_write, first, words: words.clone() });
+        let words = state.memory.get(first, count);
+        state.record.push(self.describe(first, written.is_some(), words.clone()));
         Ok(words)
     }
+}
+
+fn refusal(code: ExceptionCode) -> Fault {
+    Fault::Refused(code.into())
 }
 
 /// The timer would round no time up to a millisecond.
