@@ -5,7 +5,9 @@
 use crate::catalogue::Signal;
 use crate::signals::Entry;
 use crate::{Driver, Error, since_boot};
-use protocol::field::{Lamp, Role, Saved, Turn, report_written, sample_outputs, sample_role};
+use protocol::field::{
+    Lamp, Role, Saved, Tenure, Turn, report_written, sample_outputs, sample_role,
+};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -110,6 +112,11 @@ impl Driver {
     pub fn due(&mut self, Stream(number): Stream, margin: Duration) -> Option<Output> {
         let (listener, signal) = parts(&mut self.streams.entries[number]);
         due(&mut listener.lamp, signal, since_boot(), margin)
+    }
+
+    /// For a lamp of several parts, of which one may fail while the others have what is [due](Self::due).
+    pub fn tenure(&self, Stream(number): Stream) -> Tenure {
+        self.streams.entries[number].state.as_ref().expect(GIVEN_OUT).lamp.tenure(since_boot())
     }
 
     /// Says that the lamp shows what was [due](Self::due). Until then that stays due, and the other

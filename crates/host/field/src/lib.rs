@@ -36,7 +36,7 @@ pub use clock::since_boot;
 pub use driver::{Driver, Input, Scan};
 pub use lamps::{Output, Stream};
 pub use protocol::Instance;
-pub use protocol::field::LEASE;
+pub use protocol::field::{LEASE, Tenure};
 
 use std::io;
 use std::path::PathBuf;

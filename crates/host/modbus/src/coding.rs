@@ -90,6 +90,17 @@ impl Coding {
         }
     }
 
+    /// For a coil: the values for which it is on, in their order.
+    pub fn on_values(&self) -> Vec<u64> {
+        let mut values = match self {
+            Self::Bit { on, .. } => vec![*on],
+            Self::Coded(.., codes) => codes.iter().filter(|it| it.1 != 0).map(|it| it.0).collect(),
+            Self::Number(..) => Vec::new(),
+        };
+        values.sort_unstable();
+        values
+    }
+
     /// None if it is no value of the signal's present type.
     pub fn decode(&self, words: &[u16], kind: &Kind) -> Option<u64> {
         let bits = match *self {

@@ -1,12 +1,14 @@
-//! One device's cycle: it writes the outputs, and then reads each unit's inputs.
+//! One device's cycle: it writes the outputs, reads each unit's inputs, and gives a silent unit a turn.
 //!
 //! A lamp must be safe again by the time that its value is too old, and the device serves one
 //! request at a time. So a value is written only if it will outlast a read and two rounds of writes,
-//! and no read is begun, or waited for, into the time that those writes need.
+//! and no other request is begun, or waited for, into the time that those writes need.
 
 use crate::Error;
 use crate::coding::Coding;
 use crate::inputs::Inputs;
+use crate::lamps::Lamps;
+use crate::layout::Layout;
 use crate::link::Link;
 use crate::map::{Mapped, Row, fault};
 use crate::outputs::Outputs;
@@ -15,46 +17,53 @@ use field::{Driver, since_boot};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 
 /// The wait after a connection that brought no answer.
 const RETRY: Duration = Duration::from_millis(100);
-/// For a late timer, and a new connection.
-const SLACK: Duration = Duration::from_millis(10);
+/// How long a gateway that ends goes on trying to leave its outputs safe.
+const FAREWELL: Duration = Duration::from_secs(3);
 
 pub struct Device {
     link: Link,
     outputs: Outputs,
     units: Vec<Inputs>,
+    period: Duration,
+}
+
+/// What all of a map's devices are made with.
+pub struct Wiring<'a> {
+    pub map: &'a Path,
+    pub first: &'a Driver,
+    pub period: Duration,
+    pub tell: fn(String),
+    /// The line of each input that any device has so far.
+    pub input_lines: HashMap<String, u64>,
+    pub layout: Layout,
 }
 
 impl Device {
-    /// `input_lines` has the line of each input that any device has so far.
-    pub fn new(
-        mapped: Mapped,
-        map: &Path,
-        first: &Driver,
-        input_lines: &mut HashMap<String, u64>,
-        tell: fn(String),
-    ) -> Result<Self, Error> {
+    pub fn new(mapped: Mapped, wiring: &mut Wiring) -> Result<Self, Error> {
+        let Wiring { map, first, period, tell, ref mut input_lines, ref mut layout } = *wiring;
         let another = |is_wanted: &dyn Fn(&Row) -> bool| {
             first.another(
                 mapped.rows.iter().filter(|row| is_wanted(row)).map(|row| row.signal.clone()),
             )
         };
         let is_output = |row: &Row| first.has_stream(&row.signal);
-        let (mut outputs, mut units) = (Outputs::new(another(&is_output)?), BTreeMap::new());
+        let (mut lamps, mut units) = (Lamps::new(another(&is_output)?), BTreeMap::new());
         let mut last: Option<(Span, u64)> = None;
         for row in &mapped.rows {
             let refuse = |cause| fault(map, row.line, cause);
             let (name, table) = (&row.signal, row.place.table);
             let (span, most) = if is_output(row) {
-                let (stream, most) =
-                    (outputs.driver.listen(name)?, mapped.limits.most_written(table));
-                (outputs.add(row, stream, most).map_err(refuse)?, most)
+                let stream = lamps.driver.listen(name)?;
+                let span = lamps.add(row, stream, mapped.limits).map_err(refuse)?;
+                (span, mapped.limits.most_written(table))
             } else if let Err(no_input) = first.input(name).map_err(|cause| unknown(first, cause)) {
                 return Err(refuse(no_input.to_string()));
             } else if let Some(line) = input_lines.insert(name.clone(), row.line) {
@@ -84,50 +93,71 @@ impl Device {
                 )));
             }
         }
-        outputs.check().map_err(|(line, cause)| fault(map, line, cause))?;
-        Ok(Self { link: Link::new(&mapped, tell), outputs, units: units.into_values().collect() })
+        lamps.arrange(layout).map_err(|(line, cause)| fault(map, line, cause))?;
+        let units = Vec::from_iter(units.into_values());
+        units.iter().flat_map(|it| &it.requests).for_each(|points| layout.add_request(points));
+        let (link, outputs) = (Link::new(&mapped, tell), Outputs::new(lamps, period));
+        Ok(Self { link, outputs, units, period })
     }
 
-    pub async fn serve(
-        mut self,
-        period: Duration,
-        stop: Arc<AtomicBool>,
-    ) -> Result<(), field::Error> {
-        let mut cycles = interval(period);
+    pub async fn serve(mut self, stop: Arc<AtomicBool>) -> Result<(), Error> {
+        let served = self.cycle_until(|_| stop.load(Ordering::Relaxed)).await;
+        stop.store(true, Ordering::Relaxed);
+        let left = self.leave_safe().await;
+        served.map_err(Error::from).and(left)
+    }
+
+    async fn leave_safe(&mut self) -> Result<(), Error> {
+        self.units.clear();
+        self.outputs.lamps.driver.put_out();
+        self.outputs.lamps.is_ending = true;
+        self.outputs.plan(&mut self.link)?;
+        let end = since_boot() + FAREWELL;
+        let outcome =
+            self.cycle_until(|it| it.outputs.lamps.is_done() || since_boot() >= end).await;
+        if !self.outputs.lamps.is_done() {
+            self.link.troubles.say(None, "its outputs were not left safe");
+            return Err(Error::NotLeftSafe);
+        }
+        Ok(outcome?)
+    }
+
+    async fn cycle_until(&mut self, is_over: impl Fn(&Self) -> bool) -> Result<(), field::Error> {
+        let mut cycles = interval(self.period);
         cycles.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut outcome = Ok(());
-        while outcome.is_ok() && !stop.load(Ordering::Relaxed) {
+        while !is_over(self) {
             cycles.tick().await;
             let had_answered = self.link.has_answered();
-            outcome = self.cycle(period).await;
-            if !had_answered && !self.link.is_open() && self.is_needed() {
+            self.cycle().await?;
+            self.link.expire(self.period);
+            let is_unreachable = !had_answered && !self.link.is_open() && self.is_needed();
+            if is_unreachable && self.outputs.lamps.deadline.is_none() {
                 cycles.reset_after(RETRY);
             }
             self.link.troubles.tell_ended();
         }
-        if !matches!(self.leave_safe().await, Ok(true)) {
-            self.link.troubles.say(None, "its outputs were not left safe");
-        }
-        outcome
+        Ok(())
     }
 
     /// A device may take only one connection, which the other host's gateway then needs.
     fn is_needed(&self) -> bool {
-        !self.units.is_empty() || self.outputs.is_driving()
+        !self.units.is_empty() || self.outputs.lamps.is_driving()
     }
 
-    async fn cycle(&mut self, period: Duration) -> Result<(), field::Error> {
+    async fn cycle(&mut self) -> Result<(), field::Error> {
         self.review()?;
+        self.link.expire(Duration::ZERO);
         if !self.link.is_open() {
-            self.outputs.forget();
-            self.plan(period)?;
-            if !self.is_needed() || self.link.open().await.is_err() {
+            self.outputs.lamps.forget();
+            self.outputs.plan(&mut self.link)?;
+            if !self.is_needed() || !self.connect().await? {
                 return Ok(());
             }
         }
-        self.write(period, Some(since_boot() + period / 2)).await?;
-        for unit in 0..self.units.len() {
-            self.scan(unit, period).await?;
+        self.link.begin_cycle();
+        self.visit(None).await?;
+        if let Some(silent) = self.link.give_turn(|unit| self.outputs.lamps.owed(unit)) {
+            self.visit(Some(silent)).await?;
         }
         if !self.is_needed() {
             self.link.close();
@@ -135,10 +165,23 @@ impl Device {
         Ok(())
     }
 
+    /// The controllers take a driver that stops looking for a dead one, so it looks while it waits.
+    async fn connect(&mut self) -> Result<bool, field::Error> {
+        let mut connecting = pin!(self.link.connect(self.outputs.lamps.is_lit()));
+        loop {
+            if let Ok(outcome) = timeout(self.period, &mut connecting).await {
+                self.link.open(outcome);
+                return Ok(self.link.is_open());
+            }
+            self.review()?;
+        }
+    }
+
     /// A change of model waits for each driver to join it, also one whose device is silent.
     fn review(&mut self) -> Result<(), field::Error> {
-        let inputs = self.units.iter_mut().map(|inputs| &mut inputs.driver);
-        for driver in inputs.chain([&mut self.outputs.driver]) {
+        let (inputs, lamps) =
+            (self.units.iter_mut().map(|it| &mut it.driver), &mut self.outputs.lamps);
+        for driver in inputs.chain((!lamps.is_ending).then_some(&mut lamps.driver)) {
             driver.sample()?;
             let notices = driver.take_notices();
             notices.iter().for_each(|notice| self.link.troubles.say(None, &notice.to_string()));
@@ -146,57 +189,33 @@ impl Device {
         Ok(())
     }
 
-    fn plan(&mut self, period: Duration) -> Result<(), field::Error> {
-        self.outputs.driver.sample()?;
-        let margin = self.link.slowest() + 2 * self.outputs.write_time() + period + SLACK;
-        self.outputs.plan(margin, &mut self.link);
+    /// Writes to the units that may be asked, and scans them, or `only` one.
+    async fn visit(&mut self, only: Option<u8>) -> Result<(), field::Error> {
+        self.outputs.write(&mut self.link, true).await?;
+        'units: for inputs in &mut self.units {
+            if only.is_some_and(|unit| unit != inputs.unit()) {
+                continue;
+            }
+            let mut reading = Inputs::begin();
+            for request in 0..inputs.requests.len() {
+                if self.outputs.is_pressed(&self.link) {
+                    self.outputs.write(&mut self.link, false).await?;
+                }
+                let limit = self.outputs.limit(&self.link);
+                if inputs.read(request, &mut reading, &mut self.link, limit).await.is_err() {
+                    continue 'units;
+                }
+            }
+            inputs.finish(reading, &mut self.link)?;
+        }
         Ok(())
-    }
-
-    async fn write(
-        &mut self,
-        period: Duration,
-        repeat_until: Option<Duration>,
-    ) -> Result<(), field::Error> {
-        self.plan(period)?;
-        self.outputs.write(&mut self.link, repeat_until).await.map(drop)
-    }
-
-    async fn scan(&mut self, unit: usize, period: Duration) -> Result<(), field::Error> {
-        let mut reading = Inputs::begin();
-        for request in 0..self.units[unit].requests.len() {
-            if self.time_for_reads() < self.link.slowest() + period {
-                self.write(period, None).await?;
-            }
-            let limit = self.time_for_reads().max(period);
-            if self.units[unit].read(request, &mut reading, &mut self.link, limit).await.is_err() {
-                return Ok(());
-            }
-        }
-        self.units[unit].finish(reading, &mut self.link)
-    }
-
-    /// How long the next round of writes can wait.
-    fn time_for_reads(&self) -> Duration {
-        let needed = since_boot() + self.outputs.write_time() + SLACK;
-        self.outputs.deadline().map_or(Duration::MAX, |deadline| deadline.saturating_sub(needed))
-    }
-
-    async fn leave_safe(&mut self) -> Result<bool, field::Error> {
-        self.outputs.driver.put_out();
-        self.outputs.plan(Duration::ZERO, &mut self.link);
-        if self.outputs.is_driving() && !self.link.is_open() {
-            self.outputs.forget();
-            let _ = self.link.open().await;
-        }
-        self.outputs.write(&mut self.link, None).await
     }
 }
 
 fn add_input(inputs: &mut Inputs, row: &Row, most: usize) -> Result<Span, String> {
     let input = inputs.driver.input(&row.signal).map_err(|cause| cause.to_string())?;
     let coding = Coding::new(row, &inputs.driver.input_signal(input).column.kind, true)?;
-    let point = Point { place: row.place, coding, state: input };
+    let point = Point::new(row, coding, input);
     let span = point.span();
     requests::add(&mut inputs.requests, point, most);
     Ok(span)

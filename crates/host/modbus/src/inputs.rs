@@ -25,6 +25,10 @@ impl Inputs {
         Self { driver, requests: Vec::new(), last_began: Duration::ZERO, has_failed: true }
     }
 
+    pub fn unit(&self) -> u8 {
+        self.requests[0][0].place.unit
+    }
+
     pub fn begin() -> Reading {
         Reading { scan: Scan::begin(), began: since_boot() }
     }
@@ -38,10 +42,26 @@ impl Inputs {
         limit: Duration,
     ) -> Result<(), Failed> {
         let had_failed = std::mem::replace(&mut self.has_failed, true);
-        let points = &self.requests[request];
+        let is_dropped = |point: &Point<Input>| self.driver.is_dropped(point.state);
+        // What a change of model has dropped may have been unplugged.
+        let runs = self.requests[request].split(is_dropped).filter(|it| !it.is_empty());
+        for points in Vec::from_iter(runs) {
+            self.read_points(points, reading, link, limit).await?;
+        }
+        self.has_failed = had_failed;
+        Ok(())
+    }
+
+    async fn read_points(
+        &self,
+        points: &[Point<Input>],
+        reading: &mut Reading,
+        link: &mut Link,
+        limit: Duration,
+    ) -> Result<(), Failed> {
         let answer = link.read(Span::of(points), limit).await?;
         let mut rest = &answer[..];
-        for Point { place, coding, state: input } in points {
+        for Point { place, coding, state: input, .. } in points {
             let words = rest.split_off(..coding.words()).expect("the answer fits the request");
             let trace::Column { name, kind } = &self.driver.input_signal(*input).column;
             let Some(bits) = coding.decode(words, kind) else {
@@ -51,20 +71,14 @@ impl Inputs {
             };
             reading.scan.set(*input, bits);
         }
-        self.has_failed = had_failed;
         Ok(())
     }
 
     /// Gives the controllers a scan, all of whose requests have been read.
     pub fn finish(&mut self, reading: Reading, link: &mut Link) -> Result<(), field::Error> {
         let age = since_boot() - std::mem::replace(&mut self.last_began, reading.began);
-        let (unit, has_failed) =
-            (self.requests[0][0].place.unit, std::mem::take(&mut self.has_failed));
-        if age > LEASE && has_failed {
-            // A serial line has no transaction numbers, so the first answer after a silence may be
-            // an old one that a gateway has passed off as new.
-            return Ok(());
-        } else if age > LEASE {
+        let (unit, has_failed) = (self.unit(), std::mem::take(&mut self.has_failed));
+        if age > LEASE && !has_failed {
             let [age, lease, slowest] = [age, LEASE, link.slowest()].map(|time| time.as_millis());
             let detail = format!(
                 "a reading was {age} ms old before the next replaced it, and counts for {lease}; \

@@ -4,25 +4,32 @@
 //! |---|---|
 //! | `map`, `coding` | the map file, and a value as bits or registers |
 //! | `requests` | neighbouring addresses, joined within a device's limits |
-//! | `link` | the one connection to a device, and how long its answers take |
-//! | `inputs`, `outputs` | a unit's scans; a device's lamps |
-//! | `device` | the cycle that takes turns between the two |
+//! | `layout` | maps on which a lamp or a record could be seen in parts |
+//! | `connection`, `link` | the one connection to a device, and how long its answers take |
+//! | `units` | which units are silent, and when they are asked |
+//! | `inputs` | a unit's scans |
+//! | `heads`, `lamps`, `outputs` | what a device's lamps are to show, and the writes for that |
+//! | `device` | the cycle that takes turns between inputs and outputs |
 
 mod coding;
+mod connection;
 mod device;
+mod heads;
 mod inputs;
+mod lamps;
+mod layout;
 mod link;
 mod map;
 mod outputs;
 mod requests;
 mod troubles;
+mod units;
 
-use device::Device;
+use device::{Device, Wiring};
 use field::Driver;
-use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 use tokio::task::JoinSet;
 
@@ -33,6 +40,8 @@ pub enum Error {
     /// What is wrong with the map, and where.
     #[error("{0}")]
     Map(String),
+    #[error("a device has not acknowledged its safe values, so a lamp may still be lit")]
+    NotLeftSafe,
     #[error(transparent)]
     Driver(#[from] field::Error),
 }
@@ -42,26 +51,28 @@ pub struct Gateway(Vec<Device>);
 
 impl Gateway {
     /// Each unit's inputs get [another](Driver::another) driver like `first`, and so a lease of their own.
-    /// `tell` hears of each device's troubles as they begin and end.
-    pub fn new(first: &Driver, map: &Path, tell: fn(String)) -> Result<Self, Error> {
-        let mut input_lines = HashMap::new();
-        let device = |mapped| Device::new(mapped, map, first, &mut input_lines, tell);
-        Ok(Self(map::read(map)?.into_iter().map(device).collect::<Result<_, _>>()?))
+    /// Each device is scanned once a `period`. `tell` hears of its troubles as they begin and end.
+    pub fn new(
+        first: &Driver,
+        map: &Path,
+        period: Duration,
+        tell: fn(String),
+    ) -> Result<Self, Error> {
+        let (input_lines, layout) = Default::default();
+        let mut wiring = Wiring { map, first, period, tell, input_lines, layout };
+        let devices = map::read(map)?.into_iter().map(|mapped| Device::new(mapped, &mut wiring));
+        let devices = devices.collect::<Result<_, _>>()?;
+        wiring.layout.check().map_err(|(line, cause)| map::fault(map, line, cause))?;
+        Ok(Self(devices))
     }
 
     pub fn devices(&self) -> usize {
         self.0.len()
     }
 
-    /// Scans each device once a `period` until `stop` is set, and leaves its outputs safe.
-    pub async fn run(self, period: Duration, stop: Arc<AtomicBool>) -> Result<(), Error> {
-        let serve = |device: Device| device.serve(period, stop.clone());
-        let mut devices: JoinSet<_> = self.0.into_iter().map(serve).collect();
-        let mut outcome = Ok(());
-        while let Some(ended) = devices.join_next().await {
-            stop.store(true, Ordering::Relaxed);
-            outcome = outcome.and(ended.expect("a panic ends the process"));
-        }
-        Ok(outcome?)
+    /// Serves until `stop` is set or a driver fails, and leaves the outputs safe.
+    pub async fn run(self, stop: Arc<AtomicBool>) -> Result<(), Error> {
+        let devices: JoinSet<_> = self.0.into_iter().map(|it| it.serve(stop.clone())).collect();
+        devices.join_all().await.into_iter().collect()
     }
 }

@@ -3,30 +3,27 @@
 //! A gateway may hand a late answer to whichever connection is open by then. So transaction numbers
 //! begin at random and go on across connections, and an answer with any other number is passed over.
 
+use crate::connection::{CONNECT, Connection, HEAD};
 use crate::map::{Mapped, Table};
 use crate::requests::Span;
 use crate::troubles::Troubles;
+use crate::units::{Request, Units};
 use field::{LEASE, since_boot};
 use rmodbus::client::ModbusRequest;
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 /// The longest wait for an answer. A connection that is silent for as long is given up.
 const ANSWER: Duration = Duration::from_millis(250);
 /// The least that a unit gets while others wait. Their leases outlast that.
 const TURN: Duration = Duration::from_millis(30);
-/// How seldom units that have fallen silent are asked, while others wait.
-const PROBE: Duration = Duration::from_secs(1);
-const CONNECT: Duration = Duration::from_secs(1);
 /// A slow answer is remembered for one or two of these.
 const WINDOW: Duration = Duration::from_secs(1);
+/// How many requests that were given up are known by their late answers.
+const ABANDONED: usize = 32;
 
-/// A frame's bytes before its unit: transaction, protocol and length.
-const HEAD: usize = 6;
 const EXCEPTION: u8 = 0x80;
 /// The exceptions by which a gateway says that a unit is not there.
 const ABSENT: [u8; 2] = [0x0a, 0x0b];
@@ -38,26 +35,17 @@ pub struct Link {
     has_several_units: bool,
     connection: Option<Connection>,
     transaction: u16,
-    /// The last request that was given up, and when it was sent.
-    abandoned: Option<(u16, Duration)>,
-    silences: BTreeMap<u8, Silence>,
-    slowest: Peak,
-    pub troubles: Troubles,
-}
-
-struct Connection {
-    socket: TcpStream,
-    inbox: Vec<u8>,
-    has_answered: bool,
-    /// When the first request since its last answer was sent.
+    /// Requests that were given up, each with its number and when it was sent.
+    abandoned: VecDeque<(u16, Request, Duration)>,
+    /// When the first request since the last fitting answer was sent.
     asked: Option<Duration>,
-}
-
-/// A unit that has not answered its last request.
-struct Silence {
-    since: Duration,
-    /// When it was last asked.
-    asked: Duration,
+    /// When the first value that was sent since then is too old. It may still be in the socket.
+    expires: Option<Duration>,
+    /// Until when the device may still carry out a write from a connection that was reset.
+    doubted_until: Duration,
+    slowest: Peak,
+    units: Units,
+    pub troubles: Troubles,
 }
 
 /// The longest of recent times.
@@ -89,9 +77,12 @@ impl Link {
             has_several_units: rows.iter().any(|row| row.place.unit != rows[0].place.unit),
             connection: None,
             transaction: rand::random(),
-            abandoned: None,
-            silences: BTreeMap::new(),
+            abandoned: VecDeque::new(),
+            asked: None,
+            expires: None,
+            doubted_until: Duration::ZERO,
             slowest: Peak::default(),
+            units: Units::new(rows.iter().map(|row| row.place.unit)),
             troubles: Troubles::new(server, tell),
         }
     }
@@ -106,7 +97,25 @@ impl Link {
     }
 
     pub fn close(&mut self) {
-        self.connection = None;
+        (self.connection, self.asked) = (None, None);
+        if self.expires.take().is_some() {
+            self.doubted_until = since_boot() + ANSWER;
+        }
+    }
+
+    /// Resets a connection that has long been silent, or that could deliver a value after its time
+    /// if it were left alone for `ahead`.
+    pub fn expire(&mut self, ahead: Duration) {
+        let now = since_boot();
+        if self.asked.is_some_and(|asked| now >= asked + ANSWER)
+            || self.expires.is_some_and(|expires| now + ahead >= expires)
+        {
+            self.close();
+        }
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        since_boot() < self.doubted_until
     }
 
     /// The longest that an answer has lately taken.
@@ -114,17 +123,44 @@ impl Link {
         self.slowest.windows[0].max(self.slowest.windows[1])
     }
 
-    pub async fn open(&mut self) -> Result<(), Failed> {
-        if !self.is_open() {
-            let connection = Connection::open(&self.server).await;
-            let connection = connection
-                .map_err(|cause| self.fail(None, "cannot connect", &cause.to_string()))?;
-            if !self.connect_wait.is_zero() {
-                sleep(self.connect_wait).await;
+    /// For a unit that falls silent just ahead of another's write.
+    pub fn hold_up(&self) -> Duration {
+        if self.has_several_units { TURN } else { Duration::ZERO }
+    }
+
+    /// While a lamp is lit, a handshake that was lost is soon begun again.
+    pub fn connect(&self, is_lit: bool) -> impl Future<Output = io::Result<Connection>> + use<> {
+        let (server, wait) = (self.server.clone(), self.connect_wait);
+        async move {
+            let connection =
+                Connection::open(&server, if is_lit { LEASE } else { CONNECT }).await?;
+            if !wait.is_zero() {
+                sleep(wait).await;
             }
-            self.connection = Some(connection);
+            Ok(connection)
         }
-        Ok(())
+    }
+
+    /// Takes the outcome of [`Self::connect`].
+    pub fn open(&mut self, outcome: io::Result<Connection>) {
+        let note =
+            |cause: io::Error| self.troubles.note(None, "cannot connect", &cause.to_string());
+        self.connection = outcome.map_err(note).ok();
+    }
+
+    pub fn begin_cycle(&mut self) {
+        self.units.begin_cycle();
+        self.units.silent().for_each(|unit| self.troubles.note(Some(unit), "no answer", ""));
+    }
+
+    pub fn may_ask(&self, request: Request) -> bool {
+        self.is_open() && self.units.may_ask(request)
+    }
+
+    /// See [`Units::give_turn`].
+    pub fn give_turn(&mut self, owed: impl Fn(u8) -> Option<Duration>) -> Option<u8> {
+        self.connection.as_ref()?;
+        self.units.give_turn(self.share().min(LEASE / 2), owed)
     }
 
     /// A bit is a word that is 0 or 1. After `limit`, the connection is left free for a write.
@@ -141,7 +177,7 @@ impl Link {
         let has_bits = span.first.table.has_bits();
         let bytes = if has_bits { span.count.div_ceil(8) } else { 2 * span.count };
         let fits = |data: &[u8]| data.len() == 1 + bytes && usize::from(data[0]) == bytes;
-        let answer = self.call(span, &request, limit, fits).await?;
+        let answer = self.call((span, false), &request, limit, fits).await?;
         let (mut bits, mut words) = (Vec::new(), Vec::new());
         let parsed = match has_bits {
             true => call.parse_bool(&answer, &mut bits),
@@ -152,7 +188,15 @@ impl Link {
         Ok(words)
     }
 
-    pub async fn write(&mut self, span: Span, words: &[u16]) -> Result<(), Failed> {
+    /// The words must not reach the device once it `expires`.
+    pub async fn write(
+        &mut self,
+        span: Span,
+        words: &[u16],
+        limit: Duration,
+        expires: Option<Duration>,
+    ) -> Result<(), Failed> {
+        self.expires = self.expires.into_iter().chain(expires).min();
         let ((mut call, mut request), first) = (self.begin(span), span.first.address);
         let bits = || Vec::from_iter(words.iter().map(|&word| word != 0));
         let made = match (span.first.table.has_bits(), self.has_single_writes) {
@@ -164,7 +208,7 @@ impl Link {
         made.expect("a span is within the protocol's limits");
         // The answer repeats the address, and the count or the one value.
         let fits = |data: &[u8]| data == &request[HEAD + 2..HEAD + 6];
-        self.call(span, &request, ANSWER, fits).await.map(drop)
+        self.call((span, true), &request, limit, fits).await.map(drop)
     }
 
     fn begin(&mut self, span: Span) -> (ModbusRequest, Vec<u8>) {
@@ -175,148 +219,134 @@ impl Link {
     /// `fits` judges what follows an answer's function code, which the library does not.
     async fn call(
         &mut self,
-        span: Span,
-        request: &[u8],
+        (span, is_write): (Span, bool),
+        frame: &[u8],
         limit: Duration,
         fits: impl Fn(&[u8]) -> bool,
     ) -> Result<Vec<u8>, Failed> {
-        let (unit, function, sent) = (span.first.unit, request[HEAD + 1], since_boot());
-        let patience = self.patience(unit, sent)?;
-        let mut answer = match timeout(patience.min(limit), self.exchange(request, sent)).await {
+        let (unit, function, sent) = (span.first.unit, frame[HEAD + 1], since_boot());
+        let request = (unit, is_write);
+        if !self.may_ask(request) {
+            return Err(Failed);
+        }
+        let patience = self.patience(unit);
+        let limit = self.expires.map_or(limit, |expires| limit.min(expires.saturating_sub(sent)));
+        self.asked.get_or_insert(sent);
+        let mut answer = match timeout(patience.min(limit), self.exchange(frame)).await {
             Ok(Ok(answer)) => answer,
             Ok(Err(cause)) => {
                 self.close();
+                self.units.note_stray(request);
+                self.units.note_silence(unit, sent);
                 let cause = format!("{cause}; it may be at its limit of connections");
                 return Err(self.fail(None, "lost the connection", &cause));
             }
-            Err(_) => return Err(self.give_up(unit, sent, limit < patience)),
+            Err(_) => return Err(self.give_up(request, sent, limit < patience)),
         };
         // For a device that is no gateway, the answer's unit means nothing.
         if unit == u8::MAX {
             answer[HEAD] = unit;
         }
-        match answer[HEAD..] {
+        let exception = match answer[HEAD..] {
             [from, code, exception] if (from, code) == (unit, function | EXCEPTION) => {
-                if ABSENT.contains(&exception) {
-                    self.note_silence(unit, sent);
-                    return Err(self.fail(Some(unit), "no answer", "the gateway cannot reach it"));
-                }
-                self.note_answer(unit, sent);
-                Err(self.fail(
-                    Some(unit),
-                    &format!("it refuses {span}"),
-                    &explain(function, exception),
-                ))
+                Some(exception)
             }
-            [from, code, ref data @ ..] if (from, code) == (unit, function) && fits(data) => {
-                self.note_answer(unit, sent);
-                Ok(answer)
-            }
+            [from, code, ref data @ ..] if (from, code) == (unit, function) && fits(data) => None,
             _ => {
-                self.close();
-                Err(self.fail(Some(unit), "its answer does not fit the request", ""))
+                self.slowest.add(since_boot() - sent);
+                self.expire(Duration::ZERO);
+                return Err(self.fail(Some(unit), "its answer does not fit the request", ""));
             }
+        };
+        (self.asked, self.expires) = (None, None);
+        if exception.is_some_and(|it| ABSENT.contains(&it)) {
+            self.units.note_stray(request);
+            self.units.note_silence(unit, sent);
+            return Err(self.fail(Some(unit), "no answer", "the gateway cannot reach it"));
+        }
+        self.slowest.add(since_boot() - sent);
+        let is_believed = self.units.note_answer(request, self.slowest());
+        self.abandoned.retain(|it| it.1 != request);
+        match exception {
+            Some(it) => {
+                Err(self.fail(Some(unit), &format!("it refuses {span}"), &explain(function, it)))
+            }
+            None if is_believed => Ok(answer),
+            None => Err(Failed),
         }
     }
 
-    /// How long to wait for this unit, unless it is not to be asked now.
-    fn patience(&mut self, unit: u8, now: Duration) -> Result<Duration, Failed> {
-        if !self.is_open() {
-            return Err(Failed);
-        } else if !self.has_several_units || self.slowest().is_zero() {
-            return Ok(ANSWER);
+    /// How long to wait for this unit.
+    fn patience(&self, unit: u8) -> Duration {
+        if !self.has_several_units || self.slowest().is_zero() {
+            ANSWER
+        } else if self.units.is_in_the_way(unit) {
+            self.share().min(LEASE / 2)
+        } else {
+            self.share()
         }
-        let is_gone = |silence: &&Silence| now > silence.since + LEASE;
-        if let Some(silence) = self.silences.get(&unit).filter(is_gone) {
-            let asked = || self.silences.values().filter(is_gone).map(|it| it.asked);
-            let is_next = asked().all(|time| silence.asked <= time && now > time + PROBE);
-            if !is_next {
-                return Err(self.fail(Some(unit), "no answer", ""));
-            }
-        }
-        Ok((2 * self.slowest()).clamp(TURN, ANSWER))
     }
 
-    async fn exchange(&mut self, request: &[u8], sent: Duration) -> io::Result<Vec<u8>> {
+    /// What one of several units gets.
+    fn share(&self) -> Duration {
+        (2 * self.slowest()).clamp(TURN, ANSWER)
+    }
+
+    async fn exchange(&mut self, request: &[u8]) -> io::Result<Vec<u8>> {
         loop {
-            let connection = self.connection.as_mut().expect("the link is open");
-            connection.asked.get_or_insert(sent);
-            let mut frame = connection.socket.write_all(request).await.map(|()| Vec::new());
-            while frame.as_ref().is_ok_and(|frame| !frame.starts_with(&request[..2])) {
-                frame = connection.receive().await;
-                let is_late = |(number, _): &mut (u16, _)| {
-                    frame.as_ref().is_ok_and(|it| {
-                        it.starts_with(&number.to_be_bytes()) && it[HEAD + 1] < EXCEPTION
-                    })
-                };
-                if let Some((_, sent)) = self.abandoned.take_if(is_late) {
-                    self.slowest.add(since_boot() - sent);
+            let answer = self.ask(request).await;
+            // A device may close a connection at any time, and some do after each answer.
+            if answer.is_ok() || !self.has_answered() || !self.connect_wait.is_zero() {
+                return answer;
+            }
+            self.connection = None;
+            self.connection = Some(Connection::open(&self.server, CONNECT).await?);
+        }
+    }
+
+    async fn ask(&mut self, request: &[u8]) -> io::Result<Vec<u8>> {
+        let connection = self.connection.as_mut().expect("the link is open");
+        connection.send(request).await?;
+        loop {
+            let frame = connection.receive().await?;
+            if frame.starts_with(&request[..2]) {
+                return Ok(frame);
+            }
+            let is_its = |(number, ..): &(u16, _, _)| frame.starts_with(&number.to_be_bytes());
+            let late =
+                self.abandoned.iter().position(is_its).and_then(|it| self.abandoned.remove(it));
+            if let Some((_, late, sent)) = late.filter(|_| frame[HEAD + 1] < EXCEPTION) {
+                let now = since_boot();
+                self.slowest.add(now - sent);
+                self.asked = Some(now);
+                if now < sent + ANSWER {
+                    self.units.note_late_answer(late, self.abandoned.iter().all(|it| it.1 != late));
                 }
             }
-            // A device may close a connection at any time, and some do after each answer.
-            if frame.is_ok() || !connection.has_answered || !self.connect_wait.is_zero() {
-                return frame;
-            }
-            self.close();
-            self.connection = Some(Connection::open(&self.server).await?);
         }
     }
 
-    fn give_up(&mut self, unit: u8, sent: Duration, is_in_the_way: bool) -> Failed {
-        let now = since_boot();
-        self.abandoned = Some((self.transaction, sent));
-        self.note_silence(unit, sent);
-        let asked = self.connection.as_ref().and_then(|it| it.asked).unwrap_or(sent);
-        if now >= asked + ANSWER || is_in_the_way && self.connect_wait.is_zero() {
-            self.slowest.add(now - sent);
+    fn give_up(&mut self, request: Request, sent: Duration, is_in_the_way: bool) -> Failed {
+        let (unit, waited) = (request.0, since_boot() - sent);
+        self.abandoned.push_front((self.transaction, request, sent));
+        self.abandoned.truncate(ABANDONED);
+        self.units.note_stray(request);
+        if is_in_the_way && !self.units.is_silent(unit) {
+            // It was cut short, so it may be only slow, and then its answer is never seen.
+            self.slowest.add(waited);
+        } else {
+            self.units.note_silence(unit, sent);
+        }
+        if is_in_the_way && self.connect_wait.is_zero() || !self.is_open() {
             self.close();
         }
-        self.fail(Some(unit), "no answer", &format!("waited {} ms", (now - sent).as_millis()))
-    }
-
-    fn note_silence(&mut self, unit: u8, asked: Duration) {
-        self.silences.entry(unit).or_insert(Silence { since: asked, asked }).asked = asked;
-    }
-
-    fn note_answer(&mut self, unit: u8, sent: Duration) {
-        self.silences.remove(&unit);
-        self.slowest.add(since_boot() - sent);
+        self.expire(Duration::ZERO);
+        self.fail(Some(unit), "no answer", &format!("waited {} ms", waited.as_millis()))
     }
 
     fn fail(&mut self, unit: Option<u8>, what: &str, detail: &str) -> Failed {
         self.troubles.note(unit, what, detail);
         Failed
-    }
-}
-
-impl Connection {
-    async fn open(server: &str) -> io::Result<Self> {
-        let socket = timeout(CONNECT, TcpStream::connect(server)).await??;
-        // A write that we have given up on must not be delivered later.
-        socket.set_zero_linger()?;
-        socket.set_nodelay(true)?;
-        Ok(Self { socket, inbox: Vec::new(), has_answered: false, asked: None })
-    }
-
-    /// The next frame, which has at least a unit and a function. If it is cancelled, no byte is lost.
-    async fn receive(&mut self) -> io::Result<Vec<u8>> {
-        loop {
-            match self.inbox[..] {
-                [_, _, 0, 0, 0, length @ 2..=254, ref rest @ ..] if rest.len() >= length.into() => {
-                    (self.has_answered, self.asked) = (true, None);
-                    return Ok(self.inbox.drain(..HEAD + usize::from(length)).collect());
-                }
-                [_, _, 0, 0, 0, 2..=254, ..] => {}
-                [_, _, _, _, _, _, ..] => {
-                    return Err(io::Error::other("it does not speak Modbus TCP"));
-                }
-                _ => {}
-            }
-            self.inbox.reserve(HEAD + 254);
-            if self.socket.read_buf(&mut self.inbox).await? == 0 {
-                return Err(io::Error::other("it was closed"));
-            }
-        }
     }
 }
 

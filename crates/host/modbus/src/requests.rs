@@ -1,18 +1,25 @@
 //! Neighbouring addresses, which a device reads or writes in one step. No request touches an address
-//! that the map does not name, or parts a value of several registers.
+//! that the map does not name, or parts a value of several registers. What belongs together is parted
+//! only if it does not fit one request.
 
 use crate::coding::Coding;
-use crate::map::Place;
+use crate::map::{Place, Row};
 use std::fmt;
 
 /// One signal at one place.
 pub struct Point<T> {
+    pub name: String,
+    pub line: u64,
     pub place: Place,
     pub coding: Coding,
     pub state: T,
 }
 
 impl<T> Point<T> {
+    pub fn new(row: &Row, coding: Coding, state: T) -> Self {
+        Self { name: row.signal.clone(), line: row.line, place: row.place, coding, state }
+    }
+
     pub fn span(&self) -> Span {
         Span { first: self.place, count: self.coding.words() }
     }
@@ -48,14 +55,30 @@ impl fmt::Display for Span {
     }
 }
 
+/// The outermost record that a signal is a field of: `trains[3]` for `trains[3].axles[0]`.
+pub fn record(name: &str) -> Option<&str> {
+    name.split_once('.').map(|(record, _)| record)
+}
+
+/// How closely two signals belong together: not at all, in one array, in one record, or as one.
+fn bond(one: &str, other: &str) -> usize {
+    let is_one_array = one.split('[').next() == other.split('[').next();
+    let is_one_record = record(one).is_some() && record(one) == record(other);
+    [is_one_array, is_one_record, one == other].iter().rposition(|&it| it).map_or(0, |it| it + 1)
+}
+
 /// Adds a point, which comes after all others, to a request of at most `most` addresses.
 pub fn add<T>(requests: &mut Vec<Vec<Point<T>>>, point: Point<T>, most: usize) {
-    let joins = |last: &&mut Vec<Point<T>>| {
-        let (first, end) = (usize::from(last[0].place.address), last[last.len() - 1].span());
-        end.gap_to(point.place) == Some(0) && point.span().end() - first <= most
-    };
-    match requests.last_mut().filter(joins) {
-        Some(last) => last.push(point),
-        None => requests.push(vec![point]),
+    let adjoins =
+        |last: &&mut Vec<Point<T>>| last[last.len() - 1].span().gap_to(point.place) == Some(0);
+    let end = point.span().end();
+    let Some(last) = requests.last_mut().filter(adjoins) else { return requests.push(vec![point]) };
+    last.push(point);
+    let fits = |from: &usize| end - usize::from(last[*from].place.address) <= most;
+    if !fits(&0) {
+        let cuts = (1..last.len()).rev().take_while(fits);
+        let cut = cuts.min_by_key(|&at| bond(&last[at - 1].name, &last[at].name));
+        let rest = last.split_off(cut.unwrap_or(last.len() - 1));
+        requests.push(rest);
     }
 }

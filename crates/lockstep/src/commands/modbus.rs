@@ -35,12 +35,15 @@ pub fn run(Args { host, map, scan_ms, parent }: Args) -> anyhow::Result<()> {
     super::node::end_with(parent)?;
     let blame = |error| match error {
         Error::Driver(error) => blame(error),
+        error @ Error::NotLeftSafe => error.into(),
         error => Refusal(error.into()).into(),
     };
-    let gateway =
-        Gateway::new(&host.open()?, &map, |line| tracing::info!("{line}")).map_err(blame)?;
+    // Each device's drivers keep files open.
+    net::open_files();
+    let (period, tell) = (Duration::from_millis(scan_ms), |line| tracing::info!("{line}"));
+    let gateway = Gateway::new(&host.open()?, &map, period, tell).map_err(blame)?;
     let runtime = net::runtime_for(gateway.devices())?;
-    let served = gateway.run(Duration::from_millis(scan_ms), stop_flag()?);
+    let served = gateway.run(stop_flag()?);
     let outcome = runtime.block_on(served);
     notice::flush();
     outcome.map_err(blame)

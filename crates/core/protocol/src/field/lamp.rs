@@ -32,6 +32,15 @@ pub enum Turn {
     Own,
 }
 
+/// For a driver that writes a lamp in several parts, each of which the device acknowledges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tenure {
+    /// A part must be written anew in each.
+    pub epoch: u64,
+    /// Whether a part may be written again once the device has acknowledged it.
+    pub repeats: bool,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Lamp {
     max_age: Duration,
@@ -77,6 +86,10 @@ impl Lamp {
     /// Whether its instance is known to lead.
     pub fn leads(&self, now: Duration) -> bool {
         now < self.leads_until
+    }
+
+    pub fn tenure(&self, now: Duration) -> Tenure {
+        Tenure { epoch: self.epoch, repeats: self.leads(now) && !self.has_lapsed }
     }
 
     /// For a new start of the controllers. Another run counts its ticks afresh, and the present
@@ -143,8 +156,7 @@ impl Lamp {
     pub fn begin_write(&mut self, bits: Option<u64>, now: Duration) -> bool {
         self.acknowledged.take_if(|shown| *shown != bits);
         self.is_safe_due = self.value(now).is_none();
-        self.turn == Turn::Own
-            && (self.leads(now) && !self.has_lapsed || self.acknowledged.is_none())
+        self.turn == Turn::Own && (self.tenure(now).repeats || self.acknowledged.is_none())
     }
 
     /// Notes that the device shows `bits`. Returns the epoch for which to

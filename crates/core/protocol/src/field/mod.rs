@@ -26,7 +26,7 @@ pub use cells::Shape;
 pub use driver::{Bell, Fall, Scanner, sample_outputs};
 pub use handover::{Survey, give_receipts};
 pub(crate) use inputs::Inputs;
-pub use lamp::{Lamp, Turn};
+pub use lamp::{Lamp, Tenure, Turn};
 pub(crate) use outputs::Outputs;
 pub use pulse::Pulse;
 pub use role::{Role, report_written, sample_role};

@@ -121,7 +121,7 @@ fn a_lamp_that_takes_several_requests_never_shows_two_values() {
 
 /// Stands between a gateway and its device. `alter` gets the number of each connection, and each
 /// request with its answer. It gives the bytes to send back, and whether to keep the connection.
-fn relay(
+pub fn relay(
     device: SocketAddr,
     mut alter: impl FnMut(usize, &[u8], Vec<u8>) -> (Vec<u8>, bool) + Send + 'static,
 ) -> SocketAddr {

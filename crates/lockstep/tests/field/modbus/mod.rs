@@ -1,13 +1,16 @@
 //! `lockstep modbus`, against a server that shares no code with it.
 
 mod devices;
+mod handovers;
+mod heads;
 mod maps;
 mod pairs;
 mod timing;
+mod units;
 
 use crate::support::{Background, Sandbox, eventually, signal};
 use crate::{DECLARED, RUN, sandbox};
-use remote_io::{Access, Delays, Device, Limits, Place, Table};
+use remote_io::{Access, Delays, Device, Fault, Limits, Place, Table};
 use rustix::process::Signal;
 use std::net::{SocketAddr, TcpListener};
 use std::time::Duration;

@@ -8,16 +8,16 @@ const MAX_AGE: Duration = ms(2_000);
 
 const NONE: [u16; 0] = [];
 
-struct Pair {
-    site: Sandbox,
-    device: Device,
+pub struct Pair {
+    pub site: Sandbox,
+    pub device: Device,
     /// The device's for the home's gateway, and for the standby's.
-    ports: [SocketAddr; 2],
+    pub ports: [SocketAddr; 2],
     _run: Background,
 }
 
 impl Pair {
-    fn new(limits: Limits) -> Self {
+    pub fn new(limits: Limits) -> Self {
         let model = "type Aspect = enum { Red, Green };
             node main() returns (aspect: Aspect); let aspect = Green; tel";
         let options = format!("--standby --max-age-ms {}", MAX_AGE.as_millis());
@@ -26,15 +26,18 @@ impl Pair {
         Self { ports: [home, device.listen(0).unwrap()], site, device, _run: run }
     }
 
-    fn gateway(&self, side: usize) -> Background {
-        let lamp = "signal,table,address,on\naspect,coil,0,Red\naspect,coil,1,Green";
+    pub fn gateway(&self, side: usize) -> Background {
+        self.gateway_of(side, "signal,table,address,on\naspect,coil,0,Red\naspect,coil,1,Green")
+    }
+
+    pub fn gateway_of(&self, side: usize, lamp: &str) -> Background {
         let (map, instance) =
             (write_map(&self.site, self.ports[side], lamp), ["home", "standby"][side]);
         self.site.spawn(&format!("modbus --dir run --map {map} --instance {instance}"))
     }
 
     /// The writes until one gateway has written green alone for longer than any value lasts.
-    fn settle(&self) -> Vec<Access> {
+    pub fn settle(&self) -> Vec<Access> {
         let mut writes = Vec::new();
         eventually("one gateway writes green", || {
             writes.extend(take_writes(&self.device));
@@ -46,7 +49,7 @@ impl Pair {
         writes
     }
 
-    fn switch(&self) {
+    pub fn switch(&self) {
         eventually("it switches", || {
             self.site.output("switch --dir run hut").status.success().then_some(())
         });

@@ -1,0 +1,60 @@
+//! What each lamp is to show, and what it may be showing.
+//!
+//! A *head* is the points that show one value together: a register, or an output's coils on one unit.
+//! An output with several heads has repeaters, and each head is kept safe by itself.
+
+use crate::coding::Words;
+use std::time::Duration;
+
+/// A point's request, and its position there.
+pub type At = (usize, usize);
+
+#[derive(Default)]
+pub struct Setting {
+    /// Its head's number.
+    pub head: usize,
+    /// None while the point must be left alone.
+    pub wanted: Option<Words>,
+    /// None unless the device has acknowledged its last write.
+    pub shown: Option<Words>,
+}
+
+impl Setting {
+    pub fn has_changed(&self) -> bool {
+        self.wanted != self.shown
+    }
+
+    /// For a coil: whether it has yet to go on, or off.
+    pub fn goes(&self, on: bool) -> bool {
+        self.has_changed() && self.wanted == Some([on.into(), 0, 0, 0])
+    }
+}
+
+#[derive(Default)]
+pub struct Head {
+    pub points: Vec<At>,
+    /// The value that it is to show, and the epoch for which.
+    pub aim: Option<(u64, u64)>,
+    /// When that value is too old, unless it is the safe one.
+    pub aim_until: Option<Duration>,
+    /// Whether the device has acknowledged all of that.
+    pub is_done: bool,
+    /// When the first value that it may be showing is too old. It counts as lit from when another
+    /// value than the safe one is sent, and until the safe one is acknowledged.
+    pub lit_until: Option<Duration>,
+    /// Whether it has a point to write, and whether a write has failed since it last had none.
+    pub is_behind: bool,
+    pub has_failed: bool,
+}
+
+impl Head {
+    /// When a value that it may be showing has to be replaced, if a write is due for that.
+    pub fn owed(&self) -> Option<Duration> {
+        self.lit_until.filter(|_| self.is_behind)
+    }
+
+    /// Whether the next write must be of the safe value, since there is no time to try another.
+    pub fn has_run_out(&self, time: Duration) -> bool {
+        self.has_failed && self.lit_until.is_some_and(|until| until < time)
+    }
+}

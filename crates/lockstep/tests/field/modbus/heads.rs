@@ -1,0 +1,90 @@
+//! Lamps and records that take several addresses are never seen in parts.
+
+use super::*;
+use crate::Field;
+
+const MODEL: &str = "type Aspect = enum { Red, Yellow, Green };
+type Train = struct { head: subrange [0, 99] of int; tail: subrange [0, 99] of int };
+node main(wanted: Aspect^2; gauge: subrange [0, 99] of int; train: Train)
+returns (aspect: Aspect^2; dial: subrange [0, 99] of int; board: Train);
+let aspect = wanted; dial = gauge; board = train; tel";
+
+fn station() -> (Sandbox, Background) {
+    let (variables, safe) = ("wanted gauge train aspect dial board", "aspect,Red\ndial,0\nboard,0");
+    hut(MODEL, variables, safe, "--field * --max-age-ms 5000")
+}
+
+#[test]
+fn a_map_on_which_they_could_be_is_refused() {
+    let (site, _run) = station();
+    let cases = [
+        ("1,aspect[0],coil,0,Red\n1,aspect[0],coil,8,Yellow", "could show Green between two"),
+        (
+            "1,aspect[0],coil,0,Red\n1,aspect[1],coil,1,Green\n1,aspect[0],coil,2,Yellow",
+            "map.csv:4: `aspect[0]` takes several writes",
+        ),
+        (
+            "1,aspect[0],coil,0,,Red=0 Yellow=1 Green=1\n1,aspect[0],coil,8,Yellow",
+            "could show Green between two: put its coils at neighbouring addresses",
+        ),
+        (
+            "1,aspect[0],coil,0,Yellow\n2,aspect[0],coil,0,Green",
+            "map.csv:3: `aspect[0]` has a coil",
+        ),
+        ("1,train.head,input,0\n1,train.tail,input,2", "map.csv:3: the record `train` takes"),
+        ("1,train.head,input,0\n2,train.tail,input,1", "so it could be torn"),
+        ("1,board.head,holding,0\n1,dial,holding,1\n1,board.tail,holding,2", "the record `board`"),
+    ];
+    for (rows, cause) in cases {
+        let rows = String::from_iter(rows.lines().map(|row| format!("\n127.0.0.1:{row}")));
+        site.write("map.csv", &format!("device,signal,table,address,on,codes{rows}"));
+        site.spawn("modbus --dir run --map map.csv").expect(2, cause);
+    }
+}
+
+#[test]
+fn a_request_that_is_full_is_cut_before_a_record_and_not_within_it() {
+    let ((site, _run), (device, address)) = (station(), device(Limits::default()));
+    let map = "signal,table,address,max_registers
+gauge,input,0,2\ntrain.head,input,1\ntrain.tail,input,2
+dial,holding,0\nboard.head,holding,1\nboard.tail,holding,2";
+    let (_gateway, sensors) = (gateway(&site, address, map), Field::start(&site, ""));
+    sensors.scan(r#"{"wanted": ["Red", "Red"]}"#);
+    device.set(Table::Input.at(0), &[1, 2, 3]);
+    await_words(&device, Table::Holding.at(0), &[1, 2, 3]);
+    for access in device.take_record() {
+        assert!(
+            matches!((access.first.address, access.words.len()), (0, 1) | (1, 2)),
+            "{access:?}"
+        );
+    }
+}
+
+#[test]
+fn a_coil_goes_on_only_once_the_device_has_said_that_the_others_are_off() {
+    let ((site, _run), (device, address)) = (station(), device(Limits::default()));
+    let (sensors, coil) = (Field::start(&site, "aspect"), |address| Table::Coil.at(address));
+    sensors.scan(r#"{"wanted": ["Green", "Red"], "gauge": 0, "train": {"head": 0, "tail": 0}}"#);
+    sensors.until(crate::is_live("Green"));
+    // As the last gateway left them. The device is busy for most writes that put a coil off.
+    let (mut lit, mut writes) = ([[0, 0], [0, 0], [1, 1]], [0; 18]);
+    device.set(coil(16), &lit[2]);
+    device.misbehave(move |write| {
+        let count = &mut writes[usize::from(write.first.address)];
+        *count += u32::from(write.words[0] == 0);
+        (write.words[0] == 0 && *count % 4 != 0).then_some(Fault::Refused(6))
+    });
+    let rows = [(0, "Green"), (8, "Yellow"), (16, "Red")]
+        .map(|(at, on)| format!("\naspect[0],coil,{at},{on}\naspect[1],coil,{},{on}", at + 1));
+    let _gateway = gateway(&site, address, &format!("signal,table,address,on{}", rows.concat()));
+    for (now, next) in [(0, "Yellow"), (8, "Red"), (16, "Green"), (0, "Red")] {
+        await_words(&device, coil(now), &[1]);
+        sensors.scan(&format!(r#"{{"wanted": ["{next}", "Red"]}}"#));
+    }
+    for write in take_writes(&device) {
+        for (at, lit) in (0..).step_by(8).zip(&mut lit) {
+            *lit = [0, 1].map(|head| write.word(coil(at + head)).unwrap_or(lit[head as usize]));
+        }
+        assert!((0..2).all(|head| lit.iter().map(|it| it[head]).sum::<u16>() <= 1), "{lit:?}");
+    }
+}

@@ -1,0 +1,207 @@
+//! One unit's trouble leaves no lamp lit, and is no other unit's.
+
+use super::*;
+use crate::Field;
+use field::{Driver, Output};
+use std::sync::mpsc::{Receiver, channel};
+
+const MODEL: &str = "type Aspect = enum { Red, Green };
+node main(track: bool) returns (aspect, other: Aspect);
+let aspect = if track then Red else Green; other = Green; tel";
+/// Unit 1 has a lamp, and unit 2 a track and its signal.
+const MAP: &str = "signal,table,address,on,unit
+other,coil,1,Green,1\ntrack,discrete,3,false,2\naspect,coil,1,Green,2";
+
+struct Site {
+    site: Sandbox,
+    device: Device,
+    address: SocketAddr,
+    _run: Background,
+}
+
+impl Site {
+    fn new() -> Self {
+        let safe = "track,true\naspect,Red\nother,Red";
+        let (site, run) = hut(MODEL, "track aspect other", safe, "--field track --max-age-ms 1500");
+        let (device, address) = device(Limits { units: vec![1, 2], ..Limits::default() });
+        device.set(CLEAR.of_unit(2), &[1]);
+        Self { site, device, address, _run: run }
+    }
+
+    /// Starts a gateway, and waits for both lamps.
+    fn light(&self) -> Background {
+        let gateway = gateway(&self.site, self.address, MAP);
+        self.await_lit(1);
+        gateway
+    }
+
+    fn await_lit(&self, word: u16) {
+        [1, 2].into_iter().for_each(|it| await_words(&self.device, GREEN.of_unit(it), &[word]));
+    }
+
+    /// From now on, these units do that with every request. Gives each request to any unit.
+    fn afflict(&self, units: &'static [u8], fault: Fault) -> Receiver<Access> {
+        let (sender, requests) = channel();
+        self.device.misbehave(move |request| {
+            let _ = sender.send(request.clone());
+            units.contains(&request.first.unit).then_some(fault)
+        });
+        requests
+    }
+}
+
+fn next(requests: &Receiver<Access>, is_wanted: impl Fn(&Access) -> bool) -> Access {
+    eventually("the request comes", || requests.try_iter().find(&is_wanted))
+}
+
+#[test]
+fn a_unit_whose_answers_do_not_fit_keeps_no_other_from_its_train() {
+    let site = Site::new();
+    let gateway = site.light();
+    site.afflict(&[1], Fault::Misfit);
+    await_told(&gateway, "unit 1: its answer does not fit");
+    for clear in [0, 1, 0] {
+        site.device.set(CLEAR.of_unit(2), &[clear]);
+        await_words(&site.device, GREEN.of_unit(2), &[clear]);
+    }
+}
+
+#[test]
+fn a_silent_unit_that_is_lit_is_asked_for_its_safe_value_again_and_again() {
+    let site = Site::new();
+    let _gateway = site.light();
+    let requests = site.afflict(&[1], Fault::Ignored);
+    let is_safe = |it: &Access| it.word(GREEN) == Some(0);
+    next(&requests, is_safe);
+    // The other unit is read a hundred times a second at most.
+    let (mut tries, mut reads) = (0, 0);
+    while tries < 8 {
+        let request = next(&requests, |it| is_safe(it) || !it.is_write);
+        *if request.is_write { &mut tries } else { &mut reads } += 1;
+    }
+    assert!(reads < 8 * 30, "{reads}");
+}
+
+#[test]
+fn a_gateway_that_ends_tries_until_its_lamps_are_safe_or_else_fails() {
+    let site = Site::new();
+    let gateway = site.light();
+    let mut faults = vec![Fault::Refused(6), Fault::Ignored, Fault::Refused(11), Fault::Misfit];
+    site.device.misbehave(move |it| faults.pop_if(|_| it.word(GREEN) == Some(0)));
+    signal(gateway.pid(), Signal::TERM);
+    gateway.expect(0, "");
+    assert_eq!([1, 2].map(|unit| site.device.get(GREEN.of_unit(unit), 1)), [[0], [0]]);
+
+    let gateway = site.light();
+    site.afflict(&[1], Fault::Ignored);
+    signal(gateway.pid(), Signal::TERM);
+    gateway.expect(1, "a lamp may still be lit");
+    assert_eq!(site.device.get(GREEN.of_unit(2), 1), [0]);
+}
+
+#[test]
+fn a_connection_that_has_fallen_silent_is_not_kept_with_a_green_in_it() {
+    let site = Site::new();
+    let _gateway = site.light();
+    // A stall of this machine can only make it seem to be kept longer.
+    eventually("it is reset in time", || {
+        site.afflict(&[], Fault::Ignored);
+        site.await_lit(1);
+        let requests = site.afflict(&[1, 2], Fault::Ignored);
+        let first = next(&requests, |_| true);
+        let later = next(&requests, |it| it.connection != first.connection);
+        (later.at < first.at + ms(700)).then_some(())
+    });
+}
+
+#[test]
+fn a_unit_that_is_off_from_the_start_costs_the_others_no_connection() {
+    let site = Site::new();
+    let requests = site.afflict(&[1], Fault::Ignored);
+    let map = MAP.replace("other,coil,1,Green,1", "track,discrete,3,false,1");
+    let _gateway =
+        gateway(&site.site, site.address, &map.replace("track,discrete,3,false,2\n", ""));
+    let mut probes = Vec::new();
+    eventually("it is asked thrice on one connection", || {
+        probes.extend(requests.try_iter().filter(|it| it.first.unit == 1).map(|it| it.connection));
+        probes.windows(3).any(|it| it[0] == it[2]).then_some(())
+    });
+}
+
+#[test]
+fn relays_that_are_slow_only_when_they_move_all_fall_in_time() {
+    let model = "node main() returns (lit: bool^16); let lit = true^16; tel";
+    let (site, _run) = hut(model, "lit", "lit,false", "--max-age-ms 3000");
+    let ((device, address), mut relays) = (device(Limits::default()), [0; 16]);
+    device.misbehave(move |write| {
+        let last = std::mem::replace(&mut relays[usize::from(write.first.address)], write.words[0]);
+        (last != write.words[0]).then_some(Fault::Slow(ms(40)))
+    });
+    let rows = String::from_iter((0..16).map(|at| format!("\nlit[{at}],coil,{at},single")));
+    let _gateway = gateway(&site, address, &format!("signal,table,address,writes{rows}"));
+    let mut observer = eventually("the run starts", || Driver::open(&site.path("run")).ok());
+    let lit = observer.listen("lit[0]").unwrap();
+    // A stall of this machine can only make them later.
+    eventually("the last falls in time", || {
+        await_words(&device, RED, &[1; 16]);
+        site.await_more("run", 20);
+        site.signal("hut", Signal::STOP);
+        await_words(&device, RED, &[0]);
+        observer.sample().unwrap();
+        let last = observer.output(lit);
+        await_words(&device, RED, &[0; 16]);
+        let fallen = field::since_boot();
+        site.signal("hut", Signal::CONT);
+        matches!(last, Output::Live { until, .. } if fallen < until).then_some(())
+    });
+}
+
+#[test]
+fn an_old_answer_that_is_given_the_number_of_the_next_request_is_never_latched() {
+    let model = "node main(a, b, c: bool) returns (x: bool); let x = a or b or c; tel";
+    let (site, _run) = hut(model, "a b c x", "x,true", "--field *");
+    let (device, address) = device(Limits { units: vec![1, 2], ..Limits::default() });
+    device.set(Table::Discrete.at(8), &[1]);
+    let (mut reads, mut held, (sender, swaps)) = (0, None::<Vec<u8>>, channel());
+    // Every third answer about `b` is held back, and given for `a`.
+    let address = devices::relay(address, move |_, request, answer| {
+        reads += u32::from(request[9] == 8);
+        let bytes = if request[9] == 8 && reads % 3 == 0 {
+            held = Some(answer);
+            Vec::new()
+        } else if let Some(old) = held.take_if(|_| request[6] == 1) {
+            let _ = sender.send(());
+            [&request[..2], &old[2..]].concat()
+        } else {
+            answer
+        };
+        (bytes, true)
+    });
+    let map = "signal,table,address,unit\na,discrete,0,1\nb,discrete,8,1\nc,discrete,0,2";
+    let _gateway = gateway(&site, address, map);
+    (0..20).for_each(|_| eventually("an answer is swapped", || swaps.try_recv().ok()));
+    site.await_more("run", 5);
+    assert!(!site.ok("export --dir run --inputs a").contains("true"));
+}
+
+#[test]
+fn an_input_that_a_change_has_dropped_may_read_anything_or_nothing() {
+    let model =
+        |more| format!("node main(a, b: bool{more}) returns (x: bool); let x = a or b; tel");
+    let (site, _run) = hut(&model("; c, d: bool"), "a b c d x", "x,false", "--field *");
+    let (device, address) = device(Limits::default());
+    let gateway = gateway(&site, address, "signal,table,address\na,input,0\nc,input,1\nx,coil,0");
+    let field = Field::start(&site, "");
+    field.scan(r#"{"b": false, "d": false}"#);
+    site.await_saved(5);
+    site.write("next.lus", &model(""));
+    site.write("placement.csv", "signal,controller\na,hut\nb,hut\nx,hut\n");
+    site.ok("change next.lus --placement placement.csv --dir run --yes");
+    await_told(&gateway, "no longer have `c`");
+    field.await_refusal("no longer have `d`");
+    device.set(Table::Input.at(1), &[7]);
+    device.misbehave(|read| read.word(Table::Input.at(1)).map(|_| Fault::Refused(2)));
+    field.scan(r#"{"b": true, "d": 7}"#);
+    await_words(&device, RED, &[1]);
+    site.await_more("run", 20);
+}

@@ -1,0 +1,30 @@
+# W11: trains were invented on a Modbus unit that answered every request
+
+Found by model-run outside testing of 0.4.0.
+
+## A dead neighbour
+
+With one unit off at the start, another's clear track was latched as occupied once a second, for ever. The first wait for the dead unit was 250 ms, and was counted as
+the time of an answer. So the next probe got twice that, and was counted again.
+
+Now a time-out is no answer. A probe gets 50 ms at most, and only one silent unit is asked in a cycle. One wait still counts: that for a unit which has been answering,
+if a lamp's deadline cut it short. Without that, a device that had become slow would be cut short for ever, and never seen to be slow.
+
+Several units that fall silent in the same moment still cost 30 ms each, once, since nothing tells them from the sound ones before they are asked.
+
+## A dropped input
+
+A `change` dropped an input, whose register then read a value with no code. The gateway still decoded it, and refused the unit's whole scan. `lockstep field` and
+`Driver::write` checked it against its old type too.
+
+Now the gateway does not even ask for it, since an unplugged module may refuse its address, and the others ignore its value. If a later change brings the input back,
+its reading from before is not used.
+
+## Cost
+
+A dropped input in the middle of a request parts that into two, until it is taken out of the map.
+
+## Tests
+
+`a_unit_that_is_off_from_the_start_costs_the_others_no_connection` and `an_input_that_a_change_has_dropped_may_read_anything_or_nothing` in
+`crates/lockstep/tests/field/modbus/units.rs`.

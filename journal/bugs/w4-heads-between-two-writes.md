@@ -1,0 +1,41 @@
+# W4: between two Modbus requests, a head showed an aspect that its stream never had, or two at once
+
+Found by model-run outside testing of 0.4.0.
+
+## How it showed, and why
+
+The gateway turned coils off in one sweep and on in the next, and took that for one step.
+
+| Map | Seen | Cause |
+|---|---|---|
+| Red and Yellow coils apart, Green when both are off | Green at each change | Nobody asked what the state between two writes means. |
+| Slow is two coils, Clear one of them, `writes=single` | Clear between Stop and Slow | The same. |
+| Red and Green apart, and a busy device | both on | The second sweep did not wait for the first to be acknowledged. |
+| The same, at a new connection | both on | A waiting coil of unknown state was written as wanted, along with its neighbour. |
+| Red on one device, Green on another | both on | Each device has its own cycle. |
+
+## Fix
+
+A coil goes on only in the same request as its head's other coils go off, or after the device has acknowledged that. A waiting coil of unknown state is left out of
+the request. So each state on the way is a part of the old value's coils, or of the new one's.
+
+`layout.rs` refuses a map on which such a part is itself an unsafe value, and one whose coils for different values are on different devices. Reading found one
+more way to part a head: two lamps with interleaved coils share a request, which is cut while one of them is the other host's. They are judged as split too.
+
+## What was weighed
+
+- Refusing every output on several units or devices would have broken repeaters, which are safe by themselves. They are told by their coils: one unit has all
+  kinds, and the others repeat some. Red on one unit and Green on another of the same device still work, as one head.
+- Some refused heads have an order of writes that passes only through states with no meaning. What a real head shows in those is unknown, and an interrupted
+  change would need a path from each of them. So they stay refused.
+- Writing "off" to a waiting coil of unknown state is simpler, but darkens a sound Green at every handover.
+
+The first test refused six of every seven writes, which fell in step with the seven writes of a cycle, and starved one request for ever.
+
+## Cost
+
+Some maps that started are refused, with the remedy. A device that refuses to turn a coil off keeps the head at its old value, or dark.
+
+## Tests
+
+`crates/lockstep/tests/field/modbus/heads.rs`.

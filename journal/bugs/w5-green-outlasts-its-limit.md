@@ -1,0 +1,47 @@
+# W5: a Green outlasted its age limit, or the gateway, on a Modbus device that answered
+
+Found by model-run outside testing of 0.4.0. Slow reads and old answers that pass for new were known (K15).
+
+## How it showed, and why
+
+| Trigger | Seen | Cause |
+|---|---|---|
+| One unit's answers did not fit | Another unit's Green stayed on for good | The shared connection was closed, and each cycle began with the same write. |
+| 150 ms of silence, with two units | Green 500 ms past its limit | A silent unit was barred for a second, from safe writes too. |
+| SIGTERM, and one "busy" | Green, and exit 0 | One round of writes. |
+| Packets dropped for 0.5 s | A Red lamp went Green, after that value's limit | The abandoned write stayed in the socket, since only a later request would have reset it. |
+| Quick and slow writes on one device | Green up to 390 ms late | A round was taken to be the quicker of the last two writes, times the requests. |
+
+Behind them all, a lamp stopped counting as lit when its safe value was *planned*.
+
+## Fix
+
+- A head is lit from when an unsafe value is sent until the safe one is acknowledged. Its writes go first. If they fail until its time is nearly up, it gets the safe value.
+- No request, write or read, is begun or waited for into the time of those writes.
+- A silent unit is asked after all others, one unit in a cycle. How often depends on whether it is lit, and it is not rationed while nobody else answers.
+- An answer that is well framed never closes the connection. The connection is reset by the clock: after 250 ms with no fitting answer, or before an unsafe value
+  that may still be in the socket is too old.
+- Each request is timed by itself, and writes that change something are timed apart from repeats.
+- A gateway that ends runs the same cycle for up to 3 s, and exits 1 if that was not enough.
+- After any request that went unanswered, the unit's next answer of that kind is not believed, and a read then pauses for one answer's time. Before, that held only
+  for reads, and only once a lease had run out: within it, the answer about one address was latched as another's.
+
+## What was weighed
+
+- A reset at every abandoned write lets one dead unit cut the others off, and lets the safe value overtake the abandoned one on a new connection. An answer to any later
+  request proves that the write has left the socket, so the reset is seldom needed. After one, nothing counts as acknowledged for 250 ms.
+- A change that was once slow would hold its lamps at Red for ever, since a Red lamp is never timed again. Such times are forgotten once they have held a lamp for a second.
+
+## Not fixed
+
+A device with one serial line that is *suddenly* slower than in the last second or two, just as a lamp's time runs out, delays the safe value by the difference. Nothing can
+pass that request. Allowing 250 ms for it in every value would drop lamps at each takeover, and cover no slower answer. A serial gateway that keeps old answers for ever,
+and so stays one behind, is not noticed if all answers have one shape.
+
+## Cost
+
+Lamps on a device with several units fall 30 ms earlier. After each time-out, one more request. A dead unit with a lamp takes up to a fifth of its connection's time.
+
+## Tests
+
+`crates/lockstep/tests/field/modbus/units.rs`.
