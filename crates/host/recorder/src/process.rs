@@ -37,9 +37,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let mut core = Recorder::new(&config.image.wiring, config.tuning, rand::random(), &mut store)?
         .auditing(config.image.audit(), crate::unix_ms())
         .expecting(&config.committed);
-    if is_ahead && store.is_furnished() && store.is_complete()? {
-        core = core.founding();
-    }
+    let is_founder = is_ahead && store.is_furnished();
     let reader = store.reader().clone();
 
     let runtime = net::runtime().map_err(Error::Thread)?;
@@ -52,6 +50,17 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let server = net::Server::bind(&config.network, config.listen)?;
     let serve = move || runtime.block_on(server.serve(routes));
     std::thread::Builder::new().name("http".into()).spawn(serve).map_err(Error::Thread)?;
+
+    if is_founder {
+        // It may have been too late for the old plan's last volumes, which the mender fetches.
+        while !store.is_complete()? && !mender.is_finished() {
+            store.tend()?;
+            std::thread::sleep(LOCK_POLL);
+        }
+        if store.is_complete()? {
+            core = core.founding();
+        }
+    }
 
     let (mut timer, start) = (Timer::new(config.clock), Instant::now());
     let logs = vec![Reach::default(); config.image.logs.len()];

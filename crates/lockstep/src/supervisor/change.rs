@@ -7,7 +7,9 @@ use axum::body::{Body, Bytes};
 use axum::extract::{Path, State};
 use axum::routing::{get, post};
 use axum::{Json, Router, http::StatusCode};
-use deploy::change::{self, Arrival, Files, LEASE, MAX_STEP_BYTES, NOT_DECIDED, Step, Succession};
+use deploy::change::{
+    self, Arrival, DISPLACED, Files, LEASE, MAX_STEP_BYTES, NOT_DECIDED, Step, Succession,
+};
 use deploy::{HostBundle, api};
 use quorum::{Epoch, Setback};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -53,9 +55,26 @@ pub struct Successor {
 
 #[derive(Default)]
 struct Leases {
+    /// The plan of the one change that has them.
+    owner: u64,
     /// Each with its end.
     hold: Option<(u64, Instant)>,
     stage: Option<Instant>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("another change has taken this one's place")]
+struct Displaced;
+
+impl Leases {
+    /// Gives them to the change that brings this plan, unless another has any.
+    fn claim(&mut self, next: u64) -> Result<(), Displaced> {
+        if self.owner != next && (self.hold.is_some() || self.stage.is_some()) {
+            return Err(Displaced);
+        }
+        self.owner = next;
+        Ok(())
+    }
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -89,12 +108,12 @@ pub fn routes(host: Arc<Host>) -> Router {
         let step = step.and_then(|bytes| postcard::from_bytes(&bytes).ok());
         let step = step.ok_or((StatusCode::BAD_REQUEST, "malformed request".into()))?;
         take(&host, step).await.map_err(|error| {
-            let status = if error.is::<Setback>() {
-                StatusCode::from_u16(NOT_DECIDED).expect("it is a status")
-            } else {
-                StatusCode::CONFLICT
+            let status = match () {
+                () if error.is::<Setback>() => NOT_DECIDED,
+                () if error.is::<Displaced>() => DISPLACED,
+                () => StatusCode::CONFLICT.as_u16(),
             };
-            (status, format!("{error:#}"))
+            (StatusCode::from_u16(status).expect("it is a status"), format!("{error:#}"))
         })?;
         Ok(Json(host.succession().map_or(host.bundle.plan(), |it| it.plan)))
     };
@@ -115,11 +134,15 @@ async fn take(host: &Arc<Host>, step: Step) -> Result<()> {
     let own = host.clone();
     match step {
         Step::Ask => Ok(()),
-        Step::Keep { recorder, volume, floor, sources } => {
+        Step::Keep { recorder, volume, floor, sources, next } => {
             ensure!(
                 recorder.chars().all(|it| it.is_alphanumeric() || it == '-'),
                 "no such recorder"
             );
+            if let Some(next) = next {
+                lock(&host.prospect.leases).claim(next)?;
+                ensure!(host.processes().relief.waits(&recorder), "its new {recorder} has ended");
+            }
             let keep = move || {
                 let (bundle, volume) =
                     (&own.bundle, Volume::check(volume).context("it is damaged")?);
@@ -137,22 +160,26 @@ async fn take(host: &Arc<Host>, step: Step) -> Result<()> {
             };
             spawn_blocking(keep).await?
         }
-        Step::Stage(files) => {
-            spawn_blocking(move || own.stage(files)).await??;
+        Step::Stage { turn, next, files } => {
+            host.make_way(turn, next).await?;
+            spawn_blocking(move || own.stage(files, next)).await??;
             while !host.processes().relief.is_ready() {
                 sleep(POLL).await;
             }
             Ok(())
         }
-        Step::Bequeath(heirs) => {
+        Step::Bequeath { turn, next, heirs } => {
+            host.make_way(turn, next).await?;
             // One that is down must not hold up the change.
             let network = change::reaching(&host.bundle.network, &heirs);
             copy_to(host, &network, heirs.into_keys().collect()).await;
             Ok(())
         }
-        Step::Hold { plan, tick } if plan == host.bundle.plan() => {
+        Step::Hold { plan, next, tick } => {
             let (mut leases, now) = (lock(&host.prospect.leases), Instant::now());
+            leases.claim(next)?;
             leases.stage = leases.stage.map(|_| now + STAGE_LEASE);
+            let Some(tick) = tick.filter(|_| plan == host.bundle.plan()) else { return Ok(()) };
             let before = leases.hold.replace((tick, now + LEASE));
             Ok(if before.is_some_and(|it| it.0 == tick) {
                 Ok(())
@@ -160,13 +187,14 @@ async fn take(host: &Arc<Host>, step: Step) -> Result<()> {
                 host.show_hold(Some(tick))
             }?)
         }
-        Step::Hold { .. } => Ok(()),
-        Step::Release => Ok(host.end_leases(Instant::now() + STAGE_LEASE)?),
-        Step::Connect => {
-            let (client, endpoint) = reach_recorder(host)?;
+        Step::Release(next) => Ok(host.end_leases(Instant::now() + STAGE_LEASE, Some(next))?),
+        Step::Connect(port) => {
+            let (client, endpoint) = reach_recorder(host, port)?;
             Ok(client.get(endpoint, recorder::END, LEASE).await.map(drop)?)
         }
-        Step::Decide { succession, eras, tally } => decide(host, succession, eras, tally).await,
+        Step::Decide { port, succession, eras, tally } => {
+            decide(host, port, succession, (eras, tally)).await
+        }
         Step::Retire(succession) => {
             host.hear(&succession);
             Ok(())
@@ -178,18 +206,25 @@ async fn take(host: &Arc<Host>, step: Step) -> Result<()> {
     }
 }
 
-fn reach_recorder(host: &Host) -> Result<(net::Client, net::Endpoint)> {
-    let endpoint = host.bundle.recorder_endpoint().context("it has no recorder")?;
+fn reach_recorder(host: &Host, port: u16) -> Result<(net::Client, net::Endpoint)> {
+    let endpoint = net::Endpoint { host: host.bundle.number(), port };
     Ok((net::Client::new(&host.bundle.network)?, endpoint))
 }
 
 /// Has one of the host's recorders open the era, and waits for the outcome.
-async fn decide(host: &Host, succession: Succession, eras: Vec<Epoch>, tally: u64) -> Result<()> {
-    let (client, endpoint) = reach_recorder(host)?;
+async fn decide(
+    host: &Host,
+    port: u16,
+    succession: Succession,
+    (eras, tally): (Vec<Epoch>, u64),
+) -> Result<()> {
+    let (client, endpoint) = reach_recorder(host, port)?;
     let ending = quorum::Ending { tally, successor: succession.bytes() };
-    let outcome: Result<(), Setback> =
-        client.post_json(endpoint, recorder::END, &(ending, eras), STAGE_LEASE).await?;
-    outcome?;
+    match client.post_json(endpoint, recorder::END, &(ending, eras), STAGE_LEASE).await {
+        // It was never sent.
+        Err(net::Error::Unreachable { .. }) => Err::<(), _>(Setback::Interrupted),
+        outcome => outcome?,
+    }?;
     // `change` is about to say the same, with all that the host needs.
     host.note_decision(&succession);
     Ok(())
@@ -220,14 +255,33 @@ impl Host {
         }
     }
 
-    fn stage(&self, files: Files) -> Result<()> {
+    /// Takes the leases for the change that brings the plan `next` after `turn` others. It waits while another
+    /// holds the controllers, since that one may be about to be decided.
+    async fn make_way(&self, turn: usize, next: u64) -> Result<()> {
+        loop {
+            {
+                let mut leases = lock(&self.prospect.leases);
+                ensure!(self.succession().is_none_or(|it| it.turn <= turn), Displaced);
+                if leases.owner == next || leases.hold.is_none() {
+                    (leases.owner, leases.stage) = (next, Some(Instant::now() + STAGE_LEASE));
+                    return Ok(());
+                }
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    fn stage(&self, files: Files, plan: u64) -> Result<()> {
         let mut next = lock(&self.prospect.next);
         ensure!(!self.processes().is_halted(), "it is stopping");
+        ensure!(lock(&self.prospect.leases).owner == plan, Displaced);
         *next = Next::Unknown;
         let bundle = self.bundle.stage(files)?;
         bundle.create_disks()?;
         let relief = Relief::new(&bundle)?;
-        lock(&self.prospect.leases).stage = Some(Instant::now() + STAGE_LEASE);
+        let mut leases = lock(&self.prospect.leases);
+        leases.claim(plan)?;
+        leases.stage = Some(Instant::now() + STAGE_LEASE);
         self.processes().relief.replace(relief);
         self.due.notify_one();
         *next = Next::Staged(bundle);
@@ -295,10 +349,10 @@ impl Host {
         Ok(())
     }
 
-    /// Those that end by `now`, unless the next plan has been decided on.
-    fn end_leases(&self, now: Instant) -> std::io::Result<()> {
+    /// Those that end by `now`, unless the next plan has been decided on, or they are not this `owner`'s.
+    fn end_leases(&self, now: Instant, owner: Option<u64>) -> std::io::Result<()> {
         let mut leases = lock(&self.prospect.leases);
-        if lock(&self.prospect.decided).is_some() {
+        if lock(&self.prospect.decided).is_some() || owner.is_some_and(|it| it != leases.owner) {
             return Ok(());
         }
         if leases.stage.take_if(|until| *until <= now).is_some() {
@@ -318,7 +372,7 @@ pub async fn keep_up(host: Arc<Host>) -> Result<()> {
     loop {
         let _ = timeout(LOOK, host.prospect.news.notified()).await;
         host.bundle.decided().iter().for_each(|succession| host.hear(succession));
-        host.end_leases(Instant::now())?;
+        host.end_leases(Instant::now(), None)?;
         let Some(succession) = lock(&host.prospect.decided).clone() else { continue };
         if succession.retired.contains(&host.bundle.number()) {
             continue;

@@ -101,6 +101,10 @@ impl Relief {
         quarters
     }
 
+    pub fn waits(&self, name: &str) -> bool {
+        self.waiting.contains_key(name)
+    }
+
     pub fn take_node(&mut self, name: &str) -> Option<Pid> {
         self.waiting.remove(name)
     }

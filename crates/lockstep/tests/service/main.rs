@@ -6,6 +6,7 @@ mod change;
 mod checker;
 mod full_disk;
 mod hosts;
+mod interruptions;
 mod keep;
 mod outposts;
 mod repeated_backup;

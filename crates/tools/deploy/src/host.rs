@@ -199,14 +199,6 @@ impl HostBundle {
         if self.is_local() { self.dir.clone() } else { self.dir.join(names::CLIENT) }
     }
 
-    /// Any of its recorders.
-    pub fn recorder_endpoint(&self) -> Option<Endpoint> {
-        self.share.members.iter().find_map(|member| match &member.job {
-            Job::Recorder { zone, seat, zones, .. } => Some(zones[zone][usize::from(*seat)]),
-            _ => None,
-        })
-    }
-
     /// Where a recorder keeps all that it stores.
     pub fn disk_of(&self, recorder: &str) -> PathBuf {
         self.data.join(names::RECORDERS).join(recorder)

@@ -48,6 +48,8 @@ pub enum Error {
     Overrun(u64),
     #[error("the run was started again meanwhile, perhaps with other options")]
     Restarted,
+    #[error("this change was not made, as another has taken its place")]
+    Displaced,
     #[error("the recorders could not end the plan at tick {tick}: {cause}")]
     NotEnded { tick: u64, cause: String },
     #[error(

@@ -26,9 +26,13 @@ use volumes::{Name, Shelf, Sources, Volume};
 pub const LEASE: Duration = Duration::from_secs(5);
 /// The status for a [`Step::Decide`] that has certainly failed.
 pub const NOT_DECIDED: u16 = 412;
+/// The status for a step of a change whose place another has taken.
+pub const DISPLACED: u16 = 423;
 /// The largest [`Step`]. One has the files of all hosts, with any input file.
 pub const MAX_STEP_BYTES: usize = 2 << 30;
 
+/// A host takes part in one change at a time, which steps name by the plan that is to come `next`.
+///
 /// Postcard. The answer, in JSON, is the identity of the last plan that the host knows to be decided.
 #[derive(Serialize, Deserialize)]
 pub enum Step {
@@ -39,23 +43,36 @@ pub enum Step {
         volume: Vec<u8>,
         floor: u64,
         sources: BTreeMap<u32, Host>,
+        /// For the last volumes: fail unless that recorder of this plan has been started ahead.
+        next: Option<u64>,
     },
-    /// Make the disks of the plan with these files, and start its nodes ahead.
-    Stage(Files),
+    /// Make the disks of the plan with these files, and start its nodes ahead, in place of any other's. It
+    /// waits while another change holds, and fails if more plans than `turn` have come before the host's.
+    Stage {
+        turn: usize,
+        next: u64,
+        files: Files,
+    },
     /// Instead of that, for a host that is left out: give its events to these, while they still let it.
-    Bequeath(BTreeMap<u32, Host>),
-    /// No controller of this plan is to fire this tick, for a [`LEASE`].
+    Bequeath {
+        turn: usize,
+        next: u64,
+        heirs: BTreeMap<u32, Host>,
+    },
+    /// Keeps the nodes that were started ahead. No controller of `plan` is to fire any `tick`, for a [`LEASE`].
     Hold {
         plan: u64,
-        tick: u64,
+        next: u64,
+        tick: Option<u64>,
     },
-    /// Ends the hold, and the nodes that were started ahead.
-    Release,
-    /// Have a recorder connect to all others, for the next step.
-    Connect,
-    /// Have a recorder open the era, if each zone is still in the one that is given here, and the logs
+    /// Ends this plan's hold, and its nodes that were started ahead.
+    Release(u64),
+    /// Have the recorder at this port connect to all others, for the next step.
+    Connect(u16),
+    /// Have the recorder at this port open the era, if each zone is still in the one that is given here, and the logs
     /// still have this [tally](protocol::tally).
     Decide {
+        port: u16,
         succession: Succession,
         eras: Vec<Epoch>,
         tally: u64,

@@ -2,13 +2,16 @@
 
 use super::Ending;
 use crate::{Error, Tell};
-use deploy::change::{Arrival, LEASE, NOT_DECIDED, Step, pack};
+use deploy::change::{Arrival, DISPLACED, LEASE, NOT_DECIDED, Step, pack};
 use deploy::past::Base;
 use deploy::{Cluster, Role, api};
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use net::Endpoint;
 use provision::NextPlan;
 use quorum::Epoch;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
@@ -30,8 +33,12 @@ pub struct Hosts<'a> {
     client: net::Client,
     /// Those that have failed a step, and why. They are asked no more until the switch.
     down: BTreeMap<u32, String>,
-    /// Renews the hold.
+    /// Renews the leases.
     holders: JoinSet<()>,
+    /// Whether any host has said that another change has taken this one's place.
+    is_displaced: Arc<AtomicBool>,
+    /// The old plan's recorders, in the order in which they are asked to decide.
+    deciders: Vec<Endpoint>,
     runtime: Runtime,
 }
 
@@ -44,13 +51,16 @@ impl<'a> Hosts<'a> {
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build();
         let client = net::Client::new(&next.network).map_err(deploy::Error::from)?;
         let runtime = runtime.map_err(client::Error::from)?;
-        Ok(Self { cluster, next, client, down: BTreeMap::new(), holders: JoinSet::new(), runtime })
+        let deciders = cluster.manifest.zones.as_flattened().iter().map(|it| it.endpoint).collect();
+        let (down, holders, is_displaced) = Default::default();
+        Ok(Self { cluster, next, client, down, holders, is_displaced, deciders, runtime })
     }
 
     fn ask(&self, host: u32, step: &Step, limit: Duration) -> impl Future<Output = Answer> + use<> {
         let (client, path) = (self.client.clone(), self.path(host));
         let body = postcard::to_stdvec(step).expect("a vector has room");
-        async move { post(&client, host, &path, body, limit).await }
+        let is_displaced = self.is_displaced.clone();
+        async move { post(&client, (host, &path), body, limit, &is_displaced).await }
     }
 
     fn path(&self, host: u32) -> String {
@@ -92,6 +102,9 @@ impl<'a> Hosts<'a> {
     /// Fails unless the new plan can run on the hosts that are up: two recorders of each zone, and an
     /// instance of each controller.
     fn check(&self) -> Result<(), Error> {
+        if self.is_displaced.load(Relaxed) {
+            return Err(Error::Displaced);
+        }
         let manifest = &self.next.manifest;
         let zones = manifest.zones.iter().enumerate().map(|(zone, seats)| {
             (format!("zone {zone}"), Vec::from_iter(seats.iter().map(|it| it.endpoint.host)), 2)
@@ -139,14 +152,20 @@ impl<'a> Hosts<'a> {
     }
 
     /// The steps that give the recorders that will keep an old zone's chain one volume, with all that it
-    /// links to. There are three, by seat.
-    fn keep(&self, zone: u32, volume: &Volume, floor: u64) -> impl Iterator<Item = (u32, Step)> {
+    /// links to. There are three, by seat. The last ones name the `next` plan.
+    fn keep(
+        &self,
+        zone: u32,
+        volume: &Volume,
+        floor: u64,
+        next: Option<u64>,
+    ) -> impl Iterator<Item = (u32, Step)> {
         let (zones, hosts) = (&self.next.manifest.zones, &self.next.network.directory.hosts);
         let sources = BTreeMap::from(self.cluster.keepers(zone).map(|it| (it, hosts[&it].clone())));
         zones[zone as usize % zones.len()].iter().map(move |seat| {
             let (recorder, volume, sources) =
                 (seat.name.clone(), volume.bytes().into(), sources.clone());
-            (seat.endpoint.host, Step::Keep { recorder, volume, floor, sources })
+            (seat.endpoint.host, Step::Keep { recorder, volume, floor, sources, next })
         })
     }
 
@@ -166,8 +185,9 @@ impl<'a> Hosts<'a> {
         let roots = Vec::from_iter(heads.into_iter().map(|(zone, heads)| (zone, pack(&(), heads))));
         let volumes =
             roots.iter().map(|(zone, root)| (*zone, root)).chain(parcels.iter().map(|it| (0, it)));
-        let steps =
-            volumes.flat_map(|(zone, volume)| self.keep(zone, volume, Base::floor(base))).collect();
+        let steps = volumes
+            .flat_map(|(zone, volume)| self.keep(zone, volume, Base::floor(base), None))
+            .collect();
         self.take(steps, EVENTUALLY, |_| false);
         self.check()
     }
@@ -176,12 +196,15 @@ impl<'a> Hosts<'a> {
         let next = self.next;
         let mut heirs = next.keepers();
         heirs.retain(|host, _| !self.down.contains_key(host));
+        let (turn, plan) = (self.cluster.past.chapters.len(), next.manifest.run);
         let step = |host| match next.hosts.get(&host) {
-            Some(files) => Step::Stage(files.clone()),
-            None => Step::Bequeath(heirs.clone()),
+            Some(files) => Step::Stage { turn, next: plan, files: files.clone() },
+            None => Step::Bequeath { turn, next: plan, heirs: heirs.clone() },
         };
         self.tell_each(step, SOON);
         self.check()?;
+        self.renew(None);
+        self.choose_decider();
         for (host, cause) in self.down.iter().filter(|it| next.hosts.contains_key(it.0)) {
             let name = &next.sites[host].name;
             tell(
@@ -195,16 +218,40 @@ impl<'a> Hosts<'a> {
         Ok(())
     }
 
+    /// Passes over the recorders that do not answer, while that keeps no stream waiting.
+    fn choose_decider(&mut self) {
+        self.deciders.retain(|it| !self.down.contains_key(&it.host));
+        let answers = |it: &Endpoint| {
+            self.runtime.block_on(self.ask(it.host, &Step::Connect(it.port), PROMPTLY)).is_ok()
+        };
+        let first = self.deciders.iter().take(quorum::SEATS).position(answers);
+        self.deciders.drain(..first.unwrap_or(0));
+    }
+
     /// Until the change is decided or given up. The recorders see whether it has lasted.
     pub fn hold(&mut self, tick: u64) {
-        let hold = || Step::Hold { plan: self.cluster.manifest.run, tick };
-        let connect = self.deciders().next().map(|host| (host, Step::Connect));
+        self.renew(Some(tick))
+    }
+
+    /// Keeps the staged plan's nodes waiting, and the controllers short of any `tick`.
+    fn renew(&mut self, tick: Option<u64>) {
+        self.holders.abort_all();
+        let (plan, next) = (self.cluster.manifest.run, self.next.manifest.run);
+        let hold = || Step::Hold { plan, next, tick };
+        let connect = self.deciders.first().filter(|_| tick.is_some());
+        let connect = connect.map(|it| (it.host, Step::Connect(it.port)));
         for (host, step) in self.next.sites.keys().map(|&host| (host, hold())).chain(connect) {
+            // One that has staged nothing for this change may still have another's.
+            let is_displaced = match self.down.contains_key(&host) {
+                true => Arc::default(),
+                false => self.is_displaced.clone(),
+            };
             let (client, path) = (self.client.clone(), self.path(host));
             let body = postcard::to_stdvec(&step).expect("a vector has room");
             let renew = async move {
                 loop {
-                    let _ = post(&client, host, &path, body.clone(), LEASE / 2).await;
+                    let _ =
+                        post(&client, (host, &path), body.clone(), LEASE / 2, &is_displaced).await;
                     sleep(LEASE / 5).await;
                 }
             };
@@ -214,8 +261,14 @@ impl<'a> Hosts<'a> {
 
     pub fn give_up(&mut self, error: Error) -> Error {
         self.runtime.block_on(self.holders.shutdown());
-        self.tell_each(|_| Step::Release, PROMPTLY);
-        Error::Abandoned(error.into())
+        let next = self.next.manifest.run;
+        self.tell_each(|_| Step::Release(next), PROMPTLY);
+        // It is then the cause of any other trouble, and the plan that goes on may be the other's.
+        if self.is_displaced.load(Relaxed) {
+            Error::Displaced
+        } else {
+            Error::Abandoned(error.into())
+        }
     }
 
     /// Gives the recorders the last volumes, has them decide, and tells the hosts.
@@ -227,7 +280,9 @@ impl<'a> Hosts<'a> {
             .for_each(|(host, it)| it.was_absent = self.down.contains_key(host));
         let volume = pack(&takeover, vec![takeover.hosts, takeover.client]);
         let volumes = (0..).zip(&rests).chain([(0, &volume)]);
-        let steps = volumes.flat_map(|(zone, volume)| self.keep(zone, volume, floor)).collect();
+        let next = Some(self.next.manifest.run);
+        let steps =
+            volumes.flat_map(|(zone, volume)| self.keep(zone, volume, floor, next)).collect();
         let has_two =
             |all: &[bool]| all.chunks(3).all(|seats| seats.iter().filter(|&&it| it).count() >= 2);
         let is_kept = has_two(&self.take(steps, SOON, has_two));
@@ -239,8 +294,9 @@ impl<'a> Hosts<'a> {
 
         // What is left of the hold outlasts a decision. If the decider dies, the streams must not wait for it.
         self.holders.abort_all();
-        let step = Step::Decide { succession: succession.clone(), eras, tally };
-        match self.put(&step, tick) {
+        let step =
+            |port| Step::Decide { port, succession: succession.clone(), eras: eras.clone(), tally };
+        match self.put(step, tick) {
             Err(error @ Error::NotEnded { .. }) => Err(self.give_up(error)),
             outcome => outcome,
         }?;
@@ -267,17 +323,13 @@ impl<'a> Hosts<'a> {
         Ok(tick)
     }
 
-    fn deciders(&self) -> impl Iterator<Item = u32> {
-        let recorders = self.cluster.manifest.zones.as_flattened().iter();
-        recorders.map(|it| it.endpoint.host).filter(|it| !self.down.contains_key(it))
-    }
-
     /// Puts the decision to the recorders.
-    fn put(&self, step: &Step, tick: u64) -> Result<(), Error> {
+    fn put(&self, step: impl Fn(u16) -> Step, tick: u64) -> Result<(), Error> {
         let mut cause = String::new();
         // The first may be one that is starting.
-        for host in self.deciders().take(2) {
-            cause = match self.runtime.block_on(self.ask(host, step, SOON)) {
+        let deciders = self.deciders.iter().filter(|it| !self.down.contains_key(&it.host));
+        for &Endpoint { host, port } in deciders.take(2) {
+            cause = match self.runtime.block_on(self.ask(host, &step(port), SOON)) {
                 Ok(_) => return Ok(()),
                 Err(net::Error::Refused { status: NOT_DECIDED, message }) if cause.is_empty() => {
                     message
@@ -307,11 +359,13 @@ impl<'a> Hosts<'a> {
 
 async fn post(
     client: &net::Client,
-    host: u32,
-    path: &str,
+    (host, path): (u32, &str),
     body: Vec<u8>,
     limit: Duration,
+    is_displaced: &AtomicBool,
 ) -> Answer {
-    let answer = client.post(api::supervisor(host), path, body, limit).await?;
-    serde_json::from_slice(&answer).map_err(|cause| net::Error::Malformed(cause.to_string()))
+    let answer = client.post(api::supervisor(host), path, body, limit).await;
+    is_displaced
+        .fetch_or(matches!(answer, Err(net::Error::Refused { status: DISPLACED, .. })), Relaxed);
+    serde_json::from_slice(&answer?).map_err(|cause| net::Error::Malformed(cause.to_string()))
 }

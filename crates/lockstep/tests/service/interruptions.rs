@@ -1,0 +1,118 @@
+//! A change that meets a late host, a dead recorder or another change.
+
+use crate::change::*;
+use crate::hosts::{CHANGE, Deployment};
+use crate::support::{Background, PATIENCE, eventually, signal};
+use deploy::api::Action;
+use deploy::change::Step;
+use rustix::process::Signal;
+use std::fs;
+
+/// The processes that a host has started ahead, with their command lines.
+fn waiting(host: &Background) -> Vec<(u32, String)> {
+    let line = |pid| Some((pid, fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?));
+    host.children().into_iter().filter_map(line).filter(|it| it.1.contains("--wait")).collect()
+}
+
+/// Waits until a host holds its controllers, and stops `change` there.
+fn pause_in_hold(it: &Deployment, change: &Background, host: usize) {
+    let host = it.hosts[host - 1].as_ref().unwrap();
+    let hold = eventually("a controller runs", || {
+        host.children().into_iter().find_map(|pid| {
+            let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
+            let is_old = line.contains("\0controller\0") && !line.contains("--wait");
+            Some(node::hold::Hold::beside(line.split('\0').nth(3).filter(|_| is_old)?.as_ref()))
+        })
+    });
+    eventually("it holds", || hold.read().filter(|&tick| tick > 0));
+    signal(change.pid(), Signal::STOP);
+}
+
+#[test]
+fn a_recorder_that_was_too_late_for_the_last_volumes_serves_without_a_host_that_then_dies() {
+    let mut it = Deployment::new(3, true);
+    let [decider, dying, late] = it.seats();
+    let change = it.spawn(CHANGE);
+    pause_in_hold(&it, &change, late);
+    let late = it.hosts[late - 1].as_ref().unwrap().pid();
+    signal(late, Signal::STOP);
+    signal(change.pid(), Signal::CONT);
+    await_step(&it, &change, &format!("data-h{decider}/recorders/rec-0a/successor"));
+    drop(change);
+    it.kill(dying);
+    signal(late, Signal::CONT);
+    it.await_more(150);
+    let tick = changed_at(&it, "client");
+    assert!(tick.is_some());
+    assert_sums(&it, "client", tick);
+}
+
+/// The steps are those of another `change`, which is to find the first one's plan in its way.
+#[test]
+fn a_change_that_gives_up_leaves_the_waiting_nodes_of_another() {
+    let mut it = Deployment::new(3, true);
+    it.kill(it.seats()[2]);
+    it.await_more(10);
+    let change = it.spawn(CHANGE);
+    pause_in_hold(&it, &change, 1);
+    let cluster = deploy::Cluster::read(&it.path("client")).unwrap();
+    let bundle = deploy::HostBundle::open(&it.path("h1"), &it.path("nothing")).unwrap();
+    let path =
+        format!("{}/{}", deploy::api::CHANGE, bundle.network.credentials.member.unwrap().token);
+    let (client, step) =
+        (cluster.client().unwrap(), postcard::to_stdvec(&Step::Release(7)).unwrap());
+    let before = waiting(it.hosts[0].as_ref().unwrap());
+    let release = client.post(deploy::api::supervisor(0), &path, step, PATIENCE);
+    net::runtime().unwrap().block_on(release).unwrap();
+    assert!(!before.is_empty() && waiting(it.hosts[0].as_ref().unwrap()) == before);
+}
+
+#[test]
+fn of_changes_that_overlap_while_a_host_is_down_none_stops_the_streams() {
+    let mut it = Deployment::new(3, true);
+    it.kill(it.seats()[2]);
+    it.await_more(10);
+    let mut first = it.spawn(CHANGE);
+    pause_in_hold(&it, &first, 1);
+    let before = waiting(it.hosts[0].as_ref().unwrap());
+    let second = it.spawn(CHANGE);
+    // Its nodes may take the first one's place only once that one's hold has lapsed.
+    eventually("it has staged its plan", || {
+        let now = waiting(it.hosts[0].as_ref().unwrap());
+        (!now.is_empty() && now.iter().all(|it| !before.contains(it))).then_some(())
+    });
+    assert!(it.hosts[0].as_ref().unwrap().stderr().contains("was given up"));
+    drop(second);
+    signal(first.pid(), Signal::CONT);
+    first.exit_code();
+    it.await_more(150);
+    assert_sums(&it, "client", changed_at(&it, "client"));
+}
+
+#[test]
+fn a_change_is_given_up_if_too_few_of_its_recorders_still_wait() {
+    let mut it = Deployment::new(3, true);
+    it.kill(it.seats()[2]);
+    it.await_more(10);
+    let mut change = it.spawn(CHANGE);
+    pause_in_hold(&it, &change, 1);
+    let waiting = waiting(it.hosts[0].as_ref().unwrap());
+    signal(waiting.iter().find(|it| it.1.contains("\0recorder\0")).unwrap().0, Signal::KILL);
+    signal(change.pid(), Signal::CONT);
+    change.exit_code();
+    it.await_more(150);
+    assert_sums(&it, "client", changed_at(&it, "client"));
+}
+
+#[test]
+fn a_change_is_decided_whichever_recorder_is_down_or_paused() {
+    let faults = ["rec-0a", "rec-0c"].map(|name| [(name, Action::Hold), (name, Action::Pause)]);
+    for (name, fault) in faults.into_iter().flatten() {
+        let site = site_with_new_model();
+        let _run = site.start(&format!("{OLD} --random-inputs"));
+        site.order("run", fault, name);
+        site.ok(&format!("change --dir run {NEW} --yes"));
+        crate::await_more(&site, "run", "sum", 10);
+        assert_sums(&site, "run", changed_at(&site, "run"));
+    }
+}
