@@ -3,7 +3,7 @@
 use crate::arguments::{ModelArgs, PlacementArgs, TimingArgs, duration};
 use crate::commands::plan;
 use crate::declarations::{self, FieldArgs};
-use crate::exit::BadInput;
+use crate::exit::{BadInput, refuse};
 use anyhow::Result;
 use deploy::{FieldSettings, ModelText};
 use flatten::Graph;
@@ -62,14 +62,16 @@ impl LaunchArgs {
     /// The same for a plan that has run before.
     pub fn options_to_resume(
         &self,
-        mut field: FieldSettings,
+        field: FieldSettings,
         (model, graph): (&ModelText, &Graph),
         placement: &Placement,
     ) -> Result<RunOptions> {
-        if self.inputs.is_some() {
-            field.inputs.clear();
-        }
         let field = self.field.amend(field, graph, placement)?;
+        if let Some(input) = field.inputs.first().filter(|_| self.inputs.is_some()) {
+            refuse!(
+                "--inputs would take the place of the drivers of `{input}`; first take that out of the field, with `--no-field {input}` at a `change` or a restore"
+            );
+        }
         // Nothing stands in for a file's rows.
         if !field.safe.is_empty() && self.inputs.is_none() {
             declarations::check_assertions(&field, &model.load()?)?;

@@ -238,6 +238,7 @@ fn verify_fails_when_saved_values_or_a_stop_do_not_follow_from_the_stored_model(
     sandbox.stderr(1, "run model.lus --controllers 2 --ticks 6 --dir run");
     sandbox.ok("run other.lus --controllers 2 --ticks 1 --dir other");
     std::fs::copy(sandbox.path("other/model.bin"), sandbox.path("run/model.bin")).unwrap();
+    sandbox.list_files_anew("run");
     let faults = sandbox.stderr(1, "verify --dir run");
     assert!(
         faults.contains("wrong: q at tick 3: ended") && faults.contains("the reference has 7"),

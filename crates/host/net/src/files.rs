@@ -34,10 +34,19 @@ pub fn create_private(path: &Path) -> io::Result<File> {
 
 /// Replaces `path` in one durable step by a file that only its owner can read.
 pub fn write_private(path: &Path, contents: &[u8]) -> io::Result<()> {
+    write_private_with(path, |_| Ok(contents))
+}
+
+/// The same for contents that depend on the new file.
+pub fn write_private_with<T: AsRef<[u8]>>(
+    path: &Path,
+    contents: impl FnOnce(&File) -> io::Result<T>,
+) -> io::Result<()> {
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
     let parent = parent.unwrap_or(Path::new("."));
     let mut file = NamedTempFile::new_in(parent)?;
-    file.write_all(contents)?;
+    let contents = contents(file.as_file())?;
+    file.write_all(contents.as_ref())?;
     file.as_file().sync_all()?;
     file.persist(path)?;
     sync(parent)

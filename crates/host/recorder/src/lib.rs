@@ -74,6 +74,23 @@ impl Config {
         self.settings().identity.is_in(&self.data_dir)
     }
 
+    /// Whether that store counts, unlike one that has yet to be filled after a loss. It is for a recorder
+    /// that has ended, or is about to.
+    pub fn has_whole_store(&self) -> bool {
+        const PATIENCE: Duration = Duration::from_secs(5);
+        let began = std::time::Instant::now();
+        while self.has_store() && began.elapsed() < PATIENCE {
+            match store::Store::open_unless_damaged(&self.settings()) {
+                Err(Error::InUse(_)) => std::thread::sleep(STEP),
+                store => {
+                    let disk = store.and_then(|mut store| quorum::Store::disk(&mut store));
+                    return disk.is_ok_and(|disk| disk.whole);
+                }
+            }
+        }
+        false
+    }
+
     fn local_sources(&self) -> Sources {
         Sources::new(self.shelves.iter().cloned())
     }

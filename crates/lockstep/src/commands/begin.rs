@@ -10,11 +10,15 @@ pub struct Args {
     /// The directory that `bundle` wrote.
     #[arg(long, value_name = "DIR")]
     bundles: PathBuf,
+    /// The directory is a copy, and the deployment has never begun from another.
+    #[arg(long)]
+    moved: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let runtime = net::runtime()?;
-    let before = runtime.block_on(provision::begin(&args.bundles, |late| eprintln!("{late}")));
+    let before =
+        runtime.block_on(provision::begin(&args.bundles, args.moved, |late| eprintln!("{late}")));
     // A name look-up that hangs must not hold up the end.
     runtime.shutdown_background();
     match before? {

@@ -38,6 +38,9 @@ pub fn run(Args { launch, hosts, out, from }: Args) -> anyhow::Result<()> {
             }
             bundles::scratch(&out)?;
             let (planned, handover, ended) = takeover::plan(&launch, &cluster, Some(&deployment))?;
+            if let Some((tick, _)) = ended.past.chapters.last().and_then(|it| it.closing.as_ref()) {
+                eprintln!("note: the new deployment goes on from tick {tick}");
+            }
             (planned, cluster.settings.field, Some((handover, ended)))
         }
     };

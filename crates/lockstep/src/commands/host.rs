@@ -32,6 +32,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let data = args.data.clone().unwrap_or_else(|| args.bundle.join("data"));
     let mut bundle = HostBundle::open(&args.bundle, &data)?;
     bundle.listen = args.listen.unwrap_or(bundle.listen);
+    if let Some(cause) = &bundle.discarded {
+        tracing::warn!("the last change's plan will be fetched again, as {cause}");
+    }
     // What is wrong with these files is reported where they are needed.
     let model = Cluster::read(&bundle.dir).and_then(|cluster| cluster.model());
     model.iter().for_each(tell_if_outdated);

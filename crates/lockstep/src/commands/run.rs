@@ -4,10 +4,11 @@ use crate::exit::refuse;
 use crate::launch::LaunchArgs;
 use crate::progress::{Summary, Tracker};
 use crate::supervisor::{End, Policy, Relief, Successor, Supervisor};
-use crate::{notice, takeover};
+use crate::{declarations, notice, takeover};
 use anyhow::{Result, ensure};
-use deploy::{Cluster, HostBundle, ModelText};
+use deploy::{Cluster, HostBundle, ModelText, Settings};
 use flatten::Graph;
+use planner::Conditions;
 use provision::{Origin, RunDir, RunOptions};
 use std::io::{self, Write};
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -149,6 +150,7 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
                 (&model.0, &model.1),
                 &origin.placement,
             )?;
+            check_ages(&cluster.settings, (&origin, &model.1), &run_options)?;
             ("resuming", dir.resume(&cluster, &run_options)?)
         }
     };
@@ -159,6 +161,20 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
         bundle.settings.seed
     );
     Ok(bundle)
+}
+
+/// The plan has to be made again for that, so it is done only if a start changes what ages depend on.
+fn check_ages(last: &Settings, (origin, graph): (&Origin, &Graph), new: &RunOptions) -> Result<()> {
+    let Conditions { drift_ppm, jitter_ms, medium_ms, .. } = new.conditions;
+    let is_same = last.field == new.field
+        && [last.drift_ppm, last.jitter_ms, last.medium_ms] == [drift_ppm, jitter_ms, medium_ms];
+    if !is_same && !new.field.safe.is_empty() {
+        let options = origin.options().unwrap_or_default();
+        let plan = planner::plan(graph, &origin.placement, &options)?;
+        let conditions = Conditions { drift_ppm, jitter_ms, medium_ms, ..options.conditions };
+        declarations::ages(&new.field, graph, &plan, &conditions)?;
+    }
+    Ok(())
 }
 
 fn check_same(

@@ -162,7 +162,7 @@ impl Supervisor {
             .merge(events::routes(host.clone()))
             .merge(more_routes(&host));
         let (data, is_local) = (host.bundle.data.clone(), host.bundle.is_local());
-        let tidy = move || (node::idle::enter(), deploy::handover::tidy(&data, is_local));
+        let tidy = move || (node::idle::enter(), deploy::litter::tidy(&data, is_local));
         std::thread::Builder::new().name("tidy".into()).spawn(tidy)?;
         let mut tasks = JoinSet::new();
         tasks.spawn(async { Ok(server.serve(routes).await?) });

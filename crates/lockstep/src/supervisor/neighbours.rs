@@ -75,6 +75,10 @@ impl NeighbourHosts {
         self.learn(host, hello.moves.clone())?;
         hello.succession.iter().for_each(|succession| host.hear(succession));
         host.events.copies.doubt(sender);
+        let all = host.instruments().health().into_iter();
+        let busy =
+            all.filter(|it| it.health.as_ref().is_some_and(|it| it.summary.committed.length > 0));
+        let busy = BTreeSet::from_iter(busy.map(|it| it.controller));
         let mut disk = self.disk();
         let first_disk = hello.disk.map(|number| disk.witness(sender, number)).transpose()?;
         Ok(Welcome {
@@ -82,6 +86,8 @@ impl NeighbourHosts {
             moves: host.bundle.network.directory.replacements(),
             first_disk: first_disk.unwrap_or(true),
             succession: host.succession(),
+            is_put_back: disk.is_put_back(),
+            begun: host.bundle.begun_zones(|it| busy.contains(&it)),
         })
     }
 
@@ -145,24 +151,35 @@ impl NeighbourHosts {
 
         host.release(|role| role != Role::Recorder);
         let mut reminders = time::interval_at(time::Instant::now() + REMINDER, REMINDER);
-        let mut denied = false;
+        let (mut denied, seats, mut intact) = (false, bundle.seats(), BTreeSet::new());
         loop {
             let first = unheard.is_empty() && self.disk().is_invited();
             if self.disk().standing() == DiskStanding::Unknown && (denied || first) {
                 self.disk().settle(bundle, !denied)?;
             }
-            let waiting = self.disk().standing() == DiskStanding::Unknown;
+            // Two of a zone's recorders decide each change, so one of any two knows of it.
+            let is_vouched_for =
+                |hosts: &[u32; 3]| hosts.iter().filter(|it| intact.contains(*it)).count() > 1;
+            let is_current = host.succession() == bundle.opening.succession;
+            let has_asked_enough = unheard.is_empty() || seats.values().all(is_vouched_for);
+            if is_current && (has_asked_enough || is_announced == Some(true)) {
+                self.disk().confirm();
+            }
+            let is_put_back = self.disk().is_put_back();
+            let waiting = is_put_back || self.disk().standing() == DiskStanding::Unknown;
             if !waiting && awaited.is_empty() {
                 host.release(|_| true);
             }
             let mut replaced = false;
             tokio::select! {
                 Some((neighbour, answer)) = answers.recv() => match (awaited.remove(&neighbour), answer).1 {
-                    Ok(Welcome { disk, moves, first_disk, succession }) => {
+                    Ok(Welcome { disk, moves, first_disk, succession, is_put_back, begun }) => {
                         succession.iter().for_each(|succession| host.hear(succession));
                         // A full disk must not end the host, and the next greeting tries again.
                         let witnessed = disk.map(|number| self.disk().witness(neighbour, number));
-                        denied |= !first_disk;
+                        // A first disk that has not begun, in a zone that has, is from before `begin`.
+                        denied |= !first_disk || begun.iter().any(|zone| seats.contains_key(zone));
+                        intact.extend((!is_put_back).then_some(neighbour));
                         if self.learn(host, moves).is_ok() && witnessed.transpose().is_ok() {
                             unheard.remove(&neighbour);
                         }
@@ -176,7 +193,7 @@ impl NeighbourHosts {
                     replaced |= take_leave(host).await;
                     self.prompt(host, &unheard);
                 }
-                _ = reminders.tick(), if waiting => remind(host, &unheard),
+                _ = reminders.tick(), if waiting && is_current => remind(host, &unheard, is_put_back),
             }
             if replaced {
                 return Err(self.disk().retire(bundle).into());
@@ -220,12 +237,13 @@ async fn greet(
     }
 }
 
-fn remind(host: &Host, unheard: &BTreeSet<u32>) {
+fn remind(host: &Host, unheard: &BTreeSet<u32>, is_put_back: bool) {
     let hosts = unheard.iter().filter_map(|&number| host.bundle.network.directory.find(number));
     let names: Vec<_> =
         hosts.map(|host| format!("{} ({})", host.name, host.authority(0))).collect();
     let message = match names[..] {
         [] => "this disk is empty and no neighbour knows of an earlier one, so its recorders wait for `lockstep begin`, which works only for a new deployment".into(),
+        _ if is_put_back => format!("this host's data has been put back, and may be from before a change, so its recorders wait to hear from {}", names.join(", ")),
         _ => format!("this disk is empty, so its recorders wait to hear from {}", names.join(", ")),
     };
     tracing::info!("{message}");

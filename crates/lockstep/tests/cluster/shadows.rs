@@ -41,6 +41,7 @@ fn corrupt<'a>(site: &Sandbox, shadows: &'a [Value]) -> &'a str {
     let checksum = xxh3_64(&share[12..]).to_le_bytes();
     share[4..12].copy_from_slice(&checksum);
     std::fs::write(&path, share).unwrap();
+    site.list_files_anew("run");
     host
 }
 

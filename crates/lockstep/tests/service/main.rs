@@ -4,6 +4,7 @@ mod backup;
 mod carry;
 mod change;
 mod checker;
+mod files;
 mod full_disk;
 mod hosts;
 mod interruptions;

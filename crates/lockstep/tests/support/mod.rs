@@ -79,6 +79,14 @@ impl Sandbox {
         fs::write(self.path(name), bytes).unwrap();
     }
 
+    /// Has a directory take the files that a test has forged for its plan's own.
+    pub fn list_files_anew(&self, dir: &str) {
+        let dir = self.path(dir);
+        let settings = deploy::inventory::check(&dir, &[]).unwrap().settings;
+        deploy::stored::write_json(&dir.join(deploy::names::SETTINGS), &settings).unwrap();
+        deploy::inventory::tie(&dir).unwrap();
+    }
+
     /// `lockstep` with these arguments, which are split at spaces.
     pub fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_lockstep"));

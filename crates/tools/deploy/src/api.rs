@@ -6,7 +6,11 @@ use net::Endpoint;
 use protocol::health::Health;
 use quorum::Instance;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    time::Duration,
+};
 
 /// `GET`: a [`HostStatus`].
 pub const NODES: &str = "/v1/nodes";
@@ -177,6 +181,12 @@ pub struct Welcome {
     pub first_disk: bool,
     /// By which the receiver's plan came.
     pub succession: Option<Succession>,
+    /// Whether the receiver's data is a copy, so that it may have forgotten a later one.
+    #[serde(default)]
+    pub is_put_back: bool,
+    /// The zones that the receiver knows to have committed something.
+    #[serde(default)]
+    pub begun: BTreeSet<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use crate::{
     At, DirLock, Error, Manifest, ModelText, Node, PlanInfo, Role, Service, Settings, moves, names,
     stored,
 };
-use crate::{handover, released};
+use crate::{handover, inventory, litter, released};
 use net::{Client, Network};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,6 +18,9 @@ use volumes::{Shelf, Sources};
 
 /// How long a client waits for a run that is still being planned.
 const CREATION: Duration = Duration::from_secs(30);
+
+/// Those of a client that say what was saved, and what it means.
+pub(crate) const FILES: [&str; 3] = [names::MANIFEST, names::MODEL, names::PAST];
 
 /// A cluster as its clients see it, whether or not it runs.
 #[derive(Clone, Debug)]
@@ -48,6 +51,10 @@ pub enum Form {
     Backup,
 }
 
+pub(crate) fn is_backup(dir: &Path, manifest: &Manifest) -> bool {
+    manifest.local && litter::is_backup_mark(dir) && !dir.join(names::SHARE).exists()
+}
+
 impl Cluster {
     /// On a client bundle, this also asks the hosts which of them have moved, and goes on asking
     /// for as long as the process lives.
@@ -62,8 +69,8 @@ impl Cluster {
         zone: impl FnOnce(&Manifest) -> Option<u32>,
     ) -> Result<Self, Error> {
         if dir.join(names::HOSTS).is_dir() && !dir.join(names::MANIFEST).exists() {
-            let client = Self::read(&names::client_dir(dir))?;
-            return Self { bundles: Some(dir.into()), ..client }.made_readable();
+            let all = Self { bundles: Some(dir.into()), ..Self::read(&names::client_dir(dir))? };
+            return all.check_gathered().and_then(|()| all.made_readable());
         }
         let (manifest, began) = (dir.join(names::MANIFEST), Instant::now());
         let is_host_bundle =
@@ -88,6 +95,10 @@ impl Cluster {
             moves::follow(&mut cluster, whom)?;
             if cluster.has_changed() {
                 return Self::open(dir);
+            }
+            if !inventory::check(dir, &[]).is_ok_and(|it| it.is_listed) {
+                // A later plan may be arriving.
+                let _ = DirLock::take(dir).map(|_lock| inventory::adopt(dir));
             }
         }
         Ok(cluster)
@@ -133,7 +144,7 @@ impl Cluster {
             handover::complete(dir)?;
             let before = Past::stamp(dir);
             let cluster = Self::read_files(dir, None);
-            if !dir.join(names::TAKEN).exists() && Past::stamp(dir) == before {
+            if !handover::is_under_way(dir) && Past::stamp(dir) == before {
                 return cluster;
             }
         }
@@ -143,13 +154,12 @@ impl Cluster {
         if !dir.join(names::MANIFEST).exists() {
             return Err(Error::NoRun(dir.into()));
         }
+        let inventory::Checked { settings, is_listed } = inventory::check(dir, &FILES)?;
         let (mut manifest, form) = match stored::read(&dir.join(names::MANIFEST)) {
             Err(Error::Format { found: 1..=released::files::FORMAT, .. }) => {
                 (released::files::manifest(dir)?, Form::Released)
             }
-            read if dir.join(names::BACKUP).exists() && !dir.join(names::SHARE).exists() => {
-                (read?, Form::Backup)
-            }
+            Ok(manifest) if is_backup(dir, &manifest) => (manifest, Form::Backup),
             read => (read?, Form::Planned),
         };
         let as_client = || {
@@ -168,8 +178,7 @@ impl Cluster {
             Form::Planned | Form::Backup => Past::read(dir)?,
         };
         manifest.sites.extend(past.sites.iter().cloned());
-        let settings = stored::read_json(&dir.join(names::SETTINGS))?;
-        Ok(Self {
+        let cluster = Self {
             dir: dir.into(),
             manifest,
             settings,
@@ -179,7 +188,27 @@ impl Cluster {
             bundles: None,
             is_held: false,
             scratch: Vec::new(),
-        })
+        };
+        if !is_listed && form != Form::Released {
+            cluster.check_past()?;
+        }
+        Ok(cluster)
+    }
+
+    /// As far as the other files of a directory with no inventory can tell.
+    fn check_past(&self) -> Result<(), Error> {
+        let (plans, run) = (self.past.plans(), self.manifest.run);
+        let fits = match self.form {
+            Form::Backup => plans.last() == Some(&run),
+            _ if plans.is_empty() => !self.dir.join(names::OPENING).exists(),
+            _ => !plans.contains(&run),
+        };
+        let model: ModelText = stored::read(&self.dir.join(names::MODEL))?;
+        if fits && self.past.editions.last().is_none_or(|it| it.model.is_same(&model)) {
+            return Ok(());
+        }
+        let fault = "is missing, or is from another plan than manifest.bin or model.bin";
+        Err(inventory::stray(&self.dir, names::PAST, fault))
     }
 
     /// Whether another plan has taken over since this was opened. It costs a look at one file.
@@ -230,8 +259,8 @@ impl Cluster {
 
     /// For a client that may outlive one start of a run. It keeps what it has if the file is gone.
     pub fn reread_settings(&mut self) {
-        if let Ok(settings) = stored::read_json(&self.dir.join(names::SETTINGS)) {
-            self.settings = settings;
+        if let Ok(checked) = inventory::check(&self.dir, &[]) {
+            self.settings = checked.settings;
         }
     }
 
@@ -242,19 +271,24 @@ impl Cluster {
     pub fn model(&self) -> Result<ModelText, Error> {
         self.unchanged(match self.form {
             Form::Released => released::files::model(&self.dir),
-            Form::Planned | Form::Backup => stored::read(&self.dir.join(names::MODEL)),
+            Form::Planned | Form::Backup => self.read_file(names::MODEL),
         })
     }
 
     pub fn plan_info(&self) -> Result<PlanInfo, Error> {
         match self.form {
-            Form::Planned => self.unchanged(stored::read(&self.dir.join(names::PLAN_INFO))),
+            Form::Planned => self.unchanged(self.read_file(names::PLAN_INFO)),
             Form::Released | Form::Backup => Ok(PlanInfo::blank(&self.manifest)),
         }
     }
 
+    /// One of its plan's binary files.
+    pub fn read_file<T: serde::de::DeserializeOwned>(&self, name: &str) -> Result<T, Error> {
+        inventory::check(&self.dir, &[name]).and_then(|_| stored::read(&self.dir.join(name)))
+    }
+
     fn unchanged<T>(&self, read: Result<T, Error>) -> Result<T, Error> {
-        let has_changed = self.dir.join(names::TAKEN).exists() || self.has_changed();
+        let has_changed = handover::is_under_way(&self.dir) || self.has_changed();
         if has_changed { Err(Error::Changed(self.dir.clone())) } else { read }
     }
 

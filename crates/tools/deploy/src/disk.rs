@@ -5,14 +5,16 @@
 //! invited its present number, and *all* its neighbours have kept that. After a wipe its number is
 //! new, so nobody invites it. Any one neighbour with its memory intact denies it, and then the
 //! recorders start empty and catch up from their peers.
+//!
+//! The record also holds its own [`Birth`], by which a host knows that its data has been put back.
 
 use crate::error::{At, Error};
-use crate::{DirLock, HostBundle, names, stored};
+use crate::{Birth, DirLock, HostBundle, inventory, names, stored};
 use net::Tenure;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
-use std::path::PathBuf;
+use std::io::ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
+use std::path::{Path, PathBuf};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -28,6 +30,7 @@ pub enum DiskStanding {
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Record {
     /// The plan under which it was first written.
     run: u64,
@@ -38,6 +41,20 @@ struct Record {
     number: u64,
     standing: DiskStanding,
     neighbours: BTreeMap<u32, u64>,
+    /// The last plan that has run here. It has the file made anew at each change.
+    #[serde(default)]
+    latest: Option<u64>,
+    #[serde(default)]
+    birth: Option<Birth>,
+    /// Whether it was found to be a copy, and no other host has since said that it is of the present plan.
+    #[serde(default)]
+    is_put_back: bool,
+}
+
+impl Record {
+    fn write(&self, path: &Path) -> Result<(), Error> {
+        Birth::write(path, |it| stored::checked_json(&Self { birth: Some(it), ..self.clone() }))
+    }
 }
 
 /// A host's data directory, locked.
@@ -63,16 +80,17 @@ impl Disk {
         let (path, data) = (bundle.data.join(names::DISK), bundle.data.display());
         let (earlier, has_changed) =
             (&bundle.opening.earlier_plans, bundle.opening.succession.is_some());
-        let found: Option<Record> = match path.try_exists().at(&path)? {
-            true => Some(stored::read_json(&path)?),
-            false => None,
+        let (found, is_damaged) = match stored::read_checked_json::<Record>(&path) {
+            Err(Error::File { cause, .. }) if cause.kind() == NotFound => (None, false),
+            Err(Error::Damaged { .. }) => (None, true),
+            read => (Some(read?), false),
         };
         // Data from before an upgrade or a restore is as good as none.
         let found = found.filter(|record| has_changed || !earlier.contains(&record.run));
         let mut record = if let Some(record) = &found {
             record.clone()
         } else {
-            let has_run = bundle.dir.join(names::STARTED).exists();
+            let has_run = is_damaged || has_started(bundle);
             let standing = if has_run || !bundle.share.has_recorders() {
                 DiskStanding::Later
             } else {
@@ -86,8 +104,14 @@ impl Disk {
                 number: rand::random(),
                 standing,
                 neighbours: BTreeMap::new(),
+                latest: None,
+                birth: None,
+                is_put_back: false,
             }
         };
+        let has_gone_back =
+            record.latest.replace(run).is_some_and(|it| it != run && !earlier.contains(&it));
+        record.is_put_back |= has_gone_back || record.birth.is_some_and(|it| !it.is_of(&path));
         if has_changed && record.standing == DiskStanding::Unknown {
             record.standing = DiskStanding::Later;
         }
@@ -104,11 +128,19 @@ impl Disk {
         if last > tenure || record.standing == DiskStanding::Replaced {
             return Err(replaced(bundle));
         }
+        // A full disk must not keep the controllers down, and the next start works these two out again.
+        let is_known = found.as_ref().is_some_and(|it| {
+            Record { latest: record.latest, is_put_back: record.is_put_back, ..it.clone() }
+                == record
+        });
         if found.as_ref() == Some(&record) {
-            // A full disk must not keep the controllers down. The last write may lack its sync.
+            // The last write may lack its sync.
             net::files::sync(&bundle.data).at(&bundle.data)?;
         } else {
-            stored::write_json(&path, &record)?;
+            record.write(&path).or_else(|error| if is_known { Ok(()) } else { Err(error) })?;
+        }
+        if bundle.is_unlisted && (!has_started(bundle) || mark_started(bundle).is_ok()) {
+            inventory::adopt(&bundle.dir);
         }
         Ok(Self { path, record, invited: false, _lock: lock })
     }
@@ -124,6 +156,19 @@ impl Disk {
 
     pub fn standing(&self) -> DiskStanding {
         self.record.standing
+    }
+
+    /// Whether the data is a copy, and so may be from before a change.
+    pub fn is_put_back(&self) -> bool {
+        self.record.is_put_back
+    }
+
+    /// Takes the other hosts' word that its plan is the present one.
+    pub fn confirm(&mut self) {
+        // If that cannot be stored, the next start asks again.
+        if std::mem::take(&mut self.record.is_put_back) {
+            let _ = self.record.write(&self.path);
+        }
     }
 
     /// Takes in `begin`'s leave for one disk, which holds until this process ends.
@@ -151,12 +196,7 @@ impl Disk {
         self.update(|record| {
             record.standing = if first { DiskStanding::First } else { DiskStanding::Later }
         })?;
-        // One more witness, against a `begin` from an old copy of the bundles.
-        let mark = bundle.dir.join(names::STARTED);
-        match net::files::write_private(&mark, b"") {
-            Err(cause) if matches!(cause.kind(), PermissionDenied | ReadOnlyFilesystem) => Ok(()),
-            outcome => outcome.at(&mark),
-        }
+        mark_started(bundle)
     }
 
     /// Keeps this generation from ever starting here again, and gives the error to end with.
@@ -169,10 +209,26 @@ impl Disk {
     fn update(&mut self, change: impl FnOnce(&mut Record)) -> Result<(), Error> {
         let mut record = self.record.clone();
         change(&mut record);
-        stored::write_json(&self.path, &record)?;
+        record.write(&self.path)?;
         self.record = record;
         Ok(())
     }
+}
+
+/// One more witness, against a `begin` from an old copy of the bundles. It names the plan, since another
+/// deployment's bundle may be copied over this one.
+fn mark_started(bundle: &HostBundle) -> Result<(), Error> {
+    let mark = bundle.dir.join(names::STARTED);
+    match net::files::write_private(&mark, bundle.plan().to_string().as_bytes()) {
+        Err(cause) if matches!(cause.kind(), PermissionDenied | ReadOnlyFilesystem) => Ok(()),
+        outcome => outcome.at(&mark),
+    }
+}
+
+/// Earlier releases left the mark empty.
+fn has_started(bundle: &HostBundle) -> bool {
+    let mark = std::fs::read_to_string(bundle.dir.join(names::STARTED));
+    mark.is_ok_and(|it| it == bundle.plan().to_string() || (it.is_empty() && bundle.is_unlisted))
 }
 
 fn replaced(bundle: &HostBundle) -> Error {

@@ -7,7 +7,7 @@ use std::{
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("{} holds no run and no client bundle", .0.display())]
+    #[error("{} holds no run and no client bundle: it has no manifest.bin", .0.display())]
     NoRun(PathBuf),
     #[error("{}: {cause}", path.display())]
     File { path: PathBuf, cause: io::Error },

@@ -5,11 +5,10 @@
 
 use crate::error::{At, Error};
 use crate::past::Past;
-use crate::{Opening, names, released};
+use crate::{Opening, inventory, litter, names};
 use std::fs::{self, File};
 use std::io::ErrorKind::NotFound;
 use std::path::{Path, PathBuf};
-use volumes::Shelf;
 
 /// What a plan that takes over from another starts from.
 pub struct Handover {
@@ -29,30 +28,44 @@ impl Handover {
 pub fn begin(dir: &Path) -> Result<PathBuf, Error> {
     let next = dir.join(names::NEXT);
     complete(dir).and_then(|()| abandon(dir))?;
+    let is_foreign = |path: &PathBuf| !litter::holds_a_plan(path) && path.exists();
+    if let Some(path) = [next.clone(), dir.join(names::TAKEN)].into_iter().find(is_foreign) {
+        let path = path.display();
+        return Err(Error::Refused(format!("{path} is in the way of a new plan; move it")));
+    }
     net::files::create_private_dir(&next).at(&next).map(|()| next)
 }
 
 /// Makes the plan in `next/` the plan of `dir`.
 pub fn switch(dir: &Path) -> Result<(), Error> {
     let (next, taken) = (dir.join(names::NEXT), dir.join(names::TAKEN));
-    net::files::sync(&next).and_then(|()| fs::rename(&next, &taken)).at(&next)?;
+    inventory::tie(&next)?;
+    fs::rename(&next, &taken).at(&next)?;
     complete(dir)
 }
 
 /// Deletes `next/`.
 pub fn abandon(dir: &Path) -> Result<(), Error> {
     let next = dir.join(names::NEXT);
-    if !next.exists() {
+    if !litter::holds_a_plan(&next) {
         return Ok(());
     }
     fs::remove_dir_all(&next).and_then(|()| net::files::sync(dir)).at(&next)
 }
 
+/// Whether a switch has begun, and is not complete.
+pub(crate) fn is_under_way(dir: &Path) -> bool {
+    litter::holds_a_plan(&dir.join(names::TAKEN))
+}
+
 /// Completes a switch, if one has begun.
 pub fn complete(dir: &Path) -> Result<(), Error> {
+    if !is_under_way(dir) {
+        return Ok(());
+    }
     let taken = dir.join(names::TAKEN);
     let lock = match File::open(&taken) {
-        Err(error) if error.kind() == NotFound || !dir.is_dir() => return Ok(()),
+        Err(error) if error.kind() == NotFound => return Ok(()),
         opened => opened.at(&taken)?,
     };
     let moved = || {
@@ -65,7 +78,7 @@ pub fn complete(dir: &Path) -> Result<(), Error> {
             let name = entry?.file_name();
             let place = dir.join(&name);
             if place.is_dir() {
-                // Deleting one takes long, so that is left to `tidy`.
+                // Deleting one takes long, so that is left to `litter::tidy`.
                 let retired = dir.join(names::RETIRED);
                 fs::create_dir_all(&retired)?;
                 fs::rename(&place, retired.join(format!("{:016x}", rand::random::<u64>())))?;
@@ -76,14 +89,4 @@ pub fn complete(dir: &Path) -> Result<(), Error> {
         fs::remove_dir(&taken)
     };
     moved().at(&taken)
-}
-
-/// Deletes what a run or a host no longer needs once it has a plan: what the last switch put aside, and
-/// what was there of a backup or an earlier release. What stays only takes room.
-pub fn tidy(dir: &Path, is_local: bool) {
-    let left_over = released::LEFT_OVER.into_iter().chain([names::BACKUP]).filter(|_| is_local);
-    let shelf = is_local.then(|| Shelf::within(dir).dir().into());
-    for path in left_over.chain([names::RETIRED]).map(|name| dir.join(name)).chain(shelf) {
-        let _ = fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path));
-    }
 }

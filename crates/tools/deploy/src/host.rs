@@ -3,7 +3,8 @@
 use crate::error::{At, Error};
 use crate::events::Logbook;
 use crate::share::{Job, Member, Share};
-use crate::{InputMode, Node, Opening, Role, Settings, Witness, field, names, stored};
+use crate::{Cluster, InputMode, Node, Opening, Role, Settings, Witness};
+use crate::{cluster, field, inventory, names, stored};
 use net::{Endpoint, Host, Network};
 use node::clock::Clock;
 use node::{controller, feeder, medium};
@@ -55,6 +56,10 @@ pub struct HostBundle {
     pub listen: IpAddr,
     /// As it was when the bundle was opened.
     pub witness: Witness,
+    /// Why the plan that a change had brought is not used. The host fetches it again, as after a wipe.
+    pub discarded: Option<Error>,
+    /// Whether an earlier release wrote its files, and so made no inventory.
+    pub(crate) is_unlisted: bool,
 }
 
 impl HostBundle {
@@ -63,22 +68,73 @@ impl HostBundle {
     pub fn open(dir: &Path, data: &Path) -> Result<Self, Error> {
         [dir, data].into_iter().try_for_each(crate::handover::complete)?;
         if dir.join(names::SHARE).try_exists().is_ok_and(|exists| !exists) || dir.is_file() {
-            return Err(Error::Refused(format!("{} is not a host's bundle", dir.display())));
+            let dir = dir.display();
+            return Err(Error::Refused(format!(
+                "{dir} is not a host's bundle: it has no share.bin"
+            )));
         }
-        let (original, mut share) = (std::path::absolute(dir).at(dir)?, Share::read(dir)?);
-        let mut dir = dir;
-        // Data from before an upgrade has files of another format.
-        let brought = match Opening::read(data) {
-            Err(Error::Format { found, newest, .. }) if found < newest => Opening::default(),
+        let (original, share) = (std::path::absolute(dir).at(dir)?, Share::read(dir)?);
+        let (brought, discarded) = match Self::brought(data, share.run) {
+            Ok(brought) => (brought, None),
+            Err(Error::File { path, cause }) if cause.kind() != std::io::ErrorKind::NotFound => {
+                return Err(Error::File { path, cause });
+            }
+            Err(error) => (None, Some(error)),
+        };
+        let bundle = brought.map_or_else(|| Self::read(dir, data, share), Ok)?;
+        Ok(Self { original, discarded, ..bundle })
+    }
+
+    /// Any plan in `data` that has followed this one.
+    fn brought(data: &Path, plan: u64) -> Result<Option<Self>, Error> {
+        let opening = match Opening::read(data) {
+            // Data from before an upgrade has files of another format.
+            Err(Error::Format { found, newest, .. }) if found < newest => return Ok(None),
             read => read?,
         };
-        if brought.succession.is_some() && brought.earlier_plans.contains(&share.run) {
-            (dir, share) = (data, Share::read(data)?);
+        if opening.succession.is_some() && opening.earlier_plans.contains(&plan) {
+            return Self::read(data, data, Share::read(data)?).map(Some);
         }
-        let settings = stored::read_json(&dir.join(names::SETTINGS))?;
+        Ok(None)
+    }
+
+    /// Refuses files that are not all of one plan.
+    fn read(dir: &Path, data: &Path, share: Share) -> Result<Self, Error> {
+        let checked = inventory::check(dir, &[names::SHARE, names::OPENING])?;
         let network = stored::read_json(&dir.join(names::NETWORK))?;
-        let bundle = Self::new(dir, data, share, settings, network)?;
-        Ok(Self { opening: Opening::read(dir)?, original, ..bundle })
+        let bundle = Self::new(dir, data, share, checked.settings, network)?;
+        let bundle =
+            Self { opening: Opening::read(dir)?, is_unlisted: !checked.is_listed, ..bundle };
+        if bundle.is_unlisted {
+            bundle.check_opening()?;
+        } else if bundle.share.first_zone_seat().is_some() && !bundle.is_local() {
+            inventory::check(&bundle.client_dir(), &cluster::FILES)?;
+            inventory::check(dir, &[inventory::CLIENT_SETTINGS])?;
+        }
+        Ok(bundle)
+    }
+
+    /// As far as the other files of a directory with no inventory can tell.
+    fn check_opening(&self) -> Result<(), Error> {
+        let Self { share, opening, .. } = self;
+        let lacks_state = |member: &Member| match &member.job {
+            Job::Controller { image, .. }
+                if !opening.controllers.contains_key(&image.controller) =>
+            {
+                image.program.clone().initial_values().any(|(_, it)| it.memory().is_some())
+            }
+            _ => false,
+        };
+        let mut fits = !share.members.iter().any(lacks_state)
+            && !opening.earlier_plans.contains(&share.run)
+            && opening.succession.as_ref().is_none_or(|it| it.plan == share.run);
+        if share.first_zone_seat().is_some() {
+            let client = Cluster::of_host(&self.client_dir(), self.network.clone())?;
+            fits &=
+                (client.manifest.run, &client.past.plans()) == (share.run, &opening.earlier_plans);
+        }
+        let fault = "is missing, or is from another plan than share.bin, manifest.bin or past.bin";
+        if fits { Ok(()) } else { Err(inventory::stray(&self.dir, names::OPENING, fault)) }
     }
 
     /// It begins at tick 0.
@@ -111,8 +167,38 @@ impl HostBundle {
             _ => Ipv4Addr::UNSPECIFIED.into(),
         };
         let witness = Witness::read(&data, share.run);
-        let (opening, original) = (Opening::default(), dir.clone());
-        Ok(Self { opening, original, dir, data, share, settings, network, listen, witness })
+        Ok(Self {
+            opening: Opening::default(),
+            original: dir.clone(),
+            dir,
+            data,
+            share,
+            settings,
+            network,
+            listen,
+            witness,
+            discarded: None,
+            is_unlisted: false,
+        })
+    }
+
+    /// The hosts of each zone's seats, for the zones in which it has one.
+    pub fn seats(&self) -> BTreeMap<u32, [u32; quorum::SEATS]> {
+        let zones = self.share.members.iter().filter_map(|member| match &member.job {
+            Job::Recorder { zone, zones, .. } => Some((*zone, zones[zone].map(|it| it.host))),
+            _ => None,
+        });
+        zones.collect()
+    }
+
+    /// The zones in which one of its controllers had committed at its start, or `has_committed` since.
+    pub fn begun_zones(&self, has_committed: impl Fn(u32) -> bool) -> BTreeSet<u32> {
+        let zones = self.share.members.iter().filter_map(|Member { node, job }| {
+            let Job::Controller { image, .. } = job else { return None };
+            let noted = self.witness.committed(image.controller).length;
+            node.zone.filter(|_| noted > 0 || has_committed(image.controller))
+        });
+        zones.collect()
     }
 
     pub fn plan(&self) -> u64 {
@@ -218,9 +304,9 @@ impl HostBundle {
         in_parallel(self.recorders(), |(_, config)| Ok(recorder::create(&config)?))
     }
 
-    /// Whether any of its recorders has stored anything.
+    /// Whether it has recorders, and none of them has lost its disk. They must have been ended.
     pub fn has_disks(&self) -> bool {
-        self.data.join(names::RECORDERS).exists()
+        self.share.has_recorders() && self.recorders().all(|(_, it)| it.has_whole_store())
     }
 
     /// Their ports are not to be used.

@@ -6,6 +6,7 @@
 //! ```
 
 pub mod api;
+mod birth;
 pub mod change;
 mod cluster;
 mod disk;
@@ -15,7 +16,9 @@ mod field;
 pub mod handover;
 pub mod host;
 mod imprint;
+pub mod inventory;
 mod leaders;
+pub mod litter;
 mod lock;
 mod manifest;
 mod model_text;
@@ -31,6 +34,7 @@ pub mod stopped;
 pub mod stored;
 mod witness;
 
+pub use birth::Birth;
 pub use cluster::{Cluster, Form};
 pub use disk::{Disk, DiskStanding};
 pub use error::{At, Error};

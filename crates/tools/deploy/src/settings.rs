@@ -4,6 +4,7 @@ use crate::FieldSettings;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Settings {
     pub inputs: InputMode,
     /// No stage fires beyond this many ticks.

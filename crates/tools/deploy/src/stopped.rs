@@ -2,7 +2,7 @@
 //! in `hosts/NAME/data` among its bundles.
 
 use crate::change::{Succession, install_client};
-use crate::{Cluster, DirLock, Error, HostBundle, Opening, names};
+use crate::{Cluster, DirLock, Error, HostBundle, Opening, Witness, litter, names};
 use recorder::Error::Outdated;
 use recorder::{Config, Stopped};
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,7 +40,7 @@ pub(crate) fn shelves<'a>(roots: impl IntoIterator<Item = &'a PathBuf>) -> Vec<S
 pub fn host_dirs(out: &Path) -> BTreeMap<String, PathBuf> {
     let entries = std::fs::read_dir(out.join(names::HOSTS)).into_iter().flatten().flatten();
     let mut dirs = Vec::from_iter(entries.filter_map(|entry| {
-        let name = entry.file_name().into_string().ok()?;
+        let name = entry.file_name().into_string().ok().filter(|it| !litter::is_draft(it))?;
         let (name, generation) = name.split_once('@').unwrap_or((&name, "0"));
         Some((generation.parse::<u32>().ok()?, name.to_owned(), entry.path()))
     }));
@@ -61,6 +61,21 @@ impl Cluster {
         }
     }
 
+    /// A copy into a directory that is there lands inside it, and the earlier copy would be read.
+    pub(crate) fn check_gathered(&self) -> Result<(), Error> {
+        for (_, data) in self.hosts_here() {
+            let mut inside = std::fs::read_dir(&data).into_iter().flatten().flatten();
+            if let Some(copy) = inside.find(|it| it.path().join(names::DISK).exists()) {
+                return Err(Error::Refused(format!(
+                    "{} is a second copy of a host's data; delete {}, and copy the data there again",
+                    copy.path().display(),
+                    data.display(),
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// By zone.
     pub fn disks(&self) -> Result<Vec<ZoneDisks>, Error> {
         Ok(if self.has_logs() { audited(self.recorders()?) } else { Vec::new() })
@@ -69,8 +84,10 @@ impl Cluster {
     /// A host that is lost, or has missed a change, has another plan. Any one of a zone will do.
     fn recorders(&self) -> Result<Vec<[Config; 3]>, Error> {
         let (mut configs, mut data_of) = (BTreeMap::new(), BTreeMap::new());
-        for (dir, data) in self.hosts_here() {
-            let bundle = HostBundle::open(&dir, &data)?;
+        let hosts = self.hosts_here();
+        let witness = Witness::of_all(hosts.iter().map(|it| &it.1), self.manifest.run);
+        for ((dir, data), witness) in hosts.iter().zip(witness.iter().cycle()) {
+            let bundle = HostBundle { witness: witness.clone(), ..HostBundle::open(dir, data)? };
             let recorders = bundle.recorders().filter(|_| bundle.plan() == self.manifest.run);
             configs.extend(recorders.map(|(node, config)| (node.name.clone(), config)));
             data_of.insert(bundle.number(), bundle.data);

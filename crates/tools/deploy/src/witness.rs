@@ -59,6 +59,14 @@ impl Witness {
         witness
     }
 
+    /// All that the hosts with these data have noted. It is not to be saved.
+    pub(crate) fn of_all<'a>(all: impl Iterator<Item = &'a PathBuf>, run: u64) -> Option<Self> {
+        all.map(|data| Self::read(data, run)).reduce(|mut all, one| {
+            all.note(one.committed);
+            all
+        })
+    }
+
     pub(crate) fn committed(&self, controller: u32) -> Claim {
         self.committed.get(&controller).copied().unwrap_or_default()
     }

@@ -2,12 +2,13 @@
 //!
 //! Blank machines cannot tell the first day from the day after all of them were wiped, so the
 //! directory of bundles remembers. It stores every host's disk number before it invites any, and
-//! invites no other disk ever. Once all have begun, it invites none.
+//! invites no other disk ever. Once all have begun, it invites none. A copy of the directory would
+//! remember nothing of that, and so invites nobody unless it is said to be the only one.
 
 use crate::bundles;
 use deploy::api::{self, DiskStatus, Invitation};
-use deploy::{DirLock, DiskStanding, Error, names, stored};
-use net::Client;
+use deploy::{Birth, DirLock, DiskStanding, Error, names, stored};
+use net::{Authority, Client};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -20,27 +21,60 @@ const REMINDER: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
 enum Roll {
+    New,
     /// The disks that may count as first ones, by host.
     Inviting(BTreeMap<u32, u64>),
     Begun,
 }
 
+/// The authority's file, which is written once. Release 0.4.0 gave it no birth, and wrote no roll ahead.
+#[derive(Serialize, Deserialize)]
+struct Charter<T> {
+    #[serde(flatten)]
+    authority: T,
+    birth: Option<Birth>,
+}
+
+/// Writes what a new deployment keeps beside its bundles.
+pub(crate) fn prepare(out: &Path, authority: &Authority) -> Result<(), Error> {
+    let charter = |birth| stored::json(&Charter { authority, birth: Some(birth) });
+    Birth::write(&out.join(names::AUTHORITY), charter)?;
+    stored::write_json(&out.join(names::ROLL), &Roll::New)
+}
+
+/// Refuses a directory that would not know of an earlier beginning.
+fn check_original(out: &Path) -> Result<(), Error> {
+    let (path, roll) = (out.join(names::AUTHORITY), out.join(names::ROLL));
+    let Charter::<Authority> { birth, .. } = stored::read_json(&path)?;
+    let doubt = match birth {
+        Some(birth) if !birth.is_of(&path) => format!("{} is a copy", out.display()),
+        Some(_) if !roll.exists() => format!("{} is missing", roll.display()),
+        _ => return Ok(()),
+    };
+    Err(Error::Refused(format!(
+        "{doubt}, so the deployment may have begun before its hosts were wiped; use the directory that `bundle` wrote, or add --moved if the deployment has never begun"
+    )))
+}
+
 /// Returns once no host waits to begin, and says whether the deployment had begun before. It may
 /// be cut short and run again. `remind` hears now and then whom it waits for.
-pub async fn begin(out: &Path, remind: impl Fn(String)) -> Result<bool, Error> {
-    let client = bundles::cluster(out)?.client()?;
+pub async fn begin(out: &Path, has_moved: bool, remind: impl Fn(String)) -> Result<bool, Error> {
+    let cluster = bundles::cluster(out)?;
+    let client = cluster.client()?;
     let _lock = DirLock::take(out)?;
     let path = out.join(names::ROLL);
-    let disks = match path.try_exists().unwrap_or(true).then(|| stored::read_json(&path)) {
-        Some(roll) => match roll? {
-            Roll::Inviting(disks) => disks,
-            Roll::Begun => return Ok(true),
-        },
-        None => {
+    let roll = path.try_exists().unwrap_or(true).then(|| stored::read_json(&path)).transpose()?;
+    let disks = match roll.unwrap_or(Roll::New) {
+        Roll::Inviting(disks) => disks,
+        Roll::Begun => return Ok(true),
+        Roll::New => {
             let found = call(&client, &BTreeMap::new(), |_| true, &remind).await;
             // Then this directory is a copy from before the beginning.
             if found.values().any(|host| host.standing == DiskStanding::First) {
                 return stored::write_json(&path, &Roll::Begun).map(|()| true);
+            }
+            if !has_moved {
+                check_original(out)?;
             }
             let disks: BTreeMap<_, _> = found.iter().map(|(&host, it)| (host, it.disk)).collect();
             stored::write_json(&path, &Roll::Inviting(disks.clone()))?;
@@ -50,13 +84,15 @@ pub async fn begin(out: &Path, remind: impl Fn(String)) -> Result<bool, Error> {
     let settled = |host: &DiskStatus| host.standing != DiskStanding::Unknown;
     let strangers = |host: &DiskStatus| disks.get(&host.host) != Some(&host.disk);
     let found = call(&client, &disks, |host| settled(host) || strangers(host), &remind).await;
-    stored::write_json(&path, &Roll::Begun)?;
-    if found.values().all(|host| host.standing != DiskStanding::First) {
-        return Err(Error::Refused(
-            "no host has its first disk, so this deployment cannot begin; make a new one".into(),
-        ));
+    let is_first =
+        |host: &&u32| found.get(host).is_some_and(|it| it.standing == DiskStanding::First);
+    let mut zones = 0..cluster.manifest.zones.len() as u32;
+    if let Some(zone) = zones.find(|&it| cluster.keepers(it).iter().filter(is_first).count() < 2) {
+        return Err(Error::Refused(format!(
+            "two hosts of zone {zone} have been wiped or replaced, so this deployment cannot begin; make a new one"
+        )));
     }
-    Ok(false)
+    stored::write_json(&path, &Roll::Begun).map(|()| false)
 }
 
 /// Asks every host until its answer is `enough`, and invites those of `disks`.

@@ -11,7 +11,8 @@ use deploy::change::Files;
 use deploy::moves::{self, Whom};
 use deploy::share::Share;
 use deploy::{At, Error};
-use deploy::{Cluster, Handover, HostBundle, InputMode, Manifest, Settings, names, stored};
+use deploy::{Cluster, Handover, HostBundle, InputMode, Manifest, Settings};
+use deploy::{inventory, names, stored};
 use net::{Authority, Credentials, Directory, Host, Network};
 use rayon::prelude::*;
 use std::fmt;
@@ -89,7 +90,7 @@ pub fn write(
         bundles.into_par_iter().zip(keys).try_for_each(|((dir, share), keys)| {
             write_host(dir, share, &settings, keys, &directory)
         })?;
-        stored::write_json(&draft.join(names::AUTHORITY), &authority)?;
+        crate::begin::prepare(draft, &authority)?;
         let mut files = client_files(&manifest, planned, &settings);
         if let Some((handover, ended)) = handover {
             if let (Some(file), InputMode::File { checksum, .. }) =
@@ -116,14 +117,14 @@ pub fn write(
             stored::write(&dir.join(names::PLAN_INFO), &info)?;
         }
         let keepers = dirs.iter().zip(&shares).filter(|it| it.1.first_zone_seat().is_some());
-        for dir in keepers.map(|it| it.0.join(names::CLIENT)).chain(clients) {
+        for dir in keepers.map(|it| it.0.join(names::CLIENT)).chain(clients.clone()) {
             net::files::create_private_dir(&dir).at(&dir)?;
             files
                 .iter()
                 .try_for_each(|(name, it)| net::files::write_private(&dir.join(name), it))
                 .at(&dir)?;
         }
-        Ok::<_, Error>(())
+        dirs.par_iter().chain(&clients).try_for_each(|dir| inventory::tie(dir))
     })?;
     let written = |(host, share): (Host, Share)| Written {
         dir: host_dir(out, &host),
@@ -209,6 +210,7 @@ pub fn replace(
         if first.dir.join(names::CLIENT).exists() {
             link_all(&first.dir.join(names::CLIENT), &draft.join(names::CLIENT))?;
         }
+        inventory::tie(draft)?;
         let InputMode::File { checksum, .. } = first.settings.inputs else { return Ok(()) };
         let copy = names::spool(draft, checksum);
         net::files::create_private_dir(&draft.join(names::FEED)).at(draft)?;
@@ -217,7 +219,8 @@ pub fn replace(
             .and_then(|()| net::files::sync(&draft.join(names::FEED)))
             .at(&copy)
     })?;
-    write_common(&cluster.dir, &cluster.settings, cluster.network.credentials.clone(), directory)?;
+    let network = Network { credentials: cluster.network.credentials.clone(), directory };
+    inventory::write(&cluster.dir, &cluster.settings, Some(&network))?;
     let revocation = Revocation { network: cluster.network, number, successor: host.clone() };
     Ok((Written { dir, host, ports: first.share.ports }, revocation))
 }
@@ -249,9 +252,7 @@ fn write_common(
     directory: Directory,
 ) -> Result<(), Error> {
     net::files::create_private_dir(dir).at(dir)?;
-    let network = Network { credentials, directory };
-    stored::write_json(&dir.join(names::NETWORK), &network)?;
-    stored::write_json(&dir.join(names::SETTINGS), settings)
+    inventory::draft(dir, settings, &Network { credentials, directory })
 }
 
 /// A temporary directory beside `dir`, which must be new.

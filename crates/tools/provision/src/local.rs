@@ -10,7 +10,7 @@ use crate::{Planned, RunOptions, bundles, feed};
 use deploy::host::in_parallel;
 use deploy::{At, Error};
 use deploy::{Cluster, DirLock, HostBundle, InputMode, names, stored};
-use deploy::{Form, Handover, handover};
+use deploy::{Form, Handover, handover, inventory};
 use flatten::Graph;
 use net::Network;
 use node::feeder::spool::Spool;
@@ -77,6 +77,10 @@ impl Origin {
         self.options == Self::describe(options)
     }
 
+    pub fn options(&self) -> Option<Options> {
+        serde_json::from_str(&self.options).ok()
+    }
+
     fn describe(options: &Options) -> String {
         serde_json::to_string(options).expect("options serialize")
     }
@@ -107,8 +111,7 @@ impl RunDir {
             )));
         }
         let cluster = Cluster { is_held: true, ..cluster }.made_readable()?;
-        let origin =
-            (cluster.form == Form::Planned).then(|| stored::read(&self.path.join(names::ORIGIN)));
+        let origin = (cluster.form == Form::Planned).then(|| cluster.read_file(names::ORIGIN));
         Ok(Some((cluster, origin.transpose()?)))
     }
 
@@ -170,8 +173,10 @@ impl RunDir {
             handover.past.write(&self.path)?;
         }
         bundle.create_disks()?;
-        self.announce(&mut bundle, None)?;
+        self.take_ports(&mut bundle, None)?;
+        inventory::draft(&self.path, &bundle.settings, &bundle.network)?;
         stored::write(&self.path.join(names::MANIFEST), &manifest)?;
+        inventory::tie(&self.path)?;
         self.finish_creating()?;
         Ok(bundle)
     }
@@ -238,12 +243,16 @@ impl RunDir {
         bundle: &mut HostBundle,
         preferred_port: Option<u16>,
     ) -> Result<(), Error> {
-        let base_port = self.ports.insert(PortClaim::new(bundle.share.ports, preferred_port)?).base;
+        self.take_ports(bundle, preferred_port)?;
+        inventory::write(&self.path, &bundle.settings, Some(&bundle.network))?;
+        feed::tidy(&self.path, bundle.settings.inputs);
+        Ok(())
+    }
+
+    fn take_ports(&mut self, bundle: &mut HostBundle, preferred: Option<u16>) -> Result<(), Error> {
+        let base_port = self.ports.insert(PortClaim::new(bundle.share.ports, preferred)?).base;
         bundle.network.directory.hosts.values_mut().for_each(|host| host.base_port = base_port);
         bundle.network.draw_key();
-        stored::write_json(&self.path.join(names::NETWORK), &bundle.network)?;
-        stored::write_json(&self.path.join(names::SETTINGS), &bundle.settings)?;
-        feed::tidy(&self.path, bundle.settings.inputs);
         Ok(())
     }
 

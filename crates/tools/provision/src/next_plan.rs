@@ -174,7 +174,7 @@ impl NextPlan {
             let bundle = &self.sites[&host].bundle;
             let old = HostBundle::open(bundle, bundle)?;
             old.stage(files.clone())?.switch(arrival(host))?;
-            deploy::handover::tidy(bundle, false);
+            deploy::litter::tidy(bundle, false);
             Ok(())
         })
     }
@@ -210,7 +210,10 @@ fn admit(
         let settings =
             deploy::Settings { inputs: deploy::InputMode::Manual, ..cluster.settings.clone() };
         let alone = Directory::of([(number, host.clone())].into());
-        bundles::write_whole(&dir, |draft| write_host(draft, &idle, &settings, keys, &alone))?;
+        bundles::write_whole(&dir, |draft| {
+            write_host(draft, &idle, &settings, keys, &alone)?;
+            deploy::inventory::tie(draft)
+        })?;
     }
     let network: Network = stored::read_json(&dir.join(names::NETWORK))?;
     let is_same = |it: &&Host| (&it.address, it.base_port) == (&host.address, host.base_port);

@@ -127,7 +127,9 @@ fn no_changed_file_of_a_deployment_panics_its_reader() {
         _ if path.ends_with("atlas.bin") => deploy::read::<deploy::PlanInfo>(path).is_ok(),
         _ if path.ends_with("manifest.bin") => deploy::read::<deploy::Manifest>(path).is_ok(),
         _ if path.ends_with("disk.json") => {
-            Disk::open(&HostBundle::open(&host, &host).unwrap()).is_ok()
+            // A damaged record gives way to that of a lost disk.
+            let disk = Disk::open(&HostBundle::open(&host, &host).unwrap());
+            disk.is_ok_and(|it| it.standing() == deploy::DiskStanding::Unknown)
         }
         _ => HostBundle::open(&host, &host).is_ok_and(|it| net::Client::new(&it.network).is_ok()),
     };

@@ -4,7 +4,7 @@ use super::{Arrival, Succession, Takeover, sources, unpack};
 use crate::error::{At, Error};
 use crate::past::Past;
 use crate::share::Share;
-use crate::{DirLock, HostBundle, api, handover, names, stored};
+use crate::{DirLock, HostBundle, api, handover, inventory, names, stored};
 use net::{Directory, Network};
 use std::collections::BTreeMap;
 use std::path::{Component, Path};
@@ -34,7 +34,7 @@ fn write_next(dir: &Path, mut files: Files, network: &Network) -> Result<Network
             .and_then(|()| net::files::write_private(&path, &bytes))
             .at(&path)?;
     }
-    stored::write_json(&next.join(names::NETWORK), &network).map(|()| network)
+    inventory::write_network_ahead(&next, &network).map(|()| network)
 }
 
 impl HostBundle {

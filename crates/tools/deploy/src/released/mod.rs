@@ -17,8 +17,10 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use volumes::Shelf;
 
-/// What they wrote that a later plan has no use for.
-pub(crate) const LEFT_OVER: [&str; 5] = [pages::DIR, "change", "checkpoints", "part", "vote.bin"];
+/// Where they kept what earlier plans had saved.
+pub(crate) const PAST: &str = pages::DIR;
+/// What only they put beside the files of a next plan.
+pub(crate) const STAGED: [&str; 2] = [PAST, "vote.bin"];
 
 /// For what only the plan of a released deployment could do.
 pub fn refusal(dir: &Path) -> Error {
@@ -47,9 +49,7 @@ pub(crate) fn bring_forward(cluster: &Cluster, shelf: &Shelf) -> Result<Past, Er
         let edition = chapter.edition;
         past.chapters.push(Chapter { plan, edition, inputs, streams, heads, closing: None });
     }
-    let is_backup =
-        cluster.dir.join(names::BACKUP).exists() && !cluster.dir.join(names::SHARE).exists();
-    if !is_backup {
+    if !crate::cluster::is_backup(&cluster.dir, &cluster.manifest) {
         close_logs(cluster, &roots, shelf, &mut past)?;
     }
     Ok(past)

@@ -1,0 +1,166 @@
+//! Hosts whose data is wiped or put back, and a `begin` from a copy of the bundles.
+
+use super::{PLAN, await_word, change, copy, cut_power, deployment, site, write_hosts};
+use crate::hosts::Deployment;
+use crate::support::eventually;
+use std::fs;
+
+#[test]
+fn a_wiped_host_that_had_missed_the_last_change_counts_as_a_lost_disk() {
+    let mut it = deployment();
+    cut_power(&mut it, [3]);
+    change(&it);
+    it.start(3);
+    it.await_health();
+    cut_power(&mut it, 1..=4);
+    [2, 3]
+        .into_iter()
+        .for_each(|host| fs::remove_dir_all(it.path(&format!("data-h{host}"))).unwrap());
+    it.start(3);
+    let stores = || fs::read_dir(it.path("data-h3/recorders")).into_iter().flatten().flatten();
+    eventually("the old plan's recorder has run", || {
+        stores().find(|it| it.path().join("store").exists())
+    });
+    [1, 2, 4].into_iter().for_each(|host| it.start(host));
+    let has_followed = |host| it.path(&format!("data-h{host}/opening.bin")).exists();
+    let is_stuck =
+        |host: usize| it.hosts[host - 1].as_ref().unwrap().stderr().contains("cannot follow");
+    eventually("they have heard of the change", || {
+        [2, 3].into_iter().all(|host| has_followed(host) || is_stuck(host)).then_some(())
+    });
+    let status = eventually("it refuses or saves", || {
+        let status = it.status_of("client")?;
+        let is_refused = status["summary"].as_str()?.contains("refusing to start");
+        (is_refused || is_stuck(3) || it.saved("client").is_some()).then_some(status)
+    });
+    assert_eq!(it.saved("client"), None, "{status}");
+}
+
+/// All hosts are down. `old-hN` has the recorders' hosts' data from before a change.
+fn changed() -> Deployment {
+    let mut it = deployment();
+    cut_power(&mut it, 1..=4);
+    (1..=3).for_each(|host| copy(&it, &format!("data-h{host}"), &format!("old-h{host}")));
+    (1..=4).for_each(|host| it.start(host));
+    it.await_health();
+    change(&it);
+    it.await_health();
+    cut_power(&mut it, 1..=4);
+    it
+}
+
+fn assert_no_recorder_has_run(it: &Deployment, host: usize) {
+    for disk in fs::read_dir(it.path(&format!("old-h{host}/recorders"))).unwrap().flatten() {
+        let then = disk.path().join("store/journal-0");
+        let now = then.to_str().unwrap().replace("old-h", "data-h");
+        assert!(fs::read(then).unwrap() == fs::read(now).unwrap());
+    }
+}
+
+#[test]
+fn hosts_that_are_put_back_wait_for_a_silent_one_which_may_know_of_a_change() {
+    let mut it = changed();
+    (1..=3).for_each(|host| copy(&it, &format!("old-h{host}"), &format!("data-h{host}")));
+    // What they have found out outlasts another start.
+    for _ in 0..2 {
+        cut_power(&mut it, 1..=3);
+        (1..=3).for_each(|host| it.start(host));
+        (1..=3).for_each(|host| await_word(&it, host, "wait to hear from h4"));
+    }
+    it.start(4);
+    for host in 1..=3 {
+        await_word(&it, host, "cannot follow yet");
+        assert_no_recorder_has_run(&it, host);
+    }
+}
+
+#[test]
+fn a_power_cut_with_a_dead_host_holds_up_no_recorder_even_if_one_host_is_put_back() {
+    let mut it = deployment();
+    for put_back in [None, Some(1), Some(2)] {
+        cut_power(&mut it, 1..=4);
+        if let Some(data) = put_back.map(|host| format!("data-h{host}")) {
+            copy(&it, &data, "old");
+            copy(&it, "old", &data);
+        }
+        (1..=3).for_each(|host| it.start(host));
+        eventually("the recorders vouch", || it.saved("client"));
+    }
+}
+
+#[test]
+fn data_from_before_begin_or_with_a_damaged_record_is_filled_from_the_peers() {
+    let mut it = deployment();
+    let record = it.path("data-h1/disk.json");
+    let first: serde_json::Value = serde_json::from_slice(&fs::read(&record).unwrap()).unwrap();
+    let (run, number) = (&first["run"], &first["number"]);
+    let unbegun = serde_json::json!({
+        "run": run, "host": 0, "generation": 0, "number": number, "standing": "unknown", "neighbours": {}
+    });
+    let damaged = fs::read_to_string(&record).unwrap().replace("\"host\": 0", "\"host\": 1");
+    for text in [unbegun.to_string(), damaged] {
+        cut_power(&mut it, [1]);
+        fs::remove_dir_all(it.path("data-h1/recorders")).unwrap();
+        fs::write(&record, text).unwrap();
+        it.start(1);
+        it.await_health();
+        assert!(fs::read_to_string(&record).unwrap().contains("later"));
+    }
+}
+
+#[test]
+fn a_new_deployment_begins_on_bundles_that_are_copied_over_installed_ones() {
+    let mut it = deployment();
+    cut_power(&mut it, 1..=4);
+    it.write("h1/started", "");
+    it.ok(&format!("bundle {PLAN} --hosts hosts.toml --out new"));
+    for host in 1..=4 {
+        fs::remove_dir_all(it.path(&format!("data-h{host}"))).unwrap();
+        let places = [format!("new/hosts/h{host}/."), format!("h{host}")].map(|to| it.path(&to));
+        assert!(
+            std::process::Command::new("cp").arg("-r").args(places).status().unwrap().success()
+        );
+        it.start(host);
+    }
+    it.ok("begin --bundles new");
+    let record = fs::read_to_string(it.path("data-h1/disk.json")).unwrap();
+    assert!(record.contains("first"));
+}
+
+#[test]
+fn begin_refuses_a_zone_with_two_hosts_that_are_replacements() {
+    let site = site();
+    write_hosts(&site);
+    site.ok(&format!("bundle {PLAN} --hosts hosts.toml --out bundles"));
+    ["h1", "h2"].iter().for_each(|it| drop(site.ok(&format!("replace {it} --bundles bundles"))));
+    let _hosts =
+        ["h1@1", "h2@1", "h3", "h4"].map(|it| site.spawn(&format!("host bundles/hosts/{it}")));
+    site.expect(2, "cannot begin", "begin --bundles bundles");
+}
+
+#[test]
+fn begin_refuses_a_copy_of_the_bundles_unless_it_is_told_that_they_have_moved() {
+    let site = site();
+    write_hosts(&site);
+    site.ok(&format!("bundle {PLAN} --hosts hosts.toml --out bundles"));
+    copy(&site, "bundles", "copy");
+    fs::rename(site.path("bundles"), site.path("renamed")).unwrap();
+    let boot = |data| {
+        [1, 2, 3, 4].map(|host| {
+            copy(&site, &format!("copy/hosts/h{host}"), &format!("{data}-h{host}"));
+            site.spawn(&format!("host {data}-h{host}"))
+        })
+    };
+    let first = boot("first");
+    site.expect(0, "has begun", "begin --bundles renamed");
+    site.ok("stop --dir renamed/client");
+    first.into_iter().for_each(|host| drop(host.expect(0, "")));
+
+    let _wiped = boot("wiped");
+    site.expect(2, "is a copy", "begin --bundles copy");
+    fs::remove_file(site.path("renamed/roll.json")).unwrap();
+    site.expect(2, "roll.json", "begin --bundles renamed");
+    assert_eq!(site.saved("copy/client"), None);
+    site.expect(0, "has begun", "begin --bundles copy --moved");
+    site.await_more("copy/client", 1);
+}

@@ -1,0 +1,61 @@
+//! A stopped deployment whose hosts' data has been copied into its bundles.
+
+use super::{PLAN, copy, deployment};
+use crate::hosts::Deployment;
+use std::fs;
+
+fn stop(it: &mut Deployment) {
+    it.ok("stop --dir client");
+    it.hosts.iter_mut().filter_map(Option::take).for_each(|host| drop(host.expect(0, "")));
+}
+
+fn gather(it: &Deployment, hosts: &[usize], place: &str) {
+    for host in hosts {
+        copy(it, &format!("data-h{host}"), &format!("bundles/hosts/h{host}/{place}"));
+    }
+}
+
+/// The recorders' hosts have been gathered once, and it has saved more since.
+fn with_old_copies() -> Deployment {
+    let mut it = deployment();
+    stop(&mut it);
+    gather(&it, &[1, 2, 3], "data");
+    (1..=4).for_each(|host| it.start(host));
+    it.await_more(25);
+    stop(&mut it);
+    it
+}
+
+fn readers() -> [String; 2] {
+    let bundle = format!("bundle {PLAN} --hosts hosts.toml --from bundles --out new");
+    ["export --dir bundles".into(), bundle]
+}
+
+#[test]
+fn the_witness_of_a_host_with_no_recorder_refuses_old_disks() {
+    let it = with_old_copies();
+    gather(&it, &[4], "data");
+    readers().iter().for_each(|command| it.expect(1, "zone 0", command));
+    gather(&it, &[1, 2, 3], "data");
+    let ticks = it.ok("export --dir bundles sum").lines().count() - 1;
+    it.expect(0, &format!("from tick {ticks}"), &readers()[1]);
+}
+
+#[test]
+fn a_copy_that_has_landed_inside_an_earlier_one_is_refused() {
+    let it = with_old_copies();
+    for place in ["data/data", "data/data-h1"] {
+        gather(&it, &[1], place);
+        readers().iter().for_each(|command| it.expect(2, place, command));
+        fs::remove_dir_all(it.path(&format!("bundles/hosts/h1/{place}"))).unwrap();
+    }
+}
+
+#[test]
+fn the_draft_of_a_bundle_is_no_host() {
+    let mut it = deployment();
+    stop(&mut it);
+    gather(&it, &[1, 2, 3], "data");
+    fs::create_dir_all(it.path("bundles/hosts/.tmpAb12Cd/draft")).unwrap();
+    readers().iter().for_each(|command| drop(it.ok(command)));
+}

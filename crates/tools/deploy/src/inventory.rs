@@ -1,0 +1,157 @@
+//! What ties the files of a run, a bundle, a host's data or a backup to one plan.
+//!
+//! The settings' file lists the checksum of each other file, and has one of its own. It also counts how
+//! often it has been written. The network's file repeats that count afterwards, which shows up
+//! settings that are put back alone.
+//!
+//! Release 0.4.0 made no list. Its directories are checked as far as their files name each other, and
+//! are then [adopted](adopt).
+
+use crate::error::{At, Error};
+use crate::{Settings, names, stored};
+use net::Network;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io::ErrorKind::NotFound;
+use std::os::unix::fs::MetadataExt;
+use std::{fs, path::Path};
+
+/// Which stands for all of a host's `client/`.
+pub(crate) const CLIENT_SETTINGS: &str = "client/settings.json";
+const KEY: &str = "inventory";
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Inventory {
+    count: u64,
+    files: BTreeMap<String, String>,
+}
+
+#[derive(Serialize)]
+struct Beside<'a, T, U> {
+    #[serde(flatten)]
+    value: &'a T,
+    inventory: U,
+}
+
+/// A directory's settings, once the files that were asked for have been found to be their plan's.
+pub struct Checked {
+    pub settings: Settings,
+    /// If not, nothing could be checked.
+    pub is_listed: bool,
+}
+
+/// Refuses any of these files that is missing, is another than the plan's, or is there although the
+/// plan has none.
+pub fn check(dir: &Path, files: &[&str]) -> Result<Checked, Error> {
+    let least = count_in_network(dir);
+    let (settings, inventory) = read(dir)?;
+    if inventory.as_ref().map_or(0, |it| it.count) < least {
+        return Err(stray(dir, names::SETTINGS, &format!("is older than {}", names::NETWORK)));
+    }
+    if let Some(inventory) = &inventory {
+        for &name in files {
+            let fault = match (inventory.files.get(name), checksum(dir, name)?) {
+                (listed, found) if listed == found.as_ref() => continue,
+                (_, None) => "is missing",
+                (None, _) => "is no file of the plan in settings.json",
+                _ => "is damaged, or is from another plan than settings.json",
+            };
+            return Err(stray(dir, name, fault));
+        }
+    }
+    Ok(Checked { settings, is_listed: inventory.is_some() })
+}
+
+pub(crate) fn stray(dir: &Path, name: &str, fault: &str) -> Error {
+    let path = dir.join(name);
+    Error::Refused(format!("{} {fault}", path.display()))
+}
+
+/// Writes the two files of a directory that is not complete yet.
+pub fn draft(dir: &Path, settings: &Settings, network: &Network) -> Result<(), Error> {
+    stored::write_json(&dir.join(names::NETWORK), network)?;
+    stored::write_json(&dir.join(names::SETTINGS), settings)
+}
+
+/// Writes the network's file of a directory that nobody reads before it is [tied](tie).
+pub(crate) fn write_network_ahead(dir: &Path, network: &Network) -> Result<(), Error> {
+    write_network(dir, network, 1)
+}
+
+/// Takes the files that are there for those of one plan, unless they have been listed before.
+pub fn tie(dir: &Path) -> Result<(), Error> {
+    let (settings, None) = read(dir)? else { return Ok(()) };
+    let (client, network) = (dir.join(names::CLIENT), dir.join(names::NETWORK));
+    if is_hosts(dir) && client.join(names::SETTINGS).exists() {
+        tie(&client)?;
+    }
+    let lacks_count = network.exists() && count_in_network(dir) == 0;
+    let network = lacks_count.then(|| stored::read_json(&network)).transpose()?;
+    write(dir, &settings, network.as_ref())
+}
+
+/// Ties a directory of 0.4.0 that has been opened. One that is another user's, or cannot be written, stays
+/// as it is.
+pub fn adopt(dir: &Path) {
+    let owner = fs::metadata(dir.join(names::SETTINGS)).map(|it| it.uid());
+    if owner.is_ok_and(|it| it == rustix::process::geteuid().as_raw()) {
+        let _ = tie(dir);
+    }
+}
+
+/// Gives a directory new settings, and any new network. Its list stays as it is, if it has one.
+pub fn write(dir: &Path, settings: &Settings, network: Option<&Network>) -> Result<(), Error> {
+    let files = read(dir)?.1.map_or_else(|| list(dir), |it| Ok(it.files))?;
+    let count = count_in_network(dir).saturating_add(1);
+    let both = Beside { value: settings, inventory: Inventory { count, files } };
+    let path = dir.join(names::SETTINGS);
+    net::files::write_private(&path, &stored::checked_json(&both)).at(&path)?;
+    network.map_or(Ok(()), |network| write_network(dir, network, count))
+}
+
+fn list(dir: &Path) -> Result<BTreeMap<String, String>, Error> {
+    use names::{MANIFEST, MODEL, OPENING, ORIGIN, PAST, PLAN_INFO, SHARE};
+    let listed: &[&str] = match is_hosts(dir) {
+        true => &[SHARE, OPENING, CLIENT_SETTINGS],
+        false => &[MANIFEST, MODEL, PAST, PLAN_INFO, SHARE, OPENING, ORIGIN],
+    };
+    let mut files = BTreeMap::new();
+    for &name in listed {
+        files.extend(checksum(dir, name)?.map(|it| (name.into(), it)));
+    }
+    Ok(files)
+}
+
+fn is_hosts(dir: &Path) -> bool {
+    !dir.join(names::MANIFEST).exists()
+}
+
+fn read(dir: &Path) -> Result<(Settings, Option<Inventory>), Error> {
+    let path = dir.join(names::SETTINGS);
+    let mut all: serde_json::Map<_, _> = stored::read_checked_json(&path)?;
+    let inventory = all.remove(KEY).map(serde_json::from_value).transpose();
+    let both = inventory.and_then(|it| Ok((serde_json::from_value(all.into())?, it)));
+    both.map_err(|cause| stored::damaged(&path, cause))
+}
+
+fn checksum(dir: &Path, name: &str) -> Result<Option<String>, Error> {
+    let path = dir.join(name);
+    match fs::read(&path) {
+        Err(error) if error.kind() == NotFound => Ok(None),
+        read => Ok(Some(stored::checksum(&read.at(&path)?))),
+    }
+}
+
+/// Any trouble with that file shows when the network is read.
+fn count_in_network(dir: &Path) -> u64 {
+    #[derive(Deserialize)]
+    struct Count {
+        inventory: u64,
+    }
+    stored::read_json(&dir.join(names::NETWORK)).map_or(0, |it: Count| it.inventory)
+}
+
+fn write_network(dir: &Path, network: &Network, count: u64) -> Result<(), Error> {
+    stored::write_json(&dir.join(names::NETWORK), &Beside { value: network, inventory: count })
+}

@@ -1,0 +1,37 @@
+# H14: hosts that were put back, or begun again from an old copy, made saved ticks anew
+
+Known before as K6 and K18, and shown on real processes by model-run outside testing of 0.4.0.
+
+- A zone's three hosts were put back from before a change, and the one host that knew of it booted 15 s after them. They had waited two seconds
+  for it, and ran the old model over saved ticks.
+- All machines were wiped, and `begin` was run from a copy of `bundles` that was older than the first `begin`. The railway began again at tick 0.
+
+The manual said of both that nothing could tell. Waiting for every host at every start would end the first, but a railway must start after a power cut with a host dead.
+
+## What can tell
+
+The contents of the files are those of a power cut, or of the first day. The files themselves are not: a file system gives each a time of birth, which no
+tool copies. So `disk.json` and `authority.json` now hold their own (`deploy::Birth`).
+
+- A host whose record is a copy, or names a later plan than it has, holds its recorders back. Two of a zone's recorders decide a change, so it is enough that the
+  zone's two other hosts answer, and are no copies themselves. Otherwise every neighbour must. That doubt is stored, and outlasts a restart.
+- `begin` invites nobody from a copy, or without the roll that `bundle` now writes ahead. `--moved` is for a directory that was only carried elsewhere.
+
+The record is made anew for each plan. So a copy that is written over the file in place, or a tool that skips unchanged files, brings a birth that is not the file's either.
+
+The time of the last change of an inode was tried first, on paper. A file cannot hold its own, and a second file leaves a moment at which a power cut looks like a restore.
+
+## What no node can tell
+
+Take images of the three hosts' whole disks at a power cut, go on, change the plan, and put the images back while every other host is off. Compare that with the
+first power cut itself, after which the other hosts stayed dead. Each node that runs has the same bytes on its disk, times of birth included, and gets the same
+answers, which are none. So it does the same in both, and in the second it must start. Only the time of day differs, and an outage may last for any time.
+The same holds for `begin` from an image of the operator's machine, and for data that 0.4.0 wrote last, which has no birth. A host that knows better stops the zone as soon as it
+is back, and a client bundle that has had the change is refused by the old hosts.
+
+## Cost
+
+If the data of two hosts of a zone is restored or moved by copying, their recorders wait for every neighbour, once. A dead one has to be replaced first.
+A deployment that is begun from a copy of its bundles needs `--moved`.
+
+Tests: `service/files/copies.rs`, which also has the power cut with a dead host.

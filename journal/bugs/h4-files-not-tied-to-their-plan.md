@@ -1,0 +1,55 @@
+# H4: a missing or old `opening.bin` spoiled all three disks, or drove lamps while nothing was saved
+
+Found by model-run outside testing of 0.4.0. This is also the account of H2, of the backup without a past in H8, and of the flipped
+bit in W1.
+
+## How it showed
+
+- A copy of a `bundle --from` bundle lacked `opening.bin`. Its controller began at tick 0 with unfilled state. On a recorder's host, the
+  recorder sealed a volume in which every column ended at tick 0, and both peers adopted it.
+- A fresh bundle was copied over an installed one, whose `opening.bin` stayed. Lamps were driven, and nothing was ever saved.
+
+`status` said healthy each time.
+
+## Cause
+
+No file named its plan, and two of them were optional. Any share was paired with any opening, or with none, and any manifest with any past.
+
+## Fix
+
+`settings.json` now lists the checksum of each binary file beside it, and has a checksum of its own (`deploy::inventory`). A file
+that is missing, is another, or is there although the plan has none is refused by name. The list is made in the one place through which
+every new plan passes, just before `next/` is renamed, and at the end of `run`'s first start, `bundle` and `replace`.
+
+A host does better than refuse if the file is one that a change brought into its data. It starts on its bundle's plan, as after a wipe,
+hears of the change, and fetches the files. Its recorders refuse their newer stores meanwhile, so nothing is saved under the old plan.
+
+`network.json` repeats a count from the settings, and is written after them. So settings that are put back alone, from an earlier
+start or from 0.4.0, are refused too, and a crash between the two writes is harmless.
+
+A directory of 0.4.0 has no list. It is checked as far as its files name each other: the past's last model and plans against the model,
+the manifest and the opening, and a program with carried state against the opening. It then gets its list when it is run.
+
+## What was considered, and dropped
+
+- **A list in a file of its own.** A copy that is cut short may lack the list too, and would pass for one of 0.4.0. Every directory
+  already needs its settings.
+- **The plan's identity in each file.** It does not tell two states of one backup apart, and the stored structs cannot gain fields.
+- **A checksum over the parsed JSON.** Floats need not survive a round trip through the parser. It is over the text.
+- **Checking every file at every open.** A lost `atlas.bin` would then have kept `backup` from a sound history. Each is checked by what reads it.
+- **A checksum in `network.json`.** Damage there gives refused connections and no wrong value.
+
+## Cost
+
+A switch of plans makes one more durable write, or two on a host of the first zone, and reads its files once more. That was not measured.
+`settings.json` can no longer be edited by hand, which the manual never offered.
+
+## What is left
+
+In a bundle of 0.4.0 that has never been run by this version, or is read-only, a missing opening is not noticed on a host that has
+neither a recorder of the first zone nor a controller with carried state. Nothing in such a bundle says that there was one.
+
+## Tests
+
+`service/files/strays.rs` deletes and damages each file of a run, a backup, a bundle, a host's data and a client bundle, and swaps in older ones and
+those of an abandoned history. `upgrade/same_plan.rs` goes on with what 0.4.0 wrote.
