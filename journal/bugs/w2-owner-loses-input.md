@@ -23,7 +23,7 @@ that was given no `--instance` locks both instances' bytes, so a change that tur
 
 ## Cost
 
-One more open file for each driver. An input that a change drops and a later one brings back is still its first owner's. If the file is deleted or put
+One more open file for each driver. If the file is deleted or put
 back, the drivers race once more at the next start.
 
 ## Test

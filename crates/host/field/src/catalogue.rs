@@ -13,6 +13,8 @@ use trace::Column;
 
 /// In a run's directory or a host's data directory.
 pub const FILE: &str = "field.json";
+/// Beside it, while a staged plan has more inputs for this host: a [`Prospect`].
+pub const PROSPECT: &str = "field-next.json";
 /// Raise it with any change to this file or to the field's cells.
 pub const FORMAT: u32 = 3;
 /// How long a host waits for a driver that is paused or stuck.
@@ -34,6 +36,16 @@ pub struct Catalogue {
     pub streams: Vec<Signal>,
     /// One for each instance of a controller.
     pub ports: Vec<Port>,
+}
+
+/// A catalogue with more ports, in which drivers watch inputs that a change is about to
+/// [move](crate::moves) here. They keep their seats in the others.
+#[derive(Serialize, Deserialize)]
+pub struct Prospect {
+    /// The inode of the catalogue whose ports come first, and the position of the next.
+    pub(crate) extends: u64,
+    pub(crate) first_port: usize,
+    pub(crate) catalogue: Catalogue,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +77,7 @@ impl Port {
 pub fn publish(path: &Path, replace: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     let last = File::open(path).ok();
     replace()?;
+    path.parent().map_or(Ok(()), Prospect::withdraw)?;
     let began = Instant::now();
     while let Some(last) = last.as_ref().filter(|_| began.elapsed() < JOINING)
         && cells::lock::has_locks(last)?

@@ -84,7 +84,7 @@ impl Driver {
             followed: Followed::default(),
             notices: Vec::new(),
         };
-        driver.attach(false)?;
+        driver.attach(None, false)?;
         Ok(driver)
     }
 
@@ -130,7 +130,7 @@ impl Driver {
             }
             new.extend(entry.state.is_none().then_some(number));
         }
-        self.claim(new)?;
+        self.claim(new.into_iter())?;
         scan.readings.iter().for_each(|&(Input(number), bits)| self.read(number, bits));
         self.taken = scan.taken;
         self.show();
@@ -152,16 +152,20 @@ impl Driver {
         self.seated.iter().for_each(|&port| self.links[port].show(self.taken, now));
     }
 
+    /// None for one that a change has dropped.
+    fn lock_number(&self, number: usize) -> Option<u32> {
+        let Entry { position, places, .. } = &self.inputs.entries[number];
+        (!places.is_empty()).then(|| self.host.catalogue().numbers[*position])
+    }
+
     /// Makes all of these inputs this driver's, or none.
-    fn claim(&mut self, mut inputs: Vec<usize>) -> Result<(), Error> {
-        // One that a change has dropped has no number here.
-        inputs.retain(|&it| !self.inputs.entries[it].places.is_empty());
-        let lock = |it: usize| self.host.catalogue().numbers[self.inputs.entries[it].position];
-        inputs.sort_by_key(|&it| lock(it));
+    fn claim(&mut self, inputs: impl Iterator<Item = usize>) -> Result<(), Error> {
+        let mut inputs = Vec::from_iter(inputs.filter_map(|it| Some((self.lock_number(it)?, it))));
+        inputs.sort_unstable();
         let (mut locks, seated) = (Vec::new(), self.seated.len());
-        let outcome = inputs.iter().try_for_each(|&number| {
-            locks.push(lock(number));
-            if !self.owner.take(lock(number))? {
+        let outcome = inputs.into_iter().try_for_each(|(lock, number)| {
+            locks.push(lock);
+            if !self.owner.take(lock)? {
                 return Err(Error::Owned(self.inputs.name(number).into()));
             }
             for &(port, _) in &self.inputs.entries[number].places {
@@ -183,16 +187,17 @@ impl Driver {
         if self.host.is_replaced() {
             // The host waits for the locks on the last catalogue, which go once this has joined.
             let next = Opened::read(self.host.scope.clone())?;
-            let last = std::mem::replace(&mut self.host, next);
-            self.attach(last.catalogue().run == self.host.catalogue().run)?;
+            let mut last = std::mem::replace(&mut self.host, next);
+            let kept = self.host.go_on_from(&mut last);
+            self.attach(kept, last.catalogue().run == self.host.catalogue().run)?;
         }
         self.followed.ports.iter().try_for_each(|&port| self.links[port].listen(&self.host, port))
     }
 
     /// Takes the last scan and the trains that are not logged yet to the catalogue's ports. After an
-    /// error the driver supplies nothing.
-    fn attach(&mut self, is_same_run: bool) -> Result<(), Error> {
-        self.seated.drain(..).for_each(|port| self.links[port].take_receipts());
+    /// error the driver supplies nothing. If the host has not started again, so many ports are `kept`.
+    fn attach(&mut self, kept: Option<usize>, is_same_run: bool) -> Result<(), Error> {
+        self.seated.iter().for_each(|&port| self.links[port].take_receipts());
         let mut owned = Vec::new();
         for (number, Entry { state, places, .. }) in self.inputs.entries.iter().enumerate() {
             let Some(reading) = *state else { continue };
@@ -204,16 +209,24 @@ impl Driver {
         let entries = self.inputs.entries.iter();
         let was_dropped = Vec::from_iter(entries.map(|entry| entry.places.is_empty()));
         let Catalogue { inputs, streams, .. } = self.host.catalogue();
-        self.links = self.host.ports().map(|_| Link::default()).collect();
-        self.followed.ports.clear();
+        let (first_new, ports) = (kept.unwrap_or(0), self.host.ports().count());
+        self.seated.retain(|&port| port < first_new);
+        for mut link in self.links.split_off(first_new).into_iter().filter(|_| kept.is_some()) {
+            link.leave_seat(&self.host)?;
+        }
+        self.links.resize_with(ports, Link::default);
         self.notices.extend(self.inputs.update(inputs, self.host.ports().map(|it| &it.inputs)));
         self.notices.extend(self.streams.update(streams, self.host.ports().map(|it| &it.streams)));
         self.inputs.entries.iter_mut().for_each(|entry| entry.state = None);
         // An input that comes back has not been watched meanwhile.
         owned.retain(|&(number, ..)| !was_dropped[number] || self.is_dropped(Input(number)));
-        self.restart_lamps(is_same_run)?;
-        self.owner.review()?;
-        self.claim(owned.iter().map(|&(number, ..)| number).collect())?;
+        if kept.is_none() {
+            self.followed.ports.clear();
+            self.restart_lamps(is_same_run)?;
+        }
+        let numbers = owned.iter().filter_map(|&(number, ..)| self.lock_number(number));
+        self.owner.review(&numbers.collect())?;
+        self.claim(owned.iter().map(|&(number, ..)| number))?;
         for (number, reading, watch) in owned {
             self.read(number, reading);
             for &(port, place) in &self.inputs.entries[number].places {

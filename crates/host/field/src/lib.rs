@@ -28,6 +28,7 @@ mod driver;
 mod lamps;
 pub mod lines;
 mod link;
+pub mod moves;
 mod opened;
 pub mod owners;
 mod signals;

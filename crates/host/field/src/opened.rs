@@ -3,7 +3,7 @@
 //! A gateway has a driver for each device. Those share one reading of the catalogue, and each serves
 //! only the ports of its own signals, so that the work follows the map and not the machine.
 
-use crate::catalogue::{Catalogue, FILE, FORMAT, Port, clock_offsets};
+use crate::catalogue::{Catalogue, FILE, FORMAT, PROSPECT, Port, Prospect, clock_offsets};
 use crate::owners::Owner;
 use crate::{Error, Instance, since_boot};
 use serde::Deserialize;
@@ -46,13 +46,20 @@ impl Scope {
 struct Shared {
     /// It lasts only while some driver holds its file open, so its inode has not been used again.
     last_read: Weak<Parsed>,
-    /// The last look at the file: its time, and the inode if there was one.
-    last_look: (Duration, Option<u64>),
+    /// The last look at the files: its time, and what it found if there was a catalogue.
+    last_look: (Duration, Option<Inodes>),
 }
+
+/// That of the catalogue, and that of any prospect.
+type Inodes = (u64, Option<u64>);
 
 struct Parsed {
     catalogue: Catalogue,
-    inode: u64,
+    inodes: Inodes,
+    /// It keeps its inode from being used again.
+    _prospect: Option<File>,
+    /// How many of the ports are not a prospect's.
+    own_ports: usize,
     /// The ports that carry each signal.
     carriers: HashMap<String, Vec<usize>>,
 }
@@ -75,14 +82,17 @@ impl Opened {
             }
             _ => Error::File { path: path.clone(), cause },
         };
+        // A host removes it after it has replaced the catalogue, so in this order no input is in neither.
+        let prospect = File::open(scope.dir.join(PROSPECT)).ok();
         let mut file = File::options().read(true).write(true).open(&path).map_err(failed)?;
-        let inode = file.metadata().map_err(failed)?.ino();
+        let inode = |file: &File| file.metadata().map(|it| it.ino()).map_err(failed);
+        let inodes = (inode(&file)?, prospect.as_ref().map(inode).transpose()?);
         let mut shared = scope.shared();
-        let parsed = match shared.last_read.upgrade().filter(|last| last.inode == inode) {
+        let parsed = match shared.last_read.upgrade().filter(|last| last.inodes == inodes) {
             Some(parsed) => parsed,
-            None => Arc::new(Parsed::read(&mut file, inode, failed)?),
+            None => Arc::new(Parsed::read(&mut file, prospect, inodes, failed)?),
         };
-        (shared.last_read, shared.last_look.1) = (Arc::downgrade(&parsed), Some(inode));
+        (shared.last_read, shared.last_look.1) = (Arc::downgrade(&parsed), Some(inodes));
         drop(shared);
         let ports = &parsed.catalogue.ports;
         let mut positions = match &scope.names {
@@ -117,9 +127,19 @@ impl Opened {
     pub fn is_replaced(&self) -> bool {
         let (mut shared, now) = (self.scope.shared(), since_boot());
         if now >= shared.last_look.0 + REVIEW {
-            shared.last_look = (now, fs::metadata(&self.path).ok().map(|it| it.ino()));
+            let inode = |path: &Path| fs::metadata(path).ok().map(|it| it.ino());
+            let prospect = inode(&self.scope.dir.join(PROSPECT));
+            shared.last_look = (now, inode(&self.path).map(|inode| (inode, prospect)));
         }
-        shared.last_look.1.is_some_and(|inode| inode != self.parsed.inode)
+        shared.last_look.1.is_some_and(|inodes| inodes != self.parsed.inodes)
+    }
+
+    /// If only the prospect is new, this takes over the locks, and says how many served ports stay.
+    pub fn go_on_from(&mut self, last: &mut Self) -> Option<usize> {
+        (self.parsed.inodes.0 == last.parsed.inodes.0).then(|| {
+            std::mem::swap(&mut self.file, &mut last.file);
+            self.positions.partition_point(|&at| at < self.parsed.own_ports)
+        })
     }
 
     pub fn try_lock(&self, byte: u32) -> Result<bool, Error> {
@@ -138,7 +158,8 @@ impl Opened {
 impl Parsed {
     fn read(
         file: &mut File,
-        inode: u64,
+        prospect: Option<File>,
+        inodes: Inodes,
         failed: impl Fn(io::Error) -> Error,
     ) -> Result<Self, Error> {
         #[derive(Deserialize)]
@@ -151,9 +172,15 @@ impl Parsed {
         if serde_json::from_slice::<Head>(&text).map_err(damaged)?.format != FORMAT {
             return Err(Error::Version);
         }
-        let catalogue: Catalogue = serde_json::from_slice(&text).map_err(damaged)?;
+        let mut catalogue: Catalogue = serde_json::from_slice(&text).map_err(damaged)?;
         if catalogue.clock_offsets != clock_offsets() {
             return Err(Error::OtherClock);
+        }
+        let own_ports = catalogue.ports.len();
+        let read = |file| serde_json::from_reader::<_, Prospect>(io::BufReader::new(file)).ok();
+        if let Some(prospect) = prospect.as_ref().and_then(read).filter(|it| it.extends == inodes.0)
+        {
+            catalogue = prospect.catalogue;
         }
         let mut carriers = HashMap::<_, Vec<_>>::new();
         for (position, port) in catalogue.ports.iter().enumerate() {
@@ -162,6 +189,6 @@ impl Parsed {
                 carriers.entry(signal.column.name.clone()).or_default().push(position);
             }
         }
-        Ok(Self { catalogue, inode, carriers })
+        Ok(Self { catalogue, inodes, _prospect: prospect, own_ports, carriers })
     }
 }

@@ -5,7 +5,7 @@
 //! locks on neighbouring bytes, and searches all the others each time, so a hash would not do.
 
 use crate::{Error, Instance};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
@@ -44,17 +44,20 @@ pub(crate) struct Owner {
     path: PathBuf,
     /// None for a driver that serves both, whichever a plan gives its machine.
     instance: Option<Instance>,
+    numbers: BTreeSet<u32>,
 }
 
 impl Owner {
     pub fn new(dir: &Path, instance: Option<Instance>) -> Result<Self, Error> {
         let path = dir.join(FILE);
         let file = open(&path).map_err(|cause| Error::File { path: path.clone(), cause })?;
-        Ok(Self { file, path, instance })
+        Ok(Self { file, path, instance, numbers: BTreeSet::new() })
     }
 
-    /// Goes over to the host's file, with no locks, if this one has been deleted or put back.
-    pub fn review(&mut self) -> Result<(), Error> {
+    /// Gives up all but the `kept` inputs. If the file has been deleted or put back, it goes over to the
+    /// host's, where those have to be taken again.
+    pub fn review(&mut self, kept: &BTreeSet<u32>) -> Result<(), Error> {
+        (&self.numbers - kept).into_iter().try_for_each(|number| self.release(number))?;
         let inodes =
             self.file.metadata().and_then(|own| Ok((own.ino(), self.path.metadata()?.ino())));
         if !inodes.is_ok_and(|(own, present)| own == present) {
@@ -64,12 +67,14 @@ impl Owner {
     }
 
     /// Returns false if another driver has it. Some of its locks may then have been taken.
-    pub fn take(&self, number: u32) -> Result<bool, Error> {
+    pub fn take(&mut self, number: u32) -> Result<bool, Error> {
+        self.numbers.insert(number);
         let lock = |is_own, byte| Ok(is_own && cells::lock::try_lock(&self.file, byte)?);
         self.bytes(number).try_fold(true, lock).map_err(|cause| self.failed(cause))
     }
 
-    pub fn release(&self, number: u32) -> Result<(), Error> {
+    pub fn release(&mut self, number: u32) -> Result<(), Error> {
+        self.numbers.remove(&number);
         let unlock = |byte| cells::lock::unlock(&self.file, byte);
         self.bytes(number).try_for_each(unlock).map_err(|cause| self.failed(cause))
     }

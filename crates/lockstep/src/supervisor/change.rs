@@ -99,11 +99,16 @@ impl Prospect {
     }
 }
 
+pub fn authorize(host: &Host, token: &str) -> Result<(), (StatusCode, String)> {
+    let is_own = host.bundle.network.credentials.is_own_token(token);
+    is_own
+        .then_some(())
+        .ok_or((StatusCode::FORBIDDEN, "a change needs the host's own token".into()))
+}
+
 pub fn routes(host: Arc<Host>) -> Router {
     let change = async |State(host): State<Arc<Host>>, Path(token): Path<String>, body: Body| {
-        if !host.bundle.network.credentials.is_own_token(&token) {
-            return Err((StatusCode::FORBIDDEN, "a change needs the host's own token".into()));
-        }
+        authorize(&host, &token)?;
         let step = axum::body::to_bytes(body, MAX_STEP_BYTES).await.ok();
         let step = step.and_then(|bytes| postcard::from_bytes(&bytes).ok());
         let step = step.ok_or((StatusCode::BAD_REQUEST, "malformed request".into()))?;
@@ -115,7 +120,9 @@ pub fn routes(host: Arc<Host>) -> Router {
             };
             (StatusCode::from_u16(status).expect("it is a status"), format!("{error:#}"))
         })?;
-        Ok(Json(host.succession().map_or(host.bundle.plan(), |it| it.plan)))
+        Ok::<_, (StatusCode, String)>(Json(
+            host.succession().map_or(host.bundle.plan(), |it| it.plan),
+        ))
     };
     let volume = async |State(host): State<Arc<Host>>, body: Bytes| {
         let read = spawn_blocking(move || volumes::serve(&host.bundle.shelves(), &body));
@@ -279,6 +286,7 @@ impl Host {
         let bundle = self.bundle.stage(files)?;
         bundle.create_disks()?;
         let relief = Relief::new(&bundle)?;
+        relief.catalogue().map_or(Ok(()), |it| self.watch_ahead(plan, it))?;
         let mut leases = lock(&self.prospect.leases);
         leases.claim(plan)?;
         leases.stage = Some(Instant::now() + STAGE_LEASE);
@@ -356,6 +364,7 @@ impl Host {
             return Ok(());
         }
         if leases.stage.take_if(|until| *until <= now).is_some() {
+            self.stop_watching_ahead()?;
             self.processes().relief.replace(Relief::default());
         }
         let Some((tick, _)) = leases.hold.take_if(|(_, until)| *until <= now) else {

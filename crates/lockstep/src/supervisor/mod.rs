@@ -13,6 +13,7 @@ mod processes;
 pub mod quarters;
 mod relief;
 mod routes;
+mod watches;
 mod witness;
 
 pub use change::Successor;
@@ -69,6 +70,7 @@ pub struct Host {
     stop: Notify,
     changed: Notify,
     prospect: change::Prospect,
+    watches: watches::Watches,
     events: &'static EventLog,
     checker: checker::Reports,
     /// Each receiver is a client that holds [`api::ENDING`].
@@ -151,6 +153,7 @@ impl Supervisor {
             stop: Notify::new(),
             changed: Notify::new(),
             prospect: Default::default(),
+            watches: Default::default(),
             checker: checker::Reports::new(),
             ended: watch::Sender::new(false),
         });
@@ -159,6 +162,7 @@ impl Supervisor {
         host.processes().adopt();
         let routes = routes::routes(host.clone())
             .merge(change::routes(host.clone()))
+            .merge(watches::routes(host.clone()))
             .merge(events::routes(host.clone()))
             .merge(more_routes(&host));
         let (data, is_local) = (host.bundle.data.clone(), host.bundle.is_local());

@@ -41,6 +41,11 @@ impl Relief {
         Ok(relief)
     }
 
+    /// The next plan's, for its drivers.
+    pub fn catalogue(&self) -> Option<&[u8]> {
+        self.quarters.as_ref().map(|it| &it.catalogue[..])
+    }
+
     pub fn is_ready(&self) -> bool {
         self.unstarted.is_empty()
     }

@@ -9,6 +9,7 @@ mod change;
 mod events;
 mod lines;
 mod modbus;
+mod moves;
 mod owners;
 mod sensors;
 mod standby;

@@ -1,7 +1,7 @@
 //! Whose an input is, and what its readings mean, from one start of its host to the next.
 
 use crate::support::{Sandbox, eventually};
-use crate::{DECLARED, Field, RUN, is_live, sandbox};
+use crate::{CLEAR, DECLARED, Field, RUN, is_live, sandbox};
 use field::{Driver, Error, Scan};
 use std::os::unix::fs::MetadataExt;
 
@@ -57,4 +57,20 @@ fn a_negative_reading_is_not_kept_for_a_type_that_gives_its_bits_another_meaning
         Some(String::from_utf8(rows).unwrap()).filter(|it| it.lines().count() > 1)
     });
     assert!(latched.lines().skip(1).all(|row| row.contains("551615")), "{latched}");
+}
+
+#[test]
+fn an_input_that_a_change_brings_back_is_nobodys() {
+    let site = sandbox("");
+    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    let field = Field::start(&site, "aspect");
+    field.scan(CLEAR);
+    field.until(is_live("Green"));
+    let change = "change --dir run model.lus --placement placement.csv --yes";
+    site.ok(&format!("{change} --no-field track"));
+    field.await_refusal("no longer have `track`");
+    site.ok(&format!("{change} --field track"));
+    eventually("another driver takes it", || {
+        report(&mut Driver::open(&site.path("run")).ok()?, 1).ok()
+    });
 }

@@ -43,10 +43,19 @@ impl Survey {
     }
 }
 
-/// Lets drivers forget each input's alarms up to a time. `port` is the side of a controller.
-pub fn give_receipts(shape: Shape, port: &mut impl Port, until: impl Fn(usize) -> Duration) {
-    shape.show_receipts(port, &mut Vec::new(), |input| Receipt {
-        watch: Watch { receipt: until(input), ..Watch::default() },
-        latched: None,
+/// Gives each clear input a receipt up to a time, and raises a gap then on the others. `port` is the side
+/// of a controller.
+pub fn show_verdicts(
+    shape: Shape,
+    port: &mut impl Port,
+    time: Duration,
+    is_clear: impl Fn(usize) -> bool,
+) {
+    shape.show_receipts(port, &mut Vec::new(), |input| {
+        let mut watch = Watch { gap: time, ..Watch::default() };
+        if is_clear(input) {
+            watch.settle(time);
+        }
+        Receipt { watch, latched: None }
     });
 }

@@ -24,7 +24,7 @@ mod watch;
 pub use crate::engine::Saved;
 pub use cells::Shape;
 pub use driver::{Bell, Fall, Scanner, sample_outputs};
-pub use handover::{Survey, give_receipts};
+pub use handover::{Survey, show_verdicts};
 pub(crate) use inputs::Inputs;
 pub use lamp::{Lamp, Tenure, Turn};
 pub(crate) use outputs::Outputs;

@@ -2,13 +2,14 @@
 
 use super::Ending;
 use crate::{Error, Tell};
-use deploy::change::{Arrival, DISPLACED, LEASE, NOT_DECIDED, Step, pack};
+use deploy::change::{Arrival, DISPLACED, LEASE, NOT_DECIDED, Step, pack, watches};
 use deploy::past::Base;
 use deploy::{Cluster, Role, api};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use net::Endpoint;
 use provision::NextPlan;
 use quorum::Epoch;
+use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -22,6 +23,8 @@ use volumes::{Name, Volume};
 const PROMPTLY: Duration = Duration::from_secs(4);
 const SOON: Duration = Duration::from_secs(30);
 const EVENTUALLY: Duration = Duration::from_secs(24 * 60 * 60);
+/// For a step that the change can do without, while the streams stand still.
+const BRIEFLY: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(200);
 const REMINDER: Duration = Duration::from_secs(3);
 /// While the streams stand still, a third recorder gets this much longer than the other two.
@@ -67,7 +70,7 @@ impl<'a> Hosts<'a> {
         format!("{}/{}", api::CHANGE, self.next.sites[&host].token)
     }
 
-    fn up(&self) -> Vec<u32> {
+    pub fn up(&self) -> Vec<u32> {
         self.next.sites.keys().copied().filter(|host| !self.down.contains_key(host)).collect()
     }
 
@@ -97,6 +100,20 @@ impl<'a> Hosts<'a> {
 
     fn tell_each(&mut self, step: impl Fn(u32) -> Step, limit: Duration) {
         self.take(self.up().into_iter().map(|host| (host, step(host))).collect(), limit, |_| false);
+    }
+
+    /// Gives the answers that come in time, and are not null. A host that gives none is not taken for down.
+    pub fn consult<T: DeserializeOwned>(
+        &self,
+        requests: impl Iterator<Item = (u32, watches::Request)>,
+    ) -> Vec<(u32, T)> {
+        let ask = async |(host, request): (u32, watches::Request)| {
+            let path = format!("{}/{}", watches::ROUTE, self.next.sites[&host].token);
+            let answer = self.client.post_json(api::supervisor(host), &path, &request, BRIEFLY);
+            answer.await.ok().flatten().map(|answer| (host, answer))
+        };
+        let answers = self.runtime.block_on(futures_util::future::join_all(requests.map(ask)));
+        answers.into_iter().flatten().collect()
     }
 
     /// Fails unless the new plan can run on the hosts that are up: two recorders of each zone, and an

@@ -4,6 +4,7 @@
 //! wherever each column has ended.
 
 mod hosts;
+mod watches;
 
 use crate::draft::Draft;
 use crate::ends::{Ends, next_checkpoint};
@@ -22,6 +23,7 @@ use quorum::Epoch;
 use recorder::api::Seal;
 use std::time::{Duration, Instant, SystemTime};
 use volumes::{Shelf, Volume};
+use watches::Gainers;
 
 /// How far beyond what is saved the controllers are told to end. They run on meanwhile.
 const NOTICE_TICKS: u64 = 75;
@@ -182,6 +184,7 @@ impl<'a> Change<'a> {
         self.timeline.release_base();
         hosts.gather((&sealed, self.timeline.base()?), &parcels)?;
         hosts.stage(tell)?;
+        let gainers = Gainers::find(hosts, next.manifest.run);
         if ask_eras(&mut self.timeline)? != self.eras
             || self.timeline.ask_floor()? > self.old.tick()
         {
@@ -193,6 +196,7 @@ impl<'a> Change<'a> {
             Course::Even(_) => self.end_evenly(planned, hosts),
             Course::Uneven { .. } => self.end_unevenly(planned, hosts, tell),
         }?;
+        gainers.hand_over(hosts, self.timeline.cluster.manifest.run);
         let opening = handover.opening_for(next.manifest.zones.len());
         let openings = next.shares.iter().map(|it| (it.host, opening.for_share(it))).collect();
         let [hosts, client] = parcels.map(|it| it.name());

@@ -1,0 +1,41 @@
+//! What `change` asks of the hosts so that a controller that moves loses no train, and invents none.
+//! [`field::moves`] has the reasons.
+//!
+//! ```text
+//! all is saved  ->  Mark (new hosts)  ->  Survey (all hosts)  ->  Settle (new hosts)  ->  Decide
+//! ```
+
+use quorum::Epoch;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// `POST` a [`Request`], with the host's own token as the path's last part.
+pub const ROUTE: &str = "/v1/plan/watches";
+
+/// JSON. A host that has staged or runs another plan than the one that is named does nothing.
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// The answer is a [`Mark`], or null if the host gains no input with a safe value.
+    Mark { staged: u64 },
+    /// The answer is a list of [`Report`]s.
+    Survey { plan: u64, inputs: BTreeSet<String> },
+    /// These inputs had nothing held at a time after `mark`. The answer is null.
+    Settle { staged: u64, mark: Duration, clear: BTreeSet<String> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Mark {
+    /// On the host's own clock.
+    pub time: Duration,
+    pub gained: BTreeSet<String>,
+}
+
+/// One instance's word on one input.
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    pub input: String,
+    /// The epoch in which it leads. A leader holds its standby's trains too, so its word counts.
+    pub leads: Option<Epoch>,
+    pub is_held: bool,
+}

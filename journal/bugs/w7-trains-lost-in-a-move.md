@@ -1,0 +1,37 @@
+# W7: a change that moved a controller lost the trains of its pause
+
+Found by model-run outside testing of 0.4.0.
+
+## How it showed
+
+Both hosts were wired to the same tracks, and both drivers kept scanning. Every train that passed between the tracks' last tick and the switch was lost. That
+is seconds if another region is behind, and the whole stall if the change goes round a dead host.
+
+## Cause
+
+Such a train was only an alarm in the old host's driver, which dropped it with the input. The new host's driver refused its lines until the switch.
+
+## Fix
+
+[The gap that a first reading raises](w8-trains-lost-with-their-holder.md) already stops the loss, but would show every moved track occupied. So the new host's drivers
+now begin at staging, in ports of their own. When the old plan has ended, `change` asks the old host which inputs hold nothing, and has the new host give receipts for those.
+
+Only receipts travel, never trains, so a lost message or a dead host errs on the safe side, and nothing stored has a new format.
+
+| Also thought of | Why not |
+|---|---|
+| The new host asks the old one after the switch | A retired host is gone by then, and that is the usual reason for a move. |
+| The held trains go into the takeover | It is written before the decision, so the trains that follow would be lost. It is also stored. |
+| A new catalogue at staging | Seats are locks on that file. A paused driver would still write in one that another had taken. |
+
+## Cost
+
+A change that moves field inputs with safe values stands still for three more round trips and one scan, and up to 2 s for each step at which a host has just hung. Other
+changes have one more round trip, before the hold.
+
+A Modbus gateway refuses a map with an input that its host lacks, so it usually starts after the switch, and the safe values are latched. If the new host is the old standby's,
+it goes by its own driver's watch: a train in the pause that only the old leader's driver has seen is then lost, unless that host keeps an instance.
+
+## Test
+
+`crates/lockstep/tests/field/moves.rs` moves a paused controller off a host that retires. One track has a held train, and the other must stay clear.
