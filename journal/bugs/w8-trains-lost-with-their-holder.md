@@ -21,14 +21,14 @@ it in its receipt cell, where its next boot and its driver find it.
 first tick, a driver that carries its own watch into new ports, and a gap that the other instance has watched through.
 
 The last needed both directions. A standby's gap gets its receipt by the usual question. A leader's driver that came back after 100 to 170 ms would have
-been just in time to keep the lead, and then have latched its gap beside a sound standby. So a leader counts a gap as a missing reading for 12 triggers
+been just in time to keep the lead, and then have latched its gap beside a sound standby. So a leader counts a gap as a missing reading for a while
 if its standby's watch is whole. Counting a standby's gaps as missing too was dropped on paper: two instances could then lack as many for ever in a stall.
 
 Writing alarms to disk would cover a power cut, but not a replaced host, nor the trains that pass while nothing runs.
 
 ## Cost
 
-One substituted tick on each input with a safe value after such a break. That includes stopping and starting a run together with its drivers. A scan has about 10 bytes more for each input,
+One substitute, or a few if the controller makes up time at that trigger, on each input with a safe value after such a break. That includes stopping and starting a run together with its drivers. A scan has about 10 bytes more for each input,
 and a cell holds 18 inputs where it held 55. Rust drivers must be built again.
 
 ## Tests

@@ -99,7 +99,7 @@ impl ProcessIo {
 
     /// Call it for each new engine, before [`Self::sample`].
     pub fn start(&mut self, engine: &mut Engine, log: &Writer) {
-        self.inputs.connect(engine, &self.field, log);
+        self.inputs.connect(engine, &self.field, log, self.term != Term::Endless);
         self.sampled = false;
         self.unoffered.fill(0);
         self.enter(Term::Epoch(log.epoch().counter));

@@ -48,9 +48,9 @@ fn a_held_train_moves_with_its_controller_and_a_clear_track_stays_clear() {
     let [busy, quiet] = ["busy", "quiet"].map(|input| {
         let ticks =
             eventually("it is saved", || Some(latched(input)).filter(|it| it.len() > before));
-        ticks[before..].iter().filter(|&&is_occupied| is_occupied).count()
+        ticks[before..].chunk_by(|a, b| a == b).filter(|run| run[0]).count()
     });
     assert!(busy > 0, "the train was missed");
     let longest = sensors.map(Sensors::end).into_iter().max().unwrap();
-    assert!((busy, quiet) == (1, 0) || longest > LEASE, "{busy} and {quiet} ticks, {longest:?}");
+    assert!((busy, quiet) == (1, 0) || longest > LEASE, "{busy} and {quiet} trains, {longest:?}");
 }

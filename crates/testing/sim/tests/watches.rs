@@ -170,3 +170,53 @@ fn a_restart_at_any_moment_of_a_trains_commit_latches_it_once() {
         assert_eq!(track.trains(), [1, 0], "seed {seed}");
     }
 }
+
+#[test]
+fn a_new_era_substitutes_nothing_although_it_gives_the_lead_to_a_home_with_no_driver() {
+    for seed in 0..12 {
+        let mut track = Track::new(seed, true, [0.0, 15.0][seed as usize % 2]);
+        track.drivers[0] = None;
+        for _ in 0..4 {
+            track.run(1_500);
+            assert!(track.leads(STANDBY), "seed {seed}");
+            (1..3).for_each(|seat| track.restart(recorder(seat)));
+        }
+        track.run(1_500);
+        assert_eq!(track.trains(), [0, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn nor_does_one_whose_home_has_lost_power_and_it_keeps_the_standbys_train() {
+    for seed in 0..12 {
+        let mut track = Track::new(seed, true, 0.0);
+        track.cluster.cut_power(HOME);
+        track.cluster.kill(recorder(0));
+        track.drivers[0] = None;
+        track.run(1_000);
+        track.restart(recorder(1));
+        track.run(1_000);
+        track.train(100);
+        track.run(500);
+        track.drivers[0] = Some(track.cluster.driver(HOME, 0));
+        [HOME, recorder(0)].into_iter().for_each(|node| track.cluster.start(node));
+        track.run(1_500);
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_leader_waits_for_a_takeover_that_slow_disks_hold_up_but_not_for_ever() {
+    for seed in 0..8 {
+        let mut track = Track::new(seed, true, 0.0);
+        track.cluster.set_fsync(95 * MILLISECOND);
+        track.run(3_000);
+        let is_dead = seed >= 6;
+        if is_dead {
+            track.cluster.kill(STANDBY);
+        }
+        track.drivers[0] = None;
+        track.run(3_000);
+        assert_eq!(track.trains(), [usize::from(is_dead); 2], "seed {seed}");
+    }
+}

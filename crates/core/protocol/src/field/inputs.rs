@@ -22,6 +22,11 @@ use quorum::Writer;
 
 /// An attempt fails only if the driver was writing during it.
 const READ_ATTEMPTS: usize = 3;
+/// So many times as long as for a reading, a leader waits for a better standby to be elected. That covers
+/// the slowest disks. It is spent in vain only if the standby has died since its last note.
+const ELECTION: u32 = 10;
+/// The same as a divisor, for the first note that a new leader gets from its standby.
+const FIRST_NOTE: u32 = 4;
 
 #[derive(Clone, Debug)]
 pub struct Inputs {
@@ -36,6 +41,8 @@ pub struct Inputs {
     has_new_receipt: bool,
     /// Whether it has stood by since it last had an engine.
     asks: bool,
+    /// The triggers for which it still waits for that first note.
+    unheard: u32,
     questions: Questions,
     answers: Answers,
     word: Word,
@@ -54,6 +61,7 @@ impl Inputs {
             has_recalled: false,
             has_new_receipt: false,
             asks: false,
+            unheard: 0,
             questions: Questions::new(nonce),
             answers: Answers::new(image.feeder_lease),
             word: Word::default(),
@@ -110,6 +118,7 @@ impl Inputs {
     /// Counts this trigger against each input that has no good reading, whether or not it leads.
     pub fn count_lapses(&mut self, log: &Writer, now: Duration) {
         let stands_by = log.stands_by();
+        let (mut unsound, mut is_wanting) = (0, false);
         self.lacks = 0;
         for line in &mut self.lines {
             if line.is_good(now) {
@@ -121,14 +130,30 @@ impl Inputs {
             if line.has_failed && !had_failed && line.safe.is_some() {
                 (line.watch.gap, self.has_new_receipt) = (now, true);
             }
-            // A standby that has watched through the gap gets as long to take over as for a failure.
-            line.defers = line.watch.gap > line.pending
-                && !(stands_by || line.has_failed || line.deferred >= self.patience)
-                && Word::of_other(log).is_whole;
-            line.deferred =
-                if line.watch.gap.is_zero() { 0 } else { line.deferred + u32::from(line.defers) };
-            let is_on_probation = stands_by && now < line.trusted_from;
-            self.lacks += u16::from(line.blind > 0 || line.defers || is_on_probation);
+            line.defers = false;
+            if !line.is_unwatched() {
+                line.deferred = 0;
+            }
+            is_wanting |= line.is_unwatched();
+            unsound += u16::from(line.blind > 0 || line.is_unwatched());
+            self.lacks += u16::from(line.blind > 0 || stands_by && now < line.trusted_from);
+        }
+        if is_wanting && !stands_by {
+            self.defer(log, unsound);
+        }
+        self.unheard = self.unheard.saturating_sub(1);
+    }
+
+    /// Holds back the substitutes that a takeover would spare. `unsound` counts the inputs that have a
+    /// gap or no reading, and the recorders are told of them all while the standby has fewer.
+    fn defer(&mut self, log: &Writer, unsound: u16) {
+        let is_outdone = Word::of_other(log).is_whole
+            && log.other_note().is_some_and(|other| other.lacks.inputs < unsound);
+        for line in self.lines.iter_mut().filter(|line| line.is_unwatched()) {
+            let is_awaited = is_outdone || self.unheard > 0;
+            line.defers = is_awaited && line.deferred < ELECTION * self.patience;
+            line.deferred = if line.defers { line.deferred + 1 } else { u32::MAX };
+            self.lacks += u16::from(line.defers && is_outdone && line.blind == 0);
         }
     }
 
@@ -138,7 +163,14 @@ impl Inputs {
     }
 
     /// For an engine that has just taken over the log, in which uncommitted latches may be lost.
-    pub fn connect(&mut self, engine: &mut Engine, image: &FieldImage, log: &Writer) {
+    pub fn connect(
+        &mut self,
+        engine: &mut Engine,
+        image: &FieldImage,
+        log: &Writer,
+        is_paired: bool,
+    ) {
+        self.unheard = if is_paired { self.patience / FIRST_NOTE } else { 0 };
         (self.asks, self.word, self.has_new_receipt) = (false, Word::default(), true);
         self.answers = Answers::new(image.feeder_lease);
         for line in &mut self.lines {
@@ -149,7 +181,7 @@ impl Inputs {
                 line.settle();
             }
             line.take_back();
-            sensor.seat = Some(line.seat);
+            (line.deferred, sensor.seat) = (0, Some(line.seat));
         }
         let scanned = |input: &super::FieldInput| Scanned {
             buffer: input.buffer as usize,
@@ -165,15 +197,16 @@ impl Inputs {
             // Nothing was to be watched before an input's first tick.
             if !line.watch.gap.is_zero() && line.watch.train.is_zero() && !sensor.has_past(ring) {
                 line.watch.settle(line.watch.gap);
-                self.has_new_receipt = true;
+                (line.defers, self.has_new_receipt) = (line.defers && line.has_failed, true);
             }
             let good = line.reading.filter(|_| line.blind == 0 && !line.defers);
             let is_held = line.watch.alarm() > line.pending;
+            let has_failed = line.has_failed && !line.defers;
             sensor.seat = Some(line.seat);
             sensor.offer = good.map(|(bits, _)| Offer::Level(bits));
             sensor.offered_at = good.map(|(_, taken)| taken);
             sensor.substitute = (line.safe)
-                .filter(|&safe| good.map_or(line.has_failed, |(bits, _)| is_held && bits != safe));
+                .filter(|&safe| good.map_or(has_failed, |(bits, _)| is_held && bits != safe));
         }
     }
 
@@ -212,7 +245,7 @@ impl Inputs {
             self.has_new_receipt |= self.questions.hear(answer, &mut self.lines);
         }
         self.questions.ask(&mut self.lines, now);
-        let is_whole = |it: &Line| it.safe.is_none() || it.blind == 0 && it.watch.gap.is_zero();
+        let is_whole = |it: &Line| it.blind > 0 || it.watch.gap.is_zero();
         self.word = self.questions.word(self.lines.iter().all(is_whole));
     }
 

@@ -18,7 +18,7 @@ pub(super) struct Line {
     pub blind: u32,
     pub has_failed: bool,
     pub trusted_from: Duration,
-    /// The triggers for which its gap has waited for the other instance, and whether this is one.
+    /// The triggers for which a substitute has waited for a takeover, and whether this is one.
     pub deferred: u32,
     pub defers: bool,
     pub watch: Watch,
@@ -57,6 +57,11 @@ impl Line {
     /// Whether it has a scan from `time` or later, or is past waiting for one.
     pub fn is_read_since(&self, time: Duration) -> bool {
         self.has_failed || self.reading.is_some_and(|(_, taken)| taken >= time)
+    }
+
+    /// Whether its next tick is a substitute for want of a driver.
+    pub fn is_unwatched(&self) -> bool {
+        self.has_failed && self.safe.is_some() || self.watch.gap > self.pending
     }
 
     pub fn is_pending(&self) -> bool {

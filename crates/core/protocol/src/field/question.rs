@@ -27,7 +27,7 @@ const ROUND_TRIP_LEASES: u32 = 4;
 /// An instance's part of its note. It takes 63 bits, for which the log's cells have room.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Word {
-    /// Whether it stands by, reads all inputs that have a safe value, and holds no gap.
+    /// Whether it stands by, and holds no gap on any input that it reads.
     pub is_whole: bool,
     is_question: bool,
     body: u64,
