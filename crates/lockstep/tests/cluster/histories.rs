@@ -344,5 +344,7 @@ fn a_stopped_zone_that_is_old_is_not_read_and_the_others_are() {
         copy(&site.path(name).join("data"), &site.path("bundles/hosts").join(name).join("data"));
     }
     site.expect(1, NEAR_IS_OLD, "export --dir bundles --inputs");
+    let other_zone = "bundles/hosts/b1/data/recorders/rec-1a";
+    site.spawn_with_busy_disk(other_zone, "export --dir bundles --inputs").expect(1, NEAR_IS_OLD);
     assert!(site.ok("export --dir bundles green").ends_with(",false\n"));
 }

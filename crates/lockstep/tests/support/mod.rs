@@ -87,6 +87,15 @@ impl Sandbox {
         deploy::inventory::tie(&dir).unwrap();
     }
 
+    /// Starts a command while a recorder's disk is in use, and frees that once the command has tried it.
+    pub fn spawn_with_busy_disk(&self, disk: &str, arguments: &str) -> Background {
+        let lock = fs::File::create(self.path(disk).join("lock")).unwrap();
+        lock.lock().unwrap();
+        let process = self.spawn(arguments);
+        eventually("the disk is wanted", || (lock.metadata().unwrap().len() > 0).then_some(()));
+        process
+    }
+
     /// `lockstep` with these arguments, which are split at spaces.
     pub fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_lockstep"));

@@ -3,11 +3,15 @@
 
 use crate::change::{Succession, install_client};
 use crate::{Cluster, DirLock, Error, HostBundle, Opening, Witness, litter, names};
-use recorder::Error::Outdated;
+use recorder::Error::{InUse, Outdated};
 use recorder::{Config, Stopped};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 use volumes::Shelf;
+
+/// How long a client, or a recorder that is still dying, may keep a zone's disks from us.
+const DISK_PATIENCE: Duration = Duration::from_secs(30);
 
 /// One zone's, by seat.
 #[derive(Clone)]
@@ -78,7 +82,42 @@ impl Cluster {
 
     /// By zone.
     pub fn disks(&self) -> Result<Vec<ZoneDisks>, Error> {
-        Ok(if self.has_logs() { audited(self.recorders()?) } else { Vec::new() })
+        Ok(if self.has_logs() { self.audited(self.recorders()?)? } else { Vec::new() })
+    }
+
+    /// Waits for disks that are in use, unless a run has started on them.
+    pub fn open_patiently<T>(
+        &self,
+        open: impl Fn() -> Result<T, recorder::Error>,
+    ) -> Result<T, recorder::Error> {
+        let began = Instant::now();
+        loop {
+            match open() {
+                Err(InUse(_)) if began.elapsed() < DISK_PATIENCE && self.is_stopped() => {
+                    // Two that each take some of the disks must not meet again and again.
+                    std::thread::sleep(Duration::from_millis(rand::random_range(5..50)))
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Zones are read one by one, but only together can linked ones show that one of them is old. Any
+    /// other trouble is a zone's own, which shows when that is read.
+    fn audited(&self, zones: Vec<[Config; 3]>) -> Result<Vec<ZoneDisks>, Error> {
+        let is_linked = zones.iter().any(|zone| zone[0].image.wiring.linked.len() > 1);
+        let audit = || self.open_patiently(|| Stopped::open_all(&zones)).err();
+        let refusal = match is_linked.then(audit).flatten() {
+            Some(busy @ InUse(_)) if self.is_stopped() => return Err(busy.into()),
+            refusal => refusal,
+        };
+        let disks = |configs: [Config; 3]| match &refusal {
+            Some(Outdated { zones, names }) if zones.contains(&configs[0].image.zone) => {
+                ZoneDisks::Old(zones.clone(), names.clone())
+            }
+            _ => ZoneDisks::Sound(configs.into()),
+        };
+        Ok(zones.into_iter().map(disks).collect())
     }
 
     /// A host that is lost, or has missed a change, has another plan. Any one of a zone will do.
@@ -114,46 +153,47 @@ impl Cluster {
     /// Gives a stopped cluster's files any plan that had been decided on. Returns whether there was one.
     pub(crate) fn complete_change(&self) -> Result<bool, Error> {
         let hosts = self.hosts_here();
-        let shelves = || shelves(hosts.iter().map(|it| &it.1));
         let last = || {
             let known = hosts.iter().filter_map(|(_, data)| Opening::read(data).ok()?.succession);
             known.filter(|it| it.turn > self.past.chapters.len()).max_by_key(|it| it.turn)
         };
         let is_staged = hosts.iter().any(|(_, data)| data.join(names::NEXT).exists());
-        let mut has_ended = false;
         if is_staged && last().is_none() && self.is_stopped() {
-            // Any trouble with the disks shows when they are read.
-            let successor = Stopped::successor(&self.recorders()?).unwrap_or_default();
-            if let Some(succession) = successor.and_then(|it| Succession::of(&it)) {
-                for (dir, data) in hosts.iter().filter(|it| it.1.exists()) {
-                    let _lock = (!self.is_held).then(|| DirLock::take(data)).transpose()?;
-                    let bundle = HostBundle::open(dir, data)?;
-                    if succession.retired.contains(&bundle.number()) {
-                        continue;
-                    }
-                    let (files, arrival) = bundle.fetch(succession.clone(), false, shelves())?;
-                    bundle.stage(files.unwrap_or_default())?.switch(arrival)?;
-                }
-                has_ended = true;
+            // Whoever holds a host's data, or has changed it meanwhile, does the same.
+            match self.switch_hosts(&hosts) {
+                Err(_) if self.has_changed() || !self.is_stopped() => {}
+                outcome => outcome?,
             }
         }
         match last().filter(|_| self.bundles.is_some()) {
-            Some(last) => install_client(&self.dir, shelves(), &self.network, &last),
-            None => Ok(has_ended),
+            Some(last) => install_client(
+                &self.dir,
+                shelves(hosts.iter().map(|it| &it.1)),
+                &self.network,
+                &last,
+            ),
+            None => Ok(self.has_changed()),
         }
     }
-}
 
-/// Zones are read one by one, but only together can linked ones show that one of them is old. Any
-/// other trouble is a zone's own, which shows when that is read.
-fn audited(zones: Vec<[Config; 3]>) -> Vec<ZoneDisks> {
-    let is_linked = zones.iter().any(|zone| zone[0].image.wiring.linked.len() > 1);
-    let refusal = is_linked.then(|| Stopped::open_all(&zones).err()).flatten();
-    let disks = |configs: [Config; 3]| match &refusal {
-        Some(Outdated { zones, names }) if zones.contains(&configs[0].image.zone) => {
-            ZoneDisks::Old(zones.clone(), names.clone())
+    /// Gives these bundles' data the plan that the disks have decided on, if they have.
+    fn switch_hosts(&self, hosts: &[(PathBuf, PathBuf)]) -> Result<(), Error> {
+        let zones = self.recorders()?;
+        let successor = match self.open_patiently(|| Stopped::successor(&zones)) {
+            Err(busy @ InUse(_)) => return Err(busy.into()),
+            // Any other trouble with the disks shows when they are read.
+            successor => successor.unwrap_or_default(),
+        };
+        let Some(succession) = successor.and_then(|it| Succession::of(&it)) else { return Ok(()) };
+        for (dir, data) in hosts.iter().filter(|it| it.1.exists()) {
+            let _lock = (!self.is_held).then(|| DirLock::take(data)).transpose()?;
+            let bundle = HostBundle::open(dir, data)?;
+            if bundle.turn() < succession.turn && !succession.retired.contains(&bundle.number()) {
+                let shelves = shelves(hosts.iter().map(|it| &it.1));
+                let (files, arrival) = bundle.fetch(succession.clone(), false, shelves)?;
+                bundle.stage(files.unwrap_or_default())?.switch(arrival)?;
+            }
         }
-        _ => ZoneDisks::Sound(configs.into()),
-    };
-    zones.into_iter().map(disks).collect()
+        Ok(())
+    }
 }

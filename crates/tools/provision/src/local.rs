@@ -21,11 +21,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 use volumes::Shelf;
-
-/// How long a client, or a recorder that is still dying, may keep a zone's disks from us.
-const DISK_PATIENCE: Duration = Duration::from_secs(30);
 
 /// What the stored plan was made from.
 #[derive(Serialize, Deserialize)]
@@ -223,7 +219,8 @@ impl RunDir {
                 feed::spool(file, checksum, manifest, &[(&self.path, &bundle.share)])?
             });
         }
-        match (open_zones(bundle, manifest.zones.len() as u32), &new_file) {
+        let zones = Vec::from_iter((0..manifest.zones.len() as u32).map(|zone| bundle.zone(zone)));
+        match (cluster.open_patiently(|| Stopped::open_all(&zones)), &new_file) {
             (Err(cause @ (TooFewDisks { .. } | Outdated { .. })), _) | (Err(cause), Some(_)) => {
                 return Err(cause.into());
             }
@@ -313,17 +310,4 @@ pub(crate) fn write_plan(
     stored::write(&dir.join(names::MODEL), &planned.model)?;
     stored::write(&dir.join(names::PLAN_INFO), &plan_info)?;
     Ok((manifest, share, settings))
-}
-
-fn open_zones(bundle: &HostBundle, zones: u32) -> Result<Vec<Stopped>, recorder::Error> {
-    let configs = Vec::from_iter((0..zones).map(|zone| bundle.zone(zone)));
-    let began = Instant::now();
-    loop {
-        match Stopped::open_all(&configs) {
-            Err(recorder::Error::InUse(..)) if began.elapsed() < DISK_PATIENCE => {
-                std::thread::sleep(Duration::from_millis(20))
-            }
-            outcome => return outcome,
-        }
-    }
 }

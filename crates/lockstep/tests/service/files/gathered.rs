@@ -37,7 +37,8 @@ fn the_witness_of_a_host_with_no_recorder_refuses_old_disks() {
     gather(&it, &[4], "data");
     readers().iter().for_each(|command| it.expect(1, "zone 0", command));
     gather(&it, &[1, 2, 3], "data");
-    let ticks = it.ok("export --dir bundles sum").lines().count() - 1;
+    let saved = it.ok("export --dir bundles");
+    let ticks = saved.lines().skip(1).filter(|row| !row.split(',').any(str::is_empty)).count();
     it.expect(0, &format!("from tick {ticks}"), &readers()[1]);
 }
 

@@ -1,6 +1,7 @@
 //! The files of runs, bundles and backups: which are trusted, and which are deleted.
 
 mod copies;
+mod decided;
 mod declarations;
 mod foreign;
 mod gathered;
