@@ -56,7 +56,7 @@ A record with one value changed and one line removed failed on both.
 | Of those, not confirmed | 3,949 | 651 |
 
 No client or driver got a wrong value, nothing saved was lost, and no `set` was latched twice, late or against its answer. One count
-fell by one tick for a second, while its zone had no quorum, which is [the manual's exception](../docs/reference/promises.md#a-count-that-lags).
+fell by one tick for a second, while its zone had no quorum, which the manual then allowed ([since fixed](bugs/a5-counts-fall.md)).
 Four faults were found and fixed. All but the second need a `change`, whose tests had seldom met another feature.
 
 | Fault | How it showed | Fix |

@@ -2,14 +2,15 @@
 
 use crate::exit::refuse;
 use anyhow::Context;
-use client::watch::{Bookmark, Event};
-use deploy::Manifest;
+use client::watch::{Bookmark, Event, Watch};
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 const PERIOD: Duration = Duration::from_millis(200);
+/// So many values are printed between two looks at the time.
+const PIECE: usize = 256;
 
 pub struct CursorFile {
     path: PathBuf,
@@ -43,12 +44,49 @@ impl CursorFile {
         Ok(Self { path, bookmarks, written: Instant::now(), is_behind: false })
     }
 
-    /// Call it once the events have been printed.
-    pub fn note(&mut self, manifest: &Manifest, events: &[Event]) -> anyhow::Result<()> {
+    /// Has `print` print the events, a few values at a time, so that the file keeps up with a slow reader.
+    pub fn follow(
+        &mut self,
+        watch: &mut Watch,
+        events: Vec<Event>,
+        mut print: impl FnMut(&Watch, &[Event]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.begin(watch, &events)?;
+        let (mut piece, mut count) = (Vec::new(), 0);
+        for event in events.into_iter().flat_map(|event| event.split(PIECE)) {
+            count += if let Event::Values { values, .. } = &event { values.len() } else { 1 };
+            piece.push(event);
+            if count >= PIECE {
+                print(watch, &piece)?;
+                self.note(watch, &std::mem::take(&mut piece))?;
+                count = 0;
+            }
+        }
+        print(watch, &piece)?;
+        self.note(watch, &piece)
+    }
+
+    /// A stream's place is on disk before its first value is printed. The next watch might begin later.
+    fn begin(&mut self, watch: &mut Watch, events: &[Event]) -> anyhow::Result<()> {
+        let known = self.bookmarks.len();
+        for event in events {
+            let &Event::Values { stream, first, .. } = event else { continue };
+            let compared = watch.take_bookmark(stream);
+            let name = &watch.legend().column(stream).name;
+            if compared.is_some() || !self.bookmarks.contains_key(name) {
+                self.bookmarks.insert(name.clone(), compared.unwrap_or(Bookmark::before(first)));
+                self.is_behind = true;
+            }
+        }
+        if self.bookmarks.len() > known { self.write() } else { Ok(()) }
+    }
+
+    /// Once the events have been printed.
+    fn note(&mut self, watch: &Watch, events: &[Event]) -> anyhow::Result<()> {
         for event in events {
             let Event::Values { stream, first, values, .. } = event else { continue };
-            let name = manifest.streams[*stream as usize].column.name.clone();
-            let bookmark = self.bookmarks.entry(name).or_insert(Bookmark::before(*first));
+            let bookmark = self.bookmarks.get_mut(&watch.legend().column(*stream).name);
+            let bookmark = bookmark.expect("the stream has begun");
             (*first..).zip(values).for_each(|(tick, &bits)| bookmark.push(tick, bits));
             self.is_behind = true;
         }

@@ -2,7 +2,7 @@ use crate::arguments::DirArgs;
 use crate::cursor_file::CursorFile;
 use crate::exit::{blame, refuse};
 use crate::window::WindowArgs;
-use client::watch::{Options, Start, Watch, print_all};
+use client::watch::{Event, Options, Start, Watch, print_all};
 use deploy::Cluster;
 use std::io::{self, BufWriter};
 use std::path::PathBuf;
@@ -38,25 +38,59 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.window.check()?;
-    let cluster = Cluster::open(&args.run.dir)?;
-    let found = args.window.find(&cluster, &args.streams)?;
+    let mut cursor = args.cursor.clone().map(CursorFile::open).transpose()?;
+    // A plan that is changed before the watch has begun is no failure of the watch.
+    loop {
+        let cluster = Cluster::open(&args.run.dir)?;
+        match begin(&args, &cluster, cursor.as_ref()) {
+            Err(_) if cluster.has_changed() => {}
+            watch => return follow(watch?, cursor.as_mut(), args.json),
+        }
+    }
+}
+
+fn begin<'a>(
+    args: &Args,
+    cluster: &'a Cluster,
+    cursor: Option<&CursorFile>,
+) -> anyhow::Result<Watch<'a>> {
+    let found = args.window.find(cluster, &args.streams)?;
     if !cluster.is_stopped() && found.iter().flatten().any(|it| it.is_ahead) {
         refuse!("nothing is saved yet at that time; give a tick or an earlier time");
     }
     let [from, to] = found.map(|found| Some(found?.tick));
     let options = Options {
-        streams: args.streams,
+        streams: args.streams.clone(),
         from: if args.latest { Start::Latest } else { from.map_or(Start::Oldest, Start::Tick) },
         to,
         stall_after: Duration::from_millis(args.stall_ms),
     };
-    let mut cursor = args.cursor.map(CursorFile::open).transpose()?;
-    let bookmarks = cursor.as_ref().map(|it| it.bookmarks.clone()).unwrap_or_default();
-    let mut watch = Watch::resuming(&cluster, &options, &bookmarks).map_err(blame)?;
+    let bookmarks = cursor.map(|it| it.bookmarks.clone()).unwrap_or_default();
+    Watch::resuming(cluster, &options, &bookmarks).map_err(blame)
+}
+
+fn follow(
+    mut watch: Watch,
+    mut cursor: Option<&mut CursorFile>,
+    as_json: bool,
+) -> anyhow::Result<()> {
     let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
+    let mut print =
+        |watch: &Watch, events: &[Event]| Ok(print_all(&mut out, watch.legend(), events, as_json)?);
+    let mut has_warned = false;
     while let Some(events) = watch.poll().map_err(blame)? {
-        print_all(&mut out, &cluster.manifest, &events, args.json)?;
-        cursor.iter_mut().try_for_each(|it| it.note(&cluster.manifest, &events))?;
+        if let Some((stream, ticks)) = watch.take_uncompared().first().filter(|_| !has_warned) {
+            let (name, last) = (&watch.legend().column(*stream).name, ticks.end - 1);
+            eprintln!(
+                "warning: ticks below {0} are gone, so those from {0} to {last} cannot be compared with the cursor, for {name} and any stream like it",
+                ticks.start
+            );
+            has_warned = true;
+        }
+        match &mut cursor {
+            Some(cursor) => cursor.follow(&mut watch, events, &mut print)?,
+            None => print(&watch, &events)?,
+        }
     }
-    cursor.iter_mut().try_for_each(CursorFile::write)
+    cursor.map_or(Ok(()), CursorFile::write)
 }

@@ -19,7 +19,7 @@ impl Console {
         Self { authority: authority.into(), token: token.into() }
     }
 
-    fn of(site: &Sandbox, run: &Background) -> Self {
+    pub fn of(site: &Sandbox, run: &Background) -> Self {
         let authority = eventually("run prints the address", || {
             Some(run.stderr().split_once("live page: http://")?.1.split_once('/')?.0.to_owned())
         });
@@ -30,7 +30,7 @@ impl Console {
     }
 
     /// The status, and the body's lines. HTTP/1.0 has no chunks, and ends a body by closing.
-    fn send(
+    pub fn send(
         &self,
         request: &str,
         headers: &str,

@@ -10,12 +10,12 @@ const HOSTS: [&str; 3] = ["east", "north", "west"];
 const CLIENT: &str = "client";
 const BEGIN: &str = "begin --bundles bundles";
 
-struct Deployment {
-    site: Sandbox,
+pub struct Deployment {
+    pub site: Sandbox,
 }
 
 impl Deployment {
-    fn new(inputs: &str) -> Self {
+    pub fn new(inputs: &str) -> Self {
         let site = sandbox();
         let subnet = site.subnet();
         let host =
@@ -27,7 +27,7 @@ impl Deployment {
     }
 
     /// Starts a machine, on whatever its disk holds.
-    fn boot(&self, bundle: &str) -> Background {
+    pub fn boot(&self, bundle: &str) -> Background {
         if !self.site.path(bundle).exists() {
             copy(&self.site.path("bundles/hosts").join(bundle), &self.site.path(bundle));
         }
@@ -35,7 +35,7 @@ impl Deployment {
     }
 
     /// The first start of all.
-    fn begin(&self) -> [Background; 3] {
+    pub fn begin(&self) -> [Background; 3] {
         let machines = HOSTS.map(|name| self.boot(name));
         self.site.ok(BEGIN);
         machines

@@ -2,7 +2,10 @@
 
 mod ages;
 mod console;
+mod counts;
+mod cursors;
 mod diagnosis;
+mod endings;
 mod events;
 mod fixture;
 mod histories;
@@ -11,6 +14,7 @@ mod hygiene;
 mod images;
 mod one_host;
 mod resume;
+mod retyping;
 mod rollback;
 mod shadows;
 mod storage;

@@ -1,5 +1,6 @@
 //! Years in service: replays, backups and changes.
 
+mod away;
 mod backup;
 mod carry;
 mod change;
@@ -16,6 +17,7 @@ mod retiring;
 #[path = "../support/mod.rs"]
 mod support;
 mod watch;
+mod windows;
 
 use support::Sandbox;
 

@@ -62,6 +62,16 @@ impl<'a> Archive<'a> {
         )
     }
 
+    /// Waits until two recorders have each of these counts.
+    pub fn confirm(&mut self, counts: &[(Column, u64)]) -> Result<(), Error> {
+        let manifest = &self.cluster.manifest;
+        let confirm = |zone: &mut Zone, counts: &[(Column, u64)]| {
+            zone.ask(|recorders| recorders.confirm(counts), |_| Ok(Ok(())))?;
+            Ok(vec![(); counts.len()])
+        };
+        self.by_zone(counts, |it| look_up(manifest, it.0).1, confirm).map(drop)
+    }
+
     /// The latest that any recorder has told of, along with the progress of columns.
     pub fn base(&self) -> Option<Base> {
         Base::latest(self.zones.iter().map(|(&number, zone)| (number, zone.base)))
@@ -304,16 +314,39 @@ impl Recorders {
         [if self.is_host() { api::FOR_HOSTS } else { "" }, path].concat()
     }
 
+    /// Only within its runtime.
+    fn ask_all(&self) -> JoinSet<Result<Status, net::Error>> {
+        let ask = |&endpoint| {
+            let (client, path) = (self.client.clone(), self.route(api::PACKED_STATUS));
+            async move { client.get_packed(endpoint, &path, PATIENCE).await }
+        };
+        self.endpoints.iter().map(ask).collect()
+    }
+
+    fn confirm(&self, counts: &[(Column, u64)]) -> Result<(), String> {
+        self.runtime.block_on(async {
+            let (mut asked, mut known) = (self.ask_all(), Furthest::default());
+            loop {
+                let wait = if asked.len() > 1 { PATIENCE } else { HEDGE };
+                let Ok(Some(answer)) = timeout(wait, asked.join_next()).await else {
+                    return Err("only one of them knows of the last ticks that are saved".into());
+                };
+                let status = answer.expect("a request panicked").ok();
+                status
+                    .into_iter()
+                    .filter(|it| it.phase == Phase::Serving)
+                    .for_each(|it| known.add(it.columns));
+                if counts.iter().all(|&(column, count)| known.shared(column) >= Some(count)) {
+                    return Ok(());
+                }
+            }
+        })
+    }
+
     /// With the latest base and prune of any that has answered.
     fn progress(&self, columns: &[Column]) -> Result<(Vec<Progress>, Option<Name>, u64), String> {
         self.runtime.block_on(async {
-            let mut asked = JoinSet::new();
-            for &endpoint in &self.endpoints {
-                let (client, path) = (self.client.clone(), self.route(api::PACKED_STATUS));
-                asked.spawn(
-                    async move { client.get_packed::<Status>(endpoint, &path, PATIENCE).await },
-                );
-            }
+            let mut asked = self.ask_all();
             let (mut known, mut base, mut pruned) = (Furthest::default(), None, 0);
             let (mut best, mut failure) = (None, String::new());
             loop {

@@ -4,8 +4,8 @@ use crate::Error;
 use deploy::Manifest;
 use protocol::entry::StopCause;
 use recorder::api::{Column, Stop};
-use std::collections::HashSet;
-use trace::{Hint, matches};
+use std::collections::{HashMap, HashSet};
+use trace::{Hint, Kind, matches};
 
 /// Why a watch ends a stream that a change of model has removed. No site has this number.
 pub(crate) const DROPPED: StopCause = StopCause::Undefined(0);
@@ -32,10 +32,6 @@ pub fn describe_stop(manifest: &Manifest, stop: Stop) -> String {
         return "a value of a later model is undefined".into();
     };
     format!("{} at {}:{}", site.cause, site.file, site.line)
-}
-
-pub(crate) fn select_streams(manifest: &Manifest, patterns: &[String]) -> Result<Vec<u32>, Error> {
-    select("output stream", &stream_names(manifest), patterns)
 }
 
 /// A column's name and kind, and the zone that records it.
@@ -85,6 +81,54 @@ pub(crate) fn select(
     let mut seen = HashSet::new();
     chosen.retain(|&n| seen.insert(n));
     Ok(chosen)
+}
+
+/// A column for each name, with the name to show, and a type that holds all of its values. `all` goes from
+/// the latest model to the first, and each comes with the tick at which it ended. Where no type holds
+/// them all, the earlier ones get a column of their own, which is shown as `name@END`.
+pub(crate) fn merge<'a>(
+    all: impl Iterator<Item = (&'a trace::Column, u64)>,
+) -> Vec<(String, trace::Column)> {
+    let (mut merged, mut places) = (Vec::<(_, trace::Column)>::new(), HashMap::<_, Vec<_>>::new());
+    for (column, end) in all {
+        let places = places.entry(&column.name).or_default();
+        let joined = |&at: &usize| Some((at, join(&merged[at].1.kind, &column.kind)?));
+        if let Some((at, kind)) = places.iter().find_map(joined) {
+            merged[at].1.kind = kind;
+        } else {
+            let end = if places.is_empty() { String::new() } else { format!("@{end}") };
+            places.push(merged.len());
+            merged.push((column.name.clone() + &end, column.clone()));
+        }
+    }
+    merged
+}
+
+fn join(kind: &Kind, other: &Kind) -> Option<Kind> {
+    match (kind, other) {
+        _ if other.fits(kind) => Some(kind.clone()),
+        (&Kind::Int { min, max }, &Kind::Int { min: least, max: most }) => {
+            let (min, max) = (min.min(least), max.max(most));
+            (min >= 0 || max <= i64::MAX.into()).then_some(Kind::Int { min, max })
+        }
+        (Kind::Enum(ours), Kind::Enum(theirs)) => {
+            let more = theirs.iter().filter(|it| !ours.contains(it));
+            Some(Kind::Enum(ours.iter().chain(more).cloned().collect()))
+        }
+        _ => None,
+    }
+}
+
+/// Those of some [merged](merge) columns that the patterns name. A name has each of its columns.
+pub(crate) fn select_merged(
+    what: &'static str,
+    all: &[(String, trace::Column)],
+    patterns: &[String],
+) -> Result<Vec<(String, trace::Column)>, Error> {
+    let names = Vec::from_iter(all.iter().map(|(_, column)| column.name.as_str()));
+    let plain = patterns.iter().map(|it| it.split_once('@').map_or(&**it, |it| it.0).to_owned());
+    let chosen = select(what, &names, &Vec::from_iter(plain))?;
+    Ok(chosen.into_iter().map(|at| all[at as usize].clone()).collect())
 }
 
 #[cfg(test)]

@@ -17,6 +17,12 @@ pub enum Error {
     Field(String),
     #[error("{name} has been pruned below tick {first}, so tick {wanted} is gone")]
     Pruned { name: String, wanted: u64, first: u64 },
+    #[error(
+        "the ticks of {name} below {first} are gone, and that time may be one of theirs; give a tick or a later time"
+    )]
+    TimeGone { name: String, first: u64 },
+    #[error("{name} had another type at tick {tick}")]
+    Retyped { name: String, tick: u64 },
     #[error("history has been dropped below tick {floor}, so tick {wanted} is gone")]
     Dropped { wanted: u64, floor: u64 },
     #[error(
@@ -61,6 +67,7 @@ impl Error {
                 | Self::NotManual(_)
                 | Self::Field(_)
                 | Self::Pruned { .. }
+                | Self::TimeGone { .. }
                 | Self::Dropped { .. }
         )
     }

@@ -5,6 +5,7 @@
 mod archive;
 mod columns;
 mod disks;
+pub mod ending;
 mod error;
 pub mod export;
 mod furthest;

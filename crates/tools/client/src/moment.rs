@@ -1,7 +1,7 @@
 //! From a date and time to a tick, by the times at which recorders stored the values.
 
 use crate::Error;
-use crate::timeline::{Timeline, Track};
+use crate::timeline::{Side, Timeline, Track};
 
 /// Where a window begins or ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -11,58 +11,79 @@ pub enum Moment {
     Time(i64),
 }
 
-impl Moment {
-    /// For a time, the first tick of `track` that was stored then or later. None if there is none yet.
-    pub fn tick(self, timeline: &mut Timeline, track: &Track) -> Result<Option<u64>, Error> {
-        let wanted = match self {
-            Self::Tick(tick) => return Ok(Some(tick)),
-            Self::Time(ms) => ms.max(0) as u64,
-        };
-        let mut is_late = |tick| {
-            let all = timeline.read(std::slice::from_ref(track), tick..tick + 1, true)?;
-            Ok::<_, Error>(all[0][0].times_ms[0] >= wanted)
-        };
-        for piece in track.pieces.iter().filter(|piece| !piece.ticks.is_empty()) {
-            let (mut low, mut high) = (piece.ticks.start, piece.ticks.end - 1);
-            if is_late(high)? {
-                while low < high {
-                    let middle = low.midpoint(high);
-                    if is_late(middle)? { high = middle } else { low = middle + 1 }
-                }
-                return Ok(Some(low));
+/// The first tick of `track` that was stored at this time or later, and whether the track was under way
+/// then. If not, the time may be any other column's earlier or later tick.
+fn find(timeline: &mut Timeline, track: &Track, wanted: u64) -> Result<(Found, bool), Error> {
+    let mut end = 0;
+    for piece in track.pieces.iter().filter(|piece| !piece.ticks.is_empty()) {
+        let alone = [track.only(piece)];
+        let mut time =
+            |tick| Ok::<_, Error>(timeline.read(&alone, tick..tick + 1, true)?[0][0].times_ms[0]);
+        let (mut low, mut high) = (piece.ticks.start, piece.ticks.end - 1);
+        if time(high)? >= wanted {
+            while low < high {
+                let middle = low.midpoint(high);
+                if time(middle)? >= wanted { high = middle } else { low = middle + 1 }
             }
+            let is_sure = low > piece.ticks.start || low == end || time(low)? == wanted;
+            if !is_sure && track.is_pruned && low == track.first() {
+                return Err(Error::TimeGone { name: track.column.name.clone(), first: low });
+            }
+            return Ok((Found { tick: low, is_ahead: false }, is_sure));
         }
-        Ok(None)
+        end = piece.ticks.end;
     }
+    let has_none_left = track.is_pruned && track.first() == track.end();
+    Ok((Found { tick: track.end(), is_ahead: true }, track.goes_on() && !has_none_left))
 }
 
-/// The ticks of some moments, by the clock of the first column that `patterns` name, or else of
-/// the first stream.
+/// By the clock of the first of `columns` that was under way then, or else of the very first.
+fn tick_at(
+    timeline: &mut Timeline,
+    columns: &[(Side, trace::Column)],
+    ms: u64,
+) -> Result<Option<Found>, Error> {
+    let mut first = None;
+    for (side, column) in columns {
+        let track = timeline.tracks(*side, std::slice::from_ref(column))?.remove(0);
+        match find(timeline, &track, ms)? {
+            (found, true) => return Ok(Some(found)),
+            (_, false) if track.is_pruned && track.first() == track.end() => {
+                let gone = Error::TimeGone { name: column.name.clone(), first: track.end() };
+                first.get_or_insert(Err(gone))
+            }
+            (found, false) => first.get_or_insert(Ok(found)),
+        };
+    }
+    first.transpose()
+}
+
+/// The ticks of some moments, by the columns that `patterns` name, or else by the streams.
 pub fn ticks<const N: usize>(
     cluster: &deploy::Cluster,
     patterns: &[String],
     moments: [Option<Moment>; N],
 ) -> Result<[Option<Found>; N], Error> {
-    use crate::timeline::Side::{Inputs, Streams};
-    let mut found = moments.map(|moment| match moment? {
-        Moment::Tick(tick) => Some(Found { tick, is_ahead: false }),
-        Moment::Time(_) => None,
-    });
-    if found.iter().flatten().count() == moments.iter().flatten().count() {
-        return Ok(found);
-    }
     let mut timeline = Timeline::new(cluster);
-    let all =
-        [Streams, Inputs].map(|side| timeline.columns(side).into_iter().map(move |it| (side, it)));
-    let all = Vec::from_iter(all.into_iter().flatten());
-    let is_named = |name| patterns.first().is_some_and(|it| trace::matches(it, name));
-    let chosen = all.iter().find(|(_, (name, _))| is_named(name)).or(all.first());
-    let Some((side, (_, column))) = chosen else { return Ok(found) };
-    let track = timeline.tracks(*side, std::slice::from_ref(column))?.remove(0);
+    let clocks = std::cell::LazyCell::new(|| {
+        let of =
+            |side| Timeline::new(cluster).columns(side).into_iter().map(move |it| (side, it.1));
+        let all = Vec::from_iter(of(Side::Streams).chain(of(Side::Inputs)));
+        let named =
+            patterns.iter().flat_map(|it| all.iter().filter(|one| trace::matches(it, &one.1.name)));
+        let named = Vec::from_iter(named.cloned());
+        // A variable that is neither was under way whenever any stream was.
+        let is_all_named = |it: &String| named.iter().any(|one| trace::matches(it, &one.1.name));
+        let others = patterns.is_empty() || !patterns.iter().all(is_all_named);
+        named.iter().chain(all.iter().filter(|_| others)).cloned().collect::<Vec<_>>()
+    });
+    let mut found = [None; N];
     for (found, moment) in found.iter_mut().zip(moments) {
-        if let Some(tick) = moment.map(|it| it.tick(&mut timeline, &track)).transpose()? {
-            *found = Some(Found { tick: tick.unwrap_or(track.end()), is_ahead: tick.is_none() });
-        }
+        *found = match moment {
+            None => None,
+            Some(Moment::Tick(tick)) => Some(Found { tick, is_ahead: false }),
+            Some(Moment::Time(ms)) => tick_at(&mut timeline, &clocks, ms.max(0) as u64)?,
+        };
     }
     Ok(found)
 }

@@ -1,7 +1,7 @@
 //! A column's whole history: its part in each chapter of the [past](deploy::past), and then the
-//! recorders'. Columns are matched by name, so they may come and go with the model.
+//! recorders'. Columns are matched by name, so they may come and go with the model, and change their types.
 
-use crate::columns::look_up;
+use crate::columns::{look_up, merge};
 use crate::{Archive, Error, Libraries, at_once, rows};
 use deploy::Cluster;
 use deploy::past::{Base, Ended, Kept, Past};
@@ -33,6 +33,8 @@ pub struct Piece {
     pub ticks: Range<u64>,
     pub stop: Option<Stop>,
     pub edition: usize,
+    /// Of its values, as they were saved.
+    pub kind: Kind,
     source: Source,
 }
 
@@ -47,8 +49,15 @@ enum Source {
         chapter: usize,
         zone: u32,
         column: Column,
-        kind: Kind,
     },
+}
+
+impl Piece {
+    /// None for the present plan's.
+    pub fn chapter(&self) -> Option<usize> {
+        let Source::Chapter { chapter, .. } = self.source else { return None };
+        Some(chapter)
+    }
 }
 
 impl Track {
@@ -67,6 +76,24 @@ impl Track {
         self.pieces.last()?.stop
     }
 
+    /// Whether the present plan may still add to it.
+    pub fn goes_on(&self) -> bool {
+        self.pieces.last().is_some_and(|it| it.chapter().is_none() && it.stop.is_none())
+    }
+
+    /// One of its pieces, in that one's own type.
+    pub fn only(&self, piece: &Piece) -> Self {
+        let column = trace::Column { name: self.column.name.clone(), kind: piece.kind.clone() };
+        Self { column, pieces: vec![piece.clone()], is_pruned: self.is_pruned }
+    }
+
+    /// Empties the pieces that its type does not hold, for one who shows those in another column.
+    pub(crate) fn leave_other_types(&mut self) {
+        for piece in self.pieces.iter_mut().filter(|it| !it.kind.fits(&self.column.kind)) {
+            piece.ticks.end = piece.ticks.start;
+        }
+    }
+
     /// The ticks that the present plan's logs have of it, or had before the floor passed them.
     pub fn logged(&self) -> Range<u64> {
         match self.pieces.last().map(|piece| &piece.source) {
@@ -80,11 +107,12 @@ impl Track {
         self.end().max(from)
     }
 
-    /// Its last piece stays, to say how it has ended.
+    /// Its last piece that begins by the floor stays, to say how it has ended.
     pub(crate) fn drop_below(&mut self, floor: u64) {
         self.is_pruned |= !self.pieces.is_empty() && self.first() < floor;
-        let gone = self.pieces.iter().take_while(|piece| piece.ticks.end < floor).count();
-        self.pieces.drain(..gone.min(self.pieces.len().saturating_sub(1)));
+        let gone = self.pieces.iter().skip(1).take_while(|next| next.ticks.start <= floor);
+        let gone = gone.zip(&self.pieces).take_while(|it| it.1.ticks.start < floor).count();
+        self.pieces.drain(..gone);
         for Piece { ticks, .. } in &mut self.pieces {
             ticks.start = floor.clamp(ticks.start, ticks.end);
         }
@@ -162,25 +190,13 @@ impl<'a> Timeline<'a> {
         Base::floor(self.known_base())
     }
 
-    /// The present model's columns, and then those that only earlier models had, each with the
-    /// name to show. Two of one name differ in type, and the earlier is shown as `name@END`.
+    /// The present model's columns, and then those that only earlier models had, each with the name to
+    /// show. Between them, those of one name have types that hold all of its values.
     pub fn columns(&self, side: Side) -> Vec<(String, trace::Column)> {
-        let mut all =
-            Vec::from_iter(present(self.cluster, side).map(|it| (it.name.clone(), it.clone())));
-        let mut kinds: HashMap<_, _> =
-            all.iter().map(|(name, column)| (name.clone(), vec![column.kind.clone()])).collect();
-        for chapter in self.cluster.past.chapters.iter().rev() {
-            for Kept { column, ticks, .. } in side.of(&chapter.inputs, &chapter.streams) {
-                let known = kinds.entry(column.name.clone()).or_default();
-                if !known.iter().any(|kind| column.kind.fits(kind)) {
-                    let end =
-                        if known.is_empty() { String::new() } else { format!("@{}", ticks.end) };
-                    all.push((column.name.clone() + &end, column.clone()));
-                    known.push(column.kind.clone());
-                }
-            }
-        }
-        all
+        let chapters = self.cluster.past.chapters.iter().rev();
+        let earlier = chapters.flat_map(|it| side.of(&it.inputs, &it.streams));
+        let present = present(self.cluster, side).map(|it| (it, u64::MAX));
+        merge(present.chain(earlier.map(|it| (&it.column, it.ticks.end))))
     }
 
     /// What earlier plans saved of each column, whatever the floor and the present plan's prunes.
@@ -196,20 +212,15 @@ impl<'a> Timeline<'a> {
             let kept = side.of(&chapter.inputs, &chapter.streams);
             let named: HashMap<_, _> =
                 kept.iter().zip(0..).map(|it| (&it.0.column.name, it)).collect();
-            let find = |track: &Track| {
-                named.get(&track.column.name).filter(|it| it.0.column.kind.fits(&track.column.kind))
-            };
             for track in &mut tracks {
-                let Some(&(&Kept { ref column, zone, ref ticks, stop }, place)) = find(track)
-                else {
-                    continue;
-                };
-                let (column, kind) = (side.column(place), column.kind.clone());
+                let Some(&(kept, place)) = named.get(&track.column.name) else { continue };
+                let Kept { ref column, zone, ref ticks, stop } = *kept;
                 let piece = Piece {
                     ticks: ticks.clone(),
                     stop: stop.map(|ended| self.stop(ended)),
                     edition: chapter.edition,
-                    source: Source::Chapter { chapter: number, zone, column, kind },
+                    kind: column.kind.clone(),
+                    source: Source::Chapter { chapter: number, zone, column: side.column(place) },
                 };
                 track.add(piece, past.editions[chapter.edition].from);
             }
@@ -294,10 +305,9 @@ impl<'a> Timeline<'a> {
         let (cluster, mut live, mut columns) = (self.cluster, Vec::new(), Vec::new());
         for (side, tracks) in sides.iter_mut().filter(|_| cluster.has_logs()) {
             let numbers: HashMap<_, _> =
-                present(cluster, *side).zip(0..).map(|it| (&it.0.name, it)).collect();
+                present(cluster, *side).map(|it| &it.name).zip(0..).collect();
             for track in tracks {
-                let found = numbers.get(&track.column.name).filter(|it| *it.0 == track.column);
-                let Some(&(_, number)) = found else { continue };
+                let Some(&number) = numbers.get(&track.column.name) else { continue };
                 columns.push(side.column(number));
                 live.push(track);
             }
@@ -313,10 +323,11 @@ impl<'a> Timeline<'a> {
             let ticks = first..rows::length(&progress);
             let is_dropped = first <= latest.max(floor);
             let first = if is_dropped { first.min(track.origin(from)) } else { first };
-            track.add(
-                Piece { ticks, stop, edition, source: Source::Recorders { column, first } },
-                from,
+            let (kind, source) = (
+                look_up(&cluster.manifest, column).0.kind.clone(),
+                Source::Recorders { column, first },
             );
+            track.add(Piece { ticks, stop, edition, kind, source }, from);
         }
         sides.iter_mut().flat_map(|it| &mut it.1).for_each(|track| track.drop_below(floor));
         Ok(sides.map(|it| it.1))
@@ -339,7 +350,21 @@ impl<'a> Timeline<'a> {
         Ok(())
     }
 
-    /// The values that each track has within `ticks`: a series for each piece, in order.
+    /// Waits until no later client can be told that these tracks end sooner, as far as they are below `to`.
+    pub fn confirm(&mut self, tracks: &[Track], to: u64) -> Result<(), Error> {
+        let end = |track: &Track| match track.pieces.last()?.source {
+            Source::Recorders { column, .. } => Some((column, track.end().min(to))),
+            Source::Chapter { .. } => None,
+        };
+        match self.archive.confirm(&Vec::from_iter(tracks.iter().filter_map(end))) {
+            // Its chapter has them all.
+            Err(_) if self.cluster.has_changed() => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// The values that each track has within `ticks`, in its type: a series for each piece, in order. It
+    /// fails if that type does not hold a piece's.
     pub fn read(
         &mut self,
         tracks: &[Track],
@@ -353,12 +378,17 @@ impl<'a> Timeline<'a> {
                     (piece.ticks.start.max(ticks.start), piece.ticks.end.min(ticks.end));
                 match &piece.source {
                     _ if from >= to => {}
-                    &Source::Recorders { column, .. } => {
-                        spans.push((number, Span { column, from, to: Some(to) }))
+                    _ if piece.kind != track.column.kind
+                        && !piece.kind.fits(&track.column.kind) =>
+                    {
+                        return Err(Error::Retyped { name: track.column.name.clone(), tick: from });
                     }
-                    Source::Chapter { chapter, zone, column, kind } => {
+                    &Source::Recorders { column, .. } => {
+                        spans.push(((number, &piece.kind), Span { column, from, to: Some(to) }))
+                    }
+                    Source::Chapter { chapter, zone, column } => {
                         let (takers, spans) = wanted.entry((*chapter, *zone)).or_default();
-                        takers.push((number, kind));
+                        takers.push((number, &piece.kind));
                         spans.push((*column, from..to));
                     }
                 }
@@ -378,21 +408,23 @@ impl<'a> Timeline<'a> {
             }
         };
         let mut all = vec![Vec::new(); tracks.len()];
+        let mut give = |(number, kind): (usize, &Kind), mut series: Series| {
+            let wider = &tracks[number].column.kind;
+            if kind != wider {
+                series.values.iter_mut().for_each(|bits| *bits = kind.widen(*bits, wider));
+            }
+            all[number].push(series);
+        };
         for ((takers, spans), runs) in wanted.into_values().zip(runs) {
-            for (((number, kind), (column, ticks)), run) in takers.into_iter().zip(spans).zip(runs)
-            {
-                let Run { mut values, times_ms, substitutes } = run;
-                let wider = &tracks[number].column.kind;
-                if kind != wider {
-                    values.iter_mut().for_each(|bits| *bits = kind.widen(*bits, wider));
-                }
+            for ((taker, (column, ticks)), run) in takers.into_iter().zip(spans).zip(runs) {
+                let Run { values, times_ms, substitutes } = run;
                 let empty = Series::empty(column, ticks.start);
-                all[number].push(Series { values, times_ms, substitutes, ..empty });
+                give(taker, Series { values, times_ms, substitutes, ..empty });
             }
         }
-        let (numbers, spans): (Vec<_>, Vec<_>) = spans.into_iter().unzip();
-        for (number, series) in numbers.into_iter().zip(self.read_logged(&spans, times)?) {
-            all[number].push(series);
+        let (takers, spans): (Vec<_>, Vec<_>) = spans.into_iter().unzip();
+        for (taker, series) in takers.into_iter().zip(self.read_logged(&spans, times)?) {
+            give(taker, series);
         }
         Ok(all)
     }

@@ -7,7 +7,7 @@ mod waveform;
 
 pub use variables::replay;
 
-use crate::columns::select;
+use crate::columns::select_merged;
 use crate::timeline::{Side, Timeline, Track};
 use crate::{Error, rows};
 use deploy::Cluster;
@@ -59,21 +59,20 @@ fn write(
     let mut timeline = Timeline::new(cluster);
     let (side, what) =
         if options.inputs { (Side::Inputs, "input") } else { (Side::Streams, "output stream") };
-    let all = timeline.columns(side);
-    let names = Vec::from_iter(all.iter().map(|(name, _)| name.as_str()));
-    let chosen =
-        select(what, &names, &options.columns)?.into_iter().map(|it| all[it as usize].clone());
+    let chosen = select_merged(what, &timeline.columns(side), &options.columns)?;
     let head = |(name, column): (String, trace::Column)| {
         (trace::Column { name, kind: column.kind.clone() }, column)
     };
-    let (heads, columns): (Vec<_>, Vec<_>) = chosen.map(head).unzip();
+    let (heads, columns): (Vec<_>, Vec<_>) = chosen.into_iter().map(head).unzip();
 
-    let tracks = timeline.tracks(side, &columns)?;
-    if let Some(from) = options.from {
-        tracks.iter().try_for_each(|track| track.require(from))?;
-    }
-    let oldest = tracks.iter().map(Track::first).min().unwrap_or(0);
-    let from = options.from.unwrap_or(oldest.max(timeline.floor()));
+    let mut tracks = timeline.tracks(side, &columns)?;
+    // It begins where no column has lost a tick, since an empty cell says that none was saved.
+    let oldest = tracks.iter().map(Track::first).min().unwrap_or(0).max(timeline.floor());
+    let oldest = tracks.iter().filter(|it| it.is_pruned).map(Track::first).fold(oldest, u64::max);
+    let from = options.from.unwrap_or(oldest);
+    let last = options.to.and_then(|to| to.checked_sub(1)).filter(|_| options.from.is_none());
+    tracks.iter().try_for_each(|track| track.require(last.map_or(from, |last| last.min(from))))?;
+    timeline.confirm(&tracks, options.to.unwrap_or(u64::MAX))?;
     // A model without inputs still has an input trace: one row for each tick, to drive the reference.
     let longest = if columns.is_empty() {
         timeline.present(Side::Streams)?.iter().map(Track::end).max()
@@ -81,6 +80,7 @@ fn write(
         tracks.iter().map(Track::end).max()
     };
     let ticks = from..longest.unwrap_or(0).min(options.to.unwrap_or(u64::MAX));
+    tracks.iter_mut().for_each(Track::leave_other_types);
 
     let has_times = options.format == Format::CsvWithTimes;
     let heads = heads.iter().flat_map(|head| {

@@ -1,12 +1,12 @@
 //! Any variable of the model, worked out from the committed inputs.
 
 use super::{Format, Options, Sheet};
-use crate::columns::select;
+use crate::columns::{merge, select_merged};
 use crate::replay::Replay;
 use crate::timeline::{Side, Timeline, Track};
 use crate::{Error, rows};
 use deploy::Cluster;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io::Write;
 use trace::Column;
 
@@ -16,8 +16,9 @@ pub fn replay(cluster: &Cluster, options: &Options, out: impl Write) -> Result<(
     let (editions, mut timeline) = (cluster.editions()?, Timeline::new(cluster));
     let floor = timeline.ask_floor()?;
     let from = options.from.unwrap_or(floor);
-    if from < floor {
-        return Err(Error::Dropped { wanted: from, floor });
+    let last = options.to.and_then(|to| to.checked_sub(1)).filter(|_| options.from.is_none());
+    if let Some(wanted) = last.into_iter().chain([from]).find(|&it| it < floor) {
+        return Err(Error::Dropped { wanted, floor });
     }
     let first = editions.iter().rposition(|it| it.from <= from).unwrap_or(0);
     let count =
@@ -27,16 +28,15 @@ pub fn replay(cluster: &Cluster, options: &Options, out: impl Write) -> Result<(
     let models = models.collect::<Result<Vec<_>, _>>()?;
     let variables = Vec::from_iter(models.iter().map(|model| model.variables()));
 
-    // The latest model that has a name gives its type.
-    let mut seen = HashSet::new();
-    let mut all =
-        Vec::from_iter(variables.iter().rev().flatten().filter(|it| seen.insert(&it.name)));
-    all.retain(|it| !options.columns.is_empty() || !it.name.contains('/'));
-    let names = Vec::from_iter(all.iter().map(|it| it.name.as_str()));
-    let chosen = select("variable", &names, &options.columns)?;
-    let heads = Vec::from_iter(chosen.into_iter().map(|it| all[it as usize].clone()));
+    let end = |number: usize| editions.get(number + 1).map_or(u64::MAX, |next| next.from);
+    let all = numbers.clone().zip(&variables).rev();
+    let all = all.flat_map(|(number, variables)| variables.iter().map(move |it| (it, end(number))));
+    let all = merge(all.filter(|it| !options.columns.is_empty() || !it.0.name.contains('/')));
+    let (names, heads): (Vec<_>, Vec<_>) =
+        select_merged("variable", &all, &options.columns)?.into_iter().unzip();
+    let titles = names.into_iter().zip(&heads).map(|(name, it)| Column { name, ..it.clone() });
 
-    let mut sheet = Sheet::new(out, &heads, from, options.format == Format::Vcd)?;
+    let mut sheet = Sheet::new(out, &Vec::from_iter(titles), from, options.format == Format::Vcd)?;
     for ((number, model), variables) in numbers.zip(models).zip(&variables) {
         let places: HashMap<_, _> = variables.iter().map(|it| &it.name).zip(0..).collect();
         let place = |head: &Column| {
@@ -48,7 +48,7 @@ pub fn replay(cluster: &Cluster, options: &Options, out: impl Write) -> Result<(
         let streams = timeline.tracks(Side::Streams, &model.outputs())?;
         let inputs = timeline.tracks(Side::Inputs, &model.inputs())?;
         let saved = inputs.iter().chain(&streams).map(Track::end).max().unwrap_or(0);
-        let end = editions.get(number + 1).map_or(saved, |next| next.from);
+        let end = if number + 1 < editions.len() { end(number) } else { saved };
         let (from, to) = (from.max(editions[number].from), end.min(options.to.unwrap_or(u64::MAX)));
         if from >= to {
             continue;

@@ -1,31 +1,40 @@
-//! Where a client has got to in a stream, with a digest of what it has seen.
+//! Where a client has got to in a stream, with digests of what it has seen.
 //!
 //! If every copy of some ticks is gone, the run makes them again and no node can tell. A watch that
-//! resumes from a bookmark reads the ticks that the digest covers once more, and compares.
+//! resumes from a bookmark reads the ticks that it covers once more, and compares. The oldest may have
+//! been pruned or dropped by then, so there is a digest for each of many *tails*, of doubling lengths.
+//! They are of the bits as they were saved, which no later change of a type alters.
 
-use super::Event;
-use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// A digest covers at least the last hour's ticks, and at most the last two hours'.
-const SPAN: u64 = 180_000;
+/// The shortest tail begins at a multiple of this. Each other is one to two *steps* long, and the steps
+/// double from this one to an hour.
+const STEP: u64 = 11;
+const TAILS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Bookmark {
-    /// The digest is of the values of `since..next`.
+    /// It has seen `since..next`.
     since: u64,
     next: u64,
-    digest: u64,
-    /// Of those since the last multiple of [`SPAN`], which is the next `since`.
-    recent: u64,
+    digests: Digests,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Digests {
+    /// For each tail, the sum of a hash of each of its ticks.
+    Tails([u32; TAILS]),
+    /// Of release 0.4.0: each value hashed onto the last, in the type that its watch began with. The
+    /// second number is of no more use.
+    Chain(u64, u64),
 }
 
 impl Bookmark {
     /// Of a client that has seen nothing yet.
     pub fn before(tick: u64) -> Self {
-        Self { since: tick, next: tick, digest: 0, recent: 0 }
+        Self { since: tick, next: tick, digests: Digests::Tails([0; TAILS]) }
     }
 
     /// The first tick that it has not seen.
@@ -33,31 +42,74 @@ impl Bookmark {
         self.next
     }
 
-    pub(super) fn since(&self) -> u64 {
-        self.since
+    /// The first tick that it covers.
+    pub(super) fn first(&self) -> u64 {
+        match self.digests {
+            Digests::Tails(_) => self.start(TAILS - 1),
+            Digests::Chain(..) => self.since,
+        }
+    }
+
+    fn start(&self, tail: usize) -> u64 {
+        let step = STEP << tail.saturating_sub(1);
+        let back = if tail == 0 { 0 } else { step };
+        (self.next - self.next % step).saturating_sub(back).max(self.since)
     }
 
     /// Takes in the next value. After ticks at which the model lacked the stream, it begins afresh.
     pub fn push(&mut self, tick: u64, bits: u64) {
-        if tick != self.next {
+        let (Digests::Tails(sums), true) = (&mut self.digests, tick == self.next) else {
             *self = Self::before(tick);
+            return self.push(tick, bits);
+        };
+        let hash = xxh3_64_with_seed(&bits.to_le_bytes(), tick) as u32;
+        sums.iter_mut().for_each(|sum| *sum = sum.wrapping_add(hash));
+        self.next += 1;
+        if self.next.is_multiple_of(STEP) {
+            // Each tail whose step has ended now begins where the next shorter one did.
+            let ended = (self.next / STEP).trailing_zeros() as usize + 1;
+            sums.copy_within(..ended.min(TAILS - 1), 1);
+            sums[0] = 0;
         }
-        if tick.is_multiple_of(SPAN) {
-            if tick - self.since > SPAN {
-                (self.since, self.digest) = (tick - SPAN, self.recent);
+    }
+
+    /// Compares it with one that was made `again` of the ticks from `kept` on, and with the `chains` of
+    /// those ticks in each type. Gives the first tick that it could compare, or fails with it.
+    pub(super) fn compare(&self, kept: u64, again: &Self, chains: &[u64]) -> Result<u64, u64> {
+        let (from, is_same) = match (self.digests, again.digests) {
+            (Digests::Tails(ours), Digests::Tails(theirs)) => {
+                let tails = (0..TAILS).take_while(|&tail| self.start(tail) >= kept).count();
+                let from = tails.checked_sub(1).map_or(self.next, |tail| self.start(tail));
+                (from, ours[..tails] == theirs[..tails])
             }
-            self.recent = 0;
-        }
-        let add = |digest| xxh3_64_with_seed(&bits.to_le_bytes(), digest);
-        (self.next, self.digest, self.recent) = (tick + 1, add(self.digest), add(self.recent));
+            (Digests::Chain(ours, _), _) if kept <= self.since => {
+                (self.since, chains.contains(&ours))
+            }
+            _ => (self.next, true),
+        };
+        if is_same && again.next == self.next { Ok(from) } else { Err(from.min(self.next - 1)) }
+    }
+
+    pub(super) fn is_chain(&self) -> bool {
+        matches!(self.digests, Digests::Chain(..))
     }
 }
 
+/// Adds a value to a [`Digests::Chain`].
+pub(super) fn chain(digest: u64, bits: u64) -> u64 {
+    xxh3_64_with_seed(&bits.to_le_bytes(), digest)
+}
+
 impl fmt::Display for Bookmark {
-    /// It ends with the last tick that was seen.
+    /// It ends with the last tick that was seen, if any.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { since, next, digest, recent } = self;
-        write!(f, "{since}.{digest:016x}.{recent:016x}-{}", next.saturating_sub(1))
+        write!(f, "{}.", self.since)?;
+        match self.digests {
+            _ if self.since == self.next => return f.write_str("unseen"),
+            Digests::Tails(sums) => sums.iter().try_for_each(|sum| write!(f, "{sum:08x}"))?,
+            Digests::Chain(all, recent) => write!(f, "{all:016x}.{recent:016x}")?,
+        }
+        write!(f, "-{}", self.next - 1)
     }
 }
 
@@ -70,114 +122,43 @@ impl FromStr for Bookmark {
 
     fn from_str(text: &str) -> Result<Self, Malformed> {
         let parse = || {
-            let [since, digest, recent, last] = Vec::from_iter(text.split(['.', '-']))[..] else {
-                return None;
+            let (since, digests, last) = match Vec::from_iter(text.split(['.', '-']))[..] {
+                [since, "unseen"] => return since.parse().ok().map(Self::before),
+                [since, sums, last] if sums.len() == 8 * TAILS => {
+                    let sum = |at| u32::from_str_radix(sums.get(8 * at..8 * at + 8)?, 16).ok();
+                    let sums = (0..TAILS).map(sum).collect::<Option<Vec<_>>>()?;
+                    (since, Digests::Tails(sums.try_into().ok()?), last)
+                }
+                [since, all, recent, last] => {
+                    let [all, recent] = [all, recent].map(|it| u64::from_str_radix(it, 16).ok());
+                    (since, Digests::Chain(all?, recent?), last)
+                }
+                _ => return None,
             };
             let (since, next) = (since.parse().ok()?, last.parse::<u64>().ok()?.checked_add(1)?);
-            let [digest, recent] = [digest, recent].map(|it| u64::from_str_radix(it, 16).ok());
-            (since < next).then_some(Self { since, next, digest: digest?, recent: recent? })
+            (since < next).then_some(Self { since, next, digests })
         };
         parse().ok_or(Malformed)
-    }
-}
-
-/// The streams that are being read again: each with its client's bookmark, and the same made anew
-/// unless some of its ticks have been dropped.
-#[derive(Default)]
-pub(super) struct Rereading(BTreeMap<u32, (Bookmark, Option<Bookmark>)>);
-
-impl Rereading {
-    pub fn new(bookmarks: impl Iterator<Item = (u32, Bookmark)>) -> Self {
-        Self(
-            bookmarks
-                .map(|(stream, it)| (stream, (it, Some(Bookmark::before(it.since)))))
-                .collect(),
-        )
-    }
-
-    /// Each stream that has yet to be compared, with the ticks that its client has seen.
-    pub fn open(&self) -> impl Iterator<Item = (u32, u64)> {
-        self.0.iter().map(|(&stream, (seen, _))| (stream, seen.next))
-    }
-
-    /// Whether a stream may do without its ticks below `first`, since its client has seen them.
-    pub fn excuse(&mut self, stream: u32, first: u64) -> bool {
-        let reread = self.0.get_mut(&stream).filter(|(seen, _)| first <= seen.next);
-        reread.map(|(_, again)| *again = None).is_some()
-    }
-
-    /// Takes out of `events` what the client has seen. Fails with a stream that now has other values.
-    pub fn compare(&mut self, events: &mut Vec<Event>) -> Result<(), (u32, Bookmark)> {
-        if self.0.is_empty() {
-            return Ok(());
-        }
-        for event in &mut *events {
-            // What the client waits for is the tick after those that it has seen.
-            if let Event::Stalled { stream, tick } | Event::Resumed { stream, tick, .. } = event {
-                *tick = self.0.get(stream).map_or(*tick, |(seen, _)| seen.next.max(*tick));
-            }
-            let Event::Values { stream, first, values, .. } = event else { continue };
-            let Some((seen, again)) = self.0.get_mut(stream) else { continue };
-            let known = values.len().min(seen.next.saturating_sub(*first) as usize);
-            for (tick, bits) in (*first..).zip(values.drain(..known)) {
-                again.iter_mut().for_each(|again| again.push(tick, bits));
-            }
-            *first += known as u64;
-            if *first >= seen.next {
-                if again.is_some_and(|again| again != *seen) {
-                    return Err((*stream, *seen));
-                }
-                self.0.remove(stream);
-            }
-        }
-        events.retain(|it| !matches!(it, Event::Values { values, .. } if values.is_empty()));
-        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::ops::Range;
-
-    fn seen(ticks: Range<u64>) -> Bookmark {
-        let mut bookmark = Bookmark::before(ticks.start);
-        ticks.for_each(|tick| bookmark.push(tick, tick % 3));
-        bookmark
-    }
-
-    fn values(ticks: Range<u64>, changed: u64) -> Event {
-        let values = ticks.clone().map(|tick| tick % 3 + u64::from(tick == changed)).collect();
-        Event::Values { stream: 7, first: ticks.start, values, behind: 0, ages: Default::default() }
-    }
-
-    #[test]
-    fn a_client_gets_what_follows_its_bookmark_unless_any_value_that_it_covers_has_changed() {
-        for ticks in [5..6, 5..900, 5..SPAN + 1, 5..2 * SPAN, 5..2 * SPAN + 1, 0..3 * SPAN + 9] {
-            let bookmark: Bookmark = seen(ticks.clone()).to_string().parse().unwrap();
-            let covered = ticks.end - bookmark.since;
-            assert!((SPAN.min(ticks.end - ticks.start)..=2 * SPAN).contains(&covered));
-            let resume = |changed| {
-                let mut events = vec![values(bookmark.since..ticks.end + 2, changed)];
-                Rereading::new([(7, bookmark)].into_iter()).compare(&mut events).map(|()| events)
-            };
-            assert_eq!(resume(ticks.end), Ok(vec![values(ticks.end..ticks.end + 2, ticks.end)]));
-            for changed in [bookmark.since, ticks.end - 1] {
-                assert_eq!(resume(changed), Err((7, bookmark)));
-            }
-        }
-    }
-
-    #[test]
-    fn a_stall_while_it_reads_again_is_at_the_tick_that_the_client_waits_for() {
-        let mut events = vec![Event::Stalled { stream: 7, tick: 5 }];
-        Rereading::new([(7, seen(5..50))].into_iter()).compare(&mut events).unwrap();
-        assert_eq!(events, [Event::Stalled { stream: 7, tick: 50 }]);
-    }
 
     #[test]
     fn other_text_is_no_bookmark() {
-        for text in ["", "41", "9.0.0-8", "1.x.0-2", "1.0.0-18446744073709551615", "1.0.0.0-2"] {
+        let wide = format!("1.{}-2", "€".repeat(42) + "00");
+        for text in [
+            "",
+            "41",
+            "9.0.0-8",
+            "1.x.0-2",
+            "1.0.0-18446744073709551615",
+            "1.0.0.0-2",
+            "1.0-2",
+            &wide,
+        ] {
             assert_eq!(text.parse::<Bookmark>(), Err(Malformed));
         }
     }

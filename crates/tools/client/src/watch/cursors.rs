@@ -7,6 +7,7 @@ use super::{Ages, Event};
 use recorder::api::{Column, Series};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
+use trace::Kind;
 
 pub struct Cursors {
     streams: BTreeMap<u32, Cursor>,
@@ -19,6 +20,8 @@ struct Cursor {
     next: u64,
     /// Whether any first tick will do.
     floating: bool,
+    /// The tick after the last value that it has delivered, or 0.
+    delivered: u64,
     moved_at: Instant,
     stalled: bool,
     stopped: bool,
@@ -43,6 +46,7 @@ impl Cursors {
         let cursor = |from: Option<u64>| Cursor {
             next: from.unwrap_or(0),
             floating: from.is_none(),
+            delivered: 0,
             moved_at: now,
             stalled: false,
             stopped: false,
@@ -66,6 +70,14 @@ impl Cursors {
 
     pub fn next(&self, stream: u32) -> u64 {
         self.streams[&stream].next
+    }
+
+    pub fn delivered(&self, stream: u32) -> u64 {
+        self.streams[&stream].delivered
+    }
+
+    pub fn is_floating(&self, stream: u32) -> bool {
+        self.streams[&stream].floating
     }
 
     pub fn wants(&self, stream: u32) -> bool {
@@ -93,14 +105,15 @@ impl Cursors {
     /// What a series leaves out, of the ticks that its stream must deliver.
     pub fn gap(&self, &Series { column, first, .. }: &Series) -> Option<Gap> {
         let Column::Output(stream) = column else { return None };
-        let cursor = self.streams.get(&stream).filter(|it| it.is_open(self.to) && !it.floating)?;
-        (first > cursor.next).then_some(Gap { stream, wanted: cursor.next, first })
+        let cursor = self.streams.get(&stream).filter(|it| it.is_open(self.to))?;
+        let wanted = if cursor.floating { self.to - 1 } else { cursor.next };
+        (first > wanted).then_some(Gap { stream, wanted, first })
     }
 
     pub fn accept(
         &mut self,
         mut series: Series,
-        ages: Ages,
+        (kind, ages): (&Kind, Ages),
         now: Instant,
         events: &mut Vec<Event>,
     ) -> Result<(), Gap> {
@@ -116,12 +129,19 @@ impl Cursors {
             if cursor.stalled {
                 events.push(Event::Resumed { stream, tick: first, after: now - cursor.moved_at });
             }
-            *cursor =
-                Cursor { next, floating: false, moved_at: now, stalled: false, stopped: false };
+            *cursor = Cursor {
+                next,
+                floating: false,
+                delivered: next,
+                moved_at: now,
+                stalled: false,
+                stopped: false,
+            };
             series.values.truncate((next - series.first) as usize);
             series.values.drain(..(first - series.first) as usize);
             let behind = series.next.map_or(0, |saved| saved.saturating_sub(next));
-            events.push(Event::Values { stream, first, values: series.values, behind, ages });
+            let (values, kind) = (series.values, kind.clone());
+            events.push(Event::Values { stream, first, values, kind, behind, ages });
         }
         if let Some(stop) =
             series.stop.filter(|stop| stop.tick <= cursor.next && stop.tick < self.to)
@@ -177,13 +197,18 @@ mod tests {
         }
     }
 
+    fn undated() -> (&'static Kind, Ages) {
+        (&Kind::INT, Ages::default())
+    }
+
     fn values(ticks: Range<u64>) -> Event {
         Event::Values {
             stream: 7,
             first: ticks.start,
             values: series(ticks).values,
             behind: 0,
-            ages: Ages::default(),
+            kind: Kind::INT,
+            ages: Default::default(),
         }
     }
 
@@ -203,7 +228,7 @@ mod tests {
                 if let Some((_, next)) = cursors.open().next().filter(|_| reconnects) {
                     sent[seat] = next;
                 }
-                cursors.accept(series(sent[seat]..sent[seat] + count), Ages::default(), now, &mut events).unwrap();
+                cursors.accept(series(sent[seat]..sent[seat] + count), undated(), now, &mut events).unwrap();
                 sent[seat] += count;
             }
             let delivered: Vec<_> = events.into_iter().flat_map(|event| match event {
@@ -220,13 +245,13 @@ mod tests {
         let start = Instant::now();
         let (mut cursors, mut events) =
             (Cursors::new([(7, None)], u64::MAX, LIMIT, start), Vec::new());
-        cursors.accept(series(0..2), Ages::default(), start, &mut events).unwrap();
+        cursors.accept(series(0..2), undated(), start, &mut events).unwrap();
         cursors.find_stalls(start + LIMIT / 2, &mut events);
-        cursors.accept(series(0..2), Ages::default(), start + LIMIT / 2, &mut events).unwrap();
+        cursors.accept(series(0..2), undated(), start + LIMIT / 2, &mut events).unwrap();
         assert_eq!(events, [values(0..2)]);
         cursors.find_stalls(start + LIMIT, &mut events);
         cursors.find_stalls(start + 2 * LIMIT, &mut events);
-        cursors.accept(series(1..3), Ages::default(), start + 3 * LIMIT, &mut events).unwrap();
+        cursors.accept(series(1..3), undated(), start + 3 * LIMIT, &mut events).unwrap();
         let resumed = Event::Resumed { stream: 7, tick: 2, after: 3 * LIMIT };
         assert_eq!(events[1..], [Event::Stalled { stream: 7, tick: 2 }, resumed, values(2..3)]);
     }
@@ -237,13 +262,13 @@ mod tests {
         let (now, mut events) = (Instant::now(), Vec::new());
         let mut asked = Cursors::new([(7, Some(0))], u64::MAX, LIMIT, now);
         assert_eq!(
-            asked.accept(series(4..5), Ages::default(), now, &mut events),
+            asked.accept(series(4..5), undated(), now, &mut events),
             Err(Gap { stream: 7, wanted: 0, first: 4 })
         );
         let mut floating = Cursors::new([(7, None)], u64::MAX, LIMIT, now);
-        floating.accept(series(4..5), Ages::default(), now, &mut events).unwrap();
+        floating.accept(series(4..5), undated(), now, &mut events).unwrap();
         assert_eq!(
-            floating.accept(series(6..7), Ages::default(), now, &mut events),
+            floating.accept(series(6..7), undated(), now, &mut events),
             Err(Gap { stream: 7, wanted: 5, first: 6 })
         );
         assert_eq!(events, [values(4..5)]);
@@ -256,12 +281,7 @@ mod tests {
         let stop = Stop { tick: 3, cause: StopCause::Undefined(1) };
         for ticks in [0..2, 2..3, 0..3] {
             cursors
-                .accept(
-                    Series { stop: Some(stop), ..series(ticks) },
-                    Ages::default(),
-                    now,
-                    &mut events,
-                )
+                .accept(Series { stop: Some(stop), ..series(ticks) }, undated(), now, &mut events)
                 .unwrap();
         }
         cursors.find_stalls(now + LIMIT, &mut events);

@@ -1,11 +1,14 @@
 //! What a watch has yet to deliver of the ticks that earlier plans saved.
 
+use super::Legend;
 use super::cursors::Cursors;
-use crate::timeline::{Side, Timeline, Track};
+use crate::columns::DROPPED;
+use crate::timeline::{Piece, Side, Timeline, Track};
 use crate::{Error, Libraries, rows};
 use deploy::Cluster;
-use recorder::api::{Column, Series};
+use recorder::api::{Column, Series, Stop};
 use std::sync::Arc;
+use trace::Kind;
 
 /// Streams beyond the manifest's are `dropped`: the present model lacks them.
 pub struct Earlier {
@@ -14,14 +17,16 @@ pub struct Earlier {
 }
 
 impl Earlier {
-    pub fn new(cluster: &Cluster, cursors: &Cursors, dropped: &[trace::Column]) -> Self {
-        let streams = &cluster.manifest.streams;
-        let column = |number: usize| match streams.get(number) {
-            Some(stream) => stream.column.clone(),
-            None => dropped[number - streams.len()].clone(),
-        };
+    /// It leaves out a chapter's values unless a stream `is_shown` with that chapter's number and type.
+    pub fn new(
+        cluster: &Cluster,
+        cursors: &Cursors,
+        dropped: &[trace::Column],
+        is_shown: impl Fn(u32, usize, &Kind) -> bool,
+    ) -> Self {
+        let legend = Legend { manifest: &cluster.manifest, former: dropped };
         let numbers = Vec::from_iter(cursors.all().filter(|_| !cluster.past.chapters.is_empty()));
-        let columns = Vec::from_iter(numbers.iter().map(|&it| column(it as usize)));
+        let columns = Vec::from_iter(numbers.iter().map(|&it| legend.column(it).clone()));
         let mut timeline = Timeline::new(cluster);
         let mut tracks =
             Vec::from_iter(numbers.into_iter().zip(timeline.past(Side::Streams, &columns)));
@@ -29,9 +34,15 @@ impl Earlier {
             tracks.iter_mut().filter(|(stream, track)| cursors.next(*stream) < track.end());
         // Without the recorders' word, it reads the volumes that are left, and fails at any that is pruned.
         let _ = timeline.leave_out_pruned(wanted.map(|it| &mut it.1));
-        let mut earlier = Self { tracks, libraries: timeline.libraries };
-        earlier.drop_below(cluster.past.floor());
-        earlier
+        for (stream, track) in &mut tracks {
+            track.pieces.retain(|it| it.chapter().is_none_or(|at| is_shown(*stream, at, &it.kind)));
+            let is_present = (*stream as usize) < cluster.manifest.streams.len();
+            end_before_gaps(&mut track.pieces, is_present.then_some(cluster.edition().1));
+            // Volumes below the floor are there for a while yet, but what follows them may not be.
+            let is_free = cursors.is_floating(*stream);
+            track.drop_below(if is_free { timeline.floor() } else { cluster.past.floor() });
+        }
+        Self { tracks, libraries: timeline.libraries }
     }
 
     fn drop_below(&mut self, floor: u64) {
@@ -43,7 +54,7 @@ impl Earlier {
         &mut self,
         cluster: &Cluster,
         cursors: &mut Cursors,
-    ) -> Result<Option<Vec<Series>>, Error> {
+    ) -> Result<Option<Vec<(Series, Kind)>>, Error> {
         let (edition, from) = cluster.edition();
         let mut wanted = Vec::new();
         self.tracks.retain_mut(|(stream, track)| {
@@ -61,9 +72,7 @@ impl Earlier {
                 }
                 if cursors.wants(*stream) && (cursors.next(*stream) < piece.ticks.end || owes_stop)
                 {
-                    let pieces = vec![piece.clone()];
-                    wanted
-                        .push((*stream, Track { pieces, column: track.column.clone(), ..*track }));
+                    wanted.push((*stream, track.only(piece)));
                     return true;
                 }
                 (track.is_pruned, _) = (false, track.pieces.remove(0));
@@ -88,13 +97,23 @@ impl Earlier {
         let series = |((stream, track), mut series): ((u32, Track), Vec<Series>)| {
             let column = Column::Output(stream);
             let ended = (track.end() <= ticks.end).then(|| Series::empty(column, track.end()));
-            Some(Series {
+            let series = Series {
                 column,
                 stop: track.stop(),
                 next: Some(track.end()),
                 ..series.pop().or(ended)?
-            })
+            };
+            Some((series, track.column.kind))
         };
         Ok(Some(streams.into_iter().zip(tracks).zip(all).filter_map(series).collect()))
+    }
+}
+
+/// No tick is passed over without a word. `present` is the first tick of the present model, if that has
+/// the stream.
+fn end_before_gaps(pieces: &mut [Piece], present: Option<u64>) {
+    let nexts = Vec::from_iter(pieces.iter().skip(1).map(|it| it.ticks.start).chain(present));
+    for (piece, _) in pieces.iter_mut().zip(nexts).filter(|(it, next)| it.ticks.end < *next) {
+        piece.stop.get_or_insert(Stop { tick: piece.ticks.end, cause: DROPPED });
     }
 }

@@ -6,6 +6,7 @@
 use super::ages::{self, Ages};
 use super::cursors::Cursors;
 use crate::Error;
+use crate::ending::{Farewells, Word};
 use deploy::{
     Cluster,
     api::{ENDING, supervisor},
@@ -25,6 +26,8 @@ use tokio::time::{sleep, timeout};
 const RECONNECT: Duration = Duration::from_millis(50);
 /// Far above the heartbeat: the other two recorders cover the wait.
 const SILENCE: Duration = Duration::from_secs(3);
+/// By then, each host that does not answer has been asked anew.
+const ASKED_AGAIN: Duration = Duration::from_secs(4);
 /// How often a recorder is asked for its clock, so that an echo is still recent while it is used.
 const RENEW_ECHO: Duration = Duration::from_millis(RECENT_MS as u64 * 3 / 4);
 const QUEUE: usize = 2;
@@ -35,7 +38,7 @@ const PAUSE_US_PER_STREAM: usize = 3;
 
 enum News {
     Batch(Vec<(Series, Ages)>),
-    Host(u32, Host),
+    Host(u32, Word),
     /// A recorder vouches for fewer ticks of a stream than it once did.
     Fallen {
         stream: u32,
@@ -44,18 +47,12 @@ enum News {
     },
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Host {
-    Running,
-    Ended,
-    Unreachable,
-}
-
 /// Dropping it closes every connection.
 pub struct Followers {
     news: Receiver<News>,
-    hosts: BTreeMap<u32, Host>,
-    over: bool,
+    hosts: Farewells,
+    /// From when the run counts as over, unless a host is heard running before.
+    over: Option<Instant>,
     _alive: oneshot::Sender<()>,
 }
 
@@ -73,10 +70,9 @@ impl Followers {
         let pause_ms = u8::try_from(extra * PAUSE_US_PER_STREAM / 1_000).unwrap_or(u8::MAX);
         let (runtime, client) = (net::runtime()?, cluster.client()?);
         let (queue, news) = sync_channel(QUEUE);
-        let mut hosts = BTreeMap::new();
+        let hosts = Farewells::new(&cluster.manifest, zones.keys().copied());
         for (&zone, streams) in &zones {
             for seat in &cluster.manifest.zones[zone as usize] {
-                hosts.insert(seat.endpoint.host, Host::Running);
                 for streams in streams.chunks(api::MAX_SPANS) {
                     let follower = Follower {
                         client: client.clone(),
@@ -91,7 +87,7 @@ impl Followers {
                 }
             }
         }
-        for &host in hosts.keys() {
+        for host in hosts.hosts() {
             runtime.spawn(await_ending(client.clone(), host, supervisor(host), queue.clone()));
         }
         let (_alive, dropped) = oneshot::channel();
@@ -99,7 +95,7 @@ impl Followers {
             let _open_until_dropped = queue;
             runtime.block_on(dropped)
         })?;
-        Ok(Self { news, hosts, over: false, _alive })
+        Ok(Self { news, hosts, over: None, _alive })
     }
 
     /// The next batch's series, or none if other news comes first or `wait` passes.
@@ -114,11 +110,15 @@ impl Followers {
                 let name = cluster.manifest.streams[stream as usize].column.name.clone();
                 return Err(Error::Lost { name, from, to });
             }
-            Ok(News::Host(host, state)) => {
-                self.hosts.insert(host, state);
-                // One host's ending is not the run's while another carries on.
-                let any = |state| self.hosts.values().any(|&host| host == state);
-                self.over = !any(Host::Running) && (any(Host::Ended) || cluster.is_stopped());
+            Ok(News::Host(host, word)) => {
+                self.hosts.hear(host, word);
+                let (hosts, now) = (&self.hosts, Instant::now());
+                let over = match () {
+                    _ if !hosts.any_runs() && cluster.is_stopped() => Some(now),
+                    _ if !hosts.is_over() => None,
+                    _ => Some(if hosts.any_has_left() { now + ASKED_AGAIN } else { now }),
+                };
+                self.over = over.map(|at| self.over.map_or(at, |known| known.min(at)));
             }
             Err(_) => {}
         }
@@ -126,7 +126,7 @@ impl Followers {
     }
 
     pub fn run_is_over(&self) -> bool {
-        self.over
+        self.over.is_some_and(|at| at <= Instant::now())
     }
 }
 
@@ -210,16 +210,16 @@ async fn await_ending(
     endpoint: Endpoint,
     queue: SyncSender<News>,
 ) -> Option<()> {
-    let report = |state| queue.send(News::Host(host, state)).ok();
+    let report = |word| queue.send(News::Host(host, word)).ok();
     loop {
         if let Ok(mut reply) = client.stream(endpoint, ENDING, SILENCE).await {
-            report(Host::Running)?;
+            report(Word::Running)?;
             if let Ok(Some(_)) = reply.chunk().await {
-                report(Host::Ended)?;
-                return std::future::pending().await;
+                report(Word::Ended)?;
+                while let Ok(Some(_)) = reply.chunk().await {}
             }
         }
-        report(Host::Unreachable)?;
+        report(Word::Unreachable)?;
         sleep(RECONNECT).await;
     }
 }

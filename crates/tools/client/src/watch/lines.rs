@@ -1,7 +1,6 @@
 //! Events as lines of text or JSON.
 
-use super::{Ages, Event};
-use deploy::Manifest;
+use super::{Ages, Event, Legend};
 use serde_json::json;
 use std::io::{self, Write};
 use std::time::Duration;
@@ -16,7 +15,7 @@ const LIVE_VALUES: usize = 16;
 /// paused on the way.
 pub fn print_all(
     out: &mut impl Write,
-    manifest: &Manifest,
+    legend: Legend,
     events: &[Event],
     as_json: bool,
 ) -> io::Result<()> {
@@ -25,12 +24,12 @@ pub fn print_all(
     let mut lines = Vec::new();
     for events in events.chunks(EVENTS_AT_ONCE) {
         if !as_json || events.iter().any(is_history) {
-            events.iter().try_for_each(|event| print(out, manifest, event, as_json))?;
+            events.iter().try_for_each(|event| print(out, legend, event, as_json))?;
         } else {
             for _ in 0..2 {
                 let began = node::clock::since_boot();
                 lines.clear();
-                events.iter().try_for_each(|event| print(&mut lines, manifest, event, true))?;
+                events.iter().try_for_each(|event| print(&mut lines, legend, event, true))?;
                 if node::clock::since_boot() - began < STALE {
                     break;
                 }
@@ -43,21 +42,15 @@ pub fn print_all(
 }
 
 /// Writes one line for each value, or one for any other event.
-pub fn print(
-    out: &mut impl Write,
-    manifest: &Manifest,
-    event: &Event,
-    as_json: bool,
-) -> io::Result<()> {
+pub fn print(out: &mut impl Write, legend: Legend, event: &Event, as_json: bool) -> io::Result<()> {
     let (Event::Values { stream, first: tick, .. }
     | Event::Stalled { stream, tick }
     | Event::Resumed { stream, tick, .. }
     | Event::Stopped { stream, stop: recorder::api::Stop { tick, .. } }) = *event;
-    let column = &manifest.streams[stream as usize].column;
-    let name = &column.name;
+    let name = &legend.column(stream).name;
     let (mut fields, phrase) = match event {
-        Event::Values { values, ages, .. } => {
-            return print_values(out, column, tick, values, ages, as_json);
+        Event::Values { values, kind, ages, .. } => {
+            return print_values(out, (name, kind), tick, values, ages, as_json);
         }
         Event::Stalled { .. } => (json!({"event": "stalled"}), "stalled".into()),
         Event::Resumed { after, .. } => {
@@ -65,7 +58,7 @@ pub fn print(
             (json!({"event": "resumed", "after_ms": ms}), format!("resumed after {ms} ms"))
         }
         Event::Stopped { stop, .. } => {
-            let cause = crate::describe_stop(manifest, *stop);
+            let cause = crate::describe_stop(legend.manifest, *stop);
             (json!({"event": "stopped", "cause": cause}), format!("stopped: {cause}"))
         }
     };
@@ -81,13 +74,12 @@ pub fn print(
 /// Names need no escaping, and a trace writes booleans and numbers as JSON does.
 fn print_values(
     out: &mut impl Write,
-    column: &trace::Column,
+    (name, kind): (&str, &trace::Kind),
     first: u64,
     values: &[u64],
     ages: &Ages,
     as_json: bool,
 ) -> io::Result<()> {
-    let trace::Column { name, kind } = column;
     let (head, middle, tail): (&[&str], _, _) = match (as_json, kind) {
         (false, _) => (&[name, " "], " ", "\n"),
         (true, trace::Kind::Enum(_)) => {

@@ -10,35 +10,42 @@ mod bookmark;
 mod cursors;
 mod earlier;
 mod followers;
+mod legend;
 mod lines;
+mod rereading;
 mod rest;
 mod successor;
 
 pub use ages::Ages;
 pub use bookmark::Bookmark;
+pub use legend::Legend;
 pub use lines::{print, print_all};
 
 use crate::Error;
-use crate::columns::{DROPPED, select_streams};
+use crate::columns::{DROPPED, look_up};
 use crate::timeline::{Side, Timeline};
-use bookmark::Rereading;
 use cursors::{Cursors, Gap};
 use deploy::Cluster;
 use earlier::Earlier;
 use followers::Followers;
 use recorder::api::{Column, Series, Stop};
+use rereading::Rereading;
 use rest::Rest;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use successor::Successor;
+use trace::Kind;
 
 /// How long [`Watch::poll`] waits for news, and so how late a stall may be reported.
 const POLL: Duration = Duration::from_millis(10);
 
-/// A count of saved ticks may be this far behind what one recorder has shown.
+/// A count of saved ticks that rises may be this far behind what one recorder has shown.
 const LAGGING_TICKS: u64 = 2;
-const RECOUNT: Duration = Duration::from_secs(1);
+const RECOUNT: Duration = Duration::from_millis(500);
+/// Before it asks again for volumes that were out of reach.
+const RETRY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub enum Start {
@@ -72,11 +79,12 @@ impl Default for Options {
     }
 }
 
-/// `stream` is a position in the manifest's streams.
+/// `stream` is a number in the watch's [`Legend`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
-    /// Saved values from tick `first` on. The recorder that sent them had `behind` more.
-    Values { stream: u32, first: u64, values: Vec<u64>, behind: u64, ages: Ages },
+    /// Saved values from tick `first` on, in the `kind` that the stream had at those ticks. The recorder
+    /// that sent them had `behind` more.
+    Values { stream: u32, first: u64, values: Vec<u64>, kind: Kind, behind: u64, ages: Ages },
     /// `tick` has not come in time.
     Stalled { stream: u32, tick: u64 },
     /// `tick` comes next, `after` the value before it.
@@ -85,8 +93,34 @@ pub enum Event {
     Stopped { stream: u32, stop: Stop },
 }
 
+impl Event {
+    /// The same as events of at most so many values.
+    pub fn split(self, most: usize) -> Vec<Self> {
+        match self {
+            Self::Values { stream, first, values, kind, behind, ages } if values.len() > most => {
+                let end = first + values.len() as u64;
+                let piece = |(first, values): (u64, &[u64])| {
+                    let (behind, ages) = (behind + end - first - values.len() as u64, ages.clone());
+                    Self::Values {
+                        stream,
+                        first,
+                        values: values.into(),
+                        kind: kind.clone(),
+                        behind,
+                        ages,
+                    }
+                };
+                (first..).step_by(most).zip(values.chunks(most)).map(piece).collect()
+            }
+            event => vec![event],
+        }
+    }
+}
+
 pub struct Watch<'a> {
     cluster: &'a Cluster,
+    /// The watched streams that only earlier models had.
+    former: Vec<trace::Column>,
     /// Once the plan has been changed. The cursors then go by its streams.
     successor: Option<Successor>,
     cursors: Arc<Mutex<Cursors>>,
@@ -104,6 +138,8 @@ pub struct Watch<'a> {
     rereading: Rereading,
     /// When to look again whether the ticks that a resuming client has seen are still there.
     count_at: Instant,
+    /// What each of those streams had then.
+    counts: BTreeMap<u32, u64>,
 }
 
 impl<'a> Watch<'a> {
@@ -111,88 +147,119 @@ impl<'a> Watch<'a> {
         Self::resuming(cluster, options, &BTreeMap::new())
     }
 
-    /// A stream that has a bookmark under its name goes on from there. The watch fails if what the
-    /// bookmark covers is no longer saved, or has other values.
+    /// A stream that has a bookmark under its name goes on from there, also if the model no longer has
+    /// it. The watch fails if what the bookmark covers is no longer saved, or has other values.
     pub fn resuming(
         cluster: &'a Cluster,
         options: &Options,
         bookmarks: &BTreeMap<String, Bookmark>,
     ) -> Result<Self, Error> {
-        let streams = select_streams(&cluster.manifest, &options.streams)?;
+        let (streams, former) = legend::choose(cluster, &options.streams, bookmarks)?;
+        let legend = Legend { manifest: &cluster.manifest, former: &former };
         let mut starts = match options.from {
             Start::Oldest => vec![None; streams.len()],
             Start::Tick(tick) => vec![Some(tick); streams.len()],
             Start::Latest => {
-                let column =
-                    |&stream: &u32| cluster.manifest.streams[stream as usize].column.clone();
-                let columns = Vec::from_iter(streams.iter().map(column));
+                let columns = Vec::from_iter(streams.iter().map(|&it| legend.column(it).clone()));
                 let tracks = Timeline::new(cluster).tracks(Side::Streams, &columns)?;
                 tracks.iter().map(|it| Some(it.end().saturating_sub(1).max(it.first()))).collect()
             }
         };
-        let to = options.to.unwrap_or(u64::MAX);
-        let mut resumed = Vec::new();
+        let (to, mut rereading) = (options.to.unwrap_or(u64::MAX), Rereading::default());
+        let kinds = std::cell::LazyCell::new(|| legend::kinds(cluster));
         for (&stream, start) in streams.iter().zip(&mut starts) {
-            let bookmark = bookmarks.get(&cluster.manifest.streams[stream as usize].column.name);
-            *start = bookmark.map(|it| if it.next() <= to { it.since() } else { to }).or(*start);
-            resumed.extend(bookmark.filter(|it| it.next() <= to).map(|&it| (stream, it)));
+            let name = legend.column(stream).name.as_str();
+            let Some(&seen) = bookmarks.get(name) else { continue };
+            *start = Some(if seen.next() <= to { seen.first() } else { to });
+            if seen.next() <= to {
+                rereading.add(stream, seen, || kinds[name].clone());
+            }
         }
         let cursors =
             Cursors::new(streams.into_iter().zip(starts), to, options.stall_after, Instant::now());
         Ok(Self {
             cluster,
             successor: None,
-            earlier: Some(Earlier::new(cluster, &cursors, &[])),
+            earlier: Some(Earlier::new(cluster, &cursors, &former, |_, _, _| true)),
+            former,
             cursors: Arc::new(Mutex::new(cursors)),
             to: options.to,
             followers: None,
             rest: None,
             was_live: !cluster.is_stopped(),
             searched: Instant::now(),
-            rereading: Rereading::new(resumed.into_iter()),
+            rereading,
             count_at: Instant::now(),
+            counts: BTreeMap::new(),
         })
+    }
+
+    pub fn legend(&self) -> Legend<'_> {
+        Legend { manifest: &self.cluster.manifest, former: &self.former }
+    }
+
+    /// What a stream's bookmark has become by being compared, before the values that follow it. That
+    /// one covers only what is kept.
+    pub fn take_bookmark(&mut self, stream: u32) -> Option<Bookmark> {
+        self.rereading.take_place(stream)
+    }
+
+    /// The ticks that a resuming client has seen, and that could not be compared although they are kept.
+    pub fn take_uncompared(&mut self) -> Vec<(u32, Range<u64>)> {
+        std::mem::take(&mut self.rereading.uncompared)
     }
 
     fn cluster(&self) -> &Cluster {
         self.successor.as_ref().map_or(self.cluster, |it| &it.cluster)
     }
 
+    fn name(&self, stream: u32) -> String {
+        self.legend().column(stream).name.clone()
+    }
+
     /// The next events, which may be none; it waits about 10 ms for them. `None` is the end: the run
     /// is over or the streams are, and every saved value has been delivered.
     pub fn poll(&mut self) -> Result<Option<Vec<Event>>, Error> {
-        if self.rereading.open().next().is_some() && Instant::now() >= self.count_at {
-            self.count_again(LAGGING_TICKS)?;
+        if Instant::now() >= self.count_at {
+            self.count_again(false)?;
         }
-        let Some(mut events) = self.poll_all()? else { return self.count_again(0).map(|()| None) };
-        self.rereading.compare(&mut events).map_err(|(stream, seen)| Error::Rewritten {
-            name: self.cluster.manifest.streams[stream as usize].column.name.clone(),
-            from: seen.since(),
-            to: seen.next() - 1,
+        let Some(mut events) = self.poll_all()? else { return Ok(None) };
+        self.rereading.compare(&mut events).map_err(|(stream, ticks)| Error::Rewritten {
+            name: self.name(stream),
+            from: ticks.start,
+            to: ticks.end - 1,
         })?;
         Ok(Some(events))
     }
 
-    /// Fails if a stream has fewer ticks than its client has seen. No answer is no news.
-    fn count_again(&mut self, slack: u64) -> Result<(), Error> {
-        let column =
-            |(stream, _): (u32, u64)| self.cluster.manifest.streams[stream as usize].column.clone();
-        let columns = Vec::from_iter(self.rereading.open().map(column));
-        if columns.is_empty() {
+    /// Fails if a stream has fewer ticks than its client has seen. Until the last count, no answer is no
+    /// news. Nor is a count that stands, since the one recorder that knew of more may be away.
+    fn count_again(&mut self, is_last: bool) -> Result<(), Error> {
+        let open = Vec::from_iter(self.rereading.open());
+        if open.is_empty() {
             return Ok(());
         }
-        let tracks =
-            Timeline::new(self.cluster()).tracks(Side::Streams, &columns).unwrap_or_default();
+        let columns = Vec::from_iter(open.iter().map(|it| self.legend().column(it.0).clone()));
+        let tracks = match Timeline::new(self.cluster()).tracks(Side::Streams, &columns) {
+            Err(_) if !is_last => Vec::new(),
+            tracks => tracks?,
+        };
         self.count_at = Instant::now() + RECOUNT;
-        let counts = self.rereading.open().zip(&columns).zip(tracks);
-        counts.into_iter().try_for_each(|(((_, from), column), track)| match track.end() {
-            to if to + slack < from => Err(Error::Lost { name: column.name.clone(), from, to }),
-            _ => Ok(()),
-        })
+        for ((stream, from), track) in open.into_iter().zip(tracks) {
+            let (to, is_last) = (track.end(), is_last || !track.goes_on());
+            let has_risen = self.counts.insert(stream, to).is_some_and(|last| last < to);
+            if is_last && to < from || has_risen && to + LAGGING_TICKS < from {
+                return Err(Error::Lost { name: self.name(stream), from, to });
+            }
+        }
+        Ok(())
     }
 
     fn poll_all(&mut self) -> Result<Option<Vec<Event>>, Error> {
-        let events = self.events();
+        let events = match self.events() {
+            Ok(None) if !self.cluster().has_changed() => self.count_again(true).map(|()| None),
+            events => events,
+        };
         // Whatever has ended or failed, the next plan goes on.
         if !matches!(events, Ok(Some(_))) && self.cluster().has_changed() {
             return self.follow_change().map(|()| Some(Vec::new()));
@@ -206,19 +273,39 @@ impl<'a> Watch<'a> {
 
     fn follow_change(&mut self) -> Result<(), Error> {
         (self.followers, self.rest) = (None, None);
+        let (first, last) = (self.legend(), self.successor.as_ref());
         let (successor, cursors) =
-            Successor::new(self.cluster, self.successor.as_ref(), &mut lock(&self.cursors))?;
-        self.earlier = Some(Earlier::new(&successor.cluster, &cursors, &successor.dropped));
+            Successor::new((self.cluster(), first), last, &mut lock(&self.cursors))?;
+        let is_shown = |stream, chapter, kind: &Kind| {
+            chapter <= self.cluster.past.chapters.len()
+                || successor::goes_on(&first.column(successor.first_number(stream)).kind, kind)
+        };
+        self.earlier =
+            Some(Earlier::new(&successor.cluster, &cursors, &successor.dropped, is_shown));
         (self.successor, self.cursors) = (Some(successor), Arc::new(Mutex::new(cursors)));
         Ok(())
     }
 
     /// What earlier plans saved, and then the end of each stream that the present one lacks.
     fn catch_up(&mut self, mut earlier: Earlier) -> Result<Vec<Event>, Error> {
-        let page = earlier.read(self.cluster(), &mut lock(&self.cursors))?;
-        if let Some(page) = page {
-            self.earlier = Some(earlier);
-            return self.accept(undated(page));
+        let page = earlier.read(self.cluster(), &mut lock(&self.cursors));
+        match page {
+            Ok(None) => {}
+            Ok(Some(page)) => {
+                self.earlier = Some(earlier);
+                return self.accept(page.into_iter().map(|it| (it.0, Ages::default(), Some(it.1))));
+            }
+            // Hosts that are away cost a stall here, as their recorders do later.
+            Err(Error::Volume(volumes::Error::Unreachable { .. }))
+                if !self.cluster().has_changed() =>
+            {
+                self.earlier = Some(earlier);
+                std::thread::sleep(RETRY);
+                let mut events = Vec::new();
+                lock(&self.cursors).find_stalls(Instant::now(), &mut events);
+                return Ok(events);
+            }
+            Err(error) => return Err(error),
         }
         let cluster = self.cluster();
         let end = |(stream, tick)| Series {
@@ -228,7 +315,8 @@ impl<'a> Watch<'a> {
         let is_dropped =
             |&(stream, _): &(u32, u64)| stream as usize >= cluster.manifest.streams.len();
         let ends = Vec::from_iter(lock(&self.cursors).open().filter(is_dropped).map(end));
-        let events = self.accept(undated(ends))?;
+        let events =
+            self.accept(ends.into_iter().map(|it| (it, Ages::default(), Some(Kind::Bool))))?;
         let cluster = self.cluster();
         // The run may have been resumed while its past was read.
         if self.was_live || !cluster.is_stopped() {
@@ -243,21 +331,25 @@ impl<'a> Watch<'a> {
             return self.catch_up(earlier).map(Some);
         }
         let cluster = self.successor.as_ref().map_or(self.cluster, |it| &it.cluster);
-        if lock(&self.cursors).open().next().is_none() || !cluster.has_logs() {
+        // A run on one machine ends at its last tick, and may be resumed with another. Hosts stay up.
+        let last = cluster.settings.tick_limit.filter(|_| !cluster.manifest.local);
+        let is_done = |(_, next): (u32, u64)| last.is_some_and(|last| next >= last);
+        if lock(&self.cursors).open().all(is_done) || !cluster.has_logs() {
             return Ok(None);
         }
         let series = match (&mut self.followers, &mut self.rest) {
             (Some(followers), _) if !followers.run_is_over() => followers.receive(cluster, POLL)?,
             (_, Some(rest)) => {
                 let Some(page) = rest.receive(POLL)? else { return Ok(None) };
-                undated(page)
+                // History has no known age.
+                page.into_iter().map(|series| (series, Ages::default())).collect()
             }
             (followers, rest) => {
                 *rest = Some(Rest::start(cluster, &self.cursors, followers.take())?);
                 Vec::new()
             }
         };
-        let mut events = self.accept(series)?;
+        let mut events = self.accept(series.into_iter().map(|it| (it.0, it.1, None)))?;
         if self.was_live && self.searched.elapsed() >= POLL {
             self.searched = Instant::now();
             lock(&self.cursors).find_stalls(self.searched, &mut events);
@@ -268,9 +360,15 @@ impl<'a> Watch<'a> {
         Ok(Some(events))
     }
 
-    fn accept(&mut self, all: Vec<(Series, Ages)>) -> Result<Vec<Event>, Error> {
+    /// A series with no type of its own has that of the present model.
+    fn accept(
+        &mut self,
+        all: impl Iterator<Item = (Series, Ages, Option<Kind>)>,
+    ) -> Result<Vec<Event>, Error> {
         let (mut cursors, now, mut events) = (lock(&self.cursors), Instant::now(), Vec::new());
-        for (series, ages) in all {
+        let manifest = &self.successor.as_ref().map_or(self.cluster, |it| &it.cluster).manifest;
+        for (series, ages, kind) in all {
+            let kind = kind.as_ref().unwrap_or_else(|| &look_up(manifest, series.column).0.kind);
             let number =
                 |stream| self.successor.as_ref().map_or(stream, |it| it.first_number(stream));
             if let Some(Gap { stream, first, .. }) = cursors.gap(&series)
@@ -278,10 +376,9 @@ impl<'a> Watch<'a> {
             {
                 cursors.take_up(stream, first);
             }
-            cursors.accept(series, ages, now, &mut events).map_err(
+            cursors.accept(series, (kind, ages), now, &mut events).map_err(
                 |Gap { stream, wanted, first }| {
-                    let name =
-                        self.cluster.manifest.streams[number(stream) as usize].column.name.clone();
+                    let name = self.name(number(stream));
                     let seen = self.rereading.open().find(|it| it.0 == number(stream));
                     Error::Pruned { name, wanted: seen.map_or(wanted, |it| it.1), first }
                 },
@@ -293,9 +390,4 @@ impl<'a> Watch<'a> {
 
 fn lock(cursors: &Mutex<Cursors>) -> MutexGuard<'_, Cursors> {
     cursors.lock().expect("nothing panics while it holds the cursors")
-}
-
-/// History has no known age.
-fn undated(all: Vec<Series>) -> Vec<(Series, Ages)> {
-    all.into_iter().map(|series| (series, Ages::default())).collect()
 }

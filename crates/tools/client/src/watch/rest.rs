@@ -87,7 +87,14 @@ impl Reader<'_> {
                 thread::sleep(POLL);
             }
         }
-        self.archive.progress(&open)
+        match self.archive.progress(&open) {
+            // It was killed in the midst of a change, which opening it sees through.
+            Err(Error::Disks { cause: recorder::Error::Ending, .. }) => {
+                Cluster::open(&cluster.dir)?;
+                self.archive.progress(&open)
+            }
+            ends => ends,
+        }
     }
 
     /// A page of what is saved but not yet delivered.

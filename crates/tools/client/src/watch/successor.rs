@@ -1,10 +1,10 @@
 //! A watch's streams under a later plan than the one that it began with.
 //!
-//! Its events keep to the first plan's numbers and types. So a stream goes on if the new model has one
-//! of its name, with values that the first type can show.
+//! Its events keep to the first plan's numbers, and its client expects the first plan's types. So a
+//! stream goes on if the new model has one of its name, with the same type or a wider range.
 
-use super::Event;
 use super::cursors::Cursors;
+use super::{Event, Legend};
 use crate::Error;
 use crate::columns::DROPPED;
 use deploy::Cluster;
@@ -14,13 +14,13 @@ use trace::{Column, Kind};
 
 pub struct Successor {
     pub cluster: Cluster,
-    /// The watched streams that do not go on. Their numbers follow the new manifest's.
+    /// The watched streams that do not go on. With them, the new manifest is a [`Legend`].
     pub dropped: Vec<Column>,
     /// The first plan's number for each of the new ones.
     numbers: HashMap<u32, u32>,
 }
 
-fn goes_on(first: &Kind, now: &Kind) -> bool {
+pub fn goes_on(first: &Kind, now: &Kind) -> bool {
     match (first, now) {
         (Kind::Int { .. }, Kind::Int { .. }) => {
             first.fits(now) && now.fits(&Kind::INT) || first == now
@@ -30,19 +30,28 @@ fn goes_on(first: &Kind, now: &Kind) -> bool {
 }
 
 impl Successor {
-    /// Opens the present plan, and moves the cursors to it from `last`, or from the `first`.
+    /// Opens the plan that has followed `old`, and moves the cursors to it from `last`, or from the
+    /// `first`. It fails if that plan does not go on from all that they have delivered, as after a restore.
     pub fn new(
-        first: &Cluster,
+        (old, first): (&Cluster, Legend),
         last: Option<&Self>,
         cursors: &mut Cursors,
     ) -> Result<(Self, Cursors), Error> {
-        let cluster = Cluster::open(&first.dir)?;
+        let cluster = Cluster::open(&old.dir)?;
+        let is_known = |plan| plan == old.manifest.run || old.past.plans().contains(&plan);
+        let shared = cluster.past.chapters.iter().take_while(|it| is_known(it.plan));
+        let ends: HashMap<_, _> =
+            shared.flat_map(|it| &it.streams).map(|it| (&it.column.name, it.ticks.end)).collect();
         let streams = &cluster.manifest.streams;
         let named: HashMap<_, _> = streams.iter().map(|it| &it.column.name).zip(0..).collect();
         let (mut dropped, mut numbers, mut moves) = (Vec::new(), HashMap::new(), HashMap::new());
         for stream in cursors.all() {
             let number = last.map_or(stream, |last| last.first_number(stream));
-            let column = &first.manifest.streams[number as usize].column;
+            let column = first.column(number);
+            let (from, to) = (cursors.delivered(stream), *ends.get(&column.name).unwrap_or(&0));
+            if to < from {
+                return Err(Error::Lost { name: column.name.clone(), from, to });
+            }
             let found = named.get(&column.name).copied();
             let found =
                 found.filter(|&it: &u32| goes_on(&column.kind, &streams[it as usize].column.kind));
@@ -66,21 +75,14 @@ impl Successor {
         | Event::Stalled { stream, .. }
         | Event::Resumed { stream, .. }
         | Event::Stopped { stream, .. }) = event;
-        let now = self.cluster.manifest.streams.get(*stream as usize).map(|it| &it.column.kind);
         *stream = self.first_number(*stream);
-        let then = &first.manifest.streams[*stream as usize].column.kind;
-        match (event, now) {
-            (Event::Values { values, .. }, Some(now @ Kind::Enum(_))) if now != then => {
-                values.iter_mut().for_each(|bits| *bits = now.widen(*bits, then))
-            }
-            (Event::Stopped { stop, .. }, _) if stop.cause != DROPPED => {
-                if let StopCause::Undefined(fault) = &mut stop.cause {
-                    let site = &self.cluster.manifest.sites[*fault as usize - 1];
-                    let known = first.manifest.sites.iter().position(|it| it == site);
-                    *fault = known.unwrap_or(first.manifest.sites.len()) as u32 + 1;
-                }
-            }
-            _ => {}
+        if let Event::Stopped { stop, .. } = event
+            && stop.cause != DROPPED
+            && let StopCause::Undefined(fault) = &mut stop.cause
+        {
+            let site = &self.cluster.manifest.sites[*fault as usize - 1];
+            let known = first.manifest.sites.iter().position(|it| it == site);
+            *fault = known.unwrap_or(first.manifest.sites.len()) as u32 + 1;
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Tells a run that was stopped from one that has fallen silent, by its supervisors' last word.
 
 use super::site::PERIOD;
+use client::ending::{Farewells, Word};
 use deploy::{Cluster, api};
-use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
@@ -20,7 +20,7 @@ pub struct Ending {
 
 #[derive(Default)]
 struct State {
-    has_come: bool,
+    hosts: Farewells,
     page_seen: Option<Instant>,
 }
 
@@ -29,10 +29,12 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Ending {
-    /// Keeps an idle connection to the hosts of one zone's recorders. `stop` reaches every host.
+    /// Keeps an idle connection to the hosts of one zone's recorders.
     pub fn follow(&self, cluster: &Cluster, client: &net::Client) {
-        let seats = cluster.manifest.zones.iter().take(1).flatten();
-        for host in BTreeSet::from_iter(seats.map(|seat| seat.endpoint.host)) {
+        let zones = (0..cluster.manifest.zones.len() as u32).take(1);
+        let state = &mut *lock(&self.state);
+        state.hosts = Farewells::new(&cluster.manifest, zones);
+        for host in state.hosts.hosts() {
             lock(&self.listeners).spawn(listen(client.clone(), host, self.state.clone()));
         }
     }
@@ -41,8 +43,10 @@ impl Ending {
         lock(&self.listeners).abort_all();
     }
 
-    pub fn has_come(&self) -> bool {
-        lock(&self.state).has_come
+    /// `answering` has every host that does, since `stop` may have missed those of other zones.
+    pub fn has_come(&self, mut answering: impl Iterator<Item = u32>) -> bool {
+        let hosts = &lock(&self.state).hosts;
+        hosts.is_over() && answering.all(|host| hosts.has_ended(host))
     }
 
     pub fn note_page(&self) {
@@ -51,22 +55,25 @@ impl Ending {
 }
 
 async fn listen(client: net::Client, host: u32, state: Arc<Mutex<State>>) {
+    let hear = |word| lock(&state).hosts.hear(host, word);
     loop {
         if let Ok(mut reply) = client.stream(api::supervisor(host), api::ENDING, FAREWELL).await {
             // A supervisor that is ending says so at once.
             let word = match timeout(PERIOD, reply.chunk()).await {
                 Ok(word) => word,
                 Err(_) => {
-                    lock(&state).has_come = false;
+                    hear(Word::Running);
                     reply.chunk().await
                 }
             };
-            let is_news =
-                matches!(word, Ok(Some(_))) && !std::mem::replace(&mut lock(&state).has_come, true);
-            if is_news && lock(&state).page_seen.is_some_and(|at| at.elapsed() < FAREWELL) {
-                sleep(FAREWELL).await;
+            if matches!(word, Ok(Some(_))) && !lock(&state).hosts.has_ended(host) {
+                hear(Word::Ended);
+                if lock(&state).page_seen.is_some_and(|at| at.elapsed() < FAREWELL) {
+                    sleep(FAREWELL).await;
+                }
             }
         }
+        hear(Word::Unreachable);
         sleep(RECONNECT).await;
     }
 }

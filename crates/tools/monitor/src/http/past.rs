@@ -61,20 +61,26 @@ fn read(cluster: &Cluster, name: &str, to: Option<u64>) -> Result<Page, client::
     let (first, end) = (tracks[0].first(), tracks[0].end());
     let to = to.unwrap_or(end).min(end).max(first);
     let mut from = to.saturating_sub(TICKS).max(first);
-    let mut changes = Vec::new();
-    for series in timeline.read(&tracks, from..to, true)?.concat() {
-        let values = series.values.iter().enumerate();
-        let changed = values.filter(|&(at, &bits)| at == 0 || series.values[at - 1] != bits);
-        changes.extend(
-            changed.map(|(at, &bits)| {
-                (series.first + at as u64, bits, series.times_ms.get(at).copied())
-            }),
-        );
+    let (mut changes, mut last) = (Vec::new(), None::<(u64, &trace::Kind, u64)>);
+    for piece in &tracks[0].pieces {
+        for series in timeline.read(&[tracks[0].only(piece)], from..to, true)?.concat() {
+            for ((tick, &bits), at) in (series.first..).zip(&series.values).zip(0..) {
+                let before = last.replace((tick, &piece.kind, bits)).filter(|it| it.0 + 1 == tick);
+                if before.and_then(|(_, kind, bits)| kind.convert(bits, &piece.kind)) != Some(bits)
+                {
+                    changes.push((tick, (&piece.kind, bits), series.times_ms.get(at).copied()));
+                }
+            }
+        }
     }
     if let Some(&(tick, ..)) = changes.iter().nth_back(CHANGES - 1) {
         from = tick;
     }
-    let change = |(tick, bits, time_ms)| Change { tick, value: column.kind.format(bits), time_ms };
+    let change = |(tick, (kind, bits), time_ms): (_, (&trace::Kind, _), _)| Change {
+        tick,
+        value: kind.format(bits),
+        time_ms,
+    };
     Ok(Page {
         first,
         from,

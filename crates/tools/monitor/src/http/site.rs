@@ -73,7 +73,9 @@ impl Site {
             return fresh.clone();
         }
         let (at, mut survey) = (Instant::now(), surveyor.look().await);
-        survey.stopped |= self.ending.has_come();
+        let hosts = self.cluster.network.directory.all().into_keys().zip(&survey.hosts);
+        survey.stopped |=
+            self.ending.has_come(hosts.filter(|it| it.1.answer.is_ok()).map(|it| it.0));
         last.insert((at, Arc::new(survey))).clone()
     }
 

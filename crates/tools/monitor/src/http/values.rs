@@ -7,7 +7,7 @@ use axum::extract::Query;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::response::sse::{self, KeepAlive, Sse};
-use client::watch::{self, Bookmark, Event, Options, Start, Watch};
+use client::watch::{self, Bookmark, Event, Legend, Options, Start, Watch};
 use deploy::Cluster;
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
@@ -46,7 +46,7 @@ pub async fn follow(
     let numbered = matches!(&streams[..], [name] if client::find_stream(manifest, name).is_ok());
     let last_seen = headers.get("last-event-id").filter(|_| numbered);
     let (resumed, bookmark) =
-        place_after(&site.cluster, last_seen.and_then(|id| id.to_str().ok()).unwrap_or(""))?;
+        place_after(&site.cluster, last_seen.map_or("", |id| id.to_str().unwrap_or("?")))?;
     if to.is_some() && from > to {
         return Err((StatusCode::BAD_REQUEST, "`from` is after `to`".into()));
     }
@@ -91,30 +91,28 @@ impl Message {
             Self::Last { name, text } => return sse::Event::default().event(name).data(text),
         };
         let mut line = Vec::new();
-        watch::print(&mut line, &cluster.manifest, &event, true).expect("a vector takes any bytes");
+        watch::print(&mut line, Legend::of(&cluster.manifest), &event, true)
+            .expect("a vector takes any bytes");
         let message = sse::Event::default().data(String::from_utf8_lossy(&line).trim_end());
         let (run, plan) = (crate::map::run_id(&cluster.manifest), cluster.past.chapters.len());
         id.into_iter().fold(message, |message, place| message.id(format!("{run}-{plan}-{place}")))
     }
 }
 
-/// The tick after an event's id, and its bookmark. A bare tick is taken to be of this run, and so
-/// is an earlier plan.
+/// The tick after an event's id, and its bookmark. A bare tick is taken to be of this run.
 fn place_after(cluster: &Cluster, id: &str) -> Result<(Option<u64>, Option<Bookmark>), Refusal> {
-    let is_earlier =
-        |plan: &str| plan.parse().is_ok_and(|plan: usize| plan < cluster.past.chapters.len());
+    let is_ours = |plan| plan == cluster.manifest.run || cluster.past.plans().contains(&plan);
     let place = match Vec::from_iter(id.splitn(3, '-'))[..] {
-        [run, plan, place] if run == crate::map::run_id(&cluster.manifest) || is_earlier(plan) => {
-            place
-        }
+        [""] => return Ok((None, None)),
+        [plan, _, place] if u64::from_str_radix(plan, 16).is_ok_and(is_ours) => place,
         [_, _, _] => return Err((StatusCode::CONFLICT, format!("event {id} is another run's"))),
         _ => id,
     };
     let bookmark = place.parse::<Bookmark>().ok();
-    Ok((
-        bookmark.map(|it| it.next()).or(place.parse::<u64>().ok().and_then(|it| it.checked_add(1))),
-        bookmark,
-    ))
+    let next =
+        bookmark.map(|it| it.next()).or(place.parse::<u64>().ok().and_then(|it| it.checked_add(1)));
+    let next = next.ok_or_else(|| (StatusCode::BAD_REQUEST, format!("`{id}` is no event's id")))?;
+    Ok((Some(next), bookmark))
 }
 
 struct Relay {
@@ -122,7 +120,7 @@ struct Relay {
     /// If there is one stream.
     bookmark: Option<Bookmark>,
     /// Each stream's last value, if only changes are wanted.
-    last: Option<HashMap<u32, u64>>,
+    last: Option<HashMap<u32, (trace::Kind, u64)>>,
 }
 
 impl Relay {
@@ -130,7 +128,9 @@ impl Relay {
         let (name, text) = loop {
             match watch.poll() {
                 _ if self.sender.is_closed() => return,
-                Ok(Some(events)) => events.into_iter().for_each(|event| self.relay(event)),
+                Ok(Some(events)) => {
+                    events.into_iter().for_each(|event| self.relay(&mut watch, event))
+                }
                 Ok(None) => break ("end", "nothing more will come".into()),
                 Err(error) => break ("failed", error.to_string()),
             }
@@ -138,15 +138,18 @@ impl Relay {
         let _ = self.sender.blocking_send(Message::Last { name, text });
     }
 
-    fn relay(&mut self, event: Event) {
-        let Event::Values { stream, first, values, behind, ages } = event else {
+    fn relay(&mut self, watch: &mut Watch, event: Event) {
+        let Event::Values { stream, first, values, kind, behind, ages } = event else {
             return self.send(event, None);
         };
+        self.bookmark = watch.take_bookmark(stream).or(self.bookmark);
         for (tick, bits) in (first..).zip(values) {
             self.bookmark.iter_mut().for_each(|it| it.push(tick, bits));
-            if self.last.as_mut().is_none_or(|last| last.insert(stream, bits) != Some(bits)) {
-                let (values, ages) = (vec![bits], ages.only(tick));
-                let value = Event::Values { stream, first: tick, values, behind, ages };
+            let last =
+                self.last.as_mut().and_then(|last| last.insert(stream, (kind.clone(), bits)));
+            if last.and_then(|(then, last)| then.convert(last, &kind)) != Some(bits) {
+                let (values, kind, ages) = (vec![bits], kind.clone(), ages.only(tick));
+                let value = Event::Values { stream, first: tick, values, kind, behind, ages };
                 self.send(value, self.bookmark);
             }
         }

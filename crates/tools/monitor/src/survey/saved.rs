@@ -15,6 +15,9 @@ use tokio::time::timeout;
 const DISK_LIMIT: Duration = Duration::from_millis(750);
 /// How long a zone's other recorders get once enough have vouched for everything.
 const STRAGGLERS: Duration = Duration::from_millis(40);
+/// How long the second recorder gets to reach the first one's counts, and the pause before each question.
+const CONFIRMATION: Duration = Duration::from_millis(400);
+const ASK_AGAIN: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug)]
 pub struct Saved {
@@ -27,8 +30,9 @@ pub struct Saved {
     pub(crate) silent: Vec<String>,
     /// By zone and seat: the ticks that each of them vouches for, summed over its columns.
     pub(crate) reach: HashMap<(u32, u8), u64>,
-    /// For each stream, whether enough recorders vouch for its count.
-    sure: Vec<bool>,
+    /// For each stream, a count that is no lower than any that was published, if there is one. With it,
+    /// whether two recorders have reached it, so that no later one is lower.
+    counts: Vec<Option<(u64, bool)>>,
 }
 
 impl Saved {
@@ -43,10 +47,12 @@ impl Saved {
         }
         let streams = (0..manifest.streams.len() as u32).map(Column::Output);
         let inputs = (0..manifest.inputs.len() as u32).map(Column::Input);
+        let count =
+            |column| known.shared_at_most(column).map(|it| (it, known.shared(column) >= Some(it)));
         Self {
             streams: streams.clone().map(|column| known.get(column, 1)).collect(),
             inputs: inputs.map(|column| known.get(column, 1)).collect(),
-            sure: streams.map(|column| known.get(column, WITNESSES).is_some()).collect(),
+            counts: streams.map(count).collect(),
             recorders,
             silent: Vec::new(),
             reach,
@@ -64,7 +70,34 @@ impl Saved {
             HashSet::<_>::from_iter(saved.recorders.iter().map(|it| recorder_name(manifest, it)));
         let names = manifest.zones.iter().flatten().map(|seat| &seat.name);
         saved.silent = names.filter(|name| !answered.contains(name.as_str())).cloned().collect();
+        // Two that answer alone are seldom at the very same tick.
+        let _ = timeout(CONFIRMATION, saved.confirm(client, manifest)).await;
         saved
+    }
+
+    /// Asks again those that have answered, until two have reached each count.
+    async fn confirm(&mut self, client: &Client, manifest: &Manifest) {
+        loop {
+            let open = self.counts.iter().zip(&manifest.streams);
+            let open = open.filter(|it| matches!(it.0, Some((_, false))));
+            let zones = HashSet::<_>::from_iter(open.map(|it| it.1.zone));
+            if zones.is_empty() {
+                return;
+            }
+            tokio::time::sleep(ASK_AGAIN).await;
+            let ask = |it: &Status| {
+                let seat = &manifest.zones[it.zone as usize][usize::from(it.seat)];
+                client.get_packed::<Status>(seat.endpoint, api::PACKED_STATUS, CONFIRMATION)
+            };
+            let is_asked = |it: &&Status| zones.contains(&it.zone) && it.phase == Phase::Serving;
+            let answers = join_all(self.recorders.iter().filter(is_asked).map(ask)).await;
+            let mut known = Furthest::default();
+            answers.into_iter().flatten().for_each(|status| known.add(status.columns));
+            for (stream, count) in (0..).zip(&mut self.counts) {
+                let Some((count, is_shared)) = count else { continue };
+                *is_shared |= known.shared(Column::Output(stream)) >= Some(*count);
+            }
+        }
     }
 
     async fn ask_with(
@@ -96,12 +129,14 @@ impl Saved {
                 .recv_timeout(deadline.saturating_duration_since(std::time::Instant::now()))
                 .ok()
         };
-        let sure = vec![true; cluster.manifest.streams.len()];
-        Self {
-            recorders: Vec::new(),
-            sure,
-            ..Self::of(&cluster.manifest, std::iter::from_fn(next))
-        }
+        Self { recorders: Vec::new(), ..Self::of(&cluster.manifest, std::iter::from_fn(next)) }
+            .for_good()
+    }
+
+    /// A stopped run's disks have the last word.
+    fn for_good(self) -> Self {
+        let counts = self.streams.iter().map(|it| Some(((*it)?.next?, true))).collect();
+        Self { counts, ..self }
     }
 
     /// Of a run that an earlier release made.
@@ -119,8 +154,9 @@ impl Saved {
             recorders: Vec::new(),
             silent: Vec::new(),
             reach: HashMap::new(),
-            sure: vec![true; chapter.streams.len()],
+            counts: Vec::new(),
         }
+        .for_good()
     }
 
     /// How many ticks of a stream are saved, if any recorder vouches for that.
@@ -128,9 +164,9 @@ impl Saved {
         self.streams[stream]?.next
     }
 
-    /// The count to publish. A lone recorder may be cut off and far behind, so its word is not enough.
+    /// The count to publish, which never falls.
     pub(crate) fn sure_count(&self, stream: usize) -> Option<u64> {
-        self.count(stream).filter(|_| self.sure[stream])
+        self.counts[stream].filter(|it| it.1).map(|it| it.0)
     }
 
     /// Each recorder that is still starting, by name, with its reason.

@@ -1,0 +1,45 @@
+//! A count of saved ticks never falls.
+
+use crate::fixture::await_standstill;
+use crate::support::{Sandbox, eventually};
+use deploy::api::Action;
+
+#[test]
+fn ticks_that_only_one_recorder_knows_to_be_saved_are_not_counted_and_not_taken_for_lost() {
+    let site = Sandbox::new();
+    site.write("model.lus", "node main(x: int) returns (y: int); let y = 0 -> pre y + 1; tel");
+    let _run = site.start("model.lus --controllers 1 --random-inputs");
+    let exported = || {
+        let output = site.output("export --dir run");
+        output
+            .status
+            .success()
+            .then(|| output.stdout.iter().filter(|&&it| it == b'\n').count() as u64 - 1)
+    };
+    // The first recorder alone hears both receipts of the commits that it makes with the second.
+    site.order("run", Action::Cut { outgoing: true, incoming: true }, "rec-0c");
+    site.order("run", Action::Cut { outgoing: true, incoming: false }, "rec-0a");
+    await_standstill(&site);
+    let watch = site.spawn("watch --dir run --cursor cursor --latest");
+    eventually("the watch has noted its place", || {
+        let cursor = std::fs::read_to_string(site.path("cursor")).ok()?;
+        cursor.contains('-').then_some(())
+    });
+    drop(watch);
+    let before = site.saved("run").max(exported());
+
+    site.order("run", Action::Hold, "rec-0a");
+    let watch = site.spawn("watch --dir run --cursor cursor");
+    for after in [site.saved("run"), exported()] {
+        assert!(after.is_none() || after >= before, "{after:?} after {before:?}");
+    }
+    assert!(watch.line().is_some_and(|it| it.contains("stalled")), "{}", watch.stderr());
+    site.order("run", Action::Restart, "rec-0a");
+    ["rec-0a", "rec-0c"].into_iter().for_each(|node| site.order("run", Action::Heal, node));
+    assert!(
+        std::iter::from_fn(|| watch.line()).any(|it| it.starts_with("y ")),
+        "{}",
+        watch.stderr()
+    );
+    eventually("the count is back", || site.saved("run").filter(|&it| Some(it) >= before));
+}

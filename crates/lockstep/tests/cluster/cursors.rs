@@ -1,0 +1,101 @@
+//! Clients that resume: with a cursor, or with an event's id.
+
+use crate::console::Console;
+use crate::fixture::{RUN, copy, sandbox};
+use crate::hosts::Deployment;
+use crate::support::{Sandbox, eventually, signal};
+use rustix::process::Signal;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+fn tick(line: &str) -> u64 {
+    line.split(' ').nth(1).unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_cursor_is_told_of_another_history_although_its_oldest_ticks_are_pruned() {
+    let site = sandbox();
+    let run =
+        |seed, ticks| site.ok(&format!("{RUN} --random-inputs --seed {seed} --ticks {ticks}"));
+    run(1, 40);
+    copy(&site.path("run"), &site.path("earlier"));
+    run(1, 100);
+    site.ok("watch --dir run c --cursor cursor");
+    fs::copy(site.path("cursor"), site.path("same")).unwrap();
+    site.ok("prune --dir run --before 10");
+    site.expect(0, "", "watch --dir run c --cursor same");
+
+    fs::remove_dir_all(site.path("run")).unwrap();
+    fs::rename(site.path("earlier"), site.path("run")).unwrap();
+    site.ok("prune --dir run --before 10");
+    run(2, 110);
+    site.expect(1, "c now has other values", "watch --dir run c --cursor cursor");
+}
+
+#[test]
+fn a_watch_does_not_go_on_into_a_history_that_was_restored_under_it() {
+    let deployment = Deployment::new(" --random-inputs");
+    let (site, hosts) = (&deployment.site, deployment.begin());
+    site.await_more("client", 5);
+    site.ok("backup --dir client --out backup");
+    let later = format!("c {} ", eventually("there is a count", || site.saved("client")) + 10);
+    let watch = site.spawn("watch --dir client c");
+    assert!(std::iter::from_fn(|| watch.line()).any(|it| it.starts_with(&later)));
+    drop(hosts);
+    site.ok("bundle model.lus --placement placement.csv --hosts hosts.toml --from backup --out restored");
+    signal(watch.pid(), Signal::STOP);
+    copy(&site.path("restored/client/."), &site.path("client"));
+    signal(watch.pid(), Signal::CONT);
+    watch.expect(1, "saved ticks have been lost: c had");
+}
+
+#[test]
+fn a_watch_that_is_killed_at_its_first_line_leaves_no_gap() {
+    let site = sandbox();
+    let _run = site.start("model.lus --placement placement.csv");
+    let watch = "watch --dir run c --latest --cursor cursor --stall-ms 600000";
+    let mut first = site.spawn(watch);
+    let line = first.line().unwrap();
+    first.child.kill().unwrap();
+    let printed = tick(&std::iter::from_fn(|| first.line()).last().unwrap_or(line));
+    site.await_saved(printed + 10);
+    assert!(tick(&site.spawn(watch).line().unwrap()) <= printed + 1);
+}
+
+#[test]
+fn a_cursor_keeps_up_with_a_reader_that_is_far_behind() {
+    let site = Sandbox::new();
+    site.write("model.lus", "node main(x: int) returns (y: int^900); let y = x^900; tel");
+    site.ok("run model.lus --controllers 1 --dir run --ticks 60");
+    let mut watch =
+        site.command("watch --dir run --cursor cursor").stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines();
+    // At this pace, the last value is not printed before the wait has given up.
+    eventually("the cursor has moved", || {
+        lines.nth(30);
+        fs::read_to_string(site.path("cursor")).ok().filter(|it| it.contains("-59\n"))
+    });
+    watch.kill().unwrap();
+    watch.wait().unwrap();
+}
+
+#[test]
+fn an_id_of_another_run_is_refused_after_a_change_too() {
+    let (ours, other) = (sandbox(), sandbox());
+    let runs = [&ours, &other].map(|it| it.start("model.lus --placement placement.csv"));
+    let [console, others] = [Console::of(&ours, &runs[0]), Console::of(&other, &runs[1])];
+    let last_id = |console: &Console| {
+        let (_, lines) = console.send("GET /v1/values?streams=c&from=0&to=5", "", "");
+        lines.filter_map(|line| Some(line.strip_prefix("id: ")?.to_owned())).last().unwrap()
+    };
+    let ids = [last_id(&console), last_id(&others), "41x".into()];
+    ours.ok("change --dir run model.lus --controllers 1 --yes");
+    let resume = |id: &String| {
+        let header = format!("last-event-id: {id}\r\n");
+        eventually("it answers", || {
+            Some(console.send("GET /v1/values?streams=c", &header, "").0).filter(|&it| it != 503)
+        })
+    };
+    assert_eq!(ids.each_ref().map(resume), [200, 409, 400]);
+}

@@ -1,0 +1,63 @@
+//! The streams of a watch, by number: the model's, and then those that only earlier models had.
+
+use super::Bookmark;
+use crate::Error;
+use crate::columns::select;
+use deploy::{Cluster, Manifest};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use trace::{Column, Kind};
+
+#[derive(Clone, Copy)]
+pub struct Legend<'a> {
+    pub(super) manifest: &'a Manifest,
+    pub(super) former: &'a [Column],
+}
+
+impl<'a> Legend<'a> {
+    /// For a watch with no bookmark of a stream that the model lacks.
+    pub fn of(manifest: &'a Manifest) -> Self {
+        Self { manifest, former: &[] }
+    }
+
+    pub fn column(self, stream: u32) -> &'a Column {
+        let (streams, number) = (&self.manifest.streams, stream as usize);
+        streams.get(number).map_or_else(|| &self.former[number - streams.len()], |it| &it.column)
+    }
+}
+
+/// The present model's streams, and then those of each earlier plan, the latest first.
+fn ever(cluster: &Cluster) -> impl Iterator<Item = &Column> {
+    let past = cluster.past.chapters.iter().rev().flat_map(|it| &it.streams).map(|it| &it.column);
+    cluster.manifest.streams.iter().map(|it| &it.column).chain(past)
+}
+
+/// Every type that each stream has had.
+pub fn kinds(cluster: &Cluster) -> HashMap<&str, Vec<Kind>> {
+    let mut all = HashMap::<_, Vec<_>>::new();
+    for Column { name, kind } in ever(cluster) {
+        let known = all.entry(name.as_str()).or_default();
+        known.extend((!known.contains(kind)).then(|| kind.clone()));
+    }
+    all
+}
+
+/// The numbers of the streams that `patterns` name, among the model's and those with a bookmark, and the
+/// former streams to which any of those numbers refer.
+pub fn choose(
+    cluster: &Cluster,
+    patterns: &[String],
+    bookmarks: &BTreeMap<String, Bookmark>,
+) -> Result<(Vec<u32>, Vec<Column>), Error> {
+    let present = cluster.manifest.streams.iter().map(|it| it.column.name.as_str());
+    let mut known = HashSet::<_>::from_iter(present.clone());
+    let is_former = |it: &&Column| bookmarks.contains_key(&it.name);
+    let former = ever(cluster).filter(is_former).filter(|it| known.insert(&it.name));
+    let former = Vec::from_iter(former.cloned());
+    let names = Vec::from_iter(present.chain(former.iter().map(|it| it.name.as_str())));
+    let chosen = select("output stream", &names, patterns)?;
+    let is_named = |name| patterns.is_empty() || patterns.iter().any(|it| trace::matches(it, name));
+    match bookmarks.iter().find(|it| !known.contains(it.0.as_str()) && is_named(it.0)) {
+        Some((name, seen)) => Err(Error::Lost { name: name.clone(), from: seen.next(), to: 0 }),
+        None => Ok((chosen, former)),
+    }
+}

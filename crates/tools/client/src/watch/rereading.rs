@@ -1,0 +1,172 @@
+//! The ticks that a resuming client has seen: they are read again, compared, and not delivered.
+
+use super::Event;
+use super::bookmark::{Bookmark, chain};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use trace::Kind;
+
+#[derive(Default)]
+pub struct Rereading {
+    open: BTreeMap<u32, Reread>,
+    /// For each stream that has been compared, the bookmark to go on with.
+    places: BTreeMap<u32, Bookmark>,
+    /// Ticks that are still kept, and could not be compared without earlier ones.
+    pub uncompared: Vec<(u32, Range<u64>)>,
+}
+
+struct Reread {
+    seen: Bookmark,
+    /// The first of its ticks that is still there.
+    kept: u64,
+    again: Bookmark,
+    /// For a bookmark that may be in any of these types.
+    chains: Vec<(Kind, u64)>,
+}
+
+impl Rereading {
+    /// `kinds` gives every type that the stream has had.
+    pub fn add(&mut self, stream: u32, seen: Bookmark, kinds: impl FnOnce() -> Vec<Kind>) {
+        let (kept, kinds) = (seen.first(), if seen.is_chain() { kinds() } else { Vec::new() });
+        let chains = kinds.into_iter().map(|kind| (kind, 0)).collect();
+        if kept < seen.next() {
+            self.open.insert(stream, Reread { seen, kept, again: Bookmark::before(kept), chains });
+        }
+    }
+
+    /// Each stream that has yet to be compared, with the ticks that its client has seen.
+    pub fn open(&self) -> impl Iterator<Item = (u32, u64)> {
+        self.open.iter().map(|(&stream, it)| (stream, it.seen.next()))
+    }
+
+    pub fn take_place(&mut self, stream: u32) -> Option<Bookmark> {
+        self.places.remove(&stream)
+    }
+
+    /// Whether a stream may do without its ticks below `first`, since its client has seen them.
+    pub fn excuse(&mut self, stream: u32, first: u64) -> bool {
+        let reread = self.open.get_mut(&stream).filter(|it| first <= it.seen.next());
+        reread.map(|it| (it.kept, it.again) = (first, Bookmark::before(first))).is_some()
+    }
+
+    /// Takes out of `events` what the client has seen. Fails with a stream that now has other values
+    /// within some ticks.
+    pub fn compare(&mut self, events: &mut Vec<Event>) -> Result<(), (u32, Range<u64>)> {
+        if self.open.is_empty() {
+            return Ok(());
+        }
+        for event in &mut *events {
+            // What the client waits for is the tick after those that it has seen.
+            if let Event::Stalled { stream, tick } | Event::Resumed { stream, tick, .. } = event {
+                *tick = self.open.get(stream).map_or(*tick, |it| it.seen.next().max(*tick));
+            }
+            let Event::Values { stream, first, values, kind, .. } = event else { continue };
+            let Some(Reread { seen, kept, again, chains }) = self.open.get_mut(stream) else {
+                continue;
+            };
+            let known = values.len().min(seen.next().saturating_sub(*first) as usize);
+            for (tick, bits) in (*first..).zip(values.drain(..known)) {
+                again.push(tick, bits);
+                for (then, digest) in chains.iter_mut() {
+                    *digest = chain(*digest, kind.convert(bits, then).unwrap_or(bits));
+                }
+            }
+            *first += known as u64;
+            if *first >= seen.next() {
+                let chains = Vec::from_iter(chains.iter().map(|it| it.1));
+                let from = seen.compare(*kept, again, &chains);
+                let from = from.map_err(|from| (*stream, from..seen.next()))?;
+                self.uncompared.extend((*kept < from).then_some((*stream, *kept..from)));
+                self.places.insert(*stream, *again);
+                self.open.remove(stream);
+            }
+        }
+        events.retain(|it| !matches!(it, Event::Values { values, .. } if values.is_empty()));
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: u64 = 180_000;
+
+    fn seen(ticks: Range<u64>) -> Bookmark {
+        let mut bookmark = Bookmark::before(ticks.start);
+        ticks.for_each(|tick| bookmark.push(tick, tick % 3));
+        bookmark.to_string().parse().unwrap()
+    }
+
+    fn values(ticks: Range<u64>, changed: u64) -> Event {
+        let values = ticks.clone().map(|tick| tick % 3 + u64::from(tick == changed)).collect();
+        let (first, kind) = (ticks.start, Kind::INT);
+        Event::Values { stream: 7, first, values, kind, behind: 0, ages: Default::default() }
+    }
+
+    fn rereading(bookmark: Bookmark) -> Rereading {
+        let mut rereading = Rereading::default();
+        rereading.add(7, bookmark, || vec![Kind::INT]);
+        rereading
+    }
+
+    /// Whether the client goes on, if the ticks from `kept` on are left and one is `changed`.
+    fn resumes(bookmark: Bookmark, kept: u64, changed: u64) -> bool {
+        let (mut rereading, next) = (rereading(bookmark), bookmark.next());
+        assert!(kept == bookmark.first() || rereading.excuse(7, kept));
+        let mut events = vec![values(kept..next + 2, changed)];
+        let goes_on = rereading.compare(&mut events).is_ok();
+        if goes_on {
+            assert_eq!(events, [values(next..next + 2, changed)]);
+            assert_eq!(rereading.take_place(7).map(|it| it.next()), Some(next));
+            let is_named = rereading.uncompared.iter().any(|it| it.1.contains(&changed));
+            assert!(is_named || changed == next);
+        }
+        goes_on
+    }
+
+    #[test]
+    fn a_client_gets_what_follows_its_bookmark_unless_any_value_that_it_covers_has_changed() {
+        for ticks in [5..6, 5..900, 5..HOUR + 1, 5..360_448, 5..360_449, 0..3 * HOUR + 9] {
+            let (bookmark, next) = (seen(ticks.clone()), ticks.end);
+            let first = bookmark.first();
+            assert!((HOUR.min(next - ticks.start)..=360_448).contains(&(next - first)));
+            assert!(resumes(bookmark, first, next));
+            assert!(!resumes(bookmark, first, first) && !resumes(bookmark, first, next - 1));
+        }
+    }
+
+    #[test]
+    fn if_its_oldest_ticks_are_gone_a_third_of_the_rest_is_compared_and_any_others_are_named() {
+        for next in (100..400).step_by(7) {
+            let bookmark = seen(3..next);
+            for kept in 4..=next {
+                assert!(resumes(bookmark, kept, next));
+                resumes(bookmark, kept, kept);
+                assert!(next - kept < 22 || !resumes(bookmark, kept, next - (next - kept) / 3));
+            }
+        }
+    }
+
+    #[test]
+    fn a_bookmark_of_the_last_release_is_compared_in_each_type_that_its_stream_has_had() {
+        let kind = |names: &str| Kind::Enum(names.split(' ').map(Into::into).collect());
+        let (saved, watched) = (kind("Red Green"), kind("Green Yellow Red"));
+        let digest = [2, 0, 0].into_iter().fold(0, chain);
+        let bookmark = format!("5.{digest:016x}.{digest:016x}-7").parse().unwrap();
+        for (values, is_same) in [(vec![0, 1, 1], true), (vec![0, 0, 1], false)] {
+            let (mut rereading, kind) = (Rereading::default(), saved.clone());
+            rereading.add(7, bookmark, || vec![saved.clone(), watched.clone()]);
+            let ages = Default::default();
+            let event = Event::Values { stream: 7, first: 5, values, kind, behind: 0, ages };
+            assert_eq!(rereading.compare(&mut vec![event]).is_ok(), is_same);
+        }
+    }
+
+    #[test]
+    fn a_stall_while_it_reads_again_is_at_the_tick_that_the_client_waits_for() {
+        let mut events = vec![Event::Stalled { stream: 7, tick: 5 }];
+        rereading(seen(5..50)).compare(&mut events).unwrap();
+        assert_eq!(events, [Event::Stalled { stream: 7, tick: 50 }]);
+    }
+}

@@ -1,0 +1,6 @@
+# A10: the console said "the run has stopped" while the railway ran
+
+Found by model-run outside testing of 0.4.0. After a `stop` that reached one host, one flag was set, and only that host's return cleared it.
+The console now goes by [the same rule as `watch`](a1-watch-skips-ticks.md#one-hosts-farewell-was-the-runs-for-good), and no other host may answer either.
+
+If two hosts of the first zone were already dead at a `stop`, it now says that hosts are silent. `tests/cluster/endings.rs` shows it.
