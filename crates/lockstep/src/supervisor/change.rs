@@ -125,8 +125,10 @@ pub fn routes(host: Arc<Host>) -> Router {
         ))
     };
     let volume = async |State(host): State<Arc<Host>>, body: Bytes| {
-        let read = spawn_blocking(move || volumes::serve(&host.bundle.shelves(), &body));
-        read.await.ok().flatten().ok_or(StatusCode::NOT_FOUND)
+        let read = spawn_blocking(move || {
+            volumes::serve(&host.bundle.shelves(), &body).ok_or_else(|| why_no_copy(&host))
+        });
+        read.await.expect("a read does not panic")
     };
     Router::new()
         .route(&format!("{}/{{token}}", api::CHANGE), post(change))
@@ -135,6 +137,17 @@ pub fn routes(host: Arc<Host>) -> Router {
         .route(volumes::ROUTE, post(volume))
         .route(volumes::PEER_ROUTE, post(volume))
         .with_state(host)
+}
+
+/// One who hears that no host has a volume takes it for lost. A disk that cannot be read may well have it.
+fn why_no_copy(host: &Host) -> (StatusCode, String) {
+    let disks = std::fs::read_dir(host.bundle.data.join(deploy::names::RECORDERS));
+    match disks.and_then(|mut disks| disks.next().transpose()) {
+        Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+            (StatusCode::SERVICE_UNAVAILABLE, format!("its disk cannot be read: {error}"))
+        }
+        _ => (StatusCode::NOT_FOUND, String::new()),
+    }
 }
 
 async fn take(host: &Arc<Host>, step: Step) -> Result<()> {
