@@ -51,9 +51,14 @@ impl Note {
 pub struct Lamps {
     pub epoch: u64,
     pub streams: u64,
+    /// A digest of all the lamps that the drivers have, written or not.
+    pub wiring: u64,
 }
 
 impl Lamps {
+    /// What a status has room for.
+    pub const LAST_EPOCH: u64 = (1 << 28) - 1;
+    pub const WIRING_BITS: u32 = 42;
     /// Any more streams share their bits with these.
     pub const BITS: usize = u64::BITS as usize;
 

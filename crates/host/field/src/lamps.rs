@@ -5,10 +5,9 @@
 use crate::catalogue::Signal;
 use crate::signals::Entry;
 use crate::{Driver, Error, since_boot};
-use protocol::field::{
-    Lamp, Role, Saved, Tenure, Turn, report_written, sample_outputs, sample_role,
-};
+use protocol::field::{Lamp, Role, Saved, Tenure, Turn, Wiring, sample_outputs};
 use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::time::Duration;
 
 /// An output stream, for the driver that gave it out.
@@ -41,13 +40,14 @@ impl Output {
 pub(crate) struct Followed {
     streams: Vec<usize>,
     pub ports: BTreeSet<usize>,
+    has_no_lamps: bool,
 }
 
 pub(crate) struct Listener {
     lamp: Lamp,
     told: Told,
-    /// The last epoch in which the instance was told that the lamp has been written.
-    reported: u64,
+    /// Where its lamp is, if the program has said so.
+    wiring: Option<Wiring>,
     /// Whether what it last wrote was live.
     is_lit: bool,
     /// When it fell, unless it has been lit since.
@@ -97,6 +97,20 @@ impl Driver {
         self.streams.matching(pattern)?.into_iter().map(|number| self.follow(number)).collect()
     }
 
+    /// For a driver whose values reach no lamp, before it listens. No other then counts on it.
+    pub fn only_watch(&mut self) {
+        self.followed.has_no_lamps = true;
+    }
+
+    /// Names one of the places that show the stream. Only drivers that name the same places take
+    /// its lamp over.
+    pub fn wire(&mut self, Stream(number): Stream, place: impl Hash) -> Result<(), Error> {
+        let (listener, signal) = parts(&mut self.streams.entries[number]);
+        let new = Wiring::of_place(hash((&signal.column.name, place)));
+        listener.wiring = Some(listener.wiring.into_iter().chain([new]).sum());
+        self.join(number)
+    }
+
     pub fn stream_signal(&self, Stream(number): Stream) -> &Signal {
         &self.streams.entries[number].signal
     }
@@ -134,14 +148,8 @@ impl Driver {
             unrung.falls += 1;
             unrung.latest.push((place, *listener.fell.insert(since_boot())));
         }
-        if let (Some(epoch), &[(port, place)]) = (epoch, &places[..])
-            && epoch != listener.reported
-        {
-            let shape = self.host.port(port).shape();
-            let report = |cells: &mut _| report_written(shape, cells, place, epoch);
-            if self.links[port].share(&self.host, port, report)? {
-                listener.reported = epoch;
-            }
+        if let (Some(epoch), &[(port, place)]) = (epoch, &places[..]) {
+            self.links[port].pulse.iter_mut().for_each(|pulse| pulse.note_written(place, epoch));
         }
         Ok(())
     }
@@ -223,22 +231,21 @@ impl Driver {
     fn sample_each(&mut self, mut hear: impl FnMut(Stream, Output)) -> Result<(), Error> {
         self.review()?;
         let (host, streams) = (&self.host, &mut self.streams);
+        let max_age = Duration::from_millis(host.catalogue().max_age_ms);
         for &port in &self.followed.ports {
-            let link = &mut self.links[port];
-            link.role = link.port.as_mut().and_then(sample_role).unwrap_or(link.role);
+            self.links[port].exchange_pulse(since_boot(), max_age);
         }
         let now = since_boot();
         for &number in &self.followed.streams {
             let entry = &mut streams.entries[number];
             let (role, place) = match entry.places[..] {
                 [] => (Role::default(), 0),
-                [(port, place)] if host.port(port).is_paired => (self.links[port].role, place),
+                [(port, place)] if host.port(port).is_paired => (self.links[port].role(), place),
                 _ => (Role::SOLE, 0),
             };
             parts(entry).0.lamp.follow(role, place, now);
         }
         for &port in &self.followed.ports {
-            self.links[port].show_pulse(now, Duration::from_millis(host.catalogue().max_age_ms));
             let Some(cells) = &mut self.links[port].port else {
                 continue;
             };
@@ -264,20 +271,23 @@ impl Driver {
         if entry.state.is_none() {
             let lamp = Lamp::new(max_age, since_boot());
             let (told, fell) = (Told::Nothing, None);
-            entry.state = Some(Listener { lamp, told, reported: 0, is_lit: false, fell });
+            entry.state = Some(Listener { lamp, told, wiring: None, is_lit: false, fell });
             self.followed.streams.push(number);
         }
         self.join(number).map(|()| Stream(number))
     }
 
-    /// Only a stream with a safe value counts as a lamp.
     fn join(&mut self, number: usize) -> Result<(), Error> {
-        let Entry { signal, places, .. } = &self.streams.entries[number];
+        let Entry { signal, places, state, .. } = &self.streams.entries[number];
+        let wiring = state.as_ref().expect(GIVEN_OUT).wiring;
+        // One that serves both instances hands nothing over.
+        let wiring = (places.len() == 1)
+            .then(|| wiring.unwrap_or_else(|| Wiring::of_program(hash(&signal.column.name))));
         for &(port, place) in places {
             self.followed.ports.insert(port);
             self.links[port].listen(&self.host, port)?;
-            if signal.safe.is_some() {
-                self.links[port].serve(&self.host, port, place)?;
+            if !self.followed.has_no_lamps {
+                self.links[port].serve(&self.host, port, place, signal.safe.is_some(), wiring)?;
             }
         }
         Ok(())
@@ -289,7 +299,6 @@ impl Driver {
         for &number in &self.followed.streams {
             let (listener, _) = parts(&mut self.streams.entries[number]);
             listener.lamp.restart(max_age, is_same_run);
-            listener.reported = 0;
             // The last start may have ended before it heard of the fall.
             let fall = listener.fell.zip(self.streams.entries[number].places.first());
             if let Some((time, &(port, place))) = fall {
@@ -301,6 +310,11 @@ impl Driver {
 }
 
 const GIVEN_OUT: &str = "this driver gave the stream out";
+
+/// The same on every host that runs this build. Any other at worst makes a lamp blink.
+fn hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
+}
 
 fn parts(entry: &mut Entry<Listener>) -> (&mut Listener, &Signal) {
     (entry.state.as_mut().expect(GIVEN_OUT), &entry.signal)
@@ -320,6 +334,6 @@ fn judge(lamp: &Lamp, signal: &Signal, time: Duration) -> Output {
     lamp.value(time).map_or(fallback(signal), |saved| live(lamp, saved))
 }
 
-fn fallback(signal: &Signal) -> Output {
+pub(crate) fn fallback(signal: &Signal) -> Output {
     signal.safe.map_or(Output::Stale, Output::Safe)
 }

@@ -4,7 +4,7 @@ use crate::Error;
 use crate::opened::Opened;
 use cells::DriverSide;
 use port::Sealed;
-use protocol::field::{Bell, MAX_DRIVERS, Pulse, Role, Scanner};
+use protocol::field::{Bell, MAX_DRIVERS, Pulse, Role, Scanner, Wiring, sample_role};
 use std::time::Duration;
 
 #[derive(Default)]
@@ -13,11 +13,11 @@ pub(crate) struct Link {
     pub port: Option<Sealed<DriverSide>>,
     /// With the byte that holds its seat.
     seat: Option<(Scanner, u32)>,
-    pulse: Option<Pulse>,
+    pub pulse: Option<Pulse>,
     is_listened_to: bool,
     /// What it has yet to ring.
     pub unrung: Bell,
-    pub role: Role,
+    role: Role,
 }
 
 /// The bytes of the catalogue's file that drivers lock: each port's seats for scans, its bell, and its
@@ -76,9 +76,16 @@ impl Link {
         }
     }
 
-    /// Lets an instance that has a standby know that this driver serves the lamp at `place`. A
-    /// driver that finds no seat for that only listens.
-    pub fn serve(&mut self, host: &Opened, number: usize, place: usize) -> Result<(), Error> {
+    /// Lets an instance that has a standby know that this driver follows the stream at `place`. A
+    /// driver that finds no seat for that is never relieved of its lamps.
+    pub fn serve(
+        &mut self,
+        host: &Opened,
+        number: usize,
+        place: usize,
+        is_lamp: bool,
+        wiring: Option<Wiring>,
+    ) -> Result<(), Error> {
         let port = host.port(number);
         for seat in (0..MAX_DRIVERS).filter(|_| port.is_paired) {
             if self.pulse.is_none()
@@ -87,14 +94,19 @@ impl Link {
                 self.pulse = Some(Pulse::new(port.shape(), seat));
             }
         }
-        self.pulse.iter_mut().for_each(|pulse| pulse.add(place));
+        self.pulse.iter_mut().for_each(|pulse| pulse.add(place, is_lamp, wiring));
         Ok(())
     }
 
-    pub fn show_pulse(&mut self, now: Duration, max_age: Duration) {
-        if let (Some(pulse), Some(cells)) = (&mut self.pulse, &mut self.port) {
-            pulse.show(cells, now, max_age);
-        }
+    /// Shows its pulse, and samples the instance's role.
+    pub fn exchange_pulse(&mut self, now: Duration, max_age: Duration) {
+        let Some(cells) = &mut self.port else { return };
+        self.pulse.iter_mut().for_each(|pulse| pulse.show(cells, now, max_age));
+        self.role = sample_role(cells).unwrap_or(self.role);
+    }
+
+    pub fn role(&self) -> Role {
+        self.pulse.as_ref().map_or(Role { alike: 0, ..self.role }, |pulse| pulse.view(self.role))
     }
 
     /// It stays unheard if another driver is ringing just now, so call it again until it is.
@@ -110,7 +122,7 @@ impl Link {
     }
 
     /// Writes cells that all of the port's drivers share. Returns false if another is doing so.
-    pub fn share(
+    fn share(
         &mut self,
         host: &Opened,
         number: usize,

@@ -36,7 +36,7 @@ pub struct Device {
 }
 
 /// What all of a map's devices are made with.
-pub struct Wiring<'a> {
+pub struct Setup<'a> {
     pub map: &'a Path,
     pub first: &'a Driver,
     pub period: Duration,
@@ -47,8 +47,8 @@ pub struct Wiring<'a> {
 }
 
 impl Device {
-    pub fn new(mapped: Mapped, wiring: &mut Wiring) -> Result<Self, Error> {
-        let Wiring { map, first, period, tell, ref mut input_lines, ref mut layout } = *wiring;
+    pub fn new(mapped: Mapped, setup: &mut Setup) -> Result<Self, Error> {
+        let Setup { map, first, period, tell, ref mut input_lines, ref mut layout } = *setup;
         let another = |is_wanted: &dyn Fn(&Row) -> bool| {
             first.another(
                 mapped.rows.iter().filter(|row| is_wanted(row)).map(|row| row.signal.clone()),
@@ -62,6 +62,10 @@ impl Device {
             let (name, table) = (&row.signal, row.place.table);
             let (span, most) = if is_output(row) {
                 let stream = lamps.driver.listen(name)?;
+                // Each host may have a port of its own at the device.
+                lamps
+                    .driver
+                    .wire(stream, (mapped.server.rsplit_once(':').map(|it| it.0), row.place))?;
                 let span = lamps.add(row, stream, mapped.limits).map_err(refuse)?;
                 (span, mapped.limits.most_written(table))
             } else if let Err(no_input) = first.input(name).map_err(|cause| unknown(first, cause)) {

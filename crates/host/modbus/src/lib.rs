@@ -25,7 +25,7 @@ mod requests;
 mod troubles;
 mod units;
 
-use device::{Device, Wiring};
+use device::{Device, Setup};
 use field::Driver;
 use std::path::Path;
 use std::sync::Arc;
@@ -59,10 +59,10 @@ impl Gateway {
         tell: fn(String),
     ) -> Result<Self, Error> {
         let (input_lines, layout) = Default::default();
-        let mut wiring = Wiring { map, first, period, tell, input_lines, layout };
-        let devices = map::read(map)?.into_iter().map(|mapped| Device::new(mapped, &mut wiring));
+        let mut setup = Setup { map, first, period, tell, input_lines, layout };
+        let devices = map::read(map)?.into_iter().map(|mapped| Device::new(mapped, &mut setup));
         let devices = devices.collect::<Result<_, _>>()?;
-        wiring.layout.check().map_err(|(line, cause)| map::fault(map, line, cause))?;
+        setup.layout.check().map_err(|(line, cause)| map::fault(map, line, cause))?;
         Ok(Self(devices))
     }
 

@@ -50,7 +50,7 @@ pub struct Limits {
     pub connect_wait_ms: Option<usize>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Table {
     Coil,
     Discrete,
@@ -92,7 +92,7 @@ impl fmt::Display for Table {
 }
 
 /// One bit or register of a device.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Place {
     pub unit: u8,
     pub table: Table,

@@ -6,8 +6,9 @@ use deploy::DirLock;
 use field::lines::{self, Program};
 use field::{Driver, Instance};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use std::fs::{File, FileType};
 use std::io::{self, IsTerminal};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -80,9 +81,17 @@ pub fn stop_flag() -> Result<Arc<AtomicBool>> {
     Ok(stop)
 }
 
+fn file_type(fd: BorrowedFd) -> io::Result<FileType> {
+    Ok(File::from(fd.try_clone_to_owned()?).metadata()?.file_type())
+}
+
 pub fn run(args: Args) -> Result<()> {
     let (stdin, stdout) = (io::stdin(), io::stdout());
     let mut driver = args.host.open()?;
+    let output = file_type(stdout.as_fd())?;
+    if !output.is_fifo() && !output.is_socket() {
+        driver.only_watch();
+    }
     let mut streams = Vec::new();
     for pattern in &args.streams {
         streams.extend(driver.listen_to_all(pattern).map_err(blame)?);
@@ -91,7 +100,7 @@ pub fn run(args: Args) -> Result<()> {
     streams.dedup();
 
     // A program with no sensors gives /dev/null, which would otherwise end it at once.
-    let kind = std::fs::File::from(stdin.as_fd().try_clone_to_owned()?).metadata()?.file_type();
+    let kind = file_type(stdin.as_fd())?;
     let has_scans = streams.is_empty() || !kind.is_char_device() || stdin.is_terminal();
     let (mut refusals, mut told) = (0, Instant::now());
     let mut refused = |line: u64, cause: &str| {

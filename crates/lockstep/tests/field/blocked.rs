@@ -1,13 +1,15 @@
 //! Drivers whose stdout or stderr takes nothing more.
 
-use crate::support::{Sandbox, eventually, signal};
-use crate::{CLEAR, DECLARED, RUN, sandbox};
+use crate::support::{PATIENCE, Sandbox, eventually, signal};
+use crate::{CLEAR, DECLARED, Field, RUN, sandbox};
 use remote_io::{Device, Limits, Table};
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::Signal;
-use std::io::{PipeReader, PipeWriter, Write};
+use serde_json::Value;
+use std::collections::HashSet;
+use std::io::{BufRead, BufReader, PipeReader, PipeWriter, Write};
 use std::process::{Child, Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// It is killed if its test fails.
 struct Process(Child);
@@ -79,5 +81,40 @@ fn nor_does_a_terminal_that_nobody_reads() {
     let mut field = site.command("field --dir run x");
     let field = Process::scanning(field.stdout(terminal.slave), scan, scan);
     site.await_saved(100);
-    assert_eq!(field.terminate(), Some(0));
+    assert_eq!(field.terminate(), Some(1));
+}
+
+#[test]
+fn a_slow_reader_hears_of_every_lamp_and_gets_all_of_their_last_lines() {
+    const COUNT: usize = 600;
+    let site = Sandbox::new();
+    let model = format!("node main(a: bool) returns (x: bool^{COUNT}); let x = a^{COUNT}; tel");
+    site.write("model.lus", &model);
+    site.write("placement.csv", "signal,controller\na,hut\nx,hut\n");
+    site.write("safe.csv", "signal,value\nx,false\n");
+    let _run = site.spawn(&format!("{RUN} --field a --safe safe.csv"));
+    let sensors = Field::start(&site, "");
+    sensors.scan(r#"{"a": true}"#);
+    let mut field = site.command("field --dir run x");
+    let mut field = Process(field.stdin(Stdio::null()).stdout(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(field.0.stdout.take().unwrap()).lines();
+    let mut lit = HashSet::new();
+    let mut read_until = |count: usize, pause: Duration| {
+        let began = Instant::now();
+        while lit.len() != count {
+            assert!(began.elapsed() < PATIENCE, "{} are lit", lit.len());
+            let line: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+            let name = line["stream"].to_string();
+            _ = if line["value"] == true { lit.insert(name) } else { lit.remove(&name) };
+            std::thread::sleep(pause);
+        }
+    };
+    read_until(COUNT, Duration::ZERO);
+    sensors.scan(r#"{"a": false}"#);
+    read_until(0, Duration::from_micros(500));
+    sensors.scan(r#"{"a": true}"#);
+    read_until(COUNT, Duration::ZERO);
+    site.await_more("run", 10);
+    signal(field.0.id(), Signal::TERM);
+    read_until(0, Duration::from_millis(2));
 }

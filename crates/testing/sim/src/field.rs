@@ -8,7 +8,7 @@ use node::clock::Schedule;
 use planner::Conditions;
 use port::{NodeId, Port};
 use protocol::field::{
-    Bell, Declared, FieldImage, Role, Saved, Scanner, feeder_lease, report_written, sample_outputs,
+    Bell, Declared, FieldImage, Pulse, Role, Saved, Scanner, feeder_lease, sample_outputs,
     sample_role,
 };
 use std::cell::RefCell;
@@ -103,13 +103,15 @@ impl Driver {
         scanner.write(Some(&mut self.side), taken, self.clock.reading(now_ns));
     }
 
-    /// What the role cell shows, if it has changed.
-    pub fn role(&mut self) -> Option<Role> {
+    /// Shows this pulse, and gives what the role cell shows, if it has changed.
+    pub fn role(&mut self, pulse: &mut Pulse, now: Duration, max_age: Duration) -> Option<Role> {
+        pulse.show(&mut self.side, now, max_age);
         sample_role(&mut self.side)
     }
 
-    pub fn report_written(&mut self, place: usize, epoch: u64) {
-        report_written(self.image.shape(), &mut self.side, place, epoch);
+    /// No other driver that still shows one may have its `seat`.
+    pub fn pulse(&self, seat: usize) -> Pulse {
+        Pulse::new(self.image.shape(), seat)
     }
 
     /// Visits what the output cells show, if they have changed.

@@ -2,7 +2,7 @@
 
 use planner::{Options, Placement};
 use port::NodeId;
-use protocol::field::{Declared, Lamp, Role};
+use protocol::field::{Declared, Lamp, Pulse, Role, Wiring};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use sim::{Cluster, Driver, Inputs, MILLISECOND, SECOND, Setup};
@@ -24,6 +24,7 @@ const SCAN_NS: u64 = 10 * MILLISECOND;
 
 struct Gateway {
     driver: Driver,
+    pulse: Pulse,
     role: Role,
     lamp: Lamp,
     /// Whether its writes reach the device.
@@ -73,9 +74,16 @@ impl Station {
     }
 
     fn start_gateway(&mut self, side: usize) {
+        self.start_gateway_of(side, 1);
+    }
+
+    fn start_gateway_of(&mut self, side: usize, place: u64) {
         let driver = self.cluster.driver(INSTANCES[side], 0);
         let lamp = Lamp::new(MAX_AGE, driver.clock(self.cluster.now_ns()));
-        self.gateways[side] = Some(Gateway { driver, role: Role::default(), lamp, is_wired: true });
+        let mut pulse = driver.pulse(0);
+        pulse.add(0, true, Some(Wiring::of_place(place)));
+        self.gateways[side] =
+            Some(Gateway { driver, pulse, role: Role::default(), lamp, is_wired: true });
     }
 
     fn cut_off(&mut self, side: usize) {
@@ -103,21 +111,21 @@ impl Station {
     }
 
     fn scan(&mut self, side: usize) {
-        let Some(Gateway { driver, role, lamp, is_wired }) = &mut self.gateways[side] else {
+        let Some(Gateway { driver, pulse, role, lamp, is_wired }) = &mut self.gateways[side] else {
             return;
         };
         let (at_ns, now) = (self.cluster.now_ns(), driver.clock(self.cluster.now_ns()));
         if self.track.is_some() {
             driver.scan(at_ns, |_| self.track);
         }
-        *role = driver.role().unwrap_or(*role);
-        lamp.follow(*role, 0, now);
+        *role = driver.role(pulse, now, MAX_AGE).unwrap_or(*role);
+        lamp.follow(pulse.view(*role), 0, now);
         driver.sample(|_, saved| _ = lamp.accept(saved, now));
         let value = lamp.value(now + Duration::from_nanos(SCAN_NS));
         let bits = value.map_or(RED, |saved| saved.bits);
         if lamp.begin_write(Some(bits), now) && *is_wired {
             self.writes.push(Write { at_ns, by: side, bits });
-            driver.report_written(0, lamp.acknowledge(Some(bits)).unwrap());
+            pulse.note_written(0, lamp.acknowledge(Some(bits)).unwrap());
         }
         if let Some(saved) = value.filter(|saved| saved.bits == GREEN && *is_wired) {
             let left = saved.born.unwrap() + MAX_AGE - now;
@@ -189,6 +197,35 @@ fn a_green_is_not_left_to_a_leader_whose_driver_cannot_write_it() {
         station.cluster.resign(INSTANCES[HOME]);
         assert_eq!(station.run(3 * SECOND), [(HOME, GREEN), (HOME, RED)], "seed {seed}");
         assert_eq!(station.run(SECOND), []);
+    }
+}
+
+#[test]
+fn nor_to_one_whose_driver_has_another_lamp_for_the_stream() {
+    for seed in 0..10 {
+        let mut station = Station::new(seed);
+        station.start_gateway_of(STANDBY, 2);
+        assert_eq!(station.run(2 * SECOND), [(HOME, GREEN)], "seed {seed}");
+        station.cluster.resign(INSTANCES[HOME]);
+        let writes = station.run(3 * SECOND);
+        assert_eq!(writes.iter().filter(|&&it| it == (HOME, RED)).count(), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_new_driver_that_knows_of_no_leader_writes_red_once() {
+    for (seed, nodes) in (0..10).zip([&INSTANCES[..], &RECORDERS[1..]].into_iter().cycle()) {
+        let mut station = Station::paired(seed);
+        nodes.iter().for_each(|&node| station.cluster.pause(node, true));
+        station.gateways[HOME] = None;
+        station.cluster.run_for(200 * MILLISECOND).unwrap();
+        station.writes.clear();
+        station.start_gateway(HOME);
+        station.run(3 * SECOND);
+        assert!(matches!(station.writes[..], [Write { by: HOME, bits: RED, .. }]), "seed {seed}");
+        station.cluster.wake_all();
+        station.run(3 * SECOND);
+        assert!(matches!(station.run(SECOND)[..], [(_, GREEN)]), "seed {seed}");
     }
 }
 

@@ -4,12 +4,12 @@
 //! |---|---|
 //! | bell | how often a lamp has fallen to its safe value, and the latest falls, once some driver has wanted outputs |
 //! | scan | when the scan was taken, and a [`Point`] for each input |
-//! | written | the epoch in which a driver has written a stream's lamp, one cell for each stream |
-//! | pulse | the lamps that a driver serves, and until when, if the controller has a standby |
+//! | pulse | the lamps that a driver serves, those that it has written, and until when it lives, if the controller has a standby |
 //! | role | a [`Role`](super::Role), if the controller has a standby |
 //! | receipt | a [`Receipt`] for each input |
 //! | output | for each stream, its latest saved values |
 
+use super::pulse::PULSE_BYTES;
 use super::role::ROLE_BYTES;
 use super::{MAX_DRIVERS, Saved, Watch};
 use alloc::vec::Vec;
@@ -17,7 +17,6 @@ use core::ops::Range;
 use core::time::Duration;
 use port::bytes::{MAX_VARINT, Put, Take};
 use port::{Cell, Layout, MAX_PAYLOAD, Port, SEAL_BYTES};
-use quorum::Lamps;
 use serde::{Deserialize, Serialize};
 
 pub(super) const BELL: usize = 0;
@@ -58,8 +57,7 @@ impl Shape {
             incoming: [
                 cells(1, (1 + 2 * FALLS_SHOWN) * MAX_VARINT),
                 cells(self.seats() * parts, scan_bytes),
-                cells(self.written_cells().len(), size_of::<u64>()),
-                cells(self.pulse_cells().len(), 2 * MAX_VARINT),
+                cells(self.pulse_cells().len(), PULSE_BYTES),
             ]
             .concat(),
             outgoing: [cells(1, ROLE_BYTES), cells(parts, scan_bytes), cells(outputs, MAX_PAYLOAD)]
@@ -76,13 +74,8 @@ impl Shape {
         first..first + self.parts()
     }
 
-    pub(super) fn written_cells(self) -> Range<usize> {
-        let first = self.scan_cells(self.seats()).start;
-        first..first + self.streams.min(Lamps::BITS)
-    }
-
     pub(super) fn pulse_cells(self) -> Range<usize> {
-        let first = self.written_cells().end;
+        let first = self.scan_cells(self.seats()).start;
         first..first + if self.streams == 0 { 0 } else { MAX_DRIVERS }
     }
 

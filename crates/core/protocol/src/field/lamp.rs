@@ -5,12 +5,13 @@
 //!
 //! | This driver's instance | The driver |
 //! |---|---|
-//! | does not lead, and it has written nothing | writes nothing. |
+//! | does not lead, and the other host has written the stream | writes nothing. |
+//! | does not lead, and nobody is known to have | writes the safe value once, since an earlier driver may have left another. |
 //! | has begun to lead | waits for the first value, for half the age limit at most. |
 //! | leads | writes again and again, which feeds the device's watchdog. |
 //! | is not known to lead any more | writes only what the device lacks: in the end, the safe value. |
 //! | then leads again, or seems to | does the same until it has a new value, and begins anew once the safe value is on the lamp. |
-//! | reports that the other host's driver has written the lamp | writes nothing. |
+//! | reports that the other host's drivers have written this very lamp | writes nothing. |
 //!
 //! So one driver or the other answers for every value on a lamp, until it is replaced.
 
@@ -58,6 +59,8 @@ pub struct Lamp {
     is_safe_due: bool,
     /// Whether its instance's lead has been in doubt since the last value.
     has_lapsed: bool,
+    /// Whether it has yet to learn that the other host answers for what it found on the lamp.
+    is_new: bool,
 }
 
 impl Lamp {
@@ -72,6 +75,7 @@ impl Lamp {
             acknowledged: None,
             is_safe_due: false,
             has_lapsed: false,
+            is_new: true,
         }
     }
 
@@ -107,10 +111,12 @@ impl Lamp {
         self.decide(now);
     }
 
-    /// Takes the role of its instance, whose stream number `place` it shows. Call it before
+    /// Takes its [view](super::Pulse::view) of the role of its instance, whose stream number `place` it
+    /// shows. Call it before
     /// [`Self::accept`], and as often.
     pub fn follow(&mut self, role: Role, place: usize, now: Duration) {
-        if self.turn == Turn::Own && role.other.epoch > self.epoch && role.other.has(place) {
+        let is_taken = role.other.epoch > self.epoch && role.other.has(place);
+        if self.turn == Turn::Own && is_taken && role.alike != 0 {
             self.leave();
         }
         self.has_lapsed |= self.turn == Turn::Own && !self.leads(now);
@@ -127,7 +133,12 @@ impl Lamp {
                 Turn::Own => Turn::Own,
             };
         }
-        if matches!(self.turn, Turn::Awaited { until } if now >= until) {
+        let Turn::Awaited { until } = self.turn else { return };
+        if self.is_new && !is_taken && !self.leads(now) {
+            if now >= until + self.max_age {
+                (self.turn, self.has_lapsed) = (Turn::Own, true);
+            }
+        } else if now >= until {
             self.decide(now);
         }
     }
@@ -160,7 +171,7 @@ impl Lamp {
     }
 
     /// Notes that the device shows `bits`. Returns the epoch for which to
-    /// [report](super::report_written) that.
+    /// [report](super::Pulse::note_written) that.
     pub fn acknowledge(&mut self, bits: Option<u64>) -> Option<u64> {
         (self.turn == Turn::Own).then(|| {
             self.acknowledged = Some(bits);
@@ -178,7 +189,7 @@ impl Lamp {
 
     fn leave(&mut self) {
         (self.turn, self.good, self.acknowledged) = (Turn::Other, None, None);
-        self.has_lapsed = false;
+        (self.has_lapsed, self.is_new) = (false, false);
     }
 
     fn is_young(&self, saved: Saved, now: Duration) -> bool {
@@ -200,6 +211,10 @@ mod tests {
 
     fn leading(epoch: u64, until: u64) -> Role {
         Role { epoch, leads_until: ms(until), ..Role::default() }
+    }
+
+    fn relieved(epoch: u64, streams: u64) -> Role {
+        Role { other: Lamps { epoch, streams, wiring: 1 }, alike: 1, ..Role::default() }
     }
 
     /// Its green is too old from 1,500 ms, and its instance is known to lead until 1,100.
@@ -241,7 +256,7 @@ mod tests {
     #[test]
     fn a_new_leader_waits_half_the_age_limit_for_its_first_value() {
         let mut lamp = Lamp::new(ms(1_500), ms(0));
-        lamp.follow(Role::default(), 0, ms(200));
+        lamp.follow(relieved(2, 0b1), 0, ms(200));
         for (now, is_due) in [(1_000, false), (1_749, false), (1_750, true)] {
             lamp.follow(leading(3, now + 100), 0, ms(now));
             assert_eq!(lamp.begin_write(RED, ms(now)), is_due);
@@ -294,7 +309,7 @@ mod tests {
     fn only_a_later_epochs_write_of_this_very_lamp_relieves_it() {
         for (epoch, streams, is_relieved) in [(2, 0b1, false), (4, 0b10, false), (4, 0b1, true)] {
             let mut lamp = green_lamp();
-            lamp.follow(Role { other: Lamps { epoch, streams }, ..Role::default() }, 0, ms(1_200));
+            lamp.follow(relieved(epoch, streams), 0, ms(1_200));
             assert_eq!(lamp.begin_write(RED, ms(1_500)), !is_relieved);
         }
     }

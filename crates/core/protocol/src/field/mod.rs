@@ -28,8 +28,8 @@ pub use handover::{Survey, show_verdicts};
 pub(crate) use inputs::Inputs;
 pub use lamp::{Lamp, Tenure, Turn};
 pub(crate) use outputs::Outputs;
-pub use pulse::Pulse;
-pub use role::{Role, report_written, sample_role};
+pub use pulse::{Pulse, Wiring};
+pub use role::{Role, sample_role};
 pub use watch::Watch;
 
 use alloc::vec::Vec;

@@ -76,9 +76,9 @@ impl Outputs {
     ) {
         if self.is_wanted(port) {
             self.pulses.sample(self.shape, port, now, log.stands_by());
-            self.lead.sample(self.shape, port, log, now);
+            self.lead.sample(&self.pulses, log, now);
             self.scratch.clear();
-            self.lead.role(log, lease).put(&mut self.scratch);
+            self.lead.role(&self.pulses, log, lease).put(&mut self.scratch);
             port.show(ROLE, &self.scratch);
         }
     }

@@ -1,44 +1,162 @@
-//! How an instance with a standby knows which of its lamps have a driver. Both ends are here.
+//! How an instance with a standby knows its drivers of lamps. Both ends are here.
 //!
 //! A driver of sensors shows its life with each scan. One of lamps may have nothing to say for
-//! years, and none at all beside a standby. So it shows a *pulse*: the lamps that it serves, and the
-//! time until which it may be counted on.
+//! years, and none at all beside a standby. So it shows a *pulse*: the lamps that it serves, which of
+//! them it has written, and the time until which it may be counted on.
+//!
+//! Several drivers may follow one stream, each for a lamp of its own. So a stream counts as written
+//! only once all of them have written it, and that relieves the other host only if its drivers have
+//! the same [`Wiring`].
 
 use super::cells::{Shape, put_time, take_time};
-use super::{LEASE, MAX_DRIVERS, PROBATION};
+use super::{LEASE, MAX_DRIVERS, PROBATION, Role};
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
+use core::iter::Sum;
 use core::time::Duration;
 use port::Port;
-use port::bytes::{Put, Take};
+use port::bytes::{MAX_VARINT, Put, Take};
 use quorum::Lamps;
+
+pub(super) const PULSE_BYTES: usize = 6 * MAX_VARINT;
+
+/// A digest of some lamps, in any order. Programs, which do not say where their lamps are, have one
+/// half of it, so that they make no difference to a gateway.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Wiring(u64);
+
+impl Wiring {
+    const HALF: u32 = Lamps::WIRING_BITS / 2;
+    const MASKS: [u64; 2] = [(1 << Self::HALF) - 1, ((1 << Self::HALF) - 1) << Self::HALF];
+
+    /// For a hash of a stream.
+    pub fn of_program(hash: u64) -> Self {
+        Self((hash & Self::MASKS[0]).max(1))
+    }
+
+    /// For a hash of a stream and of a place that shows it.
+    pub fn of_place(hash: u64) -> Self {
+        Self(Self::of_program(hash).0 << Self::HALF)
+    }
+
+    /// The halves that it uses.
+    fn mask(self) -> u64 {
+        Self::MASKS.into_iter().filter(|mask| self.0 & mask != 0).sum()
+    }
+}
+
+impl Sum for Wiring {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        let add = |a: Self, b: Self| Self::MASKS.map(|it| ((a.0 & it) + (b.0 & it)) & it);
+        parts.fold(Self(0), |a, b| Self(add(a, b).into_iter().sum()))
+    }
+}
 
 /// A driver's end. It must be the only one in its seat.
 #[derive(Clone, Debug)]
 pub struct Pulse {
+    seat: usize,
     cell: usize,
-    lamps: u64,
+    /// By their places among the controller's streams.
+    streams: BTreeMap<usize, Followed>,
+    shown: Shown,
     next_at: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Followed {
+    is_lamp: bool,
+    wiring: Option<Wiring>,
+    /// The last epoch in which it was written.
+    epoch: u64,
+}
+
+/// What a pulse's cell holds. Each set of streams has the bits of [`Lamps`].
+#[derive(Clone, Copy, Debug, Default)]
+struct Shown {
+    until: Duration,
+    wiring: Wiring,
+    followed: u64,
+    lamps: u64,
+    /// The last epoch in which it has written any, and those that it has not written in that one.
+    epoch: u64,
+    unwritten: u64,
+}
+
+impl Shown {
+    fn put(self, out: &mut Vec<u8>) {
+        put_time(out, self.until);
+        for number in [self.wiring.0, self.followed, self.lamps, self.epoch, self.unwritten] {
+            out.put(number);
+        }
+    }
+
+    fn take(mut bytes: &[u8]) -> Option<Self> {
+        let until = take_time(&mut bytes)?;
+        let (wiring, followed, lamps) = (Wiring(bytes.number()?), bytes.number()?, bytes.number()?);
+        Some(Self {
+            until,
+            wiring,
+            followed,
+            lamps,
+            epoch: bytes.number()?,
+            unwritten: bytes.number()?,
+        })
+    }
 }
 
 impl Pulse {
     pub fn new(shape: Shape, seat: usize) -> Self {
-        Self { cell: shape.pulse_cells().start + seat, lamps: 0, next_at: Duration::ZERO }
+        let (cell, (streams, shown, next_at)) =
+            (shape.pulse_cells().start + seat, Default::default());
+        Self { seat, cell, streams, shown, next_at }
     }
 
-    /// Takes on the lamp of the controller's stream number `place`.
-    pub fn add(&mut self, place: usize) {
-        self.lamps |= 1 << Lamps::bit(place);
+    /// Takes on the controller's stream number `place`. Only one with a safe value is a lamp. One
+    /// with no `wiring` plays no part in a handover.
+    pub fn add(&mut self, place: usize, is_lamp: bool, wiring: Option<Wiring>) {
+        self.streams.insert(place, Followed { is_lamp, wiring, epoch: 0 });
+        self.next_at = Duration::ZERO;
+    }
+
+    /// Notes that the device has acknowledged a value of that stream, for the next [`Self::show`].
+    pub fn note_written(&mut self, place: usize, epoch: u64) {
+        if let Some(stream) = self.streams.get_mut(&place).filter(|it| it.epoch != epoch) {
+            (stream.epoch, self.next_at) = (epoch, Duration::ZERO);
+        }
     }
 
     /// A driver that looks less often than twice in `max_age` could not keep a lamp lit.
     pub fn show(&mut self, port: &mut impl Port, now: Duration, max_age: Duration) {
-        if now >= self.next_at {
-            self.next_at = now + LEASE / 4;
-            let mut payload = Vec::new();
-            payload.put(self.lamps);
-            put_time(&mut payload, self.next_at + (max_age / 2).max(2 * LEASE));
-            port.show(self.cell, &payload);
+        if now < self.next_at {
+            return;
         }
+        self.next_at = now + LEASE / 4;
+        let epoch = self.streams.values().map(|it| it.epoch).max().unwrap_or(0);
+        let those = |is_wanted: &dyn Fn(&Followed) -> bool| {
+            let streams = self.streams.iter().filter(|(_, it)| is_wanted(it));
+            streams.fold(0, |all, (&place, _)| all | 1 << Lamps::bit(place))
+        };
+        self.shown = Shown {
+            until: self.next_at + (max_age / 2).max(2 * LEASE),
+            wiring: self.streams.values().filter_map(|it| it.wiring).sum(),
+            followed: those(&|it| it.wiring.is_some()),
+            lamps: those(&|it| it.is_lamp),
+            epoch,
+            unwritten: those(&|it| it.wiring.is_some() && it.epoch != epoch),
+        };
+        let mut payload = Vec::new();
+        self.shown.put(&mut payload);
+        port.show(self.cell, &payload);
+    }
+
+    /// What of its instance's role holds for this driver.
+    pub fn view(&self, mut role: Role) -> Role {
+        role.alike &= 1 << self.seat;
+        if role.other.wiring & self.shown.wiring.mask() == 0 {
+            role.other = Lamps::default();
+        }
+        role
     }
 }
 
@@ -54,31 +172,60 @@ pub(super) struct Pulses {
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Seat {
-    lamps: u64,
-    until: Duration,
+    shown: Shown,
+    is_alive: bool,
     trusted_from: Duration,
 }
 
 impl Pulses {
     pub fn sample(&mut self, shape: Shape, port: &mut impl Port, now: Duration, stands_by: bool) {
         for (number, cell) in shape.pulse_cells().enumerate() {
-            if let Some(mut bytes) = port.news(cell)
-                && let Some(pulse) = bytes.number().zip(take_time(&mut bytes))
-            {
+            if let Some(shown) = port.news(cell).and_then(Shown::take) {
                 let seat = &mut self.seats[number];
-                if seat.until <= now {
+                if seat.shown.until <= now {
                     seat.trusted_from = now + PROBATION;
                 }
-                ((seat.lamps, seat.until), self.used) = (pulse, self.used.max(number + 1));
+                (seat.shown, self.used) = (shown, self.used.max(number + 1));
             }
         }
-        let counts = |seat: &&Seat| now < seat.until && !(stands_by && now < seat.trusted_from);
-        self.served =
-            self.seats[..self.used].iter().filter(counts).fold(0, |all, it| all | it.lamps);
+        self.seats[..self.used].iter_mut().for_each(|seat| seat.is_alive = now < seat.shown.until);
+        let counts = |seat: &&Seat| !(stands_by && now < seat.trusted_from);
+        self.served = self.alive().filter(counts).fold(0, |all, it| all | it.shown.lamps);
+    }
+
+    fn alive(&self) -> impl Iterator<Item = &Seat> {
+        self.seats[..self.used].iter().filter(|seat| seat.is_alive)
     }
 
     /// How many streams have no driver of their lamp.
     pub fn lacks(&self, shape: Shape) -> u8 {
         (shape.streams.min(Lamps::BITS) as u8).saturating_sub(self.served.count_ones() as u8)
+    }
+
+    /// The streams that all of their drivers have written in this epoch.
+    pub fn written(&self, epoch: u64) -> Lamps {
+        let (mut followed, mut unwritten) = (0, 0);
+        for Seat { shown, .. } in self.alive() {
+            followed |= shown.followed;
+            unwritten |= if shown.epoch == epoch { shown.unwritten } else { shown.followed };
+        }
+        let Wiring(wiring) = self.alive().map(|seat| seat.shown.wiring).sum();
+        Lamps { epoch, streams: followed & !unwritten, wiring }
+    }
+
+    /// The seats whose lamps the other host's drivers have too. A driver that is silent here may
+    /// have ended, or may only be paused, so the drivers are compared both with and without those.
+    pub fn alike(&self, other: Lamps) -> u16 {
+        let mut alike = 0;
+        for has_silent in [false, true].into_iter().filter(|_| other.streams != 0) {
+            let seats = self.seats[..self.used].iter().enumerate();
+            let seats = seats.filter(|(_, seat)| seat.is_alive || has_silent);
+            let Wiring(own) = seats.clone().map(|(_, seat)| seat.shown.wiring).sum();
+            for (number, seat) in seats {
+                let mask = seat.shown.wiring.mask();
+                alike |= u16::from(mask != 0 && (own ^ other.wiring) & mask == 0) << number;
+            }
+        }
+        alike
     }
 }

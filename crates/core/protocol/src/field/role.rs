@@ -2,18 +2,19 @@
 //! has one writer. Both ends are here.
 //!
 //! ```text
-//!   new leader's driver --written cell--> its instance --note--> recorders
+//!   new leader's driver --pulse cell----> its instance --note--> recorders
 //!   old leader's driver <--role cell----- its instance <--note-----'
 //! ```
 
-use super::cells::{ROLE, Shape, put_time, take_time};
+use super::cells::{ROLE, put_time, take_time};
+use super::pulse::Pulses;
 use alloc::vec::Vec;
 use core::time::Duration;
 use port::Port;
 use port::bytes::{MAX_VARINT, Put, Take};
 use quorum::{Epoch, Lamps, SEATS, Writer, WriterPhase};
 
-pub(super) const ROLE_BYTES: usize = 4 * MAX_VARINT;
+pub(super) const ROLE_BYTES: usize = 6 * MAX_VARINT;
 
 /// The default is that of an instance that knows nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,18 +24,26 @@ pub struct Role {
     pub leads_until: Duration,
     /// What the other instance's drivers have written.
     pub other: Lamps,
+    /// The seats of the drivers for whose very lamps that holds, one bit each.
+    pub alike: u16,
 }
 
 impl Role {
     /// For a driver that serves every instance of its controller.
-    pub const SOLE: Self =
-        Self { epoch: 0, leads_until: Duration::MAX, other: Lamps { epoch: 0, streams: 0 } };
+    pub const SOLE: Self = Self {
+        epoch: 0,
+        leads_until: Duration::MAX,
+        other: Lamps { epoch: 0, streams: 0, wiring: 0 },
+        alike: 0,
+    };
 
     pub(super) fn put(self, out: &mut Vec<u8>) {
         out.put(self.epoch);
         put_time(out, self.leads_until);
         out.put(self.other.epoch);
         out.put(self.other.streams);
+        out.put(self.other.wiring);
+        out.put(u32::from(self.alike));
     }
 }
 
@@ -42,18 +51,14 @@ impl Role {
 pub fn sample_role(port: &mut impl Port) -> Option<Role> {
     let mut bytes = port.news(ROLE)?;
     let (epoch, leads_until) = (bytes.number()?, take_time(&mut bytes)?);
-    let other = Lamps { epoch: bytes.number()?, streams: bytes.number()? };
-    Some(Role { epoch, leads_until, other })
+    let other = Lamps { epoch: bytes.number()?, streams: bytes.number()?, wiring: bytes.number()? };
+    Some(Role { epoch, leads_until, other, alike: bytes.number::<u32>()? as u16 })
 }
 
-/// Tells the instance that a device has acknowledged a value of its stream number `place`.
-pub fn report_written(shape: Shape, port: &mut impl Port, place: usize, epoch: u64) {
-    port.show(shape.written_cells().start + Lamps::bit(place), &epoch.to_le_bytes());
-}
-
-/// It orders the two instances' epochs, which may have the same counter.
+/// It orders the two instances' epochs, which may have the same counter. Past the last number, no
+/// driver is relieved any more.
 fn number(epoch: Epoch) -> u64 {
-    2 * epoch.counter + epoch.instance() as u64
+    (2 * epoch.counter + epoch.instance() as u64).min(Lamps::LAST_EPOCH)
 }
 
 /// The controller's end.
@@ -64,10 +69,12 @@ pub(super) struct Lead {
     last_trigger: Duration,
     /// Its epoch is 0 while the instance does not run.
     pub written: Lamps,
+    /// The last epoch in which it ran.
+    led: u64,
 }
 
 impl Lead {
-    pub fn sample(&mut self, shape: Shape, port: &mut impl Port, log: &Writer, now: Duration) {
+    pub fn sample(&mut self, pulses: &Pulses, log: &Writer, now: Duration) {
         // An echo may have waited through a pause, so it is no younger than the last look for it.
         let last_trigger = core::mem::replace(&mut self.last_trigger, now);
         for (last, echo) in self.echoes.iter_mut().zip(log.echoes()) {
@@ -76,21 +83,19 @@ impl Lead {
             }
         }
         let epoch = if log.phase() == WriterPhase::Running { number(log.epoch()) } else { 0 };
-        if self.written.epoch != epoch {
-            self.written = Lamps { epoch, streams: 0 };
-        }
-        for (bit, cell) in shape.written_cells().enumerate() {
-            let is_written = port.news(cell) == Some(&epoch.to_le_bytes());
-            self.written.streams |= u64::from(is_written) << bit;
-        }
+        self.written = if epoch == 0 { Lamps::default() } else { pulses.written(epoch) };
+        self.led = self.led.max(epoch);
     }
 
     /// An instance counts as leading for a `lease` from when two recorders last echoed it.
-    pub fn role(&self, log: &Writer, lease: Duration) -> Role {
+    pub fn role(&self, pulses: &Pulses, log: &Writer, lease: Duration) -> Role {
         let mut heard = self.echoes.map(|(_, time)| time);
         heard.sort_unstable();
         let epoch = self.written.epoch;
         let leads_until = if epoch == 0 { Duration::ZERO } else { heard[1] + lease };
-        Role { epoch, leads_until, other: log.other_note().unwrap_or_default().lamps }
+        // The recorders keep the last note of an instance that has died.
+        let other = log.other_note().map(|note| note.lamps).filter(|it| it.epoch > self.led);
+        let other = other.unwrap_or_default();
+        Role { epoch, leads_until, other, alike: pulses.alike(other) }
     }
 }

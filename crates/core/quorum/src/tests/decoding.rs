@@ -28,7 +28,11 @@ fn the_largest_of_everything_fits() {
     let before = Prefix { length: most, digest };
     let committed = Claim { epoch, length: most, digest: Some(digest) };
     let read = Demand::Read { from: Some(most), committed };
-    let lamps = crate::Lamps { epoch: u64::MAX, streams: u64::MAX };
+    let lamps = crate::Lamps {
+        epoch: crate::Lamps::LAST_EPOCH,
+        streams: most,
+        wiring: (1 << crate::Lamps::WIRING_BITS) - 1,
+    };
     let note = crate::Note {
         lacks: crate::Lacks { inputs: u16::MAX, lamps: u8::MAX },
         question: most >> 1,

@@ -2,12 +2,12 @@
 
 use super::is_ready;
 use crate::clock::Moment;
-use crate::lamps::News;
+use crate::lamps::{News, fallback};
 use crate::{Driver, Output, Stream};
 use rustix::event::PollFlags;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::fmt::Write;
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -27,11 +27,13 @@ pub struct Outbox<'a> {
     text: String,
     /// How much of the text is written. A terminal or a socket may take only a part.
     sent: usize,
+    /// The streams whose last line is not a live one.
+    fallen: HashSet<Stream>,
 }
 
 impl<'a> Outbox<'a> {
     pub fn new(fd: BorrowedFd<'a>) -> Self {
-        Self { fd, queue: VecDeque::new(), text: String::new(), sent: 0 }
+        Self { fd, queue: VecDeque::new(), text: String::new(), sent: 0, fallen: HashSet::new() }
     }
 
     pub fn push(&mut self, news: News) {
@@ -72,8 +74,15 @@ impl<'a> Outbox<'a> {
         self.queue.clear();
         driver.put_out();
         self.queue.extend(streams.iter().map(|&it| driver.farewell(it)));
-        let began = Instant::now();
-        while !self.send(driver)? && began.elapsed() < PATIENCE {
+        let (mut left, mut moved) = (self.queue.len(), Instant::now());
+        while !self.send(driver)? {
+            if std::mem::replace(&mut left, self.queue.len()) != self.queue.len() {
+                moved = Instant::now();
+            } else if moved.elapsed() >= PATIENCE {
+                return Err(io::Error::other(
+                    "stdout is not being read, so a lamp may still be lit",
+                ));
+            }
             std::thread::sleep(Duration::from_millis(1));
         }
         Ok(())
@@ -82,7 +91,22 @@ impl<'a> Outbox<'a> {
     /// Names need no escaping, and a trace writes booleans and numbers as JSON does.
     fn print(&mut self, driver: &Driver, news: News, moment: Moment) {
         let now = moment.now;
-        let trace::Column { name, kind } = &driver.stream_signal(news.stream).column;
+        let signal = driver.stream_signal(news.stream);
+        let output = match news.output.unwrap_or(Output::Stale) {
+            // The driver counts it as told, and the stream's last value is older still.
+            Output::Live { until, .. } if now >= until => {
+                match self.fallen.contains(&news.stream) {
+                    true => return,
+                    false => fallback(signal),
+                }
+            }
+            output => output,
+        };
+        match output {
+            Output::Live { .. } => self.fallen.remove(&news.stream),
+            _ => self.fallen.insert(news.stream),
+        };
+        let trace::Column { name, kind } = &signal.column;
         let quote = if let Kind::Enum(_) = kind { "\"" } else { "" };
         let role = if news.stands_by { r#", "standby": true"# } else { "" };
         let text = &mut self.text;
@@ -91,8 +115,7 @@ impl<'a> Outbox<'a> {
             kind.format_into(bits, text);
             text.push_str(quote);
         };
-        let written = match news.output.unwrap_or(Output::Stale) {
-            Output::Live { until, .. } if now >= until => return,
+        let written = match output {
             Output::Live { tick, bits, born, until } => {
                 let _ = write!(text, r#"{{"stream": "{name}", "tick": {tick}, "#);
                 value(text, bits);

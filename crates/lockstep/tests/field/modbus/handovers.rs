@@ -2,6 +2,8 @@
 
 use super::pairs::Pair;
 use super::*;
+use crate::Field;
+use std::process::Stdio;
 
 #[test]
 fn a_repeater_that_is_off_leaves_the_head_with_one_writer() {
@@ -12,4 +14,87 @@ fn a_repeater_that_is_off_leaves_the_head_with_one_writer() {
     pair.settle();
     pair.switch();
     pair.settle();
+}
+
+/// Lights the lamp from the home, starts what `spare` does beside the standby, and moves the lead.
+fn assert_put_out<T>(pair: &Pair, map: &str, spare: impl FnOnce() -> T) {
+    pair.site.write("home.csv", map);
+    let _home = pair.site.spawn("modbus --dir run --map home.csv --instance home");
+    pair.settle();
+    let _spare = spare();
+    pair.switch();
+    eventually("the green is put out", || {
+        take_writes(&pair.device).iter().any(|it| it.word(GREEN) == Some(0)).then_some(())
+    });
+}
+
+fn greens(devices: &[SocketAddr]) -> String {
+    let rows = devices.iter().map(|device| format!("\naspect,{device},coil,1,Green"));
+    format!("signal,device,table,address,on{}", String::from_iter(rows))
+}
+
+#[test]
+fn a_head_is_not_left_to_a_host_that_writes_only_its_repeater() {
+    let (_repeater, repeater) = device(Limits::default());
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    for devices in [&[silent.local_addr().unwrap(), repeater][..], &[repeater]] {
+        let pair = Pair::new(Limits::default());
+        pair.site.write("spare.csv", &greens(devices));
+        let spare = || pair.site.spawn("modbus --dir run --map spare.csv --instance standby");
+        assert_put_out(&pair, &greens(&[pair.ports[0], repeater]), spare);
+    }
+}
+
+#[test]
+fn nor_to_a_program_that_only_follows_its_stream() {
+    let pair = Pair::new(Limits::default());
+    let spare = || Field::start(&pair.site, "--instance standby aspect");
+    assert_put_out(&pair, &greens(&pair.ports[..1]), spare);
+}
+
+#[test]
+fn nor_to_the_writer_of_the_stream_that_has_the_same_bit() {
+    let model = "type Aspect = enum { Red, Green };
+        node main() returns (aspect: Aspect^65); let aspect = Green^65; tel";
+    let pair = Pair::of(model, Limits::default());
+    let first = "signal,table,address,on\naspect[0],coil,2,Green";
+    let both = format!(
+        "signal,device,table,address,on\naspect[64],{0},coil,1,Green\naspect[0],{0},coil,2,Green",
+        pair.ports[0]
+    );
+    assert_put_out(&pair, &both, || pair.gateway_of(1, first));
+}
+
+#[test]
+fn a_program_that_prints_to_a_file_is_no_driver_of_lamps() {
+    let pair = Pair::new(Limits::default());
+    let _home = pair.gateway(0);
+    pair.settle();
+    let mut watcher = pair.site.command("field --dir run --instance standby aspect");
+    let log = std::fs::File::create(pair.site.path("log")).unwrap();
+    let mut watcher = watcher.stdin(Stdio::piped()).stdout(log).spawn().unwrap();
+    let has_printed = || std::fs::metadata(pair.site.path("log")).unwrap().len() > 0;
+    eventually("it prints", || has_printed().then_some(()));
+    pair.site.await_more("run", 25);
+    pair.site.expect(1, "lacks a driver that the leader has", "switch --dir run hut");
+    drop(watcher.stdin.take());
+    watcher.wait().unwrap();
+}
+
+#[test]
+fn a_gateway_that_starts_while_no_instance_leads_puts_out_the_last_ones_green() {
+    for nodes in [["hut", "hut+standby"], ["rec-0a", "rec-0b"]] {
+        let pair = Pair::new(Limits::default());
+        let gateway = pair.gateway(0);
+        await_words(&pair.device, RED, &[0, 1]);
+        let pids = nodes.map(|node| eventually("it is up", || pair.site.pid("run", node)));
+        pids.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+        drop(gateway);
+        pair.device.set(RED, &[0, 1]);
+        // So that no lead is known any more.
+        std::thread::sleep(ms(300));
+        let _gateway = pair.gateway(0);
+        await_words(&pair.device, RED, &[1, 0]);
+        pids.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    }
 }

@@ -20,6 +20,10 @@ impl Pair {
     pub fn new(limits: Limits) -> Self {
         let model = "type Aspect = enum { Red, Green };
             node main() returns (aspect: Aspect); let aspect = Green; tel";
+        Self::of(model, limits)
+    }
+
+    pub fn of(model: &str, limits: Limits) -> Self {
         let options = format!("--standby --max-age-ms {}", MAX_AGE.as_millis());
         let (site, run) = hut(model, "aspect", "aspect,Red", &options);
         let (device, home) = device(limits);

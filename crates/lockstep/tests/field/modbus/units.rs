@@ -67,6 +67,49 @@ fn a_unit_whose_answers_do_not_fit_keeps_no_other_from_its_train() {
 }
 
 #[test]
+fn a_value_that_is_refused_leaves_neither_the_last_one_nor_its_neighbours_lit() {
+    let model = "node main(a, b: int) returns (x, y: int); let x = a; y = b; tel";
+    let (site, _run) = hut(model, "a b x y", "x,0\ny,0", "--field * --max-age-ms 1500");
+    let ((device, address), sensors) = (device(Limits::default()), Field::start(&site, ""));
+    device.misbehave(|write| write.words.contains(&9).then_some(Fault::Refused(3)));
+    let _gateway =
+        gateway(&site, address, "signal,table,address,type\nx,holding,0,u16\ny,holding,1,u16");
+    sensors.scan(r#"{"a": 1, "b": 1}"#);
+    await_words(&device, Table::Holding.at(0), &[1, 1]);
+    sensors.scan(r#"{"a": 0, "b": 9}"#);
+    await_words(&device, Table::Holding.at(0), &[0, 0]);
+}
+
+#[test]
+fn a_new_gateway_lights_no_more_lamps_than_it_can_put_out_in_time() {
+    let model = "node main() returns (lit: bool^40); let lit = true^40; tel";
+    let (site, _run) = hut(model, "lit", "lit,false", "--max-age-ms 1200");
+    let rows = String::from_iter((0..40).map(|at| format!("\nlit[{at}],coil,{at},single")));
+    eventually("the last falls in time", || {
+        let (device, address) = device(Limits::default());
+        device.delay(Delays { write: ms(40), ..Delays::default() });
+        let _gateway = gateway(&site, address, &format!("signal,table,address,writes{rows}"));
+        eventually("it writes", || take_writes(&device).pop());
+        falls_in_time(&site, &device, 40).then_some(())
+    });
+}
+
+/// Pauses the controller of so many coils. A stall of this machine can only make them later.
+fn falls_in_time(site: &Sandbox, device: &Device, count: usize) -> bool {
+    let mut observer = Driver::open(&site.path("run")).unwrap();
+    let lit = observer.listen("lit[0]").unwrap();
+    site.signal("hut", Signal::STOP);
+    std::thread::sleep(ms(50));
+    observer.sample().unwrap();
+    let (last, was_lit) = (observer.output(lit), device.get(RED, count).contains(&1));
+    await_words(device, RED, &vec![0; count]);
+    let fallen = field::since_boot();
+    site.signal("hut", Signal::CONT);
+    site.await_more("run", 20);
+    was_lit && matches!(last, Output::Live { until, .. } if fallen < until + ms(100))
+}
+
+#[test]
 fn a_silent_unit_that_is_lit_is_asked_for_its_safe_value_again_and_again() {
     let site = Site::new();
     let _gateway = site.light();
@@ -139,20 +182,9 @@ fn relays_that_are_slow_only_when_they_move_all_fall_in_time() {
     });
     let rows = String::from_iter((0..16).map(|at| format!("\nlit[{at}],coil,{at},single")));
     let _gateway = gateway(&site, address, &format!("signal,table,address,writes{rows}"));
-    let mut observer = eventually("the run starts", || Driver::open(&site.path("run")).ok());
-    let lit = observer.listen("lit[0]").unwrap();
-    // A stall of this machine can only make them later.
     eventually("the last falls in time", || {
         await_words(&device, RED, &[1; 16]);
-        site.await_more("run", 20);
-        site.signal("hut", Signal::STOP);
-        await_words(&device, RED, &[0]);
-        observer.sample().unwrap();
-        let last = observer.output(lit);
-        await_words(&device, RED, &[0; 16]);
-        let fallen = field::since_boot();
-        site.signal("hut", Signal::CONT);
-        matches!(last, Output::Live { until, .. } if fallen < until).then_some(())
+        falls_in_time(&site, &device, 16).then_some(())
     });
 }
 

@@ -1,0 +1,43 @@
+# W3: a Green stayed on under a saved Red after a handover, or while no instance led
+
+The causes were known (K11, K12), and model-run outside testing of 0.4.0 showed them on real processes, with a third.
+
+## After a handover
+
+The old host's driver leaves a lamp on hearing that the new host has written it. That word was one bit for each stream, set by any driver. So it was also set by:
+
+- the driver of a repeater, while the new host could not reach the head;
+- a `lockstep field` that only printed;
+- the write of stream 0, for stream 64.
+
+All three take a stream for a lamp. Now each driver's pulse says which streams it follows, which it has written in this epoch, and a digest of where its lamps are. A bit is
+set once *every* driver of its streams has written them. The note also carries the sum of the digests, and the old host believes the bits only if its own sum is the same.
+Otherwise it writes the safe value once, as if it had not heard. The cells that reported writes are gone. A `lockstep field` that prints to a terminal or a file shows no pulse.
+
+| Weighed | Why not |
+|---|---|
+| Wait for every device within one gateway | It misses a second gateway, a listener, and a map that lacks the head. |
+| Tell a listener by its stdin | A lamp program with no sensors has `/dev/null` there too, and a listener may print into a pipe. |
+| A bit for each lamp | A status has a fixed size, which stored plans keep. The digest's 42 bits are what the epoch's number could spare. |
+| One digest for all drivers | A listener on one host would make every Modbus lamp blink at each handover. Gateways and other programs have half of it each. |
+
+## With no leader
+
+A driver that started beside an instance that did not lead left the lamp to the other host, even if that did not lead either. A Green from a killed gateway then stayed on
+beside a running one. Now a new driver leaves a lamp only on word that the other host has written its stream, in a later epoch than its own instance's last. If none comes
+within the age limit, it writes the safe value once.
+
+## Not fixed
+
+Two programs that follow one stream through pipes, one on each host, cannot be told apart. If only one of them drives the lamp, its own time-out is all that is left.
+Unlike wirings have the same digest once in two million.
+
+## Cost
+
+Lamps blink once at a handover if the hosts' drivers differ, if they reach a device by different names, or if a controller has over 16 devices. A lamp blinks once when a
+driver starts over 0.7 s before its host's controllers. The note's format has changed, but not its largest size.
+
+## Tests
+
+`crates/lockstep/tests/field/modbus/handovers.rs`, and in the simulator `nor_to_one_whose_driver_has_another_lamp_for_the_stream` and
+`a_new_driver_that_knows_of_no_leader_writes_red_once`.
