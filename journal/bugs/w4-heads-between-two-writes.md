@@ -32,10 +32,16 @@ more way to part a head: two lamps with interleaved coils share a request, which
 
 The first test refused six of every seven writes, which fell in step with the seven writes of a cycle, and starved one request for ever.
 
+## Not fixed
+
+The order holds within one connection. While two gateways overlap at a handover that blinks, or a device carries out a write from a connection that was reset, one can
+turn on a coil that the other has seen go off. That lasts until the leader's next repeat, and cannot happen to coils that share a request. Preventing it would take a
+protocol between the hosts, or an old driver that leaves the head dark in place of Red.
+
 ## Cost
 
 Some maps that started are refused, with the remedy. A device that refuses to turn a coil off keeps the head at its old value, or dark.
 
 ## Tests
 
-`crates/lockstep/tests/field/modbus/heads.rs`.
+`crates/lockstep/tests/field/modbus/heads.rs`. `random.rs` beside it judges random maps on misbehaving units.

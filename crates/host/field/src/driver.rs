@@ -107,6 +107,12 @@ impl Driver {
         &self.inputs.entries[number].signal
     }
 
+    /// The controller that latches it, unless a change has dropped it.
+    pub fn controller(&self, Input(number): Input) -> Option<&str> {
+        let &(port, _) = self.inputs.entries[number].places.first()?;
+        Some(&self.host.port(port).controller)
+    }
+
     /// Whether a change of model has dropped it, so that its readings are ignored, whatever they are.
     pub fn is_dropped(&self, Input(number): Input) -> bool {
         self.inputs.entries[number].places.is_empty()

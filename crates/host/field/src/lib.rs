@@ -37,7 +37,7 @@ pub use clock::since_boot;
 pub use driver::{Driver, Input, Scan};
 pub use lamps::{Output, Stream};
 pub use protocol::Instance;
-pub use protocol::field::{LEASE, Tenure};
+pub use protocol::field::{LEASE, MAX_DRIVERS, Tenure};
 
 use std::io;
 use std::path::PathBuf;

@@ -13,7 +13,7 @@ use crate::link::Link;
 use crate::map::{Mapped, Row, fault};
 use crate::outputs::Outputs;
 use crate::requests::{self, Point, Span};
-use field::{Driver, since_boot};
+use field::{Driver, MAX_DRIVERS, since_boot};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
@@ -43,12 +43,14 @@ pub struct Setup<'a> {
     pub tell: fn(String),
     /// The line of each input that any device has so far.
     pub input_lines: HashMap<String, u64>,
+    /// How many units have inputs of each controller.
+    pub units: HashMap<String, usize>,
     pub layout: Layout,
 }
 
 impl Device {
     pub fn new(mapped: Mapped, setup: &mut Setup) -> Result<Self, Error> {
-        let Setup { map, first, period, tell, ref mut input_lines, ref mut layout } = *setup;
+        let Setup { map, first, period, tell, ref mut input_lines, ref mut layout, .. } = *setup;
         let another = |is_wanted: &dyn Fn(&Row) -> bool| {
             first.another(
                 mapped.rows.iter().filter(|row| is_wanted(row)).map(|row| row.signal.clone()),
@@ -100,6 +102,17 @@ impl Device {
         lamps.arrange(layout).map_err(|(line, cause)| fault(map, line, cause))?;
         let units = Vec::from_iter(units.into_values());
         units.iter().flat_map(|it| &it.requests).for_each(|points| layout.add_request(points));
+        for (controller, line) in units.iter().flat_map(Inputs::controllers) {
+            let count = setup.units.entry(controller.into()).or_default();
+            *count += 1;
+            if *count > MAX_DRIVERS {
+                let cause = format!(
+                    "controller `{controller}` takes inputs from at most {MAX_DRIVERS} units: place \
+                     some of them on another controller"
+                );
+                return Err(fault(map, line, cause));
+            }
+        }
         let (link, outputs) = (Link::new(&mapped, tell), Outputs::new(lamps, period));
         Ok(Self { link, outputs, units, period })
     }
@@ -186,7 +199,11 @@ impl Device {
         let (inputs, lamps) =
             (self.units.iter_mut().map(|it| &mut it.driver), &mut self.outputs.lamps);
         for driver in inputs.chain((!lamps.is_ending).then_some(&mut lamps.driver)) {
-            driver.sample()?;
+            match driver.sample() {
+                // A change has put too many units on one controller. The unit's next scan says so.
+                Err(field::Error::Crowded(_)) => {}
+                outcome => outcome?,
+            }
             let notices = driver.take_notices();
             notices.iter().for_each(|notice| self.link.troubles.say(None, &notice.to_string()));
         }

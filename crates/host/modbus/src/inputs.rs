@@ -3,6 +3,7 @@
 use crate::link::{Failed, Link};
 use crate::requests::{Point, Span};
 use field::{Driver, Input, LEASE, Scan, since_boot};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub struct Inputs {
@@ -27,6 +28,12 @@ impl Inputs {
 
     pub fn unit(&self) -> u8 {
         self.requests[0][0].place.unit
+    }
+
+    /// The controllers of its inputs, each with a line of the map.
+    pub fn controllers(&self) -> BTreeMap<&str, u64> {
+        let points = self.requests.iter().flatten();
+        points.filter_map(|it| Some((self.driver.controller(it.state)?, it.line))).collect()
     }
 
     pub fn begin() -> Reading {
@@ -88,8 +95,8 @@ impl Inputs {
             link.troubles.note(Some(unit), "too slow for its inputs", &detail);
         }
         match self.driver.write(&reading.scan) {
-            // A change has narrowed the type since the value was decoded.
-            Err(cause @ field::Error::OutsideType(_)) => {
+            // A change has narrowed the type since the value was decoded, or other drivers have all the seats.
+            Err(cause @ (field::Error::OutsideType(_) | field::Error::Crowded(_))) => {
                 link.troubles.note(Some(unit), &format!("refused its scan: {cause}"), "");
                 Ok(())
             }

@@ -58,8 +58,8 @@ impl Gateway {
         period: Duration,
         tell: fn(String),
     ) -> Result<Self, Error> {
-        let (input_lines, layout) = Default::default();
-        let mut setup = Setup { map, first, period, tell, input_lines, layout };
+        let (input_lines, units, layout) = Default::default();
+        let mut setup = Setup { map, first, period, tell, input_lines, units, layout };
         let devices = map::read(map)?.into_iter().map(|mapped| Device::new(mapped, &mut setup));
         let devices = devices.collect::<Result<_, _>>()?;
         setup.layout.check().map_err(|(line, cause)| map::fault(map, line, cause))?;

@@ -1,10 +1,12 @@
 //! `lockstep modbus`, against a server that shares no code with it.
 
+mod crowds;
 mod devices;
 mod handovers;
 mod heads;
 mod maps;
 mod pairs;
+mod random;
 mod timing;
 mod units;
 

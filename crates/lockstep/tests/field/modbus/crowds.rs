@@ -1,0 +1,53 @@
+//! Many units and devices on one gateway.
+
+use super::pairs::Pair;
+use super::*;
+use crate::Field;
+use std::process::Command;
+
+#[test]
+fn a_seventeenth_unit_is_refused_and_one_that_finds_no_seat_ends_no_other() {
+    let model = "node main(a: bool^17) returns (x: bool); let x = a[0]; tel";
+    let (site, _run) = hut(model, "a x", "a,false\nx,false", "--field a");
+    let (device, address) = device(Limits { units: (1..=17).collect(), ..Limits::default() });
+    let map = |count| {
+        let rows = (0..count).map(|n| format!("\na[{n}],discrete,0,{}", n + 1));
+        format!("signal,table,address,unit\nx,coil,0,1{}", String::from_iter(rows))
+    };
+    gateway(&site, address, &map(17))
+        .expect(2, ":19: controller `hut` takes inputs from at most 16");
+
+    let other = Field::start(&site, "");
+    other.scan(r#"{"a[16]": true}"#);
+    let latched = || String::from_utf8(site.output("export --dir run --inputs a").stdout).unwrap();
+    eventually("it has a seat", || latched().contains("true").then_some(()));
+    let gateway = gateway(&site, address, &map(16));
+    await_told(&gateway, "has no room for another driver");
+    // Which unit is left out depends on the timing.
+    drop(other);
+    device.set(Table::Discrete.at(0), &[1]);
+    await_words(&device, RED, &[1]);
+}
+
+#[test]
+fn a_gateway_raises_its_limit_of_open_files_before_it_opens_them() {
+    let model = "node main() returns (x: bool^40); let x = true^40; tel";
+    let (site, _run) = hut(model, "x", "x,false", "");
+    let device = Device::new(Limits::default()).unwrap();
+    let rows = (0..40).map(|n| format!("\nx[{n}],{},coil,{n}", device.listen(0).unwrap()));
+    site.write("map.csv", &format!("signal,device,table,address{}", String::from_iter(rows)));
+    let mut gateway = Command::new("sh");
+    gateway.args(["-c", r#"ulimit -Sn 32 && exec "$0" modbus --dir run --map map.csv"#]);
+    gateway.arg(env!("CARGO_BIN_EXE_lockstep")).current_dir(site.path(""));
+    let _gateway = Background::spawn(gateway);
+    await_words(&device, RED, &[1; 40]);
+}
+
+#[test]
+fn a_gateway_that_waits_for_a_device_still_counts_as_its_lamps_driver() {
+    let pair = Pair::new(Limits::default());
+    let map = "signal,table,address,on,connect_wait_ms\naspect,coil,1,Green,2500";
+    let _gateways = [0, 1].map(|side| pair.gateway_of(side, map));
+    // One that loses the lead while it waits never writes a green.
+    pair.settle();
+}

@@ -1,0 +1,245 @@
+//! Random maps, on devices whose units misbehave at random, through handovers, stalls and SIGTERM.
+//! The coils are judged after every request.
+
+use super::*;
+use crate::Field;
+use field::{Driver, Output};
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use std::sync::{Arc, Mutex};
+
+const LAMPS: usize = 5;
+const ASPECTS: [&str; 3] = ["Red", "Yellow", "Green"];
+/// Each is a device and a unit of it.
+const UNITS: [(usize, u8); 5] = [(0, 1), (0, 2), (0, 3), (1, 1), (1, 2)];
+/// How many writes a device may serve after a head's time is up, before that is put out. That counts no
+/// time in which this machine stands still, and allows for a few cycles in which its unit seems silent.
+const OVERTAKING: usize = 60;
+
+type Unit = (usize, u8);
+
+struct Head {
+    lamp: usize,
+    unit: Unit,
+    /// One for each aspect.
+    coils: [Place; 3],
+    /// What each has, and the connection that wrote it.
+    written: [(u16, u64); 3],
+}
+
+struct Station {
+    site: Sandbox,
+    random: SmallRng,
+    devices: [Device; 2],
+    heads: Vec<Head>,
+    /// Each lamp's track is on the unit of its first head.
+    tracks: [Unit; LAMPS],
+    /// The one unit that misbehaves, and with what share of its requests.
+    ailing: Arc<Mutex<Option<(Unit, f64)>>>,
+    gateways: [Option<Background>; 2],
+    _run: Background,
+}
+
+impl Station {
+    fn new(seed: u64) -> Self {
+        let lamps = (0..LAMPS).map(|n| format!("if track[{n}] then Red else wanted[{n}]"));
+        let model = format!(
+            "type Aspect = enum {{ Red, Yellow, Green }};
+            node main(track: bool^{LAMPS}; wanted: Aspect^{LAMPS}) returns (aspect: Aspect^{LAMPS});
+            let aspect = [{}]; tel",
+            Vec::from_iter(lamps).join(", ")
+        );
+        let (safe, options) = ("track,true\naspect,Red", "--field * --standby --max-age-ms 1500");
+        let (site, run) = hut(&model, "track wanted aspect", safe, options);
+        let (mut random, ailing) = (SmallRng::seed_from_u64(seed), Arc::default());
+        let devices = [0, 1].map(|number| misbehaving(number, random.random(), &ailing));
+        let (tracks, heads) = draw_heads(&mut random);
+        let writes = [0, 1].map(|_| *["single", "multiple"].choose(&mut random).unwrap());
+        for side in 0..2 {
+            let at = devices.each_ref().map(|device| device.listen(0).unwrap());
+            let row = |signal: String, (device, unit): Unit, place: String| {
+                format!("\n{signal},{},{unit},{},{place}", at[device], writes[device])
+            };
+            let mut map = String::from("signal,device,unit,writes,table,address,on");
+            for (n, &unit) in tracks.iter().enumerate() {
+                map += &row(format!("track[{n}]"), unit, format!("discrete,{n},true"));
+            }
+            for Head { lamp, unit, coils, .. } in &heads {
+                for (coil, on) in coils.iter().zip(ASPECTS) {
+                    map += &row(
+                        format!("aspect[{lamp}]"),
+                        *unit,
+                        format!("coil,{},{on}", coil.address),
+                    );
+                }
+            }
+            site.write(&format!("{side}.csv"), &map);
+        }
+        Self { site, random, devices, heads, tracks, ailing, gateways: [None, None], _run: run }
+    }
+
+    fn start_gateways(&mut self) {
+        for (side, instance) in ["home", "standby"].into_iter().enumerate() {
+            let command = format!("modbus --dir run --map {side}.csv --instance {instance}");
+            self.gateways[side].get_or_insert_with(|| self.site.spawn(&command));
+        }
+    }
+
+    fn is_sound(&self, unit: Unit) -> bool {
+        self.ailing.lock().unwrap().is_none_or(|(ailing, _)| ailing != unit)
+    }
+
+    /// Judges the writes since the last call. No sound head may be lit for long from `limit` on.
+    fn judge(&mut self, limit: Duration, late: &mut [usize; 2]) {
+        for (number, late) in late.iter_mut().enumerate() {
+            for write in take_writes(&self.devices[number]) {
+                *late += usize::from(write.at > limit);
+                for head in (0..self.heads.len())
+                    .filter(|&it| self.heads[it].unit.0 == number)
+                    .collect::<Vec<_>>()
+                {
+                    let is_sound = self.is_sound(self.heads[head].unit);
+                    let Head { lamp, coils, written, .. } = &mut self.heads[head];
+                    for (coil, written) in coils.iter().zip(&mut *written) {
+                        *written =
+                            write.word(*coil).map_or(*written, |word| (word, write.connection));
+                    }
+                    // Two connections may overlap, at a handover or after a reset.
+                    let lit = written.iter().filter(|it| **it == (1, write.connection));
+                    assert!(lit.count() <= 1, "lamp {lamp} shows two aspects after {write:?}");
+                    let is_safe = written[1].0 + written[2].0 == 0;
+                    assert!(
+                        is_safe || !is_sound || *late <= OVERTAKING,
+                        "lamp {lamp} is still lit"
+                    );
+                }
+            }
+        }
+    }
+
+    /// Waits until each head on a sound unit shows its lamp's aspect, where that is known.
+    fn await_shown(&mut self, limit: Duration, aspect: impl Fn(&Self, usize) -> Option<usize>) {
+        let mut late = [0; 2];
+        eventually("the sound heads follow", || {
+            self.judge(limit, &mut late);
+            let shows = |head: &Head, aspect| {
+                (0..3).all(|it| head.written[it].0 == u16::from(it == aspect))
+            };
+            let mut sound = self.heads.iter().filter(|head| self.is_sound(head.unit));
+            sound.all(|head| aspect(self, head.lamp).is_none_or(|it| shows(head, it))).then_some(())
+        });
+    }
+
+    /// Draws new aspects and trains, and waits for them.
+    fn move_trains(&mut self, sensors: &Field) {
+        let wanted: [usize; LAMPS] = std::array::from_fn(|_| self.random.random_range(0..3));
+        let occupied: [bool; LAMPS] = std::array::from_fn(|_| self.random.random_bool(0.2));
+        sensors.scan(&serde_json::json!({"wanted": wanted.map(|it| ASPECTS[it])}).to_string());
+        for (n, (device, unit)) in (0..).zip(self.tracks) {
+            let track = Table::Discrete.at(n).of_unit(unit);
+            self.devices[device].set(track, &[occupied[usize::from(n)].into()]);
+        }
+        self.await_shown(Duration::MAX, |station, lamp| {
+            station.is_sound(station.tracks[lamp]).then_some(if occupied[lamp] {
+                0
+            } else {
+                wanted[lamp]
+            })
+        });
+    }
+
+    fn stall(&mut self) {
+        let mut observer = Driver::open(&self.site.path("run")).unwrap();
+        let streams = observer.listen_to_all("aspect").unwrap();
+        let nodes = ["hut", "hut+standby"];
+        let pids = nodes.map(|node| eventually("it is up", || self.site.pid("run", node)));
+        pids.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+        std::thread::sleep(ms(50));
+        observer.sample().unwrap();
+        let until = |stream| match observer.output(stream) {
+            Output::Live { until, .. } => until,
+            _ => field::since_boot(),
+        };
+        self.await_shown(streams.into_iter().map(until).max().unwrap(), |_, _| Some(0));
+        pids.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    }
+
+    fn end_gateways(&mut self) {
+        let mut gateways = self.gateways.each_mut().map(|it| it.take().unwrap());
+        gateways.iter().for_each(|gateway| signal(gateway.pid(), Signal::TERM));
+        gateways.iter_mut().for_each(|gateway| assert!(matches!(gateway.exit_code(), Some(0 | 1))));
+        self.await_shown(Duration::MAX, |_, _| Some(0));
+    }
+}
+
+/// Every lamp has a head, and some a repeater. Their coils are together, or mixed with others.
+fn draw_heads(random: &mut SmallRng) -> ([Unit; LAMPS], Vec<Head>) {
+    let mut heads = Vec::new();
+    let mut free = UNITS.map(|_| Vec::from_iter(0..3 * LAMPS as u16));
+    free.iter_mut().for_each(|free| {
+        if random.random() {
+            free.shuffle(random)
+        }
+    });
+    let tracks = std::array::from_fn(|lamp| {
+        // Each device has at least one.
+        let first = if lamp < 2 { 3 * lamp } else { random.random_range(0..UNITS.len()) };
+        let repeater = (first + random.random_range(1..UNITS.len())) % UNITS.len();
+        for at in [first].into_iter().chain(random.random_bool(0.4).then_some(repeater)) {
+            let coil = |_| Table::Coil.at(free[at].pop().unwrap()).of_unit(UNITS[at].1);
+            heads.push(Head {
+                lamp,
+                unit: UNITS[at],
+                coils: [(); 3].map(coil),
+                written: [(0, 0); 3],
+            });
+        }
+        UNITS[first]
+    });
+    (tracks, heads)
+}
+
+fn misbehaving(number: usize, seed: u64, ailing: &Arc<Mutex<Option<(Unit, f64)>>>) -> Device {
+    let device = Device::new(Limits { units: vec![1, 2, 3], ..Limits::default() }).unwrap();
+    let (mut random, ailing) = (SmallRng::seed_from_u64(seed), ailing.clone());
+    let refusals = [4, 6, 11].map(Fault::Refused);
+    let faults = [&refusals[..], &[Fault::Slow(ms(8)), Fault::Misfit, Fault::Ignored]].concat();
+    device.misbehave(move |request| {
+        let (unit, share) = (*ailing.lock().unwrap())?;
+        let fault = faults.choose(&mut random).copied();
+        fault.filter(|_| unit == (number, request.first.unit) && random.random_bool(share))
+    });
+    device
+}
+
+fn trial(seed: u64) {
+    let mut station = Station::new(seed);
+    let sensors = Field::start(&station.site, "");
+    station.start_gateways();
+    for step in 0..8 {
+        // A handover or an end is judged on units that were sound when it began.
+        station.move_trains(&sensors);
+        let (unit, share) = (*UNITS.choose(&mut station.random).unwrap(), [0.3, 1.0][step % 2]);
+        *station.ailing.lock().unwrap() = Some((unit, share));
+        (0..3).for_each(|_| station.move_trains(&sensors));
+        match (step + seed as usize) % 4 {
+            0 => station.stall(),
+            1 if step < 4 => station.end_gateways(),
+            _ => drop(station.site.output("switch --dir run hut")),
+        }
+        station.start_gateways();
+        station.move_trains(&sensors);
+        *station.ailing.lock().unwrap() = None;
+    }
+}
+
+#[test]
+fn no_head_shows_two_aspects_or_stays_lit_and_no_sound_unit_suffers_for_another() {
+    std::thread::scope(|scope| {
+        for seed in 0..3 {
+            let thread = std::thread::Builder::new().name(format!("seed {seed}"));
+            thread.spawn_scoped(scope, move || trial(seed)).unwrap();
+        }
+    });
+}
