@@ -28,6 +28,8 @@ A host's directory has only the hosts that it talks to, and dropped news of all 
 certificate. Now a host stores every signed replacement, `replace` tells all hosts, and one that learns of a replacement greets its neighbours with it. Telling all
 hosts was not enough, since without `--now` it is the new machine that revokes the old, and it knows only its own neighbours.
 
+An outside check found that a host which was cut off just then was never told, as a failed greeting was repeated only while its medium was silent. It now is until it is answered.
+
 Cost: one more round of greetings on every host for each replacement.
 
 Tests: `crates/host/node/tests/medium/trust.rs`, and `crates/lockstep/tests/service/outposts.rs`.

@@ -21,6 +21,16 @@ Keeping a meaning that may not be the proved one must not be silent. So the text
 side, and `run`, `host`, `bundle --from`, `change` and `verify` name the first line that differs. A `change` to the very same text keeps the old rules, because
 going round a dead pair needs the same model. Any edit takes the new ones.
 
+## What an outside check of the fix found
+
+| Fault | Cause | Now |
+|---|---|---|
+| A lock that a change on 0.3.0 had set was still freed. | We took the first value of a guarded `pre` for never read. 0.3.0's `change` read it. | All are worked out under its rules. |
+| A timer of 28 ticks still became 29. | 0.3.0 folded whole expressions, and lost a constant between two calls that feed each other. | `propagate/released.rs` says which operations it knew. |
+| Any model with the same outputs so far could replace one that is now refused. | We had kept 0.4.0's way of restating it. | The new words must also give every memory its value. |
+| `host` never warned. | It looked for the model in the wrong directory, and we had no test. | The hosts that keep the model warn. |
+| `change --verified-with` on the same text kept the old rules. | Only the files were compared. | Another prover or main node counts as an edit. |
+
 ## Cost
 
 A run of an earlier release reads its model two or three times at each start, until its text is changed. An upgrade from 0.3.0 with a change in its past replays

@@ -8,6 +8,8 @@ years, would have met the same limit.
 
 A host passed on its last events at SIGTERM, but not when `stop` ended it. It now does both. At a `stop` its keepers end too, so they stay for a second.
 
-Cost: a deployment's hosts with recorders end up to 1 s later at a `stop`. A host that is cut off then still has the only copy of its last events.
+Cost: a deployment's hosts with recorders end up to 1 s later at a `stop`. 
+
+Still open: a host that is cut off at the `stop`, or over a second late, has the only copy of its last events.
 
 Tests: `crates/lockstep/tests/service/outposts.rs`.

@@ -22,7 +22,8 @@ We read the lexers of both provers again, and listed all that the front end skip
 Parsing properties with the real parser was the obvious fix. It would still need a fallback for quantifiers and all else that is not implemented, and
 it notes array spellings and subranges as it goes, which decide other refusals. So one small check looks at the skipped tokens, for a word that can
 only begin a statement, or an operand that follows a whole operand. `check ok else y = 1;` was the case that we missed at first: it needs a count of
-open choices.
+open choices. An outside check then found `from, to = ...`, whose first name is a word of Kind 2's properties, and `ok (a, b) = ...` on one line, which
+reads as a call unless one knows the nodes' names.
 
 `check` gave the same exit code as 0.4.0 on 1,148 models, Kind 2's own tests and the corpus, under three readings, but for one. That has a
 `(*%MAIN*)`-style mark on a node that is not the last, and now needs its prover named. JKind itself was not run.

@@ -43,11 +43,11 @@ impl ModelArgs {
         warned(self.read(stored.map(|it| it.dialect).unwrap_or_default()))
     }
 
-    /// The same for a change from the `stored` model, whose rules count only while the text is the same.
+    /// The same for a change from the `stored` model, whose rules count only while the text, the main node and the prover are the same.
     pub fn load_after(&self, stored: &ModelText) -> anyhow::Result<(ModelText, Model)> {
         tell_if_outdated(stored);
         let kept = (stored.dialect.rules != Rules::Current).then(|| self.read(stored.dialect));
-        let kept = kept.filter(|it| it.as_ref().is_ok_and(|it| it.0.has_files_of(stored)));
+        let kept = kept.filter(|it| it.as_ref().is_ok_and(|it| it.0.is_same(stored)));
         warned(kept.unwrap_or_else(|| self.read(stored.dialect.reading.into())))
     }
 

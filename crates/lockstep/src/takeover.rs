@@ -4,11 +4,14 @@ use crate::exit::refuse;
 use crate::launch::LaunchArgs;
 use crate::notice;
 use anyhow::Result;
+use client::replay::Replay;
+use client::timeline::Timeline;
 use deploy::{Cluster, Form, Handover, ModelText};
 use lustre::Model;
 use provision::{Deployment, Planned};
 use service::Error::{Client, Differs};
 use service::Resumption;
+use std::collections::BTreeMap;
 
 /// A plan that goes on from all that `cluster` has saved, and the cluster as it has ended.
 pub fn plan(
@@ -34,7 +37,7 @@ pub fn plan(
 
 /// The model must be the stored one. But an earlier release may have read that text in another way than
 /// this one does, or have taken one that is now refused. Any other that gives the saved values may then take
-/// its place, and is read by that release's rules.
+/// its place, and is read by that release's rules. Where the stored text's state is known, it must give that too.
 fn resume(
     cluster: &Cluster,
     stored: &ModelText,
@@ -50,19 +53,38 @@ fn resume(
         cluster.form == Form::Released
             && stored.dialect.reading.load_files(&stored.files, Some(&stored.main)).is_err()
     };
+    let restated = || Resumption::new(cluster, Some(text.clone()), &tell).map_err(blame);
     match as_stored {
         Err(error) if text.is_same(stored) && is_misread => Err(anyhow::anyhow!(
             "{error}\nThe release that began this run may have read the model in another way. Give it with the --verified-with, or in the words, that yield the saved values."
         )),
         outcome if text.is_same(stored) => outcome.map_err(blame),
-        _ if has_columns && (is_misread || is_refused_now()) => {
-            Resumption::new(cluster, Some(text.clone()), &tell).map_err(blame)
+        _ if has_columns && is_misread => restated(),
+        Ok(as_stored) if has_columns && is_refused_now() => {
+            let (then, restated) = (last_state(&as_stored)?, restated()?);
+            let now = last_state(&restated)?;
+            if let Some((name, _)) = then.iter().find(|(name, it)| now.get(*name) != Some(it)) {
+                refuse!(
+                    "these words do not give `{name}` the value that it has in {dir}; go on with the run's own model, and then `change` it"
+                );
+            }
+            Ok(restated)
         }
         _ if text.dialect.reading != stored.dialect.reading => {
             refuse!("{dir} holds a run that began {}; go on with it so", stored.dialect.reading)
         }
         _ => refuse!("{dir} holds a run of a different model; give that model to go on with it"),
     }
+}
+
+/// Each memory by its name, with its value if it has one, at the first tick that a column lacks.
+fn last_state(resumption: &Resumption) -> Result<BTreeMap<String, Option<u64>>> {
+    let (mut timeline, past) = (Timeline::new(&resumption.cluster), &resumption.cluster.past);
+    let (edition, tick) = (past.editions.len() - 1, resumption.least());
+    let mut replay = Replay::at(&mut timeline, &past.editions, edition, tick)?;
+    replay.advance(&mut timeline, tick)?;
+    let names = replay.model.memories().into_iter().map(|it| it.name);
+    Ok(names.zip(replay.interpreter.state().into_iter().map(Result::ok)).collect())
 }
 
 /// Sorts an error by its cause.

@@ -46,12 +46,38 @@ fn an_upgrade_reads_earlier_models_as_their_release_did() {
     assert_eq!(resume("nested", "--controllers 2 --verified-with jkind", ""), [3; 20]);
 
     let site = Sandbox::with_archive("meanings");
-    site.write(
-        "new.lus",
-        "node nested(x, a, b: bool) returns (y: int); let y = if a then 40 else 3; tel",
+    let run = format!(
+        "run new.lus --controllers 2 --ticks {} --dir nested",
+        values(&site, "nested").len() + 5
     );
-    let ticks = values(&site, "nested").len() + 5;
-    site.ok(&format!("run new.lus --controllers 2 --ticks {ticks} --dir nested"));
+    for (held, code, message) in
+        [("false and", 2, "do not give `held:pre held` the value"), ("not a ->", 0, "")]
+    {
+        let head = "node nested(x, a, b: bool) returns (y: int); var held: bool;";
+        site.write("new.lus", &format!("{head} let held = {held} pre held; y = 3; tel"));
+        site.expect(code, message, &run);
+    }
+}
+
+#[test]
+fn an_upgrade_rounds_and_starts_what_0_3_did() {
+    assert_eq!(resume("loop", "--controllers 1", "computes loop.lus:4 in another way"), [28; 20]);
+    assert_eq!(resume("guarded", "--controllers 2", ""), [1; 20]);
+    assert_eq!(Sandbox::with_archive("meanings").stderr(0, "verify --dir guarded"), "");
+}
+
+#[test]
+fn the_past_of_a_constant_is_its_old_value_after_a_change() {
+    let site = Sandbox::new();
+    for delay in ["1.0", "0.58"] {
+        let body = format!("var delay: real; let delay = {delay}; y = int(pre delay / 0.02); tel");
+        site.write(&format!("{delay}.lus"), &format!("node m() returns (y: int); {body}"));
+    }
+    let _run = site.start("1.0.lus --controllers 1");
+    let tick = site.ok("change --dir run 0.58.lus --controllers 1 --yes");
+    site.await_more("run", 5);
+    assert_eq!(values(&site, "run")[tick.trim().parse().unwrap()..][..3], [50, 29, 29]);
+    site.ok("verify --dir run");
 }
 
 /// A text that gives other values stands in for one that this version reads in another way.
@@ -82,6 +108,27 @@ fn a_change_keeps_the_old_meaning_for_the_same_text_and_takes_the_new_one_for_an
 }
 
 #[test]
+fn a_change_that_names_another_prover_takes_the_new_meaning() {
+    let site = Sandbox::with_archive("meanings");
+    let _run = site.spawn("run timer.lus --controllers 1 --dir timer");
+    site.await_more("timer", 5);
+    site.ok("change --dir timer timer.lus --controllers 1 --verified-with jkind --yes");
+    site.await_more("timer", 5);
+    assert_eq!(values(&site, "timer").last(), Some(&29));
+}
+
+#[test]
+fn the_hosts_that_keep_the_model_say_that_its_meaning_is_out_of_date() {
+    let site = Sandbox::with_archive("meanings");
+    let host = |n| format!("[[host]]\nname = 'h{n}'\naddress = '{}.{n}'\n", site.subnet());
+    site.write("hosts.toml", &[1, 2, 3].map(host).concat());
+    site.ok("bundle timer.lus --controllers 1 --hosts hosts.toml --from timer --out new");
+    let host = site.spawn("host new/hosts/h1");
+    support::eventually("it has started", || host.stderr().contains("starting").then_some(()));
+    assert!(host.stderr().contains("computes timer.lus:5 in another way"));
+}
+
+#[test]
 fn a_resume_refuses_a_placement_that_moves_another_part() {
     let site = Sandbox::with_archive("meanings");
     site.write("other.csv", "signal,controller\ntrack,west\ntrack[1],east\ny,west\n");
@@ -99,6 +146,9 @@ fn a_row_above_the_header_is_refused_in_each_kind_of_file() {
     site.write("sorted.csv", "track[0],east\nsignal,controller\ntrack,west\ny,west\n");
     let refusal = "sorted.csv:1: this row is above the header";
     site.expect(2, refusal, "plan parts.lus --placement sorted.csv");
+    site.write("two.lus", "node m(x: int) returns (a: int^2; t: int); let a, t = (x^2, x); tel");
+    site.write("sorted.csv", "a[1],east\nsignal,controller\nt,west\nx,west\n");
+    site.expect(2, refusal, "plan two.lus --placement sorted.csv");
     site.write("sorted.csv", "delay,afresh\nsignal,from\ny,y\n");
     site.expect(2, refusal, "change --dir timer timer.lus --controllers 1 --carry sorted.csv");
     site.write("speed.lus", "node m(speed: real) returns (y: real); let y = speed; tel");

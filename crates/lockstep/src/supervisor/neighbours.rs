@@ -184,7 +184,11 @@ impl NeighbourHosts {
                             unheard.remove(&neighbour);
                         }
                     }
-                    refusal => replaced = is_gone(&refusal),
+                    refusal => {
+                        // It may have missed some news.
+                        unheard.insert(neighbour);
+                        replaced = is_gone(&refusal);
+                    }
                 },
                 () = self.invitation.notified() => self.prompt(host, &unheard),
                 _ = rounds.tick() => {

@@ -1,9 +1,10 @@
 //! Hosts with no recorder, which few others know of.
 
 use crate::hosts::Deployment;
-use crate::support::{PATIENCE, Sandbox, eventually};
+use crate::support::{PATIENCE, Sandbox, eventually, signal};
 use deploy::events::{Fact, Logbook, Observation, Page, unix_ms};
 use deploy::{Cluster, HostBundle, api};
+use rustix::process::Signal;
 
 /// h4 and h5 have no recorder, and share no signal.
 fn deployment() -> Deployment {
@@ -45,6 +46,20 @@ fn every_host_refuses_a_replaced_machine_whether_it_is_revoked_at_once_or_by_its
         let _successor = option.is_empty().then(|| it.spawn("host bundles/hosts/h5@1"));
         eventually("all refuse it", || (answers_to_first_h5(&it) == [410; 4]).then_some(()));
     }
+}
+
+/// Its neighbours' greetings time out, while the media hear each other.
+#[test]
+fn a_host_that_misses_a_replacement_is_told_once_it_answers_again() {
+    let mut it = deployment();
+    it.kill(5);
+    let deaf = it.hosts[3].as_ref().unwrap().pid();
+    signal(deaf, Signal::STOP);
+    it.expect(0, "h4 will hear of it", "replace h5 --bundles bundles");
+    // Longer than a greeting waits.
+    it.await_more(400);
+    signal(deaf, Signal::CONT);
+    eventually("all refuse it", || (answers_to_first_h5(&it) == [410; 4]).then_some(()));
 }
 
 fn keeps(it: &Deployment, host: u8, text: &str) -> usize {

@@ -11,8 +11,14 @@ impl Model {
         let (mut pairs, mut seen) = (vec![mains], FxHashSet::from_iter([mains]));
         while let Some((ours, theirs)) = pairs.pop() {
             let (ours, theirs) = (&self.nodes[ours], &other.nodes[theirs]);
-            for (a, b) in ours.exprs.iter().zip(&theirs.exprs) {
+            for ((a, b), id) in ours.exprs.iter().zip(&theirs.exprs).zip(0..) {
                 let mut form = b.form.clone();
+                if let (Form::Pre { initial: a, .. }, Form::Pre { initial: b, .. }) =
+                    (&a.form, &mut form)
+                    && !theirs.unguarded.contains(&id)
+                {
+                    b.clone_from(a);
+                }
                 if let (Form::Call { node: a, .. }, Form::Call { node: b, .. }) =
                     (&a.form, &mut form)
                 {

@@ -22,6 +22,7 @@
 //! reads only `reset` within a tick. Nothing here rules out a cycle of such dependences.
 
 use crate::{Binary, Cause, Diagnostic, Num, Sources, Span, Type, Unary};
+use rustc_hash::FxHashSet;
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
@@ -84,10 +85,12 @@ pub struct Node {
     pub equations: Vec<Equation>,
     /// They change no stream.
     pub asserts: Vec<Assert>,
+    /// Each [`Form::Pre`] whose first value may be read.
+    pub(crate) unguarded: FxHashSet<ExprId>,
 }
 
 impl Node {
-    fn has_reals(&self) -> bool {
+    pub(crate) fn has_reals(&self) -> bool {
         let operates = |expr: &Expr| match expr.form {
             Form::Unary(Unary::Cast { to, .. }, _) => to == Num::Real,
             Form::Binary(op, ..) => op.is_on_reals(),
@@ -202,20 +205,31 @@ pub enum Form {
     Call { node: NodeId, args: ExprId, clock: Option<ExprId>, restart: Option<ExprId> },
 }
 
-impl Form {
-    /// The expressions that it names, at any tick.
-    pub fn operands(&self) -> Vec<ExprId> {
-        match *self {
+/// References to a form's operands, which are mutable if that to the form is.
+macro_rules! operands {
+    ($form:expr, $iter:ident) => {
+        match $form {
             Form::Const(_) | Form::Undefined(_) | Form::First | Form::Var(_) => Vec::new(),
             Form::Unary(_, of) | Form::Pre { of, .. } | Form::Part { of, .. } => vec![of],
             Form::Lookup { index, .. } => vec![index],
             Form::Binary(_, a, b) | Form::Index { array: a, index: b, .. } => vec![a, b],
             Form::If { condition, then, otherwise } => vec![condition, then, otherwise],
             Form::Update { array, index, value, .. } => vec![array, index, value],
-            Form::Concat(ref members) => members.clone(),
+            Form::Concat(members) => members.$iter().collect(),
             Form::Call { args, clock, restart, .. } => {
-                clock.into_iter().chain(restart).chain([args]).collect()
+                clock.$iter().chain(restart.$iter()).chain([args]).collect()
             }
         }
+    };
+}
+
+impl Form {
+    /// The expressions that it names, at any tick.
+    pub fn operands(&self) -> Vec<ExprId> {
+        operands!(self, iter).into_iter().copied().collect()
+    }
+
+    pub(crate) fn each_operand(&mut self, visit: impl FnMut(&mut ExprId)) {
+        operands!(self, iter_mut).into_iter().for_each(visit)
     }
 }

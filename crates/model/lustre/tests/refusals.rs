@@ -117,6 +117,14 @@ fn the_main_node_is_the_chosen_one_else_the_marked_one_else_the_last() {
         assert_eq!(main(&nodes(mark), None).unwrap(), "a", "{mark}");
         assert_eq!(main(&nodes(mark), Some("b")).unwrap(), "b");
     }
+    for mark in ["--%MAIN\n", "--%MAIN;", "--!MAIN : true;\n", "(*%MAIN\n*)", "/*!MAIN: true; */"] {
+        let agreed = |chosen| lustre::load_text("m.lus", &nodes(mark), chosen);
+        assert_eq!(agreed(Some("b")).unwrap().main().name, "b");
+        match agreed(None) {
+            Ok(model) => assert!(mark.starts_with("--%") && model.main().name == "a"),
+            Err(error) => assert!(!mark.starts_with("--%") && error.0.contains("comment to JKind")),
+        }
+    }
     assert_eq!(main(&nodes("-- %MAIN\n"), None).unwrap(), "b");
     assert!(main(&nodes(""), Some("B")).unwrap_err().0.contains("did you mean `b`?"));
     assert_refused(&nodes("").replace("let", "let --%MAIN;"), "choose one with --main");

@@ -31,15 +31,12 @@ pub fn read_placement(source: impl Read, path: &Path) -> Result<Vec<PlacementRow
     let Sheet { rows, title, .. } = read_sheet(source, path, HEADER, HEADER.len())?;
     // A block with no row is missed later, but a part would just stay with its whole.
     let is_row = |above: &&Row<2>| {
-        !above.cells[1].is_empty() && rows.iter().any(|row| variable(row) == variable(above))
+        let [signal, controller] = &above.cells;
+        let is_part = signal.contains(['/', '[', '.']) && !signal.contains(' ');
+        is_part && !controller.is_empty()
     };
     match title.iter().find(is_row) {
         Some(row) => Err(row.above_header(path)),
         None => Ok(rows.into_iter().map(placed).collect()),
     }
-}
-
-/// The main node's variable with which a row's signal begins.
-fn variable(row: &Row<2>) -> Option<&str> {
-    row.cells[0].split(['/', '[', '.']).next()
 }

@@ -26,11 +26,8 @@ impl ModelText {
 
     /// Whether two are the same to the byte, wherever their files lie, and are read alike.
     pub fn is_same(&self, other: &Self) -> bool {
-        (&self.main, self.dialect) == (&other.main, other.dialect) && self.has_files_of(other)
-    }
-
-    pub fn has_files_of(&self, other: &Self) -> bool {
-        self.files.iter().map(|file| &file.1).eq(other.files.iter().map(|file| &file.1))
+        (&self.main, self.dialect) == (&other.main, other.dialect)
+            && self.files.iter().map(|file| &file.1).eq(other.files.iter().map(|file| &file.1))
     }
 
     /// What the operator must be told, if this version would give the text another meaning than it keeps.

@@ -5,6 +5,7 @@ use crate::exact::Leaf;
 use crate::members::Members;
 use crate::propagate::Notes;
 use crate::{Binary, Cause, Expr, ExprId, Form, Rules, Span, Type, Unary, limits};
+use rustc_hash::FxHashSet;
 use std::rc::Rc;
 
 #[derive(Clone)]
@@ -65,6 +66,7 @@ pub struct Body {
     /// A `condact`, here or in a callee, that JKind would misread inside another one.
     pub unnestable: Option<Span>,
     pub notes: Notes,
+    pub unguarded: FxHashSet<ExprId>,
     members: Members,
     rules: Rules,
 }
@@ -111,7 +113,7 @@ impl Body {
     pub fn truncate(&mut self, start: ExprId) {
         for id in start..self.next_id() {
             self.notes.reals.remove(&id);
-            self.notes.unguarded.remove(&id);
+            self.unguarded.remove(&id);
         }
         self.members = Members::default();
         self.exprs.truncate(start as usize);
@@ -201,7 +203,7 @@ impl Body {
         }
         let of = self.id(value, span);
         if !is_guarded {
-            self.notes.unguarded.insert(self.next_id());
+            self.unguarded.insert(self.next_id());
         }
         self.add(self.memory(of, &value.ty), value.ty.clone(), span)
     }

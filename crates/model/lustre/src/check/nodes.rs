@@ -180,6 +180,7 @@ impl<'a> Checker<'a> {
             exprs: std::mem::take(&mut self.body.exprs),
             equations: draft.equations,
             asserts: draft.asserts,
+            unguarded: std::mem::take(&mut self.body.unguarded),
         });
         Ok(Checked {
             node: self.nodes.len() as NodeId - 1,

@@ -4,13 +4,16 @@
 //! `timer(0.58)` must count as many ticks as `int(0.58 / 0.02)` does. So each instance is looked at with
 //! its own arguments, and gets a copy of its node if that must change.
 
+mod changes;
 mod instances;
+mod released;
 mod values;
 
 use crate::exact::Leaf;
-use crate::{ExprId, Form, Node, NodeId, Num, Rules, Unary, limits};
+use crate::{Cause, ExprId, Form, Node, NodeId, Num, Rules, Unary, limits};
+use changes::{Change, Changes};
 use instances::{At, Instances};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use std::rc::Rc;
 use values::Variables;
 
@@ -19,8 +22,6 @@ use values::Variables;
 pub struct Notes {
     /// The exact value of each real [`Form::Const`], and of the table of each [`Form::Lookup`].
     pub reals: FxHashMap<ExprId, Rc<[Leaf]>>,
-    /// Each [`Form::Pre`] whose first value may be read.
-    pub unguarded: FxHashSet<ExprId>,
 }
 
 /// `nodes`, with the main one still last. `notes` has an entry for each.
@@ -37,22 +38,20 @@ pub fn propagate(mut nodes: Vec<Node>, notes: &[Notes], rules: Rules) -> Vec<Nod
         rests: FxHashMap::default(),
         copies: Vec::new(),
         numbers: FxHashMap::default(),
+        sight: Default::default(),
     };
+    if rules == Rules::V03 && nodes.iter().any(Node::has_reals) {
+        pass.survey(Instances::MAIN);
+    }
     let changes = pass.changes(Instances::MAIN);
     let copies = pass.copies;
-    let changed = |mut node: Node, changes: Changes| {
-        changes.into_iter().for_each(|(id, form)| node.exprs[id as usize].form = form);
-        node
-    };
-    let main = changed(nodes.remove(nodes.len() - 1), changes);
+    let main = changes::apply(nodes.remove(nodes.len() - 1), changes);
     for (of, changes) in copies {
-        nodes.push(changed(nodes[of as usize].clone(), changes));
+        nodes.push(changes::apply(nodes[of as usize].clone(), changes));
     }
     nodes.push(main);
     nodes
 }
-
-type Changes = Vec<(ExprId, Form)>;
 
 struct Pass<'a> {
     nodes: &'a [Node],
@@ -61,6 +60,7 @@ struct Pass<'a> {
     instances: Instances<'a>,
     constants: FxHashMap<(At, Variables), Option<Leaf>>,
     rests: FxHashMap<At, u64>,
+    sight: released::Sight,
     /// They will follow the callees that there were.
     copies: Vec<(NodeId, Changes)>,
     numbers: FxHashMap<(NodeId, Changes), NodeId>,
@@ -74,40 +74,55 @@ impl Pass<'_> {
         (0..count).filter_map(change).collect()
     }
 
-    fn change(&mut self, at: At) -> Option<Form> {
-        let (exact, at_run_time) = match self.instances.expr(at).form {
+    fn change(&mut self, at: At) -> Option<Change> {
+        let node = &self.nodes[self.instances.node(at.instance) as usize];
+        let form = match node.exprs[at.expr as usize].form {
             Form::Unary(op @ Unary::Cast { from: Num::Real, .. }, a) => {
                 let a = self.constant(at.scalar(a))?;
-                (a.unary(op)?, op.apply(a.bits))
+                return self.exactly(at, vec![a.bits], a.unary(op)?, op.apply(a.bits));
             }
             Form::Binary(op, a, b) if op.is_on_reals() => {
                 let (a, b) = (self.constant(at.scalar(a))?, self.constant(at.scalar(b))?);
-                (a.binary(op, &b)?, op.apply(a.bits, b.bits))
+                let (exact, rounded) = (a.binary(op, &b)?, op.apply(a.bits, b.bits));
+                return self.exactly(at, vec![a.bits, b.bits], exact, rounded);
             }
-            Form::Pre { of, ref initial, ref ty } if self.note(at).unguarded.contains(&at.expr) => {
-                let leaves =
-                    (0..ty.width()).map(|position| self.first_value(At { position, ..at }, of, ty));
-                let settled = Vec::from_iter(leaves);
-                return (settled != *initial).then(|| Form::Pre {
-                    of,
-                    initial: settled,
-                    ty: ty.clone(),
-                });
+            // A change on 0.3 read the first value of a new `pre` that an old `->` guards.
+            Form::Pre { of, ref initial, ref ty }
+                if self.rules == Rules::V03 || node.unguarded.contains(&at.expr) =>
+            {
+                let leaf = |position| self.first_value(At { position, ..at }, of, ty);
+                let settled = Vec::from_iter((0..ty.width()).map(leaf));
+                (settled != *initial).then(|| Form::Pre { of, initial: settled, ty: ty.clone() })
             }
             Form::Call { node, args, clock, restart } => {
                 let callee = self.instances.callee(at, node, args);
                 let changes = limits::with_stack(|| self.changes(callee));
-                return (!changes.is_empty()).then(|| Form::Call {
-                    node: self.copy(node, changes),
-                    args,
-                    clock,
-                    restart,
-                });
+                let node = (!changes.is_empty()).then(|| self.copy(node, changes));
+                node.map(|node| Form::Call { node, args, clock, restart })
             }
-            _ => return None,
+            _ => None,
         };
+        form.map(Change::Always)
+    }
+
+    /// For an operation on constants with these bits, if rounding gives another result.
+    fn exactly(
+        &mut self,
+        at: At,
+        operands: Vec<u64>,
+        exact: Result<Leaf, Cause>,
+        rounded: Result<u64, Cause>,
+    ) -> Option<Change> {
         let exact = exact.map(|leaf| leaf.bits);
-        (exact != at_run_time).then(|| exact.map_or_else(Form::Undefined, Form::Const))
+        if exact == rounded || (self.rules == Rules::V03 && !self.sight.operations.contains(&at)) {
+            return None;
+        }
+        let form = exact.map_or_else(Form::Undefined, Form::Const);
+        let mut ids = self.instances.expr(at).form.operands().into_iter();
+        Some(match ids.all(|id| self.is_timeless(at.scalar(id))) {
+            true => Change::Always(form),
+            false => Change::While(operands, form),
+        })
     }
 
     fn note(&self, at: At) -> &Notes {

@@ -14,6 +14,8 @@ use crate::{ExprId, Form, Rules, Type, limits};
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Variables {
     Defined,
+    /// The same, but no `pre` is constant.
+    Timeless,
     /// Its type's zero. No real is exact then.
     Zero,
 }
@@ -21,6 +23,11 @@ pub(super) enum Variables {
 impl Pass<'_> {
     pub(super) fn constant(&mut self, at: At) -> Option<Leaf> {
         self.folded(at, Variables::Defined)
+    }
+
+    /// Whether a leaf is constant whatever the memories hold.
+    pub(super) fn is_timeless(&mut self, at: At) -> bool {
+        self.folded(at, Variables::Timeless).is_some()
     }
 
     /// A leaf of a `pre` of this expression and type, at the first tick.
@@ -75,12 +82,12 @@ impl Pass<'_> {
                 updated(at, (array, value), expr.width / length, index.bits)
             }
             // Its first value is that constant too, unless the type lacks it.
-            Form::Pre { of, ref ty, .. } if is_current => {
+            Form::Pre { of, ref ty, .. } if is_current && variables == Variables::Defined => {
                 let known = self.constant(at.leaf(of, at.position));
                 return known.filter(|leaf| ty.nearest(at.position, leaf.bits) == leaf.bits);
             }
             _ => match (self.instances.variable(at)?, variables) {
-                (variable, Variables::Defined) => variable.definition?,
+                (variable, Variables::Defined | Variables::Timeless) => variable.definition?,
                 (variable, Variables::Zero) => {
                     return Some(variable.ty.nearest(variable.position, 0).into());
                 }

@@ -1,6 +1,6 @@
 //! A model's file and its includes, as one run of tokens. Each file is read once.
 
-use super::skipped::refuse_run_on;
+use super::skipped::{callees, refuse_run_on};
 use super::token::{self, T, Token};
 use crate::diagnostic::{Failure, Result};
 use crate::{Diagnostic, Dialect, Sources, Span, limits};
@@ -72,7 +72,8 @@ pub fn read(
     let end = sources.files.first().map_or(0, |file| file.text.trim_end().len() as u32);
     tokens.push(Token { kind: T::End, span: Span { start: end, end } });
     token::free_declared_keywords(&mut tokens, &mut annotations);
-    annotations.iter().try_for_each(|it| refuse_run_on(it, sources))?;
+    let callees = callees(&tokens, sources);
+    annotations.iter().try_for_each(|it| refuse_run_on(it, sources, &callees))?;
     Ok(tokens)
 }
 

@@ -20,6 +20,7 @@ pub fn parse(tokens: Vec<Token>, sources: &Sources, dialect: Dialect) -> Result<
     let Dialect { reading, rules } = dialect;
     let has_carets = tokens.iter().any(|token| token.kind == T::Caret);
     let mut parser = Parser {
+        callees: skipped::callees(&tokens, sources),
         tokens,
         at: 0,
         sources,
@@ -41,6 +42,7 @@ struct Parser<'a> {
     sources: &'a Sources,
     reading: Reading,
     rules: Rules,
+    callees: skipped::Callees<'a>,
     program: Program<'a>,
     /// Expressions that are open.
     nesting: u32,
@@ -147,7 +149,7 @@ impl<'a> Parser<'a> {
             self.take();
         }
         match self.rules {
-            Rules::Current => skipped::refuse_run_on(&self.tokens[start..self.at], self.sources),
+            Rules::Current => skipped::refuse_run_on(&self.tokens[start..self.at], self.sources, &self.callees),
             _ => Ok(()),
         }
     }

@@ -9,8 +9,20 @@ const JOINING: [&str; 6] = ["provided", "from", "within", "at", "assuming", "of"
 /// Those that may begin a property.
 const OPENING: [&str; 2] = ["invariant", "reachable"];
 
+/// The names that may be called: those of nodes, functions and the constructors of datatypes.
+pub fn callees<'a>(tokens: &[Token], sources: &'a Sources) -> Callees<'a> {
+    let mut is_datatype = false;
+    let declared = tokens.windows(2).filter(|pair| {
+        is_datatype = pair[0].kind == T::Datatype || (is_datatype && pair[0].kind != T::Semicolon);
+        is_datatype || matches!(pair[0].kind, T::Node | T::Function | T::Imported)
+    });
+    declared.map(|pair| sources.text(pair[1].span)).collect()
+}
+
+pub type Callees<'a> = rustc_hash::FxHashSet<&'a str>;
+
 /// Fails if a statement or a declaration begins within a phrase, after its first token.
-pub fn refuse_run_on(phrase: &[Token], sources: &Sources) -> Result<()> {
+pub fn refuse_run_on(phrase: &[Token], sources: &Sources, callees: &Callees) -> Result<()> {
     let (mut open, mut choices, mut is_binding) = (0, 0, false);
     let mut ends_operand = false;
     for (at, &token) in phrase.iter().enumerate() {
@@ -26,9 +38,12 @@ pub fn refuse_run_on(phrase: &[Token], sources: &Sources) -> Result<()> {
             T::Else => choices == 0,
             T::If => true,
             T::Name => {
-                !JOINING.contains(&word) || rest.first().is_some_and(|next| next.kind == T::Eq)
+                !JOINING.contains(&word) || rest.first().is_some_and(|next| matches!(next.kind, T::Eq | T::Comma | T::OpenSquare))
             }
-            T::Open => lists_targets(rest) && sources.text(gap).contains(['\n', '\r']),
+            T::Open => {
+                let is_call = callees.contains(sources.text(before.span));
+                lists_targets(rest) && (!is_call || sources.text(gap).contains(['\n', '\r']))
+            }
             _ => false,
         };
         if begins {

@@ -77,7 +77,7 @@ pub enum T {
 
     #[regex(r"--[%!]MAIN[ \t]*(:[ \t]*true)?", line_mark)]
     #[regex(r"\(\*[%!]MAIN\s*(:\s*true\s*)?(;\s*)?\*\)", block_mark)]
-    #[regex(r"/\*[%!]MAIN\s*(:\s*true\s*)?(;\s*)?\*/")]
+    #[regex(r"/\*[%!]MAIN\s*(:\s*true\s*)?(;\s*)?\*/", block_mark)]
     Main,
     /// Runs to the next `;`, on whatever line.
     #[regex(r"--[%!]PROPERTY", line_mark)]
@@ -105,7 +105,7 @@ fn rest_of_line(lexer: &mut Lexer<T>) -> FilterResult<(), ()> {
 
 /// Whether JKind takes a mark that is spelt so for a comment.
 pub fn is_jkind_comment(mark: &str) -> bool {
-    mark.starts_with("--!") || mark.starts_with("(*")
+    !mark.starts_with("--%")
 }
 
 fn block_mark(lexer: &mut Lexer<T>) -> FilterResult<(), ()> {

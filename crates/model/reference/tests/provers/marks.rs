@@ -5,7 +5,7 @@ use crate::{AGREED, ALL, JKIND, K2, K3, gives, refused};
 #[test]
 fn a_mark_that_is_a_comment_to_jkind_chooses_the_main_node_only_for_kind_2() {
     let case = |mark| format!("node draft() returns (y: int); let y = 1; {mark}\n tel | | y = 2;");
-    for mark in ["(*%MAIN*)", "(*!MAIN: true; *)", "--!MAIN", "--!MAIN: true;"] {
+    for mark in ["(*%MAIN*)", "(*!MAIN: true; *)", "/*%MAIN*/", "--!MAIN", "--!MAIN: true;"] {
         gives(&case(mark), &[K2, K3], [1; 5]);
         gives(&case(mark), &[JKIND], [2; 5]);
         refused(&case(mark), &[AGREED], "a comment to JKind");
@@ -41,6 +41,8 @@ fn skipped_text_that_lacks_its_semicolon_is_refused_whatever_follows_it() {
         "y = 1;",
         "(y) = 1;",
         "from = 1;",
+        "from, y = (1, 1);",
+        "at[k] = 1;",
         "assert c;",
         "--%MAIN;",
         "--%PROPERTY c;",
@@ -57,6 +59,8 @@ fn skipped_text_that_lacks_its_semicolon_is_refused_whatever_follows_it() {
             gives(&case(";"), &[K2, K3], [0, 0, 0, 1, 1]);
         }
     }
+    refused("| v: int; | y = 1; check c (v) = 1;", &ALL, "expected `;`");
+    gives("y = 1; check same (t) = t;", &ALL, [1; 5]);
     refused("| | y = 1; check (c; assert c;", &ALL, "expected `;`");
     let shadowed = "const B = 1; node f() returns (y: int); const A = 3 B = 2; let y = B; tel";
     refused(&format!("{shadowed} | | y = f();"), &ALL, "expected `;`");
