@@ -51,7 +51,7 @@ fn an_upgrade_reads_earlier_models_as_their_release_did() {
         values(&site, "nested").len() + 5
     );
     for (held, code, message) in
-        [("false and", 2, "do not give `held:pre held` the value"), ("not a ->", 0, "")]
+        [("not a -> false and", 2, "do not give `held:pre held` the value"), ("not a ->", 0, "")]
     {
         let head = "node nested(x, a, b: bool) returns (y: int); var held: bool;";
         site.write("new.lus", &format!("{head} let held = {held} pre held; y = 3; tel"));

@@ -126,6 +126,11 @@ impl Feeder {
         is_led.then_some(()).ok_or(Refused::NotLeading)
     }
 
+    /// That in which the input's controller was last heard.
+    pub fn term(&self, input: u32) -> Option<Term> {
+        Some(self.heard[self.places.get(&input)?.0]?.term)
+    }
+
     /// `now` is the feeder's own clock.
     pub fn trigger(&mut self, port: &mut impl Port, mut supply: Supply, now: Duration) {
         self.now = now;

@@ -18,6 +18,7 @@ pub mod wiring;
 pub use controller::{Controller, Witnessed};
 pub use feeder::{Feeder, MAX_QUEUED_SETS, Refused, SetOutcome, Supply};
 pub use image::{ControllerImage, FeederImage, LogColumns, RecorderImage};
+pub use offer::Term;
 pub use quorum::{Claim, Instance, Lacks};
 pub use start::{Committed, Start, tally};
 

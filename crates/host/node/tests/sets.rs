@@ -45,7 +45,7 @@ fn start_feeder(network: &Network, dir: &Path) -> Endpoint {
 
 /// The status of the refusal, once the feeder is listening.
 async fn refusal(client: Client, feeder: Endpoint, input: u32, bits: u64, id: u64) -> u16 {
-    let request = SetRequest { input, bits, id: NonZeroU64::new(id) };
+    let request = SetRequest { input, bits, id: NonZeroU64::new(id), ticket: None };
     for _ in 0..6_000 {
         match client
             .post_json::<SetReply>(feeder, SET_PATH, &request, Duration::from_secs(60))

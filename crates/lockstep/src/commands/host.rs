@@ -3,7 +3,7 @@ use crate::exit::refuse;
 use crate::notice;
 use crate::supervisor::neighbours::NeighbourHosts;
 use crate::supervisor::{End, Policy, Relief, Successor, Supervisor};
-use deploy::{Cluster, Disk, HostBundle};
+use deploy::{Disk, HostBundle};
 use std::net::IpAddr;
 use std::path::PathBuf;
 
@@ -36,7 +36,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         tracing::warn!("the last change's plan will be fetched again, as {cause}");
     }
     // What is wrong with these files is reported where they are needed.
-    let model = Cluster::read(&bundle.dir).and_then(|cluster| cluster.model());
+    let model = deploy::read(&bundle.client_dir().join(deploy::names::MODEL));
     model.iter().for_each(tell_if_outdated);
     let mut next = run_plan(&args, (bundle, None), Relief::default())?;
     while let Some((Successor { bundle, is_announced }, relief)) = next {

@@ -12,6 +12,7 @@ mod histories;
 mod hosts;
 mod hygiene;
 mod images;
+mod late_sets;
 mod one_host;
 mod resume;
 mod retyping;

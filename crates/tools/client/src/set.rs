@@ -90,7 +90,6 @@ impl<'a> Setter<'a> {
             InputMode::Random => return Err(Error::NotManual("random sensors")),
             InputMode::Manual => {}
         }
-        let request = SetRequest { input, bits, id: None };
         let standby = manifest.standbys.iter().find(|it| it.controller == placed.controller);
         let feeder = |number: u32| &manifest.feeders[number as usize];
         let (home, spare) = (feeder(placed.feeder), standby.map(|it| feeder(it.feeder)));
@@ -105,14 +104,19 @@ impl<'a> Setter<'a> {
                 return Err(not_set("the run is stopped".into()));
             }
             let leader = match spare {
-                None => Some(home),
+                None => Some((home, self.runtime.block_on(ticket(client, home, input, left())))),
                 Some(spare) => {
                     self.runtime.block_on(Self::leader(client, [home, spare], input, left()))
                 }
             };
             let cause = match leader {
                 None => "neither instance of its controller leads".into(),
-                Some(feeder) => {
+                Some((_, Err(net::Error::Refused { status: 400 | 401 | 403, message }))) => {
+                    return Err(not_set(message));
+                }
+                Some((feeder, Err(cause))) => format!("{}: {cause}", feeder.name),
+                Some((feeder, Ok(ticket))) => {
+                    let request = SetRequest { input, bits, id: None, ticket: Some(ticket) };
                     let reply = client.post_json(feeder.endpoint, SET_PATH, &request, left());
                     match self.runtime.block_on(reply) {
                         Ok(SetReply { tick }) => {
@@ -144,26 +148,35 @@ impl<'a> Setter<'a> {
         }
     }
 
-    /// The feeder that says first that its instance leads. Both are asked, since a request sent to
+    /// The feeder that says first that its instance leads, with its ticket. Both are asked, since a request sent to
     /// a dead machine could not be taken back.
     async fn leader<'f>(
         client: &net::Client,
         feeders: [&'f Service; 2],
         input: u32,
         left: Duration,
-    ) -> Option<&'f Service> {
-        let ask = async |feeder: &Service| loop {
-            let reply = client.post_json::<()>(feeder.endpoint, LEAD_PATH, &input, left);
-            // A caller that is not let in learns why from the request itself.
-            if let Ok(()) | Err(net::Error::Refused { status: 401 | 403, .. }) = reply.await {
-                break;
+    ) -> Option<(&'f Service, Result<u64, net::Error>)> {
+        let ask = async |feeder| loop {
+            let reply = ticket(client, feeder, input, left).await;
+            if let Ok(_) | Err(net::Error::Refused { status: 401 | 403, .. }) = reply {
+                break (feeder, reply);
             }
             tokio::time::sleep(RETRY).await;
         };
         tokio::select! {
-            () = ask(feeders[0]) => Some(feeders[0]),
-            () = ask(feeders[1]) => Some(feeders[1]),
+            answer = ask(feeders[0]) => Some(answer),
+            answer = ask(feeders[1]) => Some(answer),
             () = tokio::time::sleep(left.min(SEARCH)) => None,
         }
     }
+}
+
+/// Gives a request its place among those for its input.
+async fn ticket(
+    client: &net::Client,
+    feeder: &Service,
+    input: u32,
+    left: Duration,
+) -> Result<u64, net::Error> {
+    client.post_json(feeder.endpoint, LEAD_PATH, &input, left).await
 }

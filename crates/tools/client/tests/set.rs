@@ -4,7 +4,7 @@ use axum::{Router, http::StatusCode, routing::post};
 use client::{Error, Setter};
 use deploy::{Cluster, Input, InputMode, Manifest, Service, Settings};
 use net::{Endpoint, Network, Server};
-use node::feeder::api::SET_PATH;
+use node::feeder::api::{LEAD_PATH, SET_PATH};
 use std::time::Duration;
 use trace::{Column, Kind};
 
@@ -12,7 +12,8 @@ fn error_after(status: StatusCode) -> Error {
     let network = Network::loopback();
     let server = Server::bind(&network, ([127, 0, 0, 1], 0).into()).unwrap();
     let endpoint = Endpoint { host: 0, port: server.port() };
-    server.spawn(Router::new().route(SET_PATH, post(move || async move { status }))).unwrap();
+    let routes = Router::new().route(SET_PATH, post(move || async move { status }));
+    server.spawn(routes.route(LEAD_PATH, post(async || "7"))).unwrap();
     let column = Column { name: "track".into(), kind: Kind::Bool };
     let manifest = Manifest {
         run: 1,

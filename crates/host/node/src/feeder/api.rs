@@ -5,10 +5,10 @@
 //! | 200 | committed; the body is a [`SetReply`] |
 //! | 400 | not an input of this feeder, or a value outside its type; nothing was queued |
 //! | 409 | its instance stopped leading, or another boot of the feeder took requests too; the value may or may not be latched |
-//! | 421 | its instance of the controller does not lead; nothing was offered |
+//! | 421 | its instance of the controller does not lead, or the ticket is void; nothing was offered |
 //! | 429 | the queue is full; nothing was queued |
 //!
-//! `POST /lead` with an input's number gives 421 or 400 as a `set` would, and otherwise 200.
+//! `POST /lead` with an input's number gives 421 or 400 as a `set` would, and otherwise a ticket.
 
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU64;
@@ -27,6 +27,9 @@ pub struct SetRequest {
     /// A random number. A request repeated with the same one, before any other `set` of that input
     /// is accepted, is latched once and gets the same tick, also from a restarted feeder.
     pub id: Option<NonZeroU64>,
+    /// It is void once a request with a later one has been accepted for that input, or the lead has
+    /// moved. So a request that the network has held back never undoes a later one.
+    pub ticket: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

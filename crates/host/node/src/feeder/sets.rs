@@ -7,8 +7,9 @@ use axum::http::StatusCode;
 use axum::{Json, Router, routing::post};
 use cells::NodeSide;
 use port::Sealed;
-use protocol::{Feeder, Refused, SetOutcome, Supply};
+use protocol::{Feeder, Refused, SetOutcome, Supply, Term};
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::watch;
 use trace::Column;
@@ -25,6 +26,14 @@ struct Queues {
     columns: BTreeMap<u32, Column>,
     /// By request id. A request stays queued if its client goes away.
     waiting: HashMap<u64, Waiting>,
+    /// By input.
+    tickets: HashMap<u32, Tickets>,
+}
+
+/// Those that hold, and the term for which they do.
+struct Tickets {
+    open: Range<u64>,
+    term: Option<Term>,
 }
 
 struct Waiting {
@@ -34,7 +43,8 @@ struct Waiting {
 
 impl SetService {
     pub fn new(feeder: Feeder, port: Sealed<NodeSide>, columns: BTreeMap<u32, Column>) -> Self {
-        Self(Arc::new(Mutex::new(Queues { feeder, port, columns, waiting: HashMap::new() })))
+        let (waiting, tickets) = Default::default();
+        Self(Arc::new(Mutex::new(Queues { feeder, port, columns, waiting, tickets })))
     }
 
     pub fn routes(&self) -> Router {
@@ -67,12 +77,23 @@ impl Queues {
         self.feeder.trigger(&mut self.port, Supply::Sets(&mut committed), since_boot());
     }
 
+    /// The tickets that hold now. They begin at random, so that no other boot's or term's are among them.
+    fn tickets(&mut self, input: u32) -> &mut Range<u64> {
+        let (first, term) = (rand::random::<u64>() >> 1, self.feeder.term(input));
+        let fresh = || Tickets { open: first..first, term };
+        let tickets = self.tickets.entry(input).or_insert_with(fresh);
+        if tickets.term != term {
+            *tickets = fresh();
+        }
+        &mut tickets.open
+    }
+
     fn submit(
         &mut self,
         request: SetRequest,
     ) -> Result<watch::Receiver<Option<SetOutcome>>, Refusal> {
         let bad = |message: String| (StatusCode::BAD_REQUEST, message);
-        let SetRequest { input, bits, id } = request;
+        let SetRequest { input, bits, id, ticket } = request;
         let column = self.columns.get(&input).ok_or_else(|| refusal(Refused::UnknownInput))?;
         if !column.kind.contains(bits) {
             return Err(bad(format!("the value is outside the type of `{}`", column.name)));
@@ -81,7 +102,11 @@ impl Queues {
         if self.waiting.get(&id).is_some_and(|waiting| waiting.request != request) {
             return Err(bad(format!("another request with the id {id} is waiting")));
         }
+        if ticket.is_some_and(|ticket| !self.tickets(input).contains(&ticket)) {
+            return Err((StatusCode::MISDIRECTED_REQUEST, "a later request has come first".into()));
+        }
         self.feeder.submit(input, id, bits).map_err(refusal)?;
+        ticket.inspect(|ticket| self.tickets(input).start = ticket + 1);
         let new = || Waiting { request, outcome: watch::Sender::new(None) };
         let outcome = self.waiting.entry(id).or_insert_with(new).outcome.subscribe();
         // The sensor changes now, not at the feeder's next trigger.
@@ -106,8 +131,12 @@ async fn set(
 async fn lead(
     State(service): State<SetService>,
     Json(input): Json<u32>,
-) -> Result<Json<()>, Refusal> {
-    service.queues().feeder.check_lead(input).map(Json).map_err(refusal)
+) -> Result<Json<u64>, Refusal> {
+    let mut queues = service.queues();
+    queues.feeder.check_lead(input).map_err(refusal)?;
+    let tickets = queues.tickets(input);
+    tickets.end += 1;
+    Ok(Json(tickets.end - 1))
 }
 
 fn refusal(refused: Refused) -> Refusal {

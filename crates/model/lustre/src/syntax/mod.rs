@@ -149,7 +149,9 @@ impl<'a> Parser<'a> {
             self.take();
         }
         match self.rules {
-            Rules::Current => skipped::refuse_run_on(&self.tokens[start..self.at], self.sources, &self.callees),
+            Rules::Current => {
+                skipped::refuse_run_on(&self.tokens[start..self.at], self.sources, &self.callees)
+            }
             _ => Ok(()),
         }
     }

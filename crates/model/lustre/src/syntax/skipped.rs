@@ -38,7 +38,10 @@ pub fn refuse_run_on(phrase: &[Token], sources: &Sources, callees: &Callees) -> 
             T::Else => choices == 0,
             T::If => true,
             T::Name => {
-                !JOINING.contains(&word) || rest.first().is_some_and(|next| matches!(next.kind, T::Eq | T::Comma | T::OpenSquare))
+                !JOINING.contains(&word)
+                    || rest
+                        .first()
+                        .is_some_and(|next| matches!(next.kind, T::Eq | T::Comma | T::OpenSquare))
             }
             T::Open => {
                 let is_call = callees.contains(sources.text(before.span));

@@ -1,0 +1,34 @@
+//! A `set` that the network has held back.
+
+use crate::support::{PATIENCE, Sandbox, eventually};
+use node::feeder::api::{LEAD_PATH, NOT_LEADING, SET_PATH, SetReply, SetRequest};
+
+#[test]
+fn a_request_that_arrives_after_a_later_one_was_confirmed_is_refused() {
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(x: int) returns (y: int); let y = x; tel");
+    site.write("m.csv", "signal,controller\nx,west\ny,west\n");
+    let _run = site.start("m.lus --placement m.csv --standby");
+    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
+    let feeder = cluster.manifest.feeders[cluster.manifest.inputs[0].feeder as usize].endpoint;
+    let (client, runtime) = (cluster.client().unwrap(), net::runtime().unwrap());
+    let lead = |to: &str| {
+        eventually("it leads", || {
+            site.output(&format!("switch --dir run {to}"));
+            let ticket = runtime.block_on(client.post_json::<u64>(feeder, LEAD_PATH, &0, PATIENCE));
+            (ticket.is_ok() == (to == "--home")).then_some(ticket.ok())
+        })
+    };
+
+    for is_at_standby in [false, true] {
+        let held_back = SetRequest { input: 0, bits: 1, id: None, ticket: lead("--home") };
+        is_at_standby.then(|| lead("west"));
+        eventually("it is set", || site.output("set --dir run x 2").status.success().then_some(()));
+        lead("--home");
+        let answer = client.post_json::<SetReply>(feeder, SET_PATH, &held_back, PATIENCE);
+        let answer = runtime.block_on(answer);
+        assert!(matches!(answer, Err(net::Error::Refused { status: NOT_LEADING, .. })));
+    }
+    site.await_more("run", 10);
+    assert!(!site.ok("export --dir run y").contains(",1\n"));
+}
