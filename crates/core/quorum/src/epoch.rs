@@ -62,7 +62,7 @@ impl Epoch {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize,
 )]
-pub(crate) struct Rank {
+pub struct Rank {
     pub epoch: Epoch,
     pub length: u64,
 }

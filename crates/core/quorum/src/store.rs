@@ -111,7 +111,7 @@ pub struct LogMeta {
 
 impl LogMeta {
     /// A partial log counts as no log at all.
-    pub(crate) fn rank(&self) -> Rank {
+    pub fn rank(&self) -> Rank {
         if self.partial && !without!(PartialHasNoRank) {
             return Rank::default();
         }

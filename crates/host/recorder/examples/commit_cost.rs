@@ -99,14 +99,14 @@ fn traffic(controllers: impl Iterator<Item = usize>, length: Duration) -> Vec<En
 }
 
 enum Disk {
-    Journal(Journal),
+    Journal(Box<Journal>),
     Redb(Database, Design),
 }
 
 impl Disk {
     fn create(design: Design, dir: &Path) -> Result<Self> {
         Ok(match design {
-            Design::Journal | Design::OwnDisk => Self::Journal(Journal::create(dir, 1)?),
+            Design::Journal | Design::OwnDisk => Self::Journal(Journal::create(dir, 1)?.into()),
             _ => Self::Redb(
                 Database::builder().set_cache_size(8 << 20).create(dir.join("db"))?,
                 design,

@@ -36,6 +36,8 @@ pub struct Config {
     pub port: PathBuf,
     /// All that the recorder stores. If it is missing, the disk is empty.
     pub data_dir: PathBuf,
+    /// Whether that may be a copy, while the recorder's own disk is elsewhere.
+    pub may_be_copy: bool,
     /// This machine's, which may have volumes that it lacks.
     pub shelves: Vec<Shelf>,
     pub clock: node::clock::Clock,

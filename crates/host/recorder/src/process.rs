@@ -10,7 +10,7 @@ use node::clock::Timer;
 use quorum::{Recorder, RecorderPhase, Store as _};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 /// A client that reads a stopped run holds its disks, and lets go soon after the run resumes.
 const LOCK_PATIENCE: Duration = Duration::from_secs(10);
@@ -34,6 +34,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let mut port =
         port::Sealed::new(cells::NodeSide::open(&config.port, layout)?, layout, config.run);
     let mut store = open_when_free(&config)?;
+    store.forget_lone_ends();
     let mut core = Recorder::new(&config.image.wiring, config.tuning, rand::random(), &mut store)?
         .auditing(config.image.audit(), crate::unix_ms())
         .expecting(&config.committed);
@@ -62,7 +63,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         }
     }
 
-    let (mut timer, start) = (Timer::new(config.clock), Instant::now());
+    let (mut timer, mut uptime) = (Timer::new(config.clock), Uptime::new());
     let logs = vec![Reach::default(); config.image.logs.len()];
     let mut readiness =
         Readiness { phase: Phase::Starting { why: String::new() }, era: None, logs };
@@ -83,7 +84,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         port.warm();
         core.set_clock(store.reader().clock());
         port.cells().begin_batch();
-        let requests = core.step(&mut port, &mut store, start.elapsed())?;
+        let requests = core.step(&mut port, &mut store, uptime.read())?;
         port.cells().end_batch();
         requests.into_iter().for_each(|request| peers.send(request));
         if update(&mut readiness, &core, &config) {
@@ -114,6 +115,26 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         store.tend()?;
         store.close_journal(IDLE)?;
         timer.wait_at(port.cells());
+    }
+}
+
+/// A steady clock that also counts any leap of the calendar. That may be the only sign that the machine
+/// was suspended, or has been put back with its memory.
+struct Uptime {
+    total: Duration,
+    last: (Instant, SystemTime),
+}
+
+impl Uptime {
+    fn new() -> Self {
+        Self { total: Duration::ZERO, last: (Instant::now(), SystemTime::now()) }
+    }
+
+    fn read(&mut self) -> Duration {
+        let (steady, date) = std::mem::replace(&mut self.last, (Instant::now(), SystemTime::now()));
+        let leap = self.last.1.duration_since(date).ok().filter(|&it| it >= quorum::ABSENCE);
+        self.total += leap.unwrap_or(self.last.0 - steady);
+        self.total
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::Config;
 use crate::api::{Batch, History, Read, Status};
 use crate::error::{Error, Result};
-use crate::store::{Reach, Reader, Readiness, Settings, StandIn, Store};
+use crate::store::{Reach, Reader, Readiness, Settings, StandIn, Store, SureLengths};
 use quorum::{Audit, Claim, RecoverError, SEATS, StoppedZone, Store as _};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +18,8 @@ pub struct Stopped {
     stores: [Store; SEATS],
     /// What the stores are in, if their own disk is full.
     stand_ins: Vec<StandIn>,
+    /// All that it shows, if the disks may be copies.
+    sure: Option<SureLengths>,
 }
 
 struct Zone {
@@ -27,6 +29,7 @@ struct Zone {
     name: String,
     /// This machine's, besides those of the three.
     shelves: Vec<Shelf>,
+    may_be_copies: bool,
 }
 
 impl Zone {
@@ -40,6 +43,7 @@ impl Zone {
             audit: configs[0].image.audit(),
             name: configs[0].name_zone(configs[0].image.zone),
             shelves: configs.iter().flat_map(|it| it.shelves.clone()).collect(),
+            may_be_copies: configs.iter().any(|it| it.may_be_copy),
         }
     }
 
@@ -83,8 +87,15 @@ impl Stopped {
     /// The same for bare stores. They are refused below `committed`, which goes by log.
     pub fn with(settings: [Settings; SEATS], committed: &[Claim]) -> Result<Self> {
         let name = format!("zone {}", settings[0].identity.zone);
-        let (audit, shelves) = Default::default();
-        Self::to_read(Zone { settings, committed: committed.into(), audit, name, shelves })
+        let (audit, shelves, may_be_copies) = Default::default();
+        Self::to_read(Zone {
+            settings,
+            committed: committed.into(),
+            audit,
+            name,
+            shelves,
+            may_be_copies,
+        })
     }
 
     /// What follows the plan with these zones, if it has ended. A change that was being decided is
@@ -182,7 +193,9 @@ fn try_recover(linked: &[Zone]) -> Result<Vec<Stopped>> {
     let opened = each(linked, |it| {
         let mut stores = open(&it.settings)?;
         mend(&mut stores, it)?;
-        Ok(Stopped { number: it.number(), stores, stand_ins: Vec::new() })
+        let sure = it.may_be_copies.then(|| SureLengths::note(&mut stores, &it.committed));
+        let sure = sure.transpose()?.flatten();
+        Ok(Stopped { number: it.number(), stores, stand_ins: Vec::new(), sure })
     });
     let mut opened: Vec<_> = opened.into_iter().collect::<Result<_>>()?;
     let zones =
@@ -227,7 +240,9 @@ impl History for Stopped {
     type Error = Error;
 
     fn status(&self) -> Result<Status> {
-        self.highest().status()
+        let mut status = self.highest().status()?;
+        self.sure.iter().for_each(|sure| sure.limit(self.highest(), &mut status.columns));
+        Ok(status)
     }
 
     fn read(&self, request: &Read) -> Result<Batch> {

@@ -2,6 +2,7 @@
 
 mod ages;
 mod console;
+mod copies;
 mod counts;
 mod cursors;
 mod diagnosis;

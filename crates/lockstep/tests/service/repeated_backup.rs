@@ -41,7 +41,7 @@ fn a_backup_keeps_the_outputs_that_the_run_has_pruned_since() {
 }
 
 #[test]
-fn a_backup_makes_good_its_own_lost_and_damaged_files_or_fails() {
+fn a_backup_makes_good_its_own_lost_and_damaged_files_or_fails_and_verify_finds_them() {
     let site = site_with_new_model();
     let _run = site.spawn(&format!("run {OLD} --random-inputs --dir run"));
     await_more(&site, "run", "sum", 10);
@@ -56,6 +56,7 @@ fn a_backup_makes_good_its_own_lost_and_damaged_files_or_fails() {
         *damaged.last_mut().unwrap() ^= 1;
         for harm in [None, Some(&damaged)] {
             harm.map_or_else(|| fs::remove_file(&file), |it| fs::write(&file, it)).unwrap();
+            site.expect(1, "missing or damaged", "verify --dir copy");
             if site.output("backup --dir run --out copy").status.success() {
                 assert!(fs::read(&file).is_ok_and(|it| it == sound), "{}", file.display());
             }

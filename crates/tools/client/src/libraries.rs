@@ -1,6 +1,7 @@
 //! Each zone's volumes, from wherever they are kept.
 
 use deploy::Cluster;
+use deploy::past::Past;
 use volumes::{Library, Name};
 
 /// Shared among the zones.
@@ -20,6 +21,20 @@ impl Libraries {
     /// For the chain that this zone had under any plan.
     pub fn of(&self, zone: u32) -> &Library {
         &self.0[zone as usize % self.0.len()]
+    }
+
+    /// Reads every volume of a past whole, as a restore does.
+    pub fn read_all(&self, past: &Past) -> Result<(), volumes::Error> {
+        let of_zone = |(zone, roots): (u32, Vec<Name>)| {
+            let (sources, mut outcome) = (self.of(zone).sources(), Ok(()));
+            let mut read = |name: Name, _| {
+                let volume = (!name.is_below(past.floor())).then(|| sources.volume(name))?;
+                volume.map_err(|error| outcome = Err(error)).ok()
+            };
+            roots.into_iter().for_each(|root| volumes::walk(root, &mut read));
+            outcome
+        };
+        at_once(past.inherited(self.0.len()), of_zone).into_iter().collect()
     }
 
     /// Whether the best copy of a volume that is to be had is pruned.

@@ -97,6 +97,9 @@ fn held(stop: Option<Stop>, tick: u64, saved: Option<u64>) -> Option<Held> {
 pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
     let (editions, mut timeline) = (cluster.editions()?, Timeline::new(cluster));
     let (mut report, mut before) = (Report::default(), None::<Replay>);
+    if !cluster.has_logs() {
+        timeline.libraries.read_all(&cluster.past)?;
+    }
     report.floor = timeline.ask_floor()?;
     let first = editions.iter().rposition(|it| report.floor > 0 && it.from <= report.floor);
     for (number, edition) in editions.iter().enumerate().skip(first.unwrap_or(0)) {

@@ -14,6 +14,7 @@ use crate::lineage::Ending;
 use crate::message::{Address, Answer, EraStatus, Hindrance, Question, Route, Stage};
 use alloc::vec;
 use alloc::vec::Vec;
+use core::ops::Range;
 use core::time::Duration;
 
 /// Recorders that close together wait for each other's canvass, in the order of their addresses.
@@ -34,6 +35,8 @@ pub(super) struct Membership {
     peers: [Option<(EraStatus, Duration)>; 2],
     /// By member: its start, and the latest time on that one's clock that it has told.
     clocks: Vec<(Epoch, Duration)>,
+    /// By peer, after an absence: the time in which it waits for an answer that has yet to come.
+    awaited: [Option<Range<Duration>>; 2],
     poll_at: Duration,
     /// Whose turn it is to be polled, while it is open.
     polled: usize,
@@ -74,6 +77,7 @@ impl Membership {
             later_era: Epoch::default(),
             peers: Default::default(),
             clocks: vec![Default::default(); SEATS * *count as usize],
+            awaited: Default::default(),
             poll_at: Duration::ZERO,
             polled: address.seat.into(),
             led_until: Duration::ZERO,
@@ -92,6 +96,18 @@ impl Membership {
     #[inline]
     pub fn is_open(&self) -> bool {
         matches!(self.stage, Stage::Open { .. })
+    }
+
+    /// It has been away. If it was put back, a peer that knows better may be the only one that can tell, so
+    /// it waits for both. It cannot wait for ever, since that peer may be dead.
+    pub fn wake(&mut self, tuning: &Tuning, now: Duration) {
+        (self.awaited, self.poll_at) = ([(); 2].map(|()| Some(now..now + tuning.patience)), now);
+    }
+
+    /// Whether it hears writers, and gives receipts.
+    #[inline]
+    pub fn takes_entries(&self, now: Duration) -> bool {
+        self.is_open() && !self.awaited.iter().flatten().any(|it| it.contains(&now))
     }
 
     /// Its phase while it is closed.
@@ -240,7 +256,7 @@ impl Membership {
 
     pub fn hear(
         &mut self,
-        from: Address,
+        Route { to: from, sent, .. }: Route,
         answer: &Answer,
         ledger: &Ledger,
         tuning: &Tuning,
@@ -265,6 +281,7 @@ impl Membership {
         }
         if let Some(peer) = ledger.peer(from).filter(|_| self.stage != Stage::Starting) {
             self.peers[peer] = Some((era_status.clone(), now));
+            self.awaited[peer].take_if(|it| it.start <= sent);
             if era_status.starts[ledger.seat] > ledger.disk.starts[ledger.seat] {
                 return Verdict::StartAgain;
             }
@@ -318,7 +335,7 @@ impl Membership {
         Instance::Home.mark(boot.nonce.wrapping_add(self.openers << 16 | member))
     }
 
-    /// A closed recorder polls both peers. An open one polls them and its own seat in the next zone in
+    /// A recorder that is closed, or has just woken, polls both peers. Any other polls them and its own seat in the next zone in
     /// turn, so a zone that has been asleep, or has been rolled back with its memory, soon learns of it.
     pub fn questions(
         &mut self,
@@ -329,13 +346,14 @@ impl Membership {
         let mut questions =
             self.opener.as_mut().map(|it| it.questions(tuning, now)).unwrap_or_default();
         if now >= self.poll_at && self.stage != Stage::Starting {
-            self.poll_at = now + if self.is_open() { tuning.poll } else { tuning.start_retry / 2 };
+            let is_calm = self.takes_entries(now);
+            self.poll_at = now + if is_calm { tuning.poll } else { tuning.start_retry / 2 };
             let peers = [0, 1].map(|peer| ledger.address_of(peer));
             let next = self.scope.linked.iter().find(|&&it| it > self.address.zone);
             let next = Address { zone: *next.unwrap_or(&self.scope.linked[0]), ..self.address };
             self.polled = (self.polled + 1) % SEATS;
             let in_turn = [peers.get(self.polled).copied().unwrap_or(next)];
-            let polled = if self.is_open() { &in_turn[..] } else { &peers[..] };
+            let polled = if is_calm { &in_turn[..] } else { &peers[..] };
             let polled = polled.iter().filter(|&&to| to != self.address);
             questions.extend(polled.map(|&to| (to, Question::Poll)));
         }

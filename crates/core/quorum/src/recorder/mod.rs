@@ -37,6 +37,9 @@ use port::Port;
 use serde::{Deserialize, Serialize};
 use start::Start;
 
+/// A recorder whose steps are this far apart may have been put back with its memory (rule 11).
+pub const ABSENCE: Duration = Duration::from_secs(1);
+
 /// Speeds and sizes. No value makes a recorder unsafe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tuning {
@@ -152,9 +155,12 @@ pub struct Recorder {
     /// Whether that has all that its cells have held since it was last open.
     has_read_cells: bool,
     audit: Audit,
-    /// The time of the last step, and what a calendar said when that clock was at zero.
+    /// The time of the last step, and what a calendar said when that clock was at zero. It stands still
+    /// through an absence, so that it stays behind any time that a lost future has told others.
     now: Duration,
     unix_ms: u64,
+    /// How far that is behind the caller's clock. None before the first step.
+    absences: Option<Duration>,
     catch_up: CatchUp,
     /// While it is marked, the length with which each log begins the era.
     bases: Vec<u64>,
@@ -186,6 +192,7 @@ impl Recorder {
             audit: Audit::default(),
             now: Duration::ZERO,
             unix_ms: 0,
+            absences: None,
             catch_up: CatchUp::new(logs),
             bases: Vec::new(),
             cells: Cells::new(wiring, tuning.beat_gap),
@@ -258,12 +265,12 @@ impl Recorder {
         now: Duration,
     ) -> Result<Vec<Request>, S::Error> {
         self.unless_stopped(|this| {
-            this.now = now;
+            let now = this.keep_time(now);
             this.take_replies(store)?;
             if this.ending().is_some() {
                 return this.ledger.commit(store).map(|()| Vec::new());
             }
-            if this.membership.is_open() {
+            if this.membership.takes_entries(now) {
                 this.cells.elect(port, &mut this.ledger, now);
                 if !this.cells.sample_writers(port, store, &mut this.ledger, &mut this.catch_up)? {
                     this.doubt();
@@ -274,11 +281,13 @@ impl Recorder {
                 this.cells.sample_claims(port, &mut this.heard_claims);
             }
             this.ledger.commit(store)?;
-            if this.membership.is_open() {
+            if this.membership.takes_entries(now) {
                 this.cells.show(port, store, &this.ledger)?;
-                if !this.cells.sample_peers(port, &mut this.ledger, &mut this.catch_up) {
-                    this.start_again();
-                }
+            }
+            if this.membership.is_open()
+                && !this.cells.sample_peers(port, &mut this.ledger, &mut this.catch_up)
+            {
+                this.start_again();
             }
             let mut requests = this.requests(store)?;
             let own = this.membership.address;
@@ -377,6 +386,20 @@ impl Recorder {
         &self.audit
     }
 
+    /// Moves its own clock on, and reads it.
+    fn keep_time(&mut self, given: Duration) -> Duration {
+        let pause = self.absences.map(|absences| given.saturating_sub(absences + self.now));
+        let absences = self.absences.get_or_insert_default();
+        if let Some(pause) = pause.filter(|&it| it >= ABSENCE && !without!(Absence)) {
+            // The polls from here on have a later time than any before.
+            let lost = pause - Duration::from_millis(1);
+            (*absences, self.unix_ms) = (*absences + lost, self.unix_ms + lost.as_millis() as u64);
+            self.membership.wake(&self.tuning, given - *absences);
+        }
+        self.now = given.saturating_sub(*absences);
+        self.now
+    }
+
     fn unless_stopped<T: Default, E>(
         &mut self,
         work: impl FnOnce(&mut Self) -> Result<T, E>,
@@ -457,7 +480,7 @@ impl Recorder {
             }
             (answer, peer) => {
                 let Self { membership, ledger, tuning, now, .. } = self;
-                let verdict = membership.hear(route.to, &answer, ledger, tuning, *now);
+                let verdict = membership.hear(route, &answer, ledger, tuning, *now);
                 self.obey(verdict);
                 peer.into_iter().for_each(|peer| self.fetch_bases(peer));
             }

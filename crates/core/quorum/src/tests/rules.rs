@@ -44,6 +44,7 @@ pub enum Rule {
     LaterEraCloses,
     NoEarlierEra,
     MemoryImage,
+    Absence,
     WriterImage,
     UsedEraInAll,
     Inputs,

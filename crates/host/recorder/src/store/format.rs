@@ -32,7 +32,9 @@ fn samples() -> Vec<u8> {
     let cuts = vec![Cut { entries: 20, digest: 21 }];
     let marks = Marks { checkpoint: Some((22, &[23])), base: Some(Volume::base(2, &[24]).name()) };
     let volume = Volume::after(None, [(extent, run)].into_iter(), cuts, marks);
-    let journal = std::fs::read(dir.path().join("journal-0")).unwrap();
+    let mut journal = std::fs::read(dir.path().join("journal-0")).unwrap();
+    // Beyond the two records there is only a spare, which a journal need not have.
+    journal[2 * 4096..].fill(0);
     checked::encode(&(journal, Checkpoint { state, head: volume.head() }, volume.bytes()))
 }
 

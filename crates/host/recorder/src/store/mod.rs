@@ -14,6 +14,7 @@ mod floor;
 #[cfg(test)]
 mod format;
 mod journal;
+mod lone_ends;
 mod mirror;
 mod offers;
 mod reader;
@@ -30,6 +31,7 @@ mod usage;
 
 pub use directory::Identity;
 pub use journal::Journal;
+pub use lone_ends::SureLengths;
 pub use mirror::{Reach, Readiness};
 pub use reader::Reader;
 pub use sealed::{Origin, Origins};
@@ -263,7 +265,8 @@ impl Store {
     }
 
     /// Puts an empty record behind a commit that has been the last for `idle`. Damage to the last
-    /// record cannot be told from a torn write, so a journal at rest ends with one that holds nothing.
+    /// record and its spare cannot be told from a torn write, so a journal at rest ends with one that holds
+    /// nothing.
     pub fn close_journal(&mut self, idle: Duration) -> Result<()> {
         if self.exposed.is_some_and(|since| since.elapsed() >= idle) {
             self.journal.append(&[])?;

@@ -34,6 +34,8 @@ fn a_torn_last_record_is_dropped_and_the_next_takes_its_place() {
         let dir = tempfile::tempdir().unwrap();
         let mut records = filled(dir.path());
         without_page(dir.path(), page);
+        // Its spare is torn too.
+        (8..64).for_each(|page| without_page(dir.path(), page));
         let (mut journal, found) = replayed(dir.path(), 1).unwrap();
         assert_eq!(found, records[..3]);
         records[3] = vec![5; 10];

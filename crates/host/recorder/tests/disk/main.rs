@@ -8,6 +8,7 @@ mod damage;
 mod floor;
 mod http;
 mod journal;
+mod last_record;
 mod logs;
 mod mixes;
 mod replacements;

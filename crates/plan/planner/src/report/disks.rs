@@ -37,7 +37,8 @@ pub(super) fn written_per_second(subject: Subject<'_>, per_controller: &[Costs])
         let commits = COMMITS_PER_SECOND * (1.0 - (-entries / COMMITS_PER_SECOND).exp());
         // At least a page each, and half a page more than their bytes if they are large.
         let half_pages = commits * PAGE_BYTES / 2.0;
-        half_pages + half_pages.hypot(bytes)
+        // Each record has a spare.
+        2.0 * (half_pages + half_pages.hypot(bytes))
     };
     zones.into_iter().map(written).fold(0.0, f64::max)
 }

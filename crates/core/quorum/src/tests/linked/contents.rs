@@ -111,7 +111,10 @@ pub fn two_receipts_that_never_counted_together_come_back() -> Outcome {
     world.zones[0].disks[0] = MemoryStore::default();
     world.boot_recorder(0, 0);
     world.run(60)?;
+    let asleep_since = world.now;
     world.latch_again_on(&[0, 2])?;
+    // Its clock stands still too, or it would ask its peers before it took an entry.
+    world.zones[0].slept[1] += world.now - asleep_since;
     world.zones[0].wipe_cells();
     world.controllers[0] = old_boot;
     world.trigger(0, &[], false)?;

@@ -1,6 +1,7 @@
 //! A check of eras on the real state machines, by random runs of three linked zones. Each rule is
 //! taken out in turn, to see the check fail.
 
+mod absences;
 mod contents;
 mod openings;
 mod scripts;
@@ -8,6 +9,7 @@ mod storm;
 mod world;
 
 use super::rules::{Rule, Rule::*, removing};
+use absences::*;
 use contents::*;
 use scripts::*;
 use std::ops::Range;
@@ -101,6 +103,24 @@ fn rule_11_and_it_does_not_rejoin_the_earlier_one() {
 #[test]
 fn rule_11_word_from_its_own_future_closes_a_recorder() {
     script_shows(Harm::TwoHistories, MemoryImage, a_zone_is_rolled_back_with_its_memory);
+}
+
+#[test]
+fn rule_11_after_an_absence_a_recorder_asks_both_peers_before_it_gives_a_receipt() {
+    script_shows(Harm::Lost, Absence, two_recorders_are_put_back_with_their_writer);
+    script_shows(Harm::Lost, Absence, one_is_put_back_with_its_writer_beside_one_that_lags);
+}
+
+#[test]
+fn rule_11_and_goes_on_without_one_that_is_dead() {
+    assert_eq!(two_recorders_wake_and_the_third_is_dead(), Ok(()));
+}
+
+/// To those two, it is just as if the third had died.
+#[test]
+#[should_panic(expected = "Lost")]
+fn two_recorders_whose_clocks_go_back_too_lose_nothing() {
+    two_recorders_are_put_back_with_their_clocks().unwrap();
 }
 
 #[test]

@@ -1,0 +1,48 @@
+//! Recorders that find by their clocks that they have been away.
+
+use super::scripts::Outcome;
+use super::world::{Harm, World};
+use crate::ABSENCE;
+
+/// Zone 0 saves an input on the recorders `awake`. Those `restored` go back to before that, with the
+/// sensor, which then latches another. The one recorder that knows better is slow to be heard.
+fn put_back(awake: &[usize], restored: &[usize], do_clocks_leap: bool) -> Outcome {
+    let mut world = World::at_rest()?;
+    (world.is_sound, world.may_doubt) = (true, true);
+    let image = world.image();
+    world.trigger(0, &[], true)?;
+    (0..2).try_for_each(|_| world.rest(awake))?;
+    for &seat in restored {
+        world.roll_back_recorder(0, seat, &image);
+        if do_clocks_leap {
+            world.zones[0].slept[seat] = Default::default();
+        }
+    }
+    world.roll_back_controller(0, &image);
+    world.zones[0].wipe_cells();
+    world.trigger(0, &[], true)?;
+    let witness = world.zones[0].recorders[2].take();
+    world.run(12)?;
+    world.zones[0].recorders[2] = witness;
+    world.heal()
+}
+
+pub fn two_recorders_are_put_back_with_their_writer() -> Outcome {
+    put_back(&[0, 1, 2], &[0, 1], true)
+}
+
+pub fn one_is_put_back_with_its_writer_beside_one_that_lags() -> Outcome {
+    put_back(&[0, 2], &[0], true)
+}
+
+pub fn two_recorders_are_put_back_with_their_clocks() -> Outcome {
+    put_back(&[0, 1, 2], &[0, 1], false)
+}
+
+pub fn two_recorders_wake_and_the_third_is_dead() -> Outcome {
+    let mut world = World::running()?;
+    (world.zones[0].recorders[2], world.now) = (None, world.now + ABSENCE);
+    let before = world.committed[0];
+    world.run(40)?;
+    (world.committed[0] > before + 2).then_some(()).ok_or(Harm::Stuck)
+}

@@ -1,0 +1,102 @@
+//! The ends of a stopped zone's logs that only one of its three disks has.
+//!
+//! Recovery commits them, which makes them saved on those disks. If the disks are copies, the hosts may
+//! still lose them with that one disk. So a reader of what may be copies leaves them out. Recovery wipes
+//! out the difference, so it is noted in each store beforehand.
+
+use super::state::Log;
+use super::{Reader, Store, checked};
+use crate::api::Progress;
+use crate::error::{At, Result};
+use quorum::{Claim, Prefix, SEATS};
+use std::fs;
+use std::path::PathBuf;
+
+/// By log, the end of the best of the three, and the sure length.
+const NAME: &str = "lone-ends";
+
+/// By log, how many entries outlast the loss of any one disk.
+pub struct SureLengths(Vec<u64>);
+
+impl SureLengths {
+    /// Before the stores are recovered. None if all is sure, or if a disk is lost, and so may have had
+    /// any of it.
+    pub fn note(stores: &mut [Store; SEATS], committed: &[Claim]) -> Result<Option<Self>> {
+        stores.iter_mut().for_each(|store| store.state.catch_up());
+        let of_log = |log: usize| survey(stores.each_ref().map(|store| &store.state.logs[log]));
+        let (ends, mut sure): (Vec<_>, Vec<_>) = (0..committed.len()).map(of_log).unzip();
+        let noted = |store: &Store| {
+            let (bytes, seed) = (fs::read(store.lone_ends()).ok()?, store.settings.identity.seed());
+            let (then, sure): (Vec<Prefix>, _) = checked::decode(&bytes, seed, NAME).ok()?;
+            (then == ends).then_some(sure)
+        };
+        if let Some(earlier) = stores.iter().find_map(noted) {
+            sure = earlier;
+        } else if stores.iter().all(|it| it.state.disk.whole)
+            && sure.iter().zip(&ends).any(|(&sure, end)| sure < end.length)
+        {
+            for store in &*stores {
+                let note = checked::encode(&(&ends, &sure));
+                let (path, seed) = (store.lone_ends(), store.settings.identity.seed());
+                net::files::write_private(&path, &checked::wrap(&note, seed)).at(&path)?;
+            }
+        } else {
+            return Ok(None);
+        }
+        Ok(Some(Self(
+            sure.iter().zip(committed).map(|(&it, claim)| claim.length.max(it)).collect(),
+        )))
+    }
+
+    /// Takes what is not sure from the columns of a recovered store's status.
+    pub fn limit(&self, reader: &Reader, columns: &mut [Progress]) {
+        let mirror = reader.mirror();
+        let tallies = Vec::from_iter(self.0.iter().enumerate().map(|(log, &sure)| {
+            let (mut tally, cut) =
+                (mirror.sealed.tallies[log].clone(), mirror.sealed.cuts[log].length);
+            for stored in mirror.state.logs[log].entries(cut..sure.min(mirror.views[log].counted)) {
+                tally.add(stored, |_, _| {}).expect("the mirror has counted it");
+            }
+            tally
+        }));
+        for progress in columns.iter_mut().filter(|it| it.next.is_some()) {
+            let (log, slot) = reader.layout.homes[&progress.column];
+            let volumes::Extent { column, next, last_ms, stop } = tallies[log].extents[slot];
+            *progress = Progress {
+                column,
+                first: progress.first.min(next),
+                next: Some(next),
+                last_ms,
+                stop,
+            };
+        }
+    }
+}
+
+/// The end of the best copy of a log, and how much of it any two of the disks would go on with.
+fn survey(mut logs: [&Log; SEATS]) -> (Prefix, u64) {
+    logs.sort_by_key(|log| log.meta.rank());
+    let [third, second, best] = logs;
+    let shared = |(one, other): (&Log, &Log)| {
+        let lengths =
+            one.first.length.max(other.first.length)..=one.meta.length.min(other.meta.length);
+        lengths.rev().find(|&it| one.prefix(it) == other.prefix(it)).unwrap_or(0)
+    };
+    // Two of one epoch have committed what they share, even if the best is of another history.
+    let pair = (second.meta.epoch == third.meta.epoch).then_some((second, third));
+    let lengths = pair.into_iter().chain([(best, second)]).map(shared);
+    let sure = lengths.chain(logs.map(|log| log.meta.settled)).max();
+    (best.prefix(best.meta.length).expect("it ends there"), sure.unwrap_or(0))
+}
+
+impl Store {
+    fn lone_ends(&self) -> PathBuf {
+        self.directory.store().join(NAME)
+    }
+
+    /// For a recorder that runs on it, which shows that it is no copy.
+    pub fn forget_lone_ends(&self) {
+        // A note that stays lapses once any log has grown.
+        let _ = fs::remove_file(self.lone_ends());
+    }
+}
