@@ -9,6 +9,7 @@ mod http;
 mod mender;
 mod peers;
 mod process;
+mod prune;
 mod stopped;
 pub mod store;
 
@@ -16,9 +17,10 @@ pub use error::Error;
 pub use http::routes;
 pub use peers::END;
 pub use process::{run, successor};
+pub use prune::prune;
 pub use stopped::Stopped;
 
-use api::{Column, History};
+use api::Column;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -128,19 +130,4 @@ fn unix_ms() -> u64 {
 /// disk that replaces a lost one.
 pub fn create(config: &Config) -> Result<(), Error> {
     store::Store::furnish(&config.settings())
-}
-
-/// Deletes a stopped recorder's outputs of ticks below `before`. Inputs stay, so every remaining output
-/// can still be verified. Its peers may be running. Returns its status before and after, or None if its
-/// disk is empty.
-pub fn prune(config: &Config, before: u64) -> Result<Option<[api::Status; 2]>, Error> {
-    if !config.data_dir.exists() {
-        return Ok(None);
-    }
-    let mut store = store::Store::open_unless_damaged(&config.settings())?;
-    store.checkpoint()?;
-    store.reader().measure();
-    let whole = store.reader().status()?;
-    store.prune(before)?;
-    Ok(Some([whole, store.reader().status()?]))
 }

@@ -16,6 +16,8 @@ use std::fmt;
 use std::ops::Range;
 
 pub(crate) const HEADER: usize = 8;
+/// The length of a prune's mark.
+pub(crate) const MARK: usize = 16;
 const ZSTD_LEVEL: i32 = 3;
 
 /// The reach of a volume that no floor drops.
@@ -158,7 +160,8 @@ impl Volume {
         let index = Index::with_digest(digest, &file)?;
         let name = Name { reach: index.reach, digest };
         let tail = file.get(index.bytes(0..index.kept).end as usize..)?;
-        let is_pruned = read_prune_mark(tail).is_some();
+        // A prune in place may have been cut short before the rest was cut off.
+        let is_pruned = tail.get(..MARK).and_then(read_prune_mark).is_some();
         let parts = if is_pruned { index.kept } else { index.parts.len() };
         let is_sound = (0..parts).all(|part| index.part(part, &file, 0).is_some());
         is_sound.then_some(Self { name, file, index, is_pruned })

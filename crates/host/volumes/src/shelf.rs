@@ -1,10 +1,11 @@
 //! A directory of volumes. Each is stored only after all that it links to.
 
-use crate::file::{FOR_EVER, Index, Label, Name, Volume, prune_mark, read_prune_mark};
+use crate::file::{FOR_EVER, Index, Label, MARK, Name, Volume, prune_mark, read_prune_mark};
 use crate::{Contents, Error, Sources, at};
 use serde::{Deserialize, Serialize};
 use std::fs;
-use std::io::ErrorKind;
+use std::io::ErrorKind::{NotFound, QuotaExceeded, StorageFull};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -120,24 +121,34 @@ impl Shelf {
     pub fn forget_prune(&self) -> Result<(), Error> {
         let path = self.0.join(PRUNED);
         match fs::remove_file(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            Err(error) if error.kind() == NotFound => Ok(()),
             removed => removed.and_then(|()| net::files::sync(&self.0)).map_err(at(&path)),
         }
     }
 
     /// Gives up the outputs below a tick, and frees the room of each volume that has no others. Names
-    /// stay as they are.
+    /// stay as they are. It needs no room itself, if there is any to free.
     pub fn prune(&self, before: u64) -> Result<(), Error> {
-        self.note_prune(before)?;
         for path in self.files() {
-            let volume = fs::read(&path).ok().and_then(Volume::check);
-            let Some(volume) = volume.filter(|it| !it.is_pruned) else { continue };
-            let is_of_ticks = matches!(volume.index.label, Label::Ticks(_));
-            if is_of_ticks && volume.outputs().all(|it| it.next <= before) {
-                self.put(&volume.without_outputs(before))?;
+            let file = fs::read(&path).unwrap_or_default();
+            let length = file.len();
+            let is_of_ticks = |it: &Volume| matches!(it.index.label, Label::Ticks(_));
+            let is_due = |it: &Volume| is_of_ticks(it) && it.outputs().all(|it| it.next <= before);
+            let Some(volume) = Volume::check(file).filter(is_due) else { continue };
+            let volume = volume.without_outputs(before);
+            if volume.bytes().len() >= length {
+                continue;
+            }
+            match self.note_prune(before).and_then(|()| self.put(&volume)) {
+                Err(Error::File { cause, .. })
+                    if matches!(cause.kind(), StorageFull | QuotaExceeded) =>
+                {
+                    shorten(&path, volume.bytes()).map_err(at(&path))?
+                }
+                outcome => outcome?,
             }
         }
-        Ok(())
+        self.note_prune(before)
     }
 
     /// Deletes every volume below a floor, of whatever chain, and returns how many bytes they had. One
@@ -204,6 +215,15 @@ fn walk_after(
             walk_after(std::mem::replace(&mut done, number), (link, Some(number)), read);
         }
     }
+}
+
+/// Turns a volume's file into its pruned form where it is.
+fn shorten(path: &Path, pruned: &[u8]) -> std::io::Result<()> {
+    let (file, start) = (fs::File::options().write(true).open(path)?, pruned.len() - MARK);
+    file.write_all_at(&pruned[start..], start as u64)?;
+    file.sync_data()?;
+    file.set_len(pruned.len() as u64)?;
+    file.sync_all()
 }
 
 fn write(path: &Path, bytes: &[u8]) -> std::io::Result<()> {

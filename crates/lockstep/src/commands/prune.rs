@@ -3,6 +3,7 @@ use deploy::events::{Command, Fact, Logbook, Observation, Page, unix_ms};
 use deploy::{Cluster, DirLock, HostBundle};
 use indicatif::DecimalBytes;
 use recorder::api::{Column, Status};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 /// Delete old saved outputs from a stopped run or host, for good.
@@ -39,17 +40,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let _lock = DirLock::take(&data).context("stop the run before pruning it")?;
     let fact = Fact::Command(Command::plain(format!("prune before tick {}", args.before)));
     let command = Observation { time_ms: unix_ms(), host: bundle.host().name.clone(), fact };
-    for (node, config) in bundle.recorders() {
-        let name = &node.name;
-        match recorder::prune(&config, args.before).with_context(|| name.clone())? {
-            Some([whole, pruned]) => {
-                let [was, is] = [&whole, &pruned].map(|it| DecimalBytes(it.disk.used_bytes));
-                println!(
-                    "{name}: {was} -> {is}; its streams start by tick {}",
-                    first_tick(&pruned)
-                );
-            }
-            None => println!("{name}: its disk is empty"),
+    let mut recorders = Vec::from_iter(bundle.recorders());
+    recorders.sort_by_key(|(node, _)| (node.zone, &node.name));
+    for (_, recorder::Config { data_dir, .. }) in &recorders {
+        let owner = data_dir.metadata().map(|it| it.uid());
+        if let Some(owner) = owner.ok().filter(|&it| it != rustix::process::geteuid().as_raw()) {
+            crate::exit::refuse!(
+                "{} belongs to user {owner}, who could not read the files that this would write; prune it as that user",
+                data_dir.display()
+            );
+        }
+    }
+    for zone in recorders.chunk_by(|(a, _), (b, _)| a.zone == b.zone) {
+        let (names, configs): (Vec<_>, Vec<_>) = zone.iter().map(|it| (&*it.0.name, &it.1)).unzip();
+        let statuses = recorder::prune(&configs, args.before).with_context(|| names.join(", "))?;
+        for (name, statuses) in names.into_iter().zip(statuses) {
+            let Some([whole, pruned]) = statuses else {
+                println!("{name}: its disk is empty");
+                continue;
+            };
+            let [was, is] = [&whole, &pruned].map(|it| DecimalBytes(it.disk.used_bytes));
+            println!("{name}: {was} -> {is}; its streams start by tick {}", first_tick(&pruned));
         }
     }
     // Only now is there surely room.

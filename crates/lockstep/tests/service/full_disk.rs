@@ -1,10 +1,11 @@
+use crate::support::Sandbox;
 use crate::{RUN, site};
 use std::io::{self, Write};
 use std::process::Command;
 
-#[test]
-fn a_run_that_was_killed_is_read_on_a_disk_with_no_room() {
-    let site = site();
+/// Runs a script on a copy of `run`, which is `small/run` on a disk with no room, and gives its output.
+/// None if no such disk can be had.
+fn on_a_full_disk(site: &Sandbox, script: &str) -> Option<String> {
     let in_own_mounts = |script: &str| {
         let mut shell = Command::new("unshare");
         shell.current_dir(site.path(".")).args(["-rm", "sh", "-ec", script]);
@@ -12,14 +13,52 @@ fn a_run_that_was_killed_is_read_on_a_disk_with_no_room() {
     };
     let mount = "mkdir -p small; mount -t tmpfs -o size=32m small small";
     if !in_own_mounts(mount).is_ok_and(|it| it.status.success()) {
-        return io::stderr().write_all(b"skipped: a small disk cannot be mounted here\n").unwrap();
+        io::stderr().write_all(b"skipped: a small disk cannot be mounted here\n").unwrap();
+        return None;
     }
+    let fill = "cat /dev/zero > small/filler || true";
+    let output = in_own_mounts(&format!("{mount}; cp -r run small; {fill}; {script}")).unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Some(String::from_utf8(output.stdout).unwrap())
+}
+
+const READ: &str = r#""$0" verify --dir small/run >&2; "$0" export --dir small/run"#;
+
+#[test]
+fn a_run_that_was_killed_is_read_on_a_disk_with_no_room() {
+    let site = site();
     let run = site.spawn(&format!("run {RUN} --random-inputs --dir run"));
     crate::await_more(&site, "run", "ring", 10);
     drop(run);
-    let fill = "cat /dev/zero > small/filler || true";
-    let read = r#""$0" verify --dir small/run >&2; "$0" export --dir small/run"#;
-    let output = in_own_mounts(&format!("{mount}; cp -r run small; {fill}; {read}")).unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    assert_eq!(String::from_utf8(output.stdout).unwrap(), site.ok("export --dir run"));
+    let Some(shown) = on_a_full_disk(&site, READ) else { return };
+    assert_eq!(shown, site.ok("export --dir run"));
+}
+
+/// A run whose first 40 ticks take several pages of a volume, of which each recorder has its own.
+fn with_volumes() -> Sandbox {
+    let (site, names) = (site(), Vec::from_iter((1..=80).map(|it| format!("y{it}"))));
+    let equation =
+        |(name, factor)| format!("{name} = n * n * {factor} * 7919 * 104729 mod 999999937;");
+    let equations = String::from_iter(names.iter().zip(1..).map(equation));
+    let head = format!("node Wide(x: bool) returns ({}: int); var n: int;", names.join(", "));
+    site.write("wide.lus", &format!("{head} let n = 9 -> pre n * 31 mod 1009; {equations} tel"));
+    site.ok("run wide.lus --controllers 1 --random-inputs --dir run --ticks 40");
+    site.ok("prune --dir run --before 0");
+    site
+}
+
+#[test]
+fn so_is_one_whose_recorders_have_no_room_for_each_others_volumes() {
+    let site = with_volumes();
+    let Some(shown) = on_a_full_disk(&site, READ) else { return };
+    assert_eq!(shown, site.ok("export --dir run"));
+}
+
+#[test]
+fn a_prune_needs_no_room() {
+    let site = with_volumes();
+    site.ok("run wide.lus --controllers 1 --random-inputs --dir run --ticks 60");
+    let prune = r#""$0" prune --dir small/run --before 50 >&2"#;
+    let Some(shown) = on_a_full_disk(&site, &format!("{prune}; {READ}")) else { return };
+    assert_eq!(shown, site.ok("export --dir run --from 50"));
 }

@@ -11,6 +11,7 @@ mod hosts;
 mod interruptions;
 mod keep;
 mod outposts;
+mod pruning;
 mod repeated_backup;
 mod replay;
 mod retiring;

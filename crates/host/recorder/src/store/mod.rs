@@ -283,10 +283,10 @@ impl Store {
         self.flush().and(sealed.map(drop))
     }
 
-    /// Deletes the sealed outputs of ticks below `before`, or below the last of any stream that goes on.
+    /// Gives up the outputs of ticks below `before`, or below the last of any stream that goes on.
     pub fn prune(&mut self, before: u64) -> Result<()> {
-        let extents = self.sealed.tallies.iter().flat_map(|tally| &tally.extents);
-        let streams = extents.filter(|it| !it.column.is_input());
+        let tallies = Vec::from_iter(self.reader.mirror().views.iter().map(|it| it.tally.clone()));
+        let streams = tallies.iter().flat_map(|it| &it.extents).filter(|it| !it.column.is_input());
         let (stopped, live): (Vec<_>, Vec<_>) = streams.partition(|it| it.stop.is_some());
         let last = |it: &volumes::Extent| it.next.saturating_sub(1);
         let limit = live.into_iter().map(last).min().or(stopped.into_iter().map(last).max());

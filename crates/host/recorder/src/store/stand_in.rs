@@ -1,5 +1,5 @@
 //! Opening a store writes to it. One whose disk is full is read from a copy of its small files,
-//! elsewhere, which shares its volumes.
+//! elsewhere, whose shelf has links to its volumes and room for those that it lacks.
 
 use super::Settings;
 use super::directory::Directory;
@@ -21,8 +21,14 @@ impl StandIn {
         let original = Directory::lock(&settings.dir)?;
         let dir = copy(&original, Path::new("/dev/shm"))
             .or_else(|_| copy(&original, &std::env::temp_dir()))?;
-        let [from, to] = [&settings.dir, dir.path()].map(Shelf::within);
-        std::os::unix::fs::symlink(from.dir(), to.dir()).at(to.dir())?;
+        let root = std::path::absolute(&settings.dir).at(&settings.dir)?;
+        let [from, to] = [&root, dir.path()].map(Shelf::within);
+        for file in from.files() {
+            let link = to.dir().join(file.strip_prefix(from.dir()).expect("it is on the shelf"));
+            fs::create_dir_all(link.parent().expect("it is on a shelf")).at(&link)?;
+            std::os::unix::fs::symlink(file, &link).at(&link)?;
+        }
+        to.note_prune(from.pruned())?;
         settings.dir = dir.path().into();
         Ok(Self { _dir: dir, original })
     }
