@@ -21,7 +21,7 @@
 //! | 9 | Show the drivers its receipts and role, the recorders its entries and note, and observers its health, and publish. | Nothing more is appended. The next boot finds a receipt for each entry with an alarm. The note says which lamps the drivers have written. |
 //! | 10 | Show the drivers committed outputs. | No medium carries these, so nobody else waits for them. |
 
-use crate::age::Dial;
+use crate::age::{Dial, Lead};
 use crate::appender::Appender;
 use crate::engine::{Engine, RowLog};
 use crate::field::FieldImage;
@@ -39,7 +39,7 @@ use alloc::vec;
 use core::time::Duration;
 use port::Port;
 use port::cache::warm;
-use quorum::{Claim, Event, Note, Writer, WriterPhase};
+use quorum::{Claim, Event, Note, SEATS, Writer, WriterPhase};
 
 /// Bounds one trigger's work while a long replay is under way.
 const MAX_REFILLS: usize = 64;
@@ -51,6 +51,8 @@ pub struct Controller {
     tick_limit: Option<u64>,
     log: Appender,
     io: ProcessIo,
+    /// Of each recorder's clock.
+    leads: [Lead; SEATS],
     punctuality: Punctuality,
     running: Option<(Running, Routes)>,
     /// For each buffer, the last tick at which it has met a sign of two histories.
@@ -93,7 +95,18 @@ impl Witnessed {
 impl Running {
     #[inline]
     fn sample(&mut self, port: &mut impl Port, clock: impl Fn() -> Duration) -> bool {
-        self.receivers.sample(&mut self.engine, &mut self.ages, port, clock)
+        let rows_left = self.receivers.sample(&mut self.engine, &mut self.ages, port, &clock);
+        if self.ages.has_thawed {
+            self.thaw(clock());
+        }
+        rows_left
+    }
+
+    /// Its clock has stood still at some time before `now`, so no age that it holds is true.
+    #[cold]
+    fn thaw(&mut self, now: Duration) {
+        self.ages.forget();
+        self.engine.forget_ages(now);
     }
 
     #[inline]
@@ -150,6 +163,7 @@ impl Controller {
             tick_limit,
             log,
             io,
+            leads: Default::default(),
             punctuality,
             running: None,
             has_invited: false,
@@ -283,6 +297,11 @@ impl Controller {
         let is_writer = self.log.writer.phase() == WriterPhase::Running;
         assert_eq!(self.running.is_some(), is_writer, "only the log's writer has an engine");
         self.log.ages.hear(self.log.writer.clocks(), now, &clock);
+        for (lead, code) in self.leads.iter_mut().zip(self.log.writer.clocks()) {
+            if code.is_some_and(|code| lead.has_leapt(code, now, &clock)) {
+                self.running.iter_mut().for_each(|(running, _)| running.thaw(clock()));
+            }
+        }
         let settled = self.running.is_some() && self.log.committed() == self.log.next_index();
         let answered = settled || self.log.committed() > committed;
         self.summary.log_silence =

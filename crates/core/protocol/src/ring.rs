@@ -214,6 +214,10 @@ impl Rings {
         self.stamps[ring.stamps.place(ring.line_of(tick))] = stamps;
     }
 
+    pub fn forget_stamps(&mut self) {
+        self.stamps.fill(Stamps::UNKNOWN);
+    }
+
     /// Adds a row of unknown age, for the caller to fill.
     #[inline(always)]
     pub fn push(&mut self, ring: usize) -> &mut [Value] {

@@ -18,6 +18,8 @@ pub struct Boot {
     pub paused: bool,
     /// How far back it has been put with its memory, in all. A recorder's clock goes back with it.
     pub lost_ns: Option<u64>,
+    /// How long a controller's clock has stood still, in all.
+    pub frozen_ns: u64,
     pub machine: Machine,
 }
 

@@ -310,6 +310,7 @@ impl Cluster {
             schedule,
             paused: false,
             lost_ns: None,
+            frozen_ns: 0,
             machine,
         }));
         self.newest.insert(node, boot);
@@ -419,7 +420,8 @@ impl Cluster {
             (Machine::Controller(controller), _) => {
                 let writer = controller.writer();
                 let first = if writer.phase() == WriterPhase::Running { writer.len() } else { 0 };
-                let (phase, clock) = (writer.phase(), || boot.schedule.reading(now_ns));
+                let (phase, own_ns) = (writer.phase(), now_ns - boot.frozen_ns);
+                let clock = || boot.schedule.reading(own_ns);
                 let allocations = allocation_counter::measure(|| {
                     controller.trigger(&mut boot.port, boot.field.as_mut(), count, clock)
                 });

@@ -41,6 +41,13 @@ impl Cluster {
         }
     }
 
+    /// Wakes a controller whose clock has stood still for so long, as a frozen virtual machine's may.
+    pub fn thaw(&mut self, node: NodeId, frozen_ns: u64) {
+        if let Some(boot) = self.boot(node) {
+            (boot.paused, boot.frozen_ns) = (false, boot.frozen_ns + frozen_ns);
+        }
+    }
+
     /// Wakes every paused boot, also those that a newer boot has replaced.
     pub fn wake_all(&mut self) {
         self.boots.iter_mut().flatten().for_each(|boot| boot.paused = false);

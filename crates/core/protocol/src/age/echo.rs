@@ -16,7 +16,7 @@ pub type Code = i64;
 /// No clock may run fast or slow by more than this.
 pub const MAX_DRIFT_PPM: i64 = 1_000;
 /// Two such clocks part by at most a millisecond in this many.
-const PARTING_MS: i64 = (1_000_000 - MAX_DRIFT_PPM) / (2 * MAX_DRIFT_PPM);
+pub(super) const PARTING_MS: i64 = (1_000_000 - MAX_DRIFT_PPM) / (2 * MAX_DRIFT_PPM);
 
 /// An echo says nothing of how far the reader's clock has gone on after this long.
 pub const RECENT_MS: i64 = 1_000;
@@ -37,6 +37,11 @@ pub struct Dial {
 impl Dial {
     pub fn new(nonce: u64) -> Self {
         Self { zero: (nonce % (1 << ZERO_BITS)) as i64 + 2 * HORIZON_MS }
+    }
+
+    /// One for which all times that were meant for this one are unknown.
+    pub(crate) fn next(self) -> Self {
+        Self::new((self.zero + (1 << (ZERO_BITS - 2)) + HORIZON_MS) as u64)
     }
 
     #[inline]

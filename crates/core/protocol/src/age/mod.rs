@@ -4,9 +4,11 @@
 //! `link::ages` carries them between controllers, and `entry::ages` to the recorders.
 
 mod echo;
+mod thaw;
 
 pub(crate) use echo::HORIZON_MS;
 pub use echo::{Code, Dial, Echo, MAX_DRIFT_PPM, RECENT_MS, elapsed_ms};
+pub(crate) use thaw::Lead;
 
 use core::time::Duration;
 

@@ -62,6 +62,8 @@ pub struct Engine {
     tick_limit: Tick,
     /// When this trigger began.
     now: Duration,
+    /// A reading from before this time may have waited through a freeze of the clock.
+    thawed: Duration,
     /// The timer's count of triggers at this one. None before the first.
     count: Option<u64>,
     rings: Rings,
@@ -142,6 +144,7 @@ impl Engine {
             pacing: program.pacing,
             tick_limit: tick_limit.and_then(|limit| limit.try_into().ok()).unwrap_or(Tick::MAX),
             now: Duration::ZERO,
+            thawed: Duration::ZERO,
             count: None,
             rings: Rings::new(program.buffers.iter().map(|it| (it.width, it.capacity))),
             flows: Flow::for_each_buffer(program),
@@ -211,6 +214,18 @@ impl Engine {
         self.pass_due_upstream();
     }
 
+    /// For a clock that has stood still at some time before `now`.
+    pub fn forget_ages(&mut self, now: Duration) {
+        self.thawed = now;
+        self.rings.forget_stamps();
+        self.uncommitted.forget_ages();
+        for source in &mut self.sources {
+            if let Source::Stage(stage) = source {
+                stage.previous = stage.previous.and(Some(Stamp::UNKNOWN));
+            }
+        }
+    }
+
     /// Fires all that can fire, and returns whether anything did.
     #[inline]
     pub fn advance(&mut self, log: &mut Appender) -> bool {
@@ -265,7 +280,8 @@ impl Engine {
             Source::Sensor(sensor) => {
                 let is_read_twice = sensor.backlog.is_empty() && self.flows[buffer].was_made(head);
                 assert!(!is_read_twice, "a tick that was latched once comes only from the log");
-                let stamps = Stamps::of(sensor.read_at(self.now).map_or(Stamp::UNKNOWN, Stamp::at));
+                let read_at = sensor.read_at(self.now).filter(|&time| time >= self.thawed);
+                let stamps = Stamps::of(read_at.map_or(Stamp::UNKNOWN, Stamp::at));
                 self.rings.push_stamped(buffer, stamps)[0] = sensor.latch(head, log);
                 self.rings[buffer].withhold(sensor.uncommitted());
             }

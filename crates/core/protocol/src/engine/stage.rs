@@ -26,7 +26,7 @@ pub struct Stage {
     /// Whether it may read a sensor's rows before they are committed.
     is_private: bool,
     /// The `same_tick` stamp of its last row, if it has state that carries that row's readings on.
-    previous: Option<Stamp>,
+    pub(super) previous: Option<Stamp>,
 }
 
 #[derive(Clone, Copy, Debug)]

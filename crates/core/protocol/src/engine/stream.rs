@@ -31,6 +31,10 @@ impl Uncommitted {
     pub fn new(streams: usize) -> Self {
         Self { is_wanted: false, values: VecDeque::with_capacity(streams * MAX_UNCOMMITTED) }
     }
+
+    pub fn forget_ages(&mut self) {
+        self.values.iter_mut().for_each(|(_, _, saved)| saved.born = None);
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -9,7 +9,7 @@
 //! its `oldest`. A row that there is no room for has no known age.
 
 use super::{ExportAt, Links};
-use crate::age::{Code, Dial, Echo, HORIZON_MS, Stamp, Stamps};
+use crate::age::{Code, Dial, Echo, HORIZON_MS, Lead, Stamp, Stamps};
 use crate::ring::{Rings, Tick};
 use alloc::boxed::Box;
 use alloc::vec;
@@ -36,6 +36,9 @@ pub struct LinkAges {
     now: Stamp,
     /// One for each controller that reads this one.
     echoes: Box<[Option<Echo>]>,
+    leads: Box<[Lead]>,
+    /// Whether one of those has shown that its own clock has stood still.
+    pub has_thawed: bool,
     /// For each incoming cell, a position in `echoes`.
     incoming: Box<[u32]>,
     outgoing: Box<[Outgoing]>,
@@ -68,6 +71,8 @@ impl LinkAges {
             incoming: heard().map(position).collect(),
             outgoing: outgoing.collect(),
             echoes: vec![None; readers.len()].into(),
+            leads: vec![Lead::default(); readers.len()].into(),
+            has_thawed: false,
         }
     }
 
@@ -76,6 +81,13 @@ impl LinkAges {
         warm(&self.echoes);
         warm(&self.incoming);
         warm(&self.outgoing);
+    }
+
+    /// Makes unknown the ages of all rows that are on their way here. Their writers take up the new dial
+    /// with the next acknowledgement.
+    pub fn forget(&mut self) {
+        (self.dial, self.has_thawed) = (self.dial.next(), false);
+        self.echoes.fill(None);
     }
 
     #[inline]
@@ -101,8 +113,10 @@ impl LinkAges {
     #[inline(always)]
     pub fn hear_clock(&mut self, link: usize, theirs: Code, clock: impl Fn() -> Duration) {
         let (now, dial) = (self.now(), self.dial);
-        let known = &mut self.echoes[self.incoming[link] as usize];
-        Echo::hear(known, theirs, now, || dial.at(clock()));
+        let reader = self.incoming[link] as usize;
+        if Echo::hear(&mut self.echoes[reader], theirs, now, || dial.at(clock())) {
+            self.has_thawed |= self.leads[reader].has_leapt(theirs, clock(), clock);
+        }
     }
 
     /// `last` is the code before, in this cell.

@@ -1,0 +1,72 @@
+//! Tells that a controller's own clock has stood still, as in a frozen virtual machine.
+//!
+//! Another node's clock is then suddenly further ahead than any sample has shown. A delay cannot look like
+//! that, unless all earlier samples had it. A false alarm only makes a few ages unknown.
+
+use super::echo::PARTING_MS;
+use super::{Code, Stamp};
+use core::time::Duration;
+
+/// A shorter freeze is not told from the samples' delays.
+const LEAP_MS: i64 = 100;
+/// About a year. Any more is the other's next boot.
+const LONGEST_MS: i64 = 1 << 35;
+/// The first samples of a boot may have waited in their cells.
+const SETTLING: u8 = 5;
+
+/// How far one other clock is ahead.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Lead {
+    last: Code,
+    samples: u8,
+    /// The most that a recent sample has shown, and when that was.
+    most: i64,
+    at: i64,
+}
+
+impl Lead {
+    /// Takes a sample at a trigger that began at `now`. It may have been paused since, so it asks its
+    /// `clock` again before it believes a gain.
+    #[inline]
+    pub fn has_leapt(&mut self, code: Code, now: Duration, clock: impl Fn() -> Duration) -> bool {
+        if core::mem::replace(&mut self.last, code) == code {
+            return false;
+        }
+        let is_gain = code.wrapping_sub(Stamp::at(now).0) > self.most;
+        let Stamp(own) = Stamp::at(if is_gain { clock() } else { now });
+        let (ahead, drift) = (code.wrapping_sub(own), (own - self.at) / PARTING_MS);
+        let gain = ahead.wrapping_sub(self.most);
+        let earlier = if (-LONGEST_MS..LONGEST_MS).contains(&gain) { self.samples } else { 0 };
+        if earlier == 0 || gain >= -drift {
+            (self.most, self.at) = (ahead, own);
+        }
+        self.samples = earlier.saturating_add(1);
+        earlier >= SETTLING && gain > LEAP_MS + drift
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The other clock arrives every 20 ms, and has read `theirs` of this one's time.
+    fn alarms(theirs: impl Fn(i64) -> Code) -> usize {
+        let mut lead = Lead::default();
+        let is_alarm = |&ms: &i64| {
+            let now = Duration::from_millis(ms as u64);
+            lead.has_leapt(theirs(ms), now, || now)
+        };
+        (0..600_000).step_by(20).filter(is_alarm).count()
+    }
+
+    #[test]
+    fn a_freeze_shows_once_and_drift_delays_and_restarts_never_do() {
+        let after = |ms: i64, step: i64| if ms > 5_000 { step } else { 0 };
+        assert_eq!(alarms(|ms| ms + after(ms, 150)), 1);
+        assert_eq!(alarms(|ms| ms + after(ms, 86_400_000)), 1);
+        assert_eq!(alarms(|ms| ms + ms / 500), 0);
+        assert_eq!(alarms(|ms| ms - ms / 500), 0);
+        assert_eq!(alarms(|ms| ms - if ms % 30_000 > 20_000 || ms < 60 { 900 } else { 0 }), 0);
+        assert_eq!(alarms(|ms| ms + after(ms, 1 << 44)), 0);
+    }
+}

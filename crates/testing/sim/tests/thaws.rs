@@ -1,0 +1,65 @@
+//! Ages after a controller's machine has been frozen with its clock.
+
+use planner::{Options, Placement};
+use port::NodeId;
+use protocol::field::{Declared, Lamp, Role};
+use sim::{Cluster, Inputs, MILLISECOND, SECOND, Setup, check};
+use std::time::Duration;
+
+/// A reading passes through three controllers, and each shows it.
+const MODEL: &str = "node main(stop: int) returns (a, b, c: int);
+let a = stop * 3; b = a * 5; c = (0 -> pre b) + 1; tel";
+
+fn start(seed: u64) -> (Cluster, flatten::Graph) {
+    let graph = flatten::flatten(&lustre::load_text("m.lus", MODEL, None).unwrap()).unwrap();
+    let options = Options { shadows: false, ..Options::default() };
+    let plan = planner::plan(&graph, &Placement::numbered(3, vec![0, 0, 1, 2]), &options);
+    let (inputs, standard) = (Inputs::File(vec![vec![0]; 2_000]), Setup::standard(seed, vec![]));
+    let setup = Setup { inputs, tick_limit: None, ..standard };
+    (Cluster::with_standbys(plan.unwrap().programs, setup, false), graph)
+}
+
+fn freeze(cluster: &mut Cluster, node: NodeId, ns: u64) {
+    cluster.pause(node, true);
+    cluster.run_for(ns).unwrap();
+    cluster.thaw(node, ns);
+}
+
+#[test]
+fn no_value_that_is_saved_after_a_thaw_passes_for_younger_than_it_is() {
+    for seed in 0..60 {
+        let (mut cluster, graph) = start(seed);
+        cluster.run_for(5 * SECOND + seed * MILLISECOND).unwrap();
+        let frozen_ms = [300, 3_000][seed as usize % 2];
+        freeze(&mut cluster, NodeId::Controller(seed as u32 % 3), frozen_ms * MILLISECOND);
+        // It then hears its neighbours first.
+        let recorders = (0..3).map(|seat| NodeId::Recorder { zone: 0, seat });
+        recorders.filter(|_| seed % 4 >= 2).for_each(|node| cluster.pause(node, true));
+        cluster.run_for(150 * MILLISECOND).unwrap();
+        cluster.wake_all();
+        cluster.run_for(2 * SECOND).unwrap();
+        let outcome = check::ages_are_never_understated(&cluster, &graph);
+        outcome.unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+        let is_young = |it: &sim::Stated| it.age_ms.is_some_and(|ms| ms < 500);
+        for stream in &cluster.saved().outputs {
+            assert!(stream.ages.iter().rev().take(50).all(is_young), "seed {seed}");
+        }
+    }
+}
+
+/// A known fault: nothing on the machine can tell that the time has passed.
+#[test]
+#[should_panic(expected = "it is still lit")]
+fn a_lamp_on_the_machine_itself_drops_its_value_from_before_the_freeze() {
+    let ((mut cluster, _), home) = (start(1), NodeId::Controller(0));
+    cluster.declare(|_| Declared::default());
+    let mut driver = cluster.driver(home, 0);
+    let mut lamp = Lamp::new(Duration::from_millis(500), Duration::ZERO);
+    cluster.run_for(2 * SECOND).unwrap();
+    let now = driver.clock(cluster.now_ns());
+    lamp.follow(Role::SOLE, 0, now);
+    driver.sample(|_, saved| _ = lamp.accept(saved, now));
+    freeze(&mut cluster, home, 3 * SECOND);
+    let now = driver.clock(cluster.now_ns() - 3 * SECOND);
+    assert!(lamp.value(now).is_none(), "it is still lit");
+}

@@ -1,0 +1,38 @@
+# W14: after a machine's clock stood still, ages were too low
+
+Known before, as K13. It is only partly fixed, and the rest cannot be on the machine itself.
+
+## How it showed
+
+In [an outside check](../outside-check-0.4.md), a host's raw clock stood still for up to 3 s. Values from before the freeze then passed for younger by its length, also on other
+machines, where they could light a green that had rightly gone out.
+
+## Cause
+
+An age is a time on its holder's clock. After a thaw, the first echo from another machine mapped the old times onto the present. Rows that had waited for the frozen
+machine were dated as if its clock had run, which is in its future, and so counted as new.
+
+## Fix
+
+A controller follows how far each recorder's and each reader's clock is ahead of its own. A gain of over 100 ms on the best recent sample is taken for a freeze. It then makes the age of every row and earlier reading
+unknown, and changes the zero of the clock that its neighbours see, so that rows on their way are unknown too. Until it hears anything, its old echoes err on the safe side.
+
+We first watched only the recorders. With an fsync of 40 ms a neighbour is heard first, and 207 of 900 simulated freezes still gave an age that was too low. Restarting the controller would have been simpler, but a false alarm would then cost a gap.
+
+Simulated, 300 freezes of 0.3 or 3 s for each fsync, 8 s after the start: no age was too low with 1 ms, and none by more than 1, 32 and 6 ms with 15, 40 and 90 ms. We take those for samples from just inside the freeze,
+whose gain is under the limit. No real clock was frozen for this fix.
+
+## What is left
+
+- A driver on the frozen machine goes on showing its last value, for the rest of the age limit. Before its first message, a thawed machine is in the very state of one that never stopped. Only a round trip before each write would
+  show it, so the lamp's own time-out must cover the freeze. A reading may likewise be latched after its lease.
+- A freeze of under 100 ms, or in the first seconds of a boot, is not noticed. With an fsync of 90 ms, one at 3 s left an age 676 ms too low.
+- A frozen recorder still tells its clients ages that are too low, for the values that it held. No lamp depends on those. We had no time for it.
+
+## Cost
+
+If a delay of over 100 ms that has lasted for a minute ends, or one that all of a boot's first samples had, a few ticks have no known age.
+
+## Tests
+
+`crates/testing/sim/tests/thaws.rs`. Its second test is expected to fail, and shows the lamp.
