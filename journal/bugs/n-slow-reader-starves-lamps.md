@@ -10,4 +10,5 @@ Now such a value is printed as the stream's safe line, unless that was its last 
 The last lines had one second in all, so a slow reader missed some of those too, and the exit code was 0. They now wait for as long as the reader takes any, and the command
 exits 1 after a second in which it takes none. A reader that has closed the pipe is still no failure, as for every command: nobody is left to tell, and `| head` is common.
 
-The test is `a_slow_reader_hears_of_every_lamp_and_gets_all_of_their_last_lines` in `crates/lockstep/tests/field/blocked.rs`.
+The first test passed without the fix, since its train came before the reader had fallen behind. The tests are `a_slow_reader_is_left_with_no_lamp_lit` and
+`it_gets_all_of_the_last_lines_too` in `crates/lockstep/tests/field/blocked.rs`.

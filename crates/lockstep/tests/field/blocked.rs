@@ -1,11 +1,10 @@
 //! Drivers whose stdout or stderr takes nothing more.
 
-use crate::support::{PATIENCE, Sandbox, eventually, signal};
+use crate::support::{Background, PATIENCE, Sandbox, eventually, signal};
 use crate::{CLEAR, DECLARED, Field, RUN, sandbox};
 use remote_io::{Device, Limits, Table};
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::Signal;
-use serde_json::Value;
 use std::collections::HashSet;
 use std::io::{BufRead, BufReader, PipeReader, PipeWriter, Write};
 use std::process::{Child, Command, Stdio};
@@ -84,37 +83,56 @@ fn nor_does_a_terminal_that_nobody_reads() {
     assert_eq!(field.terminate(), Some(1));
 }
 
-#[test]
-fn a_slow_reader_hears_of_every_lamp_and_gets_all_of_their_last_lines() {
-    const COUNT: usize = 600;
+/// A run with so many lamps, which are lit while the field input `a` is true.
+fn lamps(count: usize) -> (Sandbox, Background) {
     let site = Sandbox::new();
-    let model = format!("node main(a: bool) returns (x: bool^{COUNT}); let x = a^{COUNT}; tel");
+    let model = format!("node main(a: bool) returns (x: bool^{count}); let x = a^{count}; tel");
     site.write("model.lus", &model);
     site.write("placement.csv", "signal,controller\na,hut\nx,hut\n");
     site.write("safe.csv", "signal,value\nx,false\n");
-    let _run = site.spawn(&format!("{RUN} --field a --safe safe.csv"));
+    let run = site.spawn(&format!("{RUN} --field a --safe safe.csv"));
+    (site, run)
+}
+
+/// Gives a thousand a second, and makes up for a stall.
+fn slowly<T>(items: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
+    let began = Instant::now();
+    (0..).zip(items).map(move |(count, item)| {
+        std::thread::sleep(Duration::from_millis(count).saturating_sub(began.elapsed()));
+        item
+    })
+}
+
+fn printed(site: &Sandbox, stdin: Stdio) -> (Process, impl Iterator<Item = String>) {
+    let mut field = site.command("field --dir run x");
+    let mut field = field.stdin(stdin).stdout(Stdio::piped()).spawn().unwrap();
+    let lines = BufReader::new(field.stdout.take().unwrap()).lines().map(Result::unwrap);
+    (Process(field), lines)
+}
+
+#[test]
+fn a_slow_reader_is_left_with_no_lamp_lit() {
+    let (site, _run) = lamps(200);
     let sensors = Field::start(&site, "");
     sensors.scan(r#"{"a": true}"#);
-    let mut field = site.command("field --dir run x");
-    let mut field = Process(field.stdin(Stdio::null()).stdout(Stdio::piped()).spawn().unwrap());
-    let mut lines = BufReader::new(field.0.stdout.take().unwrap()).lines();
-    let mut lit = HashSet::new();
-    let mut read_until = |count: usize, pause: Duration| {
-        let began = Instant::now();
-        while lit.len() != count {
-            assert!(began.elapsed() < PATIENCE, "{} are lit", lit.len());
-            let line: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
-            let name = line["stream"].to_string();
-            _ = if line["value"] == true { lit.insert(name) } else { lit.remove(&name) };
-            std::thread::sleep(pause);
-        }
+    let ((_field, mut lines), mut lit) = (printed(&site, Stdio::null()), HashSet::new());
+    let began = Instant::now();
+    let mut hear = |line: String| {
+        assert!(began.elapsed() < PATIENCE, "{} are lit", lit.len());
+        let name = line.split('"').nth(3).unwrap().to_string();
+        _ = if line.contains(r#""value": true"#) { lit.insert(name) } else { lit.remove(&name) };
+        lit.len()
     };
-    read_until(COUNT, Duration::ZERO);
+    lines.by_ref().map(&mut hear).find(|&count| count == 200).unwrap();
+    slowly(lines.by_ref()).take(2_000).for_each(|line| _ = hear(line));
     sensors.scan(r#"{"a": false}"#);
-    read_until(0, Duration::from_micros(500));
-    sensors.scan(r#"{"a": true}"#);
-    read_until(COUNT, Duration::ZERO);
-    site.await_more("run", 10);
-    signal(field.0.id(), Signal::TERM);
-    read_until(0, Duration::from_millis(2));
+    slowly(lines).map(hear).find(|&count| count == 0).unwrap();
+}
+
+#[test]
+fn it_gets_all_of_the_last_lines_too() {
+    let (site, _run) = lamps(3_000);
+    let (mut field, lines) = printed(&site, Stdio::piped());
+    drop(field.0.stdin.take());
+    assert_eq!(HashSet::<_>::from_iter(slowly(lines)).len(), 3_000);
 }

@@ -46,8 +46,16 @@ fn a_gateway_raises_its_limit_of_open_files_before_it_opens_them() {
 #[test]
 fn a_gateway_that_waits_for_a_device_still_counts_as_its_lamps_driver() {
     let pair = Pair::new(Limits::default());
-    let map = "signal,table,address,on,connect_wait_ms\naspect,coil,1,Green,2500";
-    let _gateways = [0, 1].map(|side| pair.gateway_of(side, map));
-    // One that loses the lead while it waits never writes a green.
-    pair.settle();
+    let map = "signal,table,address,on,connect_wait_ms\naspect,coil,1,Green,10000";
+    let is_only_driver = || {
+        let status = pair.site.output("status --dir run").stdout;
+        String::from_utf8_lossy(&status).contains("no driver serves 1 lamp of hut+standby")
+    };
+    // A stall of this machine may silence it, or outlast the wait.
+    eventually("it outlasts its first pulse", || {
+        let _gateway = pair.gateway_of(0, map);
+        eventually("it is seen", || is_only_driver().then_some(()));
+        pair.site.await_more("run", 100);
+        (is_only_driver() && take_writes(&pair.device).is_empty()).then_some(())
+    });
 }
