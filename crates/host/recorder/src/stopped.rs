@@ -67,35 +67,37 @@ impl Stopped {
     /// Brings one zone's disks to agree on what was saved. One may be missing, old or damaged.
     /// Fails with [`Error::InUse`] while a recorder or another reader has one of them.
     pub fn open(configs: &[Config; SEATS]) -> Result<Self> {
-        Self::to_read(Zone::of(configs))
+        Ok(to_read(vec![Zone::of(configs)])?.remove(0))
     }
 
     /// The same for every zone of a run, in rising order. Those that are linked are audited together.
     pub fn open_all(zones: &[[Config; SEATS]]) -> Result<Vec<Self>> {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        zones.iter().for_each(|it| {
-            groups.entry(&it[0].image.wiring.linked).or_default().push(Zone::of(it))
-        });
         let mut all = Vec::new();
-        for group in each(groups.values(), |group| recover(group)) {
+        for group in each(linked(zones), |group| recover(&group)) {
             all.extend(group?);
         }
         all.sort_by_key(|it| it.number);
         Ok(all)
     }
 
-    /// The same for bare stores. They are refused below `committed`, which goes by log.
+    /// Fails as [`Self::open_all`] does, but not for a full disk.
+    pub fn audit(zones: &[[Config; SEATS]]) -> Result<()> {
+        each(linked(zones), |group| to_read(group).map(drop)).into_iter().collect()
+    }
+
+    /// Opens bare stores. They are refused below `committed`, which goes by log.
     pub fn with(settings: [Settings; SEATS], committed: &[Claim]) -> Result<Self> {
         let name = format!("zone {}", settings[0].identity.zone);
         let (audit, shelves, may_be_copies) = Default::default();
-        Self::to_read(Zone {
+        Ok(to_read(vec![Zone {
             settings,
             committed: committed.into(),
             audit,
             name,
             shelves,
             may_be_copies,
-        })
+        }])?
+        .remove(0))
     }
 
     /// What follows the plan with these zones, if it has ended. A change that was being decided is
@@ -119,20 +121,31 @@ impl Stopped {
         readers.rev().max_by_key(|reader| reader.floor()).expect("a zone has recorders")
     }
 
-    fn to_read(zone: Zone) -> Result<Self> {
-        let mut zones = [zone];
-        match recover(&zones) {
-            Err(Error::Full(_)) => {}
-            opened => return Ok(opened?.remove(0)),
-        }
-        let stand_ins = zones[0].settings.iter_mut().map(StandIn::new).collect::<Result<_>>()?;
-        Ok(Self { stand_ins, ..recover(&zones)?.remove(0) })
-    }
-
     /// Whether a recorder or another reader has found one of the disks in use.
     pub fn is_wanted(&self) -> bool {
         self.stores.iter().any(Store::is_wanted) || self.stand_ins.iter().any(StandIn::is_wanted)
     }
+}
+
+/// The zones of a run, in groups that are linked.
+fn linked(zones: &[[Config; SEATS]]) -> Vec<Vec<Zone>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    zones
+        .iter()
+        .for_each(|it| groups.entry(&it[0].image.wiring.linked).or_default().push(Zone::of(it)));
+    groups.into_values().collect()
+}
+
+/// Recovers linked zones, in stand-ins if a disk is full.
+fn to_read(mut linked: Vec<Zone>) -> Result<Vec<Stopped>> {
+    match recover(&linked) {
+        Err(Error::Full(_)) => {}
+        opened => return opened,
+    }
+    let stand_in = |zone: &mut Zone| zone.settings.iter_mut().map(StandIn::new).collect();
+    let stand_ins = linked.iter_mut().map(stand_in).collect::<Result<Vec<_>>>()?;
+    let zones = recover(&linked)?.into_iter().zip(stand_ins);
+    Ok(zones.map(|(zone, stand_ins)| Stopped { stand_ins, ..zone }).collect())
 }
 
 /// Sets a damaged store aside only if the other two are whole, and so can fill its place.

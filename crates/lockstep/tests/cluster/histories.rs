@@ -203,6 +203,26 @@ fn a_zone_that_is_put_back_to_just_before_a_set_is_named() {
 }
 
 #[test]
+fn so_it_is_by_a_reader_of_the_stopped_hosts_who_has_no_room_to_write() {
+    let mut railway = Railway::begin();
+    railway.back_up_running(&NEAR, "old");
+    railway.set_occupied();
+    railway.await_more(100);
+    railway.cut_power(&ALL);
+    railway.put_back(&NEAR, "old", "data");
+    let site = &railway.site;
+    // It takes room to fill a lost disk.
+    fs::remove_dir_all(site.path("a3/data/recorders")).unwrap();
+    for name in ALL {
+        copy(&site.path(name).join("data"), &site.path(&format!("bundles/hosts/{name}/data")));
+    }
+    let script = r#""$0" export --dir small/bundles --inputs"#;
+    let Some(output) = site.on_a_full_disk("bundles", script) else { return };
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains(NEAR_IS_OLD), "{said}");
+}
+
+#[test]
 fn so_is_one_that_goes_back_by_seconds_while_a_recorder_was_paused() {
     let mut railway = Railway::begin();
     railway.back_up_running(&NEAR, "old");

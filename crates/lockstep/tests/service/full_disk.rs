@@ -1,23 +1,9 @@
 use crate::support::Sandbox;
 use crate::{RUN, site};
-use std::io::{self, Write};
-use std::process::Command;
 
-/// Runs a script on a copy of `run`, which is `small/run` on a disk with no room, and gives its output.
-/// None if no such disk can be had.
+/// What a script prints that reads `small/run`.
 fn on_a_full_disk(site: &Sandbox, script: &str) -> Option<String> {
-    let in_own_mounts = |script: &str| {
-        let mut shell = Command::new("unshare");
-        shell.current_dir(site.path(".")).args(["-rm", "sh", "-ec", script]);
-        shell.arg(env!("CARGO_BIN_EXE_lockstep")).output()
-    };
-    let mount = "mkdir -p small; mount -t tmpfs -o size=32m small small";
-    if !in_own_mounts(mount).is_ok_and(|it| it.status.success()) {
-        io::stderr().write_all(b"skipped: a small disk cannot be mounted here\n").unwrap();
-        return None;
-    }
-    let fill = "cat /dev/zero > small/filler || true";
-    let output = in_own_mounts(&format!("{mount}; cp -r run small; {fill}; {script}")).unwrap();
+    let output = site.on_a_full_disk("run", script)?;
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     Some(String::from_utf8(output.stdout).unwrap())
 }

@@ -106,7 +106,7 @@ impl Cluster {
     /// other trouble is a zone's own, which shows when that is read.
     fn audited(&self, zones: Vec<[Config; 3]>) -> Result<Vec<ZoneDisks>, Error> {
         let is_linked = zones.iter().any(|zone| zone[0].image.wiring.linked.len() > 1);
-        let audit = || self.open_patiently(|| Stopped::open_all(&zones)).err();
+        let audit = || self.open_patiently(|| Stopped::audit(&zones)).err();
         let refusal = match is_linked.then(audit).flatten() {
             Some(busy @ InUse(_)) if self.is_stopped() => return Err(busy.into()),
             refusal => refusal,

@@ -2,21 +2,26 @@
 
 use crate::traffic::*;
 use recorder::Stopped;
-use recorder::store::Journal;
+use recorder::store::{Journal, Settings, Store};
 use std::fs;
 
 const PAGE: usize = 4096;
 
-/// The last commit is on two disks, the power is cut at once, and one of the two is lost.
-#[test]
-fn damage_to_any_page_that_the_last_commit_wrote_loses_nothing() {
-    let root = tempfile::tempdir().unwrap();
-    let seats = [0, 1, 2].map(|seat| settings(root.path(), seat));
+/// Stores of which the first two have the last commit, and the first one's journal before that.
+pub fn with_last_commit_on_two(seats: &[Settings; 3]) -> ([Store; 3], Traffic, Vec<u8>) {
     let (mut stores, mut traffic) = (seats.each_ref().map(created), Traffic::new(9));
     traffic.feed(&mut stores.each_mut(), 3);
     let before = files(&seats[0])["journal-0"].clone();
     traffic.feed(&mut stores.each_mut()[..2], 1);
-    drop(stores);
+    (stores, traffic, before)
+}
+
+/// The power is cut at once, and one of the two disks is lost.
+#[test]
+fn damage_to_any_page_that_the_last_commit_wrote_loses_nothing() {
+    let root = tempfile::tempdir().unwrap();
+    let seats = [0, 1, 2].map(|seat| settings(root.path(), seat));
+    let (_, mut traffic, before) = with_last_commit_on_two(&seats);
     traffic.settle();
     let [sound, _, behind] = seats.each_ref().map(files);
     let pages = sound["journal-0"].chunks(PAGE).zip(before.chunks(PAGE)).enumerate();

@@ -118,10 +118,7 @@ fn a_prune_frees_space_keeps_every_input_and_can_be_copied_to_an_empty_or_old_di
 fn damage_to_the_last_commit_of_a_resting_journal_counts_as_a_lost_disk() {
     let root = tempfile::tempdir().unwrap();
     let seats = [0, 1, 2].map(|seat| settings(root.path(), seat));
-    let (mut stores, mut traffic) = (seats.each_ref().map(created), Traffic::new(9));
-    traffic.feed(&mut stores.each_mut(), 3);
-    let before = files(&seats[0])["journal-0"].clone();
-    traffic.feed(&mut stores.each_mut()[..2], 1);
+    let (mut stores, mut traffic, before) = crate::last_record::with_last_commit_on_two(&seats);
     stores[0].close_journal(std::time::Duration::ZERO).unwrap();
     drop(stores);
 

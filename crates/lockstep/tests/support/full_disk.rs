@@ -1,0 +1,24 @@
+//! A disk with no room, in a mount namespace of its own.
+
+use super::Sandbox;
+use std::io::{self, Write};
+use std::process::{Command, Output};
+
+impl Sandbox {
+    /// Runs a script, in which `$0` is the program, while `small` is such a disk with a copy of `dir`.
+    /// None if no such disk can be had.
+    pub fn on_a_full_disk(&self, dir: &str, script: &str) -> Option<Output> {
+        let in_own_mounts = |script: &str| {
+            let mut shell = Command::new("unshare");
+            shell.current_dir(self.path(".")).args(["-rm", "sh", "-ec", script]);
+            shell.arg(env!("CARGO_BIN_EXE_lockstep")).output()
+        };
+        let mount = "mkdir -p small; mount -t tmpfs -o size=32m small small";
+        if !in_own_mounts(mount).is_ok_and(|it| it.status.success()) {
+            io::stderr().write_all(b"skipped: a small disk cannot be mounted here\n").unwrap();
+            return None;
+        }
+        let fill = "cat /dev/zero > small/filler || true";
+        Some(in_own_mounts(&format!("{mount}; cp -r {dir} small; {fill}; {script}")).unwrap())
+    }
+}
