@@ -10,7 +10,8 @@ must be known to two recorders before it is given.
   have not, the count is null.
 - `export` must have all that is saved, so it takes the highest, and waits until two have reached that. After 5 s it fails.
 - `watch` shows what any one recorder knows, so a resumed cursor may be ahead of a true count. It used to call that a loss. It now does so only
-  if the count rises and is still lower, or can rise no more.
+  if the count can rise no more, or rises and is still lower by the word of all three. My first rule asked only that it rises, but so does the count
+  of two recorders of which one is catching up.
 
 I did not make recorders pass their marks on by another path. That would shorten the window, and a read would still need this.
 

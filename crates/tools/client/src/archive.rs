@@ -62,11 +62,25 @@ impl<'a> Archive<'a> {
         )
     }
 
+    /// The furthest count of a running column, if all three of its recorders vouch for one just now.
+    pub fn count_by_all(&mut self, column: Column) -> Result<Option<u64>, Error> {
+        let zone = look_up(&self.cluster.manifest, column).1;
+        let count = |known: &Furthest| known.get(column, quorum::SEATS)?.next;
+        Ok(self.in_each(zone..zone + 1, |zone| Ok(zone.recorders.ask_until(count)))?[0])
+    }
+
     /// Waits until two recorders have each of these counts.
     pub fn confirm(&mut self, counts: &[(Column, u64)]) -> Result<(), Error> {
         let manifest = &self.cluster.manifest;
         let confirm = |zone: &mut Zone, counts: &[(Column, u64)]| {
-            zone.ask(|recorders| recorders.confirm(counts), |_| Ok(Ok(())))?;
+            let is_shared = |known: &Furthest| {
+                counts
+                    .iter()
+                    .all(|&(column, count)| known.shared(column) >= Some(count))
+                    .then_some(())
+            };
+            let alone = || "only one of them knows of the last ticks that are saved".to_owned();
+            zone.ask(|recorders| recorders.ask_until(is_shared).ok_or_else(alone), |_| Ok(Ok(())))?;
             Ok(vec![(); counts.len()])
         };
         self.by_zone(counts, |it| look_up(manifest, it.0).1, confirm).map(drop)
@@ -323,21 +337,20 @@ impl Recorders {
         self.endpoints.iter().map(ask).collect()
     }
 
-    fn confirm(&self, counts: &[(Column, u64)]) -> Result<(), String> {
+    /// Asks each once for its counts, until those so far give an `answer`.
+    fn ask_until<T>(&self, answer: impl Fn(&Furthest) -> Option<T>) -> Option<T> {
         self.runtime.block_on(async {
             let (mut asked, mut known) = (self.ask_all(), Furthest::default());
             loop {
                 let wait = if asked.len() > 1 { PATIENCE } else { HEDGE };
-                let Ok(Some(answer)) = timeout(wait, asked.join_next()).await else {
-                    return Err("only one of them knows of the last ticks that are saved".into());
-                };
-                let status = answer.expect("a request panicked").ok();
-                status
-                    .into_iter()
-                    .filter(|it| it.phase == Phase::Serving)
-                    .for_each(|it| known.add(it.columns));
-                if counts.iter().all(|&(column, count)| known.shared(column) >= Some(count)) {
-                    return Ok(());
+                let status = timeout(wait, asked.join_next()).await.ok()??;
+                if let Ok(Status { phase: Phase::Serving, columns, .. }) =
+                    status.expect("a request panicked")
+                {
+                    known.add(columns);
+                }
+                if let Some(answer) = answer(&known) {
+                    return Some(answer);
                 }
             }
         })

@@ -233,25 +233,37 @@ impl<'a> Watch<'a> {
     }
 
     /// Fails if a stream has fewer ticks than its client has seen. Until the last count, no answer is no
-    /// news. Nor is a count that stands, since the one recorder that knew of more may be away.
+    /// news. Nor is a count that stands, or that lacks a recorder's word: that one may have known of more.
     fn count_again(&mut self, is_last: bool) -> Result<(), Error> {
         let open = Vec::from_iter(self.rereading.open());
         if open.is_empty() {
             return Ok(());
         }
         let columns = Vec::from_iter(open.iter().map(|it| self.legend().column(it.0).clone()));
-        let tracks = match Timeline::new(self.cluster()).tracks(Side::Streams, &columns) {
+        let cluster = self.successor.as_ref().map_or(self.cluster, |it| &it.cluster);
+        let mut timeline = Timeline::new(cluster);
+        let tracks = match timeline.tracks(Side::Streams, &columns) {
             Err(_) if !is_last => Vec::new(),
             tracks => tracks?,
         };
-        self.count_at = Instant::now() + RECOUNT;
+        let mut has_asked_all = false;
         for ((stream, from), track) in open.into_iter().zip(tracks) {
-            let (to, is_last) = (track.end(), is_last || !track.goes_on());
+            let (name, to) = (track.column.name.clone(), track.end());
             let has_risen = self.counts.insert(stream, to).is_some_and(|last| last < to);
-            if is_last && to < from || has_risen && to + LAGGING_TICKS < from {
-                return Err(Error::Lost { name: self.name(stream), from, to });
+            let is_short = |count: u64| count + LAGGING_TICKS < from;
+            let is_lost = if is_last || !track.goes_on() {
+                to < from
+            } else if has_risen && is_short(to) && !std::mem::replace(&mut has_asked_all, true) {
+                let column = Column::Output(crate::find_stream(&cluster.manifest, &name)?);
+                timeline.archive.count_by_all(column)?.is_some_and(is_short)
+            } else {
+                false
+            };
+            if is_lost {
+                return Err(Error::Lost { name, from, to });
             }
         }
+        self.count_at = Instant::now() + RECOUNT;
         Ok(())
     }
 
