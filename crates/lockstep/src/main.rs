@@ -8,6 +8,7 @@ mod exit;
 mod launch;
 mod notice;
 mod progress;
+mod reading;
 mod rehearsal;
 mod supervisor;
 mod takeover;

@@ -1,6 +1,5 @@
 use crate::arguments::DirArgs;
 use crate::{notice, takeover};
-use deploy::Cluster;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
@@ -19,12 +18,9 @@ pub struct Args {
 }
 
 pub fn run(Args { run, out }: Args) -> anyhow::Result<()> {
-    let ticks = service::backup(&Cluster::open(&run.dir)?, &out, &takeover::tell);
+    let ticks = crate::reading::on_latest_plan(&run.dir, |cluster| {
+        service::backup(cluster, &out, &takeover::tell).map_err(takeover::blame)
+    });
     notice::flush();
-    Ok(writeln!(
-        io::stdout(),
-        "{}: every stream up to tick {}",
-        out.display(),
-        ticks.map_err(takeover::blame)?
-    )?)
+    Ok(writeln!(io::stdout(), "{}: every stream up to tick {}", out.display(), ticks?)?)
 }

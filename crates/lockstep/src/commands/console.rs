@@ -12,6 +12,8 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::process::Stdio;
+use std::time::{Duration, Instant};
+use tokio::signal::unix::{SignalKind, signal};
 
 /// Below the nodes, which keep the processor when there is too little of it.
 const NICENESS: i32 = 10;
@@ -49,7 +51,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let controls = if args.controls { format!("#token={token}") } else { String::new() };
         let _ = writeln!(io::stdout(), "{address}{controls}");
     };
-    Ok(net::runtime()?.block_on(console.serve(announce))?)
+    net::runtime()?.block_on(async {
+        let mut dismissal = args.parent.map(|_| signal(SignalKind::terminate())).transpose()?;
+        let dismissed = async {
+            match &mut dismissal {
+                Some(dismissal) => dismissal.recv().await,
+                None => std::future::pending().await,
+            }
+        };
+        Ok(console.serve(announce, dismissed).await?)
+    })
 }
 
 /// A directory's console comes back on the same port, so that an open page finds it again.
@@ -99,6 +110,20 @@ impl ConsoleArgs {
         });
         // A kernel without pidfds still ends the console, when this process ends.
         Ok(process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty()).ok().map(Attached))
+    }
+}
+
+impl Attached {
+    /// At the run's end. Those who follow values get their last from the disks, which `free` lets go of.
+    pub fn dismiss(self, free: impl FnOnce()) {
+        let (began, _) = (Instant::now(), process::pidfd_send_signal(&self.0, Signal::TERM));
+        free();
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG;
+        while matches!(process::waitid(WaitId::PidFd(self.0.as_fd()), options), Ok(None))
+            && began.elapsed() < deploy::api::LINGER
+        {
+            std::thread::sleep(Duration::from_millis(2));
+        }
     }
 }
 

@@ -2,8 +2,6 @@ use crate::arguments::DirArgs;
 use crate::exit::{blame, refuse};
 use crate::window::{FileFormat, WindowArgs};
 use client::export::{Format, Options, export, export_with_substitutes};
-use deploy::Cluster;
-use std::io;
 
 /// Print saved outputs, or committed inputs, from a running or a stopped cluster.
 #[derive(clap::Args)]
@@ -41,9 +39,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (FileFormat::Vcd, true) => refuse!("--times needs --format csv"),
     };
     window.check()?;
-    let cluster = Cluster::open(&run.dir)?;
-    let [from, to] = window.ticks(&cluster, &columns)?;
-    let export = if substitutes { export_with_substitutes } else { export };
-    export(&cluster, &Options { inputs, columns, from, to, format }, io::stdout().lock())
-        .map_err(blame)
+    crate::reading::print(&run.dir, |cluster, out| {
+        let [from, to] = window.ticks(cluster, &columns)?;
+        let export = if substitutes { export_with_substitutes } else { export };
+        let options = Options { inputs, columns: columns.clone(), from, to, format };
+        export(cluster, &options, out).map_err(blame)
+    })
 }

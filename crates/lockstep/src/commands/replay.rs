@@ -2,8 +2,6 @@ use crate::arguments::DirArgs;
 use crate::exit::blame;
 use crate::window::{FileFormat, WindowArgs};
 use client::export::{Format, Options, replay};
-use deploy::Cluster;
-use std::io;
 
 /// Print any variable of the model, internal ones too, worked out from the committed inputs.
 #[derive(clap::Args)]
@@ -24,9 +22,10 @@ pub struct Args {
 
 pub fn run(Args { run, signals, window, format }: Args) -> anyhow::Result<()> {
     window.check()?;
-    let cluster = Cluster::open(&run.dir)?;
-    let [from, to] = window.ticks(&cluster, &signals)?;
     let format = if format == FileFormat::Vcd { Format::Vcd } else { Format::Csv };
-    let options = Options { columns: signals, from, to, format, ..Options::default() };
-    replay(&cluster, &options, io::stdout().lock()).map_err(blame)
+    crate::reading::print(&run.dir, |cluster, out| {
+        let [from, to] = window.ticks(cluster, &signals)?;
+        let options = Options { columns: signals.clone(), from, to, format, ..Options::default() };
+        replay(cluster, &options, out).map_err(blame)
+    })
 }

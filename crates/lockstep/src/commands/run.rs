@@ -70,7 +70,12 @@ fn supervise(args: &Args) -> Result<Summary> {
     let mut relief = Relief::default();
     loop {
         match run_plan(args, (bundle, relief), &mut console)? {
-            Break(summary) => return Ok(summary),
+            Break(summary) => {
+                if let Some(console) = console {
+                    console.dismiss(|| drop(dir));
+                }
+                return Ok(summary);
+            }
             Continue(next) => (Successor { bundle, .. }, relief) = next,
         }
         if !dir.make_room(&mut bundle)? {

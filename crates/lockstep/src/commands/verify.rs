@@ -1,5 +1,6 @@
 use crate::arguments::{DirArgs, tell_if_outdated};
 use anyhow::ensure;
+use client::verify::Report;
 use deploy::Cluster;
 use std::io::{self, Write};
 
@@ -15,13 +16,20 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    check(&Cluster::open(&args.run.dir)?)
+    print(&crate::reading::on_latest_plan(&args.run.dir, replay)?)
 }
 
 /// Prints the verdict, and fails if any stream differs.
 pub fn check(cluster: &Cluster) -> anyhow::Result<()> {
+    print(&replay(cluster)?)
+}
+
+fn replay(cluster: &Cluster) -> anyhow::Result<Report> {
     tell_if_outdated(&cluster.model()?);
-    let report = client::verify::verify(cluster)?;
+    Ok(client::verify::verify(cluster)?)
+}
+
+fn print(report: &Report) -> anyhow::Result<()> {
     report.broken_asserts.iter().for_each(|broken| eprintln!("warning: {broken}"));
     report.undefined.iter().take(LISTED).for_each(|ended| eprintln!("note: {ended}"));
     report.faults.iter().take(LISTED).for_each(|fault| eprintln!("wrong: {fault}"));

@@ -39,14 +39,11 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.window.check()?;
     let mut cursor = args.cursor.clone().map(CursorFile::open).transpose()?;
-    // A plan that is changed before the watch has begun is no failure of the watch.
-    loop {
-        let cluster = Cluster::open(&args.run.dir)?;
-        match begin(&args, &cluster, cursor.as_ref()) {
-            Err(_) if cluster.has_changed() => {}
-            watch => return follow(watch?, cursor.as_mut(), args.json),
-        }
-    }
+    // Once it has begun, a watch follows each change by itself.
+    crate::reading::on_latest_plan(&args.run.dir, |cluster| {
+        let watch = begin(&args, cluster, cursor.as_ref())?;
+        Ok(follow(watch, cursor.as_mut(), args.json))
+    })?
 }
 
 fn begin<'a>(

@@ -15,6 +15,7 @@ mod hygiene;
 mod images;
 mod late_sets;
 mod one_host;
+mod readers;
 mod resume;
 mod retyping;
 mod rollback;

@@ -77,8 +77,9 @@ function announce(state, summary) {
 
 function goOffline(why = "no contact with the console") {
   clearTimeout(watchdog);
-  // A run's own console ends with it.
+  // A run's own console ends with it, but the run may since have started again without one.
   if (document.body.dataset.state !== "stopped") announce("offline", why);
+  else announce("stopped", `the run had stopped when last seen; ${why}`);
   latest = undefined;
   map.showAspects([]);
   panel.update(undefined);

@@ -49,8 +49,14 @@ impl Console {
     }
 
     /// Calls `announce` with the page's address and the token, and again if a new run brings a new
-    /// token.
-    pub async fn serve(self, announce: impl Fn(&str, &str)) -> Result<(), deploy::Error> {
+    /// token. Once it is `dismissed`, it takes no more connections, and returns when all who follow values
+    /// have been sent their last.
+    pub async fn serve(
+        self,
+        announce: impl Fn(&str, &str),
+        dismissed: impl Future,
+    ) -> Result<(), deploy::Error> {
+        let mut dismissed = std::pin::pin!(dismissed);
         let Self { mut server, mut site } = self;
         let (port, sites) = (server.port(), Arc::new(Sites::new(site.clone())));
         site.ending.follow(&site.cluster, &site.client);
@@ -65,9 +71,12 @@ impl Console {
                     return Ok(outcome.map_err(|cause| net::Error::Listen { address, cause })?);
                 }
                 () = sites.new_token.notified() => site = sites.last().await,
+                _ = &mut dismissed => break,
             }
             server = listen(&site, port)?;
         }
+        sites.unsent.closed().await;
+        Ok(())
     }
 }
 
@@ -172,7 +181,7 @@ async fn latest(Current(site): Current, Path(name): Path<String>) -> Result<Resp
     let asked = Instant::now();
     let node = site.cluster.manifest.nodes.iter().position(|node| node.name == name);
     let node = node.ok_or_else(|| (StatusCode::NOT_FOUND, format!("there is no node `{name}`")))?;
-    let (_, survey) = site.survey().await;
+    let survey = site.any_survey().await;
     let read = Instant::now();
     let values = readings::of_controller(&site, &survey, node as u32).await;
     Ok(timed(asked, read, Latest { values }))

@@ -16,6 +16,8 @@ use tokio::sync::{Mutex, Notify, Semaphore};
 pub const PERIOD: Duration = Duration::from_millis(250);
 /// The same for a run that has stopped, whose survey opens its disks.
 const STOPPED_PERIOD: Duration = Duration::from_secs(10);
+/// The age up to which a survey can say which recorder to read from.
+const USABLE: Duration = Duration::from_secs(2);
 /// Each of these holds a thread. They have separate places, so that no reader keeps out a `set`.
 const MAX_FOLLOWERS: usize = 2_048;
 const MAX_SETS: usize = 64;
@@ -34,7 +36,8 @@ pub struct Site {
     pub readers: Arc<Semaphore>,
     pub ending: Ending,
     imprint: Imprint,
-    surveys: Mutex<(Surveyor, Option<Dated<Arc<Survey>>>)>,
+    surveyor: Mutex<Surveyor>,
+    survey: std::sync::Mutex<Option<Dated<Arc<Survey>>>>,
     frames: Mutex<(History, Option<Dated<Arc<Frame>>>)>,
 }
 
@@ -53,7 +56,8 @@ impl Site {
             readers: Arc::new(Semaphore::new(MAX_READERS)),
             ending: Ending::default(),
             imprint,
-            surveys: Mutex::new((surveyor, None)),
+            surveyor: surveyor.into(),
+            survey: Default::default(),
             frames: Mutex::default(),
             cluster,
         })
@@ -64,24 +68,43 @@ impl Site {
     }
 
     pub async fn survey(&self) -> Dated<Arc<Survey>> {
-        let (surveyor, last) = &mut *self.surveys.lock().await;
-        let is_fresh = |(at, survey): &&Dated<Arc<Survey>>| {
+        self.survey_for(Instant::now()).await
+    }
+
+    /// For a reading that does not rest on it, and so need not wait for one that is under way.
+    pub async fn any_survey(&self) -> Arc<Survey> {
+        let is_renewed = self.surveyor.try_lock().is_err();
+        match self.last_survey(Instant::now(), USABLE).filter(|_| is_renewed) {
+            Some((_, survey)) => survey,
+            None => self.survey().await.1,
+        }
+    }
+
+    /// If it began at most `age` before someone `asked`.
+    fn last_survey(&self, asked: Instant, age: Duration) -> Option<Dated<Arc<Survey>>> {
+        self.survey.lock().expect("nothing panics with it").clone().filter(|(at, survey)| {
             let unchanging = survey.stopped && self.cluster.is_stopped();
-            at.elapsed() < if unchanging { STOPPED_PERIOD } else { PERIOD }
-        };
-        if let Some(fresh) = last.as_ref().filter(is_fresh) {
-            return fresh.clone();
+            asked.duration_since(*at) < if unchanging { STOPPED_PERIOD } else { age }
+        })
+    }
+
+    /// All who wait share the next one. With a silent host, a survey is older than a period when it ends.
+    async fn survey_for(&self, asked: Instant) -> Dated<Arc<Survey>> {
+        let mut surveyor = self.surveyor.lock().await;
+        if let Some(fresh) = self.last_survey(asked, PERIOD) {
+            return fresh;
         }
         let (at, mut survey) = (Instant::now(), surveyor.look().await);
         let hosts = self.cluster.network.directory.all().into_keys().zip(&survey.hosts);
         survey.stopped |=
             self.ending.has_come(hosts.filter(|it| it.1.answer.is_ok()).map(|it| it.0));
-        last.insert((at, Arc::new(survey))).clone()
+        self.survey.lock().expect("nothing panics with it").insert((at, Arc::new(survey))).clone()
     }
 
     pub async fn frame(&self) -> Dated<Arc<Frame>> {
+        let asked = Instant::now();
         let (history, last) = &mut *self.frames.lock().await;
-        let (at, survey) = self.survey().await;
+        let (at, survey) = self.survey_for(asked).await;
         if let Some(frame) = last.as_ref().filter(|frame| frame.0 == at) {
             return frame.clone();
         }
@@ -111,11 +134,14 @@ pub struct Sites {
     last: Mutex<Arc<Site>>,
     /// The site has a token that the server does not know.
     pub new_token: Notify,
+    /// Each receiver stands for values that are yet to be sent.
+    pub unsent: tokio::sync::watch::Sender<()>,
 }
 
 impl Sites {
     pub fn new(site: Arc<Site>) -> Self {
-        Self { dir: site.cluster.dir.clone(), last: site.into(), new_token: Notify::new() }
+        let (dir, unsent) = (site.cluster.dir.clone(), Default::default());
+        Self { dir, last: site.into(), new_token: Notify::new(), unsent }
     }
 
     pub async fn last(&self) -> Arc<Site> {

@@ -2,20 +2,22 @@
 //!
 //! A client that reads slowly holds up its own follower and nothing else.
 
-use super::{Refusal, refusal, site::Current};
-use axum::extract::Query;
+use super::site::{Current, Guarded};
+use super::{Refusal, refusal};
+use axum::body::{Body, Bytes};
+use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::response::sse::{self, KeepAlive, Sse};
 use client::watch::{self, Bookmark, Event, Legend, Options, Start, Watch};
 use deploy::Cluster;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
 use std::num::NonZeroU64;
 use std::time::Duration;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch::Receiver};
 
 /// Messages that wait for a client.
 const BACKLOG: usize = 4096;
@@ -34,6 +36,7 @@ pub struct Parameters {
 }
 
 pub async fn follow(
+    State(guarded): State<Guarded>,
     Current(site): Current,
     Query(parameters): Query<Parameters>,
     headers: HeaderMap,
@@ -75,7 +78,22 @@ pub async fn follow(
     accepted.await.expect("the thread answers").map_err(refusal)?;
     let messages = stream::poll_fn(move |context| messages.poll_recv(context));
     let write = move |it: Message| Ok::<_, Infallible>(it.write(&site.cluster));
-    Ok(Sse::new(messages.map(write)).keep_alive(KeepAlive::default()))
+    let response = Sse::new(messages.map(write)).keep_alive(KeepAlive::default()).into_response();
+    let unsent = guarded.sites.unsent.subscribe();
+    let hold = move |bytes| Bytes::from_owner(Unsent { bytes, _hold: unsent.clone() });
+    Ok(response.map(|body| Body::from_stream(body.into_data_stream().map_ok(hold))))
+}
+
+/// The server drops it once the socket has it, which may be well after the body has ended.
+struct Unsent {
+    bytes: Bytes,
+    _hold: Receiver<()>,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 /// It becomes text only as the client takes it, so that its age has the wait in it.

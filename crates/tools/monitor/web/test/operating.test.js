@@ -284,8 +284,9 @@ for (const isDeployed of [false, true]) {
         await awaitNothingLive(page);
       }
       await sleep(2_500);
-      for (const page of pages)
-        assert.equal(await page.locator("#summary").innerText(), "the run has stopped");
+      assert.equal(await pages[0].locator("#summary").innerText(), "the run has stopped");
+      for (const page of pages.slice(1))
+        await page.locator("#summary", { hasText: "had stopped when last seen" }).waitFor();
       // Its survey was made a while ago, which must not read as a console that has hung.
       const frame = await (await fetch(new URL("v1/frame", console.address))).json();
       assert.equal(frame.read_after_ms, 0);

@@ -1,0 +1,56 @@
+//! Readers that meet a change, a run's end, or each other.
+
+use crate::console::Console;
+use crate::fixture::{assert_watched_all, sandbox};
+use rustix::process::Signal;
+use serde_json::Value;
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
+const MODEL: &str = "model.lus --placement placement.csv";
+
+#[test]
+fn no_reader_fails_because_the_plan_is_changed() {
+    let (site, is_done) = (&sandbox(), &AtomicBool::new(false));
+    let _run = site.start(MODEL);
+    thread::scope(|scope| {
+        for command in ["export", "replay", "verify", "watch --latest --to 1", "backup --out copy"]
+        {
+            scope.spawn(move || {
+                while !is_done.load(Relaxed) {
+                    site.ok(&format!("{command} --dir run"));
+                }
+            });
+        }
+        let changes = [(); 3].map(|()| site.output(&format!("change --dir run {MODEL} --yes")));
+        is_done.store(true, Relaxed);
+        changes.iter().for_each(|it| assert!(it.status.success(), "{it:?}"));
+    });
+}
+
+#[test]
+fn a_runs_own_console_sends_the_last_values_and_its_last_word_after_a_stop() {
+    let site = sandbox();
+    let run = site.start(MODEL);
+    let (_, lines) = Console::of(&site, &run).send("GET /v1/values?from=0", "", "");
+    site.ok("stop --dir run");
+    let lines = Vec::from_iter(lines);
+    assert!(lines.iter().any(|it| it == "event: end"), "{:?}", lines.last());
+    let values = lines.iter().filter_map(|it| Some(format!("{{{}\n", it.strip_prefix("data: {")?)));
+    assert_watched_all(&String::from_iter(values), &site.ok("export --dir run"));
+    run.expect(0, "");
+}
+
+#[test]
+fn requests_that_wait_for_a_silent_recorder_share_a_survey() {
+    const REQUESTS: usize = 16;
+    let site = sandbox();
+    let run = site.start(MODEL);
+    let console = Console::of(&site, &run);
+    site.signal("rec-0c", Signal::STOP);
+    // Each survey finds other counts.
+    let answers = client::at_once(0..REQUESTS, |_| console.get("/v1/status").1);
+    let streams = |it: &String| serde_json::from_str::<Value>(it).unwrap()["streams"].to_string();
+    assert!(BTreeSet::from_iter(answers.iter().map(streams)).len() < REQUESTS);
+}
