@@ -33,7 +33,11 @@ fn ticks_that_only_one_recorder_knows_to_be_saved_are_not_counted_and_not_taken_
     for after in [site.saved("run"), exported()] {
         assert!(after.is_none() || after >= before, "{after:?} after {before:?}");
     }
-    assert!(watch.line().is_some_and(|it| it.contains("stalled")), "{}", watch.stderr());
+    assert!(
+        std::iter::from_fn(|| watch.line()).any(|it| it.contains("stalled")),
+        "{}",
+        watch.stderr()
+    );
     site.order("run", Action::Heal, "rec-0c");
     assert!(
         std::iter::from_fn(|| watch.line()).any(|it| it.starts_with("y ")),
