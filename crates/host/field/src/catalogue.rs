@@ -66,6 +66,20 @@ pub struct Port {
     pub streams: Vec<usize>,
 }
 
+impl Catalogue {
+    /// Whether its start has ended, or its ports have been deleted.
+    pub(crate) fn is_defunct(&self) -> bool {
+        self.ports.first().is_some_and(|port| !port.path.exists())
+    }
+}
+
+/// Whether a running host should put its `own` catalogue at `path` again. One whose ports are there is
+/// another host's, which has been given the same directory.
+pub fn is_lost(path: &Path, own: &[u8]) -> bool {
+    let is_live = |found: Catalogue| !found.ports.is_empty() && !found.is_defunct();
+    !fs::read(path).is_ok_and(|it| it == own || serde_json::from_slice(&it).is_ok_and(is_live))
+}
+
 impl Port {
     pub fn shape(&self) -> Shape {
         Shape { inputs: self.inputs.len(), streams: self.streams.len() }

@@ -36,6 +36,8 @@ impl Scan {
 
 pub struct Driver {
     pub(crate) host: Opened,
+    /// A catalogue that has been put back over that one, and that the host is about to replace.
+    stale: Option<Opened>,
     owner: Owner,
     /// One for each port that it serves.
     pub(crate) links: Vec<Link>,
@@ -76,6 +78,7 @@ impl Driver {
         let mut driver = Self {
             owner: host.scope.owner()?,
             host,
+            stale: None,
             links: Vec::new(),
             seated: Vec::new(),
             inputs: Signals::new("field input"),
@@ -190,12 +193,17 @@ impl Driver {
 
     /// Joins a new start of the host, and rings each bell that was busy.
     pub(crate) fn review(&mut self) -> Result<(), Error> {
-        if self.host.is_replaced() {
-            // The host waits for the locks on the last catalogue, which go once this has joined.
+        if self.stale.as_ref().unwrap_or(&self.host).is_replaced() {
             let next = Opened::read(self.host.scope.clone())?;
-            let mut last = std::mem::replace(&mut self.host, next);
-            let kept = self.host.go_on_from(&mut last);
-            self.attach(kept, last.catalogue().run == self.host.catalogue().run)?;
+            if next.catalogue().is_defunct() && !self.host.catalogue().is_defunct() {
+                self.stale = Some(next);
+            } else {
+                // The host waits for the locks on the last catalogue, which go once this has joined.
+                let mut last = std::mem::replace(&mut self.host, next);
+                let kept = self.host.go_on_from(&mut last);
+                self.stale = None;
+                self.attach(kept, last.catalogue().run == self.host.catalogue().run)?;
+            }
         }
         self.followed.ports.iter().try_for_each(|&port| self.links[port].listen(&self.host, port))
     }

@@ -27,7 +27,7 @@ use processes::Processes;
 use quarters::Quarters;
 pub use relief::Relief;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
@@ -35,6 +35,9 @@ use witness::WitnessWriter;
 
 /// Long enough for what the controllers last showed to be committed.
 const SETTLING: Duration = Duration::from_millis(60);
+
+/// Between two looks at the files that a driver needs in order to join.
+const ROUND: Duration = Duration::from_secs(2);
 
 /// For its last events to reach other hosts.
 const PARTING: Duration = Duration::from_secs(1);
@@ -65,6 +68,8 @@ pub struct Host {
     instruments: Mutex<Instruments>,
     /// None once the supervisor has ended.
     memory: Mutex<Option<Memory>>,
+    /// What its drivers were told of those ports.
+    catalogue: Mutex<Vec<u8>>,
     /// Some node has become due to start.
     due: Notify,
     stop: Notify,
@@ -99,6 +104,10 @@ impl Host {
         self.memory.lock().expect("a panic ends the process")
     }
 
+    fn catalogue(&self) -> MutexGuard<'_, Vec<u8>> {
+        self.catalogue.lock().expect("a panic ends the process")
+    }
+
     /// Gives every node its files and its port, in a new directory or in one that was made ahead.
     fn furnish(&self, ready: Option<Quarters>) -> anyhow::Result<()> {
         let bundle = &self.bundle;
@@ -110,7 +119,8 @@ impl Host {
         );
         opened.and(joined.map_err(Into::into))?;
         node::hold::write(path, self.prospect.hold())?;
-        let Quarters { mut memory, instruments, .. } = quarters;
+        let Quarters { mut memory, instruments, catalogue } = quarters;
+        *self.catalogue() = catalogue;
         memory.take_inventory()?;
         for node in bundle.share.members.iter().map(|member| &member.node) {
             let disk = (node.role == Role::Recorder).then(|| bundle.disk_of(&node.name));
@@ -149,6 +159,7 @@ impl Supervisor {
             processes: Processes::new(policy, relief).into(),
             instruments: Mutex::default(),
             memory: Mutex::default(),
+            catalogue: Mutex::default(),
             due: Notify::new(),
             stop: Notify::new(),
             changed: Notify::new(),
@@ -268,26 +279,38 @@ async fn keep_observing(host: Arc<Host>) -> anyhow::Result<()> {
 }
 
 async fn keep_running(host: Arc<Host>, mut deaths: Signal) -> anyhow::Result<()> {
+    let (mut round, mut is_round, mut was_lost) = (Instant::now() + ROUND, false, false);
     loop {
-        if host.memory().as_mut().is_some_and(Memory::has_lost_a_file) {
+        let is_lost = host.memory().as_mut().is_some_and(|it| was_lost || it.has_lost_a_file());
+        // Unless a node may have to start, whoever is deleting them gets a round to finish.
+        was_lost = is_lost && is_round && (!was_lost || host.processes().is_halted());
+        if is_lost && !was_lost {
             tracing::warn!("the ports were deleted; restarting every node on new ones");
             // Their drivers are about to leave them, which they would take for a failure.
             host.processes().signal_controllers(rustix::process::Signal::KILL);
             host.furnish(None)?;
         }
+        if is_round {
+            round = Instant::now() + ROUND;
+            if host.memory().is_some() {
+                // On a full disk, the next round tries again.
+                let _ = host.bundle.mend_field(&host.catalogue());
+            }
+        }
         let next_due = host.processes().step(|fact| host.events.note(fact))?;
         let due = async {
             match next_due {
                 // A timer would round each of a thousand starts up to a millisecond.
-                Some(due) if due <= std::time::Instant::now() => tokio::task::yield_now().await,
+                Some(due) if due <= Instant::now() => tokio::task::yield_now().await,
                 Some(due) => tokio::time::sleep_until(due.into()).await,
                 None => std::future::pending().await,
             }
         };
-        tokio::select! {
-            () = due => {}
-            () = host.due.notified() => {}
-            _ = deaths.recv() => {}
-        }
+        is_round = tokio::select! {
+            () = due => false,
+            () = host.due.notified() => false,
+            _ = deaths.recv() => false,
+            () = tokio::time::sleep_until(round.into()) => true,
+        };
     }
 }

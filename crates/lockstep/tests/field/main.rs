@@ -11,6 +11,7 @@ mod lines;
 mod modbus;
 mod moves;
 mod owners;
+mod rejoining;
 mod sensors;
 mod standby;
 mod trains;

@@ -195,6 +195,12 @@ impl HostBundle {
         let path = self.data.join(catalogue::FILE);
         catalogue::publish(&path, || net::files::write_private(&path, text)).at(&path)
     }
+
+    /// Gives it to them again, if it has been deleted or put back.
+    pub fn mend_field(&self, text: &[u8]) -> Result<(), Error> {
+        let is_lost = catalogue::is_lost(&self.data.join(catalogue::FILE), text);
+        if is_lost { self.open_field(text) } else { Ok(()) }
+    }
 }
 
 /// A catalogue's signals, each once however many instances have it.

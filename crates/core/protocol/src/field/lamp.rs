@@ -46,6 +46,8 @@ pub struct Tenure {
 pub struct Lamp {
     max_age: Duration,
     next_tick: u64,
+    /// A time by which all earlier ticks were saved. None until it has looked again since the last.
+    saved_by: Option<Duration>,
     /// The last value that was young enough when it came.
     good: Option<Saved>,
     turn: Turn,
@@ -68,6 +70,7 @@ impl Lamp {
         Self {
             max_age,
             next_tick: 0,
+            saved_by: None,
             good: None,
             turn: Turn::Awaited { until: now + FIRST_VALUE },
             epoch: 0,
@@ -115,6 +118,7 @@ impl Lamp {
     /// shows. Call it before
     /// [`Self::accept`], and as often.
     pub fn follow(&mut self, role: Role, place: usize, now: Duration) {
+        self.saved_by.get_or_insert(now);
         let is_taken = role.other.epoch > self.epoch && role.other.has(place);
         if self.turn == Turn::Own && is_taken && role.alike != 0 {
             self.leave();
@@ -145,10 +149,12 @@ impl Lamp {
 
     /// Takes a value from any instance of the controller, and returns whether it is new and good.
     pub fn accept(&mut self, saved: Saved, now: Duration) -> bool {
-        if saved.tick < self.next_tick {
+        // A tick that is made anew, from later readings, shows that the run has been put back.
+        let has_gone_back = self.saved_by.is_some() && saved.born > self.saved_by;
+        if saved.tick < self.next_tick && !has_gone_back {
             return false;
         }
-        self.next_tick = saved.tick + 1;
+        (self.next_tick, self.saved_by) = (saved.tick + 1, None);
         if self.turn != Turn::Own && !self.leads(now) || !self.is_young(saved, now) {
             return false;
         }

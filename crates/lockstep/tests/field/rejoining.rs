@@ -1,0 +1,65 @@
+//! A driver is heard, and hears, whatever has been deleted or put back.
+
+use crate::sensors::Sensors;
+use crate::support::{Sandbox, eventually};
+use crate::{CLEAR, DECLARED, Field, RUN, is_live, sandbox};
+use field::catalogue::Catalogue;
+use protocol::field::{Lamp, Role, Saved};
+use std::fs;
+use std::time::Duration;
+
+fn catalogue(site: &Sandbox) -> Vec<u8> {
+    fs::read(site.path("run/field.json")).unwrap()
+}
+
+#[test]
+fn a_driver_that_starts_after_the_ports_were_deleted_is_heard() {
+    let site = sandbox("track,true\ntrain,0\n");
+    let _run = site.start(&format!("model.lus --placement placement.csv {DECLARED}"));
+    // The host has started all that it will.
+    site.await_more("run", 100);
+    let Catalogue { ports, .. } = serde_json::from_slice(&catalogue(&site)).unwrap();
+    fs::remove_file(&ports.iter().find(|it| it.controller == "hut").unwrap().path).unwrap();
+    let field = Field::start(&site, "aspect");
+    field.scan(CLEAR);
+    eventually("the track is latched clear", || {
+        site.output("export --dir run --inputs track").stdout.ends_with(b"false\n").then_some(())
+    });
+}
+
+#[test]
+fn a_catalogue_that_is_put_back_leads_no_driver_astray_and_is_replaced() {
+    let (site, start) = (sandbox("track,true\ntrain,0\n"), format!("{RUN} {DECLARED}"));
+    let run = site.start(&format!("model.lus --placement placement.csv {DECLARED}"));
+    let old = catalogue(&site);
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    let _run = site.spawn(&start);
+    let (sensors, lamps) = (Sensors::start(&site, "*"), Field::start(&site, "aspect"));
+    let green = lamps.until(is_live("Green")).pop().unwrap();
+    let present = catalogue(&site);
+
+    fs::write(site.path("copy"), old).unwrap();
+    fs::rename(site.path("copy"), site.path("run/field.json")).unwrap();
+    eventually("the host replaces it", || (catalogue(&site) == present).then_some(()));
+    site.await_more("run", 20);
+    let export = format!("export --dir run --inputs track --from {}", green["tick"]);
+    sensors.assert_invented_no_train(&site.ok(&export));
+}
+
+#[test]
+fn a_lamp_follows_a_run_that_has_gone_back_but_never_an_earlier_tick_of_its_own_history() {
+    let ms = Duration::from_millis;
+    let mut lamp = Lamp::new(ms(500), ms(1_000));
+    let mut accepts = |tick, born, now| {
+        lamp.follow(Role::SOLE, 0, ms(now));
+        lamp.accept(Saved { tick, bits: 1, born: Some(ms(born)) }, ms(now))
+    };
+    // The driver was paused between reading its clock and the cell.
+    assert!(accepts(900, 1_100, 1_000));
+    assert!(!accepts(899, 1_080, 1_200));
+    assert!(!accepts(899, 1_080, 1_210));
+    assert!(accepts(20, 5_000, 5_050));
+    assert!(!accepts(19, 4_980, 5_060));
+    assert!(accepts(21, 5_020, 5_070));
+}
