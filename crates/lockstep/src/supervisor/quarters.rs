@@ -28,7 +28,7 @@ fn write(file: &Path, bytes: &[u8]) -> Result<()> {
 impl Quarters {
     /// Gives every node its file and its port, in a new directory.
     pub fn new(bundle: &HostBundle) -> Result<Self> {
-        let memory =
+        let mut memory =
             Memory::create(bundle.port_bytes()).context("cannot make a directory for the ports")?;
         let written = bundle.nodes(memory.path()).map(|(node, id, config)| {
             write(&memory.node_file(&node.name), &config.bytes()).map(|()| (node, id, config))
@@ -44,7 +44,9 @@ impl Quarters {
             instruments.add(node, id, &config)?;
             crate::discard(config);
         }
-        Ok(Self { catalogue: bundle.make_field(memory.path())?, memory, instruments })
+        let catalogue = bundle.make_field(memory.path())?;
+        memory.take_inventory()?;
+        Ok(Self { catalogue, memory, instruments })
     }
 }
 

@@ -99,7 +99,7 @@ impl Relief {
     /// Where the nodes that wait have their files.
     pub fn take_quarters(&mut self) -> Option<Quarters> {
         self.unstarted.clear();
-        let quarters = self.quarters.take().filter(|it| it.memory.path().exists());
+        let quarters = self.quarters.take_if(|it| !it.memory.has_lost_a_file());
         if quarters.is_none() {
             self.replace(Self::default());
         }

@@ -105,6 +105,27 @@ fn a_change_is_given_up_if_too_few_of_its_recorders_still_wait() {
 }
 
 #[test]
+fn a_node_comes_back_if_its_file_was_deleted_while_it_waited() {
+    let it = Deployment::new(3, false);
+    let mut change = it.spawn(CHANGE);
+    pause_in_hold(&it, &change, 1);
+    let waiting = waiting(it.hosts[0].as_ref().unwrap());
+    let (pid, line) = waiting.iter().find(|it| it.1.contains("\0medium\0")).unwrap();
+    let file = line.split('\0').nth(3).unwrap();
+    // It has read the file once it waits at the gate.
+    let state = || fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+    eventually("it sleeps", || state().contains(") S ").then_some(()));
+    fs::remove_file(file).unwrap();
+    signal(change.pid(), Signal::CONT);
+    assert_eq!(change.exit_code(), Some(0));
+    let name = std::path::Path::new(file).file_stem().unwrap().to_str().unwrap();
+    eventually("it is restarted", || {
+        it.output(&format!("restart --dir client {name}")).status.success().then_some(())
+    });
+    it.await_more(150);
+}
+
+#[test]
 fn a_change_is_decided_whichever_recorder_is_down_or_paused() {
     let faults = ["rec-0a", "rec-0c"].map(|name| [(name, Action::Hold), (name, Action::Pause)]);
     for (name, fault) in faults.into_iter().flatten() {
