@@ -37,7 +37,7 @@ the manifest and the opening, and a program with carried state against the openi
 - **The plan's identity in each file.** It does not tell two states of one backup apart, and the stored structs cannot gain fields.
 - **A checksum over the parsed JSON.** Floats need not survive a round trip through the parser. It is over the text.
 - **Checking every file at every open.** A lost `atlas.bin` would then have kept `backup` from a sound history. Each is checked by what reads it.
-- **A checksum in `network.json`.** Damage there gives refused connections and no wrong value.
+- **No checksum in `network.json`,** since damage there gives no wrong value. But a flipped key was refused without the file's name, so it has one.
 
 ## Cost
 
@@ -52,4 +52,5 @@ neither a recorder of the first zone nor a controller with carried state. Nothin
 ## Tests
 
 `service/files/strays.rs` deletes and damages each file of a run, a backup, a bundle, a host's data and a client bundle, and swaps in older ones and
-those of an abandoned history. `upgrade/same_plan.rs` goes on with what 0.4.0 wrote.
+those of an abandoned history. `service/files/every_file.rs` does the same to every file there, the recorders' too, in histories with
+changes, floors and prunes, and then reads and resumes. It found the `network.json` above and [a prune mark](h5-prune-mark-put-back-alone.md). `upgrade/same_plan.rs` goes on with what 0.4.0 wrote.

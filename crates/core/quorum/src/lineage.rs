@@ -56,6 +56,11 @@ impl Lineage {
         self.eras.last().map_or(Epoch::default(), |era| era.id)
     }
 
+    /// The last era that this disk has seen open.
+    pub fn opened(&self) -> Epoch {
+        self.opened
+    }
+
     /// That of a plan that begins in this era.
     pub(crate) fn founded(id: Epoch) -> Self {
         let era = Era { id, unix_ms: 0, last_used: Epoch::default() };
@@ -71,7 +76,8 @@ impl Lineage {
         self.eras.iter().find(|era| era.id == id)
     }
 
-    pub(crate) fn knows(&self, id: Epoch) -> bool {
+    /// Whether its history has been through this era, or may have.
+    pub fn knows(&self, id: Epoch) -> bool {
         id <= self.forgotten || self.era(id).is_some()
     }
 

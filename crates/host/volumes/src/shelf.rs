@@ -107,14 +107,24 @@ impl Shelf {
     /// The tick below which its store gives no outputs. It says nothing of any other zone or history, so
     /// it goes with no copy of a volume.
     pub fn pruned(&self) -> u64 {
-        read_prune_mark(&fs::read(self.0.join(PRUNED)).unwrap_or_default()).unwrap_or(0)
+        self.mark().map_or(0, |(tick, _)| tick)
+    }
+
+    /// The store's own words for the history that was pruned. Release 0.4.0 wrote none.
+    pub fn pruned_history(&self) -> Option<Vec<u8>> {
+        self.mark().map(|(_, history)| history).filter(|it| !it.is_empty())
+    }
+
+    fn mark(&self) -> Option<(u64, Vec<u8>)> {
+        let bytes = fs::read(self.0.join(PRUNED)).ok()?;
+        let (mark, history) = bytes.split_at_checked(prune_mark(0).len())?;
+        Some((read_prune_mark(mark)?, history.into()))
     }
 
     /// Raises that tick, and frees no room.
-    pub fn note_prune(&self, before: u64) -> Result<(), Error> {
-        let path = self.0.join(PRUNED);
-        if before <= self.pruned() { Ok(()) } else { write(&path, &prune_mark(before)) }
-            .map_err(at(&path))
+    pub fn note_prune(&self, before: u64, history: &[u8]) -> Result<(), Error> {
+        let (path, mark) = (self.0.join(PRUNED), [&prune_mark(before), history].concat());
+        if before <= self.pruned() { Ok(()) } else { write(&path, &mark) }.map_err(at(&path))
     }
 
     /// Durably sets that tick back to 0.
@@ -128,7 +138,7 @@ impl Shelf {
 
     /// Gives up the outputs below a tick, and frees the room of each volume that has no others. Names
     /// stay as they are. It needs no room itself, if there is any to free.
-    pub fn prune(&self, before: u64) -> Result<(), Error> {
+    pub fn prune(&self, before: u64, history: &[u8]) -> Result<(), Error> {
         for path in self.files() {
             let file = fs::read(&path).unwrap_or_default();
             let length = file.len();
@@ -139,7 +149,7 @@ impl Shelf {
             if volume.bytes().len() >= length {
                 continue;
             }
-            match self.note_prune(before).and_then(|()| self.put(&volume)) {
+            match self.note_prune(before, history).and_then(|()| self.put(&volume)) {
                 Err(Error::File { cause, .. })
                     if matches!(cause.kind(), StorageFull | QuotaExceeded) =>
                 {
@@ -148,7 +158,7 @@ impl Shelf {
                 outcome => outcome?,
             }
         }
-        self.note_prune(before)
+        self.note_prune(before, history)
     }
 
     /// Deletes every volume below a floor, of whatever chain, and returns how many bytes they had. One

@@ -113,6 +113,7 @@ impl Railway {
                 [from, to].map(|tens| format!("\"{}.{tens}{last}\"", self.site.subnet()));
             text = text.replace(&from, &to);
         }
+        let text = String::from_iter(text.lines().filter(|it| !it.contains("\"checksum\"")));
         fs::write(self.site.path(dir).join("network.json"), text).unwrap();
     }
 

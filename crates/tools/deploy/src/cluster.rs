@@ -160,6 +160,16 @@ impl Cluster {
                 (released::files::manifest(dir)?, Form::Released)
             }
             Ok(manifest) if is_backup(dir, &manifest) => (manifest, Form::Backup),
+            Ok(_)
+                if [names::NETWORK, names::SHARE].iter().all(|it| !dir.join(it).exists())
+                    && network.is_none() =>
+            {
+                return Err(inventory::stray(
+                    dir,
+                    names::NETWORK,
+                    "is missing, or else the file `backup` is",
+                ));
+            }
             read => (read?, Form::Planned),
         };
         let as_client = || {

@@ -44,7 +44,7 @@ pub struct Checked {
 /// Refuses any of these files that is missing, is another than the plan's, or is there although the
 /// plan has none.
 pub fn check(dir: &Path, files: &[&str]) -> Result<Checked, Error> {
-    let least = count_in_network(dir);
+    let least = count_in_network(dir)?;
     let (settings, inventory) = read(dir)?;
     if inventory.as_ref().map_or(0, |it| it.count) < least {
         return Err(stray(dir, names::SETTINGS, &format!("is older than {}", names::NETWORK)));
@@ -76,7 +76,7 @@ pub fn draft(dir: &Path, settings: &Settings, network: &Network) -> Result<(), E
 
 /// Writes the network's file of a directory that nobody reads before it is [tied](tie).
 pub(crate) fn write_network_ahead(dir: &Path, network: &Network) -> Result<(), Error> {
-    write_network(dir, network, 1)
+    write_beside(&dir.join(names::NETWORK), network, 1)
 }
 
 /// Takes the files that are there for those of one plan, unless they have been listed before.
@@ -86,7 +86,7 @@ pub fn tie(dir: &Path) -> Result<(), Error> {
     if is_hosts(dir) && client.join(names::SETTINGS).exists() {
         tie(&client)?;
     }
-    let lacks_count = network.exists() && count_in_network(dir) == 0;
+    let lacks_count = network.exists() && count_in_network(dir)? == 0;
     let network = lacks_count.then(|| stored::read_json(&network)).transpose()?;
     write(dir, &settings, network.as_ref())
 }
@@ -103,11 +103,9 @@ pub fn adopt(dir: &Path) {
 /// Gives a directory new settings, and any new network. Its list stays as it is, if it has one.
 pub fn write(dir: &Path, settings: &Settings, network: Option<&Network>) -> Result<(), Error> {
     let files = read(dir)?.1.map_or_else(|| list(dir), |it| Ok(it.files))?;
-    let count = count_in_network(dir).saturating_add(1);
-    let both = Beside { value: settings, inventory: Inventory { count, files } };
-    let path = dir.join(names::SETTINGS);
-    net::files::write_private(&path, &stored::checked_json(&both)).at(&path)?;
-    network.map_or(Ok(()), |network| write_network(dir, network, count))
+    let count = count_in_network(dir)?.saturating_add(1);
+    write_beside(&dir.join(names::SETTINGS), settings, Inventory { count, files })?;
+    network.map_or(Ok(()), |network| write_beside(&dir.join(names::NETWORK), network, count))
 }
 
 fn list(dir: &Path) -> Result<BTreeMap<String, String>, Error> {
@@ -143,15 +141,25 @@ fn checksum(dir: &Path, name: &str) -> Result<Option<String>, Error> {
     }
 }
 
-/// Any trouble with that file shows when the network is read.
-fn count_in_network(dir: &Path) -> u64 {
+/// It also checks that file, if there is one.
+fn count_in_network(dir: &Path) -> Result<u64, Error> {
     #[derive(Deserialize)]
     struct Count {
+        #[serde(default)]
         inventory: u64,
     }
-    stored::read_json(&dir.join(names::NETWORK)).map_or(0, |it: Count| it.inventory)
+    let path = dir.join(names::NETWORK);
+    if path.exists() {
+        stored::read_checked_json(&path).map(|it: Count| it.inventory)
+    } else {
+        Ok(0)
+    }
 }
 
-fn write_network(dir: &Path, network: &Network, count: u64) -> Result<(), Error> {
-    stored::write_json(&dir.join(names::NETWORK), &Beside { value: network, inventory: count })
+fn write_beside(
+    path: &Path,
+    value: &impl Serialize,
+    inventory: impl Serialize,
+) -> Result<(), Error> {
+    net::files::write_private(path, &stored::checked_json(&Beside { value, inventory })).at(path)
 }

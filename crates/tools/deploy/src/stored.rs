@@ -88,7 +88,7 @@ pub(crate) fn checked_json(value: &impl Serialize) -> Vec<u8> {
     [checked_head(&rest), rest].concat()
 }
 
-/// Earlier releases wrote no checksum. `T` must refuse unknown keys, as a damaged head gives one.
+/// Earlier releases wrote no checksum. A damaged head reads as an unknown key, which `T` may refuse.
 pub(crate) fn read_checked_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     let mut text = fs::read(path).at(path)?;
     if text.starts_with(CHECKED.as_bytes()) {

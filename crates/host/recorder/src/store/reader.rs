@@ -68,12 +68,24 @@ impl Reader {
         jobs: Sender<Job>,
     ) -> Self {
         let shelf = Shelf::within(&settings.dir);
+        let is_own = |history: Vec<u8>| {
+            postcard::from_bytes(&history).is_ok_and(|(plan, era): (u64, quorum::Epoch)| {
+                plan == settings.identity.run && mirror.state.lineage.knows(era)
+            })
+        };
+        let pruned = if shelf.pruned_history().is_none_or(is_own) {
+            shelf.pruned()
+        } else {
+            // The file has been put back from another history. If it stays, it is passed over again.
+            let _ = shelf.forget_prune();
+            0
+        };
         Self {
             identity: settings.identity,
             dir,
             layout,
             library: Library::new(Sources::new([shelf.clone()]), CACHE_BYTES),
-            pruned: shelf.pruned().into(),
+            pruned: pruned.into(),
             floor: Floor::new(settings.floor, &mirror.sealed),
             shelf,
             is_offline: AtomicBool::default(),
@@ -124,8 +136,14 @@ impl Reader {
     pub fn hear_prune(&self, before: u64) {
         if self.pruned.fetch_max(before, Relaxed) < before {
             // A disk that is full will hear of it again.
-            let _ = self.shelf.note_prune(before);
+            let _ = self.shelf.note_prune(before, &self.history());
         }
+    }
+
+    /// For the mark of a prune: its plan, and the era that it is in.
+    pub(super) fn history(&self) -> Vec<u8> {
+        let history = (self.identity.run, self.mirror().state.lineage.opened());
+        postcard::to_stdvec(&history).expect("a vector has room")
     }
 
     /// The mirror, up to date.

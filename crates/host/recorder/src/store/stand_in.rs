@@ -28,7 +28,7 @@ impl StandIn {
             fs::create_dir_all(link.parent().expect("it is on a shelf")).at(&link)?;
             std::os::unix::fs::symlink(file, &link).at(&link)?;
         }
-        to.note_prune(from.pruned())?;
+        to.note_prune(from.pruned(), &from.pruned_history().unwrap_or_default())?;
         settings.dir = dir.path().into();
         Ok(Self { _dir: dir, original })
     }

@@ -4,12 +4,12 @@ use super::{PLAN, copy, deployment};
 use crate::hosts::Deployment;
 use std::fs;
 
-fn stop(it: &mut Deployment) {
+pub fn stop(it: &mut Deployment) {
     it.ok("stop --dir client");
     it.hosts.iter_mut().filter_map(Option::take).for_each(|host| drop(host.expect(0, "")));
 }
 
-fn gather(it: &Deployment, hosts: &[usize], place: &str) {
+pub fn gather(it: &Deployment, hosts: &[usize], place: &str) {
     for host in hosts {
         copy(it, &format!("data-h{host}"), &format!("bundles/hosts/h{host}/{place}"));
     }

@@ -3,6 +3,7 @@
 mod copies;
 mod decided;
 mod declarations;
+mod every_file;
 mod foreign;
 mod gathered;
 mod strays;
