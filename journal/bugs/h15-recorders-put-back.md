@@ -32,7 +32,7 @@ fork is found when the third is heard, no controller mixes the histories, and a 
 
 ## Cost
 
-A recorder that was paused for a second or more gives its next receipt one round trip later, or 0.7 s later if a peer is dead.
+A recorder that was paused for a second or more, or whose fsync took that long, gives its next receipt one round trip later, or 0.7 s later if a peer is dead.
 
 ## Tests
 

@@ -1,8 +1,8 @@
 //! A backup that is brought up to date keeps all that it had, and can be restored.
 
-use crate::change::{NEW, OLD, site_with_new_model};
+use crate::change::{OLD, site_with_new_model};
+use crate::column;
 use crate::support::Sandbox;
-use crate::{await_more, column};
 use std::fs;
 
 fn run_to(site: &Sandbox, ticks: u64) {
@@ -13,15 +13,19 @@ fn run_to(site: &Sandbox, ticks: u64) {
     );
 }
 
+/// Each prune ends a volume.
+fn run_for_three_volumes(site: &Sandbox) {
+    for ticks in [25, 40] {
+        run_to(site, ticks);
+        site.ok("prune --dir run --before 0");
+    }
+    run_to(site, 50);
+}
+
 #[test]
 fn a_backup_keeps_the_outputs_that_the_run_has_pruned_since() {
     let site = site_with_new_model();
-    // Each prune ends a volume.
-    for ticks in [25, 40] {
-        run_to(&site, ticks);
-        site.ok("prune --dir run --before 0");
-    }
-    run_to(&site, 50);
+    run_for_three_volumes(&site);
     site.ok("backup --dir run --out copy");
     site.ok("prune --dir run --before 30");
     run_to(&site, 60);
@@ -43,11 +47,7 @@ fn a_backup_keeps_the_outputs_that_the_run_has_pruned_since() {
 #[test]
 fn a_backup_makes_good_its_own_lost_and_damaged_files_or_fails_and_verify_finds_them() {
     let site = site_with_new_model();
-    let _run = site.spawn(&format!("run {OLD} --random-inputs --dir run"));
-    await_more(&site, "run", "sum", 10);
-    site.ok(&format!("change --dir run {NEW} --yes"));
-    await_more(&site, "run", "sum", 10);
-    site.ok("stop --dir run");
+    run_for_three_volumes(&site);
     site.ok("backup --dir run --out copy");
     let shelf = volumes::Shelf::within(&site.path("copy"));
     for (file, sound) in Vec::from_iter(shelf.files().map(|it| (it.clone(), fs::read(it).unwrap())))
