@@ -15,7 +15,7 @@ fn waiting(host: &Background) -> Vec<(u32, String)> {
 }
 
 /// Waits until a host holds its controllers, and stops `change` there.
-fn pause_in_hold(it: &Deployment, change: &Background, host: usize) {
+pub fn pause_in_hold(it: &Deployment, change: &Background, host: usize) {
     let host = it.hosts[host - 1].as_ref().unwrap();
     let hold = eventually("a controller runs", || {
         host.children().into_iter().find_map(|pid| {

@@ -10,6 +10,7 @@ mod full_disk;
 mod hosts;
 mod interruptions;
 mod keep;
+mod known_issues;
 mod outposts;
 mod pruning;
 mod repeated_backup;

@@ -7,7 +7,7 @@ use deploy::{Cluster, HostBundle, api};
 use rustix::process::Signal;
 
 /// h4 and h5 have no recorder, and share no signal.
-fn deployment() -> Deployment {
+pub fn deployment() -> Deployment {
     let site = Sandbox::new();
     site.write("m.lus", "node m(a, b: int) returns (sum, y: int); let sum = a; y = b; tel");
     site.write("m.csv", "signal,controller\na,west\nsum,west\nb,east\ny,east\n");

@@ -1,0 +1,139 @@
+//! Bugs that are still open, each with a test of the promise that it breaks. `--ignored` runs them.
+
+use crate::change::*;
+use crate::hosts::{CHANGE, Deployment};
+use crate::interruptions::pause_in_hold;
+use crate::outposts;
+use crate::support::{Sandbox, eventually, signal};
+use deploy::api::Action;
+use deploy::events::Logbook;
+use rustix::process::Signal;
+use std::fs;
+
+/// With `m.lus`, which has this equation.
+fn site_with(equation: &str) -> Sandbox {
+    let site = Sandbox::new();
+    site.write("m.lus", &format!("node m(x: int) returns (y: int); let y = {equation}; tel"));
+    site.write("m.csv", "signal,controller\nx,west\ny,west\n");
+    site
+}
+
+const MODEL: &str = "m.lus --placement m.csv";
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-paused-supervisor-keeps-hold.md"]
+fn the_hold_of_a_killed_change_ends_on_a_host_whose_supervisor_is_paused() {
+    let it = Deployment::new(3, true);
+    let change = it.spawn(CHANGE);
+    pause_in_hold(&it, &change, 3);
+    signal(it.hosts[2].as_ref().unwrap().pid(), Signal::STOP);
+    drop(change);
+    it.await_more(200);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-damaged-copy-of-inputs.md"]
+fn a_resume_mends_the_runs_copy_of_its_input_file() {
+    let site = Sandbox::with_passing_loop();
+    let run = "run model.lus --placement placement.csv --inputs inputs.csv --dir run --ticks 0";
+    site.ok(run);
+    let copy = fs::read_dir(site.path("run/feed")).unwrap().next().unwrap().unwrap().path();
+    let sound = fs::read(&copy).unwrap();
+    let (last, rest) = sound.split_last().unwrap();
+    fs::write(&copy, [rest, &[!last]].concat()).unwrap();
+    site.ok(run);
+    assert!(fs::read(&copy).unwrap() == sound);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-suspended-reader-keeps-run-down.md"]
+fn a_run_resumes_beside_a_reader_that_is_suspended() {
+    let site = site_with("x");
+    site.write("m.lus", "node m(x: int) returns (y: int^2000); let y = (x + 1000000)^2000; tel");
+    site.ok(&format!("run {MODEL} --dir run --ticks 50"));
+    let mut export = site.command("export --dir run");
+    let mut export = export.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    std::io::Read::read_exact(export.stdout.as_mut().unwrap(), &mut [0; 40_000]).unwrap();
+    signal(export.id(), Signal::STOP);
+    let mut run = site.spawn(&format!("run {MODEL} --dir run --ticks 60"));
+    let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run.exit_code()));
+    export.kill().and_then(|()| export.wait()).unwrap();
+    assert_eq!(outcome.ok(), Some(Some(0)));
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-ended-run-cannot-be-mended.md"]
+fn a_run_whose_streams_have_all_ended_can_be_mended() {
+    let site = site_with("100 div (7 - x)");
+    let mut run = site.start(MODEL);
+    site.output("set --dir run x 7");
+    assert_eq!(run.exit_code(), Some(1));
+    site.write("mended.lus", "node m(x: int) returns (y: int); let y = x; tel");
+    let _run = site.spawn(&format!("run {MODEL} --dir run"));
+    eventually("it is changed", || {
+        let change = site.output("change --dir run mended.lus --placement m.csv --yes");
+        change.status.success().then_some(())
+    });
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-wrong-value-blocks-backup.md"]
+fn a_run_with_a_wrong_value_can_be_backed_up() {
+    let site = site_with("x + 1000003");
+    site.ok(&format!("run {MODEL} --dir run --ticks 20"));
+    site.forge("run/model.bin", "1000003", "1000004");
+    site.list_files_anew("run");
+    site.ok("backup --dir run --out evidence");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-unconfirmed-set-is-no-event.md"]
+fn a_set_that_is_latched_after_its_time_out_is_an_event() {
+    let site = site_with("x");
+    let _run = site.start(MODEL);
+    site.order("run", Action::Pause, "west");
+    site.expect(1, "not confirmed", "set --dir run x 7 --timeout 2");
+    site.order("run", Action::Resume, "west");
+    site.await_event("run", "command", &["set x"]);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-added-spare-never-rejoins.md"]
+fn a_spare_host_that_a_change_has_added_finds_the_plan_after_a_wipe() {
+    let mut it = Deployment::new(3, false);
+    let hosts = fs::read_to_string(it.path("more.toml")).unwrap();
+    it.write("hosts.toml", &(hosts + "controllers = []\nrecorders = false\n"));
+    let change = it.spawn(CHANGE);
+    eventually("it waits", || change.stderr().contains("waiting for host h4").then_some(()));
+    it.install(4);
+    change.expect(0, "");
+    it.await_health();
+    it.wipe(4);
+    it.start(4);
+    it.await_more(50);
+    it.await_health();
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-switch-to-cut-off-standby.md"]
+fn a_switch_hands_nothing_over_if_one_standby_is_cut_off() {
+    let site = site_with_new_model();
+    let _run = site.start(&format!("{OLD} --standby"));
+    site.order("run", Action::Cut { outgoing: true, incoming: true }, "east+standby");
+    site.expect(1, "nothing was handed over", "switch --dir run west east");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/h16-events-not-copied.md"]
+fn the_last_events_of_a_host_that_is_late_at_a_stop_reach_the_keepers() {
+    let mut it = outposts::deployment();
+    let late = it.hosts[3].as_ref().unwrap().pid();
+    signal(late, Signal::STOP);
+    let mut stop = it.spawn("stop --dir client");
+    it.hosts[..3].iter_mut().flatten().for_each(|host| assert_eq!(host.exit_code(), Some(0)));
+    signal(late, Signal::CONT);
+    stop.exit_code();
+    it.hosts[3].as_mut().unwrap().exit_code();
+    let events = |host| Logbook::within(&it.path(&format!("data-h{host}"))).latest(usize::MAX);
+    assert!(events(4).iter().all(|event| (1..=3).any(|host| events(host).contains(event))));
+}
