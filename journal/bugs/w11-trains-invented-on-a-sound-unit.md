@@ -10,6 +10,8 @@ the time of an answer. So the next probe got twice that, and was counted again.
 Now a time-out is no answer. A probe gets 50 ms at most, and only one silent unit is asked in a cycle. One wait still counts: that for a unit which has been answering,
 if a lamp's deadline cut it short. Without that, a device that had become slow would be cut short for ever, and never seen to be slow.
 
+The first fix shared one probe a second among all silent units. Model-run outside testing of it showed that after a blip, 15 sound units then waited for 15 s. Each now has its own second.
+
 Several units that fall silent in the same moment still cost 30 ms each, once, since nothing tells them from the sound ones before they are asked.
 
 ## A dropped input

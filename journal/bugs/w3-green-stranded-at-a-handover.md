@@ -24,8 +24,11 @@ Otherwise it writes the safe value once, as if it had not heard. The cells that 
 ## With no leader
 
 A driver that started beside an instance that did not lead left the lamp to the other host, even if that did not lead either. A Green from a killed gateway then stayed on
-beside a running one. Now a new driver leaves a lamp only on word that the other host has written its stream, in a later epoch than its own instance's last. If none comes
+beside a running one. Now a new driver leaves a lamp only on word that the other host has written that very lamp, in a later epoch than its own instance's last. If none comes
 within the age limit, it writes the safe value once.
+
+At first it was content with a write of the *stream*, to spare a blink when a host's drivers start one by one. Model-run outside testing of that fix showed a repeater, which
+only the killed gateway had, staying Green.
 
 ## Not fixed
 
@@ -35,7 +38,7 @@ Unlike wirings have the same digest once in two million.
 ## Cost
 
 Lamps blink once at a handover if the hosts' drivers differ, if they reach a device by different names, or if a controller has over 16 devices. A lamp blinks once when a
-driver starts over 0.7 s before its host's controllers. The note's format has changed, but not its largest size.
+driver starts over 0.7 s before its host's controllers, or its other drivers. The note's format has changed, but not its largest size.
 
 ## Tests
 

@@ -30,6 +30,9 @@ Behind them all, a lamp stopped counting as lit when its safe value was *planned
 
 - A reset at every abandoned write lets one dead unit cut the others off, and lets the safe value overtake the abandoned one on a new connection. An answer to any later
   request proves that the write has left the socket, so the reset is seldom needed. After one, nothing counts as acknowledged for 250 ms.
+- While a lamp was lit, a handshake first got only 100 ms, so that a lost one would soon be repeated. Model-run outside testing of the fix kept a Green on for good with a device
+  120 ms away. It now gets 250 ms, and every fourth a second.
+- At first the safe write was itself cut short near the deadline, and sent again on a new connection. On two starved cores that wrote Red three times in place of once.
 - A change that was once slow would hold its lamps at Red for ever, since a Red lamp is never timed again. Such times are forgotten once they have held a lamp for a second.
 
 ## Not fixed

@@ -34,6 +34,8 @@ pub struct Link {
     has_single_writes: bool,
     has_several_units: bool,
     connection: Option<Connection>,
+    /// How often it has tried to connect.
+    attempts: u64,
     transaction: u16,
     /// Requests that were given up, each with its number and when it was sent.
     abandoned: VecDeque<(u16, Request, Duration)>,
@@ -76,6 +78,7 @@ impl Link {
             has_single_writes: limits.has_single_writes == Some(true),
             has_several_units: rows.iter().any(|row| row.place.unit != rows[0].place.unit),
             connection: None,
+            attempts: 0,
             transaction: rand::random(),
             abandoned: VecDeque::new(),
             asked: None,
@@ -128,12 +131,17 @@ impl Link {
         if self.has_several_units { TURN } else { Duration::ZERO }
     }
 
-    /// While a lamp is lit, a handshake that was lost is soon begun again.
+    /// While a lamp is lit, a handshake that was lost is soon begun again. Every fourth still gets the
+    /// whole wait, or a device that is slow to accept would keep its lamp for ever.
+    fn handshake(&self, is_lit: bool) -> Duration {
+        if is_lit && self.attempts % 4 != 3 { ANSWER } else { CONNECT }
+    }
+
     pub fn connect(&self, is_lit: bool) -> impl Future<Output = io::Result<Connection>> + use<> {
         let (server, wait) = (self.server.clone(), self.connect_wait);
+        let patience = self.handshake(is_lit);
         async move {
-            let connection =
-                Connection::open(&server, if is_lit { LEASE } else { CONNECT }).await?;
+            let connection = Connection::open(&server, patience).await?;
             if !wait.is_zero() {
                 sleep(wait).await;
             }
@@ -143,6 +151,7 @@ impl Link {
 
     /// Takes the outcome of [`Self::connect`].
     pub fn open(&mut self, outcome: io::Result<Connection>) {
+        self.attempts += 1;
         let note =
             |cause: io::Error| self.troubles.note(None, "cannot connect", &cause.to_string());
         self.connection = outcome.map_err(note).ok();
@@ -364,4 +373,19 @@ fn explain(function: u8, exception: u8) -> String {
         _ => "not a standard one",
     };
     format!("exception {exception} to function {function}, {meaning}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lit_device_that_is_slow_to_accept_is_waited_for_in_the_end() {
+        let mut link = Link::new(&Mapped::default(), drop);
+        let waits = [(); 4].map(|()| {
+            link.open(Err(io::ErrorKind::TimedOut.into()));
+            link.handshake(true)
+        });
+        assert!(waits.contains(&CONNECT) && waits.iter().all(|&wait| wait >= ANSWER));
+    }
 }

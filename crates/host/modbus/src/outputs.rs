@@ -177,7 +177,10 @@ impl Outputs {
                 points.iter().zip(&values).flat_map(|(it, words)| &words[..it.coding.words()]);
             let (words, began) = (Vec::from_iter(words.copied()), since_boot());
             self.lamps.deadline = earlier(self.lamps.deadline, expires);
-            let is_acknowledged = link.write(span, &words, self.limit(link), expires).await.is_ok();
+            // The time in hand is kept for these very writes, so they are not cut short.
+            let puts_out = sweep == Sweep::Fall && expires.is_none();
+            let limit = if puts_out { Duration::MAX } else { self.limit(link) };
+            let is_acknowledged = link.write(span, &words, limit, expires).await.is_ok();
             let took = since_boot() - began;
             for (point, value) in self.lamps.requests[request][run].iter_mut().zip(values) {
                 point.state.shown = is_acknowledged.then_some(value);

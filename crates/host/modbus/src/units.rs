@@ -72,12 +72,12 @@ impl Units {
         wait: Duration,
         owed: impl Fn(u8) -> Option<Duration>,
     ) -> Option<u8> {
-        let (now, count) = (since_boot(), self.silences.len() as u32);
+        let now = since_boot();
         let gap = |unit, silence: &Silence| match owed(unit) {
             _ if !self.has_answer || now < silence.since + LEASE => Duration::ZERO,
             Some(deadline) if now < deadline => Duration::ZERO,
             Some(_) => 4 * wait,
-            None => PROBE * count,
+            None => PROBE,
         };
         let due = self.silences.iter_mut().filter(|(unit, it)| now >= it.asked + gap(**unit, it));
         let (&unit, silence) = due.min_by_key(|(_, it)| it.asked).filter(|_| !self.has_silence)?;

@@ -1,5 +1,6 @@
 //! Drivers whose stdout or stderr takes nothing more.
 
+use crate::modbus::await_start;
 use crate::support::{Background, PATIENCE, Sandbox, eventually, signal};
 use crate::{CLEAR, DECLARED, Field, RUN, sandbox};
 use remote_io::{Device, Limits, Table};
@@ -51,6 +52,7 @@ fn full_pipe() -> (PipeReader, PipeWriter) {
 fn a_full_stderr_holds_up_neither_scans_nor_a_drivers_end() {
     let (site, (_unread, stderr)) = (sandbox(""), full_pipe());
     let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    await_start(&site);
     let mut field = site.command("field --dir run");
     let field = Process::scanning(field.stderr(stderr.try_clone().unwrap()), "{", CLEAR);
     // The inputs have no safe values, so ticks show that scans are taken.
@@ -75,6 +77,7 @@ fn nor_does_a_terminal_that_nobody_reads() {
     site.write("model.lus", "node main(a: int) returns (x: int^200); let x = a^200; tel");
     site.write("placement.csv", "signal,controller\na,hut\nx,hut\n");
     let _run = site.spawn(&format!("{RUN} --field a"));
+    await_start(&site);
     let terminal = nix::pty::openpty(None, None).unwrap();
     let scan = r#"{"a": 1}"#;
     let mut field = site.command("field --dir run x");
@@ -91,6 +94,7 @@ fn lamps(count: usize) -> (Sandbox, Background) {
     site.write("placement.csv", "signal,controller\na,hut\nx,hut\n");
     site.write("safe.csv", "signal,value\nx,false\n");
     let run = site.spawn(&format!("{RUN} --field a --safe safe.csv"));
+    await_start(&site);
     (site, run)
 }
 

@@ -205,7 +205,8 @@ fn nor_to_one_whose_driver_has_another_lamp_for_the_stream() {
     for seed in 0..10 {
         let mut station = Station::new(seed);
         station.start_gateway_of(STANDBY, 2);
-        assert_eq!(station.run(2 * SECOND), [(HOME, GREEN)], "seed {seed}");
+        let at_start = [(HOME, GREEN), (STANDBY, RED), (HOME, GREEN)];
+        assert_eq!(station.run(2 * SECOND), at_start, "seed {seed}");
         station.cluster.resign(INSTANCES[HOME]);
         let writes = station.run(3 * SECOND);
         assert_eq!(writes.iter().filter(|&&it| it == (HOME, RED)).count(), 1, "seed {seed}");

@@ -5,7 +5,7 @@
 //!
 //! | This driver's instance | The driver |
 //! |---|---|
-//! | does not lead, and the other host has written the stream | writes nothing. |
+//! | does not lead, and the other host has written this very lamp | writes nothing. |
 //! | does not lead, and nobody is known to have | writes the safe value once, since an earlier driver may have left another. |
 //! | has begun to lead | waits for the first value, for half the age limit at most. |
 //! | leads | writes again and again, which feeds the device's watchdog. |
@@ -119,8 +119,8 @@ impl Lamp {
     /// [`Self::accept`], and as often.
     pub fn follow(&mut self, role: Role, place: usize, now: Duration) {
         self.saved_by.get_or_insert(now);
-        let is_taken = role.other.epoch > self.epoch && role.other.has(place);
-        if self.turn == Turn::Own && is_taken && role.alike != 0 {
+        let is_taken = role.other.epoch > self.epoch && role.other.has(place) && role.alike != 0;
+        if self.turn == Turn::Own && is_taken {
             self.leave();
         }
         self.has_lapsed |= self.turn == Turn::Own && !self.leads(now);

@@ -59,7 +59,6 @@ pub struct Pulse {
     cell: usize,
     /// By their places among the controller's streams.
     streams: BTreeMap<usize, Followed>,
-    shown: Shown,
     next_at: Duration,
 }
 
@@ -107,9 +106,8 @@ impl Shown {
 
 impl Pulse {
     pub fn new(shape: Shape, seat: usize) -> Self {
-        let (cell, (streams, shown, next_at)) =
-            (shape.pulse_cells().start + seat, Default::default());
-        Self { seat, cell, streams, shown, next_at }
+        let (cell, (streams, next_at)) = (shape.pulse_cells().start + seat, Default::default());
+        Self { seat, cell, streams, next_at }
     }
 
     /// Takes on the controller's stream number `place`. Only one with a safe value is a lamp. One
@@ -137,7 +135,7 @@ impl Pulse {
             let streams = self.streams.iter().filter(|(_, it)| is_wanted(it));
             streams.fold(0, |all, (&place, _)| all | 1 << Lamps::bit(place))
         };
-        self.shown = Shown {
+        let shown = Shown {
             until: self.next_at + (max_age / 2).max(2 * LEASE),
             wiring: self.streams.values().filter_map(|it| it.wiring).sum(),
             followed: those(&|it| it.wiring.is_some()),
@@ -146,17 +144,13 @@ impl Pulse {
             unwritten: those(&|it| it.wiring.is_some() && it.epoch != epoch),
         };
         let mut payload = Vec::new();
-        self.shown.put(&mut payload);
+        shown.put(&mut payload);
         port.show(self.cell, &payload);
     }
 
     /// What of its instance's role holds for this driver.
-    pub fn view(&self, mut role: Role) -> Role {
-        role.alike &= 1 << self.seat;
-        if role.other.wiring & self.shown.wiring.mask() == 0 {
-            role.other = Lamps::default();
-        }
-        role
+    pub fn view(&self, role: Role) -> Role {
+        Role { alike: role.alike & 1 << self.seat, ..role }
     }
 }
 

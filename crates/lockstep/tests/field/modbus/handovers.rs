@@ -4,6 +4,7 @@ use super::pairs::Pair;
 use super::*;
 use crate::Field;
 use std::process::Stdio;
+use std::time::Instant;
 
 #[test]
 fn a_repeater_that_is_off_leaves_the_head_with_one_writer() {
@@ -22,8 +23,13 @@ fn assert_put_out<T>(pair: &Pair, map: &str, spare: impl FnOnce() -> T) {
     let _home = pair.site.spawn("modbus --dir run --map home.csv --instance home");
     pair.settle();
     let _spare = spare();
-    pair.switch();
+    // On a busy machine the lead may come back before the last green is too old.
+    let mut switched: Option<Instant> = None;
     eventually("the green is put out", || {
+        if switched.is_none_or(|it| it.elapsed() > ms(5_000)) {
+            pair.switch();
+            switched = Some(Instant::now());
+        }
         take_writes(&pair.device).iter().any(|it| it.word(GREEN) == Some(0)).then_some(())
     });
 }

@@ -38,7 +38,13 @@ fn hut(model: &str, variables: &str, safe: &str, options: &str) -> (Sandbox, Bac
     site.write("placement.csv", &format!("signal,controller\n{rows}"));
     site.write("safe.csv", &format!("signal,value\n{safe}\n"));
     let run = site.spawn(&format!("{RUN} --safe safe.csv {options}"));
+    await_start(&site);
     (site, run)
+}
+
+/// A driver waits only a second for a run to take its directory, and a busy disk can take longer.
+pub fn await_start(site: &Sandbox) {
+    eventually("the run starts", || site.path("run/field.json").exists().then_some(()));
 }
 
 fn free_port() -> u16 {
@@ -67,6 +73,7 @@ fn write_map(site: &Sandbox, device: SocketAddr, map: &str) -> String {
 }
 
 fn gateway(site: &Sandbox, device: SocketAddr, map: &str) -> Background {
+    await_start(site);
     site.spawn(&format!("modbus --dir run --map {}", write_map(site, device, map)))
 }
 

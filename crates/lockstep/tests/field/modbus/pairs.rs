@@ -122,5 +122,7 @@ fn a_lamp_follows_the_lead_on_a_device_that_takes_one_connection() {
     let _gateways = [0, 1].map(|side| pair.gateway(side));
     let old = pair.settle().last().unwrap().port;
     pair.switch();
+    // A switch that is slow leaves enough of the old gateway's writes to pass for settled.
+    pair.device.take_record();
     assert_ne!(pair.settle().last().unwrap().port, old);
 }

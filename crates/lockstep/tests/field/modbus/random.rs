@@ -3,12 +3,12 @@
 
 use super::*;
 use crate::Field;
-use field::{Driver, Output};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use std::sync::{Arc, Mutex};
 
+const MAX_AGE: Duration = ms(1_500);
 const LAMPS: usize = 5;
 const ASPECTS: [&str; 3] = ["Red", "Yellow", "Green"];
 /// Each is a device and a unit of it.
@@ -50,8 +50,8 @@ impl Station {
             let aspect = [{}]; tel",
             Vec::from_iter(lamps).join(", ")
         );
-        let (safe, options) = ("track,true\naspect,Red", "--field * --standby --max-age-ms 1500");
-        let (site, run) = hut(&model, "track wanted aspect", safe, options);
+        let options = format!("--field * --standby --max-age-ms {}", MAX_AGE.as_millis());
+        let (site, run) = hut(&model, "track wanted aspect", "track,true\naspect,Red", &options);
         let (mut random, ailing) = (SmallRng::seed_from_u64(seed), Arc::default());
         let devices = [0, 1].map(|number| misbehaving(number, random.random(), &ailing));
         let (tracks, heads) = draw_heads(&mut random);
@@ -150,18 +150,10 @@ impl Station {
     }
 
     fn stall(&mut self) {
-        let mut observer = Driver::open(&self.site.path("run")).unwrap();
-        let streams = observer.listen_to_all("aspect").unwrap();
         let nodes = ["hut", "hut+standby"];
         let pids = nodes.map(|node| eventually("it is up", || self.site.pid("run", node)));
         pids.into_iter().for_each(|pid| signal(pid, Signal::STOP));
-        std::thread::sleep(ms(50));
-        observer.sample().unwrap();
-        let until = |stream| match observer.output(stream) {
-            Output::Live { until, .. } => until,
-            _ => field::since_boot(),
-        };
-        self.await_shown(streams.into_iter().map(until).max().unwrap(), |_, _| Some(0));
+        self.await_shown(field::since_boot() + MAX_AGE, |_, _| Some(0));
         pids.into_iter().for_each(|pid| signal(pid, Signal::CONT));
     }
 

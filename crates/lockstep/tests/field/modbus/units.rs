@@ -143,6 +143,52 @@ fn a_gateway_that_ends_tries_until_its_lamps_are_safe_or_else_fails() {
 }
 
 #[test]
+fn a_safe_value_that_is_slow_at_the_last_moment_is_waited_for() {
+    let (site, _run) = hut("node main() returns (x: bool); let x = true; tel", "x", "x,false", "");
+    let (device, address) = device(Limits::default());
+    device.misbehave(|write| (write.words == [0]).then_some(Fault::Slow(ms(80))));
+    // Each new gateway knows only quick answers. A stall of this machine may outlast any wait.
+    let is_waited_for = |_| {
+        site.await_more("run", 20);
+        device.set(RED, &[0]);
+        let _gateway = gateway(&site, address, "signal,table,address\nx,coil,0");
+        await_words(&device, RED, &[1]);
+        device.take_record();
+        site.signal("hut", Signal::STOP);
+        let mut writes = Vec::new();
+        eventually("it is repeated", || {
+            writes.extend(take_writes(&device).into_iter().filter(|it| it.words == [0]));
+            writes.get(2).map(drop)
+        });
+        site.signal("hut", Signal::CONT);
+        writes[0].connection == writes[2].connection
+    };
+    assert!((0..6).any(is_waited_for));
+}
+
+#[test]
+fn units_that_come_back_together_are_soon_all_asked_again() {
+    let model = "node main(a: bool^16) returns (x: bool); let x = a[0]; tel";
+    let (site, _run) = hut(model, "a x", "a,true", "--field a");
+    let (device, address) = device(Limits { units: (1..=16).collect(), ..Limits::default() });
+    let rows = String::from_iter((0..16).map(|n| format!("\na[{n}],discrete,0,{}", n + 1)));
+    let _gateway = gateway(&site, address, &format!("signal,table,address,unit{rows}"));
+    eventually("it reads", || device.take_record().pop());
+    let (sender, requests) = channel();
+    device.misbehave(move |it| sender.send(it.clone()).ok().and(Some(Fault::Refused(11))));
+    (0..16 * 4).for_each(|_| _ = next(&requests, |_| true));
+    device.take_record();
+    device.misbehave(|_| None);
+    // The first is read a hundred times a second at most.
+    let mut reads = [0; 16];
+    eventually("all are read", || {
+        device.take_record().iter().for_each(|it| reads[usize::from(it.first.unit) - 1] += 1);
+        (!reads.contains(&0)).then_some(())
+    });
+    assert!(reads.iter().all(|&count| count < 600), "{reads:?}");
+}
+
+#[test]
 fn a_connection_that_has_fallen_silent_is_not_kept_with_a_green_in_it() {
     let site = Site::new();
     let _gateway = site.light();
