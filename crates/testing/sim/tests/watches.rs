@@ -220,3 +220,16 @@ fn a_leader_waits_for_a_takeover_that_slow_disks_hold_up_but_not_for_ever() {
         assert_eq!(track.trains(), [usize::from(is_dead); 2], "seed {seed}");
     }
 }
+
+/// A known fault: it cannot tell the train in the log from a later one.
+#[test]
+#[should_panic(expected = "it is latched twice")]
+fn a_standby_that_was_away_does_not_repeat_a_train_that_is_logged() {
+    let mut track = Track::new(1, true, 0.0);
+    track.cluster.pause(STANDBY, true);
+    track.train(100);
+    track.run(500);
+    track.cluster.kill(HOME);
+    track.cluster.wake_all();
+    assert!(track.trains()[0] < 2, "it is latched twice");
+}

@@ -80,8 +80,12 @@ impl Scanner {
                 watch.gap = now;
             }
             if bits == safe {
+                // The first scan of a watch that is resumed is the last one from the other cells.
+                let is_repeat = line.watched_until == Duration::MAX && watch.seen >= taken;
+                if !point.bits.map_or(is_repeat, |last| last == safe) {
+                    watch.train = now;
+                }
                 watch.seen = watch.seen.max(self.taken);
-                watch.train = if point.bits == Some(safe) { watch.train } else { now };
             }
         }
         port.into_iter().for_each(|port| self.show(port));
@@ -170,5 +174,43 @@ pub fn sample_outputs(shape: Shape, port: &mut impl Port, mut visit: impl FnMut(
         for stream in first..shape.streams.min(first + STREAMS_PER_CELL) {
             Saved::take_run(&mut bytes, |saved| visit(stream, saved));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Cells that nobody reads.
+    struct Unread;
+
+    impl Port for Unread {
+        fn changed(&self, _: usize) -> bool {
+            false
+        }
+
+        fn sample(&mut self, _: usize) -> Option<&[u8]> {
+            None
+        }
+
+        fn show(&mut self, _: usize, _: &[u8]) {}
+    }
+
+    #[test]
+    fn a_train_that_is_logged_and_still_there_raises_no_alarm_in_new_cells() {
+        let ms = Duration::from_millis;
+        let scanner = || Scanner::new(Shape { inputs: 1, streams: 0 }, 0, [Some(1)].into_iter());
+        let write = |scanner: &mut Scanner, bits, taken, now| {
+            scanner.read(0, bits);
+            scanner.write(Some(&mut Unread), ms(taken), ms(now));
+            scanner.watch(0)
+        };
+        let mut watch = write(&mut scanner(), 1, 1_000, 1_001);
+        watch.settle(ms(1_001));
+        let mut next = scanner();
+        next.resume(0, watch);
+        assert!(write(&mut next, 1, 1_000, 1_010).alarm().is_zero());
+        assert!(write(&mut next, 0, 1_000, 1_011).alarm().is_zero());
+        assert_eq!(write(&mut next, 1, 1_000, 1_012).alarm(), ms(1_012));
     }
 }

@@ -168,7 +168,7 @@ impl Track {
             if let Some(train) = &spell.train {
                 figures.trains += 1;
                 figures.unseen += usize::from(!shows_train);
-                if !self.any_lapsed(&(train.start..time.end)) {
+                if !self.any_lapsed(train) {
                     verdicts.judge(Promise::NotMissed, shows_train, || {
                         let at = seconds(train.start);
                         format!(
