@@ -16,7 +16,10 @@ Such a train was only an alarm in the old host's driver, which dropped it with t
 [The gap that a first reading raises](w8-trains-lost-with-their-holder.md) already stops the loss, but would show every moved track occupied. So the new host's drivers
 now begin at staging, in ports of their own. When the old plan has ended, `change` asks the old host which inputs hold nothing, and has the new host give receipts for those.
 
-Only receipts travel, never trains, so a lost message or a dead host errs on the safe side, and nothing stored has a new format.
+So a lost message or a dead host errs on the safe side, and nothing stored has a new format.
+
+Our first version stopped there. But a host that had the standby gains no input and raises no gap, so it lost a train that only the old leader's driver had seen. The inputs that
+are held are now raised in the new plan's ports too.
 
 | Also thought of | Why not |
 |---|---|
@@ -29,9 +32,9 @@ Only receipts travel, never trains, so a lost message or a dead host errs on the
 A change that moves field inputs with safe values stands still for three more round trips and one scan, and up to 2 s for each step at which a host has just hung. Other
 changes have one more round trip, before the hold.
 
-A Modbus gateway refuses a map with an input that its host lacks, so it usually starts after the switch, and the safe values are latched. If the new host is the old standby's,
-it goes by its own driver's watch: a train in the pause that only the old leader's driver has seen is then lost, unless that host keeps an instance.
+A Modbus gateway refuses a map with an input that its host lacks, so it usually starts after the switch, and the safe values are latched. A train that only the old leader's driver has seen is
+lost if its host is dead or does not answer, and the standby's watch is unbroken.
 
 ## Test
 
-`crates/lockstep/tests/field/moves.rs` moves a paused controller off a host that retires. One track has a held train, and the other must stay clear.
+`crates/lockstep/tests/field/moves.rs` moves a paused controller off a host that retires. A second case moves it to its standby's host. One track has a held train, and the other must stay clear.

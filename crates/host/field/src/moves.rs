@@ -3,14 +3,15 @@
 //! The host that gains the input opens a port for it ahead, so that both hosts' drivers watch it for a
 //! while. Its driver raises a gap there, as at any first reading. If the old host holds no alarm once
 //! the old plan has ended, that gap gets a receipt. So whatever goes wrong leaves the safe value to be
-//! latched once.
+//! latched once. What the old host does hold is raised anew in the next plan's ports, for a host whose
+//! own driver has missed it.
 
 use crate::catalogue::{self, Catalogue, Port, Prospect};
 use crate::{LEASE, since_boot};
 use cells::{DriverSide, NodeSide};
 use port::Sealed;
-use protocol::field::{Survey, show_verdicts};
-use std::collections::{BTreeSet, HashSet};
+use protocol::field::{Survey, Watch, show_watches};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -25,10 +26,71 @@ fn read_catalogue(dir: &Path) -> io::Result<(Catalogue, u64)> {
     Ok((serde_json::from_reader(io::BufReader::new(&file))?, file.metadata()?.ino()))
 }
 
+/// A host's inputs in a staged plan.
+pub struct Move {
+    next: Catalogue,
+    /// For its drivers, if it gains any.
+    pub prospect: Option<Prospect>,
+}
+
+impl Move {
+    /// From the catalogue in `dir` to the `next` one.
+    pub fn new(dir: &Path, next: &[u8]) -> io::Result<Self> {
+        let next: Catalogue = serde_json::from_slice(next)?;
+        Ok(Self { prospect: Prospect::new(dir, next.clone())?, next })
+    }
+
+    pub fn is_of(&self, plan: u64) -> bool {
+        self.next.run == plan
+    }
+
+    /// Takes what the old plan's hosts have said of some inputs, at a time after `mark`.
+    pub fn settle(
+        &self,
+        mark: Option<Duration>,
+        is_held: &BTreeMap<String, bool>,
+    ) -> Result<(), cells::Error> {
+        let owed = Watch::owing(since_boot());
+        show(&self.next, 0, |name| (is_held.get(name) == Some(&true)).then_some(owed))?;
+        let Some((prospect, mark)) = self.prospect.as_ref().zip(mark) else { return Ok(()) };
+        let watch = |name: &str| Some(Watch::taken_over(mark, is_held.get(name) == Some(&false)));
+        show(&prospect.catalogue, prospect.first_port, watch)
+    }
+}
+
+/// Writes receipt cells, of those ports from the `first` on for whose inputs there is any news. No
+/// controller may have opened them yet.
+fn show(
+    Catalogue { ports, inputs, run, .. }: &Catalogue,
+    first: usize,
+    news: impl Fn(&str) -> Option<Watch>,
+) -> Result<(), cells::Error> {
+    for port in &ports[first..] {
+        let news = |place: usize| {
+            let signal = &inputs[port.inputs[place]];
+            signal.safe.and_then(|_| news(&signal.column.name))
+        };
+        if (0..port.inputs.len()).any(|place| news(place).is_some()) {
+            let layout = port.shape().layout();
+            let mut cells = Sealed::new(NodeSide::open(&port.path, &layout)?, &layout, *run);
+            show_watches(port.shape(), &mut cells, |place| news(place).unwrap_or_default());
+        }
+    }
+    Ok(())
+}
+
+/// The inputs with a safe value that the host in `dir` gains or loses. With no plan, it loses all.
+pub fn moved(dir: &Path, staged: Option<&Move>) -> io::Result<BTreeSet<String>> {
+    let names = |catalogue: &Catalogue| {
+        let signals = catalogue.inputs.iter().filter(|it| it.safe.is_some());
+        BTreeSet::from_iter(signals.map(|it| it.column.name.clone()))
+    };
+    Ok(&names(&read_catalogue(dir)?.0) ^ &staged.map(|it| names(&it.next)).unwrap_or_default())
+}
+
 impl Prospect {
     /// The catalogue in `dir`, with the inputs that the `next` one adds to it. None if it adds none.
-    pub fn new(dir: &Path, next: &[u8]) -> io::Result<Option<Self>> {
-        let next: Catalogue = serde_json::from_slice(next)?;
+    fn new(dir: &Path, next: Catalogue) -> io::Result<Option<Self>> {
         let (mut catalogue, extends) = read_catalogue(dir)?;
         let known = HashSet::<_>::from_iter(catalogue.inputs.iter().map(|it| &it.column.name));
         let is_new = Vec::from_iter(next.inputs.iter().map(|it| !known.contains(&it.column.name)));
@@ -47,25 +109,6 @@ impl Prospect {
             }
         }
         Ok((catalogue.ports.len() > first_port).then_some(Self { extends, first_port, catalogue }))
-    }
-
-    /// The inputs that the host gains, of those that have a safe value.
-    pub fn gained(&self) -> BTreeSet<String> {
-        let inputs = self.catalogue.ports[self.first_port..].iter().flat_map(|port| &port.inputs);
-        let signals = inputs.map(|&at| &self.catalogue.inputs[at]).filter(|it| it.safe.is_some());
-        signals.map(|it| it.column.name.clone()).collect()
-    }
-
-    /// Tells the drivers that all is logged of the `clear` inputs up to a time, and not of the others.
-    pub fn settle(&self, until: Duration, clear: &BTreeSet<String>) -> Result<(), cells::Error> {
-        let Catalogue { ports, inputs, run, .. } = &self.catalogue;
-        for port in &ports[self.first_port..] {
-            let layout = port.shape().layout();
-            let mut cells = Sealed::new(NodeSide::open(&port.path, &layout)?, &layout, *run);
-            let is_clear = |place: usize| clear.contains(&inputs[port.inputs[place]].column.name);
-            show_verdicts(port.shape(), &mut cells, until, is_clear);
-        }
-        Ok(())
     }
 
     /// Takes back the one in `dir`, if there is one.

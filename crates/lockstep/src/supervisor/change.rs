@@ -299,7 +299,7 @@ impl Host {
         let bundle = self.bundle.stage(files)?;
         bundle.create_disks()?;
         let relief = Relief::new(&bundle)?;
-        relief.catalogue().map_or(Ok(()), |it| self.watch_ahead(plan, it))?;
+        relief.catalogue().map_or(Ok(()), |it| self.watch_ahead(it))?;
         let mut leases = lock(&self.prospect.leases);
         leases.claim(plan)?;
         leases.stage = Some(Instant::now() + STAGE_LEASE);

@@ -7,15 +7,16 @@ use axum::{Json, Router, http::StatusCode, routing::post};
 use deploy::change::MAX_STEP_BYTES;
 use deploy::change::watches::{Mark, ROUTE, Report, Request};
 use field::catalogue::{PROSPECT, Prospect};
+use field::moves::{self, Move};
 use serde_json::{Value, json};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-/// The inputs that a staged plan brings to this host, with that plan.
+/// What the staged plan makes of this host's inputs.
 #[derive(Default)]
-pub struct Watches(Mutex<Option<(u64, Prospect)>>);
+pub struct Watches(Mutex<Option<Move>>);
 
 impl Watches {
-    fn lock(&self) -> MutexGuard<'_, Option<(u64, Prospect)>> {
+    fn lock(&self) -> MutexGuard<'_, Option<Move>> {
         self.0.lock().expect("a panic ends the process")
     }
 }
@@ -33,14 +34,14 @@ pub fn routes(host: Arc<Host>) -> Router {
 
 impl Host {
     /// Lets the drivers begin on the inputs that a staged plan's catalogue adds. On one machine none moves.
-    pub(super) fn watch_ahead(&self, plan: u64, catalogue: &[u8]) -> Result<()> {
+    pub(super) fn watch_ahead(&self, catalogue: &[u8]) -> Result<()> {
         self.stop_watching_ahead()?;
-        let data = &self.bundle.data;
-        if !self.bundle.is_local()
-            && let Some(prospect) = Prospect::new(data, catalogue)?
-        {
-            net::files::write_private(&data.join(PROSPECT), &serde_json::to_vec(&prospect)?)?;
-            *self.watches.lock() = Some((plan, prospect));
+        if !self.bundle.is_local() {
+            let (data, staged) = (&self.bundle.data, Move::new(&self.bundle.data, catalogue)?);
+            if let Some(prospect) = &staged.prospect {
+                net::files::write_private(&data.join(PROSPECT), &serde_json::to_vec(prospect)?)?;
+            }
+            *self.watches.lock() = Some(staged);
         }
         Ok(())
     }
@@ -51,18 +52,19 @@ impl Host {
 
     fn answer(&self, request: Request) -> Result<Value> {
         match (request, &*self.watches.lock()) {
-            (Request::Mark { staged }, Some((plan, prospect))) if staged == *plan => {
-                let mark = Mark { time: field::since_boot(), gained: prospect.gained() };
-                return Ok(json!(Some(mark).filter(|it| !it.gained.is_empty())));
+            (Request::Mark { staged }, own) if !self.bundle.is_local() => {
+                // A host that retires has staged nothing, and loses all.
+                let moved =
+                    moves::moved(&self.bundle.data, own.as_ref().filter(|it| it.is_of(staged)))?;
+                let mark = Mark { time: field::since_boot(), moved };
+                return Ok(json!(Some(mark).filter(|it| !it.moved.is_empty())));
             }
-            (Request::Settle { staged, mark, clear }, Some((plan, prospect)))
-                if staged == *plan =>
-            {
-                prospect.settle(mark, &clear)?;
+            (Request::Settle { staged, mark, is_held }, Some(own)) if own.is_of(staged) => {
+                own.settle(mark, &is_held)?;
             }
             (Request::Survey { plan, inputs }, _) if plan == self.bundle.plan() => {
                 let (instances, mut reports) = (self.instruments().health(), Vec::new());
-                field::moves::survey(&self.bundle.data, &inputs, |input, port, is_held| {
+                moves::survey(&self.bundle.data, &inputs, |input, port, is_held| {
                     let health = instances.get(port).and_then(|it| it.health.as_ref());
                     let leads = health.filter(|it| it.summary.running).map(|it| it.summary.latest);
                     reports.push(Report { input: input.into(), leads, is_held });

@@ -7,25 +7,22 @@ use field::LEASE;
 
 const PLAN: &str = "model.lus --placement placement.csv --hosts hosts.toml";
 
-/// The last host is left out once `hut` has left it.
-fn place_hut(site: &Sandbox, is_moved: bool, is_retired: bool) {
-    let homes =
-        ["'post'", if is_moved { "'hut'" } else { "" }, "", if is_moved { "" } else { "'hut'" }];
-    let hosts = (1..).zip(&homes[..4 - usize::from(is_retired)]).map(|(number, homes)| {
+fn list_hosts(site: &Sandbox, keys: &[&str]) {
+    let hosts = (1..).zip(keys).map(|(number, keys)| {
         let address = format!("{}.{number}", site.subnet());
-        format!("[[host]]\nname = 'h{number}'\naddress = '{address}'\ncontrollers = [{homes}]\n")
+        format!("[[host]]\nname = 'h{number}'\naddress = '{address}'\ncontrollers = {keys}\n")
     });
     site.write("hosts.toml", &String::from_iter(hosts));
 }
 
-#[test]
-fn a_held_train_moves_with_its_controller_and_a_clear_track_stays_clear() {
+/// `hut` goes from h4, which retires, to h2. Only h4's driver sees the train, while a node is paused.
+fn move_with_a_held_train(keys_of_h4: &str, paused: &str) {
     let site = Sandbox::new();
     let model = "node main(busy, quiet: bool) returns (stop: bool); let stop = busy or quiet; tel";
     site.write("model.lus", model);
     site.write("placement.csv", "signal,controller\nbusy,hut\nquiet,hut\nstop,post\n");
     site.write("safe.csv", "signal,value\nbusy,true\nquiet,true\n");
-    place_hut(&site, false, false);
+    list_hosts(&site, &["['post']", "[]", "[]", keys_of_h4]);
     site.ok(&format!("bundle {PLAN} --out b --field * --safe safe.csv"));
     let _hosts = [1, 2, 3, 4].map(|number| site.spawn(&format!("host b/hosts/h{number}")));
     site.ok("begin --bundles b");
@@ -38,19 +35,38 @@ fn a_held_train_moves_with_its_controller_and_a_clear_track_stays_clear() {
     };
     let is_clear = |input| latched(input).ends_with(&[false; 20]);
     eventually("the tracks are read", || (is_clear("busy") && is_clear("quiet")).then_some(()));
-    site.order("b/client", Action::Pause, "hut");
-    let before = latched("quiet").len();
+    eventually("the home leads", || {
+        site.output("switch --dir b/client --home");
+        site.node("b/client", "hut").filter(|it| it["host"] == "h4")
+    });
+    site.order("b/client", Action::Pause, paused);
+    let mut last = 0;
+    let before = eventually("the tracks stand still", || {
+        site.status_of("b/client").filter(|it| it["state"] == "stalled")?;
+        let ticks = latched("quiet").len();
+        (ticks >= 20 && std::mem::replace(&mut last, ticks) == ticks).then_some(ticks)
+    });
     sensors[0].see_train();
 
-    place_hut(&site, true, true);
+    list_hosts(&site, &["['post']", "['hut']", "[]"]);
     site.ok(&format!("change --bundles b {PLAN} --yes"));
     site.await_more("b/client", 20);
     let [busy, quiet] = ["busy", "quiet"].map(|input| {
         let ticks =
-            eventually("it is saved", || Some(latched(input)).filter(|it| it.len() > before));
+            eventually("it is saved", || Some(latched(input)).filter(|it| it.len() > before + 10));
         ticks[before..].chunk_by(|a, b| a == b).filter(|run| run[0]).count()
     });
     assert!(busy > 0, "the train was missed");
     let longest = sensors.map(Sensors::end).into_iter().max().unwrap();
     assert!((busy, quiet) == (1, 0) || longest > LEASE, "{busy} and {quiet} trains, {longest:?}");
+}
+
+#[test]
+fn a_held_train_moves_with_its_controller_and_a_clear_track_stays_clear() {
+    move_with_a_held_train("['hut']", "hut");
+}
+
+#[test]
+fn so_it_does_to_the_host_of_a_standby_whose_driver_has_missed_it() {
+    move_with_a_held_train("['hut']\nstandby = 'h2'", "post");
 }

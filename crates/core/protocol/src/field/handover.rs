@@ -43,19 +43,24 @@ impl Survey {
     }
 }
 
-/// Gives each clear input a receipt up to a time, and raises a gap then on the others. `port` is the side
-/// of a controller.
-pub fn show_verdicts(
-    shape: Shape,
-    port: &mut impl Port,
-    time: Duration,
-    is_clear: impl Fn(usize) -> bool,
-) {
-    shape.show_receipts(port, &mut Vec::new(), |input| {
-        let mut watch = Watch { gap: time, ..Watch::default() };
-        if is_clear(input) {
+impl Watch {
+    /// For an input that another host has watched until `time`, and has found clear or has not.
+    pub fn taken_over(time: Duration, is_clear: bool) -> Self {
+        let mut watch = Self { gap: time, ..Self::default() };
+        if is_clear {
             watch.settle(time);
         }
-        Receipt { watch, latched: None }
-    });
+        watch
+    }
+
+    /// For a train of unknown age, which a leader latches and a standby holds until it has.
+    pub fn owing(now: Duration) -> Self {
+        Self { train: now, ..Self::default() }
+    }
+}
+
+/// Tells a port's drivers and its first boot what is known of each input. `port` is a controller's side.
+pub fn show_watches(shape: Shape, port: &mut impl Port, watch: impl Fn(usize) -> Watch) {
+    let receipt = |input| Receipt { watch: watch(input), latched: None };
+    shape.show_receipts(port, &mut Vec::new(), receipt);
 }

@@ -24,7 +24,7 @@ mod watch;
 pub use crate::engine::Saved;
 pub use cells::Shape;
 pub use driver::{Bell, Fall, Scanner, sample_outputs};
-pub use handover::{Survey, show_verdicts};
+pub use handover::{Survey, show_watches};
 pub(crate) use inputs::Inputs;
 pub use lamp::{Lamp, Tenure, Turn};
 pub(crate) use outputs::Outputs;

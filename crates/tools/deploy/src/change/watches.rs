@@ -2,12 +2,12 @@
 //! [`field::moves`] has the reasons.
 //!
 //! ```text
-//! all is saved  ->  Mark (new hosts)  ->  Survey (all hosts)  ->  Settle (new hosts)  ->  Decide
+//! all is saved  ->  Mark  ->  Survey  ->  Settle  ->  Decide
 //! ```
 
 use quorum::Epoch;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// `POST` a [`Request`], with the host's own token as the path's last part.
@@ -16,19 +16,19 @@ pub const ROUTE: &str = "/v1/plan/watches";
 /// JSON. A host that has staged or runs another plan than the one that is named does nothing.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// The answer is a [`Mark`], or null if the host gains no input with a safe value.
+    /// The answer is a [`Mark`], or null if the host gains and loses no input with a safe value.
     Mark { staged: u64 },
     /// The answer is a list of [`Report`]s.
     Survey { plan: u64, inputs: BTreeSet<String> },
-    /// These inputs had nothing held at a time after `mark`. The answer is null.
-    Settle { staged: u64, mark: Duration, clear: BTreeSet<String> },
+    /// What was found of some inputs, at a time after the host's `mark`. The answer is null.
+    Settle { staged: u64, mark: Option<Duration>, is_held: BTreeMap<String, bool> },
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Mark {
     /// On the host's own clock.
     pub time: Duration,
-    pub gained: BTreeSet<String>,
+    pub moved: BTreeSet<String>,
 }
 
 /// One instance's word on one input.

@@ -23,7 +23,7 @@ use quorum::Epoch;
 use recorder::api::Seal;
 use std::time::{Duration, Instant, SystemTime};
 use volumes::{Shelf, Volume};
-use watches::Gainers;
+use watches::Movers;
 
 /// How far beyond what is saved the controllers are told to end. They run on meanwhile.
 const NOTICE_TICKS: u64 = 75;
@@ -184,7 +184,7 @@ impl<'a> Change<'a> {
         self.timeline.release_base();
         hosts.gather((&sealed, self.timeline.base()?), &parcels)?;
         hosts.stage(tell)?;
-        let gainers = Gainers::find(hosts, next.manifest.run);
+        let movers = Movers::find(hosts, next.manifest.run);
         if ask_eras(&mut self.timeline)? != self.eras
             || self.timeline.ask_floor()? > self.old.tick()
         {
@@ -196,7 +196,7 @@ impl<'a> Change<'a> {
             Course::Even(_) => self.end_evenly(planned, hosts),
             Course::Uneven { .. } => self.end_unevenly(planned, hosts, tell),
         }?;
-        gainers.hand_over(hosts, self.timeline.cluster.manifest.run);
+        movers.hand_over(hosts, self.timeline.cluster.manifest.run);
         let opening = handover.opening_for(next.manifest.zones.len());
         let openings = next.shares.iter().map(|it| (it.host, opening.for_share(it))).collect();
         let [hosts, client] = parcels.map(|it| it.name());
