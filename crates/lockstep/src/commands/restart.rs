@@ -18,8 +18,8 @@ pub fn run(Args { run, node: name }: Args) -> anyhow::Result<()> {
         manifest.nodes.iter().find(|node| node.name == name)?.zone
     })?;
     let status = match net::runtime()?.block_on(cluster.order(Action::Restart, &name)) {
-        Err(deploy::Error::Net(_)) if cluster.is_stopped() => {
-            bail!("the run has stopped; `lockstep run` resumes it")
+        Err(deploy::Error::Net(_) | deploy::Error::Stopped) if cluster.is_stopped() => {
+            bail!(deploy::Error::Stopped)
         }
         outcome => outcome.with_context(|| format!("cannot restart {name}"))?,
     };

@@ -240,7 +240,7 @@ impl Processes {
             if change.exited() || change.signaled() {
                 self.by_pid.remove(&pid);
                 self.all[index].pid = None;
-                self.all[index].ended(describe(change), is_own_doing(change), self.policy)?;
+                self.all[index].ended(describe(change), Some(change), self.policy)?;
             }
         }
         let now = Instant::now();
@@ -261,7 +261,7 @@ impl Processes {
                     self.by_pid.insert(pid, index);
                 }
                 Err(error) => {
-                    process.ended(format!("could not be started: {error}"), true, self.policy)?
+                    process.ended(format!("could not be started: {error}"), None, self.policy)?
                 }
             }
             if now.elapsed() >= STARTING {
@@ -289,7 +289,14 @@ impl Process {
         }
     }
 
-    fn ended(&mut self, how: String, own_doing: bool, policy: Policy) -> anyhow::Result<()> {
+    /// `end` is None if it never ran.
+    fn ended(
+        &mut self,
+        how: String,
+        end: Option<WaitStatus>,
+        policy: Policy,
+    ) -> anyhow::Result<()> {
+        let own_doing = end.is_none_or(is_own_doing);
         let was_sound = self.started.is_some_and(|started| started.elapsed() >= SOUND);
         self.was_sound |= was_sound;
         self.failures = u32::from(own_doing) * if was_sound { 1 } else { self.failures + 1 };
@@ -298,8 +305,9 @@ impl Process {
         if self.desired != DesiredState::FollowPolicy {
             return Ok(());
         }
-        let hopeless =
-            own_doing && !self.was_sound && (self.failures >= HOPELESS || !policy.restart);
+        // With no second try, a crash does not show that it cannot start. Only its giving up does.
+        let has_given_up = !policy.restart && end.is_none_or(WaitStatus::exited);
+        let hopeless = own_doing && !self.was_sound && (self.failures >= HOPELESS || has_given_up);
         if hopeless && policy.fail_fast && *role != Role::Recorder {
             bail!("{name} cannot start: it {how}");
         }

@@ -143,15 +143,20 @@ fn comes_back_after(node: &str, delete: impl Fn(&std::path::Path)) {
 #[test]
 fn a_node_that_cannot_start_fails_the_run_and_leaves_nothing() {
     let site = sandbox();
-    site.ok(&format!("{RUN} --inputs inputs.csv --ticks 1 --seed 1"));
-    // Only the feeder reads this far into its copy of the inputs.
-    let spool = fs::read_dir(site.path("run/feed")).unwrap().next().unwrap().unwrap().path();
-    let mut bytes = fs::read(&spool).unwrap();
-    let damaged = bytes.len() - 230;
-    bytes[damaged] ^= 1;
-    fs::write(spool, bytes).unwrap();
+    site.ok(&format!("{RUN} --ticks 1 --seed 1"));
+    // The feeder is given the supervisor's port.
+    let mut share: deploy::share::Share = deploy::read(&site.path("run/share.bin")).unwrap();
+    for member in &mut share.members {
+        if let deploy::share::Job::Feeder { port, .. } = &mut member.job {
+            *port = 0;
+        }
+    }
+    share.write(&site.path("run")).unwrap();
+    site.list_files_anew("run");
 
-    site.spawn(&format!("{RUN} --inputs inputs.csv --seed 1")).expect(1, "feed-0 cannot start");
+    for option in ["", "--no-restart"] {
+        site.spawn(&format!("{RUN} --seed 1 {option}")).expect(1, "feed-0 cannot start");
+    }
     assert_eq!(working_in(&site), BTreeSet::new());
 
     // That would have found any of a run's processes.

@@ -330,6 +330,10 @@ impl Cluster {
             let hint = trace::Hint::new(name, nodes.iter().map(|node| node.name.as_str()));
             return Err(Error::Refused(format!("there is no node `{name}`{hint}")));
         };
+        // Its tokens and ports may still be those of a run that it was copied from.
+        if self.is_stopped() {
+            return Err(Error::Stopped);
+        }
         let node = &nodes[self.now_named(node).await?];
         let (client, order) = (self.client()?, Order { action, nodes: vec![node.name.clone()] });
         let (supervisor, limit) = (api::supervisor(node.host), 2 * api::ORDER_LIMIT);

@@ -107,9 +107,14 @@ impl HostBundle {
             Self { opening: Opening::read(dir)?, is_unlisted: !checked.is_listed, ..bundle };
         if bundle.is_unlisted {
             bundle.check_opening()?;
-        } else if bundle.share.first_zone_seat().is_some() && !bundle.is_local() {
-            inventory::check(&bundle.client_dir(), &cluster::FILES)?;
-            inventory::check(dir, &[inventory::CLIENT_SETTINGS])?;
+        } else if !bundle.is_local() {
+            let spool = inventory::spool(&bundle.settings);
+            let mut files = Vec::from_iter(spool.as_deref());
+            if bundle.share.first_zone_seat().is_some() {
+                inventory::check(&bundle.client_dir(), &cluster::FILES)?;
+                files.push(inventory::CLIENT_SETTINGS);
+            }
+            inventory::check(dir, &files)?;
         }
         Ok(bundle)
     }

@@ -8,7 +8,7 @@
 //! are then [adopted](adopt).
 
 use crate::error::{At, Error};
-use crate::{Settings, names, stored};
+use crate::{InputMode, Settings, names, stored};
 use net::Network;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -102,23 +102,29 @@ pub fn adopt(dir: &Path) {
 
 /// Gives a directory new settings, and any new network. Its list stays as it is, if it has one.
 pub fn write(dir: &Path, settings: &Settings, network: Option<&Network>) -> Result<(), Error> {
-    let files = read(dir)?.1.map_or_else(|| list(dir), |it| Ok(it.files))?;
+    let files = read(dir)?.1.map_or_else(|| list(dir, settings), |it| Ok(it.files))?;
     let count = count_in_network(dir)?.saturating_add(1);
     write_beside(&dir.join(names::SETTINGS), settings, Inventory { count, files })?;
     network.map_or(Ok(()), |network| write_beside(&dir.join(names::NETWORK), network, count))
 }
 
-fn list(dir: &Path) -> Result<BTreeMap<String, String>, Error> {
+fn list(dir: &Path, settings: &Settings) -> Result<BTreeMap<String, String>, Error> {
     use names::{MANIFEST, MODEL, OPENING, ORIGIN, PAST, PLAN_INFO, SHARE};
     let listed: &[&str] = match is_hosts(dir) {
         true => &[SHARE, OPENING, CLIENT_SETTINGS],
         false => &[MANIFEST, MODEL, PAST, PLAN_INFO, SHARE, OPENING, ORIGIN],
     };
-    let mut files = BTreeMap::new();
-    for &name in listed {
+    let (spool, mut files) = (spool(settings).filter(|_| is_hosts(dir)), BTreeMap::new());
+    for name in listed.iter().copied().chain(spool.as_deref()) {
         files.extend(checksum(dir, name)?.map(|it| (name.into(), it)));
     }
     Ok(files)
+}
+
+/// A host's copy of the input file. A run on one machine makes its own again at each start.
+pub(crate) fn spool(settings: &Settings) -> Option<String> {
+    let InputMode::File { checksum, .. } = settings.inputs else { return None };
+    Some(names::spool(Path::new(""), checksum).display().to_string())
 }
 
 fn is_hosts(dir: &Path) -> bool {

@@ -5,10 +5,12 @@
 //! that stays on asks only a few at a time.
 
 use crate::api::{self, Moves};
-use crate::change::{Succession, install_client};
-use crate::{Cluster, Error};
+use crate::change::{Succession, install_client, reaching};
+use crate::{Cluster, Error, names, stored};
 use net::{Client, Network};
+use rand::seq::SliceRandom;
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::{Duration, Instant};
 use tokio::{task::JoinSet, time::timeout};
 
@@ -43,7 +45,7 @@ pub fn follow(cluster: &mut Cluster, whom: Whom) -> Result<(), Error> {
             let mut spares = others.chunks(HOSTS_AT_A_TIME).cycle();
             // A change may have retired all of these.
             let mut ask = async |hosts: &[u32], stragglers| match ask(
-                &client,
+                (&client, &opened.network),
                 &opened.dir,
                 hosts,
                 stragglers,
@@ -51,7 +53,11 @@ pub fn follow(cluster: &mut Cluster, whom: Whom) -> Result<(), Error> {
             .await
             {
                 (_, 0) if !opened.has_changed() => {
-                    (ask(&client, &opened.dir, spares.next().unwrap_or(&[]), STRAGGLERS).await.0, 0)
+                    let spares = spares.next().unwrap_or(&[]);
+                    let (mut moves, _) =
+                        ask((&client, &opened.network), &opened.dir, spares, STRAGGLERS).await;
+                    moves.extend(ask_by_hints(&opened).await.unwrap_or_default());
+                    (moves, 0)
                 }
                 answered => answered,
             };
@@ -81,10 +87,29 @@ pub fn follow(cluster: &mut Cluster, whom: Whom) -> Result<(), Error> {
     Ok(())
 }
 
-/// Also says how many answered.
+/// Tells the client bundle in `dir`, if there is one, of hosts that may come to run.
+pub fn leave_hints(dir: &Path, hosts: &Moves) -> Result<(), Error> {
+    if dir.exists() { stored::write_json(&dir.join(names::HINTS), hosts) } else { Ok(()) }
+}
+
+/// A hint is only an address. What the host there says is checked like any other's word.
+async fn ask_by_hints(cluster: &Cluster) -> Option<Moves> {
+    let mut hints: Moves = stored::read_json(&cluster.dir.join(names::HINTS)).ok()?;
+    let directory = &cluster.network.directory;
+    let known = directory.all();
+    hints.retain(|number, _| !directory.retired.contains(number));
+    hints.retain(|number, hint| known.get(number).is_none_or(|it| it.tenure() < hint.tenure()));
+    let mut hosts = Vec::from_iter(hints.keys().copied());
+    hosts.shuffle(&mut rand::rng());
+    hosts.truncate(HOSTS_AT_A_TIME);
+    let client = Client::new(&reaching(&cluster.network, &hints)).ok()?;
+    Some(ask((&client, &cluster.network), &cluster.dir, &hosts, STRAGGLERS).await.0)
+}
+
+/// Also says how many answered. What is new to the network is noted in its bundle.
 async fn ask(
-    client: &Client,
-    dir: &std::path::Path,
+    (client, Network { credentials, directory }): (&Client, &Network),
+    dir: &Path,
     hosts: &[u32],
     stragglers: Duration,
 ) -> (Moves, usize) {
@@ -92,7 +117,6 @@ async fn ask(
         let client = client.clone();
         async move { (host, client.get_json::<Moves>(api::supervisor(host), api::MOVES, LIMIT).await) }
     };
-    let Network { credentials, directory } = client.network();
     let mut asked: JoinSet<_> = hosts.iter().map(ask).collect();
     let (began, mut limit, mut answers, mut moves) = (Instant::now(), LIMIT, 0, Moves::new());
     while let Ok(Some(answer)) =
@@ -123,11 +147,15 @@ async fn ask(
     (moves, answers)
 }
 
+/// The last that a host knows of, if it answers.
+pub async fn succession(client: &Client, host: u32) -> Option<Succession> {
+    client.get_json(api::supervisor(host), api::SUCCESSION, 20 * LIMIT).await.ok()?
+}
+
 /// Takes a host's plan into the bundle. Returns whether that has changed.
-async fn refresh(dir: &std::path::Path, client: &Client, host: u32) -> Option<bool> {
-    let asked = client.get_json(api::supervisor(host), api::SUCCESSION, 20 * LIMIT);
-    let succession: Option<Succession> = asked.await.ok()?;
-    let (dir, network, succession) = (dir.to_owned(), client.network().clone(), succession?);
+async fn refresh(dir: &Path, client: &Client, host: u32) -> Option<bool> {
+    let succession = succession(client, host).await?;
+    let (dir, network) = (dir.to_owned(), client.network().clone());
     let install = move || install_client(&dir, Vec::new(), &network, &succession).ok();
     tokio::task::spawn_blocking(install).await.ok()?
 }

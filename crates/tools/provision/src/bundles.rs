@@ -183,7 +183,7 @@ pub fn replace(
         return Err(Error::Refused(format!("there is no host `{name}`{hint}")));
     };
     let first = deploy::stopped::host_dirs(out).remove(name).unwrap_or_else(|| host_dir(out, old));
-    let first = HostBundle::open(&first, &first)?;
+    let first = bring_up_to_date(&first, &cluster)?;
     let mut host = with_plain_address(Host {
         name: name.into(),
         address: address.unwrap_or_else(|| old.address.clone()),
@@ -210,19 +210,44 @@ pub fn replace(
         if first.dir.join(names::CLIENT).exists() {
             link_all(&first.dir.join(names::CLIENT), &draft.join(names::CLIENT))?;
         }
-        inventory::tie(draft)?;
-        let InputMode::File { checksum, .. } = first.settings.inputs else { return Ok(()) };
-        let copy = names::spool(draft, checksum);
-        net::files::create_private_dir(&draft.join(names::FEED)).at(draft)?;
-        fs::copy(names::spool(&first.dir, checksum), &copy)
-            .and_then(|_| net::files::sync(&copy))
-            .and_then(|()| net::files::sync(&draft.join(names::FEED)))
-            .at(&copy)
+        if let InputMode::File { checksum, .. } = first.settings.inputs {
+            let copy = names::spool(draft, checksum);
+            net::files::create_private_dir(&draft.join(names::FEED)).at(draft)?;
+            fs::copy(names::spool(&first.dir, checksum), &copy)
+                .and_then(|_| net::files::sync(&copy))
+                .and_then(|()| net::files::sync(&draft.join(names::FEED)))
+                .at(&copy)?;
+        }
+        inventory::tie(draft)
     })?;
     let network = Network { credentials: cluster.network.credentials.clone(), directory };
     inventory::write(&cluster.dir, &cluster.settings, Some(&network))?;
+    moves::leave_hints(&names::reader_dir(out), &network.directory.hosts)?;
     let revocation = Revocation { network: cluster.network, number, successor: host.clone() };
     Ok((Written { dir, host, ports: first.share.ports }, revocation))
+}
+
+/// Opens a host's bundle, and gives it the client's plan if a `change` was cut short before it could.
+fn bring_up_to_date(dir: &Path, cluster: &Cluster) -> Result<HostBundle, Error> {
+    let old = HostBundle::open(dir, dir)?;
+    if old.plan() == cluster.manifest.run {
+        return Ok(old);
+    }
+    let (client, runtime) = (cluster.client()?, net::runtime().at(dir)?);
+    let ask = |host| runtime.block_on(moves::succession(&client, host));
+    let mut known = cluster.keepers(0).into_iter().filter_map(ask);
+    let Some(succession) = known.find(|it| it.plan == cluster.manifest.run) else {
+        return Err(Error::Refused(format!(
+            "{} lacks the last change, and no host with the first zone's recorders gives that; start them first",
+            dir.display()
+        )));
+    };
+    // The machine's own key may be void by now.
+    let mut fetcher = HostBundle::open(dir, dir)?;
+    fetcher.network = cluster.network.clone();
+    let (files, arrival) = fetcher.fetch(succession, false, Vec::new())?;
+    old.stage(files.unwrap_or_default())?.switch(arrival)?;
+    HostBundle::open(dir, dir)
 }
 
 /// Gives `to` every file of `from`, at no cost in space.

@@ -13,7 +13,6 @@ use deploy::{Cluster, DirLock, HostBundle, InputMode, names, stored};
 use deploy::{Form, Handover, handover, inventory};
 use flatten::Graph;
 use net::Network;
-use node::feeder::spool::Spool;
 use planner::{Options, Placement};
 use recorder::Error::{Outdated, TooFewDisks};
 use recorder::Stopped;
@@ -212,12 +211,9 @@ impl RunDir {
             let spool = names::spool(&self.path, checksum);
             let unchanged =
                 matches!(last, InputMode::File { checksum: last, .. } if last == checksum);
-            inputs = Some(if unchanged && Spool::open(&spool).is_ok() {
-                last
-            } else {
-                new_file = Some((file, spool));
-                feed::spool(file, checksum, manifest, &[(&self.path, &bundle.share)])?
-            });
+            // The copy that is there may be damaged, or be another plan's.
+            inputs = Some(feed::spool(file, checksum, manifest, &[(&self.path, &bundle.share)])?);
+            new_file = (!unchanged).then_some((file, spool));
         }
         let zones = Vec::from_iter((0..manifest.zones.len() as u32).map(|zone| bundle.zone(zone)));
         match (cluster.open_patiently(|| Stopped::open_all(&zones)), &new_file) {

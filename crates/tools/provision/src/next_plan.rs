@@ -137,6 +137,10 @@ impl NextPlan {
         let mut network = cluster.network.clone();
         network.directory.hosts.extend(directory.hosts);
         network.directory.retired = directory.retired;
+        // If this change is decided and then cut short, every host that they know may be retired.
+        for dir in [names::client_dir(root), names::reader_dir(root)] {
+            deploy::moves::leave_hints(&dir, &network.directory.hosts)?;
+        }
         let bundles = Some((root.into(), authority));
         Ok(Self { manifest, shares, network, sites, hosts: files, client, bundles })
     }

@@ -6,6 +6,7 @@ mod declarations;
 mod every_file;
 mod foreign;
 mod gathered;
+mod lagging;
 mod strays;
 
 use crate::hosts::Deployment;

@@ -7,6 +7,7 @@ use crate::share::Share;
 use crate::{DirLock, HostBundle, api, handover, inventory, names, stored};
 use net::{Directory, Network};
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path};
 use std::time::Duration;
 use volumes::Shelf;
@@ -23,7 +24,14 @@ fn write_next(dir: &Path, mut files: Files, network: &Network) -> Result<Network
     if let Some(bytes) = files.remove(names::DIRECTORY) {
         let Directory { hosts, retired, .. } =
             serde_json::from_slice(&bytes).at(Path::new(names::DIRECTORY))?;
-        (network.directory.hosts, network.directory.retired) = (hosts, retired);
+        let known = std::mem::replace(&mut network.directory.hosts, hosts);
+        network.directory.retired = retired;
+        // A host may have been replaced since the plan was made, this one too.
+        for (number, host) in &mut network.directory.hosts {
+            if let Some(later) = known.get(number).filter(|it| it.tenure() > host.tenure()) {
+                host.clone_from(later);
+            }
+        }
     }
     for (name, bytes) in files {
         if !Path::new(&name).components().all(|part| matches!(part, Component::Normal(_))) {
@@ -139,5 +147,18 @@ pub fn write_client(dir: &Path, mut files: Files, past: &[u8], turn: usize) -> R
     }
     files.insert(names::PAST.into(), past.into());
     write_next(dir, files, &stored::read_json(&dir.join(names::NETWORK))?)?;
+    give_to_owner(&dir.join(names::NEXT), dir)?;
     handover::switch(dir)
+}
+
+/// Root may only mean to read a user's bundle, whose files are private.
+fn give_to_owner(next: &Path, dir: &Path) -> Result<(), Error> {
+    let owner = dir.join(names::NETWORK).metadata().at(dir)?;
+    if owner.uid() == 0 || !rustix::process::geteuid().is_root() {
+        return Ok(());
+    }
+    inventory::tie(next)?;
+    let files = std::fs::read_dir(next).at(next)?.flatten().map(|entry| entry.path());
+    let give = |path| std::os::unix::fs::lchown(path, Some(owner.uid()), Some(owner.gid()));
+    files.chain([next.into()]).try_for_each(give).at(next)
 }

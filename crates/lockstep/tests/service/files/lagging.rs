@@ -1,0 +1,119 @@
+//! Bundles that have missed a change or a replacement, and a copy of a run.
+
+use super::{PLAN, change, copy, cut_power, deployment, site};
+use crate::change::await_step;
+use crate::support::{eventually, signal};
+use rustix::process::Signal;
+use std::fs;
+
+#[test]
+fn a_host_is_replaced_from_bundles_that_the_last_change_has_not_reached() {
+    let mut it = deployment();
+    copy(&it, "bundles/hosts", "before");
+    change(&it);
+    copy(&it, "before", "bundles/hosts");
+    cut_power(&mut it, [2]);
+    it.ok(&format!("replace h2 --bundles bundles --address {}.9", it.subnet()));
+    let bundle = it.path("bundles/hosts/h2@1");
+    assert_eq!(deploy::HostBundle::open(&bundle, &bundle).unwrap().turn(), 1);
+    let _new = it.spawn("host bundles/hosts/h2@1");
+    it.await_health();
+}
+
+#[test]
+fn a_replacement_follows_a_change_whose_files_name_the_machine_before_it() {
+    let mut it = deployment();
+    copy(&it, "bundles", "unchanged");
+    change(&it);
+    it.ok("stop --dir client");
+    it.hosts.iter_mut().filter_map(Option::take).for_each(|host| drop(host.expect(0, "")));
+    it.ok("replace h4 --bundles unchanged");
+    (1..=3).for_each(|host| it.start(host));
+    let _new = it.spawn("host unchanged/hosts/h4@1");
+    it.await_more(10);
+}
+
+#[test]
+fn the_bundles_find_new_machines_although_the_change_to_them_was_killed() {
+    let mut it = deployment();
+    let hosts = fs::read_to_string(it.path("hosts.toml")).unwrap();
+    let subnet = format!("{}.", it.subnet());
+    it.write("other.toml", &hosts.replace("'h", "'new").replace(&subnet, &format!("{subnet}1")));
+    ["client", "reader"]
+        .iter()
+        .for_each(|dir| copy(&it, &format!("bundles/{dir}"), &format!("old-{dir}")));
+    let change = it.spawn(&format!("change --bundles bundles {PLAN} --hosts other.toml --yes"));
+    await_step(&it, &change, "bundles/hosts/new4");
+    let _new = [1, 2, 3, 4].map(|host| {
+        copy(&it, &format!("bundles/hosts/new{host}"), &format!("new{host}"));
+        it.spawn(&format!("host new{host}"))
+    });
+    change.expect(0, "");
+    it.hosts.iter_mut().filter_map(Option::take).for_each(|host| drop(host.expect(2, "retired")));
+    for dir in ["client", "reader"] {
+        // This undoes the change's last step, and leaves what it had written before the decision.
+        fs::remove_file(it.path(&format!("bundles/{dir}/past.bin"))).unwrap();
+        for file in fs::read_dir(it.path(&format!("old-{dir}"))).unwrap().flatten() {
+            fs::copy(file.path(), it.path("bundles").join(dir).join(file.file_name())).unwrap();
+        }
+        crate::await_more(&it, &format!("bundles/{dir}"), "sum", 5);
+    }
+}
+
+#[test]
+fn the_readers_bundle_finds_hosts_that_have_all_moved_while_it_was_not_used() {
+    let (mut it, mut new) = (deployment(), Vec::new());
+    for host in 1..=4 {
+        cut_power(&mut it, [host]);
+        it.ok(&format!("replace h{host} --bundles bundles --address {}.1{host}", it.subnet()));
+        new.push(it.spawn(&format!("host bundles/hosts/h{host}@1")));
+        it.await_health();
+    }
+    crate::await_more(&it, "bundles/reader", "sum", 5);
+}
+
+#[test]
+fn an_order_to_a_stopped_copy_does_not_reach_the_run_that_it_was_copied_from() {
+    let site = site();
+    let _run = site.start(PLAN);
+    fs::create_dir(site.path("copy")).unwrap();
+    for file in fs::read_dir(site.path("run")).unwrap().flatten() {
+        if file.path().extension().is_some_and(|it| it == "bin" || it == "json") {
+            fs::copy(file.path(), site.path("copy").join(file.file_name())).unwrap();
+        }
+    }
+    site.expect(1, "the run has stopped", "restart --dir copy c000");
+}
+
+#[test]
+fn a_young_node_that_aborts_stays_down_alone_without_restarts() {
+    let site = site();
+    let run = site.start(&format!("{PLAN} --no-restart"));
+    signal(eventually("it is up", || site.pid("run", "c000")), Signal::ABORT);
+    eventually("it is noticed", || run.stderr().contains("stays down").then_some(()));
+    site.ok("restart --dir run c000");
+    site.await_more("run", 5);
+}
+
+#[test]
+fn a_damaged_copy_of_the_input_file_is_made_again_or_refused() {
+    let site = site();
+    let rows = (0..60).map(|tick| format!("{tick},{}\n", tick % 3 == 0));
+    site.write("inputs.csv", &format!("tick,track\n{}", String::from_iter(rows)));
+    let damage = |dir: &str| {
+        let spool = fs::read_dir(site.path(dir).join("feed")).unwrap().next().unwrap().unwrap();
+        let mut bytes = fs::read(spool.path()).unwrap();
+        let place = bytes.len() - 230;
+        bytes[place] ^= 1;
+        fs::write(spool.path(), bytes).unwrap();
+        spool.file_name().into_string().unwrap()
+    };
+    site.ok(&format!("run {PLAN} --inputs inputs.csv --ticks 1 --dir run"));
+    damage("run");
+    site.ok(&format!("run {PLAN} --inputs inputs.csv --dir run"));
+    site.assert_equals_reference("run");
+
+    super::write_hosts(&site);
+    site.ok(&format!("bundle {PLAN} --inputs inputs.csv --hosts hosts.toml --out bundles"));
+    site.expect(2, &damage("bundles/hosts/h4"), "host bundles/hosts/h4");
+}
