@@ -12,6 +12,7 @@ use crate::api::{Column, Phase};
 use port::cache::{warm, warm_at};
 use protocol::entry::{Record, decode};
 use quorum::Epoch;
+use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
@@ -156,28 +157,33 @@ impl Mirror {
         self.refresh();
     }
 
-    /// When the values of these recent ticks were stored, and which ticks are substitutes. Few ask, so
-    /// it is looked up in the entries.
-    pub fn details(&self, log: usize, column: Column, ticks: Range<u64>) -> (Vec<u64>, Vec<u64>) {
+    /// For each of some recent spans of one log: when its values were stored, and which ticks are
+    /// substitutes. Few ask, so it is looked up in the entries, in one pass for all.
+    pub fn details(&self, log: usize, spans: &[(Column, Range<u64>)]) -> Vec<(Vec<u64>, Vec<u64>)> {
         let (log, view) = (&self.state.logs[log], &self.views[log]);
-        let mut times_ms = vec![0; (ticks.end - ticks.start) as usize];
-        let mut substitutes = Vec::new();
+        let blank = |(_, it): &(_, Range<u64>)| (vec![0; (it.end - it.start) as usize], Vec::new());
+        let (mut all, mut open) = (Vec::from_iter(spans.iter().map(blank)), spans.len());
+        let mut places = FxHashMap::<_, Vec<_>>::default();
+        spans.iter().zip(0..).for_each(|(span, at)| places.entry(span.0).or_default().push(at));
         for stored in log.entries(log.first.length..view.counted + u64::from(view.stuck)).rev() {
-            let mut is_earliest = false;
             for record in decode(stored.entry.payload).map_while(Result::ok) {
-                let value = value_of(record).filter(|it| it.0 == column && ticks.contains(&it.1));
-                let Some((_, tick, _)) = value else { continue };
-                if let Record::Input { is_substitute: true, .. } = record {
-                    substitutes.push(tick);
+                let Some((column, tick, _)) = value_of(record) else { continue };
+                let places = places.get(&column).into_iter().flatten();
+                for &at in places.filter(|&&at: &&usize| spans[at].1.contains(&tick)) {
+                    let ((times_ms, substitutes), first) = (&mut all[at], spans[at].1.start);
+                    if let Record::Input { is_substitute: true, .. } = record {
+                        substitutes.push(tick);
+                    }
+                    times_ms[(tick - first) as usize] = stored.time_ms;
+                    open = open.saturating_sub(usize::from(tick == first));
                 }
-                times_ms[(tick - ticks.start) as usize] = stored.time_ms;
-                is_earliest |= tick == ticks.start;
             }
-            if is_earliest {
+            if open == 0 {
                 break;
             }
         }
-        (times_ms, substitutes)
+        all.iter_mut().for_each(|(_, substitutes)| substitutes.sort_unstable());
+        all
     }
 
     /// How many of a log's entries are known to be settled.

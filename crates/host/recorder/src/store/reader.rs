@@ -15,6 +15,7 @@ use super::{Identity, Settings};
 use crate::api::{self, Batch, Column, Disk, Phase, Progress, Read, Seal, Series, Status};
 use crate::error::{At, Error, Result};
 use protocol::age::{Code, Dial};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -181,6 +182,7 @@ impl Reader {
         let (clock, head) = (self.clock(), mirror.sealed.head.as_ref().map(|head| head.name));
         let mut draft =
             Draft { batch: Batch::default(), times: request.times, head, old: Vec::new() };
+        let mut detailed = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
         for (number, span) in request.spans.iter().enumerate() {
             let Some(&(log, slot)) = self.layout.homes.get(&span.column) else {
                 let zone = self.identity.zone;
@@ -208,12 +210,18 @@ impl Reader {
                     draft.batch.clock = clock;
                 }
                 if request.times && split < end {
-                    (series.times_ms, series.substitutes) =
-                        mirror.details(log, span.column, split..end);
-                    series.substitutes.sort_unstable();
+                    let (numbers, spans) = detailed.entry(log).or_default();
+                    numbers.push(number);
+                    spans.push((span.column, split..end));
                 }
             }
             draft.batch.series.push(series);
+        }
+        for (log, (numbers, spans)) in detailed {
+            for (number, details) in numbers.into_iter().zip(mirror.details(log, &spans)) {
+                let series = &mut draft.batch.series[number];
+                (series.times_ms, series.substitutes) = details;
+            }
         }
         Ok(draft)
     }

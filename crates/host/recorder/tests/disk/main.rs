@@ -14,3 +14,4 @@ mod mixes;
 mod replacements;
 mod stopped;
 mod traffic;
+mod wide;

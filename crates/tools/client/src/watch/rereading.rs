@@ -46,7 +46,14 @@ impl Rereading {
     /// Whether a stream may do without its ticks below `first`, since its client has seen them.
     pub fn excuse(&mut self, stream: u32, first: u64) -> bool {
         let reread = self.open.get_mut(&stream).filter(|it| first <= it.seen.next());
-        reread.map(|it| (it.kept, it.again) = (first, Bookmark::before(first))).is_some()
+        let Some(reread) = reread else { return false };
+        (reread.kept, reread.again) = (first, Bookmark::before(first));
+        // With nothing left to compare, a stream that has ended would stay open for good.
+        if first == reread.seen.next() {
+            self.places.insert(stream, reread.again);
+            self.open.remove(&stream);
+        }
+        true
     }
 
     /// Takes out of `events` what the client has seen. Fails with a stream that now has other values
