@@ -15,7 +15,7 @@ Five places waited for a reader without limit:
 |---|---|
 | The cause of a refused scan was written by the one thread that serves. | It goes through the queue of notices. |
 | The outbox wrote 4 KiB once `poll` showed any room. Only a pipe promises to take that much. | The write does not block, and what is left over goes first the next time. |
-| `notice::flush`, at the end of `modbus`, `run` and `host`. | It waits 2 s. |
+| `notice::flush`, at the end of `modbus`, `run` and `host`, and the list of stopped streams after it. | It waits 2 s. |
 | The last error of a process. A node that failed would never have ended, and so never been started again. | `field`, `modbus`, `run`, `host` and nodes wait 2 s. Other commands still wait, since a pager may be reading, and a signal ends them. |
 | A recorder's warnings, on the threads that store and serve. | They wait 50 ms. |
 

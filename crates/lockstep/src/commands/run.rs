@@ -55,7 +55,8 @@ pub fn run(args: Args) -> Result<()> {
     let summary = summary?;
     let text = if args.json { serde_json::to_string(&summary)? } else { summary.to_string() };
     let printed = writeln!(io::stdout(), "{text}");
-    summary.stopped.iter().take(LISTED).for_each(|stop| eprintln!("{stop}"));
+    summary.stopped.iter().take(LISTED).for_each(|stop| tracing::warn!("{stop}"));
+    notice::flush();
     let stopped = summary.stopped.len();
     ensure!(stopped == 0, "{stopped} of {} streams stopped early", summary.streams);
     Ok(printed?)
