@@ -93,8 +93,7 @@ fn a_gateway_that_starts_while_no_instance_leads_puts_out_the_last_ones_green() 
         let pair = Pair::new(Limits::default());
         let gateway = pair.gateway(0);
         await_words(&pair.device, RED, &[0, 1]);
-        let pids = nodes.map(|node| eventually("it is up", || pair.site.pid("run", node)));
-        pids.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+        let pids = pause(&pair.site, nodes);
         drop(gateway);
         pair.device.set(RED, &[0, 1]);
         // So that no lead is known any more.

@@ -47,6 +47,19 @@ pub fn await_start(site: &Sandbox) {
     eventually("the run starts", || site.path("run/field.json").exists().then_some(()));
 }
 
+/// Gives their ids, from one look at the run: two instances swap their names when the lead moves.
+fn pause(site: &Sandbox, names: [&str; 2]) -> [u32; 2] {
+    let pids = eventually("both are up", || {
+        let status = site.status()?;
+        let pid = |name| {
+            status["nodes"].as_array()?.iter().find(|it| it["name"] == name)?["pid"].as_u64()
+        };
+        Some([pid(names[0])? as u32, pid(names[1])? as u32])
+    });
+    pids.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    pids
+}
+
 fn free_port() -> u16 {
     TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
 }

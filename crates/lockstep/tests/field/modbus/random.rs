@@ -111,7 +111,7 @@ impl Station {
                     let is_safe = written[1].0 + written[2].0 == 0;
                     assert!(
                         is_safe || !is_sound || *late <= OVERTAKING,
-                        "lamp {lamp} is still lit"
+                        "lamp {lamp} still has {written:?} at {write:?}, past {limit:?}"
                     );
                 }
             }
@@ -150,9 +150,7 @@ impl Station {
     }
 
     fn stall(&mut self) {
-        let nodes = ["hut", "hut+standby"];
-        let pids = nodes.map(|node| eventually("it is up", || self.site.pid("run", node)));
-        pids.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+        let pids = pause(&self.site, ["hut", "hut+standby"]);
         self.await_shown(field::since_boot() + MAX_AGE, |_, _| Some(0));
         pids.into_iter().for_each(|pid| signal(pid, Signal::CONT));
     }
