@@ -28,7 +28,7 @@ Stored plans fix the size of the log's cells, which left 63 bits. So a question 
 ## Cost
 
 Such a train is latched two round trips late. Two drivers' reports within 100 ms of each other count as one train. That span grows by the network's delay, and by up to a third of the
-train's age if the standby tells of it late. A controller with trains in many groups at once needs a round trip for each group.
+train's age if the standby tells of it late. Trains in many groups at once [needed more](n-faults-of-the-first-watch-fixes.md).
 
 ## Tests
 

@@ -33,16 +33,14 @@ pub fn routes(host: Arc<Host>) -> Router {
 }
 
 impl Host {
-    /// Lets the drivers begin on the inputs that a staged plan's catalogue adds. On one machine none moves.
+    /// Lets the drivers begin on the inputs that a staged plan's catalogue adds.
     pub(super) fn watch_ahead(&self, catalogue: &[u8]) -> Result<()> {
         self.stop_watching_ahead()?;
-        if !self.bundle.is_local() {
-            let (data, staged) = (&self.bundle.data, Move::new(&self.bundle.data, catalogue)?);
-            if let Some(prospect) = &staged.prospect {
-                net::files::write_private(&data.join(PROSPECT), &serde_json::to_vec(prospect)?)?;
-            }
-            *self.watches.lock() = Some(staged);
+        let (data, staged) = (&self.bundle.data, Move::new(&self.bundle.data, catalogue)?);
+        if let Some(prospect) = &staged.prospect {
+            net::files::write_private(&data.join(PROSPECT), &serde_json::to_vec(prospect)?)?;
         }
+        *self.watches.lock() = Some(staged);
         Ok(())
     }
 
@@ -52,7 +50,7 @@ impl Host {
 
     fn answer(&self, request: Request) -> Result<Value> {
         match (request, &*self.watches.lock()) {
-            (Request::Mark { staged }, own) if !self.bundle.is_local() => {
+            (Request::Mark { staged }, own) => {
                 // A host that retires has staged nothing, and loses all.
                 let moved =
                     moves::moved(&self.bundle.data, own.as_ref().filter(|it| it.is_of(staged)))?;

@@ -2,7 +2,7 @@
 
 use crate::sensors::Sensors;
 use crate::support::eventually;
-use crate::{DECLARED, Field, RUN, is_live, sandbox};
+use crate::{DECLARED, Field, MODEL, RUN, is_live, sandbox};
 
 #[test]
 fn a_train_outlives_a_driver_that_ends_while_the_run_is_stopped() {
@@ -22,4 +22,26 @@ fn a_train_outlives_a_driver_that_ends_while_the_run_is_stopped() {
     site.await_more("run", 20);
     let is_latched = || site.ok(export)[before.len()..].contains("true,true");
     eventually("the safe value is latched", || is_latched().then_some(()));
+}
+
+#[test]
+fn a_change_that_wires_an_input_or_renames_one_substitutes_nothing() {
+    let site = sandbox("key,true\ntrack,true\ntrain,0\n");
+    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    let sensors = ["track", "train", "key", "circuit"].map(|it| Sensors::start(&site, it));
+    Field::start(&site, "aspect").until(is_live("Green"));
+    for name in ["placement.csv", "safe.csv"] {
+        let text = std::fs::read_to_string(site.path(name)).unwrap();
+        site.write(name, &text.replace("track", "circuit"));
+    }
+    site.write("model.lus", &MODEL.replace("track", "circuit"));
+    site.write("carry.csv", "signal,from\ncircuit,track\n");
+    let first = site.ok(
+        "change --dir run model.lus --placement placement.csv --carry carry.csv --safe safe.csv \
+         --no-field track --field circuit --field key --yes",
+    );
+    site.await_more("run", 20);
+    let latched = site.ok(&format!("export --dir run --inputs circuit key --from {first}"));
+    let longest = sensors.map(Sensors::end).into_iter().max().unwrap();
+    assert!(!latched.contains("true") || longest > field::LEASE, "{longest:?}: {latched}");
 }

@@ -221,6 +221,44 @@ fn a_leader_waits_for_a_takeover_that_slow_disks_hold_up_but_not_for_ever() {
     }
 }
 
+const YARD: &str = "node main(tracks: bool^512) returns (x: bool); let x = not tracks[0]; tel";
+
+#[test]
+fn trains_all_over_a_large_controller_are_not_repeated_at_a_switch_nor_is_one_among_them_lost() {
+    for seed in 0..4 {
+        let mut track = Track::of(YARD, seed, true, 0.0);
+        track.train(100);
+        track.run(100);
+        track.cluster.resign(HOME);
+        assert_eq!(track.trains(), [1, 0]);
+        assert!(track.leads(STANDBY));
+
+        // The leader's driver misses the last of them.
+        let mut leaders = track.drivers[1].take().unwrap();
+        leaders.scan(track.cluster.now_ns(), |input| Some((input % 32 == 0 && input < 480).into()));
+        track.train(30);
+        track.drivers[1] = Some(leaders);
+        track.run(2_000);
+        track.trains();
+        assert!((0..512).all(|it| track.arrivals(it) == if it % 32 == 0 { 2 } else { 0 }));
+    }
+}
+
+#[test]
+fn a_dead_standby_is_waited_for_only_once() {
+    let mut track = Track::new(1, true, 0.0);
+    track.cluster.kill(STANDBY);
+    for silences in 1..=3 {
+        let (driver, before) = (track.drivers[0].take(), track.input(0).values.len());
+        track.run(500);
+        track.drivers[0] = driver;
+        track.run(500);
+        assert!(silences == 1 || track.input(0).values.len() > before + 30);
+        track.run(2_000);
+        assert_eq!(track.trains(), [silences; 2]);
+    }
+}
+
 /// A known fault: it cannot tell the train in the log from a later one.
 #[test]
 #[should_panic(expected = "it is latched twice")]

@@ -18,7 +18,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 use core::time::Duration;
 use port::{MAX_PAYLOAD, Port};
-use quorum::Writer;
+use quorum::{Note, Writer};
 
 /// An attempt fails only if the driver was writing during it.
 const READ_ATTEMPTS: usize = 3;
@@ -43,6 +43,8 @@ pub struct Inputs {
     asks: bool,
     /// The triggers for which it still waits for that first note.
     unheard: u32,
+    /// The note of a standby that it has waited for in vain, and that may be dead.
+    unanswered: Option<Note>,
     questions: Questions,
     answers: Answers,
     word: Word,
@@ -62,6 +64,7 @@ impl Inputs {
             has_new_receipt: false,
             asks: false,
             unheard: 0,
+            unanswered: None,
             questions: Questions::new(nonce),
             answers: Answers::new(image.feeder_lease),
             word: Word::default(),
@@ -147,11 +150,16 @@ impl Inputs {
     /// Holds back the substitutes that a takeover would spare. `unsound` counts the inputs that have a
     /// gap or no reading, and the recorders are told of them all while the standby has fewer.
     fn defer(&mut self, log: &Writer, unsound: u16) {
+        let other = log.other_note();
         let is_outdone = Word::of_other(log).is_whole
-            && log.other_note().is_some_and(|other| other.lacks.inputs < unsound);
+            && other != self.unanswered
+            && other.is_some_and(|other| other.lacks.inputs < unsound);
         for line in self.lines.iter_mut().filter(|line| line.is_unwatched()) {
             let is_awaited = is_outdone || self.unheard > 0;
             line.defers = is_awaited && line.deferred < ELECTION * self.patience;
+            if is_outdone && line.deferred == ELECTION * self.patience {
+                self.unanswered = other;
+            }
             line.deferred = if line.defers { line.deferred + 1 } else { u32::MAX };
             self.lacks += u16::from(line.defers && is_outdone && line.blind == 0);
         }
@@ -172,7 +180,7 @@ impl Inputs {
     ) {
         self.unheard = if is_paired { self.patience / FIRST_NOTE } else { 0 };
         (self.asks, self.word, self.has_new_receipt) = (false, Word::default(), true);
-        self.answers = Answers::new(image.feeder_lease);
+        (self.answers, self.unanswered) = (Answers::new(image.feeder_lease), None);
         for line in &mut self.lines {
             let (sensor, ring) = engine.sensor(line.buffer);
             // The other instance may have latched that tick anew.
@@ -181,7 +189,7 @@ impl Inputs {
                 line.settle();
             }
             line.take_back();
-            (line.deferred, sensor.seat) = (0, Some(line.seat));
+            (line.deferred, line.untold, sensor.seat) = (0, Duration::ZERO, Some(line.seat));
         }
         let scanned = |input: &super::FieldInput| Scanned {
             buffer: input.buffer as usize,

@@ -28,6 +28,8 @@ pub(super) struct Line {
     pub carrier: u64,
     /// The tick at which they were latched.
     pub tick: Option<u64>,
+    /// The last train from its driver, until the standby has told of it too.
+    pub untold: Duration,
     /// The alarm that the standby waits to hear is committed.
     pub awaited: Duration,
 }
@@ -39,6 +41,9 @@ impl Line {
     }
 
     pub fn hear(&mut self, seat: u8, Point { bits, watch }: Point, taken: Duration) {
+        if watch.train > self.watch.train.max(self.watch.receipt) {
+            self.untold = watch.train;
+        }
         self.watch = self.watch.merged(watch);
         match bits {
             // The seat of a driver that has ended still holds its last scan.

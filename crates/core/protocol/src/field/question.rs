@@ -5,6 +5,9 @@
 //! missed. Later it says that all which it held at that point is committed, and that its driver was
 //! reading. That is the standby's receipt, for gaps too. While no train comes, nothing is sent.
 //!
+//! A note has room for one group of inputs. So a standby with trains in several first gives only a digest
+//! of their set, which the leader takes if it has had the same.
+//!
 //! No clocks are compared. A question may be slow to arrive, which makes its train seem later than one
 //! that the leader has logged. So the leader has it asked *again* before it raises an alarm, and
 //! counts the age from its own request.
@@ -13,11 +16,16 @@ use super::line::Line;
 use super::{LEASE, MAX_INPUTS};
 use core::time::Duration;
 use quorum::Writer;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A question's inputs are all of one group of so many.
 const GROUP: usize = u32::BITS as usize;
-const GROUP_BITS: u32 = (MAX_INPUTS / GROUP).ilog2();
-const NUMBER_BITS: u32 = 14;
+/// In place of a group, for a question that has a digest in place of its inputs.
+const DIGEST: u64 = (MAX_INPUTS / GROUP) as u64;
+/// The leader looks for that set among its trains as they were after each of its last so many scans with one.
+const LOOK_BACK: usize = 8;
+const GROUP_BITS: u32 = DIGEST.ilog2() + 1;
+const NUMBER_BITS: u32 = 13;
 const AGE_BITS: u32 = 9;
 /// Two drivers that read the safe value this close together have seen one train.
 const SAME_TRAIN: Duration = LEASE;
@@ -37,7 +45,7 @@ pub(super) struct Word {
 pub(super) struct Question {
     number: u64,
     group: u64,
-    /// The code of a time. Each input had its safe value no longer ago.
+    /// The code of a time. Each input had its safe value no longer ago, or with a digest its alarm.
     age: u64,
     inputs: u64,
 }
@@ -57,6 +65,11 @@ fn cut(bits: &mut u64, width: u32) -> u64 {
 
 fn wrapped(mut number: u64) -> u64 {
     cut(&mut number, NUMBER_BITS)
+}
+
+fn digest(lines: &[Line], is_in: impl Fn(&Line) -> bool) -> u64 {
+    let inputs = (0u32..).zip(lines).filter(|(_, line)| is_in(line));
+    inputs.fold(0, |all, (at, _)| all ^ xxh3_64(&at.to_le_bytes())) >> GROUP
 }
 
 /// There are sixteen codes to each doubling, up to a year.
@@ -167,20 +180,25 @@ impl Questions {
         }
         let has_train = |line: &Line| line.watch.train > line.pending;
         let trains = lines.iter().enumerate().filter(|(_, line)| has_train(line));
-        let (seen, first) = trains.map(|(at, it)| (it.watch.seen, at)).min().unwrap_or((now, 0));
-        let (age, mut inputs) = (now.saturating_sub(seen), 0);
-        let near = seen + (age / 4).max(SAME_TRAIN / 2);
+        let oldest = trains.clone().map(|(at, it)| (it.watch.seen, at)).min();
+        let (mut since, first) = oldest.unwrap_or((now, 0));
+        let near = since + (now.saturating_sub(since) / 4).max(SAME_TRAIN / 2);
+        let (mut group, mut inputs) = ((first / GROUP) as u64, 0);
+        if !self.must_repeat && trains.clone().any(|(at, _)| at / GROUP != first / GROUP) {
+            since = trains.map(|(_, it)| it.watch.train).min().unwrap_or(now);
+            (group, inputs) = (DIGEST, digest(lines, has_train));
+        }
         self.number += 1;
         for (at, line) in lines.iter_mut().enumerate().filter(|(_, it)| due(it) > it.pending) {
             let is_named =
-                has_train(line) && at / GROUP == first / GROUP && line.watch.seen <= near;
+                has_train(line) && (at / GROUP) as u64 == group && line.watch.seen <= near;
             inputs |= u64::from(is_named) << (at % GROUP);
-            if is_named || !has_train(line) {
+            if is_named || group == DIGEST || !has_train(line) {
                 (line.pending, line.carrier) = (due(line), self.number);
             }
         }
-        let (number, group) = (wrapped(self.number), (first / GROUP) as u64);
-        self.shown = Some(Question { number, group, age: code_of(age), inputs });
+        let (number, age) = (wrapped(self.number), code_of(now.saturating_sub(since)));
+        self.shown = Some(Question { number, group, age, inputs });
         (self.is_open, self.must_repeat) = (true, false);
     }
 }
@@ -253,6 +271,13 @@ impl Answers {
         lines: &mut [Line],
         clock: impl Fn() -> Duration,
     ) -> bool {
+        if question.group == DIGEST {
+            let is_taken = take_digest(question, heard, lines);
+            if is_taken || lines.iter().all(|it| it.safe.is_none() || it.is_read_since(heard)) {
+                (self.is_taken, self.requested) = (Some(is_taken), None);
+            }
+            return false;
+        }
         let requested = self.requested.filter(|&it| heard <= it + self.longest_round_trip);
         let passed = requested.unwrap_or(heard).saturating_sub(age_of(question.age));
         let is_missed = |at: usize, line: &Line| {
@@ -272,9 +297,27 @@ impl Answers {
             if is_taken && is_missed(at, line) {
                 line.watch.train = now;
             }
+            if is_taken && question.names(at) {
+                line.untold = Duration::ZERO;
+            }
         }
         is_taken && has_missed
     }
+}
+
+/// Whether the leader has had trains on just the inputs of a digest, which then count as told.
+fn take_digest(question: Question, heard: Duration, lines: &mut [Line]) -> bool {
+    let earliest = heard.saturating_sub(age_of(question.age) + SAME_TRAIN);
+    let mut later = Duration::MAX;
+    for _ in 0..LOOK_BACK {
+        let is_in = move |line: &Line| earliest < line.untold && line.untold < later;
+        if digest(lines, is_in) == question.inputs {
+            lines.iter_mut().filter(|it| is_in(it)).for_each(|it| it.untold = Duration::ZERO);
+            return true;
+        }
+        later = lines.iter().filter(|it| is_in(it)).map(|it| it.untold).max().unwrap_or_default();
+    }
+    false
 }
 
 #[cfg(test)]

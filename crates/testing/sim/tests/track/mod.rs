@@ -26,11 +26,17 @@ pub struct Track {
 
 impl Track {
     pub fn new(seed: u64, has_standby: bool, network_ms: f64) -> Self {
-        let graph = flatten::flatten(&lustre::load_text("m.lus", MODEL, None).unwrap()).unwrap();
+        Self::of(MODEL, seed, has_standby, network_ms)
+    }
+
+    /// Trains pass every 32nd input of this model. Its last block is on controller 1.
+    pub fn of(model: &str, seed: u64, has_standby: bool, network_ms: f64) -> Self {
+        let graph = flatten::flatten(&lustre::load_text("m.lus", model, None).unwrap()).unwrap();
         let conditions = Conditions { network_ms, ..Conditions::default() };
         let options = Options { conditions, ..Options::default() };
-        let plan = planner::plan(&graph, &Placement::numbered(2, vec![0, 0, 1]), &options);
-        let inputs = Inputs::Live(vec![vec![0, 0]]);
+        let places = (1..=graph.blocks.len()).map(|it| (it == graph.blocks.len()).into());
+        let plan = planner::plan(&graph, &Placement::numbered(2, places.collect()), &options);
+        let inputs = Inputs::Live(vec![vec![0; graph.inputs.len()]]);
         let setup = Setup { inputs, conditions, tick_limit: None, ..Setup::standard(seed, vec![]) };
         let mut cluster = Cluster::with_standbys(plan.unwrap().programs, setup, has_standby);
         cluster.declare(|_| Declared { is_field: true, safe: Some(OCCUPIED), continues: false });
@@ -46,7 +52,7 @@ impl Track {
     pub fn run(&mut self, ms: u64) {
         for done in (0..ms).step_by(10) {
             for driver in self.drivers.iter_mut().flatten() {
-                let reading = |input| Some((input == 0 && self.is_occupied).into());
+                let reading = |input| Some((input % 32 == 0 && self.is_occupied).into());
                 driver.scan(self.cluster.now_ns(), reading);
             }
             self.cluster.run_for((ms - done).min(10) * MILLISECOND).unwrap();
@@ -77,9 +83,10 @@ impl Track {
         let before = self.input(0).values.len();
         self.run(2_000);
         assert!(self.input(0).values.len() > before + 20, "it stands still");
-        [0, 1].map(|input| {
-            let runs = self.input(input).values.chunk_by(|a, b| a == b);
-            runs.filter(|run| run[0] == OCCUPIED).count()
-        })
+        [0, 1].map(|input| self.arrivals(input))
+    }
+
+    pub fn arrivals(&self, input: usize) -> usize {
+        self.input(input).values.chunk_by(|a, b| a == b).filter(|run| run[0] == OCCUPIED).count()
     }
 }

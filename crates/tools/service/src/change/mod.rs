@@ -196,7 +196,12 @@ impl<'a> Change<'a> {
             Course::Even(_) => self.end_evenly(planned, hosts),
             Course::Uneven { .. } => self.end_unevenly(planned, hosts, tell),
         }?;
-        movers.hand_over(hosts, self.timeline.cluster.manifest.run);
+        let carried = match &self.course {
+            Course::Even(carry) => carry.inputs().collect(),
+            Course::Uneven { .. } => vec![None; planned.graph.inputs.len()],
+        };
+        let names = planned.graph.inputs.iter().map(|it| &it.column.name);
+        movers.hand_over(hosts, self.timeline.cluster, names.zip(carried));
         let opening = handover.opening_for(next.manifest.zones.len());
         let openings = next.shares.iter().map(|it| (it.host, opening.for_share(it))).collect();
         let [hosts, client] = parcels.map(|it| it.name());
