@@ -1,10 +1,10 @@
-# New: one flipped bit in a run's copy of its input file stalls it for good
+# New: one flipped bit in a run's copy of its input file stalled it for good
 
-Found by model-run outside testing during the fixes. It is open.
+Found by model-run outside testing during the fixes. No resume with the sound file mended the copy in `feed/`, since only its header and length were checked.
 
-A resume with the same, sound file keeps the copy in `DIR/feed` if its header and length are right (`check_history` in `provision/src/local.rs`). Deleting the copy mends it.
+Reading showed worse. The copy is named by the file's text alone, but holds inputs by their numbers, so one that is put back from an earlier model could give an input another's values.
 
-Copying the file again at every resume fixed it, in three lines. That was taken back for now, because `a_node_that_cannot_start_fails_the_run_and_leaves_nothing` uses this very
-damage to make a node fail, and needs another way first. A host's bundle has such a copy too, and no sound file at hand.
+A resume now always makes the copy again, which costs as much as at the first start. It still compares no history if the text is the same. A host has no file to make it from, so
+its copy is in its [inventory](h4-files-not-tied-to-their-plan.md).
 
-Test, expected to fail: `a_resume_mends_the_runs_copy_of_its_input_file`, in `crates/lockstep/tests/service/known_issues.rs`.
+Test: `a_damaged_copy_of_the_input_file_is_made_again_or_refused`. The test of a node that cannot start had used this very damage, and now gives the feeder a port that is taken.

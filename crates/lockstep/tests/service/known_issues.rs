@@ -8,7 +8,6 @@ use crate::support::{Sandbox, eventually, signal};
 use deploy::api::Action;
 use deploy::events::Logbook;
 use rustix::process::Signal;
-use std::fs;
 
 /// With `m.lus`, which has this equation.
 fn site_with(equation: &str) -> Sandbox {
@@ -29,20 +28,6 @@ fn the_hold_of_a_killed_change_ends_on_a_host_whose_supervisor_is_paused() {
     signal(it.hosts[2].as_ref().unwrap().pid(), Signal::STOP);
     drop(change);
     it.await_more(200);
-}
-
-#[test]
-#[ignore = "expected to fail: journal/bugs/n-damaged-copy-of-inputs.md"]
-fn a_resume_mends_the_runs_copy_of_its_input_file() {
-    let site = Sandbox::with_passing_loop();
-    let run = "run model.lus --placement placement.csv --inputs inputs.csv --dir run --ticks 0";
-    site.ok(run);
-    let copy = fs::read_dir(site.path("run/feed")).unwrap().next().unwrap().unwrap().path();
-    let sound = fs::read(&copy).unwrap();
-    let (last, rest) = sound.split_last().unwrap();
-    fs::write(&copy, [rest, &[!last]].concat()).unwrap();
-    site.ok(run);
-    assert!(fs::read(&copy).unwrap() == sound);
 }
 
 #[test]
@@ -95,23 +80,6 @@ fn a_set_that_is_latched_after_its_time_out_is_an_event() {
     site.expect(1, "not confirmed", "set --dir run x 7 --timeout 2");
     site.order("run", Action::Resume, "west");
     site.await_event("run", "command", &["set x"]);
-}
-
-#[test]
-#[ignore = "expected to fail: journal/bugs/n-added-spare-never-rejoins.md"]
-fn a_spare_host_that_a_change_has_added_finds_the_plan_after_a_wipe() {
-    let mut it = Deployment::new(3, false);
-    let hosts = fs::read_to_string(it.path("more.toml")).unwrap();
-    it.write("hosts.toml", &(hosts + "controllers = []\nrecorders = false\n"));
-    let change = it.spawn(CHANGE);
-    eventually("it waits", || change.stderr().contains("waiting for host h4").then_some(()));
-    it.install(4);
-    change.expect(0, "");
-    it.await_health();
-    it.wipe(4);
-    it.start(4);
-    it.await_more(50);
-    it.await_health();
 }
 
 #[test]

@@ -5,7 +5,7 @@ use crate::bundles::{self, check_ports, host_dir, write_host};
 use crate::{Deployment, Planned, Roster, RunOptions, feed};
 use deploy::change::{Arrival, Files, Succession, write_client};
 use deploy::share::Share;
-use deploy::{At, Cluster, Error, HostBundle, Manifest, names, stored};
+use deploy::{At, Cluster, Error, HostBundle, Manifest, Opening, names, stored};
 use net::{Authority, Directory, Host, Network};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
@@ -208,14 +208,17 @@ fn admit(
             run: cluster.manifest.run,
             ports: 1,
             members: Vec::new(),
-            informants: Default::default(),
+            informants: cluster.keepers(0).into(),
             ..share.clone()
         };
         let settings =
             deploy::Settings { inputs: deploy::InputMode::Manual, ..cluster.settings.clone() };
-        let alone = Directory::of([(number, host.clone())].into());
+        let mut known = cluster.network.directory.all();
+        known.insert(number, host.clone());
+        let opening = Opening { earlier_plans: cluster.past.plans(), ..Opening::default() };
         bundles::write_whole(&dir, |draft| {
-            write_host(draft, &idle, &settings, keys, &alone)?;
+            write_host(draft, &idle, &settings, keys, &Directory::of(known))?;
+            opening.write(draft)?;
             deploy::inventory::tie(draft)
         })?;
     }

@@ -2,6 +2,7 @@
 
 use super::{PLAN, change, copy, cut_power, deployment, site};
 use crate::change::await_step;
+use crate::hosts::{CHANGE, Deployment};
 use crate::support::{eventually, signal};
 use rustix::process::Signal;
 use std::fs;
@@ -116,4 +117,22 @@ fn a_damaged_copy_of_the_input_file_is_made_again_or_refused() {
     super::write_hosts(&site);
     site.ok(&format!("bundle {PLAN} --inputs inputs.csv --hosts hosts.toml --out bundles"));
     site.expect(2, &damage("bundles/hosts/h4"), "host bundles/hosts/h4");
+}
+
+#[test]
+fn a_spare_host_that_a_change_has_added_finds_the_plan_after_a_wipe() {
+    let mut it = Deployment::new(3, false);
+    // The hosts that it asks have had a change that it was no part of.
+    it.make_change();
+    let hosts = fs::read_to_string(it.path("more.toml")).unwrap();
+    it.write("hosts.toml", &(hosts + "controllers = []\nrecorders = false\n"));
+    let change = it.spawn(CHANGE);
+    eventually("it waits", || change.stderr().contains("waiting for host h4").then_some(()));
+    it.install(4);
+    change.expect(0, "");
+    it.await_health();
+    it.wipe(4);
+    it.start(4);
+    it.await_more(50);
+    it.await_health();
 }
