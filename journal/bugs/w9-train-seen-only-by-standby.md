@@ -25,6 +25,11 @@ Stored plans fix the size of the log's cells, which left 63 bits. So a question 
 | The leader gives way, and the standby latches what it holds | It repeats every other train that the standby holds. |
 | Comparing counts of trains | One that only the leader saw hides one that only the standby saw, however much later. |
 
+## What is left
+
+The leader does not tell the standby of its trains. So one that only the leader's driver has seen is lost if that host loses power before the commit, and the standby's watch is unbroken. Telling it
+would take the same questions the other way round, for which the note has no room. With only a digest, a standby that found a difference would have to show every track occupied.
+
 ## Cost
 
 Such a train is latched two round trips late. Two drivers' reports within 100 ms of each other count as one train. That span grows by the network's delay, and by up to a third of the
@@ -33,3 +38,4 @@ train's age if the standby tells of it late. Trains in many groups at once [need
 ## Tests
 
 `a_train_that_only_one_driver_reports_is_latched_once` and the next in `crates/testing/sim/tests/watches.rs` failed before. The one after them guards against inventing.
+`through_any_faults_a_train_is_latched_whichever_drivers_report_it` passed on 600 seeds of six trains, and keeps 24. `a_train_that_only_the_leaders_driver_reports_outlives_that_hosts_power` is expected to fail.

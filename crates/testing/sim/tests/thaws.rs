@@ -47,9 +47,8 @@ fn no_value_that_is_saved_after_a_thaw_passes_for_younger_than_it_is() {
     }
 }
 
-/// A known fault: nothing on the machine can tell that the time has passed.
 #[test]
-#[should_panic(expected = "it is still lit")]
+#[ignore = "expected to fail: journal/bugs/w14-ages-after-a-frozen-clock.md"]
 fn a_lamp_on_the_machine_itself_drops_its_value_from_before_the_freeze() {
     let ((mut cluster, _), home) = (start(1), NodeId::Controller(0));
     cluster.declare(|_| Declared::default());

@@ -2,6 +2,8 @@
 
 mod track;
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use sim::MILLISECOND;
 use std::time::Duration;
 use track::{HOME, OCCUPIED, READERS, STANDBY, Track, recorder};
@@ -259,9 +261,37 @@ fn a_dead_standby_is_waited_for_only_once() {
     }
 }
 
-/// A known fault: it cannot tell the train in the log from a later one.
 #[test]
-#[should_panic(expected = "it is latched twice")]
+fn through_any_faults_a_train_is_latched_whichever_drivers_report_it() {
+    let nodes = [HOME, STANDBY, READERS[0], READERS[1], recorder(0), recorder(1), recorder(2)];
+    for seed in 0..24 {
+        let mut track = Track::new(seed, true, [0.0, 15.0][seed as usize % 2]);
+        let mut random = SmallRng::seed_from_u64(seed);
+        for round in 0..6 {
+            let (before, moment) = (track.arrivals(0), random.random_range(0..8));
+            for step in 0..8 {
+                let [node, other] = [(); 2].map(|()| nodes[random.random_range(0..nodes.len())]);
+                match random.random_range(0..6) {
+                    who if step == moment => train_for_one(&mut track, who % 2, who < 2),
+                    0 | 1 => track.restart(node),
+                    2 => track.cluster.pause(node, true),
+                    3 => track.cluster.cut(node, other),
+                    4 => track.cluster.resign([HOME, STANDBY][random.random_range(0..2)]),
+                    _ => track.cluster.wake_all(),
+                }
+                track.run(random.random_range(10..200));
+            }
+            track.cluster.wake_all();
+            track.cluster.mend_cuts();
+            track.run(3_000);
+            let [busy, quiet] = track.trains();
+            assert!(busy > before && quiet == 0, "seed {seed}, round {round}: {busy}, {quiet}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/w12-trains-latched-twice.md"]
 fn a_standby_that_was_away_does_not_repeat_a_train_that_is_logged() {
     let mut track = Track::new(1, true, 0.0);
     track.cluster.pause(STANDBY, true);
@@ -270,4 +300,17 @@ fn a_standby_that_was_away_does_not_repeat_a_train_that_is_logged() {
     track.cluster.kill(HOME);
     track.cluster.wake_all();
     assert!(track.trains()[0] < 2, "it is latched twice");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/w9-train-seen-only-by-standby.md"]
+fn a_train_that_only_the_leaders_driver_reports_outlives_that_hosts_power() {
+    let mut track = stalled(1, true);
+    train_for_one(&mut track, 0, false);
+    track.run(1_000);
+    track.cluster.cut_power(HOME);
+    track.drivers[0] = None;
+    track.run(1_000);
+    track.cluster.wake_all();
+    assert_eq!(track.trains()[0], 1);
 }
