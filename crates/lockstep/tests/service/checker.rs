@@ -93,3 +93,16 @@ fn a_checkpoint_is_stored_whatever_its_size() {
     let state = Seal::Checkpoint(1, vec![7; recorder::api::MAX_REQUEST_BYTES + 1]);
     eventually("it is sealed", || Archive::new(&cluster).seal(0..1, &state).ok());
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/a4-checker-stands-still.md"]
+fn old_ticks_of_one_region_are_dropped_while_another_is_down() {
+    let site = stations();
+    let _run = site.start(&format!("{MODEL} --keep 1s"));
+    site.signal("A", Signal::STOP);
+    let old = await_more(&site, "run", "far", 500) + 100;
+    eventually("they are gone", || {
+        let export = site.output(&format!("export --dir run far --from {old}"));
+        (export.status.code() == Some(2)).then_some(())
+    });
+}

@@ -156,6 +156,12 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "expected to fail: journal/bugs/a3-cursor-not-told.md"]
+    fn if_its_oldest_ticks_are_gone_the_very_next_is_compared() {
+        assert!(!resumes(seen(0..400), 10, 10));
+    }
+
+    #[test]
     fn a_bookmark_of_the_last_release_is_compared_in_each_type_that_its_stream_has_had() {
         let kind = |names: &str| Kind::Enum(names.split(' ').map(Into::into).collect());
         let (saved, watched) = (kind("Red Green"), kind("Green Yellow Red"));
