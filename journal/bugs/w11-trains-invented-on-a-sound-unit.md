@@ -12,7 +12,12 @@ if a lamp's deadline cut it short. Without that, a device that had become slow w
 
 The first fix shared one probe a second among all silent units. Model-run outside testing of it showed that after a blip, 15 sound units then waited for 15 s. Each now has its own second.
 
-Several units that fall silent in the same moment still cost 30 ms each, once, since nothing tells them from the sound ones before they are asked.
+The same testing found that one lost answer could now invent a train, which it had not before. The unit waited a cycle for its turn, behind any dead ones, and another because
+its first answer was not believed. Now a unit that has missed only once gets the turn in that very cycle, and a doubted read is repeated on the spot. Next come units whose lamps
+still have time, and only then the dead ones.
+
+Several units that fall silent in the same moment still cost 30 ms each, once, since nothing tells them from the sound ones before they are asked. Seven or more can invent a train, as
+`crates/lockstep/tests/field/modbus/known_issues.rs` shows.
 
 ## A dropped input
 

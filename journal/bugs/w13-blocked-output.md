@@ -21,14 +21,15 @@ Five places waited for a reader without limit:
 
 ## What was weighed
 
-A thread for stdout would have put two wake-ups into every 4 KiB, on a path that carries megabytes a second. Opening `/proc/self/fd/1` anew fails for a socket, and for
-another user's terminal. Leaving `O_NONBLOCK` set would break the shell that shares the terminal. So the flag is set for one write at a time.
+A thread for stdout would have put two wake-ups into every 4 KiB, on a path that carries megabytes a second. Leaving `O_NONBLOCK` set would break the shell that shares the terminal. The first fix set it for one write at
+a time, and model-run outside testing showed that two drivers on one pipe then restore each other's flag. So a pipe or terminal is opened anew, a socket has a flag for each
+send, and only one that cannot be opened, such as another user's, is still switched.
 
 The first test of a terminal wrote to a bare `/dev/ptmx`, and passed without the fix. It needs a whole pseudo-terminal.
 
 ## Cost
 
-Three more system calls for each write of `lockstep field`. A process that ends with its stderr blocked loses its last lines.
+A process that ends with its stderr blocked loses its last lines.
 
 ## Tests
 

@@ -38,7 +38,7 @@ Behind them all, a lamp stopped counting as lit when its safe value was *planned
 ## Not fixed
 
 A device with one serial line that is *suddenly* slower than in the last second or two, just as a lamp's time runs out, delays the safe value by the difference. Nothing can
-pass that request. Allowing 250 ms for it in every value would drop lamps at each takeover, and cover no slower answer. A serial gateway that keeps old answers for ever,
+pass that request. Allowing 250 ms for it in every value would drop lamps at each takeover, and cover no slower answer. `known_issues.rs` beside the tests shows it. A serial gateway that keeps old answers for ever,
 and so stays one behind, is not noticed if all answers have one shape.
 
 ## Cost

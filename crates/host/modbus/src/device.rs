@@ -9,11 +9,11 @@ use crate::coding::Coding;
 use crate::inputs::Inputs;
 use crate::lamps::Lamps;
 use crate::layout::Layout;
-use crate::link::Link;
+use crate::link::{Failed, Link};
 use crate::map::{Mapped, Row, fault};
 use crate::outputs::Outputs;
 use crate::requests::{self, Point, Span};
-use field::{Driver, MAX_DRIVERS, since_boot};
+use field::{Driver, LEASE, MAX_DRIVERS, since_boot};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
@@ -21,7 +21,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 /// The wait after a connection that brought no answer.
 const RETRY: Duration = Duration::from_millis(100);
@@ -218,13 +218,21 @@ impl Device {
                 continue;
             }
             let mut reading = Inputs::begin();
-            for request in 0..inputs.requests.len() {
+            let (mut request, mut is_doubted) = (0, false);
+            while request < inputs.requests.len() {
                 if self.outputs.is_pressed(&self.link) {
                     self.outputs.write(&mut self.link, false).await?;
                 }
+                if std::mem::take(&mut is_doubted) {
+                    // So that the true answer, if one follows, finds no request.
+                    sleep(self.link.slowest().min(LEASE / 2)).await;
+                    continue;
+                }
                 let limit = self.outputs.limit(&self.link);
-                if inputs.read(request, &mut reading, &mut self.link, limit).await.is_err() {
-                    continue 'units;
+                match inputs.read(request, &mut reading, &mut self.link, limit).await {
+                    Ok(()) => request += 1,
+                    Err(Failed::Doubted) => is_doubted = true,
+                    Err(Failed::Noted) => continue 'units,
                 }
             }
             inputs.finish(reading, &mut self.link)?;

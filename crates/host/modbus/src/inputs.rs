@@ -74,7 +74,7 @@ impl Inputs {
             let Some(bits) = coding.decode(words, kind) else {
                 let what = format!("refused its scan: `{name}` is outside its type or codes");
                 link.troubles.note(Some(place.unit), &what, &format!("it read {words:?}"));
-                return Err(Failed);
+                return Err(Failed::Noted);
             };
             reading.scan.set(*input, bits);
         }

@@ -67,8 +67,12 @@ impl Peak {
     }
 }
 
-/// A request has failed, and [`Link::troubles`] has the cause.
-pub struct Failed;
+pub enum Failed {
+    /// [`Link::troubles`] has the cause.
+    Noted,
+    /// The answer may be an old one, and the true one may follow.
+    Doubted,
+}
 
 impl Link {
     pub fn new(Mapped { server, limits, rows }: &Mapped, tell: fn(String)) -> Self {
@@ -162,8 +166,8 @@ impl Link {
         self.units.silent().for_each(|unit| self.troubles.note(Some(unit), "no answer", ""));
     }
 
-    pub fn may_ask(&self, request: Request) -> bool {
-        self.is_open() && self.units.may_ask(request)
+    pub fn may_ask(&self, unit: u8) -> bool {
+        self.is_open() && self.units.may_ask(unit)
     }
 
     /// See [`Units::give_turn`].
@@ -235,8 +239,8 @@ impl Link {
     ) -> Result<Vec<u8>, Failed> {
         let (unit, function, sent) = (span.first.unit, frame[HEAD + 1], since_boot());
         let request = (unit, is_write);
-        if !self.may_ask(request) {
-            return Err(Failed);
+        if !self.may_ask(unit) {
+            return Err(Failed::Noted);
         }
         let patience = self.patience(unit);
         let limit = self.expires.map_or(limit, |expires| limit.min(expires.saturating_sub(sent)));
@@ -274,14 +278,14 @@ impl Link {
             return Err(self.fail(Some(unit), "no answer", "the gateway cannot reach it"));
         }
         self.slowest.add(since_boot() - sent);
-        let is_believed = self.units.note_answer(request, self.slowest());
+        let is_believed = self.units.note_answer(request);
         self.abandoned.retain(|it| it.1 != request);
         match exception {
             Some(it) => {
                 Err(self.fail(Some(unit), &format!("it refuses {span}"), &explain(function, it)))
             }
             None if is_believed => Ok(answer),
-            None => Err(Failed),
+            None => Err(Failed::Doubted),
         }
     }
 
@@ -355,7 +359,7 @@ impl Link {
 
     fn fail(&mut self, unit: Option<u8>, what: &str, detail: &str) -> Failed {
         self.troubles.note(unit, what, detail);
-        Failed
+        Failed::Noted
     }
 }
 

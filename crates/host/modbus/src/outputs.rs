@@ -165,7 +165,7 @@ impl Outputs {
                 Sweep::Repeat => !is_change,
             };
             let span = Span::of(points);
-            if !is_due || !link.may_ask((span.first.unit, true)) {
+            if !is_due || !link.may_ask(span.first.unit) {
                 continue;
             }
             let expires = points.iter().filter_map(|it| heads[it.state.head].aim_until).min();

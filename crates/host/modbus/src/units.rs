@@ -1,18 +1,20 @@
 //! Which of a device's units may be asked, and which of their answers believed.
 //!
 //! A unit that leaves a request unanswered is *silent* until it answers. It is asked only when it is
-//! given a turn, after all the others, so that it costs them one wait in a cycle at most.
+//! given a turn, after all the others, so that the silent ones cost them one wait in a cycle.
 //!
 //! A serial line has no transaction numbers, so a gateway may pass an old answer off as that to a
 //! later request. Each request that is unaccounted for is a *stray*, and the unit's next answer to
 //! one of its kind is not believed.
 
-use field::{LEASE, since_boot};
+use field::since_boot;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// How seldom a silent unit with no lamp to put out is asked, while others answer.
 const PROBE: Duration = Duration::from_secs(1);
+/// Until a unit has missed so many requests in a row, it has a turn in each cycle.
+const MISSES: u32 = 4;
 
 /// A unit, and whether it was asked to write.
 pub type Request = (u8, bool);
@@ -22,15 +24,13 @@ pub struct Units {
     /// The silent unit that may be asked once.
     turn: Option<u8>,
     strays: BTreeSet<Request>,
-    /// Until when each is not read, so that the true answer that follows a stray finds no request.
-    rests: BTreeMap<u8, Duration>,
     /// In this cycle.
     has_answer: bool,
     has_silence: bool,
 }
 
 struct Silence {
-    since: Duration,
+    misses: u32,
     /// When it last had a turn.
     asked: Duration,
 }
@@ -38,18 +38,17 @@ struct Silence {
 impl Units {
     /// An earlier gateway may have left a read with any of them.
     pub fn new(units: impl Iterator<Item = u8>) -> Self {
-        let (silences, rests) = Default::default();
+        let silences = BTreeMap::new();
         let strays = units.map(|unit| (unit, false)).collect();
-        Self { silences, turn: None, strays, rests, has_answer: false, has_silence: false }
+        Self { silences, turn: None, strays, has_answer: false, has_silence: false }
     }
 
     pub fn begin_cycle(&mut self) {
         (self.turn, self.has_answer, self.has_silence) = (None, false, false);
     }
 
-    pub fn may_ask(&self, (unit, is_write): Request) -> bool {
-        let is_resting = self.rests.get(&unit).is_some_and(|&until| since_boot() < until);
-        (is_write || !is_resting) && (!self.is_silent(unit) || self.turn == Some(unit))
+    pub fn may_ask(&self, unit: u8) -> bool {
+        !self.is_silent(unit) || self.turn == Some(unit)
     }
 
     pub fn is_silent(&self, unit: u8) -> bool {
@@ -73,14 +72,19 @@ impl Units {
         owed: impl Fn(u8) -> Option<Duration>,
     ) -> Option<u8> {
         let now = since_boot();
-        let gap = |unit, silence: &Silence| match owed(unit) {
-            _ if !self.has_answer || now < silence.since + LEASE => Duration::ZERO,
-            Some(deadline) if now < deadline => Duration::ZERO,
-            Some(_) => 4 * wait,
-            None => PROBE,
-        };
-        let due = self.silences.iter_mut().filter(|(unit, it)| now >= it.asked + gap(**unit, it));
-        let (&unit, silence) = due.min_by_key(|(_, it)| it.asked).filter(|_| !self.has_silence)?;
+        let due = self.silences.iter_mut().filter_map(|(&unit, silence)| {
+            let owed = owed(unit);
+            let (is_new, is_urgent) = (silence.misses == 1, owed.is_some_and(|it| now < it));
+            let gap = match owed {
+                _ if is_urgent || !self.has_answer || silence.misses < MISSES => Duration::ZERO,
+                Some(_) => 4 * wait,
+                None => PROBE,
+            };
+            // One that has missed only once has most likely just lost an answer, so it goes first.
+            let is_due = is_new || !self.has_silence && now >= silence.asked + gap;
+            is_due.then_some(((!is_new, !is_urgent, silence.asked), unit, silence))
+        });
+        let (_, unit, silence) = due.min_by_key(|&(rank, ..)| rank)?;
         (silence.asked, self.turn) = (now, Some(unit));
         self.turn
     }
@@ -90,19 +94,16 @@ impl Units {
     }
 
     pub fn note_silence(&mut self, unit: u8, asked: Duration) {
-        self.silences.entry(unit).or_insert(Silence { since: asked, asked });
+        let silence = self.silences.entry(unit).or_insert(Silence { misses: 0, asked });
+        silence.misses = MISSES.min(silence.misses + 1);
         (self.turn, self.has_silence) = (None, true);
     }
 
-    /// Returns whether to believe it. Another answer takes up to `slowest`.
-    pub fn note_answer(&mut self, request @ (unit, is_write): Request, slowest: Duration) -> bool {
-        self.silences.remove(&unit);
+    /// Returns whether to believe it.
+    pub fn note_answer(&mut self, request: Request) -> bool {
+        self.silences.remove(&request.0);
         self.has_answer = true;
-        let may_be_stray = self.strays.remove(&request);
-        if may_be_stray && !is_write {
-            self.rests.insert(unit, since_boot() + slowest.min(LEASE / 2));
-        }
-        !may_be_stray
+        !self.strays.remove(&request)
     }
 
     /// For an answer to a request that was given up, with that request's own number.

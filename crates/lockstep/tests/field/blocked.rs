@@ -4,10 +4,10 @@ use crate::modbus::await_start;
 use crate::support::{Background, PATIENCE, Sandbox, eventually, signal};
 use crate::{CLEAR, DECLARED, Field, RUN, sandbox};
 use remote_io::{Device, Limits, Table};
-use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::process::Signal;
 use std::collections::HashSet;
-use std::io::{BufRead, BufReader, PipeReader, PipeWriter, Write};
+use std::io::{BufRead, BufReader, PipeReader, PipeWriter, Read, Write};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -139,4 +139,21 @@ fn it_gets_all_of_the_last_lines_too() {
     let (mut field, lines) = printed(&site, Stdio::piped());
     drop(field.0.stdin.take());
     assert_eq!(HashSet::<_>::from_iter(slowly(lines)).len(), 3_000);
+}
+
+#[test]
+fn a_pipe_that_it_shares_stays_a_blocking_one_for_the_others() {
+    let (site, _run) = lamps(200);
+    let (sensors, (mut reader, writer)) = (Field::start(&site, ""), std::io::pipe().unwrap());
+    sensors.scan(r#"{"a": true}"#);
+    let mut field = site.command("field --dir run x");
+    let _field =
+        Process(field.stdin(Stdio::null()).stdout(writer.try_clone().unwrap()).spawn().unwrap());
+    let reading = std::thread::spawn(move || reader.read_exact(&mut vec![0; 500_000]));
+    let began = Instant::now();
+    while !reading.is_finished() {
+        assert!(!fcntl_getfl(&writer).unwrap().contains(OFlags::NONBLOCK));
+        assert!(began.elapsed() < PATIENCE);
+        std::thread::yield_now();
+    }
 }

@@ -6,6 +6,7 @@
 mod inbox;
 mod outbox;
 mod scan;
+mod sink;
 
 use crate::{Driver, Stream};
 use inbox::Inbox;

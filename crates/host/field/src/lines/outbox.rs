@@ -1,11 +1,11 @@
 //! Outputs as JSON lines. A value's age is judged when its line is about to be written.
 
 use super::is_ready;
+use super::sink::Sink;
 use crate::clock::Moment;
 use crate::lamps::{News, fallback};
 use crate::{Driver, Output, Stream};
 use rustix::event::PollFlags;
-use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 use std::collections::{HashSet, VecDeque};
 use std::fmt::Write;
@@ -23,6 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Outbox<'a> {
     fd: BorrowedFd<'a>,
+    sink: Sink<'a>,
     queue: VecDeque<News>,
     text: String,
     /// How much of the text is written. A terminal or a socket may take only a part.
@@ -33,7 +34,14 @@ pub struct Outbox<'a> {
 
 impl<'a> Outbox<'a> {
     pub fn new(fd: BorrowedFd<'a>) -> Self {
-        Self { fd, queue: VecDeque::new(), text: String::new(), sent: 0, fallen: HashSet::new() }
+        Self {
+            fd,
+            sink: Sink::new(fd),
+            queue: VecDeque::new(),
+            text: String::new(),
+            sent: 0,
+            fallen: HashSet::new(),
+        }
     }
 
     pub fn push(&mut self, news: News) {
@@ -50,7 +58,7 @@ impl<'a> Outbox<'a> {
             if self.sent == self.text.len() {
                 self.fill(driver);
             }
-            match write_at_once(self.fd, &self.text.as_bytes()[self.sent..]) {
+            match self.sink.write(&self.text.as_bytes()[self.sent..]) {
                 Err(Errno::AGAIN | Errno::INTR) => break,
                 written => self.sent += written?,
             }
@@ -132,12 +140,4 @@ impl<'a> Outbox<'a> {
         };
         written.expect("a String takes any text");
     }
-}
-
-/// Other processes may share the open file, and expect it to block. So that is off for this write alone.
-fn write_at_once(fd: BorrowedFd, bytes: &[u8]) -> Result<usize, Errno> {
-    let flags = fcntl_getfl(fd)?;
-    fcntl_setfl(fd, flags | OFlags::NONBLOCK)?;
-    let written = rustix::io::write(fd, bytes);
-    fcntl_setfl(fd, flags).and(written)
 }

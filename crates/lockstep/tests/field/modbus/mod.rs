@@ -4,6 +4,7 @@ mod crowds;
 mod devices;
 mod handovers;
 mod heads;
+mod known_issues;
 mod maps;
 mod pairs;
 mod random;

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::Field;
+use crate::support::PATIENCE;
 use field::{Driver, Output};
 use std::sync::mpsc::{Receiver, channel};
 
@@ -164,6 +165,30 @@ fn a_safe_value_that_is_slow_at_the_last_moment_is_waited_for() {
         writes[0].connection == writes[2].connection
     };
     assert!((0..6).any(is_waited_for));
+}
+
+#[test]
+fn a_unit_that_loses_one_answer_is_read_again_at_once_and_ahead_of_dead_ones() {
+    let model = "node main(a: bool) returns (x: bool^9); let x = true^9; tel";
+    let (site, _run) = hut(model, "a x", "a,true\nx,false", "--field a");
+    let (device, address) = device(Limits { units: (1..=10).collect(), ..Limits::default() });
+    let rows = String::from_iter((0..9).map(|n| format!("\nx[{n}],coil,0,{}", n + 2)));
+    let map = format!("signal,table,address,unit\na,discrete,0,1{rows}");
+    let ((sender, requests), mut reads) = (channel(), 0);
+    device.misbehave(move |it| {
+        reads += u32::from(it.first.unit == 1);
+        let is_lost = it.first.unit == 1 && reads % 30 == 0;
+        let _ = sender.send((it.first.unit, is_lost));
+        (is_lost || it.first.unit > 2).then_some(Fault::Ignored)
+    });
+    let _gateway = gateway(&site, address, &map);
+    let mut requests = std::iter::repeat_with(|| requests.recv_timeout(PATIENCE).unwrap());
+    // Its first answer is not believed. On a busy machine, the other sound unit may be late too.
+    let is_first = |_| {
+        requests.find(|&(_, is_lost)| is_lost);
+        requests.by_ref().filter(|it| it.0 != 2).take(2).all(|(unit, _)| unit == 1)
+    };
+    assert!((0..10).any(is_first));
 }
 
 #[test]
