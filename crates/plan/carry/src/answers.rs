@@ -116,9 +116,15 @@ impl Answers {
                 .map_err(|cause| self.refuse(row.line, cause))?;
         }
         // What is said of `x` in `x = Latch(a)` is said of the output that the call remembers.
+        // A `condact` holds its call's last output, so that had the same value.
+        let held = graphs.new.held_variables();
         for variable in graphs.new.variables.iter() {
             if let Some(&told) = resolved.of_leaves.get(&variable.leaf)
-                && let Some(output) = graphs.new.defining_output(variable)
+                && let Some(output) = graphs.new.defining_output(variable).or_else(|| {
+                    held.get(&variable.leaf)
+                        .copied()
+                        .filter(|_| matches!(told.answer, Answer::Value(_)))
+                })
             {
                 let own = resolved.of_leaves.entry(output).or_insert(told);
                 *own = if own.rank < told.rank { told } else { *own };

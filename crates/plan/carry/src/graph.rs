@@ -150,8 +150,20 @@ impl Graph {
 
     /// The call's output that a memory holds, for a `condact` that is not a variable's whole value.
     pub fn held_output(&self, memory: u32) -> Option<Leaf> {
-        match self.rules[self.memories[memory].of] {
-            Rule::If([_clock, output, _idle]) if self.is_hold(memory) => {
+        self.clocked_output(self.memories[memory].of).filter(|_| self.is_hold(memory))
+    }
+
+    /// For each variable that is no more than a `condact`, the output of its call.
+    pub fn held_variables(&self) -> FxHashMap<Leaf, Leaf> {
+        let holds = (0..self.memories.len() as u32).filter(|&memory| self.is_hold(memory));
+        let held = holds.filter_map(|memory| self.variable(self.memories[memory].of));
+        held.filter_map(|it| Some((it.leaf, self.clocked_output(self.copied(it.leaf).last()?)?)))
+            .collect()
+    }
+
+    fn clocked_output(&self, condact: Leaf) -> Option<Leaf> {
+        match self.rules[condact] {
+            Rule::If([_clock, output, _idle]) => {
                 self.copied(output).find(|&leaf| self.variable(leaf).is_some())
             }
             _ => None,

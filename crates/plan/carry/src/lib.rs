@@ -11,6 +11,7 @@
 //! mapping      each `pre`'s source: an old memory, its operand at K - 1, or none
 //! arrows       which side each `->` takes
 //! losses       refuses lost state, and new state that may stand in for it
+//! delays       refuses a new `pre` of old variables that cannot be worked out
 //! trial        refuses state whose encoding has changed
 //! values       the new state from the old
 //! rehearsal    the new model beside the old, on past inputs
@@ -22,6 +23,7 @@ mod answers;
 mod arrows;
 mod classes;
 mod comparison;
+mod delays;
 mod graph;
 mod guards;
 mod homes;
@@ -45,6 +47,7 @@ use lustre::Model;
 use mapping::{Mapping, Source};
 use numbered::Both;
 use reference::Checkpoint;
+use rustc_hash::FxHashMap;
 
 /// A way from each state of one model to a state of another.
 pub struct Carry {
@@ -97,7 +100,8 @@ impl Carry {
         let dropped = mapping.matches.dropped(&mapping.both);
         let disputed = [mapping.both.disputed_calls(), mapping.matches.disputed(&mapping.both)];
         let unfit = mapping.apply(now).err().unwrap_or_default();
-        Refusal::check([disputed.concat(), mapping.losses(&dropped), exposed, unfit].concat())?;
+        let (losses, delays) = (mapping.losses(&dropped), mapping.unknown_delays());
+        Refusal::check([disputed.concat(), losses, exposed, delays, unfit].concat())?;
         Refusal::check(mapping.trial())?;
         Ok(Self { mapping, dropped })
     }
@@ -112,6 +116,20 @@ impl Carry {
     pub fn inputs(&self) -> impl Iterator<Item = Option<usize>> {
         let count = self.mapping.both.graphs.new.input_count;
         (0..count).map(|it| Some(self.mapping.old_input(it)? as usize))
+    }
+
+    /// For each stream of the new model, the position of the old one that has its name, or else of one
+    /// that is dropped and behaved as it does.
+    pub fn streams(&self) -> Vec<Option<usize>> {
+        let (both, graphs) = (&self.mapping.both, &self.mapping.both.graphs);
+        let mut dropped = FxHashMap::from_iter(graphs.old.outputs.iter().copied().zip(0..));
+        let paired = |&it: &u32| dropped.remove(&both.pairs.variables[it]?);
+        let paired = Vec::from_iter(graphs.new.outputs.iter().map(paired));
+        let alike = pairs::sole(dropped.into_iter().map(|(it, at)| (both.behaviours.old[it], at)));
+        let stream = |(&new, old): (&u32, Option<u32>)| {
+            Some(old.or_else(|| *alike.get(&both.behaviours.new[new])?)? as usize)
+        };
+        graphs.new.outputs.iter().zip(paired).map(stream).collect()
     }
 
     /// How each new memory begins, whatever K is.

@@ -145,7 +145,9 @@ impl Mapping {
     fn renamed_inputs(&self) -> Vec<Question> {
         let (both, graphs) = (&self.both, &self.both.graphs);
         let mut gone: FxHashMap<_, Vec<_>> = FxHashMap::default();
-        for input in (0..graphs.old.input_count).filter(|&it| both.pairs.atoms.old[it].is_none()) {
+        let kept =
+            FxHashSet::from_iter((0..graphs.new.input_count).filter_map(|it| self.old_input(it)));
+        for input in (0..graphs.old.input_count).filter(|it| !kept.contains(it)) {
             let variable = &graphs.old.variables[input];
             gone.entry(discriminant(&variable.kind)).or_default().push(variable.path.clone());
         }
@@ -153,7 +155,12 @@ impl Mapping {
             gone.into_iter().map(|(kind, names)| (kind, some_of(names.into_iter()))),
         );
         let is_open = |&input: &Leaf| {
-            both.pairs.variables[input].is_none() && both.answers.answer(input).is_none()
+            let is_answered =
+                both.answers.of_leaves.get(&input).is_some_and(|it| match it.answer {
+                    Answer::Afresh | Answer::Value(_) => true,
+                    Answer::From(_) | Answer::AsPaired => it.is_exact,
+                });
+            self.old_input(input).is_none() && !is_answered
         };
         let ask = |input| {
             let variable = &graphs.new.variables[input];

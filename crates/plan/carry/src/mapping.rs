@@ -87,12 +87,31 @@ impl Mapping {
         (is_clocked.new || !is_clocked.old).then_some(old)
     }
 
+    /// What a new `pre` remembers. For the hold of a call that the old model had, that is its output.
+    pub fn operand(&self, memory: u32) -> Leaf {
+        let (graph, atoms) = (&self.both.graphs.new, &self.both.pairs.atoms.new);
+        graph
+            .held_output(memory)
+            .filter(|&it| atoms[it].is_some())
+            .unwrap_or(graph.memories[memory].of)
+    }
+
+    /// Whether a memory holds the output of a call that ran at every tick until now.
+    fn holds_unclocked(&self, memory: u32) -> bool {
+        let Both { old, new } = &self.both.graphs;
+        let output = new.held_output(memory).and_then(|it| old.variable(self.old_value(it)?));
+        output.is_some_and(|it| !old.is_clocked(it.instance))
+    }
+
     fn choose_for_pres(&mut self) {
         let bases = self.bases();
         let (graph, mut open) = (&self.both.graphs.new, Vec::new());
         for memory in Vec::from_iter(self.pres()) {
             let (of, instance) = (graph.memories[memory].of, graph.memories[memory].place.instance);
-            let (basis, is_overruled) = bases[of];
+            let (mut basis, is_overruled) = bases[of];
+            if self.matches.of_new[memory].is_none() && self.holds_unclocked(memory) {
+                basis = bases[self.operand(memory)].0;
+            }
             // A clocked memory holds its operand's value at the last active tick, which may be long ago.
             let is_known =
                 basis <= if graph.is_clocked(instance) { Basis::Given } else { Basis::Old };
@@ -118,18 +137,33 @@ impl Mapping {
     /// Twins differ if an earlier change began one afresh. But those variables must be what they were.
     fn has_own_past(&self, memory: u32, found: Match) -> bool {
         let (both, graph) = (&self.both, &self.both.graphs.new);
-        let (atoms, it) = (&both.pairs.atoms.new, &graph.memories[memory]);
-        let is_unchanged = |leaf| {
-            atoms[leaf].is_some_and(|old| both.behaviours.old[old] == both.behaviours.new[leaf])
-        };
+        let it = &graph.memories[memory];
         matches!(found.key, Key::Behaviour { .. })
             && !both.is_pinned[it.value]
             && !graph.is_clocked(it.place.instance)
-            && graph
-                .reach(vec![it.of], |leaf| atoms[leaf].map(|_| leaf))
-                .atoms
-                .into_iter()
-                .all(is_unchanged)
+            && self.reads_unchanged(memory)
+    }
+
+    /// Whether the old variables that a `pre` reads behave as they did.
+    fn reads_unchanged(&self, memory: u32) -> bool {
+        let (both, atoms) = (&self.both, &self.both.pairs.atoms.new);
+        let is_unchanged = |leaf| {
+            atoms[leaf].is_some_and(|old| both.behaviours.old[old] == both.behaviours.new[leaf])
+        };
+        let read =
+            both.graphs.new.reach(vec![self.operand(memory)], |leaf| atoms[leaf].map(|_| leaf));
+        read.atoms.into_iter().all(is_unchanged)
+    }
+
+    /// Whether a memory may begin undefined: the new model would have made that too, no stream reads
+    /// it, or the user has said so.
+    pub fn may_be_undefined(&self, memory: u32) -> bool {
+        let (both, graph) = (&self.both, &self.both.graphs.new);
+        !both.is_live.new[graph.leaf_of(memory)]
+            || self.matches.is_certain(both, memory)
+            || self.sources[memory] == Source::WorkedOut && self.reads_unchanged(memory)
+            || both.answer_for(memory).is_some()
+            || graph.remembered(memory).is_none() && both.is_named(memory)
     }
 
     /// A `pre` whose operand's last value is not known keeps its value if only a constant has changed. It

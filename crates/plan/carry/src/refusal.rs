@@ -33,6 +33,10 @@ pub enum Reason {
     MayReplace(String),
     #[error("is new, and its past is read behind a `->` that has already run")]
     Exposed,
+    #[error("has a new `pre` of old variables, whose values at that tick are not known")]
+    UnknownPast,
+    #[error("would begin with an undefined value of the old model")]
+    Undefined,
     #[error("has a new `->`, and nothing shows whether its clocked call has run")]
     MayNotHaveRun,
     #[error("cannot take the value {0}")]

@@ -90,12 +90,14 @@ impl Mapping {
                 Source::Old(group) => now.of(group).and_then(|(value, kind)| {
                     convert(value, kind, &graphs.new.memory_kinds[number])
                 }),
-                Source::WorkedOut => match new.as_ref().expect("it was evaluated")[memory.of] {
-                    Err(Undefined::Unknown) => {
-                        Err(reasons[memory.of].clone().unwrap_or(Reason::NotYetKnown))
+                Source::WorkedOut => {
+                    match new.as_ref().expect("it was evaluated")[self.operand(number)] {
+                        Err(Undefined::Unknown) => Err(reasons[self.operand(number)]
+                            .clone()
+                            .unwrap_or(Reason::NotYetKnown)),
+                        value => Ok(value),
                     }
-                    value => Ok(value),
-                },
+                }
             };
             // What no output depends on is not worth a refusal.
             value.or_else(|it| {
@@ -130,19 +132,30 @@ impl Mapping {
         let mut questions = Vec::new();
         let mut ask = |name, reason| questions.push(Question { name, reason });
         let memories = Vec::from_iter((0..).zip(memories.0).filter_map(|(memory, value)| {
+            let value = value.and_then(|it| match it.is_ok() || self.may_be_undefined(memory) {
+                true => Ok(it),
+                false => Err(Reason::Undefined),
+            });
             value.map_err(|reason| ask(graphs.new.name_of_memory(memory), reason)).ok()
         }));
         let held = Vec::from_iter((0..graphs.new.input_count).map(|input| {
             let source = match self.both.answers.answer(input) {
                 Some(Answer::Value(bits)) => return Some(bits),
                 Some(Answer::Afresh) => return None,
+                Some(Answer::From(source)) => source,
                 _ => self.old_input(input)?,
             };
-            let bits = at.held.get(source as usize).copied().unwrap_or(old[source].ok())?;
+            let bits = if source < graphs.old.input_count {
+                Ok(at.held.get(source as usize).copied().unwrap_or(old[source].ok())?)
+            } else {
+                // A variable of a clocked call means nothing while that is idle.
+                let value = self.old_value(input).map(|it| old[it]);
+                value.and_then(Result::ok).ok_or(Reason::Undefined)
+            };
             let (from, to) = self.kinds(source, input);
-            let fitting = convert(bits, from, to).and_then(|it| match to.contains(it) {
-                true => Ok(it),
-                false => Err(Reason::DoesNotFit(from.format(bits))),
+            let fitting = bits.and_then(|bits| {
+                let fits = from.convert(bits, to).filter(|&it| to.contains(it));
+                fits.ok_or_else(|| Reason::DoesNotFit(from.format(bits)))
             });
             fitting.map_err(|reason| ask(graphs.new.variables[input].path.clone(), reason)).ok()
         }));

@@ -2,6 +2,7 @@
 
 mod answers;
 mod edits;
+mod pasts;
 mod railways;
 mod random;
 mod refusals;

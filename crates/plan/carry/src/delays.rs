@@ -1,0 +1,74 @@
+//! New `pre`s that only delay what the old model had, at a tick that the checkpoint does not show.
+//!
+//! Such a `pre` has a past, unlike a new lock or timer. If it started afresh, an edge detector would see
+//! an edge that never was.
+
+use crate::answers::Answer;
+use crate::mapping::Mapping;
+use crate::numbered::Numbered;
+use crate::{Question, Reason};
+use reference::rule::{Leaf, Rule};
+
+/// What a leaf is computed from, through any number of new delays.
+#[derive(Clone, Copy, Default)]
+struct Origins {
+    old: bool,
+    new_input: bool,
+    /// New state that reads its own past, or that the user starts afresh.
+    new_state: bool,
+}
+
+impl Mapping {
+    pub fn unknown_delays(&self) -> Vec<Question> {
+        let (both, graph) = (&self.both, &self.both.graphs.new);
+        let mut open = Vec::from_iter(self.pres().filter(|&it| self.is_new(it)));
+        let mut delays = Numbered::new(graph.memories.len(), None);
+        let mut questions = Vec::new();
+        // Each round finds the delays of those that are known. What reads itself is never found.
+        while !open.is_empty() {
+            let (origins, before) = (self.origins(&delays), open.len());
+            open.retain(|&memory| {
+                let (read, leaf) = (origins[self.operand(memory)], graph.leaf_of(memory));
+                if read.new_state || self.is_accepted_as_new(memory) {
+                    return true;
+                }
+                delays[memory] = Some(read);
+                if read.old && both.is_live.new[leaf] && (!read.new_input || both.feeds_old[leaf]) {
+                    let name = graph.name_of_memory(memory);
+                    questions.push(Question { name, reason: Reason::UnknownPast });
+                }
+                false
+            });
+            if open.len() == before || !questions.is_empty() {
+                break;
+            }
+        }
+        questions
+    }
+
+    fn origins(&self, delays: &Numbered<Option<Origins>>) -> Numbered<Origins> {
+        let (both, graph, none) = (&self.both, &self.both.graphs.new, Origins::default());
+        let mut all = Numbered::new(graph.rules.len(), none);
+        let is_old = |leaf: Leaf| both.pairs.atoms.new[leaf].is_some() && !graph.is_constant(leaf);
+        for &leaf in &graph.order {
+            all[leaf] = match graph.rules[leaf] {
+                _ if both.answers.answer(leaf) == Some(Answer::Afresh) => {
+                    Origins { new_state: true, ..none }
+                }
+                _ if is_old(leaf) => Origins { old: true, ..none },
+                Rule::Input(_) => Origins { new_input: true, ..none },
+                Rule::Memory(memory) if graph.is_arrow(memory) => none,
+                Rule::Memory(memory) if !self.is_new(memory) => Origins { old: true, ..none },
+                Rule::Memory(memory) => {
+                    delays[memory].unwrap_or(Origins { new_state: true, ..none })
+                }
+                ref rule => rule.operands().iter().fold(none, |sum, &it| Origins {
+                    old: sum.old || all[it].old,
+                    new_input: sum.new_input || all[it].new_input,
+                    new_state: sum.new_state || all[it].new_state,
+                }),
+            };
+        }
+        all
+    }
+}

@@ -1,0 +1,85 @@
+//! What a new input, delay or hold starts with, where the old model has a bearing on it.
+
+use crate::run::{after, load, main_of};
+
+#[test]
+fn an_input_that_takes_the_place_of_another_is_asked_about_whatever_keeps_the_old_name() {
+    let run = after("node m(axle: bool) returns (go: bool); let go = not axle; tel", "axle=true");
+    let filtered = "node m(raw: bool) returns (go: bool); var axle: bool;
+        let axle = raw; go = not axle; tel";
+    let renamed = "node m(raw: bool) returns (go: bool); let go = not raw; tel";
+    for (new, rows) in [(filtered, ""), (filtered, "*,*"), (renamed, "*,*")] {
+        assert_eq!(run.questions(new, rows), "raw");
+        assert_eq!(run.changed(new, "raw,axle").ticks(""), "go=false");
+        assert_eq!(run.changed(new, "raw,afresh").ticks(""), "go=true");
+    }
+    let run = after(filtered, "raw=true");
+    let inlined = "node m(axle: bool) returns (go: bool); let go = not axle; tel";
+    for rows in ["", "*,*"] {
+        assert_eq!(run.questions(inlined, rows), "axle");
+    }
+}
+
+#[test]
+fn an_input_holds_the_value_of_the_variable_that_a_row_gives_it() {
+    let old = "node m(v: int) returns (y: int); var k: int; let k = 12 div v; y = v; tel";
+    let new = "node m(v, limit: int) returns (y: int); let y = limit; tel";
+    assert_eq!(after(old, "v=3").changed(new, "").ticks(""), "y=0");
+    assert_eq!(after(old, "v=3").changed(new, "limit,k").ticks(";"), "y=4");
+    assert_eq!(after(old, "v=0").questions(new, "limit,k"), "limit");
+}
+
+#[test]
+fn a_value_for_a_clocked_call_reaches_its_state() {
+    let new = main_of("x: bool", "let x = condact(b, Latch(a, rel), false); tel");
+    for old in [&new, &main_of("x: bool", "let x = a; tel")] {
+        for clock in ["b=true;", "b=false; b=true"] {
+            assert_eq!(after(old, "b=true").changed(&new, "x,true").ticks(clock), "x=true");
+        }
+    }
+}
+
+#[test]
+fn a_new_delay_of_old_variables_whose_past_is_not_known_is_refused() {
+    let lock = |inputs, release| {
+        format!(
+            "node Rises(s: bool) returns (up: bool); let up = s and (true -> not pre s); tel
+            node m({inputs}: bool) returns (x: bool);
+            let x = a or ((false -> pre x) and not ({release})); tel"
+        )
+    };
+    let run = after(&lock("a, b, rel", "false"), "b=true rel=true; a=true; a=false;;");
+    let clocked = lock("a, b, rel", "condact(b, Rises(rel), false)");
+    assert_eq!(run.questions(&clocked, ""), "x/s");
+    assert_eq!(run.questions(&clocked, "*,*"), "x/s");
+    assert_eq!(run.changed(&clocked, "x/s,true").ticks(";"), "x=true");
+    let deep = lock("a, b, rel", "rel and not (false -> pre (false -> pre rel))");
+    assert_eq!(run.questions(&deep, ""), "x");
+    assert_eq!(run.questions(&lock("a, b, rel, key", "Rises(rel or key)"), ""), "x/s");
+}
+
+#[test]
+fn a_call_in_an_expression_that_gains_a_clock_holds_its_last_output() {
+    let text = |call| main_of("x: bool", &format!("let x = v = 0 and not {call}; tel"));
+    let (old, new) = (text("Latch(a, rel)"), text("condact(b, Latch(a, rel), false)"));
+    assert_eq!(after(&old, "a=true; a=false").changed(&new, "").ticks(";"), "x=false");
+    assert_eq!(after(&old, "").changed(&new, "").ticks(";"), "x=true");
+}
+
+#[test]
+fn an_undefined_value_that_the_new_model_would_not_have_made_is_refused() {
+    let text = |share, x| {
+        main_of("x: bool", &format!("var share: int; let share = {share}; x = {x}; tel"))
+    };
+    let new = text("if v = 0 then 0 else 60 div v", "false -> pre share > 5");
+    for x in ["v > 0 and share > 5", "false -> pre v > 0 and pre share > 5"] {
+        let old = text("60 div v", x);
+        assert_eq!(after(&old, "v=0").questions(&new, "x,x"), "share");
+        assert_eq!(after(&old, "v=0").changed(&new, "x,x share,9").ticks(""), "x=true");
+
+        let (mut run, model) = (after(&old, "v=2"), load(&new));
+        let carry = run.carry(&model, "x,x").unwrap();
+        run.ticks("v=0");
+        assert!(run.carried(&model, &carry).is_err());
+    }
+}
