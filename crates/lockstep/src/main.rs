@@ -10,6 +10,7 @@ mod notice;
 mod progress;
 mod reading;
 mod rehearsal;
+mod renames;
 mod supervisor;
 mod takeover;
 mod window;

@@ -1,11 +1,10 @@
 use crate::arguments::duration;
-use crate::declarations::FieldArgs;
 use crate::exit::{BadInput, refuse};
 use crate::launch::LaunchArgs;
-use crate::notice;
 use crate::takeover::{blame, tell};
+use crate::{notice, renames};
 use anyhow::Result;
-use carry::{Carry, Listing};
+use carry::Listing;
 use deploy::{Cluster, Form, InputMode};
 use provision::{Deployment, NextPlan, Planned, Roster, RunOptions, bundles};
 use service::Error::{Abandoned, Stalled};
@@ -90,7 +89,7 @@ fn change(args: &Args, may_begin_again: bool) -> Result<Option<u64>> {
     let planned = launch.plan((text, graph), deployment.as_ref())?;
     let run_options = run_options(launch, &cluster, &planned)?;
     if let (Course::Even(carry), None) = (&change.course, &run_options.file) {
-        check_field(&launch.field, &cluster, (carry, &planned, &run_options))?;
+        renames::check(&launch.field, &cluster, (carry, &planned.graph, &run_options.field))?;
     }
     let mut listing =
         Lists { text: String::new(), most: if args.all { usize::MAX } else { LISTED } };
@@ -158,26 +157,6 @@ fn run_options(launch: &LaunchArgs, cluster: &Cluster, planned: &Planned) -> Res
         standby: !cluster.manifest.standbys.is_empty(),
         ..given
     })
-}
-
-/// An input that left the field by being renamed would hold its last reading for good.
-fn check_field(
-    given: &FieldArgs,
-    cluster: &Cluster,
-    (carry, planned, run_options): (&Carry, &Planned, &RunOptions),
-) -> Result<()> {
-    for (input, old) in planned.graph.inputs.iter().zip(carry.inputs()) {
-        let Some(old) = old.map(|it| &cluster.manifest.inputs[it].column.name) else { continue };
-        let new = &input.column.name;
-        let is_released = given.no_field.iter().any(|pattern| trace::matches(pattern, old));
-        if cluster.settings.field.is_field(old) && !run_options.field.is_field(new) && !is_released
-        {
-            refuse!(
-                "`{new}` is the field input `{old}`, so give it with --field, or take that out with --no-field"
-            );
-        }
-    }
-    Ok(())
 }
 
 /// What a change would do, with so many names of each sort.

@@ -16,6 +16,7 @@ mod pruning;
 mod repeated_backup;
 mod replay;
 mod retiring;
+mod safe_values;
 #[path = "../support/mod.rs"]
 mod support;
 mod watch;

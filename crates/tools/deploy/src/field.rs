@@ -39,7 +39,8 @@ impl FieldSettings {
         column.kind.parse(self.safe_row(&column.name)?.1).ok()
     }
 
-    fn safe_row(&self, name: &str) -> Option<(&String, &String)> {
+    /// The pattern that gives a column its safe value, and that value as text.
+    pub fn safe_row(&self, name: &str) -> Option<(&String, &String)> {
         let patterns = (!self.safe.is_empty()).then(|| trace::patterns_of(name));
         patterns?.find_map(|pattern| self.safe.get_key_value(&pattern))
     }

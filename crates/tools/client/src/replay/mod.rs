@@ -8,6 +8,7 @@ pub use checkpoints::{Envelope, INTERVAL, base_before};
 use crate::timeline::{Side, Timeline, Track};
 use crate::{Error, rows};
 use checkpoints::Found;
+use deploy::InputMode;
 use deploy::events::Finding;
 use deploy::past::{Edition, FirstState};
 use lustre::Model;
@@ -159,10 +160,13 @@ fn held(
 ) -> Result<Vec<Option<u64>>, Error> {
     let (field, inputs) = (&timeline.cluster.settings.field, model.inputs());
     let (mut held, mut unsure) = (earlier.clone(), Vec::new());
+    // An earlier start may have had other safe values, so only its mark shows that a value was `set`.
+    let is_manual = timeline.cluster.settings.inputs == InputMode::Manual;
     for (input, (column, &last)) in inputs.iter().zip(last).enumerate() {
         match last {
             Some(bits)
-                if field.is_field(&column.name) || field.safe_value(column) != Some(bits) =>
+                if field.is_field(&column.name)
+                    || !is_manual && field.safe_value(column) != Some(bits) =>
             {
                 held[input] = last
             }
