@@ -37,6 +37,9 @@ then set aside must keep its files as they were.
 
 A recorder writes twice the bytes to its journal, and `plan` says so. The number of fsyncs and the room on the disk hardly change.
 
+On an idle machine with 32 cores, `junctions` ran on 640 controllers for 2,000 ticks, three times with 0.4.0 and three times with this and
+other fixes, in turn. The median rate was 49.94 Hz for both, and the least 49.93 and 49.90.
+
 ## Tests
 
 Both in `recorder/tests/disk/last_record.rs` failed before.

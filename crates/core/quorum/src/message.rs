@@ -42,6 +42,11 @@ impl Request {
         self.route.from
     }
 
+    /// Whether its reply may be long.
+    pub fn is_bulky(&self) -> bool {
+        matches!(self.question, Question::Fetch(_) | Question::Examine { .. })
+    }
+
     /// Who must answer: a peer, or a recorder of another zone.
     pub fn to(&self) -> Address {
         self.route.to

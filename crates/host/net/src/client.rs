@@ -185,6 +185,18 @@ impl Reply {
         Ok(None)
     }
 
+    /// All of it, however long that takes, unless nothing arrives for `limit`.
+    pub async fn bytes_unless_silent(mut self, limit: Duration) -> Result<Bytes, Error> {
+        let mut all = Vec::new();
+        while let Some(chunk) = within(limit, self.chunk()).await? {
+            if all.len() + chunk.len() > MAX_REPLY {
+                return Err(malformed("the reply is too long"));
+            }
+            all.extend_from_slice(&chunk);
+        }
+        Ok(all.into())
+    }
+
     pub async fn bytes(self) -> Result<Bytes, Error> {
         let body = Limited::new(self.0, MAX_REPLY).collect().await;
         Ok(body.map_err(|error| Error::Broken(root_cause(&*error)))?.to_bytes())

@@ -26,6 +26,7 @@ use tokio::sync::{Semaphore, oneshot};
 /// A `GET` has the recorder connect to all others, which takes a small host longer than the rest.
 pub const END: &str = "/peer/end";
 const PATH: &str = "/peer/log";
+/// With a recorder that is silent. A reply that keeps coming may take any time.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// The most requests that are open to one recorder. A paused one would otherwise collect hundreds.
 const OPEN_REQUESTS: usize = 8;
@@ -70,12 +71,19 @@ impl Zones {
     }
 }
 
+/// For the requests to one recorder.
+struct Places {
+    open: Arc<Semaphore>,
+    /// Taken while a bulky reply arrives. To ask again meanwhile would only slow that down.
+    bulk: Arc<Semaphore>,
+}
+
 pub struct Peers {
     host: u32,
     client: net::Client,
     runtime: Handle,
     zones: Arc<Zones>,
-    places: BTreeMap<u32, [Arc<Semaphore>; SEATS]>,
+    places: BTreeMap<u32, [Places; SEATS]>,
     post: SyncSender<Message>,
     pub inbox: Receiver<Message>,
 }
@@ -85,7 +93,9 @@ impl Peers {
         let (post, inbox) = mpsc::sync_channel(2 * OPEN_REQUESTS * SEATS * config.zones.len());
         let directory = config.network.directory.clone();
         let zones = Arc::new(Zones { directory, endpoints: config.zones.clone() });
-        let places = || std::array::from_fn(|_| Arc::new(Semaphore::new(OPEN_REQUESTS)));
+        let free = |places| Arc::new(Semaphore::new(places));
+        let places =
+            || std::array::from_fn(|_| Places { open: free(OPEN_REQUESTS), bulk: free(1) });
         let places = config.zones.keys().map(|&zone| (zone, places())).collect();
         let host = config.zones[&config.image.zone][usize::from(config.image.wiring.seat)].host;
         Ok(Self {
@@ -125,12 +135,17 @@ impl Peers {
     pub fn send(&self, request: Request) {
         let to = request.to();
         let places = &self.places[&to.zone][usize::from(to.seat)];
-        let Ok(place) = places.clone().try_acquire_owned() else { return };
+        let bulk = request.is_bulky().then(|| places.bulk.clone());
+        let is_busy = bulk.as_ref().is_some_and(|it| it.available_permits() == 0);
+        let place = places.open.clone().try_acquire_owned();
+        let Some(place) = place.ok().filter(|_| !is_busy) else { return };
         let (client, zones, post) = (self.client.clone(), self.zones.clone(), self.post.clone());
         self.runtime.spawn(async move {
             let body = zones.pack(&request)?;
-            let reply = client.post(zones.endpoint(to)?, PATH, body, PATIENCE).await.ok()?;
-            drop(place);
+            let reply = client.post_stream(zones.endpoint(to)?, PATH, body, PATIENCE).await.ok()?;
+            let turn = bulk.map(Semaphore::try_acquire_owned);
+            let reply = reply.bytes_unless_silent(PATIENCE).await.ok()?;
+            drop((place, turn));
             post.try_send(Message::Reply(postcard::from_bytes(&reply).ok()?)).ok()
         });
     }

@@ -15,7 +15,7 @@ use std::time::Duration;
 pub const ROUTE: &str = "/v1/plan/volume";
 pub const PEER_ROUTE: &str = "/peer/plan/volume";
 
-/// The most bytes in one answer, and how long that may take.
+/// The most bytes in one answer, and how long its host may be silent.
 const PIECE_BYTES: u64 = 1 << 20;
 const LIMIT: Duration = Duration::from_secs(5);
 
@@ -72,7 +72,8 @@ impl Caller {
             .map_err(|it| net::Error::Broken(it.clone()))?;
         let route = if self.network.credentials.member.is_some() { PEER_ROUTE } else { ROUTE };
         let body = postcard::to_stdvec(question).expect("a vector has room");
-        match runtime.block_on(client.post(net::Endpoint::supervisor(host), route, body, LIMIT)) {
+        let reply = client.post_stream(net::Endpoint::supervisor(host), route, body, LIMIT);
+        match runtime.block_on(async { reply.await?.bytes_unless_silent(LIMIT).await }) {
             Err(net::Error::Refused { status: 404, .. }) => Ok(None),
             answer => answer.map(Some),
         }

@@ -179,15 +179,16 @@ impl Cells {
     pub fn elect(&mut self, port: &mut impl Port, ledger: &mut Ledger, now: Duration) {
         let Some(last) = &mut self.elected_at else { return };
         let elapsed = now.saturating_sub(core::mem::replace(last, now));
+        let era = ledger.lineage().opened;
         for (log, cells) in self.logs.iter_mut().enumerate() {
             let Some(election) = &mut cells.election else { continue };
             let peers = cells.heard.map(|(_, holding)| holding);
             let promised = ledger.replicas[log].meta().promised;
-            cells.revisit |= election.follow(promised, &mut cells.link);
+            cells.revisit |= election.follow(promised, era, &mut cells.link);
             cells.revisit |= election.count((port, &cells.link), peers, elapsed);
             if let Some(winner) = election.winner() {
                 ledger.touch(log).promise(winner);
-                cells.revisit |= election.follow(winner, &mut cells.link);
+                cells.revisit |= election.follow(winner, era, &mut cells.link);
             }
         }
     }

@@ -37,6 +37,8 @@ pub(super) struct Election {
     /// Whose the promised epoch is.
     leader: Instance,
     promised: Epoch,
+    /// Whether that is an era's own epoch, which passes for the home's although no writer has it.
+    is_vacant: bool,
     /// The other instance's cells, and the epoch that it asks for. None until they are sampled.
     other: Link,
     asked: Option<Epoch>,
@@ -88,6 +90,7 @@ impl Election {
             detector: Detector::new(gap),
             leader: Instance::Home,
             promised: Epoch::default(),
+            is_vacant: false,
             other: standby,
             asked: None,
             told: None,
@@ -113,14 +116,16 @@ impl Election {
 
     /// Makes `link` that of the instance whose epoch is promised. Returns whether it is a new epoch.
     #[inline]
-    pub fn follow(&mut self, promised: Epoch, link: &mut Link) -> bool {
+    pub fn follow(&mut self, promised: Epoch, era: Epoch, link: &mut Link) -> bool {
         if promised == self.promised {
             return false;
         }
+        let was_vacant = core::mem::replace(&mut self.is_vacant, promised == era);
         if promised.instance() != self.leader {
             core::mem::swap(link, &mut self.other);
             (self.leader, self.asked) = (promised.instance(), None);
-            if self.beat != Beat::Resign {
+            let is_for_era = (was_vacant || self.is_vacant) && !without!(EraDeposesNobody);
+            if self.beat != Beat::Resign && !is_for_era {
                 self.detector.depose();
             }
         }

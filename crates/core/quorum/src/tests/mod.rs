@@ -2,6 +2,7 @@ mod chaos;
 mod decoding;
 mod disk;
 mod endings;
+mod eras_and_standbys;
 mod linked;
 mod model;
 mod recorder;

@@ -45,6 +45,7 @@ pub enum Rule {
     NoEarlierEra,
     MemoryImage,
     Absence,
+    EraDeposesNobody,
     WriterImage,
     UsedEraInAll,
     Inputs,

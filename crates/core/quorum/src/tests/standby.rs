@@ -6,10 +6,10 @@ use crate::{Event, Limits, Note, SEATS, WriterPhase};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-const HOME: usize = 0;
-const STANDBY: usize = 1;
+pub const HOME: usize = 0;
+pub const STANDBY: usize = 1;
 
-fn running() -> Zone {
+pub fn running() -> Zone {
     let mut zone = Zone::wired(Wires::with_standbys(1, 1, Limits::default()));
     (0..SEATS).for_each(|seat| zone.boot_recorder(seat));
     [STANDBY, HOME].into_iter().for_each(|writer| drop(zone.boot_controller(writer)));
@@ -18,11 +18,11 @@ fn running() -> Zone {
     zone
 }
 
-fn leads(zone: &Zone, writer: usize) -> bool {
+pub fn leads(zone: &Zone, writer: usize) -> bool {
     zone.controllers[writer].as_ref().is_some_and(|it| it.writer.phase() == WriterPhase::Running)
 }
 
-fn events(zone: &Zone, writer: usize) -> &[Event] {
+pub fn events(zone: &Zone, writer: usize) -> &[Event] {
     &zone.controllers[writer].as_ref().unwrap().events
 }
 

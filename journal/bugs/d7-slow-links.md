@@ -1,0 +1,17 @@
+# D7: recovery never ended on a slow link
+
+Found by model-run outside testing of 0.4.0. The third case of D7, a state so large that the first era does not open in time, is
+still open: we did not get to it.
+
+A recorder on a link of 2 Mbit/s never caught up with a controller that has a large snapshot. On links of 5 Mbit/s, an audit
+that had to replay never ended.
+
+Each needs one long reply. A request between recorders had 2 s in all, and nothing of a reply that was cut off was kept. The asker
+also repeated its question meanwhile, so up to eight copies shared the link. A piece of a volume had 5 s in the same way.
+
+Those limits are now on silence. While a long reply is arriving from a recorder, no other fetch or examination is sent to it. A peer that
+trickles can therefore hold one request for as long as it goes on.
+
+`net/tests/slow_replies.rs` tests the limit on silence. It came with the call that it tests, so it never ran against the old code.
+The holding back of repeats has no test in the project, since it takes a shaped link. The testers' two scripts for these cases, which have one,
+each held in one run.

@@ -1,0 +1,16 @@
+# D8: takeovers backed off for minutes
+
+Found by model-run outside testing of 0.4.0. The other half of D8, a takeover that is forgotten by nodes that go back with their
+memory (K22), is still open: we did not get to it.
+
+With one host dead, each new era stopped its controllers four times as long as the one before, if the eras came within a second
+of beats of each other.
+
+An era's epoch has the form of a home's. So each era counted as a change of leader, and the election of the standby as another. Each
+doubled the time-out, although the home had never run.
+
+A change to an era's own epoch, or from it, now deposes nobody. A home that does start asks for an epoch of its own first, so
+one that is slow still gets ever longer. To excuse every leader that never beat could have deposed such a home for ever. It costs nothing.
+
+`eras_in_quick_succession_do_not_slow_a_standby_whose_home_is_dead`, in `quorum`, runs with the rule and without. Its first form
+opened each era by restarting two recorders, and showed nothing: a recorder that restarts forgets its back-off.
