@@ -1,6 +1,6 @@
 //! Writes that never wait, to an open file that other processes may share, and expect to block.
 
-use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fcntl_setfl, fstat, open};
+use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fcntl_setfl, fstat, makedev, open};
 use rustix::io::{Result, write};
 use rustix::net::{SendFlags, send};
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
@@ -17,12 +17,14 @@ pub enum Sink<'a> {
 impl<'a> Sink<'a> {
     pub fn new(fd: BorrowedFd<'a>) -> Self {
         let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-        match fstat(fd).map(|it| FileType::from_raw_mode(it.st_mode)) {
-            Ok(FileType::Socket) => Self::Socket(fd),
-            Ok(FileType::Fifo | FileType::CharacterDevice) => {
+        let shared = || fcntl_getfl(fd).map_or(Self::File(fd), |flags| Self::Shared(fd, flags));
+        match fstat(fd).map(|it| (FileType::from_raw_mode(it.st_mode), it.st_rdev)) {
+            Ok((FileType::Socket, _)) => Self::Socket(fd),
+            // To open a pseudo-terminal's master again would make another terminal.
+            Ok((FileType::CharacterDevice, device)) if device == makedev(5, 2) => shared(),
+            Ok((FileType::Fifo | FileType::CharacterDevice, _)) => {
                 let own = open(format!("/proc/self/fd/{}", fd.as_raw_fd()), flags, Mode::empty());
-                let shared = |_| fcntl_getfl(fd).map(|flags| Self::Shared(fd, flags));
-                own.map(Self::Own).or_else(shared).unwrap_or(Self::File(fd))
+                own.map_or_else(|_| shared(), Self::Own)
             }
             _ => Self::File(fd),
         }
@@ -39,5 +41,19 @@ impl<'a> Sink<'a> {
             Self::Socket(fd) => send(fd, bytes, SendFlags::DONTWAIT),
             Self::File(fd) => write(fd, bytes),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::fd::AsFd;
+
+    #[test]
+    fn a_socket_that_is_full_holds_up_no_write() {
+        let (socket, _unread) = std::os::unix::net::UnixStream::pair().unwrap();
+        let sink = Sink::new(socket.as_fd());
+        let refusal = std::iter::repeat_with(|| sink.write(&[0; 4_096])).find_map(Result::err);
+        assert_eq!(refusal, Some(rustix::io::Errno::AGAIN));
     }
 }
