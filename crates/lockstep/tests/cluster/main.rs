@@ -8,6 +8,7 @@ mod cursors;
 mod diagnosis;
 mod endings;
 mod events;
+mod far;
 mod fixture;
 mod histories;
 mod hosts;

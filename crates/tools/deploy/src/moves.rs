@@ -16,6 +16,8 @@ use tokio::{task::JoinSet, time::timeout};
 
 /// How long a client waits for silent hosts before it goes on with the addresses that it has.
 const LIMIT: Duration = Duration::from_millis(250);
+/// The same for later rounds, which nobody waits for. A new connection takes three round trips.
+const LATER_LIMIT: Duration = Duration::from_secs(2);
 /// Once most hosts have answered, the rest get this, and as long again as those took.
 const STRAGGLERS: Duration = Duration::from_millis(20);
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -44,36 +46,41 @@ pub fn follow(cluster: &mut Cluster, whom: Whom) -> Result<(), Error> {
         runtime.block_on(async {
             let mut spares = others.chunks(HOSTS_AT_A_TIME).cycle();
             // A change may have retired all of these.
-            let mut ask = async |hosts: &[u32], stragglers| match ask(
+            let mut ask = async |hosts: &[u32], limits: (Duration, Duration)| match ask(
                 (&client, &opened.network),
                 &opened.dir,
                 hosts,
-                stragglers,
+                limits,
             )
             .await
             {
                 (_, 0) if !opened.has_changed() => {
                     let spares = spares.next().unwrap_or(&[]);
-                    let (mut moves, _) =
-                        ask((&client, &opened.network), &opened.dir, spares, STRAGGLERS).await;
+                    let (mut moves, _) = ask(
+                        (&client, &opened.network),
+                        &opened.dir,
+                        spares,
+                        (limits.0, STRAGGLERS),
+                    )
+                    .await;
                     moves.extend(ask_by_hints(&opened).await.unwrap_or_default());
                     (moves, 0)
                 }
                 answered => answered,
             };
             let moves = match whom {
-                Whom::All => ask(&hosts, LIMIT).await.0,
-                Whom::Most => ask(&hosts, STRAGGLERS).await.0,
-                Whom::Near(near) => match ask(&near, STRAGGLERS).await {
+                Whom::All => ask(&hosts, (LIMIT, LIMIT)).await.0,
+                Whom::Most => ask(&hosts, (LIMIT, STRAGGLERS)).await.0,
+                Whom::Near(near) => match ask(&near, (LIMIT, STRAGGLERS)).await {
                     (moves, answers) if answers > near.len() / 2 => moves,
-                    _ => ask(&hosts, STRAGGLERS).await.0,
+                    _ => ask(&hosts, (LIMIT, STRAGGLERS)).await.0,
                 },
             };
             let _ = first_round.send(moves);
             for some in hosts.chunks(HOSTS_AT_A_TIME).cycle().take_while(|_| !opened.has_changed())
             {
                 tokio::time::sleep(INTERVAL).await;
-                ask(some, LIMIT).await;
+                ask(some, (LATER_LIMIT, LIMIT)).await;
             }
         });
     });
@@ -103,7 +110,7 @@ async fn ask_by_hints(cluster: &Cluster) -> Option<Moves> {
     hosts.shuffle(&mut rand::rng());
     hosts.truncate(HOSTS_AT_A_TIME);
     let client = Client::new(&reaching(&cluster.network, &hints)).ok()?;
-    Some(ask((&client, &cluster.network), &cluster.dir, &hosts, STRAGGLERS).await.0)
+    Some(ask((&client, &cluster.network), &cluster.dir, &hosts, (LIMIT, STRAGGLERS)).await.0)
 }
 
 /// Also says how many answered. What is new to the network is noted in its bundle.
@@ -111,14 +118,14 @@ async fn ask(
     (client, Network { credentials, directory }): (&Client, &Network),
     dir: &Path,
     hosts: &[u32],
-    stragglers: Duration,
+    (mut limit, stragglers): (Duration, Duration),
 ) -> (Moves, usize) {
     let ask = |&host| {
         let client = client.clone();
-        async move { (host, client.get_json::<Moves>(api::supervisor(host), api::MOVES, LIMIT).await) }
+        async move { (host, client.get_json::<Moves>(api::supervisor(host), api::MOVES, limit).await) }
     };
     let mut asked: JoinSet<_> = hosts.iter().map(ask).collect();
-    let (began, mut limit, mut answers, mut moves) = (Instant::now(), LIMIT, 0, Moves::new());
+    let (began, mut answers, mut moves) = (Instant::now(), 0, Moves::new());
     while let Ok(Some(answer)) =
         timeout(limit.saturating_sub(began.elapsed()), asked.join_next()).await
     {
