@@ -39,6 +39,16 @@ the manifest and the opening, and a program with carried state against the openi
 - **Checking every file at every open.** A lost `atlas.bin` would then have kept `backup` from a sound history. Each is checked by what reads it.
 - **No checksum in `network.json`,** since damage there gives no wrong value. But a flipped key was refused without the file's name, so it has one.
 
+## What an outside check found in this fix
+
+| Find | Cause | Mended by |
+|---|---|---|
+| After a change, the settings of the start before passed when put back, and a sensor left the field. | The count went on from the network's, which a switch leaves one behind. | It goes on from the settings' own. |
+| A flipped bit in a bundle's `client/model.bin` kept the host out, and after a power cut its zone. | The host checked files that only its checker reads. | The checker checks them, and that they are of its host's plan. |
+| Giving a shared reader's bundle its inventory locked the other users out. | The new files are private. | A shared directory stays as it is. |
+
+Each has a test, the last in `upgrade/same_plan.rs`.
+
 ## Cost
 
 A switch of plans makes one more durable write, or two on a host of the first zone, and reads its files once more. That was not measured.

@@ -170,6 +170,8 @@ impl NeighbourHosts {
             if !waiting && awaited.is_empty() {
                 host.release(|_| true);
             }
+            let why = (waiting && is_current).then(|| why_waiting(host, &unheard, is_put_back));
+            host.processes().explain(why.as_deref());
             let mut replaced = false;
             tokio::select! {
                 Some((neighbour, answer)) = answers.recv() => match (awaited.remove(&neighbour), answer).1 {
@@ -197,7 +199,7 @@ impl NeighbourHosts {
                     replaced |= take_leave(host).await;
                     self.prompt(host, &unheard);
                 }
-                _ = reminders.tick(), if waiting && is_current => remind(host, &unheard, is_put_back),
+                _ = reminders.tick(), if why.is_some() => why.iter().for_each(|why| tracing::info!("{why}")),
             }
             if replaced {
                 return Err(self.disk().retire(bundle).into());
@@ -241,14 +243,13 @@ async fn greet(
     }
 }
 
-fn remind(host: &Host, unheard: &BTreeSet<u32>, is_put_back: bool) {
+fn why_waiting(host: &Host, unheard: &BTreeSet<u32>, is_put_back: bool) -> String {
     let hosts = unheard.iter().filter_map(|&number| host.bundle.network.directory.find(number));
     let names: Vec<_> =
         hosts.map(|host| format!("{} ({})", host.name, host.authority(0))).collect();
-    let message = match names[..] {
+    match names[..] {
         [] => "this disk is empty and no neighbour knows of an earlier one, so its recorders wait for `lockstep begin`, which works only for a new deployment".into(),
-        _ if is_put_back => format!("this host's data has been put back, and may be from before a change, so its recorders wait to hear from {}", names.join(", ")),
+        _ if is_put_back => format!("this host's data has been moved or put back, and may be from before a change, so its recorders wait to hear from {}", names.join(", ")),
         _ => format!("this disk is empty, so its recorders wait to hear from {}", names.join(", ")),
-    };
-    tracing::info!("{message}");
+    }
 }

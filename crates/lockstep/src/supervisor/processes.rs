@@ -157,6 +157,14 @@ impl Processes {
         waiting.for_each(|process| process.desired = DesiredState::Start(Instant::now()));
     }
 
+    /// Has the nodes that still wait show this reason, and no other any.
+    pub fn explain(&mut self, why: Option<&str>) {
+        for process in &mut self.all {
+            let waits = process.desired == DesiredState::Wait;
+            process.status.held = why.filter(|_| waits).map(String::from);
+        }
+    }
+
     /// Whether orders can apply to a node: it has been released, and the run is not ending.
     pub fn obeys(&self, index: usize) -> bool {
         !self.halted && self.all[index].desired != DesiredState::Wait

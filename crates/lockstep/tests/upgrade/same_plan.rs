@@ -108,3 +108,23 @@ fn a_deployment_comes_forward_into_new_bundles() {
     assert_whole(&site, "bundles-changed", "new/client");
     assert_adds_seven(&site, "new/client");
 }
+
+#[test]
+fn a_client_bundle_gets_its_inventory_when_it_is_used_unless_it_is_shared() {
+    use std::os::unix::fs::PermissionsExt;
+    let site = unpack();
+    for (dir, mode) in [("client", 0o600), ("reader", 0o640)] {
+        let dir = site.path(&format!("bundles-plain/{dir}"));
+        let files = ["settings.json", "network.json"].map(|it| dir.join(it));
+        // No host is to be asked.
+        let network = fs::read_to_string(&files[1]).unwrap();
+        fs::write(&files[1], network.replace("127.255.0.", &format!("{}.", site.subnet())))
+            .unwrap();
+        files
+            .iter()
+            .for_each(|it| fs::set_permissions(it, fs::Permissions::from_mode(mode)).unwrap());
+        deploy::Cluster::open(&dir).unwrap();
+        assert!(files.iter().all(|it| it.metadata().unwrap().permissions().mode() & 0o777 == mode));
+        assert_eq!(deploy::inventory::check(&dir, &[]).unwrap().is_listed, mode == 0o600);
+    }
+}

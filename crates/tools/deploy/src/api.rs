@@ -90,6 +90,9 @@ pub struct NodeStatus {
     /// How the node last ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_exit: Option<String>,
+    /// Why its host does not let it start yet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held: Option<String>,
 }
 
 impl NodeStatus {
@@ -105,6 +108,7 @@ impl NodeStatus {
             cut: false,
             restarts: 0,
             last_exit: None,
+            held: None,
         }
     }
 }

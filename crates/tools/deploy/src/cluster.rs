@@ -20,7 +20,7 @@ use volumes::{Shelf, Sources};
 const CREATION: Duration = Duration::from_secs(30);
 
 /// Those of a client that say what was saved, and what it means.
-pub(crate) const FILES: [&str; 3] = [names::MANIFEST, names::MODEL, names::PAST];
+const FILES: [&str; 3] = [names::MANIFEST, names::MODEL, names::PAST];
 
 /// A cluster as its clients see it, whether or not it runs.
 #[derive(Clone, Debug)]
@@ -135,7 +135,15 @@ impl Cluster {
 
     /// As a host sees it that has a client's files in `dir`, with that host's own credentials.
     pub fn of_host(dir: &Path, network: Network) -> Result<Self, Error> {
-        Self::read_files(dir, Some(network))
+        let cluster = Self::read_files(dir, Some(network))?;
+        if cluster.manifest.run != cluster.network.directory.plan {
+            return Err(inventory::stray(
+                dir,
+                names::MANIFEST,
+                "is from another plan than the host's",
+            ));
+        }
+        Ok(cluster)
     }
 
     /// Only reads the files, all of one plan.

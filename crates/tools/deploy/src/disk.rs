@@ -139,7 +139,10 @@ impl Disk {
         } else {
             record.write(&path).or_else(|error| if is_known { Ok(()) } else { Err(error) })?;
         }
-        if bundle.is_unlisted && (!has_started(bundle) || mark_started(bundle).is_ok()) {
+        if bundle.is_unlisted
+            && bundle.check_client().is_ok()
+            && (!has_started(bundle) || mark_started(bundle).is_ok())
+        {
             inventory::adopt(&bundle.dir);
         }
         Ok(Self { path, record, invited: false, _lock: lock })

@@ -4,7 +4,7 @@ use crate::error::{At, Error};
 use crate::events::Logbook;
 use crate::share::{Job, Member, Share};
 use crate::{Cluster, InputMode, Node, Opening, Role, Settings, Witness};
-use crate::{cluster, field, inventory, names, stored};
+use crate::{field, inventory, names, stored};
 use net::{Endpoint, Host, Network};
 use node::clock::Clock;
 use node::{controller, feeder, medium};
@@ -93,7 +93,8 @@ impl HostBundle {
             read => read?,
         };
         if opening.succession.is_some() && opening.earlier_plans.contains(&plan) {
-            return Self::read(data, data, Share::read(data)?).map(Some);
+            let bundle = Self::read(data, data, Share::read(data)?)?;
+            return bundle.check_client().map(|()| Some(bundle));
         }
         Ok(None)
     }
@@ -107,16 +108,21 @@ impl HostBundle {
             Self { opening: Opening::read(dir)?, is_unlisted: !checked.is_listed, ..bundle };
         if bundle.is_unlisted {
             bundle.check_opening()?;
-        } else if !bundle.is_local() {
-            let spool = inventory::spool(&bundle.settings);
-            let mut files = Vec::from_iter(spool.as_deref());
-            if bundle.share.first_zone_seat().is_some() {
-                inventory::check(&bundle.client_dir(), &cluster::FILES)?;
-                files.push(inventory::CLIENT_SETTINGS);
-            }
-            inventory::check(dir, &files)?;
+        } else if let Some(spool) =
+            inventory::spool(&bundle.settings).filter(|_| !bundle.is_local())
+        {
+            inventory::check(dir, &[&spool])?;
         }
         Ok(bundle)
+    }
+
+    /// Only the checker needs these files, and it looks for itself. So they keep no host from starting.
+    pub(crate) fn check_client(&self) -> Result<(), Error> {
+        if self.share.first_zone_seat().is_some() && !self.is_local() {
+            Cluster::of_host(&self.client_dir(), self.network.clone())?;
+            inventory::check(&self.dir, &[inventory::CLIENT_SETTINGS])?;
+        }
+        Ok(())
     }
 
     /// As far as the other files of a directory with no inventory can tell.
@@ -133,10 +139,9 @@ impl HostBundle {
         let mut fits = !share.members.iter().any(lacks_state)
             && !opening.earlier_plans.contains(&share.run)
             && opening.succession.as_ref().is_none_or(|it| it.plan == share.run);
-        if share.first_zone_seat().is_some() {
-            let client = Cluster::of_host(&self.client_dir(), self.network.clone())?;
-            fits &=
-                (client.manifest.run, &client.past.plans()) == (share.run, &opening.earlier_plans);
+        let client = || Cluster::of_host(&self.client_dir(), self.network.clone()).ok();
+        if let Some(client) = share.first_zone_seat().and_then(|_| client()) {
+            fits &= client.past.plans() == opening.earlier_plans;
         }
         let fault = "is missing, or is from another plan than share.bin, manifest.bin or past.bin";
         if fits { Ok(()) } else { Err(inventory::stray(&self.dir, names::OPENING, fault)) }

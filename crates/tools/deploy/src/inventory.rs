@@ -19,6 +19,8 @@ use std::{fs, path::Path};
 /// Which stands for all of a host's `client/`.
 pub(crate) const CLIENT_SETTINGS: &str = "client/settings.json";
 const KEY: &str = "inventory";
+/// The count of a plan's first settings.
+const FIRST: u64 = 1;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -76,7 +78,7 @@ pub fn draft(dir: &Path, settings: &Settings, network: &Network) -> Result<(), E
 
 /// Writes the network's file of a directory that nobody reads before it is [tied](tie).
 pub(crate) fn write_network_ahead(dir: &Path, network: &Network) -> Result<(), Error> {
-    write_beside(&dir.join(names::NETWORK), network, 1)
+    write_beside(&dir.join(names::NETWORK), network, FIRST)
 }
 
 /// Takes the files that are there for those of one plan, unless they have been listed before.
@@ -91,19 +93,25 @@ pub fn tie(dir: &Path) -> Result<(), Error> {
     write(dir, &settings, network.as_ref())
 }
 
-/// Ties a directory of 0.4.0 that has been opened. One that is another user's, or cannot be written, stays
-/// as it is.
+/// Ties a directory of 0.4.0 that has been opened. One that is another user's, is shared with others, or
+/// cannot be written stays as it is, since the new files would be private.
 pub fn adopt(dir: &Path) {
-    let owner = fs::metadata(dir.join(names::SETTINGS)).map(|it| it.uid());
-    if owner.is_ok_and(|it| it == rustix::process::geteuid().as_raw()) {
+    let user = rustix::process::geteuid().as_raw();
+    let is_private = |it: fs::Metadata| it.uid() == user && it.mode() & 0o077 == 0;
+    if [names::SETTINGS, names::NETWORK]
+        .iter()
+        .all(|it| dir.join(it).metadata().is_ok_and(is_private))
+    {
         let _ = tie(dir);
     }
 }
 
 /// Gives a directory new settings, and any new network. Its list stays as it is, if it has one.
 pub fn write(dir: &Path, settings: &Settings, network: Option<&Network>) -> Result<(), Error> {
-    let files = read(dir)?.1.map_or_else(|| list(dir, settings), |it| Ok(it.files))?;
-    let count = count_in_network(dir)?.saturating_add(1);
+    let (count, files) = match read(dir)?.1 {
+        Some(Inventory { count, files }) => (count.saturating_add(1), files),
+        None => (FIRST.max(count_in_network(dir)?), list(dir, settings)?),
+    };
     write_beside(&dir.join(names::SETTINGS), settings, Inventory { count, files })?;
     network.map_or(Ok(()), |network| write_beside(&dir.join(names::NETWORK), network, count))
 }

@@ -85,7 +85,9 @@ impl<'a> Status<'a> {
             pid: answer.as_ref().ok().copied(),
             error: answer.as_ref().err(),
         };
-        let starting: Vec<_> = saved.starting(manifest).collect();
+        let held =
+            survey.nodes.iter().filter_map(|it| Some((it.name.as_str(), it.held.as_deref()?)));
+        let starting: Vec<_> = saved.starting(manifest).chain(held).collect();
         let disks: HashMap<_, _> =
             saved.recorders.iter().map(|it| (recorder_name(manifest, it), &it.disk)).collect();
         let nodes =

@@ -41,6 +41,7 @@ fn changed() -> Deployment {
     let mut it = deployment();
     cut_power(&mut it, 1..=4);
     (1..=3).for_each(|host| copy(&it, &format!("data-h{host}"), &format!("old-h{host}")));
+    copy(&it, "client", "old-client");
     (1..=4).for_each(|host| it.start(host));
     it.await_health();
     change(&it);
@@ -67,6 +68,9 @@ fn hosts_that_are_put_back_wait_for_a_silent_one_which_may_know_of_a_change() {
         (1..=3).for_each(|host| it.start(host));
         (1..=3).for_each(|host| await_word(&it, host, "wait to hear from h4"));
     }
+    let says_why =
+        |it: &serde_json::Value| it["starting"].as_str().is_some_and(|it| it.contains("from h4"));
+    eventually("status says why", || it.node("old-client", "rec-0a").filter(says_why));
     it.start(4);
     for host in 1..=3 {
         await_word(&it, host, "cannot follow yet");

@@ -142,3 +142,37 @@ fn a_bundle_begins_where_its_own_opening_says() {
         site.expect(2, "opening.bin", &format!("host {fresh}"));
     }
 }
+
+#[test]
+fn settings_from_before_the_first_resume_after_a_change_are_refused_too() {
+    let site = site();
+    let run = site.start(PLAN);
+    site.ok(&format!("change --dir run {PLAN} --yes"));
+    site.await_more("run", 1);
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    copy(&site, "run/settings.json", "earlier");
+    site.ok(&format!("run {PLAN} --field track --safe safe.csv --ticks 1 --dir run"));
+    copy(&site, "earlier", "run/settings.json");
+    site.expect(2, "settings.json is older", &format!("run {PLAN} --ticks 1 --dir run"));
+}
+
+#[test]
+fn a_bundles_files_for_the_checker_keep_no_host_out_and_are_not_read() {
+    let site = site();
+    write_hosts(&site);
+    for out in ["one", "other"] {
+        site.ok(&format!("bundle {PLAN} --hosts hosts.toml --out {out}"));
+    }
+    let assert_starts_unchecked = || {
+        let dir = site.path("one/hosts/h1");
+        let bundle = deploy::HostBundle::open(&dir, &dir.join("data")).unwrap();
+        assert!(deploy::Cluster::of_host(&bundle.client_dir(), bundle.network).is_err());
+    };
+    let dirs = ("one/hosts/h1/client", &["other/hosts/h1/client"][..]);
+    spoil(&site, dirs, &["manifest.bin", "model.bin", "settings.json"], |_, _| {
+        assert_starts_unchecked()
+    });
+    copy(&site, dirs.1[0], dirs.0);
+    assert_starts_unchecked();
+}

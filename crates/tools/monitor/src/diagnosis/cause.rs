@@ -339,6 +339,6 @@ impl Survey {
         let mut starting = self.saved.starting(&self.manifest);
         let is_silent = self.saved.silent.iter().any(|name| name == self.name(node));
         let why = starting.find(|&(name, _)| name == self.name(node)).map(|(_, why)| why);
-        why.or(is_silent.then_some("it does not answer yet"))
+        why.or(self.nodes[node].held.as_deref()).or(is_silent.then_some("it does not answer yet"))
     }
 }
