@@ -35,4 +35,4 @@ If the data of two hosts of a zone is restored or moved by copying, their record
 An outside check met that after a plain `mv` to another disk, and found that only the host's log said why. `status` now gives the reason with each such recorder. The wait stays, since a move and a restore leave the same files.
 A deployment that is begun from a copy of its bundles needs `--moved`.
 
-Tests: `service/files/copies.rs`, which also has the power cut with a dead host.
+Tests: `service/files/copies.rs`, which also has the power cut with a dead host. `hosts_that_are_put_back_as_images_of_their_disks_never_run_the_old_model` is expected to fail.

@@ -36,12 +36,17 @@ fn a_wiped_host_that_had_missed_the_last_change_counts_as_a_lost_disk() {
     assert_eq!(it.saved("client"), None, "{status}");
 }
 
-/// All hosts are down. `old-hN` has the recorders' hosts' data from before a change.
+/// All hosts are down. `old-hN` has the recorders' hosts' data from before a change, and `record-hN`
+/// is the very file that was their `disk.json`.
 fn changed() -> Deployment {
     let mut it = deployment();
     cut_power(&mut it, 1..=4);
     (1..=3).for_each(|host| copy(&it, &format!("data-h{host}"), &format!("old-h{host}")));
     copy(&it, "client", "old-client");
+    for host in 1..=3 {
+        let record = it.path(&format!("data-h{host}/disk.json"));
+        fs::hard_link(record, it.path(&format!("record-h{host}"))).unwrap();
+    }
     (1..=4).for_each(|host| it.start(host));
     it.await_health();
     change(&it);
@@ -76,6 +81,23 @@ fn hosts_that_are_put_back_wait_for_a_silent_one_which_may_know_of_a_change() {
         await_word(&it, host, "cannot follow yet");
         assert_no_recorder_has_run(&it, host);
     }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/h14-put-back-hosts-and-a-second-begin.md"]
+fn hosts_that_are_put_back_as_images_of_their_disks_never_run_the_old_model() {
+    let mut it = changed();
+    for host in 1..=3 {
+        copy(&it, &format!("old-h{host}"), &format!("data-h{host}"));
+        let record = it.path(&format!("data-h{host}/disk.json"));
+        fs::rename(it.path(&format!("record-h{host}")), record).unwrap();
+        it.start(host);
+    }
+    let waits = || it.hosts[0].as_ref().unwrap().stderr().contains("wait to hear from");
+    eventually("they wait or serve", || {
+        (waits() || it.saved("old-client").is_some()).then_some(())
+    });
+    (1..=3).for_each(|host| assert_no_recorder_has_run(&it, host));
 }
 
 #[test]
