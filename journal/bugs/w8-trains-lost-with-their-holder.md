@@ -24,13 +24,15 @@ The last needed both directions. A standby's gap gets its receipt by the usual q
 been just in time to keep the lead, and then have latched its gap beside a sound standby. So a leader counts a gap as a missing reading for a while
 if its standby's watch is whole. Counting a standby's gaps as missing too was dropped on paper: two instances could then lack as many for ever in a stall.
 
+An alarm used to take every tick that its trigger made up, so a test of a move now and then saw two. It now takes one.
+
 Writing alarms to disk would cover a power cut, but not a replaced host, nor the trains that pass while nothing runs.
 
 ## Cost
 
-One substitute, or a few if the controller makes up time at that trigger, on each input with a safe value after such a break. That includes stopping and starting a run together with its drivers. A scan has about 10 bytes more for each input,
+One substituted tick on each input with a safe value after such a break. That includes stopping and starting a run together with its drivers. A scan has about 10 bytes more for each input,
 and a cell holds 18 inputs where it held 55. Rust drivers must be built again.
 
 ## Tests
 
-The first four in `crates/testing/sim/tests/watches.rs` failed before, and the fifth guards the excuse. `crates/lockstep/tests/field/watches.rs` has the stopped run.
+The first five in `crates/testing/sim/tests/watches.rs` failed before, and the sixth guards the excuse. `crates/lockstep/tests/field/watches.rs` has the stopped run.

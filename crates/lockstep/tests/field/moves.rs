@@ -54,11 +54,11 @@ fn move_with_a_held_train(keys_of_h4: &str, paused: &str) {
     let [busy, quiet] = ["busy", "quiet"].map(|input| {
         let ticks =
             eventually("it is saved", || Some(latched(input)).filter(|it| it.len() > before + 10));
-        ticks[before..].chunk_by(|a, b| a == b).filter(|run| run[0]).count()
+        ticks[before..].iter().filter(|&&is_occupied| is_occupied).count()
     });
     assert!(busy > 0, "the train was missed");
     let longest = sensors.map(Sensors::end).into_iter().max().unwrap();
-    assert!((busy, quiet) == (1, 0) || longest > LEASE, "{busy} and {quiet} trains, {longest:?}");
+    assert!((busy, quiet) == (1, 0) || longest > LEASE, "{busy} and {quiet} ticks, {longest:?}");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //! substitute is right.
 
 use crate::support::{Sandbox, eventually};
-use field::{Driver, LEASE, Scan};
+use field::{Driver, Input, LEASE, Scan};
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -16,22 +16,31 @@ pub struct Sensors {
     thread: JoinHandle<Duration>,
 }
 
+fn open(site: &Sandbox, dir: &str) -> Driver {
+    eventually("the run starts", || Driver::open(&site.path(dir)).ok())
+}
+
 impl Sensors {
     pub fn start(site: &Sandbox, inputs: &str) -> Self {
-        Self::start_in(site, "run", inputs)
+        let driver = open(site, "run");
+        let inputs = driver.inputs(inputs).unwrap();
+        Self::scan(driver, move |_| inputs.clone())
     }
 
     /// It takes the inputs up as soon as its machine has them.
     pub fn start_in(site: &Sandbox, dir: &str, pattern: &str) -> Self {
-        let mut driver = eventually("the run starts", || Driver::open(&site.path(dir)).ok());
-        let (pattern, (trains, passing)) = (pattern.to_owned(), channel());
+        let pattern = pattern.to_owned();
+        Self::scan(open(site, dir), move |driver| driver.inputs(&pattern).unwrap_or_default())
+    }
+
+    fn scan(mut driver: Driver, inputs: impl Fn(&Driver) -> Vec<Input> + Send + 'static) -> Self {
+        let (trains, passing) = channel();
         let thread = thread::spawn(move || {
             let (mut last_began, mut longest) = (Instant::now(), Duration::ZERO);
             loop {
                 let train = passing.recv_timeout(Duration::from_millis(10));
                 let (began, mut scan) = (Instant::now(), Scan::begin());
-                let inputs = driver.inputs(&pattern).unwrap_or_default();
-                inputs.iter().for_each(|&input| scan.set(input, train.is_ok().into()));
+                inputs(&driver).iter().for_each(|&input| scan.set(input, train.is_ok().into()));
                 driver.write(&scan).unwrap();
                 longest = longest.max(std::mem::replace(&mut last_began, began).elapsed());
                 if train == Err(RecvTimeoutError::Disconnected) {

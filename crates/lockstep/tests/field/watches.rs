@@ -28,7 +28,8 @@ fn a_train_outlives_a_driver_that_ends_while_the_run_is_stopped() {
 fn a_change_that_wires_an_input_or_renames_one_substitutes_nothing() {
     let site = sandbox("key,true\ntrack,true\ntrain,0\n");
     let _run = site.spawn(&format!("{RUN} {DECLARED}"));
-    let sensors = ["track", "train", "key", "circuit"].map(|it| Sensors::start(&site, it));
+    let sensors =
+        ["track", "train", "key", "circuit"].map(|it| Sensors::start_in(&site, "run", it));
     Field::start(&site, "aspect").until(is_live("Green"));
     for name in ["placement.csv", "safe.csv"] {
         let text = std::fs::read_to_string(site.path(name)).unwrap();

@@ -43,6 +43,18 @@ fn a_power_cut_is_latched_once_since_a_train_may_have_been_held() {
 }
 
 #[test]
+fn a_held_train_takes_one_tick_however_many_the_controller_makes_up() {
+    for seed in 0..8 {
+        let mut track = Track::new(seed, false, 0.0);
+        track.cluster.pause(HOME, true);
+        track.train(30);
+        track.run(60);
+        track.cluster.wake_all();
+        assert_eq!((track.trains(), track.input(0).substitutes.len()), ([1, 0], 1), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_failure_outlives_the_boot_that_counted_it_even_if_that_never_had_its_log() {
     for has_log in [true, false] {
         let mut track = stalled(1, false);

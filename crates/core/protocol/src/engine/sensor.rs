@@ -44,8 +44,8 @@ pub struct Sensor {
     pub seat: Option<u8>,
     /// Another buffer of its seat, which keeps it from latching.
     pub(super) waits_for: Option<usize>,
-    /// Set by each latch that is not a replay.
-    pub has_read: bool,
+    /// The first tick that it has latched since this was last taken, and not in a replay.
+    pub first_read: Option<u64>,
 }
 
 /// The value for a new row, and where it comes from.
@@ -74,7 +74,7 @@ impl Sensor {
             substitute: None,
             seat: None,
             waits_for: None,
-            has_read: false,
+            first_read: None,
         }
     }
 
@@ -158,9 +158,11 @@ impl Sensor {
                 log.record(Record::Input { input: self.input, tick, bits, set, is_substitute });
             assert!(self.pending.back() <= Some(&entry), "ticks are committed in order");
             self.pending.push_back(entry);
-            self.has_read = true;
+            self.first_read.get_or_insert(tick);
             if is_substitute {
                 log.substitutes += 1;
+                // One tick answers an alarm, however many this trigger makes up.
+                self.substitute.take_if(|_| self.offer.is_some());
             } else {
                 self.held = bits;
             }

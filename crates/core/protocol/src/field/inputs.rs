@@ -226,14 +226,14 @@ impl Inputs {
         clock: impl Fn() -> Duration,
     ) {
         for line in &mut self.lines {
-            let (sensor, ring) = engine.sensor(line.buffer);
+            let tick = engine.sensor(line.buffer).0.first_read.take();
             if line.is_pending() && line.carrier <= log.committed() {
                 line.settle();
                 self.has_new_receipt = true;
             }
-            if core::mem::take(&mut sensor.has_read) && line.pending < line.watch.alarm() {
+            if tick.is_some() && line.pending < line.watch.alarm() {
                 (line.pending, line.carrier) = (line.watch.alarm(), log.next_index());
-                (line.tick, self.has_new_receipt) = (Some(sensor.logged(ring) as u64 - 1), true);
+                (line.tick, self.has_new_receipt) = (tick, true);
             }
         }
         if let Some(question) = Word::of_other(&log.writer).question() {
