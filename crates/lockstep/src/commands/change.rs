@@ -91,6 +91,14 @@ fn change(args: &Args, may_begin_again: bool) -> Result<Option<u64>> {
     if let (Course::Even(carry), None) = (&change.course, &run_options.file) {
         renames::check(&launch.field, &cluster, (carry, &planned.graph, &run_options.field))?;
     }
+    // One tick's inputs would come partly from the file and partly from what is committed.
+    if let Course::Uneven { name, .. } = &change.course
+        && run_options.has_other_file(cluster.settings.inputs)?
+    {
+        refuse!(
+            "{name} stands still, and until it moves a change takes only the present input file"
+        );
+    }
     let mut listing =
         Lists { text: String::new(), most: if args.all { usize::MAX } else { LISTED } };
     if let Some(deployment) = &deployment {
@@ -251,8 +259,11 @@ impl Lists {
             old_streams.difference(&streams).copied().collect(),
             false,
         );
-        let revived = change.stopped().map(|it| it.name.as_str()).filter(|it| streams.contains(it));
-        self.add("streams that have stopped, and go on after a gap", revived.collect(), false);
+        let stopped = change.stopped().map(|it| it.name.as_str()).filter(|it| streams.contains(it));
+        let undefined = BTreeSet::from_iter(change.undefined.iter().map(String::as_str));
+        let (ended, revived) = stopped.partition(|it| undefined.contains(it));
+        self.add("streams that have stopped, and go on after a gap", revived, false);
+        self.add("streams that have stopped, and still have no value", ended, false);
 
         let seconds = change.spread() as f64 / trace::TICK_HZ;
         if seconds >= 1.0 {

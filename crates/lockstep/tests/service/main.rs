@@ -5,6 +5,7 @@ mod backup;
 mod carry;
 mod change;
 mod checker;
+mod endings;
 mod files;
 mod full_disk;
 mod hosts;
@@ -19,6 +20,7 @@ mod retiring;
 mod safe_values;
 #[path = "../support/mod.rs"]
 mod support;
+mod tuples;
 mod watch;
 mod windows;
 

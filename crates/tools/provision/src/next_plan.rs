@@ -16,6 +16,7 @@ use volumes::Name;
 pub struct NextPlan {
     pub manifest: Manifest,
     pub shares: Vec<Share>,
+    pub tick_limit: Option<u64>,
     /// A client's, with every host of either plan.
     pub network: Network,
     /// By host, for those of either plan.
@@ -73,6 +74,7 @@ impl NextPlan {
         Ok(Self {
             manifest,
             shares: vec![share],
+            tick_limit: settings.tick_limit,
             network: cluster.network.clone(),
             sites: [(0, Site::new(0, &own, cluster.dir.clone(), false))].into(),
             hosts: [(0, files)].into(),
@@ -142,7 +144,8 @@ impl NextPlan {
             deploy::moves::leave_hints(&dir, &network.directory.hosts)?;
         }
         let bundles = Some((root.into(), authority));
-        Ok(Self { manifest, shares, network, sites, hosts: files, client, bundles })
+        let tick_limit = settings.tick_limit;
+        Ok(Self { manifest, shares, tick_limit, network, sites, hosts: files, client, bundles })
     }
 
     /// The hosts of the first zone's recorders.

@@ -18,6 +18,14 @@ pub struct RunOptions {
 }
 
 impl RunOptions {
+    /// Whether it has an input file that these inputs did not come from.
+    pub fn has_other_file(&self, inputs: InputMode) -> Result<bool, deploy::Error> {
+        let Some(given) = self.file.as_deref().map(crate::feed::checksum).transpose()? else {
+            return Ok(false);
+        };
+        Ok(!matches!(inputs, InputMode::File { checksum, .. } if checksum == given))
+    }
+
     /// `file` is what became of the input file, if there is one.
     pub(crate) fn settle(&self, file: Option<InputMode>) -> Settings {
         let inputs =

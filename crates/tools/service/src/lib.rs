@@ -46,6 +46,10 @@ pub enum Error {
         "the streams went past tick {0}, because a host was restarted or did not hear from `change`"
     )]
     Overrun(u64),
+    #[error(
+        "by --ticks or its input file, the new plan would end at tick {limit}, and the old one comes to {tick}"
+    )]
+    TooShort { limit: u64, tick: u64 },
     #[error("the run was started again meanwhile, perhaps with other options")]
     Restarted,
     #[error("this change was not made, as another has taken its place")]

@@ -80,11 +80,37 @@ fn targets(node: &Node) -> Vec<&str> {
     targets
 }
 
-/// An equation's outermost call goes by its target, and the others by their nodes too.
+/// As [`targets`], but each member of a tuple has the first variable that it defines itself.
+fn homes(node: &Node) -> Vec<&str> {
+    let mut homes = targets(node);
+    for equation in node.equations.iter().filter(|it| it.targets.len() > 1) {
+        let vars = equation.targets.iter().map(|&var| &node.vars[var as usize]);
+        let names = vars.flat_map(|var| std::iter::repeat_n(&*var.name, var.ty.width() as usize));
+        let names = Vec::from_iter(names);
+        // The first leaf that an expression serves, and whether its leaves serve one each.
+        let mut served = HashMap::from([(equation.value, (0, true))]);
+        for id in equation.exprs.clone().rev() {
+            let Some(&(mut first, is_leafwise)) = served.get(&id) else { continue };
+            let expr = &node.exprs[id as usize];
+            homes[id as usize] = names.get(first).copied().unwrap_or(homes[id as usize]);
+            for operand in expr.form.operands() {
+                let width = node.exprs[operand as usize].width;
+                let is_member = matches!(expr.form, Form::Concat(_));
+                let is_whole =
+                    matches!(expr.form, Form::If { .. } | Form::Pre { .. }) && width == expr.width;
+                served.insert(operand, (first, is_leafwise && (is_member || is_whole)));
+                first += if is_leafwise && is_member { width as usize } else { 0 };
+            }
+        }
+    }
+    homes
+}
+
+/// The outermost call of a home goes by its name, and the others by their nodes too.
 fn calls(model: &Model, node: &Node) -> Vec<Item> {
     let (mut seen, mut calls) = (HashMap::new(), Vec::new());
     let mut count = |key| *seen.entry(key).and_modify(|count| *count += 1).or_insert(1);
-    for (expr, target) in node.exprs.iter().zip(targets(node)).rev() {
+    for (expr, target) in node.exprs.iter().zip(homes(node)).rev() {
         let Form::Call { node: id, .. } = expr.form else { continue };
         let callee = model.nodes[id as usize].name.as_str();
         let name = match (count((target, "")) > 1).then(|| count((target, callee))) {

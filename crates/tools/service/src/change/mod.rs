@@ -47,6 +47,8 @@ pub struct Change<'a> {
     new: Replay,
     ends: Ends,
     pub course: Course,
+    /// The new model's streams that would have no value if it took over now, with the inputs as they are.
+    pub undefined: Vec<String>,
     /// Whether the model and its state stay as they are, so that the course may be uneven.
     pub keeps_state: bool,
 }
@@ -110,15 +112,17 @@ impl<'a> Change<'a> {
         let (eras, mut ends, mut old) = read(&mut timeline, tell)?;
         let keeps_state = answers.is_empty() && text.is_same(&cluster.model()?);
         let movement = keeps_state.then(|| await_movement(&mut timeline, &mut ends, STANDSTILL));
+        let (mut new, mut undefined) = (Replay::new(model, None, 0, None)?, Vec::new());
         let course = match movement.transpose() {
             Err(Error::Stalled { name, tick }) => Course::Uneven { name, tick },
             outcome => {
                 let now = outcome.and_then(|_| Ok(old.checkpoint(&mut timeline)?))?;
-                Course::Even(Carry::new(&old.model, &model, answers, &now)?.into())
+                let carry = Carry::new(&old.model, &new.model, answers, &now)?;
+                undefined = first_undefined(&mut new, &carry.apply(&now)?);
+                Course::Even(carry.into())
             }
         };
-        let new = Replay::new(model, None, 0, None)?;
-        Ok(Self { timeline, eras, old, new, ends, course, keeps_state })
+        Ok(Self { timeline, eras, old, new, ends, course, undefined, keeps_state })
     }
 
     /// How each memory begins, for the new plan's graph.
@@ -192,8 +196,16 @@ impl<'a> Change<'a> {
         }
         // The first pass may take long, and the second then replays what was saved meanwhile.
         (0..2).try_for_each(|_| self.catch_up())?;
+        let (most, old_limit) = (self.ends.most(), self.timeline.cluster.settings.tick_limit);
+        let tick = match self.course {
+            Course::Even(_) => old_limit.unwrap_or(u64::MAX).clamp(most, most + NOTICE_TICKS),
+            Course::Uneven { .. } => most,
+        };
+        if let Some(limit) = next.tick_limit.filter(|&it| it < tick && Some(it) != old_limit) {
+            return Err(Error::TooShort { limit, tick });
+        }
         let (rests, handover) = match self.course {
-            Course::Even(_) => self.end_evenly(planned, hosts),
+            Course::Even(_) => self.end_evenly(planned, hosts, tick),
             Course::Uneven { .. } => self.end_unevenly(planned, hosts, tell),
         }?;
         let carried = match &self.course {
@@ -263,9 +275,12 @@ impl<'a> Change<'a> {
     }
 
     /// Lets every stream come to one tick, from which the new model goes on.
-    fn end_evenly(&mut self, planned: &Planned, hosts: &mut Hosts) -> Result<Closed, Error> {
-        let limit = self.timeline.cluster.settings.tick_limit.unwrap_or(u64::MAX);
-        let tick = limit.min(self.ends.most() + NOTICE_TICKS).max(self.ends.most());
+    fn end_evenly(
+        &mut self,
+        planned: &Planned,
+        hosts: &mut Hosts,
+        tick: u64,
+    ) -> Result<Closed, Error> {
         hosts.hold(tick);
 
         // This much is done before the streams stand still.
@@ -344,6 +359,15 @@ impl<'a> Change<'a> {
             sweep.run((&mut self.timeline, &self.ends), to, |_, _, _, _| Ok(()))?;
         }
     }
+}
+
+/// The streams that have no value at the first tick after `state`.
+fn first_undefined(replay: &mut Replay, state: &reference::Checkpoint) -> Vec<String> {
+    let (inputs, streams) = (replay.model.inputs(), replay.model.outputs());
+    let held = inputs.iter().zip(&state.held).map(|(input, it)| it.or(Some(input.kind.zero())));
+    replay.jump(0, state);
+    let values = streams.into_iter().zip(replay.step(&Vec::from_iter(held)).outputs);
+    values.filter(|it| it.1.is_err()).map(|it| it.0.name).collect()
 }
 
 /// Fails if a column stands still for this long. Leaves `ends` at the last look.
