@@ -15,7 +15,8 @@ substitutes, and each one only lengthened a train that was logged already. 80 tr
 
 ## What is left
 
-A standby that takes over latches any train for which it has no receipt. That repeats one that has been logged and has left within a question's round trip, or while the standby was down or cut off.
+A standby that takes over latches any train for which it has no receipt. That repeats one that has been logged and has left within a question's round trip, or while the standby was down or cut off. The outside test pauses the leader 80 to 190 ms
+after a train. It found no repeat in two runs of 12 faults, and one in a third, on a machine with a load of over 100.
 
 The log shows a train, and the standby holds one, and only time could say whether they are the same. Each way to decide that we found may miss a train, which is worse:
 
