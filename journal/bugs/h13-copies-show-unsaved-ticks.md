@@ -30,4 +30,5 @@ in memory, and leave the copies untouched. That takes up to 180 MB for each zone
 
 ## Test
 
-`copies_show_no_tick_that_only_one_disk_has`, in `lockstep/tests/cluster/copies.rs`.
+`copies_show_no_tick_that_only_one_disk_has`, in `lockstep/tests/cluster/copies.rs`. `nor_do_those_of_only_two_hosts`, beside it,
+is the first open case.

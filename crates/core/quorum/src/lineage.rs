@@ -67,6 +67,11 @@ impl Lineage {
         Self { eras: alloc::vec![era], opened: id, ..Self::default() }
     }
 
+    /// Whether its plan has ended, or may have.
+    pub fn is_ending(&self) -> bool {
+        self.fate != Fate::Unknown
+    }
+
     /// How its plan has ended, if it knows that.
     pub(crate) fn ending(&self) -> Option<&Ending> {
         if let Fate::Ended(ending) = &self.fate { Some(ending) } else { None }

@@ -10,7 +10,6 @@ use crate::epoch::Epoch;
 use crate::era::audit::{Motion, Objection, Replays, audit};
 use crate::era::auditor::Audit;
 use crate::era::report::Testimony;
-use crate::lineage::Fate;
 use crate::message::Answer;
 use crate::recorder::{Recorder, RecorderPhase, Tuning};
 use crate::store::Store;
@@ -74,7 +73,7 @@ pub fn recover_linked<S: Store>(
     let mut nodes = Vec::new();
     for StoppedZone { number, stores, committed, audit } in zones {
         for (seat, store) in stores.iter_mut().enumerate() {
-            if store.lineage()?.fate != Fate::Unknown {
+            if store.lineage()?.is_ending() {
                 return Err(RecoverError::Ending);
             }
             let wiring = without_cells(*number, seat, committed.len(), &linked);

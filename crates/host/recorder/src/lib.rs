@@ -54,6 +54,8 @@ pub struct Config {
     pub origins: store::Origins,
     pub inherited: Vec<Name>,
     pub floor: u64,
+    /// The tick below which the inherited chains came without outputs, if the past does not say so.
+    pub pruned: u64,
     pub earlier_plans: Vec<u64>,
 }
 

@@ -35,6 +35,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         port::Sealed::new(cells::NodeSide::open(&config.port, layout)?, layout, config.run);
     let mut store = open_when_free(&config)?;
     store.forget_lone_ends();
+    store.reader().hear_prune(config.pruned);
     let mut core = Recorder::new(&config.image.wiring, config.tuning, rand::random(), &mut store)?
         .auditing(config.image.audit(), crate::unix_ms())
         .expecting(&config.committed);

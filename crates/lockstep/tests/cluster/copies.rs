@@ -9,6 +9,16 @@ const HOSTS: [&str; 3] = ["east", "north", "west"];
 
 #[test]
 fn copies_show_no_tick_that_only_one_disk_has() {
+    outlast_the_loss_of_the_longest_disk(&HOSTS);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/h13-copies-show-unsaved-ticks.md"]
+fn nor_do_those_of_only_two_hosts() {
+    outlast_the_loss_of_the_longest_disk(&HOSTS[1..]);
+}
+
+fn outlast_the_loss_of_the_longest_disk(gathered: &[&str]) {
     let site = sandbox();
     site.write("echo.lus", "node Echo(x: int) returns (y: int); let y = x; tel");
     let host = |(name, number)| {
@@ -36,7 +46,7 @@ fn copies_show_no_tick_that_only_one_disk_has() {
     eventually("all are dead", || (!nodes.iter().any(|&pid| is_alive(pid))).then_some(()));
 
     let data = |root: &str, name: &str| site.path(&format!("{root}/hosts/{name}/data"));
-    HOSTS.iter().for_each(|name| copy(&data("bundles", name), &data("gathered", name)));
+    gathered.iter().for_each(|name| copy(&data("bundles", name), &data("gathered", name)));
     fs::remove_dir_all(data("bundles", "west")).unwrap();
     let left = site.ok("export --dir bundles --inputs");
     for _ in 0..2 {

@@ -64,3 +64,14 @@ fn a_backup_makes_good_its_own_lost_and_damaged_files_or_fails_and_verify_finds_
         }
     }
 }
+
+#[test]
+fn a_backup_with_the_prune_of_release_0_4_on_its_shelf_is_brought_up_to_date() {
+    let site = site_with_new_model();
+    run_to(&site, 25);
+    site.ok("backup --dir run --out copy");
+    volumes::Shelf::within(&site.path("copy")).note_prune(10, &[]).unwrap();
+    run_to(&site, 30);
+    site.ok("backup --dir run --out copy");
+    assert_eq!(column(&site.ok("export --dir copy sum"), "sum").len(), 20);
+}

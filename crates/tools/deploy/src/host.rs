@@ -295,6 +295,12 @@ impl HostBundle {
         if self.is_local() { self.dir.clone() } else { self.dir.join(names::CLIENT) }
     }
 
+    /// Release 0.4.0 put that on a new bundle's shelf. A change writes it into the past.
+    fn inherited_prune(&self) -> u64 {
+        let is_first_plan = !self.is_local() && self.opening.succession.is_none();
+        if is_first_plan { Shelf::within(&self.original).pruned() } else { 0 }
+    }
+
     /// Where a recorder keeps all that it stores.
     pub fn disk_of(&self, recorder: &str) -> PathBuf {
         self.data.join(names::RECORDERS).join(recorder)
@@ -371,6 +377,7 @@ impl HostBundle {
                 origins: Default::default(),
                 inherited: Vec::new(),
                 floor: 0,
+                pruned: self.inherited_prune(),
                 earlier_plans: Vec::new(),
                 committed: image
                     .logs

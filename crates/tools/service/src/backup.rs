@@ -62,9 +62,10 @@ fn keep_starts(earlier: &Cluster, later: &mut Cluster, out: &Path) -> Result<(),
         }
     }
     // A later chapter that begins after a prune would hide all before it.
-    let (had, has) = (Timeline::new(earlier), Timeline::new(later));
-    let columns = Vec::from_iter(had.columns(Side::Streams).into_iter().map(|it| it.1));
-    let [had, has] = [had, has].map(|it| it.past(Side::Streams, &columns));
+    let (mut own, later) = (Timeline::new(earlier), Timeline::new(later));
+    let columns = Vec::from_iter(own.columns(Side::Streams).into_iter().map(|it| it.1));
+    let [mut had, has] = [&own, &later].map(|it| it.past(Side::Streams, &columns));
+    own.leave_out_pruned(had.iter_mut())?;
     let is_whole = had.iter().zip(&has).all(|(had, has)| has.first() <= had.first());
     is_whole.then_some(()).ok_or_else(|| pruned(out))
 }

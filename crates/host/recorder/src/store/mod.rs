@@ -285,6 +285,10 @@ impl Store {
 
     /// Gives up the outputs of ticks below `before`, or below the last of any stream that goes on.
     pub fn prune(&mut self, before: u64) -> Result<()> {
+        if self.state.lineage.is_ending() {
+            // The next plan's past has been written, and would not know of this.
+            return Err(Error::Ending);
+        }
         let tallies = Vec::from_iter(self.reader.mirror().views.iter().map(|it| it.tally.clone()));
         let streams = tallies.iter().flat_map(|it| &it.extents).filter(|it| !it.column.is_input());
         let (stopped, live): (Vec<_>, Vec<_>) = streams.partition(|it| it.stop.is_some());

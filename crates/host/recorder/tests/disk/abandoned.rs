@@ -129,3 +129,17 @@ fn a_prune_does_not_reach_a_later_plan_on_the_same_disk_or_a_zone_that_inherits_
         traffic.check(&mut store);
     }
 }
+
+/// The next plan's past has been written, and would not know of the prune.
+#[test]
+fn a_store_that_has_accepted_its_plans_end_is_not_pruned() {
+    let fork = Fork::new();
+    let mut store = serving(&fork.seats[0]);
+    let mut lineage = serde_json::to_value(store.lineage().unwrap()).unwrap();
+    let ending = quorum::Ending { tally: 0, successor: Vec::new() };
+    lineage["fate"] = serde_json::json!({"Accepted": {"era": lineage["opened"], "ending": ending}});
+    let lineage = Some(serde_json::from_value(lineage).unwrap());
+    store.commit(&quorum::Batch { lineage, ..Default::default() }).unwrap();
+    assert!(matches!(store.prune(100), Err(recorder::Error::Ending)));
+    assert_eq!(store.reader().pruned(), 0);
+}
