@@ -9,6 +9,7 @@
 //! The record also holds its own [`Birth`], by which a host knows that its data has been put back.
 
 use crate::error::{At, Error};
+use crate::share::Share;
 use crate::{Birth, DirLock, HostBundle, inventory, names, stored};
 use net::Tenure;
 use serde::{Deserialize, Serialize};
@@ -32,7 +33,7 @@ pub enum DiskStanding {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Record {
-    /// The plan under which it was first written.
+    /// The plan of the bundle with which it was first written, to which the host may have to fall back.
     run: u64,
     host: u32,
     generation: u32,
@@ -97,7 +98,7 @@ impl Disk {
                 DiskStanding::Unknown
             };
             Record {
-                run,
+                run: if has_changed { Share::read(&bundle.original)?.run } else { run },
                 host,
                 generation: 0,
                 serial: 0,

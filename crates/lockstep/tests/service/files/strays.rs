@@ -114,6 +114,12 @@ fn each_file_of_a_hosts_data_and_of_a_client_bundle_is_tied_to_its_plan() {
     let reader = ("bundles/reader", &["older-reader"][..]);
     assert_refuses(&it, reader, &OF_CLIENT, "export --dir bundles/reader");
 
+    // Its record is now first written under a later plan than its bundle's.
+    fs::remove_file(it.path("data-h1/disk.json")).unwrap();
+    it.start(1);
+    it.await_health();
+    cut_power(&mut it, [1]);
+
     // The host gets its plan from the others, and keeps its recorder's disk.
     let sound = fs::read(it.path("data-h1/client/past.bin")).unwrap();
     copy(&it, "older/client/past.bin", "data-h1/client/past.bin");
