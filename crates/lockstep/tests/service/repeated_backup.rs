@@ -75,3 +75,15 @@ fn a_backup_with_the_prune_of_release_0_4_on_its_shelf_is_brought_up_to_date() {
     site.ok("backup --dir run --out copy");
     assert_eq!(column(&site.ok("export --dir copy sum"), "sum").len(), 20);
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-damaged-end-of-a-backup.md"]
+fn a_backup_whose_last_volume_is_damaged_is_brought_up_to_date() {
+    let site = site_with_new_model();
+    run_to(&site, 25);
+    site.ok("backup --dir run --out copy");
+    let shelf = volumes::Shelf::within(&site.path("copy"));
+    shelf.files().for_each(|file| fs::write(file, "damaged").unwrap());
+    run_to(&site, 30);
+    site.ok("backup --dir run --out copy");
+}
