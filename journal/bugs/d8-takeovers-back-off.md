@@ -14,3 +14,12 @@ one that is slow still gets ever longer. To excuse every leader that never beat 
 
 `eras_in_quick_succession_do_not_slow_a_standby_whose_home_is_dead`, in `quorum`, runs with the rule and without. Its first form
 opened each era by restarting two recorders, and showed nothing: a recorder that restarts forgets its back-off.
+
+## Still open: the forgotten takeover
+
+No fix was tried in this round. `cargo run -p sim --example seeds 740588 --images --standby` still ends with "a run that was restored does not move although every node is up".
+In its last fault the home of controller 2 is paused and a recorder is killed. Then that home and all three recorders go back by up to 150 ms with their memory, and its standby
+does not. Afterwards all recorders serve, and the home runs but waits for room in a buffer. [digests.md](../digests.md) has the first account.
+
+Test, expected to fail: `a_takeover_that_nodes_forget_by_going_back_with_their_memory_stalls_nothing_for_good`, in `crates/testing/sim/tests/known_issues.rs`. It is that seed,
+so a change to how faults are drawn can make it pass with nothing fixed.

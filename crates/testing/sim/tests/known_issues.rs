@@ -1,0 +1,105 @@
+//! Promises that do not hold yet, in virtual time. Each has its account in `journal/bugs`.
+
+#[expect(dead_code, reason = "no host is switched back to here")]
+#[path = "support/hosts.rs"]
+mod hosts;
+
+use hosts::Hosts;
+use planner::Options;
+use port::NodeId;
+use railway::Kind;
+use sim::scenario::{self, Family, Scenario};
+use sim::{MILLISECOND, SECOND};
+
+const SLOW_FSYNC: u64 = 95 * MILLISECOND;
+
+fn two_zones() -> Hosts {
+    Hosts::new(Kind::Line, 12, 6, &Options::default(), 3)
+}
+
+fn recorder(zone: u32, seat: u8) -> NodeId {
+    NodeId::Recorder { zone, seat }
+}
+
+fn part(hosts: &mut Hosts, one: NodeId, other: NodeId) {
+    hosts.cluster.cut(one, other);
+    hosts.cluster.cut(other, one);
+}
+
+#[track_caller]
+fn assert_moves(hosts: &mut Hosts, when: &str) {
+    hosts.cluster.run_on(100, 30 * SECOND).unwrap_or_else(|it| panic!("{when}: {it}"));
+    hosts.check().unwrap();
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-cut-off-recorder-blocks-eras.md"]
+fn a_run_starts_after_a_power_cut_although_two_recorders_cannot_reach_each_other() {
+    let mut hosts = two_zones();
+    part(&mut hosts, recorder(0, 0), recorder(1, 1));
+    assert_moves(&mut hosts, "after the cut");
+    (0..hosts.count).for_each(|host| hosts.kill(host));
+    (0..hosts.count).for_each(|host| hosts.start(host));
+    assert_moves(&mut hosts, "after the power cut");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-cut-off-recorder-blocks-eras.md"]
+fn a_recorder_that_is_cut_off_from_its_peers_keeps_no_other_zone_from_restarting() {
+    let mut hosts = two_zones();
+    let (lone, two) = (recorder(0, 0), [recorder(1, 0), recorder(1, 1)]);
+    let restart = |hosts: &mut Hosts, when| {
+        two.iter().for_each(|&it| hosts.cluster.kill(it));
+        two.iter().for_each(|&it| hosts.cluster.start(it));
+        assert_moves(hosts, when);
+    };
+    for node in hosts.cluster.nodes().into_iter().filter(|&it| it != lone) {
+        part(&mut hosts, lone, node);
+    }
+    restart(&mut hosts, "while it reaches nobody");
+    // It hears of the era that it has missed, and closes.
+    hosts.cluster.mend_cuts();
+    for peer in [1, 2] {
+        part(&mut hosts, lone, recorder(0, peer));
+    }
+    hosts.cluster.run_for(4 * SECOND).unwrap();
+    assert_moves(&mut hosts, "once it reaches the other zone");
+    restart(&mut hosts, "after the second restart");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/d8-takeovers-back-off.md"]
+fn a_takeover_that_nodes_forget_by_going_back_with_their_memory_stalls_nothing_for_good() {
+    let scenario = Scenario { seed: 740_588, family: Family::Language, standby: true };
+    scenario::run_with_images(scenario, false).unwrap_or_else(|it| panic!("{it}"));
+}
+
+fn on_slow_disks() -> Hosts {
+    let mut hosts = two_zones();
+    hosts.cluster.set_fsync(SLOW_FSYNC);
+    assert_moves(&mut hosts, "on slow disks");
+    hosts
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-switch-fails-on-slow-disks.md"]
+fn a_leader_that_resigns_is_replaced_on_slow_disks() {
+    let mut hosts = on_slow_disks();
+    let stays = Vec::from_iter((0..12).filter(|&controller| {
+        // Each resigns in another phase of the recorders' steps.
+        hosts.cluster.run_for(SLOW_FSYNC / 12).unwrap();
+        hosts.cluster.resign(NodeId::Controller(controller));
+        hosts.cluster.run_for(5 * SECOND).unwrap();
+        !hosts.cluster.health(controller).unwrap().summary.stands_by
+    }));
+    assert!(stays.is_empty(), "the homes of {stays:?} still lead");
+}
+
+/// It allows the longest time-out, three commits for the election, and one for the next value.
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-switch-fails-on-slow-disks.md"]
+fn slow_disks_do_not_stretch_the_time_out_for_a_paused_leader() {
+    let mut hosts = on_slow_disks();
+    let gap_ms = hosts.gap_after(|it| it.cluster.pause(NodeId::Controller(8), true)).unwrap();
+    assert!(gap_ms <= 130 + 4 * SLOW_FSYNC / MILLISECOND, "{gap_ms} ms");
+}
