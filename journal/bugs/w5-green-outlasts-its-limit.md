@@ -33,6 +33,8 @@ Behind them all, a lamp stopped counting as lit when its safe value was *planned
 - While a lamp was lit, a handshake first got only 100 ms, so that a lost one would soon be repeated. Model-run outside testing of the fix kept a Green on for good with a device
   120 ms away. It now gets 250 ms, and every fourth a second.
 - At first the safe write was itself cut short near the deadline, and sent again on a new connection. On two starved cores that wrote Red three times in place of once.
+- The test of slow relays first measured when the last fell, and tried again if that was late, which excused a late gateway along with a busy machine. It now judges each
+  decision by the time of the write before it, which no stall can move. Writing it showed that the rewrites after two new connections passed for quick changes.
 - A change that was once slow would hold its lamps at Red for ever, since a Red lamp is never timed again. Such times are forgotten once they have held a lamp for a second.
 
 ## Not fixed

@@ -157,6 +157,7 @@ impl Outputs {
             let is_new = |at: &usize| points[*at].state.shown != Some(values[*at]);
             let changed = Vec::from_iter((0..points.len()).filter(is_new));
             let is_change = !changed.is_empty();
+            let moves = changed.iter().any(|&at| points[at].state.shown.is_some());
             let is_due = match sweep {
                 Sweep::Fall => {
                     changed.iter().any(|&at| heads[points[at].state.head].lit_until.is_some())
@@ -192,7 +193,12 @@ impl Outputs {
             if is_acknowledged {
                 self.retime(request, |pace| {
                     pace.writes = [took, pace.writes[0]];
-                    pace.changes = if is_change { [took, pace.changes[0]] } else { pace.changes };
+                    if moves {
+                        pace.changes = [took, pace.changes[0]];
+                    } else if is_change {
+                        // On a new connection, a quick write may have found nothing to change.
+                        pace.changes[0] = pace.changes[0].max(took);
+                    }
                 });
                 has_written = true;
             } else {

@@ -86,28 +86,46 @@ fn a_new_gateway_lights_no_more_lamps_than_it_can_put_out_in_time() {
     let model = "node main() returns (lit: bool^40); let lit = true^40; tel";
     let (site, _run) = hut(model, "lit", "lit,false", "--max-age-ms 1200");
     let rows = String::from_iter((0..40).map(|at| format!("\nlit[{at}],coil,{at},single")));
-    eventually("the last falls in time", || {
+    eventually("it is paused while it lights them", || {
         let (device, address) = device(Limits::default());
-        device.delay(Delays { write: ms(40), ..Delays::default() });
+        device.delay(Delays { write: RELAY, ..Delays::default() });
         let _gateway = gateway(&site, address, &format!("signal,table,address,writes{rows}"));
-        eventually("it writes", || take_writes(&device).pop());
-        falls_in_time(&site, &device, 40).then_some(())
+        eventually("one is lit", || device.get(RED, 40).contains(&1).then_some(()));
+        assert_falls_in_time(&site, &device, &mut [0; 40])
     });
 }
 
-/// Pauses the controller of so many coils. A stall of this machine can only make them later.
-fn falls_in_time(site: &Sandbox, device: &Device, count: usize) -> bool {
+const RELAY: Duration = ms(40);
+
+/// Pauses the controller, and waits for these coils to go off. None if no value was live by then.
+///
+/// A gateway decides on a write after the last was served. Whenever it chose to light or to repeat a
+/// lamp, there must have been time to put out all that were lit, and once it stops it must do little
+/// else. No stall of this machine changes either.
+fn assert_falls_in_time(site: &Sandbox, device: &Device, coils: &mut [u16]) -> Option<()> {
     let mut observer = Driver::open(&site.path("run")).unwrap();
-    let lit = observer.listen("lit[0]").unwrap();
+    let (lamp, mut limit) = (observer.listen("lit[0]").unwrap(), None);
     site.signal("hut", Signal::STOP);
-    std::thread::sleep(ms(50));
-    observer.sample().unwrap();
-    let (last, was_lit) = (observer.output(lit), device.get(RED, count).contains(&1));
-    await_words(device, RED, &vec![0; count]);
-    let fallen = field::since_boot();
+    eventually("all are off for good", || {
+        observer.sample().unwrap();
+        if let Output::Live { until, .. } = observer.output(lamp) {
+            limit = Some(until);
+            return None;
+        }
+        (!device.get(RED, coils.len()).contains(&1)).then_some(())
+    });
+    let (mut served, mut since_lit) = (Duration::ZERO, 0);
+    for write in take_writes(device) {
+        let lit = u32::from(coils.iter().sum::<u16>());
+        since_lit = if write.words == [1] || lit == 0 { 0 } else { since_lit + 1 };
+        assert!(since_lit <= 3 * coils.len(), "{lit} are left lit");
+        if let (Some(limit), [1]) = (limit, &write.words[..]) {
+            assert!(served + lit * RELAY <= limit, "{lit} lit at {served:?}, to fall by {limit:?}");
+        }
+        (coils[usize::from(write.first.address)], served) = (write.words[0], write.at);
+    }
     site.signal("hut", Signal::CONT);
-    site.await_more("run", 20);
-    was_lit && matches!(last, Output::Live { until, .. } if fallen < until + ms(100))
+    limit.map(drop)
 }
 
 #[test]
@@ -249,13 +267,14 @@ fn relays_that_are_slow_only_when_they_move_all_fall_in_time() {
     let ((device, address), mut relays) = (device(Limits::default()), [0; 16]);
     device.misbehave(move |write| {
         let last = std::mem::replace(&mut relays[usize::from(write.first.address)], write.words[0]);
-        (last != write.words[0]).then_some(Fault::Slow(ms(40)))
+        (last != write.words[0]).then_some(Fault::Slow(RELAY))
     });
     let rows = String::from_iter((0..16).map(|at| format!("\nlit[{at}],coil,{at},single")));
     let _gateway = gateway(&site, address, &format!("signal,table,address,writes{rows}"));
-    eventually("the last falls in time", || {
+    let mut coils = [0; 16];
+    eventually("it is paused with all of them lit", || {
         await_words(&device, RED, &[1; 16]);
-        falls_in_time(&site, &device, 16).then_some(())
+        assert_falls_in_time(&site, &device, &mut coils)
     });
 }
 
