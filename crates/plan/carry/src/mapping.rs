@@ -6,7 +6,7 @@ use crate::comparison::Comparison;
 use crate::matches::{Group, Key, Match, Matches};
 use crate::numbered::{Both, Numbered};
 use reference::rule::{Leaf, Rule};
-use reference::{Checkpoint, Undefined};
+use reference::{Checkpoint, Undefined, Value};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Source {
@@ -155,12 +155,11 @@ impl Mapping {
         read.atoms.into_iter().all(is_unchanged)
     }
 
-    /// Whether a memory may begin undefined: the new model would have made that too, no stream reads
-    /// it, or the user has said so.
+    /// Whether a memory may begin undefined: the new model would have made that too, or the user has
+    /// said so.
     pub fn may_be_undefined(&self, memory: u32) -> bool {
         let (both, graph) = (&self.both, &self.both.graphs.new);
-        !both.is_live.new[graph.leaf_of(memory)]
-            || self.matches.is_certain(both, memory)
+        self.matches.is_certain(both, memory)
             || self.sources[memory] == Source::WorkedOut && self.reads_unchanged(memory)
             || both.answer_for(memory).is_some()
             || graph.remembered(memory).is_none() && both.is_named(memory)
@@ -208,15 +207,22 @@ impl Mapping {
         Some(self.matches.of_new[memory].filter(|_| !self.is_restarted(memory))?.group)
     }
 
+    /// Whether each new leaf feeds a stream that has `ended`, or else one that has not. `old` has the old
+    /// leaves at K - 1.
+    pub fn feeds_streams(&self, old: &Numbered<Value>, ended: bool) -> Numbered<bool> {
+        let graph = &self.both.graphs.new;
+        let has_ended = |output: Leaf| {
+            let value = self.both.pairs.variables[output].map(|it| old[it]);
+            value.is_some_and(|it| it.is_err_and(|it| it != Undefined::Unknown))
+        };
+        graph.upstream(graph.outputs.iter().copied().filter(|&it| has_ended(it) == ended), |_| true)
+    }
+
     /// An undefined value would stay for ever, and no edit could mend the stream that it has ended. So
     /// it starts afresh, unless the new model would have made it too.
     fn cure_ended_streams(&mut self, now: &Checkpoint) {
         let (graph, values) = (&self.both.graphs.new, self.values(now));
-        let has_ended = |&output: &Leaf| {
-            let value = self.both.pairs.variables[output].map(|old| values.old[old]);
-            value.is_some_and(|it| it.is_err_and(|it| it != Undefined::Unknown))
-        };
-        let is_needed = graph.upstream(graph.outputs.iter().copied().filter(has_ended), |_| true);
+        let is_needed = self.feeds_streams(&values.old, true);
         let cured = Vec::from_iter(self.pres().filter(|&memory| {
             is_needed[graph.leaf_of(memory)]
                 && values.memories[memory].as_ref().is_ok_and(|value| value.is_err())

@@ -131,8 +131,10 @@ impl Mapping {
         let (graphs, Values { old, memories, faults }) = (&self.both.graphs, self.values(at));
         let mut questions = Vec::new();
         let mut ask = |name, reason| questions.push(Question { name, reason });
+        let is_needed = std::cell::LazyCell::new(|| self.feeds_streams(&old, false));
+        let is_harmless = |it| !is_needed[graphs.new.leaf_of(it)] || self.may_be_undefined(it);
         let memories = Vec::from_iter((0..).zip(memories.0).filter_map(|(memory, value)| {
-            let value = value.and_then(|it| match it.is_ok() || self.may_be_undefined(memory) {
+            let value = value.and_then(|it| match it.is_ok() || is_harmless(memory) {
                 true => Ok(it),
                 false => Err(Reason::Undefined),
             });

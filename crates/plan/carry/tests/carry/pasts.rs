@@ -83,3 +83,12 @@ fn an_undefined_value_that_the_new_model_would_not_have_made_is_refused() {
         assert!(run.carried(&model, &carry).is_err());
     }
 }
+
+#[test]
+fn a_stream_that_ends_while_its_mending_is_prepared_does_not_hold_up_the_change() {
+    let text = |step| main_of("x: int", &format!("let x = (0 -> pre x) + {step}; tel"));
+    let (mut run, model) = (after(&text("10 div v"), "v=1"), load(&text("v")));
+    let carry = run.carry(&model, "").unwrap();
+    run.ticks("v=0");
+    assert!(run.carried(&model, &carry).is_ok());
+}
