@@ -1,6 +1,7 @@
 use crate::arguments::DirArgs;
 use anyhow::ensure;
-use deploy::{Cluster, api};
+use deploy::Cluster;
+use deploy::api::{self, Moves};
 use futures_util::future::join_all;
 use net::{Client, Error};
 use std::time::{Duration, Instant};
@@ -24,26 +25,37 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let (client, hosts) = (cluster.client()?, cluster.network.directory.all());
     let stops = hosts.keys().map(|&host| stop(&cluster, &client, host));
-    let mut failures = 0;
+    let (mut failures, mut added) = (0, Moves::new());
     for (host, outcome) in
         hosts.values().zip(net::runtime_for(hosts.len())?.block_on(join_all(stops)))
     {
-        if let Err(error) = outcome {
-            eprintln!("host {}: {error}", host.name);
-            failures += 1;
+        match outcome {
+            Ok(coming) => added.extend(coming.into_iter().filter(|it| !hosts.contains_key(&it.0))),
+            Err(error) => {
+                eprintln!("host {}: {error}", host.name);
+                failures += 1;
+            }
         }
     }
+    for host in added.values() {
+        eprintln!(
+            "host {}: a change is adding it, so it may run on; once that has ended, give `stop` the client bundle that it wrote",
+            host.name
+        );
+    }
+    failures += added.len();
     ensure!(
         failures == 0,
         "{failures} of {} hosts did not confirm that they have stopped",
-        hosts.len()
+        hosts.len() + added.len()
     );
     Ok(())
 }
 
 /// A local run has ended when its directory is free; a host has when it took the order and no
-/// longer listens.
-async fn stop(cluster: &Cluster, client: &Client, host: u32) -> Result<(), Error> {
+/// longer listens. Gives the hosts of any change that it knew to be under way.
+async fn stop(cluster: &Cluster, client: &Client, host: u32) -> Result<Moves, Error> {
+    let mut coming = Moves::new();
     let (local, began, mut accepted) = (cluster.manifest.local, Instant::now(), false);
     while began.elapsed() < api::LINGER + 2 * LIMIT {
         let answer = match accepted {
@@ -51,9 +63,13 @@ async fn stop(cluster: &Cluster, client: &Client, host: u32) -> Result<(), Error
             true => client.get(api::supervisor(host), api::MOVES, LIMIT).await,
         };
         match answer {
-            Ok(_) => accepted = true,
-            _ if cluster.is_stopped() => return Ok(()),
-            Err(Error::Unreachable { .. }) if accepted && !local => return Ok(()),
+            Ok(_) if accepted => {}
+            // An earlier release answers with nothing.
+            Ok(body) => {
+                (accepted, coming) = (true, serde_json::from_slice(&body).unwrap_or_default())
+            }
+            _ if cluster.is_stopped() => return Ok(coming),
+            Err(Error::Unreachable { .. }) if accepted && !local => return Ok(coming),
             // A local run that holds its directory and does not listen is starting or ending.
             Err(error) if !accepted && !local => return Err(error),
             Err(_) => {}

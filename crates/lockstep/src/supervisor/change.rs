@@ -60,6 +60,8 @@ struct Leases {
     /// Each with its end.
     hold: Option<(u64, Instant)>,
     stage: Option<Instant>,
+    /// Those of the owner's plan that this host has been told of.
+    hosts: api::Moves,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -84,6 +86,14 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Prospect {
     pub fn hold(&self) -> Option<u64> {
         lock(&self.leases).hold.map(|(tick, _)| tick)
+    }
+
+    /// The hosts that it knows to be in a plan which is decided on, or about to be.
+    pub fn hosts(&self) -> api::Moves {
+        let leases = lock(&self.leases);
+        let mut hosts = leases.stage.map(|_| leases.hosts.clone()).unwrap_or_default();
+        hosts.extend(lock(&self.decided).iter().flat_map(|it| it.keepers.clone()));
+        hosts
     }
 
     pub fn has_ended(&self) -> bool {
@@ -190,6 +200,7 @@ async fn take(host: &Arc<Host>, step: Step) -> Result<()> {
         }
         Step::Bequeath { turn, next, heirs } => {
             host.make_way(turn, next).await?;
+            lock(&host.prospect.leases).hosts.clone_from(&heirs);
             // One that is down must not hold up the change.
             let network = change::reaching(&host.bundle.network, &heirs);
             copy_to(host, &network, heirs.into_keys().collect()).await;
@@ -302,6 +313,7 @@ impl Host {
         relief.catalogue().map_or(Ok(()), |it| self.watch_ahead(it))?;
         let mut leases = lock(&self.prospect.leases);
         leases.claim(plan)?;
+        leases.hosts = bundle.network.directory.all();
         leases.stage = Some(Instant::now() + STAGE_LEASE);
         self.processes().relief.replace(relief);
         self.due.notify_one();

@@ -60,9 +60,10 @@ async fn survey(host: Shared, Path(cursor): Path<u64>) -> impl IntoResponse {
     Packed((status, (health, media), recent))
 }
 
-async fn stop(host: Shared) {
+async fn stop(host: Shared) -> Json<Moves> {
     host.events.note(Fact::Command(Command::plain("stop")));
-    host.stop.notify_one()
+    host.stop.notify_one();
+    Json(host.prospect.hosts())
 }
 
 async fn moves(host: Shared) -> Json<Moves> {

@@ -18,6 +18,7 @@ mod repeated_backup;
 mod replay;
 mod retiring;
 mod safe_values;
+mod stopping;
 #[path = "../support/mod.rs"]
 mod support;
 mod tuples;

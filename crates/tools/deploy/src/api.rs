@@ -31,7 +31,7 @@ pub const LOGBOOK_BYTES: u64 = 4 << 20;
 pub const COMMAND: &str = "/v1/command";
 /// `POST` an [`Order`]: answers, once it is carried out, with the nodes' [`NodeStatus`]es.
 pub const ORDER: &str = "/v1/order";
-/// `POST`: ends the host's share of the run.
+/// `POST`: ends the host's share of the run. Gives the hosts of any change that is under way.
 pub const STOP: &str = "/v1/stop";
 /// `GET`: a stream that is silent until the run ends, and then sends one line. From that line on
 /// nothing more is saved, and the recorders stay up until every such stream has been closed by
