@@ -1,7 +1,7 @@
 //! Clients that resume: with a cursor, or with an event's id.
 
 use crate::console::Console;
-use crate::fixture::{RUN, copy, sandbox};
+use crate::fixture::{RUN, copy, sandbox, steps};
 use crate::hosts::Deployment;
 use crate::support::{Sandbox, eventually, signal};
 use rustix::process::Signal;
@@ -16,11 +16,12 @@ fn tick(line: &str) -> u64 {
 #[test]
 fn a_cursor_is_told_of_another_history_although_its_oldest_ticks_are_pruned() {
     let site = sandbox();
-    let run =
-        |seed, ticks| site.ok(&format!("{RUN} --random-inputs --seed {seed} --ticks {ticks}"));
-    run(1, 40);
+    site.write("one.csv", &steps(110));
+    site.write("other.csv", &steps(110).replace("\n50,1\n", "\n50,9\n"));
+    let run = |inputs, ticks| site.ok(&format!("{RUN} --inputs {inputs}.csv --ticks {ticks}"));
+    run("one", 40);
     copy(&site.path("run"), &site.path("earlier"));
-    run(1, 100);
+    run("one", 100);
     site.ok("watch --dir run c --cursor cursor");
     fs::copy(site.path("cursor"), site.path("same")).unwrap();
     site.ok("prune --dir run --before 10");
@@ -29,7 +30,7 @@ fn a_cursor_is_told_of_another_history_although_its_oldest_ticks_are_pruned() {
     fs::remove_dir_all(site.path("run")).unwrap();
     fs::rename(site.path("earlier"), site.path("run")).unwrap();
     site.ok("prune --dir run --before 10");
-    run(2, 110);
+    run("other", 110);
     site.expect(1, "c now has other values", "watch --dir run c --cursor cursor");
 }
 
