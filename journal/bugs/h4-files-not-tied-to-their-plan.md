@@ -46,6 +46,7 @@ the manifest and the opening, and a program with carried state against the openi
 | After a change, the settings of the start before passed when put back, and a sensor left the field. | The count went on from the network's, which a switch leaves one behind. | It goes on from the settings' own. |
 | A flipped bit in a bundle's `client/model.bin` kept the host out, and after a power cut its zone. | The host checked files that only its checker reads. | The checker checks them, and that they are of its host's plan. |
 | A host whose `disk.json` had been made anew after a change could not fetch its plan again. | The record named the changed plan, which the bundle does not know. | It names the bundle's. |
+| A deployment of one host discarded a damaged plan, and never fetched it again. | It waited to hear of the change from a neighbour. | It goes by its opening, if that is the listed one, and finds the files on its own disks. |
 | Giving a shared reader's bundle its inventory locked the other users out. | The new files are private. | A shared directory stays as it is. |
 
 Each has a test, the last in `upgrade/same_plan.rs`.

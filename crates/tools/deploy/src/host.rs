@@ -58,6 +58,8 @@ pub struct HostBundle {
     pub witness: Witness,
     /// Why the plan that a change had brought is not used. The host fetches it again, as after a wipe.
     pub discarded: Option<Error>,
+    /// By which that plan came, if the file that says so is sound. The host may have nobody to ask.
+    pub(crate) to_fetch: Option<crate::change::Succession>,
     /// Whether an earlier release wrote its files, and so made no inventory.
     pub(crate) is_unlisted: bool,
 }
@@ -82,7 +84,9 @@ impl HostBundle {
             Err(error) => (None, Some(error)),
         };
         let bundle = brought.map_or_else(|| Self::read(dir, data, share), Ok)?;
-        Ok(Self { original, discarded, ..bundle })
+        let is_known = discarded.is_some() && inventory::check(data, &[names::OPENING]).is_ok();
+        let to_fetch = is_known.then(|| Opening::read(data).ok()?.succession).flatten();
+        Ok(Self { original, discarded, to_fetch, ..bundle })
     }
 
     /// Any plan in `data` that has followed this one.
@@ -188,6 +192,7 @@ impl HostBundle {
             listen,
             witness,
             discarded: None,
+            to_fetch: None,
             is_unlisted: false,
         })
     }

@@ -182,3 +182,17 @@ fn a_bundles_files_for_the_checker_keep_no_host_out_and_are_not_read() {
     copy(&site, dirs.1[0], dirs.0);
     assert_starts_unchecked();
 }
+
+#[test]
+fn a_host_with_no_neighbour_gets_its_damaged_plan_again_from_its_own_disks() {
+    let site = site();
+    site.write("hosts.toml", &format!("[[host]]\nname = 'h1'\naddress = '{}.1'\n", site.subnet()));
+    let mut it = crate::hosts::Deployment::begin(site, 1, PLAN);
+    change(&it);
+    change(&it);
+    cut_power(&mut it, [1]);
+    it.write("data-h1/client/model.bin", "damaged");
+    it.start(1);
+    it.await_more(5);
+    it.ok("verify --dir client");
+}

@@ -112,13 +112,14 @@ impl HostBundle {
         handover::switch(&self.data)
     }
 
-    /// The succession that one of its recorders has seen decided.
+    /// The succession that one of its recorders has seen decided, or that of a plan whose files it has discarded.
     pub fn decided(&self) -> Option<Succession> {
         let nodes = self.share.members.iter().map(|member| &member.node);
         let disks =
             nodes.filter(|it| it.role == crate::Role::Recorder).map(|it| self.disk_of(&it.name));
         let mut all = disks.filter_map(|disk| Succession::of(&recorder::successor(&disk)?));
         all.find(|it| it.turn == self.turn() + 1 && it.is_news(&self.network, self.turn()))
+            .or_else(|| self.to_fetch.clone())
     }
 }
 
