@@ -138,9 +138,8 @@ async fn goals(args: &Args, cluster: &Cluster) -> Result<Goals> {
         }
         goals.extend(led.into_iter().map(|it| (it, leader(it).other())));
     }
-    // If neither instance has answered, nobody knows that it is where it should be.
-    let is_silent = |controller| pairs[&controller].0.iter().all(Option::is_none);
-    goals.retain(|&controller, &mut goal| leader(controller) != goal || is_silent(controller));
+    // An instance that does not answer may have died since it was last known to lead.
+    goals.retain(|&it, &mut goal| leader(it) != goal || pairs[&it].of(goal).is_none());
     Ok(goals)
 }
 

@@ -1,4 +1,4 @@
-//! A change that meets a late host, a dead recorder or another change.
+//! A change or a switch that meets a late host, a dead recorder or another change.
 
 use crate::change::*;
 use crate::hosts::{CHANGE, Deployment};
@@ -136,4 +136,12 @@ fn a_change_is_decided_whichever_recorder_is_down_or_paused() {
         crate::await_more(&site, "run", "sum", 10);
         assert_sums(&site, "run", changed_at(&site, "run"));
     }
+}
+
+/// A paused supervisor stands in for a host that has died too lately for a takeover.
+#[test]
+fn switch_home_does_not_take_a_silent_home_for_the_leader() {
+    let it = Deployment::new(3, true);
+    signal(it.hosts[0].as_ref().unwrap().pid(), Signal::STOP);
+    it.expect(1, "could not go home: the home of", "switch --dir client --home");
 }
