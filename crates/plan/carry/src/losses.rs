@@ -147,7 +147,18 @@ impl Mapping {
         let mut gone: FxHashMap<_, Vec<_>> = FxHashMap::default();
         let kept =
             FxHashSet::from_iter((0..graphs.new.input_count).filter_map(|it| self.old_input(it)));
-        for input in (0..graphs.old.input_count).filter(|it| !kept.contains(it)) {
+        let is_gone = |it: &Leaf| *it < graphs.old.input_count && !kept.contains(it);
+        let all_gone = || (0..graphs.old.input_count).filter(is_gone);
+        // Whatever its type, an input is related to those if it feeds one that is now a variable, or was
+        // a variable that one fed.
+        let defined =
+            both.pairs.variables.numbered().filter(|it| it.1.as_ref().is_some_and(is_gone));
+        let feeds_gone = graphs.new.upstream(defined.map(|it| it.0), |_| true);
+        let was_fed = graphs.old.downstream(all_gone());
+        let is_related =
+            |it: Leaf| feeds_gone[it] || both.pairs.variables[it].is_some_and(|old| was_fed[old]);
+        let any_gone = some_of(all_gone().map(|it| graphs.old.variables[it].path.clone()));
+        for input in all_gone() {
             let variable = &graphs.old.variables[input];
             gone.entry(discriminant(&variable.kind)).or_default().push(variable.path.clone());
         }
@@ -164,7 +175,9 @@ impl Mapping {
         };
         let ask = |input| {
             let variable = &graphs.new.variables[input];
-            let reason = Reason::MayReplace(gone.get(&discriminant(&variable.kind))?.clone());
+            let names = gone.get(&discriminant(&variable.kind));
+            let reason =
+                Reason::MayReplace(names.or(is_related(input).then_some(&any_gone))?.clone());
             Some(Question { name: variable.path.clone(), reason })
         };
         (0..graphs.new.input_count).filter(is_open).filter_map(ask).collect()

@@ -92,3 +92,17 @@ fn a_stream_that_ends_while_its_mending_is_prepared_does_not_hold_up_the_change(
     run.ticks("v=0");
     assert!(run.carried(&model, &carry).is_ok());
 }
+
+#[test]
+fn an_input_that_takes_the_place_of_one_of_another_type_is_asked_about() {
+    let plain = "node m(busy: bool) returns (go: bool); let go = not busy; tel";
+    let counted = "node m(count: int) returns (go: bool); var busy: bool;
+        let busy = count > 0; go = not busy; tel";
+    for (old, set, new, name, row) in [
+        (plain, "busy=true", counted, "count", "count,4"),
+        (counted, "count=4", plain, "busy", "busy,busy"),
+    ] {
+        assert_eq!(after(old, set).questions(new, ""), name);
+        assert_eq!(after(old, set).changed(new, row).ticks(""), "go=false");
+    }
+}
