@@ -4,6 +4,8 @@ One file for each design decision: the problem, the options with their numbers, 
 failed. A figure here is from the time of its decision. [Performance](../docs/performance.md) has the
 current ones, and [the architecture](../docs/internals/architecture.md) shows where each part fits.
 
+[Bugs](bugs/README.md) has one account for each bug: how it showed, its cause, its fix and its test.
+
 ## From text to a graph
 
 | File | Question |

@@ -1,0 +1,55 @@
+//! Open bugs that a script in `../shared/repro` shows on real processes. `--ignored` runs them.
+//!
+//! The scripts need root, Python and nftables, and keep to network namespaces of their own.
+
+use std::io::{self, Write};
+use std::path::Path;
+use std::process::Command;
+
+/// The script, with any flags, must find that its promise holds.
+fn assert_holds(case: &str) {
+    let mut words = case.split(' ');
+    let scripts = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/repro");
+    let script = scripts.join(words.next().unwrap()).with_extension("py");
+    if !script.exists() {
+        // The test harness would hide an `eprintln!`.
+        let note = format!("skipped: there is no {}\n", script.display());
+        return io::stderr().write_all(note.as_bytes()).unwrap();
+    }
+    let mut python = Command::new("python3");
+    python.arg("-B").arg(script).args(words).env("LOCKSTEP", env!("CARGO_BIN_EXE_lockstep"));
+    let output = python.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}
+
+macro_rules! expected_to_fail {
+    ($($name:ident: $case:literal,)*) => {$(
+        #[test]
+        #[ignore = "expected to fail: journal/bugs/open.md"]
+        fn $name() {
+            assert_holds($case)
+        }
+    )*};
+}
+
+expected_to_fail! {
+    a_change_keeps_a_wrong_value: "known/change_drops_a_wrong_value",
+    earlier_plans_are_dropped_in_time: "known/earlier_plans_are_never_dropped",
+    a_disk_from_an_undone_change_stops_no_other: "files/undone_change_spreads_from_one_disk",
+    a_host_from_an_undone_change_stops_no_other: "known/host_from_undone_change_stops_the_others",
+    a_disk_from_an_undone_change_is_repaired: "known/disk_from_undone_change_is_not_repaired",
+    two_disks_from_before_a_change_are_repaired: "known/two_disks_from_before_a_change",
+    a_change_does_not_hold_a_region_that_is_ahead: "known/change_holds_a_region_that_is_ahead",
+    nor_does_one_that_is_doomed: "known/change_holds_a_region_that_is_ahead --doomed",
+    a_large_state_starts: "files/large_state_never_starts",
+    a_recorder_restarts_while_another_is_dead: "known/second_recorder_cannot_restart",
+    a_controller_that_dies_as_it_starts_hides_no_tick: "known/controller_dead_in_mid_start_hides_its_ticks",
+    a_leader_that_is_cut_off_is_replaced: "known/cut_off_leader_is_not_replaced",
+    so_is_one_that_is_cut_off_from_its_feeder: "known/cut_off_leader_is_not_replaced --feeder",
+    a_stop_from_a_read_only_bundle_misses_no_host: "edges/stop_from_read_only_bundle",
+    the_rate_holds_on_a_busy_link: "engine/rate_collapses_on_busy_link",
+    a_large_enum_does_not_abort_a_run: "edges/large_enum_aborts_run",
+    exact_reals_do_not_hang_a_check: "edges/exact_reals_hang_check",
+    a_silent_host_delays_no_client_after_a_change: "clients/silent_host_delays_clients_after_change",
+    a_frozen_machine_leaves_a_stall_in_the_events: "clients/frozen_machine_leaves_no_stall",
+}

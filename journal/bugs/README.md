@@ -1,0 +1,134 @@
+# Bugs
+
+The letters and numbers are those of the list that outside testing of 0.4.0 made. [Open bugs](open.md) has those for which no fix has been tried, and the leads.
+
+## Saved history
+
+- [H1: a disk from an abandoned history brought its floor and its model state](h1-abandoned-floor.md)
+- [H2: one old `past.bin` made the checker seal a wrong state](h2-old-past-changes-state.md)
+- [H3: one flipped bit, a stop and a resume lost saved ticks on all three disks](h3-chain-with-a-hole.md)
+- [H4: a missing or old `opening.bin` spoiled all three disks, or drove lamps while nothing was saved](h4-files-not-tied-to-their-plan.md)
+- [H5: a prune mark that was put back alone still hid ticks](h5-prune-mark-put-back-alone.md)
+- [H5: a prune mark spread to other zones and histories](h5-prune-mark-spreads.md)
+- [H6: `run` and `change` deleted a backup, and other folders that they had not made](h6-deleted-what-it-had-not-made.md)
+- [H7: a repeated backup dropped outputs that only it still had](h7-backup-after-prune.md)
+- [H8: `backup` and `verify` exited 0 on a backup with a lost or damaged volume](h8-backup-unrestorable.md)
+- [H8: a backup without `past.bin` passed `verify`](h8-backup-without-its-past.md)
+- [H9: `bundle --from` went on from old data](h9-goes-on-from-old-data.md)
+- [H10: an upgrade freed a held lock, or passed a saved value that differed](h10-upgrade-changes-meaning.md)
+- [H11: damage to a journal's last record passed for a torn write, and a saved tick was made anew](h11-damaged-last-record.md)
+- [H11: a wiped host counted as whole, if it had missed the last change](h11-wiped-host-counts-as-whole.md)
+- [H12: copies were lost or never made while `status` said healthy](h12-copies-not-made.md)
+- [H13: copies of a stopped deployment showed ticks that were never saved](h13-copies-show-unsaved-ticks.md)
+- [H14: hosts that were put back, or begun again from an old copy, made saved ticks anew](h14-put-back-hosts-and-a-second-begin.md)
+- [H15: recorders that are put back with their memory could save ticks anew](h15-recorders-put-back.md)
+- [H16: events stopped being copied, and an upgrade lost the last ones](h16-events-not-copied.md)
+- [H18: with one abandoned disk, `run` and `export` spun for ever](h18-abandoned-disk-hangs.md)
+- [H19: one old or damaged file kept a host out for good, or a deployment from beginning](h19-one-file-keeps-a-host-out.md)
+- [H20: a run that had filled its disk could not be read or pruned, and a prune as root stopped a recorder](h20-full-disk-and-prune.md)
+- [H21: a run of 0.3.0 could not be upgraded if an earlier model of it was now refused](h21-upgrade-blocked-by-earlier-model.md)
+- [H22: an interrupted `change` or `replace` made `bundles` unreadable](h22-draft-passes-for-a-host.md)
+- [H23: `prune` made a paused recorder's late times permanent](h23-prune-seals-late-times.md)
+
+## The wayside
+
+- [W1: one resume with `--inputs`, or one flipped bit, took the sensors out of the field for good](w1-field-inputs-forgotten.md)
+- [W2: at a resume, a refused driver took an input from its owner](w2-owner-loses-input.md)
+- [W3: a Green stayed on under a saved Red after a handover, or while no instance led](w3-green-stranded-at-a-handover.md)
+- [W4: between two Modbus requests, a head showed an aspect that its stream never had, or two at once](w4-heads-between-two-writes.md)
+- [W5: a Green outlasted its age limit, or the gateway, on a Modbus device that answered](w5-green-outlasts-its-limit.md)
+- [W6: after a handover, both hosts wrote one lamp for ever](w6-two-writers-for-good.md)
+- [W7: a change that moved a controller lost the trains of its pause](w7-trains-lost-in-a-move.md)
+- [W8: a held train or failure was lost with whoever held it](w8-trains-lost-with-their-holder.md)
+- [W9: a train that only the standby's driver reported was dropped](w9-train-seen-only-by-standby.md)
+- [W10: a reading of -5 was latched as 2^64 - 5 after a change](w10-kept-reading-changes-sign.md)
+- [W10: a record was torn between two Modbus requests](w10-record-torn-by-requests.md)
+- [W11: trains were invented on a Modbus unit that answered every request](w11-trains-invented-on-a-sound-unit.md)
+- [W12: a takeover, a restart or a change latched a train again](w12-trains-latched-twice.md)
+- [W13: a blocked stderr or terminal hung a driver with Green as its last word](w13-blocked-output.md)
+- [W14: after a machine's clock stood still, ages were too low](w14-ages-after-a-frozen-clock.md)
+- [W15: a driver was cut off in silence](w15-driver-cut-off-in-silence.md)
+- [W16: one dead Modbus device made the lead flap, and a gateway ended in service or could not start](w16-one-device-upsets-the-gateway.md)
+- [W17: a resume took a `--max-age-ms` that a first start refuses](w17-resume-skips-the-age-check.md)
+
+## The model
+
+- [M1: arithmetic on constants lost its exactness through an update or a `pre`](m1-constants-lose-exactness.md)
+- [M2: a comment chose the main node, and a property swallowed the next statement](m2-comments-and-skipped-text.md)
+- [M3: a safe value, a range of controllers and a moved part were misread in silence](m3-files-misread-in-silence.md)
+- [M4: one unexplained mismatch with Kind 2, and a recoding that `change` can miss](m4-what-cannot-be-known.md)
+- [M5: a valid model panicked `change`, could not be backed up, or had its plan refused](m5-valid-models-that-failed.md)
+- [M7: `change` promised a stream that stayed stopped, and halted the railway on a short file](m7-change-misreports-and-halts.md)
+
+## Recovery
+
+- [D1: a late host, an interrupted `change` and one death stopped everything](d1-late-host-and-a-death.md)
+- [D2: a second `change` stopped the railway while a host was down](d2-overlapping-changes.md)
+- [D4: after a `change` that was killed once it was decided, `replace` or `bundles` no longer worked](d4-bundles-left-behind-by-a-change.md)
+- [D4: a killed run refused the model that had been decided, if a client looked at it](d4-busy-disks-pass-for-no-decision.md)
+- [D5: with one recorder down, every change failed and stopped the streams for 4.7 s](d5-first-recorder-down.md)
+- [D7: recovery never ended on a slow link](d7-slow-links.md)
+- [D8: takeovers backed off for minutes](d8-takeovers-back-off.md)
+- [D11: forged handshakes stalled streams, and a replaced host's certificate went on working](d11-strangers-and-old-keys.md)
+- [D12: `restart` hit another run, and one node's crash ended all](d12-wrong-run-and-early-crash.md)
+
+## Answers
+
+- [A1: `watch` skipped saved ticks, or ended in mid-run, and exited 0](a1-watch-skips-ticks.md)
+- [A2: a window by time moved in silence, and `export` had holes after `prune`](a2-windows-move.md)
+- [A3: a client that resumed was not told of another history](a3-cursor-not-told.md)
+- [A4: the checker stood still unseen, and `status` said healthy over a broken `assert`](a4-checker-stands-still.md)
+- [A5: the counts of `status` and `export` fell](a5-counts-fall.md)
+- [A6: a cursor reported a loss that never was, or repeated minutes of values](a6-cursor-false-loss.md)
+- [A7: one `export --times` locked all three recorders against other clients](a7-times-blind-recorders.md)
+- [A8: a far client never learnt of a change, and one silent host delayed clients](a8-far-client-misses-a-change.md)
+- [A8: `bundles/reader` lost the deployment once every host had been replaced](a8-reader-loses-the-deployment.md)
+- [A9: readers failed at a change, and `watch` failed or hung at a run's end](a9-readers-fail-at-a-change.md)
+- [A10: the console said "the run has stopped" while the railway ran](a10-console-says-stopped.md)
+- [A11: with one host paused, the page struck out sound values, and lost contact with the console](a11-page-with-a-silent-host.md)
+- [A12: the page's past had a false change, and metrics lacked zeros](a12-false-history.md)
+- [A13: the page drew `RedYellow` as yellow, and has other small faults](a13-page-details.md)
+- [A14: `watch` said that every copy of a volume was missing or damaged, and nothing was lost](a14-unreadable-is-not-lost.md)
+
+## Tests
+
+- [Q3: the train checks of `chaos` excused any lapse of 60 ms](q3-train-checks-excuse-lapses.md)
+
+## Found during the fixes
+
+- [a spare host that `change` added never found the plan again after losing its data](n-added-spare-never-rejoins.md)
+- [after files in `/dev/shm` were deleted during a change, a node that died never came back](n-cells-deleted-in-a-change.md)
+- [a change ended a stream with an undefined value of the old model](n-change-ends-a-sound-stream.md)
+- [a recorder that cannot reach a quorum keeps all others from opening an era](n-cut-off-recorder-blocks-eras.md)
+- [one flipped bit in a run's copy of its input file stalled it for good](n-damaged-copy-of-inputs.md)
+- [New, and open: a backup whose own last volume is damaged cannot be brought up to date](n-damaged-end-of-a-backup.md)
+- [An input that a change brought back got its reading from before it was dropped](n-dropped-reading-comes-back.md)
+- [a run on one machine whose streams have all ended can never be mended](n-ended-run-cannot-be-mended.md)
+- [The first fixes for lost trains invented some, and stalled beside a dead standby](n-faults-of-the-first-watch-fixes.md)
+- [N: a new Modbus gateway lit more lamps than it could put out in time](n-first-round-lights-green.md)
+- [a `set` that had timed out landed after a later one, and undid it](n-late-set-undoes-a-confirmed-one.md)
+- [N: a running `watch` went on into a restored history](n-live-watch-splices-restore.md)
+- [a new edge detector saw an edge that never was](n-new-delay-sees-false-edge.md)
+- [a paused supervisor keeps the hold of an interrupted `change`](n-paused-supervisor-keeps-hold.md)
+- [three ways in which the fix of H5 forgot a prune](n-prunes-that-were-forgotten.md)
+- [N: a Modbus device that refused one value kept its Green for good](n-refused-value-strands-green.md)
+- [a rename gave an input or a lamp another safe value](n-rename-changes-safe-value.md)
+- [after `replace`, the client bundle refuses the old machine that runs on](n-replace-cuts-client-from-old-machine.md)
+- [an input that took another's place started at zero, and nothing asked](n-replaced-input-starts-at-zero.md)
+- [a path named the call of another variable](n-replay-path-names-other-call.md)
+- [One `sudo lockstep status` after a change took a client bundle from its owner](n-root-takes-a-client-bundle.md)
+- [a row that gave a new input an old variable had no effect](n-row-for-new-input-ignored.md)
+- [N: with a slow reader, `lockstep field` left Green as the last word on its later streams](n-slow-reader-starves-lamps.md)
+- [`stop` exited 0 while hosts that a change had added ran on](n-stop-misses-added-hosts.md)
+- [a restore held an old substitute as if it had been `set`](n-substitute-becomes-set-value.md)
+- [A leader with no driver latched safe values although its standby's driver was sound](n-substitutes-before-the-takeover.md)
+- [a suspended reader of a stopped run keeps it from resuming](n-suspended-reader-keeps-run-down.md)
+- [on slow disks `switch` often fails, and a takeover takes 0.6 s](n-switch-fails-on-slow-disks.md)
+- [`switch --home` exited 0 while a home's host was dead](n-switch-home-passes-a-dead-home.md)
+- [`switch` does not see that a standby is cut off, and hands over the others](n-switch-to-cut-off-standby.md)
+- [N: a window by time was empty if the first stream did not exist then, or had ended](n-time-window-by-first-stream.md)
+- [a `set` that times out and is latched later is not in `events`](n-unconfirmed-set-is-no-event.md)
+- [after `replace` had missed one living host, no era opened until the new machine started](n-unstarted-replacement-blocks-eras.md)
+- [a carried value did not reach a lock in a `condact`, and a new hold lost one](n-value-ignored-in-condact.md)
+- [N: `/v1/values` on a run's own console was cut off at the run's end](n-values-cut-at-end-of-run.md)
+- [once a wrong value is in a controller's state, `backup` and `change` fail for good](n-wrong-value-blocks-backup.md)

@@ -1,0 +1,36 @@
+# Known bugs for which no fix has been tried yet
+
+Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went first. Those with a script have a test in `crates/lockstep/tests/known_issues.rs`, which is expected to fail.
+
+| Bug | What happens | Script |
+|---|---|---|
+| D3 | One disk or host from an undone change stops the true hosts. Such a disk, or two from before a change, are not repaired. | yes |
+| D6 | `change` holds a region that is ahead for as long as it is ahead, even once the change is doomed. | yes |
+| D7 | A very large state may never start on a loaded machine. It started after 24 s in the last run of its script, whose test may therefore pass. | yes |
+| D9 | With one recorder's host dead, a second recorder cannot restart, so neither can the zone after a power cut. A controller that dies in mid-start hides its saved ticks. | yes |
+| D10 | A leader that is cut off from its neighbours or its feeder is never replaced. | yes |
+| D12 | `stop` from a read-only bundle of an earlier plan misses an added host, and exits 0. | yes |
+| D13 | With no fault, the rate collapses on a busy link that `plan` accepts. | yes |
+| H17, H24 | With `--keep`, a change drops the evidence of a wrong value, and earlier plans are never dropped. | yes |
+| M6 | A very large enum aborts `run`, and very long exact reals hang `check`. | yes |
+| A7 | `verify` does not finish on overloaded recorders. | no |
+| A8 | With one host paused, the first `status` from an old client bundle takes 5 s. | yes |
+| D14, D15, W18 | Some kinds of railway run under 80% on small hosts, gaps are longer than promised, and lamps fall with no fault on a busy machine. | no |
+| D16 | `ask_eras` in `service/src/change` drops zones with no era. No failure is known. | no |
+| Q1 to Q5 | Some tests are sensitive to load, skip themselves, or were weakened, and the deep checks of the log do not run in CI. The manual contradicts itself in places. | no |
+
+## Leads, each seen once or only read
+
+- Under random faults, all three recorders of a zone stayed `starting` for over 60 s, some time after a change. One refused connections. The record was lost, and 14 more runs of that seed (9001)
+  did not show it.
+- In one of nine such runs, at a load of 300, one substitute was latched at the tick of a change that moved 22 instances while two media were killed. In another, `unchecked` was raised.
+- `a_host_with_nothing_to_run_follows_a_change_that_it_has_missed` failed once, and passed in all later runs.
+- Adding to a backup of 0.4.0 was once refused for pruned outputs, with no prune since that backup. The run had an ended stream.
+- Since W8's fix, the tester's script for a `switch` to a rebooted standby cannot set its case up. Its replacement holds, but a second tester judged it less strict: it does not
+  check that the standby led, and a later train could stand in for the missed one.
+- A deployment of one host has nobody to fetch its plan from if `opening.bin` or `settings.json` is damaged after a change.
+- Data that is put back by renaming keeps its birth time, so it probably passes for a power cut.
+- `adopt` does not compare an offered chain with a log that has no gap while another has one.
+- A feeder that has never heard its instance takes a `set` as if that led.
+- Two ditto marks in a note column swallow a row of a Modbus map or of a file of safe values.
+- `no_changed_file_of_a_deployment_panics_its_reader` now stops at the checksum for some files, so it no longer reaches the code that reads bundles of 0.4.0.
