@@ -1,8 +1,9 @@
 //! A watch of earlier plans' ticks, while the hosts that keep them are of no use.
 
 use crate::hosts::Deployment;
-use crate::support::signal;
-use rustix::process::Signal;
+use crate::support::eventually;
+use client::watch::{Options, Watch};
+use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
 
 /// `disable` takes every host's copy out of reach, and `mend` brings them back.
@@ -30,7 +31,9 @@ fn a_disk_that_cannot_be_read_is_not_taken_for_one_that_lacks_a_volume() {
     };
     let fail = |it: &mut Deployment, host: usize| {
         let nodes = it.hosts[host - 1].as_ref().unwrap().children();
-        nodes.into_iter().for_each(|node| signal(node, Signal::STOP));
+        // One of the old plan may have ended meanwhile.
+        let nodes = nodes.into_iter().filter_map(|node| Pid::from_raw(node as i32));
+        nodes.for_each(|node| kill_process(node, Signal::STOP).unwrap_or(()));
         let [disks, aside] = paths(it, host);
         fs::rename(&disks, aside).unwrap();
         // A link to itself gives an error for everything below it.
@@ -43,4 +46,16 @@ fn a_disk_that_cannot_be_read_is_not_taken_for_one_that_lacks_a_volume() {
         fs::rename(aside, disks).unwrap();
         it.start(host);
     });
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-lagging-watch-misses-a-stop.md"]
+fn a_watch_that_is_still_in_an_earlier_plans_ticks_ends_after_a_stop() {
+    let it = Deployment::new(3, false);
+    it.make_change();
+    let cluster = deploy::Cluster::open(&it.path("bundles/client")).unwrap();
+    let mut watch = Watch::new(&cluster, &Options::default()).unwrap();
+    watch.poll().unwrap();
+    it.ok("stop --dir bundles/client");
+    eventually("it ends", || (!matches!(watch.poll(), Ok(Some(_)))).then_some(()));
 }

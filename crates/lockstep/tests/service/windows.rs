@@ -1,6 +1,6 @@
 //! A window of ticks or of times is given whole, or refused.
 
-use crate::{RUN, column, site};
+use crate::{RUN, await_more, column, site};
 
 #[test]
 fn a_window_neither_moves_nor_has_holes_where_a_stream_has_ended_or_is_pruned() {
@@ -20,6 +20,11 @@ fn a_window_neither_moves_nor_has_holes_where_a_stream_has_ended_or_is_pruned() 
     let first = sums.partition_point(|&it| it < after);
     assert_eq!(column(&late, "sum"), column(&stored, "sum")[first..]);
 
+    // No stream of a backup goes on.
+    site.ok("backup --dir run --out copy");
+    let all = site.ok(&format!("export --dir copy broken sum --to {}", at(after + 600_000)));
+    assert_eq!(column(&all, "sum"), column(&stored, "sum"));
+
     site.ok("prune --dir run --before 60");
     for command in ["export", "replay", "watch"] {
         site.expect(
@@ -31,8 +36,35 @@ fn a_window_neither_moves_nor_has_holes_where_a_stream_has_ended_or_is_pruned() 
     for command in ["export", "watch"] {
         site.expect(2, "tick 49 is gone", &format!("{command} --dir run sum --to 50"));
     }
-    let by_input = site.ok(&format!("replay --dir run step sum --from {}", at(steps[0])));
+    let by_input = site.ok(&format!("replay --dir run step sum --from {}", at(steps[0] - 60_000)));
     assert_eq!(column(&by_input, "sum"), column(&stored, "sum"));
     let all = site.ok("export --dir run");
     assert_eq!(column(&all, "sum"), column(&stored, "sum")[60..]);
+}
+
+#[test]
+fn a_cursor_has_lost_nothing_of_a_stream_that_ended_before_changes_and_a_prune() {
+    let site = site();
+    let write = |step| {
+        let equations =
+            format!("n = 0 -> pre n + {step}; early = 1 div (if n >= 5 then 0 else 1);");
+        site.write(
+            "m.lus",
+            &format!("node m(x: int) returns (early, n: int); let {equations} tel"),
+        );
+    };
+    write(1);
+    let mut run = site.start("m.lus --controllers 1");
+    let mut last = String::new();
+    for step in [2, 3] {
+        await_more(&site, "run", "n", 10);
+        write(step);
+        last = site.ok("change --dir run m.lus --controllers 1 --yes");
+    }
+    await_more(&site, "run", "n", 10);
+    site.ok("stop --dir run");
+    run.exit_code();
+    site.ok("watch --dir run --cursor cursor");
+    site.ok(&format!("prune --dir run --before {}", last.trim()));
+    site.ok("watch --dir run --cursor cursor");
 }

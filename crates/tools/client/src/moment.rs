@@ -37,25 +37,27 @@ fn find(timeline: &mut Timeline, track: &Track, wanted: u64) -> Result<(Found, b
     Ok((Found { tick: track.end(), is_ahead: true }, track.goes_on() && !has_none_left))
 }
 
-/// By the clock of the first of `columns` that was under way then, or else of the very first.
+/// By the clock of the first of `columns` that was under way then, or else the first tick that any has
+/// after that time, or else the end of the longest.
 fn tick_at(
     timeline: &mut Timeline,
     columns: &[(Side, trace::Column)],
     ms: u64,
 ) -> Result<Option<Found>, Error> {
-    let mut first = None;
+    let (mut nearest, mut gone) = (Vec::new(), None);
     for (side, column) in columns {
         let track = timeline.tracks(*side, std::slice::from_ref(column))?.remove(0);
         match find(timeline, &track, ms)? {
             (found, true) => return Ok(Some(found)),
-            (_, false) if track.is_pruned && track.first() == track.end() => {
-                let gone = Error::TimeGone { name: column.name.clone(), first: track.end() };
-                first.get_or_insert(Err(gone))
+            (_, false) if track.is_pruned && track.pieces.iter().all(|it| it.ticks.is_empty()) => {
+                gone = Some(Error::TimeGone { name: column.name.clone(), first: track.first() });
             }
-            (found, false) => first.get_or_insert(Ok(found)),
-        };
+            (found, false) => nearest.push(found),
+        }
     }
-    first.transpose()
+    let later = nearest.iter().filter(|it| !it.is_ahead).min_by_key(|it| it.tick);
+    let found = later.or(nearest.iter().max_by_key(|it| it.tick));
+    found.copied().map(Ok).or(gone.map(Err)).transpose()
 }
 
 /// The ticks of some moments, by the columns that `patterns` name, or else by the streams.

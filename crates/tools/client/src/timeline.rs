@@ -112,7 +112,9 @@ impl Track {
         self.is_pruned |= !self.pieces.is_empty() && self.first() < floor;
         let gone = self.pieces.iter().skip(1).take_while(|next| next.ticks.start <= floor);
         let gone = gone.zip(&self.pieces).take_while(|it| it.1.ticks.start < floor).count();
-        self.pieces.drain(..gone);
+        // An empty piece has lost no tick, so the one before it says where the last was.
+        let gone = self.pieces.iter().take(gone + 1).rposition(|it| !it.ticks.is_empty());
+        self.pieces.drain(..gone.unwrap_or(0));
         for Piece { ticks, .. } in &mut self.pieces {
             ticks.start = floor.clamp(ticks.start, ticks.end);
         }
