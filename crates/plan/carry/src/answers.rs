@@ -130,6 +130,14 @@ impl Answers {
                 *own = if own.rank < told.rank { told } else { *own };
             }
         }
+        // And it goes on holding a value that is given to that output. Inner calls come first.
+        for variable in graphs.new.variables.iter().rev() {
+            if let Some(&told) = held.get(&variable.leaf).and_then(|it| resolved.of_leaves.get(it))
+                && matches!(told.answer, Answer::Value(_))
+            {
+                resolved.of_leaves.insert(variable.leaf, told);
+            }
+        }
         Ok(resolved)
     }
 }

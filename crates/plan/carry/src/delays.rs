@@ -13,7 +13,6 @@ use reference::rule::{Leaf, Rule};
 #[derive(Clone, Copy, Default)]
 struct Origins {
     old: bool,
-    new_input: bool,
     /// New state that reads its own past, or that the user starts afresh.
     new_state: bool,
 }
@@ -33,7 +32,7 @@ impl Mapping {
                     return true;
                 }
                 delays[memory] = Some(read);
-                if read.old && both.is_live.new[leaf] && (!read.new_input || both.feeds_old[leaf]) {
+                if read.old && both.is_live.new[leaf] {
                     let name = graph.name_of_memory(memory);
                     questions.push(Question { name, reason: Reason::UnknownPast });
                 }
@@ -56,7 +55,7 @@ impl Mapping {
                     Origins { new_state: true, ..none }
                 }
                 _ if is_old(leaf) => Origins { old: true, ..none },
-                Rule::Input(_) => Origins { new_input: true, ..none },
+                Rule::Input(_) => none,
                 Rule::Memory(memory) if graph.is_arrow(memory) => none,
                 Rule::Memory(memory) if !self.is_new(memory) => Origins { old: true, ..none },
                 Rule::Memory(memory) => {
@@ -64,7 +63,6 @@ impl Mapping {
                 }
                 ref rule => rule.operands().iter().fold(none, |sum, &it| Origins {
                     old: sum.old || all[it].old,
-                    new_input: sum.new_input || all[it].new_input,
                     new_state: sum.new_state || all[it].new_state,
                 }),
             };

@@ -66,7 +66,9 @@ impl Mapping {
     pub fn is_given(&self, memory: u32) -> bool {
         let is_paired =
             self.matches.of_new[memory].is_some_and(|it| matches!(it.key, Key::Operand(_)));
-        is_paired || matches!(self.both.answer_for(memory), Some(Answer::Value(_)))
+        is_paired
+            || self.holds_given(memory)
+            || matches!(self.both.answer_for(memory), Some(Answer::Value(_)))
     }
 
     /// Whether a memory is in an equation that the user starts afresh, or in one of its calls.
@@ -92,8 +94,14 @@ impl Mapping {
         let (graph, atoms) = (&self.both.graphs.new, &self.both.pairs.atoms.new);
         graph
             .held_output(memory)
-            .filter(|&it| atoms[it].is_some())
+            .filter(|&it| atoms[it].is_some() || self.holds_given(memory))
             .unwrap_or(graph.memories[memory].of)
+    }
+
+    /// Whether a memory holds an output to which the user has given a value.
+    fn holds_given(&self, memory: u32) -> bool {
+        let output = self.both.graphs.new.held_output(memory);
+        matches!(output.and_then(|it| self.both.answers.answer(it)), Some(Answer::Value(_)))
     }
 
     /// Whether a memory holds the output of a call that ran at every tick until now.
@@ -109,7 +117,9 @@ impl Mapping {
         for memory in Vec::from_iter(self.pres()) {
             let (of, instance) = (graph.memories[memory].of, graph.memories[memory].place.instance);
             let (mut basis, is_overruled) = bases[of];
-            if self.matches.of_new[memory].is_none() && self.holds_unclocked(memory) {
+            if self.holds_given(memory)
+                || self.matches.of_new[memory].is_none() && self.holds_unclocked(memory)
+            {
                 basis = bases[self.operand(memory)].0;
             }
             // A clocked memory holds its operand's value at the last active tick, which may be long ago.

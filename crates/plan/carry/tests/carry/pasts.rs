@@ -106,3 +106,24 @@ fn an_input_that_takes_the_place_of_one_of_another_type_is_asked_about() {
         assert_eq!(after(old, set).changed(new, row).ticks(""), "go=false");
     }
 }
+
+#[test]
+fn a_value_for_the_output_of_an_idle_call_is_what_its_condact_holds() {
+    for around in ["", "v = 0 and"] {
+        let new =
+            main_of("x: bool", &format!("let x = {around} condact(b, Latch(a, rel), false); tel"));
+        for old in [&new, &main_of("x: bool", "let x = a; tel")] {
+            let mut run = after(old, "").changed(&new, "x/q,true");
+            assert_eq!([run.ticks(""), run.ticks("b=true")], ["x=true"; 2], "{old}\n{new}");
+        }
+    }
+}
+
+#[test]
+fn a_new_stream_sees_no_false_edge_of_an_old_and_a_new_input() {
+    let old = "node m(a: bool) returns (x: bool); let x = a; tel";
+    let new = "node m(a, key: bool) returns (x, up: bool); var s: bool;
+        let x = a; s = a and not key; up = s and (true -> not pre s); tel";
+    assert_eq!(after(old, "a=true").questions(new, ""), "s");
+    assert_eq!(after(old, "a=true").changed(new, "key,false").ticks(""), "up=false x=true");
+}
