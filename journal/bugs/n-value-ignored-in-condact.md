@@ -9,7 +9,7 @@ Found by model-run outside testing during the fixes. The second half was a lead 
 - **Fix.** A value passes through the `condact` to the output. A new hold of an old call is that call's output at K - 1. If the old call had a clock too, it is refused
   as [a delay with an unknown past](n-new-delay-sees-false-edge.md).
 - **Missed at first.** Further outside testing showed the other direction: `locked/q,true` did not reach the hold, so the route was free while the clock was off. It does now
-  (`a_value_for_the_output_of_an_idle_call_is_what_its_condact_holds`). A value for a variable that the output only copies does not.
+  (`a_value_for_the_output_of_an_idle_call_is_what_its_condact_holds`). So does a value for a variable that the output copies.
 - **Left as it is.** A `condact` around a new call, or around one without state, starts as at tick 0, with its default.
 - **Cost.** None.
 - **Tests.** `a_value_for_a_clocked_call_reaches_its_state` and `a_call_in_an_expression_that_gains_a_clock_holds_its_last_output` in `plan/carry/tests/carry/pasts.rs`.

@@ -130,12 +130,18 @@ impl Answers {
                 *own = if own.rank < told.rank { told } else { *own };
             }
         }
-        // And it goes on holding a value that is given to that output. Inner calls come first.
-        for variable in graphs.new.variables.iter().rev() {
-            if let Some(&told) = held.get(&variable.leaf).and_then(|it| resolved.of_leaves.get(it))
-                && matches!(told.answer, Answer::Value(_))
-            {
-                resolved.of_leaves.insert(variable.leaf, told);
+        // And it goes on holding a value that is given to that output, or to what that copies.
+        let graph = graphs.new;
+        let outputs = (0..graph.memories.len() as u32).filter_map(|it| graph.held_output(it));
+        let outputs = FxHashSet::from_iter(outputs.chain(held.values().copied()));
+        // Inner calls come first.
+        for &Variable { leaf, .. } in graph.variables.iter().rev() {
+            let Some(output) = held.get(&leaf).or(outputs.get(&leaf)).copied() else { continue };
+            let is_own = |it: &Leaf| graph.variable(*it).is_none_or(|it| !it.is_input);
+            let sources = std::iter::once(output).chain(graph.copied(output).take_while(is_own));
+            let mut rows = sources.filter_map(|it| resolved.of_leaves.get(&it).copied());
+            if let Some(told) = rows.find(|it| matches!(it.answer, Answer::Value(_))) {
+                resolved.of_leaves.insert(leaf, told);
             }
         }
         Ok(resolved)

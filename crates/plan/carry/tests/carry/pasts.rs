@@ -127,3 +127,15 @@ fn a_new_stream_sees_no_false_edge_of_an_old_and_a_new_input() {
     assert_eq!(after(old, "a=true").questions(new, ""), "s");
     assert_eq!(after(old, "a=true").changed(new, "key,false").ticks(""), "up=false x=true");
 }
+
+#[test]
+fn a_value_for_what_an_idle_call_passes_out_is_what_its_condact_holds() {
+    for around in ["", "v = 0 and"] {
+        let text = main_of("x: bool", &format!("let x = {around} condact(b, Lock(a), false); tel"));
+        let lock = "node Lock(on: bool) returns (out: bool); var kept: bool;
+            let kept = on or (false -> pre kept); out = kept; tel node m(";
+        let text = text.replace("node m(", lock);
+        let mut run = after(&text, "").changed(&text, "x/kept,true");
+        assert_eq!([run.ticks(""), run.ticks("b=true")], ["x=true"; 2], "{text}");
+    }
+}
