@@ -1,6 +1,7 @@
 # Bugs
 
 The letters and numbers are those of the list that outside testing of 0.4.0 made. [Open bugs](open.md) has those for which no fix has been tried, and the leads.
+[Costs](costs.md) has what the fixes cost together.
 
 ## Saved history
 
@@ -99,6 +100,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [a spare host that `change` added never found the plan again after losing its data](n-added-spare-never-rejoins.md)
 - [after files in `/dev/shm` were deleted during a change, a node that died never came back](n-cells-deleted-in-a-change.md)
 - [a change ended a stream with an undefined value of the old model](n-change-ends-a-sound-stream.md)
+- [N: a cursor was told that a tick was gone which had never existed](n-cursor-false-loss-for-ended-stream.md)
 - [a recorder that cannot reach a quorum keeps all others from opening an era](n-cut-off-recorder-blocks-eras.md)
 - [one flipped bit in a run's copy of its input file stalled it for good](n-damaged-copy-of-inputs.md)
 - [New, and open: a backup whose own last volume is damaged cannot be brought up to date](n-damaged-end-of-a-backup.md)
@@ -106,6 +108,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [a run on one machine whose streams have all ended can never be mended](n-ended-run-cannot-be-mended.md)
 - [The first fixes for lost trains invented some, and stalled beside a dead standby](n-faults-of-the-first-watch-fixes.md)
 - [N: a new Modbus gateway lit more lamps than it could put out in time](n-first-round-lights-green.md)
+- [N: a `watch` that is still in an earlier plan's ticks at a `stop` never ends](n-lagging-watch-misses-a-stop.md)
 - [a `set` that had timed out landed after a later one, and undid it](n-late-set-undoes-a-confirmed-one.md)
 - [N: a running `watch` went on into a restored history](n-live-watch-splices-restore.md)
 - [a new edge detector saw an edge that never was](n-new-delay-sees-false-edge.md)

@@ -1,0 +1,13 @@
+# What the fixes cost
+
+`scripts/bench junctions 640`, on an idle virtual machine with 32 AMD EPYC cores. The release `09e9a1b` and `d86f8d3` ran in turn, three times each, with fresh seeds, and every saved
+value equalled the reference. Each cell has all three runs.
+
+| | 0.4.0 | With the fixes |
+|---|---|---|
+| Slowest stream, inputs from a file (Hz) | 49.90, 49.86, 49.93 | 49.80, 49.88, 49.88 |
+| CPU (us a controller-tick) | 73.3, 74.4, 74.2 | 77.1, 75.7, 80.6 |
+| Slowest stream, `FIELD=1` (Hz) | 50.02, 49.91, 49.89 | 49.88, 49.91, 49.82 |
+| CPU | 81.3, 76.7, 80.1 | 81.5, 84.0, 90.7 |
+
+So the rate holds, for 4 to 5% more CPU at the median. Standbys, a change's gap, separate machines and the bytes written were not timed. Each bug's account has its own cost.
