@@ -25,10 +25,19 @@ Stored plans fix the size of the log's cells, which left 63 bits. So a question 
 | The leader gives way, and the standby latches what it holds | It repeats every other train that the standby holds. |
 | Comparing counts of trains | One that only the leader saw hides one that only the standby saw, however much later. |
 
+## The other way round
+
+A train that only the leader's driver had seen was lost too, if it was held through a stall and that host then lost power. We had thought that the note had no room to tell of it. But an
+answer takes only 28 of the 63 bits. The rest now name the leader's trains that it has not latched and that no question has named, in one group of 16 inputs. The standby holds those like its
+own, and so asks of them. That question is the acknowledgement on which the leader goes on to the next group, and its answer is the receipt.
+
+A train that is latched at once is not named, since its entry travels with the note. The note has ten bits of the leader's epoch, since the recorders keep a dead leader's last one, and a
+standby would otherwise take it up again at each new era.
+
 ## What is left
 
-The leader does not tell the standby of its trains. So one that only the leader's driver has seen is lost if that host loses power before the commit, and the standby's watch is unbroken. Telling it
-would take the same questions the other way round, for which the note has no room. With only a digest, a standby that found a difference would have to show every track occupied.
+A train is still lost if the only host that saw it loses power before any word has left it: within a trigger, or while its instance is paused, down or cut off. The other host is then in
+the very state of one beside a clear track, and its watch is unbroken. So only a false train on every input at every takeover would cover this.
 
 ## Cost
 
@@ -38,4 +47,5 @@ train's age if the standby tells of it late. Trains in many groups at once [need
 ## Tests
 
 `a_train_that_only_one_driver_reports_is_latched_once` and the next in `crates/testing/sim/tests/watches.rs` failed before. The one after them guards against inventing.
-`through_any_faults_a_train_is_latched_whichever_drivers_report_it` passed on 600 seeds of six trains, and keeps 24. `a_train_that_only_the_leaders_driver_reports_outlives_that_hosts_power` is expected to fail.
+`through_any_faults_a_train_is_latched_whichever_drivers_report_it` passed on 600 seeds of six trains, and keeps 24. `a_train_that_only_the_leaders_driver_reports_outlives_that_hosts_power` and
+`trains_all_over_a_large_controller_outlive_the_only_host_that_has_seen_them` failed before the second fix. `a_train_outlives_a_host_that_could_tell_nobody_of_it` is expected to fail.

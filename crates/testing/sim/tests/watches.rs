@@ -141,6 +141,42 @@ fn so_is_one_that_the_standby_tells_of_in_a_stall_or_long_after() {
 }
 
 #[test]
+fn a_train_that_only_the_leaders_driver_reports_outlives_that_hosts_power() {
+    for seed in 0..12 {
+        let mut track = stalled(seed, true);
+        train_for_one(&mut track, 0, false);
+        if seed % 2 == 1 {
+            track.restart(HOME);
+        }
+        track.run([20, 1_000][seed as usize / 2 % 2]);
+        track.cluster.cut_power(HOME);
+        track.drivers[0] = None;
+        track.run(1_000);
+        track.cluster.wake_all();
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+
+        // A new era has the standby look at the dead leader's last note again.
+        (1..3).for_each(|seat| track.restart(recorder(seat)));
+        track.run(2_000);
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn once_it_is_logged_no_takeover_repeats_it() {
+    for seed in 0..6 {
+        let mut track = stalled(seed, true);
+        train_for_one(&mut track, 0, false);
+        track.run(500);
+        track.cluster.wake_all();
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+        track.cluster.cut_power(HOME);
+        track.drivers[0] = None;
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
+}
+
+#[test]
 fn a_train_that_both_report_is_latched_once_however_late_the_leader_is_told() {
     for seed in 0..30 {
         let mut track = Track::new(seed, true, 0.0);
@@ -259,6 +295,22 @@ fn trains_all_over_a_large_controller_are_not_repeated_at_a_switch_nor_is_one_am
 }
 
 #[test]
+fn trains_all_over_a_large_controller_outlive_the_only_host_that_has_seen_them() {
+    let mut track = Track::of(YARD, 1, true, 0.0);
+    let has_train = |input| input % 37 == 0;
+    READERS.iter().for_each(|&it| track.cluster.pause(it, true));
+    track.run(2_000);
+    let now_ns = track.cluster.now_ns();
+    track.drivers[0].as_mut().unwrap().scan(now_ns, |input| Some(has_train(input).into()));
+    track.run(2_000);
+    track.cluster.cut_power(HOME);
+    track.drivers[0] = None;
+    track.cluster.wake_all();
+    track.trains();
+    assert!((0..512).all(|it| track.arrivals(it as _) == usize::from(has_train(it))));
+}
+
+#[test]
 fn a_dead_standby_is_waited_for_only_once() {
     let mut track = Track::new(1, true, 0.0);
     track.cluster.kill(STANDBY);
@@ -316,13 +368,11 @@ fn a_standby_that_was_away_does_not_repeat_a_train_that_is_logged() {
 
 #[test]
 #[ignore = "expected to fail: journal/bugs/w9-train-seen-only-by-standby.md"]
-fn a_train_that_only_the_leaders_driver_reports_outlives_that_hosts_power() {
-    let mut track = stalled(1, true);
+fn a_train_outlives_a_host_that_could_tell_nobody_of_it() {
+    let mut track = Track::new(1, true, 0.0);
+    track.cluster.pause(HOME, true);
     train_for_one(&mut track, 0, false);
-    track.run(1_000);
     track.cluster.cut_power(HOME);
     track.drivers[0] = None;
-    track.run(1_000);
-    track.cluster.wake_all();
     assert_eq!(track.trains()[0], 1);
 }

@@ -189,7 +189,7 @@ impl Inputs {
                 line.settle();
             }
             line.take_back();
-            (line.deferred, line.untold, sensor.seat) = (0, Duration::ZERO, Some(line.seat));
+            (line.deferred, line.untold, sensor.seat) = (0, line.watch.train, Some(line.seat));
         }
         let scanned = |input: &super::FieldInput| Scanned {
             buffer: input.buffer as usize,
@@ -238,8 +238,8 @@ impl Inputs {
         }
         if let Some(question) = Word::of_other(&log.writer).question() {
             self.has_new_receipt |= self.answers.hear(question, &mut self.lines, clock);
-            self.word = self.answers.word();
         }
+        self.word = self.answers.word(&self.lines, log.writer.epoch());
     }
 
     /// For an instance that stands by. It holds its alarms until the leader has logged them.
@@ -252,6 +252,7 @@ impl Inputs {
         if let Some(answer) = Word::of_other(log).answer() {
             self.has_new_receipt |= self.questions.hear(answer, &mut self.lines);
         }
+        self.has_new_receipt |= self.questions.share(log, &mut self.lines, now);
         self.questions.ask(&mut self.lines, now);
         let is_whole = |it: &Line| it.blind > 0 || it.watch.gap.is_zero();
         self.word = self.questions.word(self.lines.iter().all(is_whole));

@@ -8,6 +8,9 @@
 //! A note has room for one group of inputs. So a standby with trains in several first gives only a digest
 //! of their set, which the leader takes if it has had the same.
 //!
+//! A train that the leader cannot latch at once would be lost with its host, unless the standby has seen it
+//! too. So the leader names those that no question has, and the standby holds and asks of them like its own.
+//!
 //! No clocks are compared. A question may be slow to arrive, which makes its train seem later than one
 //! that the leader has logged. So the leader has it asked *again* before it raises an alarm, and
 //! counts the age from its own request.
@@ -15,7 +18,7 @@
 use super::line::Line;
 use super::{LEASE, MAX_INPUTS};
 use core::time::Duration;
-use quorum::Writer;
+use quorum::{Epoch, Writer};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A question's inputs are all of one group of so many.
@@ -27,6 +30,11 @@ const LOOK_BACK: usize = 8;
 const GROUP_BITS: u32 = DIGEST.ilog2() + 1;
 const NUMBER_BITS: u32 = 13;
 const AGE_BITS: u32 = 9;
+const ANSWER_BITS: u32 = 2 * NUMBER_BITS + 2;
+/// Beside an answer there is room for the leader's own trains in a group of so many inputs.
+const HELD_GROUP: usize = 16;
+const HELD_GROUP_BITS: u32 = (MAX_INPUTS / HELD_GROUP).ilog2();
+const EPOCH_BITS: u32 = 10;
 /// Two drivers that read the safe value this close together have seen one train.
 const SAME_TRAIN: Duration = LEASE;
 /// A question that is asked again counts if it comes within so many of the feeder's leases.
@@ -56,6 +64,15 @@ pub(super) struct Answer {
     is_taken: bool,
     /// How many questions back the last one is whose alarms are committed.
     unlogged: Option<u64>,
+}
+
+/// Inputs whose trains only the leader knows of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Held {
+    /// The low bits of its epoch's counter, since the recorders keep a dead leader's last note.
+    epoch: u64,
+    group: u64,
+    inputs: u64,
 }
 
 /// Takes a number off the low end.
@@ -99,8 +116,20 @@ impl Word {
         Some(Question { number, group, age, inputs: body })
     }
 
-    pub fn answer(self) -> Option<Answer> {
-        let mut body = Some(self.body).filter(|_| !self.is_question)?.checked_sub(1)?;
+    fn of_leader(answer: Option<Answer>, held: Option<Held>) -> Self {
+        let body = held.map_or(0, Held::body) << ANSWER_BITS | answer.map_or(0, Answer::body);
+        Self { body, ..Self::default() }
+    }
+
+    fn held(self) -> Option<Held> {
+        let mut body = Some(self.body >> ANSWER_BITS).filter(|_| !self.is_question)?;
+        let [epoch, group] = [EPOCH_BITS, HELD_GROUP_BITS].map(|it| cut(&mut body, it));
+        (body != 0).then_some(Held { epoch, group, inputs: body })
+    }
+
+    pub fn answer(mut self) -> Option<Answer> {
+        let body = Some(cut(&mut self.body, ANSWER_BITS));
+        let mut body = body.filter(|_| !self.is_question)?.checked_sub(1)?;
         let (number, is_taken) = (cut(&mut body, NUMBER_BITS), cut(&mut body, 1) == 1);
         Some(Answer { number, is_taken, unlogged: body.checked_sub(1) })
     }
@@ -121,6 +150,29 @@ impl Answer {
     fn body(self) -> u64 {
         let unlogged = self.unlogged.map_or(0, |count| count + 1);
         1 + ((unlogged << 1 | u64::from(self.is_taken)) << NUMBER_BITS | self.number)
+    }
+}
+
+impl Held {
+    /// Those of the first group that has any. The next has its turn once the standby has asked of them.
+    fn of(lines: &[Line], epoch: Epoch) -> Option<Self> {
+        let is_held = |line: &Line| line.untold > line.pending.max(line.watch.receipt);
+        let group = lines.iter().position(is_held)? / HELD_GROUP;
+        let lines = lines.iter().skip(group * HELD_GROUP).take(HELD_GROUP).enumerate();
+        let inputs = lines.map(|(at, line)| u64::from(is_held(line)) << at).sum();
+        Some(Self { epoch: Self::code(epoch), group: group as u64, inputs })
+    }
+
+    fn code(mut epoch: Epoch) -> u64 {
+        cut(&mut epoch.counter, EPOCH_BITS)
+    }
+
+    fn body(self) -> u64 {
+        (self.inputs << HELD_GROUP_BITS | self.group) << EPOCH_BITS | self.epoch
+    }
+
+    fn names(self, input: usize) -> bool {
+        (input / HELD_GROUP) as u64 == self.group && self.inputs >> (input % HELD_GROUP) & 1 == 1
     }
 }
 
@@ -169,6 +221,21 @@ impl Questions {
             }
         }
         is_news
+    }
+
+    /// Raises an alarm for each train that the leader names, unless a question is about to. Returns
+    /// whether it has.
+    pub fn share(&self, log: &Writer, lines: &mut [Line], now: Duration) -> bool {
+        let held = Word::of_other(log).held().filter(|it| it.epoch == Held::code(log.latest()));
+        let Some(held) = held else { return false };
+        let mut has_raised = false;
+        for (_, line) in lines.iter_mut().enumerate().filter(|&(at, _)| held.names(at)) {
+            let is_asked = self.is_open && line.is_pending() && line.carrier == self.number;
+            if !is_asked && line.watch.train <= line.pending {
+                (line.watch.train, has_raised) = (now, true);
+            }
+        }
+        has_raised
     }
 
     /// Tells of the oldest train that the leader has not taken, and of those that are near it.
@@ -223,13 +290,13 @@ impl Answers {
         Self { longest_round_trip: feeder_lease * ROUND_TRIP_LEASES, ..Self::default() }
     }
 
-    pub fn word(&self) -> Word {
+    pub fn word(&self, lines: &[Line], epoch: Epoch) -> Word {
         let answer =
             self.heard.zip(self.is_taken).map(|((Question { number, .. }, _), is_taken)| {
                 let unlogged = self.logged.map(|logged| wrapped(number.wrapping_sub(logged)));
                 Answer { number, is_taken, unlogged }
             });
-        Word { body: answer.map_or(0, Answer::body), ..Word::default() }
+        Word::of_leader(answer, Held::of(lines, epoch))
     }
 
     /// Returns whether it has raised an alarm. The process may have been paused since its trigger
@@ -333,8 +400,12 @@ mod tests {
         assert_eq!((word.question(), word.answer()), (Some(question), None));
         assert_eq!(word.bits(), u64::MAX >> 1);
         let answer = Answer { number, is_taken: true, unlogged: Some(number) };
-        let word = Word { body: answer.body(), ..Word::default() };
-        assert_eq!((word.question(), word.answer()), (None, Some(answer)));
+        let [epoch, group, inputs] =
+            [EPOCH_BITS, HELD_GROUP_BITS, HELD_GROUP as u32].map(|bits| (1 << bits) - 1);
+        let held = Held { epoch, group, inputs };
+        let word = Word::of_leader(Some(answer), Some(held));
+        assert_eq!((word.question(), word.answer(), word.held()), (None, Some(answer), Some(held)));
+        assert_eq!(word.bits().ilog2(), 62);
     }
 
     #[test]
