@@ -12,7 +12,6 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 | D12 | `stop` from a read-only bundle of an earlier plan misses an added host, and exits 0. | yes |
 | D13 | With no fault, the rate collapses on a busy link that `plan` accepts. | yes |
 | H17, H24 | With `--keep`, a change drops the evidence of a wrong value, and earlier plans are never dropped. | yes |
-| M6 | A very large enum aborts `run`, and very long exact reals hang `check`. | yes |
 | A7 | `verify` does not finish on overloaded recorders. | no |
 | A8 | With one host paused, the first `status` from an old client bundle takes 5 s. | yes |
 | D14, D15, W18 | Some kinds of railway run under 80% on small hosts, gaps are longer than promised, and lamps fall with no fault on a busy machine. | no |

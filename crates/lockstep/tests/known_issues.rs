@@ -48,8 +48,6 @@ expected_to_fail! {
     so_is_one_that_is_cut_off_from_its_feeder: "known/cut_off_leader_is_not_replaced --feeder",
     a_stop_from_a_read_only_bundle_misses_no_host: "edges/stop_from_read_only_bundle",
     the_rate_holds_on_a_busy_link: "engine/rate_collapses_on_busy_link",
-    a_large_enum_does_not_abort_a_run: "edges/large_enum_aborts_run",
-    exact_reals_do_not_hang_a_check: "edges/exact_reals_hang_check",
     a_silent_host_delays_no_client_after_a_change: "clients/silent_host_delays_clients_after_change",
     a_frozen_machine_leaves_a_stall_in_the_events: "clients/frozen_machine_leaves_no_stall",
 }

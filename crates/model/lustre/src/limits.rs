@@ -17,6 +17,9 @@ pub const LEAVES: u64 = 1_000_000;
 pub const INLINED_SIZE: u64 = 16_000_000;
 /// Bits in the numerator or the denominator of a real constant.
 pub const FRACTION_BITS: u64 = 8_192;
+/// Bytes in the names of constructors, and one more for each, over all leaves of the main node's inputs
+/// and outputs. A run stores each leaf's type in full.
+pub const CONSTRUCTOR_BYTES: u32 = 16 << 20;
 /// Bytes in a name.
 pub const NAME_BYTES: u32 = 4_096;
 /// Errors shown at once.

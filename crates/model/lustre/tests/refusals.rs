@@ -225,3 +225,32 @@ fn includes_are_relative_read_once_and_can_be_reloaded_from_saved_text() {
     assert!(missing.contains("cannot read") && missing.contains("a.lus:1:9"), "{missing}");
     assert_eq!(lustre::load_files(&files, None).unwrap().sources.files.len(), 3);
 }
+
+#[test]
+fn long_exact_arithmetic_through_variables_is_counted() {
+    let model = |count| {
+        let [a, b] = ["37", "59"].map(|digits| format!("1.{}", digits.repeat(295)));
+        format!(
+            "node m(x: real) returns (y: real); var t: real^{count}; a, b: real;
+             let a = {a}; b = {b}; t[i] = (a + real(i)) / b; y = x + t[0]; tel"
+        )
+    };
+    lustre::load_text("m.lus", &model(100), None).unwrap();
+    assert_refused(&model(40_000), "too much arithmetic on very long real constants");
+}
+
+#[test]
+fn an_enum_counts_once_for_each_signal_but_not_in_a_stored_model() {
+    // Eight bytes each, so that 128 signals fill the limit.
+    let names = Vec::from_iter((0..16_384).map(|it| format!("C{it:06}"))).join(", ");
+    let model = |outputs| {
+        format!(
+            "type E = enum {{ {names} }};
+             node m(a: E) returns (o: E^{outputs}); let o = a^{outputs}; tel"
+        )
+    };
+    lustre::load_text("m.lus", &model(127), None).unwrap();
+    assert_refused(&model(128), "up to `o[127]` have too many bytes of constructors");
+    let released = lustre::Dialect { rules: lustre::Rules::V04, reading: Reading::Agreed };
+    released.load_files(&[("m.lus".into(), model(128))], None).unwrap();
+}

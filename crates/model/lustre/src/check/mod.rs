@@ -69,7 +69,8 @@ pub fn check<'a>(
         return Err(checker.errors);
     }
     checker.warn_of_unread_declarations();
-    Ok((propagate(checker.nodes, &checker.notes, rules), checker.warnings))
+    let nodes = propagate(checker.nodes, &checker.notes, rules);
+    Ok((nodes.map_err(|it| vec![it.into_diagnostic()])?, checker.warnings))
 }
 
 fn main_name<'a>(

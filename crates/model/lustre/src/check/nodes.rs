@@ -9,7 +9,7 @@ use super::types::{agree, distinct};
 use crate::diagnostic::{Failure, Result};
 use crate::exact::Leaf;
 use crate::syntax::tree::{self, Group, Name};
-use crate::{Assert, Binary, Diagnostic, Node, NodeId, Span, Type, Var, VarId, limits};
+use crate::{Assert, Binary, Diagnostic, Node, NodeId, Rules, Span, Type, Var, VarId, limits};
 use rustc_hash::FxHashSet;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -51,7 +51,11 @@ impl<'a> Checker<'a> {
         })?;
         let known = vec![None; each(&declaration.inputs).count()];
         let checked = self.variant(name, declaration, Variant { node: name.text, known })?;
-        checked.failures.iter().flatten().next().cloned().map_or(Ok(()), Err)
+        checked.failures.iter().flatten().next().cloned().map_or(Ok(()), Err)?;
+        match self.nodes.last() {
+            Some(main) if self.rules == Rules::Current => limit_constructors(main, name.span),
+            _ => Ok(()),
+        }
     }
 
     /// Checks a variant of the node that is called at `name`, unless that has been done.
@@ -263,4 +267,20 @@ impl<'a> Checker<'a> {
         }
         Ok(())
     }
+}
+
+fn limit_constructors(main: &Node, span: Span) -> Result<()> {
+    let mut room = limits::CONSTRUCTOR_BYTES as usize;
+    let signals = &main.vars[..(main.input_count + main.output_count) as usize];
+    for column in signals.iter().flat_map(|it| it.ty.columns(&it.name)) {
+        let trace::Kind::Enum(names) = column.kind else { continue };
+        room = room.checked_sub(names.iter().map(|it| it.len() + 1).sum()).ok_or_else(|| {
+            let what = format!(
+                "the inputs and outputs up to `{}` have too many bytes of constructors, each counting its whole enum",
+                column.name
+            );
+            Failure::too_large(span, &what, limits::CONSTRUCTOR_BYTES)
+        })?;
+    }
+    Ok(())
 }

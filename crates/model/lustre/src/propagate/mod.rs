@@ -9,8 +9,9 @@ mod instances;
 mod released;
 mod values;
 
-use crate::exact::Leaf;
-use crate::{Cause, ExprId, Form, Node, NodeId, Num, Rules, Unary, limits};
+use crate::diagnostic::{self, Failure};
+use crate::exact::{Folded, Leaf};
+use crate::{Binary, Cause, ExprId, Form, Node, NodeId, Num, Rules, Span, Unary, limits};
 use changes::{Change, Changes};
 use instances::{At, Instances};
 use rustc_hash::FxHashMap;
@@ -25,9 +26,13 @@ pub struct Notes {
 }
 
 /// `nodes`, with the main one still last. `notes` has an entry for each.
-pub fn propagate(mut nodes: Vec<Node>, notes: &[Notes], rules: Rules) -> Vec<Node> {
+pub fn propagate(
+    mut nodes: Vec<Node>,
+    notes: &[Notes],
+    rules: Rules,
+) -> diagnostic::Result<Vec<Node>> {
     if rules == Rules::V02 {
-        return nodes;
+        return Ok(nodes);
     }
     let mut pass = Pass {
         nodes: &nodes,
@@ -39,18 +44,24 @@ pub fn propagate(mut nodes: Vec<Node>, notes: &[Notes], rules: Rules) -> Vec<Nod
         copies: Vec::new(),
         numbers: FxHashMap::default(),
         sight: Default::default(),
+        work: 0,
+        too_long: None,
     };
     if rules == Rules::V03 && nodes.iter().any(Node::has_reals) {
         pass.survey(Instances::MAIN);
     }
     let changes = pass.changes(Instances::MAIN);
+    if let Some(span) = pass.too_long {
+        let what = "the model has too much arithmetic on very long real constants";
+        return Err(Failure::too_large(span, what, limits::INLINED_SIZE));
+    }
     let copies = pass.copies;
     let main = changes::apply(nodes.remove(nodes.len() - 1), changes);
     for (of, changes) in copies {
         nodes.push(changes::apply(nodes[of as usize].clone(), changes));
     }
     nodes.push(main);
-    nodes
+    Ok(nodes)
 }
 
 struct Pass<'a> {
@@ -64,9 +75,22 @@ struct Pass<'a> {
     /// They will follow the callees that there were.
     copies: Vec<(NodeId, Changes)>,
     numbers: FxHashMap<(NodeId, Changes), NodeId>,
+    /// What long fractions have cost so far, and the operation at which that passed its limit.
+    work: u64,
+    too_long: Option<Span>,
 }
 
 impl Pass<'_> {
+    /// The exact result of the operation `at`. Earlier rules had no limit, and their models still load.
+    fn operate(&mut self, at: At, a: &Leaf, op: Binary, b: &Leaf) -> Folded {
+        self.work += a.extra_work() + b.extra_work();
+        if self.work > limits::INLINED_SIZE && self.rules == Rules::Current {
+            self.too_long.get_or_insert(self.instances.expr(at).span);
+            return None;
+        }
+        a.binary(op, b)
+    }
+
     /// What must change in the node of an instance.
     fn changes(&mut self, instance: u32) -> Changes {
         let count = self.nodes[self.instances.node(instance) as usize].exprs.len() as ExprId;
@@ -83,7 +107,7 @@ impl Pass<'_> {
             }
             Form::Binary(op, a, b) if op.is_on_reals() => {
                 let (a, b) = (self.constant(at.scalar(a))?, self.constant(at.scalar(b))?);
-                let (exact, rounded) = (a.binary(op, &b)?, op.apply(a.bits, b.bits));
+                let (exact, rounded) = (self.operate(at, &a, op, &b)?, op.apply(a.bits, b.bits));
                 return self.exactly(at, vec![a.bits, b.bits], exact, rounded);
             }
             // A change on 0.3 read the first value of a new `pre` that an old `->` guards.

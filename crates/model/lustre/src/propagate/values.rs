@@ -66,7 +66,10 @@ impl Pass<'_> {
                 );
             }
             Form::Unary(op, a) => return scalar(a)?.unary(op)?.ok(),
-            Form::Binary(op, a, b) => return scalar(a)?.binary(op, &scalar(b)?)?.ok(),
+            Form::Binary(op, a, b) => {
+                let (a, b) = (scalar(a)?, scalar(b)?);
+                return self.operate(at, &a, op, &b)?.ok();
+            }
             Form::Lookup { length, index, .. } => {
                 let position = element(index, length)?;
                 return Some(self.note(at).reals[&at.expr][position as usize].clone());
