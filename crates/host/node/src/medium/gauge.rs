@@ -45,14 +45,15 @@ impl Gauge {
 
     /// `held_ms` is how long the receipt waited for a frame to ride on, which on an idle link is
     /// most of the time. If it is for a later frame than the probe, that one waited longer still.
+    /// Gives the round trip that has just ended, if one has.
     #[inline]
-    pub fn heard(&mut self, now_ns: u64, receipt: Receipt, held_ms: u16) {
+    pub fn heard(&mut self, now_ns: u64, receipt: Receipt, held_ms: u16) -> Option<u64> {
         self.receipt = receipt;
-        if let Some((_, sent_ns)) = self.probe.take_if(|probe| probe.0 <= receipt.highest) {
-            let ms = now_ns.saturating_sub(sent_ns) / MILLISECOND_NS;
-            self.round_trips_ms[self.probes % PROBES] = (ms as u32).saturating_sub(held_ms.into());
-            self.probes += 1;
-        }
+        let (_, sent_ns) = self.probe.take_if(|probe| probe.0 <= receipt.highest)?;
+        let round_trip_ns = now_ns.saturating_sub(sent_ns + u64::from(held_ms) * MILLISECOND_NS);
+        self.round_trips_ms[self.probes % PROBES] = (round_trip_ns / MILLISECOND_NS) as u32;
+        self.probes += 1;
+        Some(round_trip_ns)
     }
 
     pub fn quality(&self) -> Quality {

@@ -3,7 +3,8 @@
 //! Every frame carries a receipt. A link *waits* from sending cells until a receipt has passed them,
 //! and the cells of a frame that a receipt reports missing are sent again. A link that waits is never
 //! quiet for long, so that its last frame is not lost unnoticed. One that has waited in vain sheds
-//! its load to one frame a heartbeat. One that has nothing to carry is silent.
+//! its load to one frame a heartbeat, and one whose frames meet a queue slows its [`Pace`].
+//! One that has nothing to carry is silent.
 
 use super::courier::Courier;
 use super::fabric::{End, Fabric, Shared};
@@ -11,6 +12,7 @@ use super::frame::{Contents, Frame, Header, Kind, MAX_DATAGRAM, TAG_BYTES};
 use super::gauge::Gauge;
 use super::inbox::Inbox;
 use super::outbox::Outbox;
+use super::pace::Pace;
 use super::packer::Packer;
 use super::session::{Boot, Identity, Refusal, Sessions};
 use super::{Counts, LinkReport, MILLISECOND_NS, Station};
@@ -79,6 +81,9 @@ pub struct Link {
     owes_receipt: bool,
     is_heard: bool,
     gauge: Gauge,
+    pace: Pace,
+    /// Until then any loss is put down to a full queue, which repeats would feed.
+    crowded_until_ns: u64,
 }
 
 impl Link {
@@ -106,6 +111,8 @@ impl Link {
             owes_receipt: false,
             is_heard: false,
             gauge: Gauge::default(),
+            pace: Pace::default(),
+            crowded_until_ns: 0,
         }
     }
 
@@ -170,6 +177,13 @@ impl Link {
         }
         let (quiet_ns, is_stalled) =
             (now_ns.saturating_sub(self.sent_ns), self.has_waited(now_ns, STALLED_NS));
+        let is_warned = now_ns < context.lossy_until_ns.max(self.crowded_until_ns);
+        if let Some(pause_ns) = self.pace.pause_ns(is_warned) {
+            self.crowded_until_ns = now_ns + LOSSY_NS;
+            if quiet_ns < pause_ns {
+                return;
+            }
+        }
         let is_heartbeat = self.is_waiting() && quiet_ns >= HEARTBEAT_NS;
         let is_keepalive = self.courier.second.is_none() && quiet_ns >= KEEPALIVE_NS;
         let owes_receipt = self.owes_receipt && quiet_ns >= RECEIPT_NS
@@ -209,7 +223,8 @@ impl Link {
     fn send_cells(&mut self, now_ns: u64, asks: bool, is_stalled: bool, context: &mut Context) {
         let (earlier, packer) = (self.repeats.len(), self.courier.first.packer);
         let may_repeat = self.courier.second.is_none() && context.packers[packer].plan.repeats;
-        let repeats = may_repeat && now_ns < context.lossy_until_ns;
+        let repeats =
+            may_repeat && (self.crowded_until_ns..context.lossy_until_ns).contains(&now_ns);
         loop {
             self.begin(now_ns, asks, context);
             while let Some(slot) = self.outbox.front() {
@@ -348,7 +363,9 @@ impl Link {
         let Header { receipt, held_ms, .. } = *header;
         self.is_heard = true;
         context.is_rolled_back |= receipt.highest > self.number;
-        self.gauge.heard(now_ns, receipt, held_ms);
+        if let Some(round_trip_ns) = self.gauge.heard(now_ns, receipt, held_ms) {
+            self.pace.note(now_ns, round_trip_ns);
+        }
         if receipt.shows_loss() {
             context.lossy_until_ns = now_ns + LOSSY_NS;
         }

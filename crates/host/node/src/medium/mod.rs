@@ -21,6 +21,7 @@ mod link;
 mod locator;
 mod outbox;
 mod outlets;
+mod pace;
 mod packer;
 mod panel;
 mod process;

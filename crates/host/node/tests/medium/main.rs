@@ -1,5 +1,6 @@
 //! Real media over real port files, joined by a seeded network in virtual time.
 
+mod crowding;
 mod healing;
 mod relays;
 mod rest;

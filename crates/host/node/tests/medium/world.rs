@@ -27,6 +27,15 @@ pub struct Conditions {
     pub duplication: f64,
     /// Of one refresh's datagrams, those after this many overflow a buffer.
     pub buffer: Option<usize>,
+    pub bottleneck: Option<Bottleneck>,
+}
+
+/// In front of each site.
+#[derive(Clone, Copy)]
+pub struct Bottleneck {
+    pub byte_ns: u64,
+    /// A datagram that would wait longer is lost.
+    pub queue_ns: u64,
 }
 
 /// A machine with one segment.
@@ -57,6 +66,8 @@ pub struct World {
     pub rng: StdRng,
     /// Every datagram sent, lost or not, once this is `Some`.
     pub recording: Option<Vec<(SocketAddr, Vec<u8>)>>,
+    /// When each bottleneck will have passed all that waits.
+    pub busy_until_ns: BTreeMap<SocketAddr, u64>,
     pub segments: usize,
     per_segment: usize,
     max_datagram: usize,
@@ -74,6 +85,7 @@ impl World {
             wall_clock_ns: 1 << 40,
             rng: StdRng::seed_from_u64(seed),
             recording: None,
+            busy_until_ns: BTreeMap::new(),
             segments,
             per_segment,
             max_datagram: MAX_DATAGRAM,
@@ -281,13 +293,23 @@ impl World {
     }
 
     fn send(&mut self, sent: Vec<(SocketAddr, Vec<u8>)>) {
-        let Conditions { delay_ns, jitter_ns, loss, bursts, duplication, buffer } = self.conditions;
+        let Conditions { delay_ns, jitter_ns, loss, bursts, duplication, buffer, bottleneck } =
+            self.conditions;
         self.recording.iter_mut().for_each(|all| all.extend(sent.iter().cloned()));
         let mut losses = BTreeMap::new();
         for (order, packet) in (0..).zip(sent).take(buffer.unwrap_or(usize::MAX)) {
             assert!(packet.1.len() <= self.max_datagram);
+            let mut left_ns = self.now_ns;
+            if let Some(Bottleneck { byte_ns, queue_ns }) = bottleneck {
+                let busy_until_ns = self.busy_until_ns.entry(packet.0).or_default();
+                if *busy_until_ns > self.now_ns + queue_ns {
+                    continue;
+                }
+                left_ns = left_ns.max(*busy_until_ns) + byte_ns * packet.1.len() as u64;
+                *busy_until_ns = left_ns;
+            }
             for _ in 0..=u8::from(self.rng.random_bool(duplication)) {
-                let at_ns = self.now_ns + delay_ns + order + self.rng.random_range(0..=jitter_ns);
+                let at_ns = left_ns + delay_ns + order + self.rng.random_range(0..=jitter_ns);
                 let lost = self.rng.random_bool(loss);
                 if !if bursts { *losses.entry(packet.0).or_insert(lost) } else { lost } {
                     self.in_flight.insert((at_ns, self.rng.random()), packet.clone());

@@ -1,0 +1,56 @@
+//! A link that has room for calm running comes back to it after its queue has once been full.
+
+use crate::world::{Bottleneck, MS, World};
+use port::Cells;
+
+const LEAD: u64 = 16;
+const ROW_BYTES: usize = 64;
+
+/// Pairs of nodes on two machines. One shows the other every row that is not acknowledged, and makes a
+/// new one at each trigger unless it is its whole lead ahead.
+struct Pipelines {
+    world: World,
+    made: [u64; 4],
+}
+
+impl Pipelines {
+    /// The slowest one's ticks a second.
+    fn rate(&mut self, seconds: u64) -> u64 {
+        let before = self.made;
+        for from in (0..4).cycle().take(4 * 50 * seconds as usize) {
+            let to = from + 4;
+            let mut count = |writer, reader| {
+                let mut bytes = [0; 8];
+                self.world.node(reader).read(writer, &mut bytes);
+                u64::from_le_bytes(bytes)
+            };
+            let (arrived, acknowledged) = (count(from, to), count(to, from));
+            self.made[from] = (acknowledged + LEAD).min(self.made[from] + 1);
+            let mut cell = self.made[from].to_le_bytes().to_vec();
+            cell.resize(8 + ROW_BYTES * (self.made[from] - acknowledged) as usize, 0);
+            self.world.node(from).write(to, &cell);
+            self.world.node(to).write(from, &arrived.to_le_bytes());
+            self.world.run(5 * MS);
+        }
+        self.made.iter().zip(before).map(|(now, then)| (now - then) / seconds).min().unwrap()
+    }
+}
+
+#[test]
+fn a_queue_that_other_traffic_has_filled_does_not_feed_itself() {
+    for (queue_ms, seed) in [(60, 1), (200, 2), (400, 3), (2_000, 4)] {
+        let mut pipelines = Pipelines { world: World::running(2, 4, seed), made: [0; 4] };
+        pipelines.rate(10);
+        let calm_bytes_a_second = pipelines.world.counts(0).bytes_sent / 10;
+        let byte_ns = 1_000 * MS * 2 / 3 / calm_bytes_a_second;
+        pipelines.world.conditions.bottleneck =
+            Some(Bottleneck { byte_ns, queue_ns: queue_ms * MS });
+        assert_eq!(pipelines.rate(5), 50);
+
+        let world = &mut pipelines.world;
+        world.busy_until_ns.values_mut().for_each(|it| *it += queue_ms * MS + 100 * MS);
+        pipelines.rate(5 + queue_ms / 100);
+        let rate = pipelines.rate(20);
+        assert!(rate >= 48, "{rate} Hz behind a queue of {queue_ms} ms");
+    }
+}
