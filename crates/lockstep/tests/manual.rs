@@ -68,7 +68,7 @@ fn shell(sandbox: &Sandbox, script: &str) -> String {
 #[test]
 fn the_tutorial_and_the_guides_for_one_machine_work_word_for_word() {
     if Command::new("jq").arg("--version").output().is_err() {
-        return eprintln!("skipped: the tutorial needs jq");
+        return support::skip("the tutorial needs jq");
     }
     let sandbox = Sandbox::new();
     let mut second_terminal: Option<Background> = None;
@@ -126,7 +126,7 @@ impl Drop for Drill {
 #[test]
 fn the_runbook_works_word_for_word() {
     if Command::new("jq").arg("--version").output().is_err() {
-        return eprintln!("skipped: the runbook needs jq");
+        return support::skip("the runbook needs jq");
     }
     let (drill, tutorial) = (Drill(Sandbox::new()), page("tutorial"));
     blocks(&tutorial)[..2].iter().for_each(|(_, script)| drop(shell(&drill.0, script)));

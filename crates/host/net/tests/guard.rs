@@ -219,7 +219,7 @@ async fn no_crowd_keeps_out_a_peer_an_operator_or_a_short_read() {
 #[test]
 fn two_thousand_streams_are_served_at_once() {
     if net::open_files() < 6_000 {
-        return eprintln!("skipped: the limit on open files is too low");
+        return writeln!(std::io::stderr(), "skipped: the limit on open files is too low").unwrap();
     }
     let network = Network::loopback();
     let (to, text) = (serve(&network), head("GET /endless", &network.credentials.token, 0));

@@ -1,6 +1,7 @@
 //! Apart from other tests, since a child process would hold their ports' locks for a moment.
 
 use node::medium::Outlets;
+use std::io::{self, Write};
 use std::net::UdpSocket;
 use std::process::Command;
 use std::time::Duration;
@@ -18,7 +19,7 @@ fn powered_off_peers_hold_up_no_datagram_to_a_live_one() {
             command
         };
         if !isolated().arg("true").status().is_ok_and(|status| status.success()) {
-            return eprintln!("skipped: cannot make a network namespace");
+            return io::stderr().write_all(b"skipped: cannot make a network namespace\n").unwrap();
         }
         let mut again = isolated();
         again.arg(std::env::current_exe().unwrap()).arg("powered_off_peers");

@@ -5,7 +5,6 @@ use crate::support::{Background, Sandbox, eventually};
 use deploy::api::Action;
 use rustix::process::Signal;
 use std::fs;
-use std::io::{self, Write};
 use std::process::Command;
 
 #[test]
@@ -81,10 +80,7 @@ fn survives_failing(call: &str, errno: &str, cause: &str) {
         .status()
         .is_ok_and(|it| it.success())
     {
-        // The test harness would hide an `eprintln!`.
-        return io::stderr()
-            .write_all(b"skipped: strace is absent, or may not trace here\n")
-            .unwrap();
+        return crate::support::skip("strace is absent, or may not trace here");
     }
     let site = sandbox();
     site.ok(&format!("{RUN} --random-inputs --ticks 5"));

@@ -107,7 +107,7 @@ fn the_demo_runs_and_verifies_a_railway() {
 #[test]
 fn two_thousand_watches_keep_out_neither_a_restarted_recorder_nor_stop() {
     if net::open_files() < 8_000 {
-        return eprintln!("skipped: the limit on open files is too low");
+        return crate::support::skip("the limit on open files is too low");
     }
     let site = sandbox();
     let run = site.start("model.lus --placement placement.csv");

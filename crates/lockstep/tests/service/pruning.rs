@@ -3,7 +3,6 @@
 use crate::await_more;
 use crate::change::{OLD, site_with_new_model};
 use rustix::process::Signal;
-use std::io::{self, Write};
 use std::os::unix::fs::chown;
 
 #[test]
@@ -37,7 +36,7 @@ fn a_prune_by_another_user_than_the_owner_of_the_data_is_refused() {
     let site = site_with_new_model();
     site.ok(&format!("run {OLD} --random-inputs --ticks 5 --dir run"));
     if chown(site.path("run/recorders/rec-0b"), Some(65_534), None).is_err() {
-        return io::stderr().write_all(b"skipped: only root can give a file away\n").unwrap();
+        return crate::support::skip("only root can give a file away");
     }
     site.expect(2, "belongs to user 65534", "prune --dir run --before 2");
     assert_eq!(site.ok("export --dir run sum").lines().count(), 6);

@@ -1,7 +1,6 @@
 //! A disk with no room, in a mount namespace of its own.
 
 use super::Sandbox;
-use std::io::{self, Write};
 use std::process::{Command, Output};
 
 impl Sandbox {
@@ -15,7 +14,7 @@ impl Sandbox {
         };
         let mount = "mkdir -p small; mount -t tmpfs -o size=32m small small";
         if !in_own_mounts(mount).is_ok_and(|it| it.status.success()) {
-            io::stderr().write_all(b"skipped: a small disk cannot be mounted here\n").unwrap();
+            super::skip("a small disk cannot be mounted here");
             return None;
         }
         let fill = "cat /dev/zero > small/filler || true";
