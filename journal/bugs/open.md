@@ -30,5 +30,4 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - Data that is put back by renaming keeps its birth time, so it probably passes for a power cut.
 - `adopt` does not compare an offered chain with a log that has no gap while another has one.
 - A feeder that has never heard its instance takes a `set` as if that led.
-- Two ditto marks in a note column swallow a row of a Modbus map or of a file of safe values.
 - `no_changed_file_of_a_deployment_panics_its_reader` now stops at the checksum for some files, so it no longer reaches the code that reads bundles of 0.4.0.

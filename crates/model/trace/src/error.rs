@@ -37,6 +37,8 @@ pub enum Problem {
     RowTooLong,
     #[error("a quote opens in this row and never closes")]
     UnclosedQuote,
+    #[error("a lone quote, such as a ditto mark, joins this row with the next; write the cell out")]
+    LoneQuote,
     #[error("the cell `{0}` is not UTF-8 text: save the file as CSV UTF-8")]
     NotText(String),
     #[error("the cell `{text}` in column {column} has no header: is there a separator too many?")]

@@ -132,6 +132,9 @@ impl<R: Read> Table<R> {
                     return Err(Problem::RowTooLong);
                 }
             }
+            if self.lines.count > self.line && self.row.has_swallowed_cells() {
+                return Err(Problem::LoneQuote);
+            }
             let filled = |column: &usize| !self.row.lossy(*column).is_empty();
             let headless = |&column: &usize| self.header.get(column).is_none_or(String::is_empty);
             // Cells that slipped sideways, as after a decimal comma, spill past the last header.
@@ -261,6 +264,15 @@ impl Row {
                 ReadRecordResult::OutputEndsFull => self.ends.resize(2 * self.ends.len(), 0),
             }
         }
+    }
+
+    /// Whether a cell of several lines has a quote with a separator on its inner side.
+    fn has_swallowed_cells(&self) -> bool {
+        (0..self.cells).map(|column| self.bytes(column)).any(|cell| {
+            let mut text = cell.iter().filter(|&&byte| byte != b' ');
+            cell.contains(&b'\n')
+                && [text.next(), text.next_back()].contains(&Some(&self.separator))
+        })
     }
 
     fn bytes(&self, column: usize) -> &[u8] {

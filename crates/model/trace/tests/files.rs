@@ -152,3 +152,22 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn ditto_marks_swallow_no_row_but_a_note_may_have_several_lines() {
+    let rows = |text: &str| {
+        let file = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("ditto.csv");
+        std::fs::write(&file, text).unwrap();
+        let sheet = trace::open_sheet(&file, ["signal", "safe"], 2);
+        sheet.map(|it| it.rows.len()).map_err(|it| it.to_string())
+    };
+    for text in [
+        "signal,safe,note\na,Red,\"\nb,Red,\"\n",
+        "signal;note;safe\r\na;\";Red\r\nb; \" ;Red\r\n",
+        "note,signal,safe\n\",a,Red\n\",b,Red\n",
+        "signal,safe,note\na,Red,\"old\nb,Red,\"new\"\n",
+    ] {
+        assert!(rows(text).is_err_and(|it| it.contains(":2: a lone quote")), "{text}");
+    }
+    assert_eq!(rows("signal,safe,note\na,Red,\"one,\ntwo, three\n\"\nb,Red,\"\"\"\"\n"), Ok(2));
+}
