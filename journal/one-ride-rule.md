@@ -65,4 +65,4 @@ Twenty pauses of 40 ms in a line of 12 now cost no tick. We expected that to cur
 | And two more rows in every window | 45.8 |
 | And both | 48.5 |
 
-Making up a stall takes tokens and room together, and a bucket of 12 would let timers run 240 ms short. What helps is [not to lead from such a machine](failure-detection.md#a-machine-that-keeps-stalling).
+Making up a stall takes tokens and room together, and a bucket of 12 would let timers run 240 ms short. What helps is [not to lead from such a machine](time-outs.md).

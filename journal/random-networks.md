@@ -57,4 +57,4 @@ We looked for a shadow that reads with more delay than its home, and drew none. 
 - **Judge pace after a stall.** Streams were compared with the clock since time 0, so any stall hid a later burst. Now no stream or input may make up more than its bank.
 - **Mix controllers with and without standbys.**
 
-SWEEPS
+The results of the longer sweeps were not written down.
