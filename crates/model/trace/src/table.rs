@@ -130,6 +130,8 @@ impl<R: Read> Table<R> {
                     return Err(Problem::UnclosedQuote);
                 } else if self.row.length > MAX_ROW_BYTES {
                     return Err(Problem::RowTooLong);
+                } else if has_text_after_quote(&self.lines.current, self.row.separator) {
+                    return Err(Problem::LoneQuote);
                 }
             }
             if self.lines.count > self.line && self.row.has_swallowed_cells() {
@@ -181,6 +183,14 @@ impl<R: Read> Table<R> {
     pub fn error(&self, problem: Problem) -> FileError {
         FileError { file: self.file.clone(), line: Some(self.line), problem }
     }
+}
+
+/// Whether the quote that is open at the start of `line` closes in the middle of a cell.
+fn has_text_after_quote(line: &[u8], separator: u8) -> bool {
+    // Two quotes in a row stand for one, and have nothing between them.
+    let after = line.split(|&byte| byte == b'"').skip(1).step_by(2).find(|it| !it.is_empty());
+    let next = after.and_then(|it| it.iter().find(|&&byte| byte != b' '));
+    next.is_some_and(|&byte| byte != separator && byte != b'\n')
 }
 
 /// Also drops quotes that follow a space, which CSV itself takes as text.
