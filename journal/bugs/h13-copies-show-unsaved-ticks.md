@@ -21,14 +21,24 @@ After one recovery the three copies are alike, and a second reader would show ev
 note holds while the logs end where they did, and a recorder that runs on the disk deletes it. We first meant to read from stand-ins
 in memory, and leave the copies untouched. That takes up to 180 MB for each zone, for all zones at once in the audit.
 
+## With one host missing
+
+An end that one of the other two has may have been saved with the missing disk, or may yet be lost with its own. No reader can tell. We
+first showed it, which could be false, and to leave it out could be short. So `export`, `replay`, `watch` and `backup` now exit 1 if
+such a tick is asked for, and name the `--to` that is certain. Two copies of different epochs prove nothing by what they share, since the
+missing one may outrank the second.
+
+`verify` counts the lone ends, because a value on two disks may rest on an input that was on the missing one. A backup of three copies had
+the lone end's inputs, and now has none. A reader's stand-ins, on a full disk, are copies too, and had the same fault.
+
+The cost is that refusal. It is likely after any stop, for a model of many controllers.
+
 ## What no reader can tell
 
-- With one host's data missing, an end that one of the other two has may have been saved with the missing one. It is shown.
-- If one of three disks is an old one, the last few ticks may have been saved although only one disk has them now, and no note says so.
-  They are left out, and come back when the hosts start.
-- A backup of such copies has the inputs of the lone end, since it must hold all that may have been saved.
+If one of three copies is an old one, and the hosts lost power, the last tick or two may have been saved although only one disk has them and
+no note says so. Those disks are byte for byte what a host leaves that went down earlier, as in any stop of one host after another. The ticks are
+left out with a note on stderr, and come back when the hosts start.
 
-## Test
+## Tests
 
-`copies_show_no_tick_that_only_one_disk_has`, in `lockstep/tests/cluster/copies.rs`. `nor_do_those_of_only_two_hosts`, beside it,
-is the first open case.
+`copies_show_no_tick_that_only_one_disk_has` and `nor_do_those_of_only_two_hosts`, in `lockstep/tests/cluster/copies.rs`.

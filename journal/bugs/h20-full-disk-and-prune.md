@@ -12,8 +12,7 @@ Found by model-run outside testing of 0.4.0.
 A volume that has its mark and has not been cut yet counts as pruned, so that a prune may still be interrupted. On a full disk the first
 volume is cut before there is room to note the tick. If the power fails just then, a scrub fetches that volume again from a peer.
 
-A file system that copies on write may have no room even for the mark, and `prune` then fails as before. Other commands that write to a stopped
-run's disks, as `export` may, do not check the owner.
+A file system that copies on write may have no room even for the mark, and `prune` then fails as before.
 
 The tests are in `full_disk.rs` and `pruning.rs`, in `lockstep/tests/service`, and
 `so_it_is_by_a_reader_of_the_stopped_hosts_who_has_no_room_to_write` in `cluster/histories.rs`. Those of a full disk need a mount namespace, and that

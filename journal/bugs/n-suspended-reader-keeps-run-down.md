@@ -1,8 +1,12 @@
-# New: a suspended reader of a stopped run keeps it from resuming
+# New: a suspended reader of a stopped run kept it from resuming
 
-Found by model-run outside testing during the fixes. It is open.
+Found by model-run outside testing. After Ctrl-Z on `export | less`, a resumed run saved nothing, and nothing named the reader.
 
-A reader holds the recorders' disks, and only its own thread gives them up (`client/src/disks.rs`). After Ctrl-Z on `export | less`, a resumed run saves nothing, and neither it nor
-`status` names the reader. No fix was tried.
+A reader held the recorders' disks, and only its own thread gave them up.
 
-Test, expected to fail: `a_run_resumes_beside_a_reader_that_is_suspended`, in `crates/lockstep/tests/service/known_issues.rs`.
+It needs them only to recover the zone. All that it reads afterwards is in memory, or in volumes, which never change. So it now lets go at once, and opens
+them again only if their files have been written since. The thread is gone, and so is the byte in `lock` by which others asked for a disk.
+
+A reader that is suspended while it opens the disks still holds them, since two processes must not write there at once. Each recorder's error then names its process.
+
+Tests: `a_run_resumes_beside_a_reader_that_is_suspended` and `a_client_that_outlives_a_resume_reads_the_disks_again`, in `lockstep/tests/service/readers.rs`.

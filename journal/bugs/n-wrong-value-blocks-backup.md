@@ -1,8 +1,11 @@
-# New: once a wrong value is in a controller's state, `backup` and `change` fail for good
+# New: once a wrong value was in a controller's state, `backup` and `change` failed for good
 
-Found by model-run outside testing during the fixes. It is open.
+Found by model-run outside testing. It takes a machine that computes wrongly, which is not a covered fault, but those two commands are the remedy.
 
-The manual names both as what to do about the alarm `wrong_value`. Both replay from the last checkpoint and end at the first value that differs (`Resumption::check`, and `read` in
-`service/src/change`), and with wrong state there always is one. It takes a machine that computes wrongly, which is not a covered fault. No fix was tried.
+Both replay from the last checkpoint, and ended at the first value that differed. With a wrong state there always is one.
 
-Test, expected to fail: `a_run_with_a_wrong_value_can_be_backed_up`, in `crates/lockstep/tests/service/known_issues.rs`.
+The replay's own state follows from the committed inputs, and is right whatever was saved. So both now go on, and say which value was wrong. So does a
+restore of such a backup. A `change` goes on only if it could list a wrong value before it began, so that one without `--yes` shows it. An upgrade still
+refuses, since there the reference may be what has changed. A value that lacks its inputs still ends all of them.
+
+Test: `a_run_with_a_wrong_state_is_backed_up_and_a_change_or_a_restore_mends_it`, in `lockstep/tests/service/wrong_values.rs`.

@@ -10,7 +10,7 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 | D9 | With one recorder's host dead, a second recorder cannot restart, so neither can the zone after a power cut. A controller that dies in mid-start hides its saved ticks. | yes |
 | D10 | A leader that is cut off from its neighbours or its feeder is never replaced. | yes |
 | D12 | `stop` from a read-only bundle of an earlier plan misses an added host, and exits 0. | yes |
-| H17, H24 | With `--keep`, a change drops the evidence of a wrong value, and earlier plans are never dropped. | yes |
+| H24 | With `--keep`, earlier plans are never dropped. | yes |
 | A7 | `verify` does not finish on overloaded recorders. | no |
 | A8 | With one host paused, the first `status` from an old client bundle takes 5 s. | yes |
 | D14, D15, W18 | Some kinds of railway run under 80% on small hosts, gaps are longer than promised, and lamps fall with no fault on a busy machine. | no |

@@ -29,6 +29,9 @@ pub fn plan(
             anyhow::bail!("an earlier model's saved value differs from the reference: {fault}");
         }
     }
+    if let Some(wrong) = resumption.wrong_value() {
+        tracing::warn!("{wrong}; the new plan gets the reference's state");
+    }
     let graph = launch.placement.flatten(&model, &resumption.begins(&model))?;
     let planned = launch.plan((text, graph), deployment)?;
     let handover = resumption.hand_over(&planned).map_err(blame)?;

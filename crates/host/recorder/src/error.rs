@@ -23,8 +23,17 @@ pub enum Error {
         "{} was deleted, replaced or changed by something else, so no more can be saved in it", .0.display()
     )]
     Changed(PathBuf),
-    #[error("{} is in use by another process", .0.display())]
+    #[error("{} is in use by {}", .0.display(), crate::owner::holder(.0))]
     InUse(PathBuf),
+    #[error(
+        "{} belongs to user {owner}, who could not read the files that this would write; do it as that user",
+        path.display()
+    )]
+    NotOwner { path: PathBuf, owner: u32 },
+    #[error(
+        "one is missing, and only one of the others has {name} from tick {tick} on, so that may or may not have been saved. Earlier ticks are certain: give --to {tick}. For the rest, copy every host's data again, or start the run"
+    )]
+    InDoubt { name: String, tick: u64 },
     #[error("{} {what}; it was left as it is", path.display())]
     Foreign { path: PathBuf, what: String },
     #[error(transparent)]

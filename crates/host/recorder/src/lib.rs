@@ -7,6 +7,7 @@ pub mod api;
 mod error;
 mod http;
 mod mender;
+mod owner;
 mod peers;
 mod process;
 mod prune;
@@ -15,10 +16,11 @@ pub mod store;
 
 pub use error::Error;
 pub use http::routes;
+pub use owner::require_owner;
 pub use peers::END;
 pub use process::{run, successor};
 pub use prune::prune;
-pub use stopped::Stopped;
+pub use stopped::{LoneEnd, Stopped};
 
 use api::Column;
 use serde::{Deserialize, Serialize};

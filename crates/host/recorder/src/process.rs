@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-/// A client that reads a stopped run holds its disks, and lets go soon after the run resumes.
+/// A client that reads a stopped run holds its disks while it opens them.
 const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 const LOCK_POLL: Duration = Duration::from_millis(2);
 /// Longer than the gap between two commits of a zone that is moving.

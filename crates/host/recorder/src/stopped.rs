@@ -1,25 +1,37 @@
 //! A zone whose recorders are not running, read straight from their disks (rule 10).
 
 use crate::Config;
-use crate::api::{Batch, History, Read, Status};
+use crate::api::{Batch, Column, History, Progress, Read, Status};
 use crate::error::{Error, Result};
-use crate::store::{Reach, Reader, Readiness, Settings, StandIn, Store, SureLengths};
+use crate::store::{Reach, Reader, Readiness, Settings, Stamp, StandIn, Store, SureLengths};
 use quorum::{Audit, Claim, RecoverError, SEATS, StoppedZone, Store as _};
 use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 use volumes::{Shelf, Sources, Volume};
 
 /// About what an open store takes, and under the 32 MiB above which glibc always maps apart.
 const HEAP_BYTES: usize = 30 << 20;
 
-/// It holds the three disks, so no recorder of the zone can start until it is dropped.
+/// It holds the three disks only while it is being opened. All that it reads later is in memory, or in
+/// volumes, which never change.
 pub struct Stopped {
     number: u32,
-    stores: [Store; SEATS],
-    /// What the stores are in, if their own disk is full.
-    stand_ins: Vec<StandIn>,
+    readers: [Arc<Reader>; SEATS],
+    /// What the readers' shelves are in, if it could not write to the disks.
+    _stand_ins: Vec<StandIn>,
+    stamps: [Stamp; SEATS],
     /// All that it shows, if the disks may be copies.
     sure: Option<SureLengths>,
+}
+
+/// The ticks of a column that only one disk has, and that [`Stopped`] leaves out.
+pub struct LoneEnd {
+    pub column: Column,
+    pub from: u64,
+    /// Whether a disk is missing, with which they may have been saved.
+    pub is_in_doubt: bool,
 }
 
 struct Zone {
@@ -30,6 +42,8 @@ struct Zone {
     /// This machine's, besides those of the three.
     shelves: Vec<Shelf>,
     may_be_copies: bool,
+    /// Where the disks are, also if `settings` has stand-ins.
+    dirs: [PathBuf; SEATS],
 }
 
 impl Zone {
@@ -44,6 +58,7 @@ impl Zone {
             name: configs[0].name_zone(configs[0].image.zone),
             shelves: configs.iter().flat_map(|it| it.shelves.clone()).collect(),
             may_be_copies: configs.iter().any(|it| it.may_be_copy),
+            dirs: configs.each_ref().map(|it| it.data_dir.clone()),
         }
     }
 
@@ -90,6 +105,7 @@ impl Stopped {
         let name = format!("zone {}", settings[0].identity.zone);
         let (audit, shelves, may_be_copies) = Default::default();
         Ok(to_read(vec![Zone {
+            dirs: settings.each_ref().map(|it| it.dir.clone()),
             settings,
             committed: committed.into(),
             audit,
@@ -103,6 +119,7 @@ impl Stopped {
     /// What follows the plan with these zones, if it has ended. A change that was being decided is
     /// settled by this.
     pub fn successor(zones: &[[Config; SEATS]]) -> Result<Option<Vec<u8>>> {
+        zones.iter().flatten().try_for_each(|it| crate::require_owner(&it.data_dir))?;
         let opened = each(zones, |configs| open(&configs.each_ref().map(Config::settings)));
         let mut opened = opened.into_iter().collect::<Result<Vec<_>>>()?;
         let ending =
@@ -117,13 +134,27 @@ impl Stopped {
 
     /// Of the store with the highest floor.
     fn highest(&self) -> &Reader {
-        let readers = self.stores.iter().map(|store| &**store.reader());
-        readers.rev().max_by_key(|reader| reader.floor()).expect("a zone has recorders")
+        self.readers.iter().rev().max_by_key(|reader| reader.floor()).expect("a zone has recorders")
     }
 
-    /// Whether a recorder or another reader has found one of the disks in use.
-    pub fn is_wanted(&self) -> bool {
-        self.stores.iter().any(Store::is_wanted) || self.stand_ins.iter().any(StandIn::is_wanted)
+    /// Whether nothing has been written to the disks since it was opened.
+    pub fn is_current(&self) -> bool {
+        self.stamps.iter().all(Stamp::is_current)
+    }
+
+    /// Its status with the lone ends, and so with all that may have been saved.
+    pub fn whole_status(&self) -> Result<Status> {
+        self.highest().status()
+    }
+
+    pub fn lone_ends(&self) -> Result<Vec<LoneEnd>> {
+        let Some(SureLengths { is_in_doubt, .. }) = self.sure else { return Ok(Vec::new()) };
+        let lone = |(sure, whole): (Progress, Progress)| {
+            let from = sure.next.filter(|_| (sure.next, sure.stop) != (whole.next, whole.stop))?;
+            Some(LoneEnd { column: sure.column, from, is_in_doubt })
+        };
+        let pairs = self.status()?.columns.into_iter().zip(self.whole_status()?.columns);
+        Ok(pairs.filter_map(lone).collect())
     }
 }
 
@@ -136,16 +167,22 @@ fn linked(zones: &[[Config; SEATS]]) -> Vec<Vec<Zone>> {
     groups.into_values().collect()
 }
 
-/// Recovers linked zones, in stand-ins if a disk is full.
+/// Recovers linked zones: in stand-ins if a disk is full, or if its owner could not read what this wrote.
 fn to_read(mut linked: Vec<Zone>) -> Result<Vec<Stopped>> {
-    match recover(&linked) {
-        Err(Error::Full(_)) => {}
-        opened => return opened,
+    if linked.iter().flat_map(|it| &it.dirs).all(|dir| crate::require_owner(dir).is_ok()) {
+        match recover(&linked) {
+            Err(Error::Full(_)) => {}
+            opened => return opened,
+        }
     }
-    let stand_in = |zone: &mut Zone| zone.settings.iter_mut().map(StandIn::new).collect();
-    let stand_ins = linked.iter_mut().map(stand_in).collect::<Result<Vec<_>>>()?;
+    let stand_in = |zone: &mut Zone| {
+        zone.may_be_copies = true;
+        zone.settings.iter_mut().map(StandIn::new).collect::<Result<(Vec<_>, Vec<_>)>>()
+    };
+    let (stand_ins, _locks): (Vec<_>, Vec<_>) =
+        linked.iter_mut().map(stand_in).collect::<Result<_>>()?;
     let zones = recover(&linked)?.into_iter().zip(stand_ins);
-    Ok(zones.map(|(zone, stand_ins)| Stopped { stand_ins, ..zone }).collect())
+    Ok(zones.map(|(zone, _stand_ins)| Stopped { _stand_ins, ..zone }).collect())
 }
 
 /// Sets a damaged store aside only if the other two are whole, and so can fill its place.
@@ -207,17 +244,15 @@ fn try_recover(linked: &[Zone]) -> Result<Vec<Stopped>> {
         let mut stores = open(&it.settings)?;
         mend(&mut stores, it)?;
         let sure = it.may_be_copies.then(|| SureLengths::note(&mut stores, &it.committed));
-        let sure = sure.transpose()?.flatten();
-        Ok(Stopped { number: it.number(), stores, stand_ins: Vec::new(), sure })
+        Ok((stores, sure.transpose()?.flatten()))
     });
     let mut opened: Vec<_> = opened.into_iter().collect::<Result<_>>()?;
-    let zones =
-        opened.iter_mut().zip(linked).map(|(Stopped { number, stores, .. }, zone)| StoppedZone {
-            number: *number,
-            stores: stores.each_mut(),
-            committed: &zone.committed,
-            audit: zone.audit.clone(),
-        });
+    let zones = opened.iter_mut().zip(linked).map(|((stores, _), zone)| StoppedZone {
+        number: zone.number(),
+        stores: stores.each_mut(),
+        committed: &zone.committed,
+        audit: zone.audit.clone(),
+    });
     let outcome =
         quorum::recover_linked(&mut Vec::from_iter(zones), rand::random(), crate::unix_ms());
     outcome.map_err(|error| match error {
@@ -233,7 +268,7 @@ fn try_recover(linked: &[Zone]) -> Result<Vec<Stopped>> {
             Error::TooFewDisks { zone, whole: whole.len(), causes: String::new() }
         }
     })?;
-    for (Stopped { stores, .. }, zone) in opened.iter_mut().zip(linked) {
+    for ((stores, _), zone) in opened.iter_mut().zip(linked) {
         for store in &mut *stores {
             store.close_journal(Duration::ZERO)?;
             let reach = |log| Ok(Reach { settled: store.meta(log)?.length, vouches: true });
@@ -246,20 +281,27 @@ fn try_recover(linked: &[Zone]) -> Result<Vec<Stopped>> {
             store.reader().compare_times(|it| readers.map(|reader| reader.times(it)).collect());
         }
     }
-    Ok(opened)
+    let close = |((stores, sure), zone): (([Store; SEATS], _), &Zone)| Stopped {
+        number: zone.number(),
+        readers: stores.each_ref().map(|store| store.reader().clone()),
+        _stand_ins: Vec::new(),
+        stamps: zone.dirs.clone().map(Stamp::of),
+        sure,
+    };
+    Ok(each(opened.into_iter().zip(linked), close))
 }
 
 impl History for Stopped {
     type Error = Error;
 
     fn status(&self) -> Result<Status> {
-        let mut status = self.highest().status()?;
+        let mut status = self.whole_status()?;
         self.sure.iter().for_each(|sure| sure.limit(self.highest(), &mut status.columns));
         Ok(status)
     }
 
     fn read(&self, request: &Read) -> Result<Batch> {
-        let mut answers = self.stores.iter().map(|store| store.reader().read(request));
+        let mut answers = self.readers.iter().map(|reader| reader.read(request));
         let first = answers.next().expect("a zone has recorders");
         first.or_else(|error| answers.find(Result::is_ok).unwrap_or(Err(error)))
     }

@@ -227,6 +227,9 @@ impl Lists {
     }
 
     fn add_model(&mut self, cluster: &Cluster, change: &Change, planned: &Planned) {
+        if let Some(wrong) = &change.wrong_value {
+            self.text += &format!("warning: {wrong}; the new plan gets the reference's state\n");
+        }
         let state = match &change.course {
             Course::Even(carry) => carry.listing(),
             Course::Uneven { name, tick } => {

@@ -1,9 +1,9 @@
+use crate::exit::BadInput;
 use anyhow::Context;
 use deploy::events::{Command, Fact, Logbook, Observation, Page, unix_ms};
 use deploy::{Cluster, DirLock, HostBundle};
 use indicatif::DecimalBytes;
 use recorder::api::{Column, Status};
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 /// Delete old saved outputs from a stopped run or host, for good.
@@ -43,13 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut recorders = Vec::from_iter(bundle.recorders());
     recorders.sort_by_key(|(node, _)| (node.zone, &node.name));
     for (_, recorder::Config { data_dir, .. }) in &recorders {
-        let owner = data_dir.metadata().map(|it| it.uid());
-        if let Some(owner) = owner.ok().filter(|&it| it != rustix::process::geteuid().as_raw()) {
-            crate::exit::refuse!(
-                "{} belongs to user {owner}, who could not read the files that this would write; prune it as that user",
-                data_dir.display()
-            );
-        }
+        recorder::require_owner(data_dir).bad_input()?;
     }
     for zone in recorders.chunk_by(|(a, _), (b, _)| a.zone == b.zone) {
         let (names, configs): (Vec<_>, Vec<_>) = zone.iter().map(|it| (&*it.0.name, &it.1)).unzip();

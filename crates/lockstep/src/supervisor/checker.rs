@@ -98,7 +98,7 @@ fn check(file: &Path) -> Result<()> {
     let mut checker = service::Checker::new(&cluster, seat)?;
     loop {
         let outcome = checker.round().map_err(|error| error.to_string());
-        print(&(outcome, checker.findings().to_vec()))?;
+        print(&(outcome, checker.findings()))?;
         std::thread::sleep(checker.pause());
     }
 }

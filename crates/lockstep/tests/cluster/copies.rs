@@ -1,9 +1,11 @@
 //! Reading copies of a deployment's disks, which the hosts themselves may yet lose.
 
 use crate::fixture::{copy, sandbox};
-use crate::support::{eventually, is_alive, signal};
+use crate::support::{Sandbox, eventually, is_alive, signal};
 use rustix::process::Signal;
 use std::fs;
+use std::process::Output;
+use volumes::Column;
 
 const HOSTS: [&str; 3] = ["east", "north", "west"];
 
@@ -13,7 +15,6 @@ fn copies_show_no_tick_that_only_one_disk_has() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/h13-copies-show-unsaved-ticks.md"]
 fn nor_do_those_of_only_two_hosts() {
     outlast_the_loss_of_the_longest_disk(&HOSTS[1..]);
 }
@@ -48,9 +49,43 @@ fn outlast_the_loss_of_the_longest_disk(gathered: &[&str]) {
     let data = |root: &str, name: &str| site.path(&format!("{root}/hosts/{name}/data"));
     gathered.iter().for_each(|name| copy(&data("bundles", name), &data("gathered", name)));
     fs::remove_dir_all(data("bundles", "west")).unwrap();
-    let left = site.ok("export --dir bundles --inputs");
-    for _ in 0..2 {
-        let shown = site.ok("export --dir gathered --inputs");
-        assert!(shown.starts_with(&seen) && left.starts_with(&shown));
+    let (left, has_all) = (lengths(&site, "bundles"), gathered.len() == HOSTS.len());
+    let is_left = |inputs: &str| inputs.starts_with(&seen) && inputs.lines().count() <= 1 + left[0];
+    (0..2).for_each(|_| assert!(is_left(&certain(&site, "gathered"))));
+    site.ok("verify --dir gathered");
+    if has_all {
+        site.ok("backup --dir gathered --out copy");
+        assert!(is_left(&site.ok("export --dir copy --inputs")));
     }
+    // A controller that was starved may have latched nothing more.
+    if lengths(&site, "gathered")[1] > left[1] {
+        let (code, said) = if has_all { (0, "left out as not saved") } else { (1, IN_DOUBT) };
+        for command in ["export", "replay", "watch", "backup --out other"] {
+            site.expect(code, said, &format!("{command} --dir gathered"));
+        }
+    }
+}
+
+const IN_DOUBT: &str = "may or may not have been saved";
+
+/// How many inputs and outputs the hosts would go on with, on these disks.
+fn lengths(site: &Sandbox, dir: &str) -> [usize; 2] {
+    let cluster = deploy::Cluster::open(&site.path(dir)).unwrap();
+    let mut archive = client::Archive::new(&cluster);
+    archive.counts_lone_ends = true;
+    let all = archive.progress(&[Column::Input(0), Column::Output(0)]).unwrap();
+    [0, 1].map(|it| all[it].next.unwrap() as usize)
+}
+
+/// All inputs, or those that a refusal names as certain.
+fn certain(site: &Sandbox, dir: &str) -> String {
+    let export = format!("export --dir {dir} --inputs");
+    let Output { status, stdout, stderr } = site.output(&export);
+    if status.success() {
+        return String::from_utf8(stdout).unwrap();
+    }
+    let said = String::from_utf8(stderr).unwrap();
+    assert!(said.contains(IN_DOUBT) && stdout.is_empty(), "{said}");
+    let to = said.split_once("--to ").unwrap().1.split_once('.').unwrap().0;
+    site.ok(&format!("{export} --to {to}"))
 }

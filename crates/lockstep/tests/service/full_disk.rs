@@ -15,9 +15,17 @@ fn a_run_that_was_killed_is_read_on_a_disk_with_no_room() {
     let site = site();
     let run = site.spawn(&format!("run {RUN} --random-inputs --dir run"));
     crate::await_more(&site, "run", "ring", 10);
+    let seen = site.ok("export --dir run");
     drop(run);
     let Some(shown) = on_a_full_disk(&site, READ) else { return };
-    assert_eq!(shown, site.ok("export --dir run"));
+    // With no room, a tick that only one disk has cannot become saved.
+    let all = site.ok("export --dir run");
+    for name in all.lines().next().unwrap().split(',') {
+        let [seen, shown, all] = [&seen, &shown, &all].map(|trace| {
+            Vec::from_iter(crate::column(trace, name).into_iter().filter(|it| !it.is_empty()))
+        });
+        assert!(shown.starts_with(&seen) && all.starts_with(&shown), "{name}");
+    }
 }
 
 /// A run whose first 40 ticks take several pages of a volume, of which each recorder has its own.

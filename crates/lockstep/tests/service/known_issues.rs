@@ -31,22 +31,6 @@ fn the_hold_of_a_killed_change_ends_on_a_host_whose_supervisor_is_paused() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-suspended-reader-keeps-run-down.md"]
-fn a_run_resumes_beside_a_reader_that_is_suspended() {
-    let site = site_with("x");
-    site.write("m.lus", "node m(x: int) returns (y: int^2000); let y = (x + 1000000)^2000; tel");
-    site.ok(&format!("run {MODEL} --dir run --ticks 50"));
-    let mut export = site.command("export --dir run");
-    let mut export = export.stdout(std::process::Stdio::piped()).spawn().unwrap();
-    std::io::Read::read_exact(export.stdout.as_mut().unwrap(), &mut [0; 40_000]).unwrap();
-    signal(export.id(), Signal::STOP);
-    let mut run = site.spawn(&format!("run {MODEL} --dir run --ticks 60"));
-    let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run.exit_code()));
-    export.kill().and_then(|()| export.wait()).unwrap();
-    assert_eq!(outcome.ok(), Some(Some(0)));
-}
-
-#[test]
 #[ignore = "expected to fail: journal/bugs/n-ended-run-cannot-be-mended.md"]
 fn a_run_whose_streams_have_all_ended_can_be_mended() {
     let site = site_with("100 div (7 - x)");
@@ -59,16 +43,6 @@ fn a_run_whose_streams_have_all_ended_can_be_mended() {
         let change = site.output("change --dir run mended.lus --placement m.csv --yes");
         change.status.success().then_some(())
     });
-}
-
-#[test]
-#[ignore = "expected to fail: journal/bugs/n-wrong-value-blocks-backup.md"]
-fn a_run_with_a_wrong_value_can_be_backed_up() {
-    let site = site_with("x + 1000003");
-    site.ok(&format!("run {MODEL} --dir run --ticks 20"));
-    site.forge("run/model.bin", "1000003", "1000004");
-    site.list_files_anew("run");
-    site.ok("backup --dir run --out evidence");
 }
 
 #[test]

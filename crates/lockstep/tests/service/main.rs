@@ -14,6 +14,7 @@ mod keep;
 mod known_issues;
 mod outposts;
 mod pruning;
+mod readers;
 mod repeated_backup;
 mod replay;
 mod retiring;
@@ -24,6 +25,7 @@ mod support;
 mod tuples;
 mod watch;
 mod windows;
+mod wrong_values;
 
 use support::Sandbox;
 

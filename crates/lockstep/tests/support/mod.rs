@@ -91,9 +91,9 @@ impl Sandbox {
     /// Starts a command while a recorder's disk is in use, and frees that once the command has tried it.
     pub fn spawn_with_busy_disk(&self, disk: &str, arguments: &str) -> Background {
         let lock = fs::File::create(self.path(disk).join("lock")).unwrap();
-        lock.lock().unwrap();
+        lock.lock().and_then(|()| lock.set_len(1)).unwrap();
         let process = self.spawn(arguments);
-        eventually("the disk is wanted", || (lock.metadata().unwrap().len() > 0).then_some(()));
+        eventually("the disk is tried", || (lock.metadata().unwrap().len() == 0).then_some(()));
         process
     }
 

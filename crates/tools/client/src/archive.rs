@@ -38,6 +38,8 @@ pub struct Archive<'a> {
     cluster: &'a Cluster,
     configs: Arc<Configs>,
     zones: BTreeMap<u32, Zone<'a>>,
+    /// Whether the progress of a stopped zone includes the ends that only one of its disks has.
+    pub counts_lone_ends: bool,
 }
 
 pub struct Standing {
@@ -49,17 +51,37 @@ pub struct Standing {
 
 impl<'a> Archive<'a> {
     pub fn new(cluster: &'a Cluster) -> Self {
-        Self { cluster, configs: Arc::default(), zones: BTreeMap::new() }
+        Self { cluster, configs: Arc::default(), zones: BTreeMap::new(), counts_lone_ends: false }
     }
 
     /// How far each column is committed. No `next` in the answer is `None`.
     pub fn progress(&mut self, columns: &[Column]) -> Result<Vec<Progress>, Error> {
-        let manifest = &self.cluster.manifest;
+        let (manifest, counts_lone_ends) = (&self.cluster.manifest, self.counts_lone_ends);
         self.by_zone(
             columns,
             |&column| look_up(manifest, column).1,
-            |zone, columns| zone.progress(columns),
+            |zone, columns| zone.progress(columns, counts_lone_ends),
         )
+    }
+
+    /// Fails if the progress that it has given of a `wanted` column may be short of what was saved below
+    /// `to`. It tells of ticks that it has left out because they were not saved.
+    pub fn require_certain(&self, wanted: impl Fn(Column) -> bool, to: u64) -> Result<(), Error> {
+        let mut all = Vec::new();
+        for (&zone, Zone { disks, .. }) in &self.zones {
+            let Some(stopped) = disks.as_ref().and_then(Disks::opened) else { continue };
+            all.extend(stopped.lone_ends().map_err(|cause| Error::Disks { zone, cause })?);
+        }
+        let all = all.into_iter().filter(|it| wanted(it.column) && it.from < to);
+        let Some(end) = all.min_by_key(|it| (!it.is_in_doubt, it.from)) else { return Ok(()) };
+        let (column, zone) = look_up(&self.cluster.manifest, end.column);
+        let (name, tick) = (column.name.clone(), end.from);
+        if end.is_in_doubt {
+            return Err(Error::Disks { zone, cause: recorder::Error::InDoubt { name, tick } });
+        }
+        let note = "ticks that only one of three disks has are left out as not saved";
+        node::stderr::say(format!("note: {note}, first {name} at {tick}"), HEDGE);
+        Ok(())
     }
 
     /// The furthest count of a running column, if all three of its recorders vouch for one just now.
@@ -93,7 +115,7 @@ impl<'a> Archive<'a> {
 
     /// Brings [`Self::base`] up to date for all zones.
     pub fn ask_bases(&mut self) -> Result<(), Error> {
-        self.in_each(0.., |zone| zone.progress(&[])).map(drop)
+        self.in_each(0.., |zone| zone.progress(&[], false)).map(drop)
     }
 
     /// For each of these zones, the tick below which it has no outputs. It asks only those that have
@@ -101,7 +123,7 @@ impl<'a> Archive<'a> {
     pub fn pruned(&mut self, zones: &[u32]) -> Result<Vec<u64>, Error> {
         let ask = |zone: &mut Zone, asked: &[u32]| {
             if zone.pruned.is_none() {
-                zone.progress(&[])?;
+                zone.progress(&[], false)?;
             }
             Ok(vec![zone.pruned.unwrap_or(0); asked.len()])
         };
@@ -225,11 +247,12 @@ impl<'a> Zone<'a> {
         Ok(Self { cluster, number, recorders, configs, disks: None, base: None, pruned: None })
     }
 
-    fn progress(&mut self, columns: &[Column]) -> Result<Vec<Progress>, Error> {
+    fn progress(&mut self, columns: &[Column], is_whole: bool) -> Result<Vec<Progress>, Error> {
         let (progress, base, pruned) = self.ask(
             |recorders| recorders.progress(columns),
             |disks| {
-                let (mut known, status) = (Furthest::default(), disks.status()?);
+                let status = if is_whole { disks.whole_status() } else { disks.status() }?;
+                let mut known = Furthest::default();
                 known.add(status.columns);
                 Ok(vouched(&known, columns, 1).map(|it| (it, status.base, status.pruned)))
             },
@@ -283,7 +306,7 @@ impl<'a> Zone<'a> {
         let (zone, started) = (self.number, Instant::now());
         loop {
             if self.cluster.is_stopped() {
-                let disks = match &self.disks {
+                let disks = match &mut self.disks {
                     Some(disks) => disks,
                     None => self.disks.insert(Disks::new(self.configs.of(self.cluster, zone)?)),
                 };

@@ -352,8 +352,23 @@ impl<'a> Timeline<'a> {
         Ok(())
     }
 
+    /// Fails if these tracks may end before what was saved of them below `to`.
+    pub fn require_certain<'t>(
+        &self,
+        tracks: impl IntoIterator<Item = &'t Track>,
+        to: u64,
+    ) -> Result<(), Error> {
+        let column = |track: &Track| match track.pieces.last()?.source {
+            Source::Recorders { column, .. } => Some(column),
+            Source::Chapter { .. } => None,
+        };
+        let columns = BTreeSet::from_iter(tracks.into_iter().filter_map(column));
+        self.archive.require_certain(|it| columns.contains(&it), to)
+    }
+
     /// Waits until no later client can be told that these tracks end sooner, as far as they are below `to`.
     pub fn confirm(&mut self, tracks: &[Track], to: u64) -> Result<(), Error> {
+        self.require_certain(tracks, to)?;
         let end = |track: &Track| match track.pieces.last()?.source {
             Source::Recorders { column, .. } => Some((column, track.end().min(to))),
             Source::Chapter { .. } => None,

@@ -97,6 +97,8 @@ fn held(stop: Option<Stop>, tick: u64, saved: Option<u64>) -> Option<Held> {
 pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
     let (editions, mut timeline) = (cluster.editions()?, Timeline::new(cluster));
     let (mut report, mut before) = (Report::default(), None::<Replay>);
+    // A value that two disks have may rest on an input that has lost one of its two.
+    timeline.archive.counts_lone_ends = true;
     if !cluster.has_logs() {
         timeline.libraries.read_all(&cluster.past)?;
     }

@@ -3,7 +3,7 @@
 
 use crate::change::{Succession, install_client};
 use crate::{Cluster, DirLock, Error, HostBundle, Opening, Witness, litter, names};
-use recorder::Error::{InUse, Outdated};
+use recorder::Error::{InUse, NotOwner, Outdated};
 use recorder::{Config, Stopped};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -180,7 +180,7 @@ impl Cluster {
     fn switch_hosts(&self, hosts: &[(PathBuf, PathBuf)]) -> Result<(), Error> {
         let zones = self.recorders()?;
         let successor = match self.open_patiently(|| Stopped::successor(&zones)) {
-            Err(busy @ InUse(_)) => return Err(busy.into()),
+            Err(error @ (InUse(_) | NotOwner { .. })) => return Err(error.into()),
             // Any other trouble with the disks shows when they are read.
             successor => successor.unwrap_or_default(),
         };

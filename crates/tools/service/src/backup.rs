@@ -25,7 +25,7 @@ pub fn backup(cluster: &Cluster, out: &Path, tell: Tell) -> Result<u64, Error> {
     if earlier.is_none() {
         bundles::scratch(out)?;
     }
-    let mut resumption = Resumption::new(cluster, None, tell)?;
+    let mut resumption = Resumption::for_backup(cluster, tell)?;
     if let Some(earlier) = &earlier {
         keep_starts(earlier, &mut resumption.cluster, out)?;
     }
@@ -45,6 +45,9 @@ pub fn backup(cluster: &Cluster, out: &Path, tell: Tell) -> Result<u64, Error> {
             _ => error,
         }
     })?;
+    if let Some(wrong) = resumption.wrong_value() {
+        tell(&format!("{wrong}, and is backed up as it was saved"), 0, 0);
+    }
     Ok(resumption.least())
 }
 

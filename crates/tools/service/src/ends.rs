@@ -7,17 +7,38 @@ use client::timeline::{Timeline, Track};
 use deploy::Cluster;
 use flatten::Begins;
 use reference::{Step, Undefined};
+use std::sync::OnceLock;
 use volumes::{Column, Head};
 
 pub struct Ends {
     pub inputs: Vec<Track>,
     pub streams: Vec<Track>,
+    /// None if a wrong value is an error. Otherwise it gets the first.
+    passed: Option<OnceLock<WrongValue>>,
+}
+
+/// A saved value that is not the reference's.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{stream} at tick {tick} differs from the reference")]
+pub struct WrongValue {
+    pub stream: String,
+    pub tick: u64,
 }
 
 impl Ends {
     pub fn ask(timeline: &mut Timeline) -> Result<Self, Error> {
         let [inputs, streams] = timeline.both()?;
-        Ok(Self { inputs, streams })
+        Ok(Self { inputs, streams, passed: None })
+    }
+
+    /// Whether its comparisons go on after a wrong value. A replay's state is right all the same.
+    pub fn passing_wrong_values(self, passes: bool) -> Self {
+        Self { passed: passes.then(|| self.passed.unwrap_or_default()), ..self }
+    }
+
+    /// The first that it has passed.
+    pub fn wrong_value(&self) -> Option<&WrongValue> {
+        self.passed.as_ref()?.get()
     }
 
     pub fn refresh(&mut self, timeline: &mut Timeline) -> Result<(), Error> {
@@ -83,7 +104,7 @@ impl Ends {
         })
     }
 
-    /// Runs a replay up to `to`, and fails unless the reference gives each value that is saved.
+    /// Runs a replay up to `to`, and compares each value that is saved.
     pub fn follow(
         &self,
         timeline: &mut Timeline,
@@ -94,12 +115,16 @@ impl Ends {
     }
 
     pub fn compare(&self, tick: u64, saved: &[Option<u64>], step: &Step) -> Result<(), Error> {
-        let Some(stream) = wrong(saved, step).next() else { return Ok(()) };
-        let (expected, stream) = (step.outputs[stream], self.streams[stream].column.name.clone());
-        Err(match expected {
-            Err(Undefined::Unknown) => Error::Unfounded { stream, tick },
-            _ => Error::Differs { stream, tick },
-        })
+        for stream in wrong(saved, step) {
+            let is_unfounded = step.outputs[stream] == Err(Undefined::Unknown);
+            let stream = || self.streams[stream].column.name.clone();
+            match &self.passed {
+                _ if is_unfounded => return Err(Error::Unfounded { stream: stream(), tick }),
+                Some(first) => _ = first.get_or_init(|| WrongValue { stream: stream(), tick }),
+                None => return Err(Error::Differs(WrongValue { stream: stream(), tick })),
+            }
+        }
+        Ok(())
     }
 }
 

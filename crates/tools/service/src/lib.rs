@@ -22,6 +22,7 @@ mod sweep;
 pub use backup::backup;
 pub use change::{Change, Course};
 pub use checker::Checker;
+pub use ends::WrongValue;
 pub use rehearsal::rehearse;
 pub use resume::Resumption;
 
@@ -30,10 +31,8 @@ pub type Tell<'a> = &'a (dyn Fn(&str, u64, u64) + Sync);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error(
-        "{stream} at tick {tick} differs from the reference, so no plan can go on from this history"
-    )]
-    Differs { stream: String, tick: u64 },
+    #[error("{0}, so no plan can go on from this history")]
+    Differs(WrongValue),
     #[error(
         "{stream} at tick {tick} is saved without the inputs that it needs, so no plan can go on from this history"
     )]

@@ -7,37 +7,63 @@
 use crate::draft::{Draft, sensors};
 use crate::ends::{Ends, next_checkpoint};
 use crate::sweep::Sweep;
-use crate::{Error, Tell, regions};
+use crate::{Error, Tell, WrongValue, regions};
 use client::replay::{Envelope, Replay};
 use client::timeline::Timeline;
 use deploy::past::Past;
-use deploy::{At, Cluster, Handover, ModelText};
+use deploy::{At, Cluster, Form, Handover, ModelText};
 use flatten::Begins;
 use machine::program::Program;
 use provision::Planned;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use volumes::{Column, Marks, Run, Shelf, Volume};
+use volumes::{Marks, Run, Shelf, Volume};
 
 /// How long the recorders of a running cluster get to learn of the inputs behind a saved value.
 const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_millis(50);
 
-/// All that a cluster had saved when this was made, and the inputs that it needs. The reference has
-/// given every value since the last checkpoint.
+/// All that a cluster had saved when this was made, and the inputs that it needs. Every value since the
+/// last checkpoint has been compared with the reference's.
 pub struct Resumption {
     /// Its past has all of that.
     pub cluster: Cluster,
     pub(crate) ends: Ends,
 }
 
+enum Purpose {
+    /// With any model that takes the place of the stored one.
+    GoingOn(Option<ModelText>),
+    Backup,
+}
+
 impl Resumption {
     /// A `restated` model takes the place of the stored one, and so must give what that has saved.
     pub fn new(cluster: &Cluster, restated: Option<ModelText>, tell: Tell) -> Result<Self, Error> {
+        Self::with(cluster, Purpose::GoingOn(restated), tell)
+    }
+
+    /// It has only what is certain to have been saved, and that may be wrong.
+    pub(crate) fn for_backup(cluster: &Cluster, tell: Tell) -> Result<Self, Error> {
+        Self::with(cluster, Purpose::Backup, tell)
+    }
+
+    fn with(cluster: &Cluster, purpose: Purpose, tell: Tell) -> Result<Self, Error> {
         let scratch = Arc::new(tempfile::tempdir().at(&std::env::temp_dir())?);
         let (mut timeline, began) = (Timeline::new(cluster), Instant::now());
         let saved = Ends::ask(&mut timeline)?;
+        let (restated, is_backup) = match purpose {
+            Purpose::GoingOn(restated) => (restated, false),
+            Purpose::Backup => (None, true),
+        };
+        if is_backup {
+            timeline.require_certain(saved.all(), u64::MAX)?;
+        }
+        // A stopped zone's later inputs were not saved, or else are needed only to go on.
+        let takes_later_inputs = !(is_backup && cluster.is_stopped());
+        // Logs or an earlier release's files may differ because this version reads the model in another way.
+        let may_differ = is_backup || (cluster.form == Form::Backup && restated.is_none());
         loop {
             let mut past = timeline.pruned_past()?;
             past.editions
@@ -46,9 +72,10 @@ impl Resumption {
                 .into_iter()
                 .for_each(|(it, new)| it.model = new);
             if cluster.has_logs() {
-                close(&mut timeline, &saved, &Shelf::within(scratch.path()), &mut past)?;
+                let shelf = Shelf::within(scratch.path());
+                close(&mut timeline, (&saved, takes_later_inputs), &shelf, &mut past)?;
             }
-            match Self::check(cluster.ended(past, scratch.clone()), tell) {
+            match Self::check(cluster.ended(past, scratch.clone()), may_differ, tell) {
                 // An input is committed before any recorder knows it.
                 Err(Error::Unfounded { .. })
                     if !cluster.is_stopped() && began.elapsed() < PATIENCE =>
@@ -61,10 +88,10 @@ impl Resumption {
     }
 
     /// Replays to the end, and gives the last chapter the checkpoints that it lacks.
-    fn check(mut cluster: Cluster, tell: Tell) -> Result<Self, Error> {
+    fn check(mut cluster: Cluster, may_differ: bool, tell: Tell) -> Result<Self, Error> {
         let shelf = Shelf::within(cluster.scratch.last().expect("it has ended").path());
         let (mut timeline, mut past) = (Timeline::new(&cluster), Past::clone(&cluster.past));
-        let ends = Ends::ask(&mut timeline)?;
+        let ends = Ends::ask(&mut timeline)?.passing_wrong_values(may_differ);
         let (least, chapter) = (ends.least(), past.chapters.last_mut().expect("it has ended"));
         let mut replay = Replay::at(&mut timeline, &past.editions, chapter.edition, least)?;
         let mut head = timeline.libraries.of(0).head(chapter.heads[0])?;
@@ -77,8 +104,13 @@ impl Resumption {
                 break;
             }
             tell("replaying", tick, least);
+            // Whoever looks for the chapter's wrong values replays it from its last checkpoint.
+            if ends.wrong_value().is_some() {
+                continue;
+            }
+            let findings = [&replay.earlier_findings[..], &replay.findings].concat();
             let (envelope, cuts) =
-                (Envelope { state, ..Envelope::default() }, head.contents.cuts.clone());
+                (Envelope { state, findings, rests_on: Vec::new() }, head.contents.cuts.clone());
             let columns = head.extents().map(|extent| (extent, Run::default()));
             let volume = Volume::after(
                 Some(&head),
@@ -98,6 +130,11 @@ impl Resumption {
     /// The ticks below this are saved in every column that has not stopped.
     pub fn least(&self) -> u64 {
         self.ends.least()
+    }
+
+    /// The first that it has met, since the last checkpoint.
+    pub fn wrong_value(&self) -> Option<&WrongValue> {
+        self.ends.wrong_value()
     }
 
     /// How each memory begins, for the new plan's graph.
@@ -164,11 +201,11 @@ impl Resumption {
     }
 }
 
-/// Adds the chapter of a plan that may still run: the streams as far as they were `saved`, and all
-/// inputs that the recorders have now. Each chain's last volume is put on `shelf`.
+/// Adds the chapter of a plan that may still run: the streams as far as they were `saved`, and so the
+/// inputs, unless it takes all that the recorders have now. Each chain's last volume is put on `shelf`.
 fn close(
     timeline: &mut Timeline,
-    saved: &Ends,
+    (saved, takes_later_inputs): (&Ends, bool),
     shelf: &Shelf,
     past: &mut Past,
 ) -> Result<(), Error> {
@@ -183,7 +220,7 @@ fn close(
         heads.iter().map(|head| head.name).collect(),
         |column| {
             let (track, mut ticks) = (saved.of(column), saved.of(column).logged());
-            if let Column::Input(_) = column {
+            if column.is_input() && takes_later_inputs {
                 ticks.end = ends[&column];
             }
             (ticks, track.stop())

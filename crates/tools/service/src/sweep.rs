@@ -33,7 +33,7 @@ impl Sweep {
             .all(|(passed, it)| passed.is_none_or(|end| end == it.end()))
     }
 
-    /// Runs up to `to`, and fails unless the reference gives each value that is saved. `visit` hears of
+    /// Runs up to `to`, and compares each value that is saved. `visit` hears of
     /// each tick's inputs and outputs, and sees the replay after it.
     pub fn run(
         &mut self,

@@ -5,17 +5,19 @@
 use super::checked;
 use crate::error::{At, Error, Result};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use volumes::{FORMAT, Shelf};
 use xxhash_rust::xxh3::xxh3_64;
 
-const STORE: &str = "store";
+pub const LOCK: &str = "lock";
+pub const STORE: &str = "store";
 const IDENTITY: &str = "identity";
 /// The stores of plans that have yet to start here, and that of the plan before the present one.
-const NEXT: &str = "next-";
+pub const NEXT: &str = "next-";
 const EARLIER: &str = "earlier";
 /// Two changes may be tried at once, but one that is this old was given up.
 const FURNISHED_FOR: Duration = Duration::from_secs(600);
@@ -53,8 +55,7 @@ impl Identity {
 
 pub struct Directory {
     root: PathBuf,
-    /// Its holder empties it, and whoever is kept out gives it a byte.
-    lock: File,
+    _lock: File,
 }
 
 impl Directory {
@@ -62,20 +63,13 @@ impl Directory {
         net::files::create_private_dir(root).at(root)?;
         // The last holder may have died between a rename and its sync.
         sync(root)?;
-        let path = root.join("lock");
+        let path = root.join(LOCK);
         let lock = File::create(&path).at(&path)?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self { root: root.into(), lock }),
-            Err(TryLockError::WouldBlock) => {
-                lock.set_len(1).at(&path)?;
-                Err(Error::InUse(root.into()))
-            }
+            Ok(()) => Ok(Self { root: root.into(), _lock: lock }),
+            Err(TryLockError::WouldBlock) => Err(Error::InUse(root.into())),
             Err(TryLockError::Error(error)) => Err(error).at(&path),
         }
-    }
-
-    pub fn is_wanted(&self) -> bool {
-        !self.lock.metadata().is_ok_and(|lock| lock.len() == 0)
     }
 
     pub fn store(&self) -> PathBuf {
@@ -160,6 +154,26 @@ impl Directory {
             }
             _ => Ok(()),
         }
+    }
+}
+
+/// Tells whether a data directory's store, or its prune, has been written since.
+#[derive(PartialEq)]
+pub struct Stamp {
+    root: PathBuf,
+    written: BTreeMap<PathBuf, Option<SystemTime>>,
+    pruned: u64,
+}
+
+impl Stamp {
+    pub fn of(root: PathBuf) -> Self {
+        let files = fs::read_dir(root.join(STORE)).into_iter().flatten().flatten();
+        let written = files.map(|it| (it.path(), it.metadata().and_then(|it| it.modified()).ok()));
+        Self { written: written.collect(), pruned: Shelf::within(&root).pruned(), root }
+    }
+
+    pub fn is_current(&self) -> bool {
+        *self == Self::of(self.root.clone())
     }
 }
 

@@ -3,6 +3,9 @@
 //! Recovery commits them, which makes them saved on those disks. If the disks are copies, the hosts may
 //! still lose them with that one disk. So a reader of what may be copies leaves them out. Recovery wipes
 //! out the difference, so it is noted in each store beforehand.
+//!
+//! If a disk is missing, it may have had those ends too. They are then *in doubt*: neither to be shown,
+//! nor to be passed over.
 
 use super::state::Log;
 use super::{Reader, Store, checked};
@@ -12,46 +15,48 @@ use quorum::{Claim, Prefix, SEATS};
 use std::fs;
 use std::path::PathBuf;
 
-/// By log, the end of the best of the three, and the sure length.
+/// By log, the end of the best of the three, and the sure length; and whether the rest is in doubt.
 const NAME: &str = "lone-ends";
 
-/// By log, how many entries outlast the loss of any one disk.
-pub struct SureLengths(Vec<u64>);
+pub struct SureLengths {
+    /// By log, how many entries outlast the loss of any one disk.
+    lengths: Vec<u64>,
+    pub is_in_doubt: bool,
+}
 
 impl SureLengths {
-    /// Before the stores are recovered. None if all is sure, or if a disk is lost, and so may have had
-    /// any of it.
+    /// Before the stores are recovered. None if all is sure.
     pub fn note(stores: &mut [Store; SEATS], committed: &[Claim]) -> Result<Option<Self>> {
         stores.iter_mut().for_each(|store| store.state.catch_up());
-        let of_log = |log: usize| survey(stores.each_ref().map(|store| &store.state.logs[log]));
+        let mut is_in_doubt = stores.iter().any(|it| !it.state.disk.whole);
+        let of_log = |log: usize| {
+            survey(stores.each_ref().map(|store| &store.state.logs[log]), !is_in_doubt)
+        };
         let (ends, mut sure): (Vec<_>, Vec<_>) = (0..committed.len()).map(of_log).unzip();
         let noted = |store: &Store| {
             let (bytes, seed) = (fs::read(store.lone_ends()).ok()?, store.settings.identity.seed());
-            let (then, sure): (Vec<Prefix>, _) = checked::decode(&bytes, seed, NAME).ok()?;
-            (then == ends).then_some(sure)
+            let (then, note): (Vec<Prefix>, _) = checked::decode(&bytes, seed, NAME).ok()?;
+            (then == ends).then_some(note)
         };
         if let Some(earlier) = stores.iter().find_map(noted) {
-            sure = earlier;
-        } else if stores.iter().all(|it| it.state.disk.whole)
-            && sure.iter().zip(&ends).any(|(&sure, end)| sure < end.length)
-        {
+            (sure, is_in_doubt) = earlier;
+        } else if sure.iter().zip(&ends).any(|(&sure, end)| sure < end.length) {
             for store in &*stores {
-                let note = checked::encode(&(&ends, &sure));
+                let note = checked::encode(&(&ends, (&sure, is_in_doubt)));
                 let (path, seed) = (store.lone_ends(), store.settings.identity.seed());
                 net::files::write_private(&path, &checked::wrap(&note, seed)).at(&path)?;
             }
         } else {
             return Ok(None);
         }
-        Ok(Some(Self(
-            sure.iter().zip(committed).map(|(&it, claim)| claim.length.max(it)).collect(),
-        )))
+        let lengths = sure.iter().zip(committed).map(|(&it, claim)| claim.length.max(it));
+        Ok(Some(Self { lengths: lengths.collect(), is_in_doubt }))
     }
 
     /// Takes what is not sure from the columns of a recovered store's status.
     pub fn limit(&self, reader: &Reader, columns: &mut [Progress]) {
         let mirror = reader.mirror();
-        let tallies = Vec::from_iter(self.0.iter().enumerate().map(|(log, &sure)| {
+        let tallies = Vec::from_iter(self.lengths.iter().enumerate().map(|(log, &sure)| {
             let (mut tally, cut) =
                 (mirror.sealed.tallies[log].clone(), mirror.sealed.cuts[log].length);
             for stored in mirror.state.logs[log].entries(cut..sure.min(mirror.views[log].counted)) {
@@ -74,7 +79,7 @@ impl SureLengths {
 }
 
 /// The end of the best copy of a log, and how much of it any two of the disks would go on with.
-fn survey(mut logs: [&Log; SEATS]) -> (Prefix, u64) {
+fn survey(mut logs: [&Log; SEATS], has_all: bool) -> (Prefix, u64) {
     logs.sort_by_key(|log| log.meta.rank());
     let [third, second, best] = logs;
     let shared = |(one, other): (&Log, &Log)| {
@@ -84,7 +89,9 @@ fn survey(mut logs: [&Log; SEATS]) -> (Prefix, u64) {
     };
     // Two of one epoch have committed what they share, even if the best is of another history.
     let pair = (second.meta.epoch == third.meta.epoch).then_some((second, third));
-    let lengths = pair.into_iter().chain([(best, second)]).map(shared);
+    // A disk that is missing may outrank the second, and have other entries.
+    let leaders = (has_all || best.meta.epoch == second.meta.epoch).then_some((best, second));
+    let lengths = pair.into_iter().chain(leaders).map(shared);
     let sure = lengths.chain(logs.map(|log| log.meta.settled)).max();
     (best.prefix(best.meta.length).expect("it ends there"), sure.unwrap_or(0))
 }

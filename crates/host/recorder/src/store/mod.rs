@@ -29,7 +29,8 @@ mod times;
 mod unsealed;
 mod usage;
 
-pub use directory::Identity;
+pub(crate) use directory::LOCK;
+pub use directory::{Identity, Stamp};
 pub use journal::Journal;
 pub use lone_ends::SureLengths;
 pub use mirror::{Reach, Readiness};
@@ -208,11 +209,6 @@ impl Store {
     /// Whether it has just been [furnished](Self::furnish), and was never opened before.
     pub fn is_furnished(&self) -> bool {
         self.is_furnished
-    }
-
-    /// Whether another process has tried to open the store since this one did.
-    pub fn is_wanted(&self) -> bool {
-        self.directory.is_wanted()
     }
 
     /// For a stopped zone: gets the volumes that it lacks, and the chains of its peers, which go by seat.

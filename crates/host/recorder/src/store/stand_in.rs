@@ -1,26 +1,26 @@
-//! Opening a store writes to it. One whose disk is full is read from a copy of its small files,
-//! elsewhere, whose shelf has links to its volumes and room for those that it lacks.
+//! Opening a store writes to it. One that is full, or is another user's, is read from a copy of its small
+//! files, elsewhere, whose shelf has links to its volumes and room for those that it lacks.
 
 use super::Settings;
-use super::directory::Directory;
+use super::directory::{Directory, LOCK, NEXT, STORE};
 use crate::error::{At, Result};
 use std::fs;
 use std::path::Path;
 use tempfile::TempDir;
 use volumes::Shelf;
 
-/// It holds the true store's lock.
 pub struct StandIn {
     _dir: TempDir,
-    original: Directory,
 }
 
 impl StandIn {
-    /// Points `settings` at a new copy, in memory if there is room.
-    pub fn new(settings: &mut Settings) -> Result<Self> {
-        let original = Directory::lock(&settings.dir)?;
-        let dir = copy(&original, Path::new("/dev/shm"))
-            .or_else(|_| copy(&original, &std::env::temp_dir()))?;
+    /// Points `settings` at a new copy, in memory if there is room. It also gives the true store's lock,
+    /// unless no process has had that disk.
+    pub fn new(settings: &mut Settings) -> Result<(Self, Option<Directory>)> {
+        let has_lock = settings.dir.join(LOCK).exists();
+        let lock = has_lock.then(|| Directory::lock(&settings.dir)).transpose()?;
+        let dir = copy(&settings.dir, Path::new("/dev/shm"))
+            .or_else(|_| copy(&settings.dir, &std::env::temp_dir()))?;
         let root = std::path::absolute(&settings.dir).at(&settings.dir)?;
         let [from, to] = [&root, dir.path()].map(Shelf::within);
         for file in from.files() {
@@ -30,18 +30,16 @@ impl StandIn {
         }
         to.note_prune(from.pruned(), &from.pruned_history().unwrap_or_default())?;
         settings.dir = dir.path().into();
-        Ok(Self { _dir: dir, original })
-    }
-
-    pub fn is_wanted(&self) -> bool {
-        self.original.is_wanted()
+        Ok((Self { _dir: dir }, lock))
     }
 }
 
-fn copy(original: &Directory, parent: &Path) -> Result<TempDir> {
+/// Copies the store that is in use, and any that is furnished for a plan that has yet to start.
+fn copy(original: &Path, parent: &Path) -> Result<TempDir> {
     let dir = tempfile::Builder::new().prefix("lockstep-store-").tempdir_in(parent).at(parent)?;
-    if original.has_store()? {
-        let (from, to) = (original.store(), Directory::lock(dir.path())?.store());
+    let names = fs::read_dir(original).into_iter().flatten().flatten().map(|it| it.file_name());
+    for name in names.filter(|it| it == STORE || it.to_string_lossy().starts_with(NEXT)) {
+        let (from, to) = (original.join(&name), dir.path().join(&name));
         fs::create_dir(&to).at(&to)?;
         for entry in fs::read_dir(&from).at(&from)? {
             let name = entry.at(&from)?.file_name();

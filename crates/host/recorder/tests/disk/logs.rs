@@ -157,11 +157,9 @@ fn a_store_in_use_or_of_another_run_or_seat_is_refused_and_left_alone() {
     let root = tempfile::tempdir().unwrap();
     let settings = settings(root.path(), 0);
     let store = created(&settings);
-    assert!(!store.is_wanted());
-    assert!(matches!(Store::open(&settings), Err(Error::InUse(_))));
-    assert!(store.is_wanted());
+    let Err(busy @ Error::InUse(_)) = Store::open(&settings) else { panic!("it is in use") };
+    assert!(busy.to_string().ends_with(&format!("in use by process {}", std::process::id())));
     drop(store);
-    assert!(!serving(&settings).is_wanted());
     let (before, ours) = (files(&settings), settings.identity);
     for identity in [Identity { run: 8, ..ours }, Identity { seat: 1, ..ours }] {
         assert!(matches!(

@@ -47,6 +47,8 @@ pub fn replay(cluster: &Cluster, options: &Options, out: impl Write) -> Result<(
 
         let streams = timeline.tracks(Side::Streams, &model.outputs())?;
         let inputs = timeline.tracks(Side::Inputs, &model.inputs())?;
+        let wanted = end(number).min(options.to.unwrap_or(u64::MAX));
+        timeline.require_certain(inputs.iter().chain(&streams), wanted)?;
         let saved = inputs.iter().chain(&streams).map(Track::end).max().unwrap_or(0);
         let end = if number + 1 < editions.len() { end(number) } else { saved };
         let (from, to) = (from.max(editions[number].from), end.min(options.to.unwrap_or(u64::MAX)));

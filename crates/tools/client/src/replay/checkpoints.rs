@@ -34,15 +34,15 @@ impl Envelope {
 #[derive(Serialize, Deserialize)]
 pub struct Found {
     pub tick: u64,
-    /// The plan on whose volumes it rests. Findings come only with the present one.
-    plan: u64,
+    /// The plan on whose volumes it rests, or 0 if it is settled.
+    pub plan: u64,
     pub envelope: Envelope,
 }
 
 impl Found {
     /// One that was stored with a whole chapter.
-    fn settled(tick: u64, state: Vec<u8>) -> Self {
-        Self { tick, plan: 0, envelope: Envelope { state, ..Envelope::default() } }
+    fn settled(tick: u64, state: Vec<u8>, findings: Vec<Finding>) -> Self {
+        Self { tick, plan: 0, envelope: Envelope { state, findings, rests_on: Vec::new() } }
     }
 }
 
@@ -62,14 +62,15 @@ pub fn latest(timeline: &mut Timeline, edition: usize, tick: u64) -> Result<Opti
     let mut chapters = cluster.past.chapters.iter().rev().filter(|it| it.edition == edition);
     let found = chapters.find_map(|chapter| {
         let closing = chapter.closing.clone().filter(|it| (floor..=tick).contains(&it.0));
-        closing.or_else(|| {
+        closing.map(|(tick, state)| Found::settled(tick, state, Vec::new())).or_else(|| {
             let heads = Vec::from_iter(chapter.heads.iter().copied().map(Some));
-            in_chains(timeline, &heads, floor..=tick).map(|(tick, found)| (tick, found.state))
+            let (tick, found) = in_chains(timeline, &heads, floor..=tick)?;
+            Some(Found::settled(tick, found.state, found.findings))
         })
     });
     let from = cluster.past.editions.get(edition).map_or(0, |it| it.from);
     match (found, base) {
-        (Some((tick, state)), _) => Ok(Some(Found::settled(tick, state))),
+        (Some(found), _) => Ok(Some(found)),
         (None, Some(base)) if from < floor => read_base(timeline, base).map(Some),
         (None, _) => Ok(None),
     }
@@ -83,7 +84,7 @@ pub fn base_before(timeline: &mut Timeline, tick: u64) -> Result<Option<Volume>,
     }
     let edition = editions.iter().rposition(|it| it.from <= tick).unwrap_or(0);
     let first = || match editions.get(edition).map(|it| (it.from, &it.state))? {
-        (from, FirstState::Carried(state)) => Some(Found::settled(from, state.clone())),
+        (from, FirstState::Carried(state)) => Some(Found::settled(from, state.clone(), Vec::new())),
         _ => None,
     };
     let found = latest(timeline, edition, tick)?.or_else(first).filter(|it| it.tick > floor);
@@ -96,16 +97,13 @@ fn read_base(timeline: &mut Timeline, Base { name, zone }: Base) -> Result<Found
     let (_, bytes) =
         timeline.libraries.of(zone).sources().volume(name)?.files().pop_first().unzip();
     let found = bytes.and_then(|bytes| postcard::from_bytes::<Found>(&bytes).ok());
-    let mut found = found.ok_or(volumes::Error::Lost(name))?;
+    let found = found.ok_or(volumes::Error::Lost(name))?;
     let heads = heads(timeline, found.plan)?;
     let libraries = &*timeline.libraries;
     let has_floor =
         |zone, head| libraries.of(zone).head(head).is_ok_and(|head| head.floor() >= name.reach);
     if !is_founded(timeline, &heads, &found.envelope, has_floor) {
         return Err(Error::ForeignBase(name.reach));
-    }
-    if found.plan != timeline.cluster.manifest.run {
-        found.envelope.findings.clear();
     }
     Ok(found)
 }

@@ -21,8 +21,10 @@ pub struct Replay {
     tick: u64,
     /// A tick, and what each input held before it.
     held: (u64, Vec<Option<u64>>),
-    /// What had been found before the checkpoint from which it began.
+    /// What had been found before the checkpoint from which it began, if that is the present plan's.
     pub findings: Vec<Finding>,
+    /// The same if it is an earlier plan's.
+    pub earlier_findings: Vec<Finding>,
 }
 
 impl Replay {
@@ -39,7 +41,8 @@ impl Replay {
             None => Interpreter::new(&model)?,
         };
         let held = (tick, vec![None; model.inputs().len()]);
-        let mut replay = Self { model, interpreter, tick, held, findings: Vec::new() };
+        let (findings, earlier_findings) = Default::default();
+        let mut replay = Self { model, interpreter, tick, held, findings, earlier_findings };
         state.iter().for_each(|state| replay.jump(tick, state));
         Ok(replay)
     }
@@ -62,13 +65,15 @@ impl Replay {
         show: Option<&[usize]>,
         tick: u64,
     ) -> Result<Self, Error> {
-        if let Some(Found { tick, envelope, .. }) = checkpoints::latest(timeline, number, tick)?
+        if let Some(Found { tick, plan, envelope }) = checkpoints::latest(timeline, number, tick)?
             && let Ok(state) = Checkpoint::from_bytes(&envelope.state, &model)
         {
-            return Ok(Self {
-                findings: envelope.findings,
-                ..Self::new(model, show, tick, Some(state))?
-            });
+            let mut replay = Self::new(model, show, tick, Some(state))?;
+            match plan == timeline.cluster.manifest.run {
+                true => replay.findings = envelope.findings,
+                false => replay.earlier_findings = envelope.findings,
+            }
+            return Ok(replay);
         }
         let from = editions[number].from;
         let before = |timeline: &mut Timeline| {

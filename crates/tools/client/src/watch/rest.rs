@@ -9,7 +9,7 @@ use super::{POLL, lock};
 use crate::{Archive, Error, rows};
 use deploy::Cluster;
 use recorder::api::{Column, Progress, Series, Span};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -125,6 +125,11 @@ impl Reader<'_> {
             if series.end() >= rows::length(&end) {
                 ends.remove(&series.column);
             }
+        }
+        if all.is_empty() {
+            let cursors = lock(&self.cursors);
+            let open = HashSet::<_>::from_iter(cursors.open().map(|it| Column::Output(it.0)));
+            self.archive.require_certain(|it| open.contains(&it), u64::MAX)?;
         }
         Ok((!all.is_empty()).then_some(all))
     }

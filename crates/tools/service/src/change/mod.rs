@@ -9,7 +9,7 @@ mod watches;
 use crate::draft::Draft;
 use crate::ends::{Ends, next_checkpoint};
 use crate::sweep::Sweep;
-use crate::{Error, Resumption, Tell};
+use crate::{Error, Resumption, Tell, WrongValue};
 use carry::{Answers, Carry};
 use client::replay::Replay;
 use client::timeline::{Timeline, Track};
@@ -51,6 +51,8 @@ pub struct Change<'a> {
     pub undefined: Vec<String>,
     /// Whether the model and its state stay as they are, so that the course may be uneven.
     pub keeps_state: bool,
+    /// The first since the last checkpoint. The new plan goes on from the reference's state.
+    pub wrong_value: Option<WrongValue>,
 }
 
 pub enum Course {
@@ -88,9 +90,14 @@ fn ask_eras(timeline: &mut Timeline) -> Result<Vec<Epoch>, Error> {
 }
 
 /// Replays the present model from its last checkpoint, as far as every column is committed.
-fn read(timeline: &mut Timeline, tell: Tell) -> Result<(Vec<Epoch>, Ends, Replay), Error> {
+fn read(
+    timeline: &mut Timeline,
+    may_differ: bool,
+    tell: Tell,
+) -> Result<(Vec<Epoch>, Ends, Replay), Error> {
     timeline.release_base();
-    let (cluster, eras, ends) = (timeline.cluster, ask_eras(timeline)?, Ends::ask(timeline)?);
+    let (cluster, eras) = (timeline.cluster, ask_eras(timeline)?);
+    let ends = Ends::ask(timeline)?.passing_wrong_values(may_differ);
     let mut old = Replay::at(timeline, &cluster.editions()?, cluster.edition().0, ends.least())?;
     while old.tick() < ends.least() {
         tell("replaying", old.tick(), ends.least());
@@ -109,7 +116,10 @@ impl<'a> Change<'a> {
         tell: Tell,
     ) -> Result<Self, Error> {
         let mut timeline = Timeline::new(cluster);
-        let (eras, mut ends, mut old) = read(&mut timeline, tell)?;
+        let (eras, ends, mut old) = read(&mut timeline, true, tell)?;
+        // It goes on over wrong values only if it can tell of one beforehand.
+        let wrong_value = ends.wrong_value().cloned();
+        let mut ends = ends.passing_wrong_values(wrong_value.is_some());
         let keeps_state = answers.is_empty() && text.is_same(&cluster.model()?);
         let movement = keeps_state.then(|| await_movement(&mut timeline, &mut ends, STANDSTILL));
         let (mut new, mut undefined) = (Replay::new(model, None, 0, None)?, Vec::new());
@@ -122,7 +132,7 @@ impl<'a> Change<'a> {
                 Course::Even(carry.into())
             }
         };
-        Ok(Self { timeline, eras, old, new, ends, course, undefined, keeps_state })
+        Ok(Self { timeline, eras, old, new, ends, course, undefined, keeps_state, wrong_value })
     }
 
     /// How each memory begins, for the new plan's graph.
@@ -192,7 +202,8 @@ impl<'a> Change<'a> {
         if ask_eras(&mut self.timeline)? != self.eras
             || self.timeline.ask_floor()? > self.old.tick()
         {
-            (self.eras, self.ends, self.old) = read(&mut self.timeline, tell)?;
+            (self.eras, self.ends, self.old) =
+                read(&mut self.timeline, self.wrong_value.is_some(), tell)?;
         }
         // The first pass may take long, and the second then replays what was saved meanwhile.
         (0..2).try_for_each(|_| self.catch_up())?;
@@ -333,6 +344,7 @@ impl<'a> Change<'a> {
         rests.iter().try_for_each(|rest| Shelf::within(scratch.path()).put(rest))?;
         let cluster = self.timeline.cluster.ended(past, scratch.into());
         let ends = Ends::ask(&mut Timeline::new(&cluster))?;
+        let ends = ends.passing_wrong_values(self.wrong_value.is_some());
         Ok((rests, Resumption { cluster, ends }.hand_over_with(planned, ahead)?))
     }
 

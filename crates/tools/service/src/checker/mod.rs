@@ -5,6 +5,7 @@
 //! One host does this for all. It is the first of those with the first zone's recorders whose checker
 //! gets through its rounds.
 
+mod evidence;
 mod findings;
 mod scouts;
 
@@ -12,8 +13,9 @@ use crate::Error;
 use crate::ends::{Ends, wrong};
 use client::replay::{Envelope, INTERVAL, Replay, base_before};
 use client::timeline::{Timeline, Track};
-use deploy::events::{Checking, Finding, Flaw};
+use deploy::events::{Checking, Finding};
 use deploy::{Cluster, api};
+use evidence::Evidence;
 use findings::Sightings;
 use futures_util::future::join_all;
 use quorum::Epoch;
@@ -21,6 +23,7 @@ use recorder::api::Seal;
 use scouts::Scouts;
 use std::collections::BTreeSet;
 use std::time::Duration;
+use volumes::Volume;
 
 /// Between two rounds, which each ask every zone a few times.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
@@ -35,6 +38,7 @@ pub struct Checker<'a> {
     caller: (tokio::runtime::Runtime, net::Client),
     progress: Option<Progress>,
     findings: Vec<Finding>,
+    evidence: Evidence,
 }
 
 /// It holds for as long as no zone opens another era, in which history might be another.
@@ -56,6 +60,7 @@ impl<'a> Checker<'a> {
             caller: (net::runtime().map_err(client::Error::from)?, cluster.client()?),
             progress: None,
             findings: Vec::new(),
+            evidence: Evidence::default(),
         })
     }
 
@@ -63,15 +68,18 @@ impl<'a> Checker<'a> {
         SHORTEST_PAUSE.max(PAUSE_PER_ZONE * self.timeline.cluster.manifest.zones.len() as u32)
     }
 
-    pub fn findings(&self) -> &[Finding] {
-        &self.findings
+    /// Those of the present plan, and any earlier one that keeps ticks from being dropped.
+    pub fn findings(&self) -> Vec<Finding> {
+        let mut all = self.findings.clone();
+        self.evidence.in_the_way.iter().for_each(|it| it.clone().add_to(&mut all));
+        all
     }
 
     /// Checks all that has been saved since the last round, unless another host does, and says whether
     /// it did. It fails if any part of that does, once it has done the others. The next round tries again.
     pub fn round(&mut self) -> Result<bool, Error> {
         if self.is_relieved() {
-            (self.progress, self.findings) = Default::default();
+            (self.progress, self.findings, self.evidence) = Default::default();
             return Ok(false);
         }
         let whole = self.replay_whole();
@@ -125,9 +133,19 @@ impl<'a> Checker<'a> {
                 });
             sightings.add_to(&mut self.findings, &replay.model, &cluster.manifest);
             replayed?;
+            if replay.tick() < *due {
+                return Ok(());
+            }
             // The floor makes one step in a round, so that readers have time to follow.
             let keep = keep.filter(|_| ends.least() < next_checkpoint(*due));
-            if replay.tick() < *due || !save(timeline, replay, (eras, keep), &self.findings)? {
+            let base = match keep.and_then(|keep| due.checked_sub(keep)) {
+                Some(oldest) => {
+                    let oldest = self.evidence.first(timeline, oldest, &self.findings)?;
+                    base_before(timeline, oldest)?
+                }
+                None => None,
+            };
+            if !save(timeline, replay, (eras, base), &self.findings)? {
                 return Ok(());
             }
             *due = next_checkpoint(*due);
@@ -184,29 +202,16 @@ fn ask_eras(
     Ok(timeline.archive.standings_of(zones)?.into_iter().map(|it| it.era).collect())
 }
 
-/// What drops the ticks below `tick`, as far as they have a checkpoint. A wrong value stays, as evidence.
-fn floor(
-    timeline: &mut Timeline,
-    tick: u64,
-    eras: &[Option<Epoch>],
-    findings: &[Finding],
-) -> Result<Option<Seal>, Error> {
-    let wrong = findings.iter().filter(|it| matches!(it.flaw, Flaw::WrongValue { .. }));
-    let base = base_before(timeline, wrong.map(|it| it.first_tick).fold(tick, u64::min))?;
-    Ok(base.map(|base| Seal::Floor { base: base.bytes().into(), eras: eras.into() }))
-}
-
-/// Stores the replay's state, tied to volumes that have its inputs, and drops what is more than `keep`
-/// ticks older. Returns false if it is too early, or if an era has opened.
+/// Stores the replay's state, tied to volumes that have its inputs, and drops what is below any
+/// `base`. Returns false if it is too early, or if an era has opened.
 fn save(
     timeline: &mut Timeline,
     replay: &mut Replay,
-    (eras, keep): (&[Option<Epoch>], Option<u64>),
+    (eras, base): (&[Option<Epoch>], Option<Volume>),
     findings: &[Finding],
 ) -> Result<bool, Error> {
     let (tick, state) = (replay.tick(), replay.checkpoint(timeline)?.to_bytes(&replay.model));
-    let oldest = keep.and_then(|keep| tick.checked_sub(keep));
-    let floor = oldest.map_or(Ok(None), |oldest| floor(timeline, oldest, eras, findings))?;
+    let floor = base.map(|base| Seal::Floor { base: base.bytes().into(), eras: eras.into() });
     let mut rests_on = Vec::new();
     for (zone, name) in (0..).zip(timeline.archive.seal(0.., &floor.unwrap_or(Seal::Plain))?) {
         let head = timeline.libraries.of(zone).head(name)?;

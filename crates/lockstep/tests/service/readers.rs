@@ -1,0 +1,59 @@
+//! A reader of a stopped run leaves it fit to resume.
+
+use crate::support::{Sandbox, signal};
+use rustix::process::Signal;
+use std::io::Read;
+use std::os::unix::fs::MetadataExt;
+use std::process::{Command, Stdio};
+
+const RUN: &str = "run m.lus --controllers 1 --dir run";
+
+fn stopped_run() -> Sandbox {
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(x: int) returns (y: int^2000); let y = (x + 1000000)^2000; tel");
+    site.ok(&format!("{RUN} --ticks 50"));
+    site
+}
+
+#[test]
+fn a_run_resumes_beside_a_reader_that_is_suspended() {
+    let site = stopped_run();
+    let whole = site.ok("export --dir run");
+    let mut export = site.command("export --dir run").stdout(Stdio::piped()).spawn().unwrap();
+    let mut start = vec![0; 40_000];
+    export.stdout.as_mut().unwrap().read_exact(&mut start).unwrap();
+    signal(export.id(), Signal::STOP);
+    let mut run = site.spawn(&format!("{RUN} --ticks 60"));
+    let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run.exit_code()));
+    signal(export.id(), Signal::CONT);
+    let rest = export.wait_with_output().unwrap();
+    assert_eq!(outcome.ok(), Some(Some(0)));
+    assert!(rest.status.success() && [start, rest.stdout].concat() == whole.as_bytes());
+}
+
+#[test]
+fn a_client_that_outlives_a_resume_reads_the_disks_again() {
+    let site = stopped_run();
+    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
+    let mut archive = client::Archive::new(&cluster);
+    let mut saved = || archive.progress(&[volumes::Column::Output(0)]).unwrap()[0].next;
+    assert_eq!(saved(), Some(50));
+    site.ok(&format!("{RUN} --ticks 60"));
+    assert_eq!(saved(), Some(60));
+}
+
+#[test]
+fn a_reader_who_does_not_own_the_disks_leaves_no_file_of_its_own_there() {
+    let site = stopped_run();
+    let whole = site.ok("export --dir run");
+    std::fs::remove_dir_all(site.path("run/recorders/rec-0b")).unwrap();
+    let disks = site.path("run/recorders");
+    Command::new("chown").args(["-R", "65534"]).arg(&disks).output().unwrap();
+    if disks.metadata().unwrap().uid() != 65_534 {
+        return crate::support::skip("only root can give a file away");
+    }
+    assert!(site.ok("export --dir run") == whole);
+    site.ok("backup --dir run --out copy");
+    let strays = Command::new("find").arg(&disks).args(["!", "-uid", "65534"]).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&strays.stdout), "");
+}

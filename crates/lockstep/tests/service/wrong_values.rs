@@ -1,0 +1,91 @@
+//! A controller that has computed wrongly: its values are evidence, and the run can be mended.
+
+use crate::keep::{await_floor, floor};
+use crate::support::{Background, Sandbox, eventually};
+use crate::{await_more, column};
+
+const MODEL: &str = "m.lus --placement m.csv";
+
+/// A run whose plan adds another number to `y` than its model does, at each tick at which `x` is 7.
+fn faulty(memory: &str, options: &str) -> (Sandbox, Background) {
+    let site = Sandbox::new();
+    let model = |step: &str| {
+        format!(
+            "node m(x: int) returns (y: int); let y = {memory} + (if x = 7 then {step} else 0); tel"
+        )
+    };
+    site.write("m.lus", &model("1000003"));
+    site.write("m.csv", "signal,controller\nx,west\ny,west\n");
+    site.ok(&format!("run {MODEL} --dir run --ticks 5"));
+    site.forge("run/model.bin", "1000003", "1000004");
+    site.list_files_anew("run");
+    site.write("m.lus", &model("1000004"));
+    let run = site.spawn(&format!("run {MODEL} --dir run {options}"));
+    await_more(&site, "run", "y", 60);
+    (site, run)
+}
+
+/// Returns the first wrong tick.
+fn go_wrong(site: &Sandbox) -> u64 {
+    let tick = site.ok("set --dir run x 7").trim().parse().unwrap();
+    site.ok("set --dir run x 0");
+    await_more(site, "run", "y", 5);
+    tick
+}
+
+fn await_alarm(site: &Sandbox, tick: u64) {
+    let text = format!("y differs from the reference, first at tick {tick} ");
+    eventually("the alarm is raised", || {
+        site.status()?["alarms"].to_string().contains(&text).then_some(())
+    });
+}
+
+#[test]
+fn a_run_with_a_wrong_state_is_backed_up_and_a_change_or_a_restore_mends_it() {
+    let (site, _run) = faulty("(0 -> pre y)", "");
+    let tick = go_wrong(&site);
+    let warning = "differs from the reference";
+    site.expect(0, warning, "backup --dir run --out evidence");
+    site.expect(1, &format!("y at tick {tick}: saved 1000003"), "verify --dir evidence");
+    site.expect(0, warning, &format!("change --dir run {MODEL} --yes"));
+    let _restored = site.spawn(&format!("run {MODEL} --dir evidence"));
+    for dir in ["run", "evidence"] {
+        let from = await_more(&site, dir, "y", 20) + 10;
+        let [saved, right] = ["export", "replay"]
+            .map(|it| site.ok(&format!("{it} --dir {dir} y --from {from} --to {}", from + 10)));
+        assert_eq!(saved, right);
+    }
+}
+
+/// With `keep` from the start, the wrong value is in a checkpoint's findings. Without, it is in none.
+fn outlasts_changes_until_it_is_pruned(keep: &str) {
+    let (site, mut run) = faulty("x", keep);
+    let tick = go_wrong(&site);
+    await_alarm(&site, tick);
+    await_more(&site, "run", "y", 250);
+    site.ok(&format!("change --dir run {MODEL} --yes"));
+    site.ok(&format!("change --dir run {MODEL} --keep 1s --yes"));
+    await_more(&site, "run", "y", 250);
+    await_alarm(&site, tick);
+    assert!(floor(&site, "run").unwrap() <= tick);
+    let evidence = site.ok(&format!("export --dir run --from {tick} --to {}", tick + 1));
+    assert_eq!(column(&evidence, "y"), ["1000010"]);
+
+    site.ok("stop --dir run");
+    run.exit_code();
+    let end =
+        site.ok("export --dir run y").lines().last().unwrap().split_once(',').unwrap().0.to_owned();
+    site.ok(&format!("prune --dir run --before {end}"));
+    let _run = site.spawn(&format!("run {MODEL} --dir run --keep 1s"));
+    await_floor(&site, "run", end.parse().unwrap());
+}
+
+#[test]
+fn a_wrong_value_outlasts_changes_until_it_is_pruned() {
+    outlasts_changes_until_it_is_pruned("--keep 1s");
+}
+
+#[test]
+fn so_does_one_of_a_plans_last_ticks() {
+    outlasts_changes_until_it_is_pruned("");
+}
