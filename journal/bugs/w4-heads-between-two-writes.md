@@ -44,4 +44,4 @@ Some maps that started are refused, with the remedy. A device that refuses to tu
 
 ## Tests
 
-`crates/lockstep/tests/field/modbus/heads.rs`. `random.rs` beside it judges random maps on misbehaving units.
+`crates/lockstep/tests/field/modbus/heads.rs`. `random.rs` beside it judges random maps on misbehaving units. `known_issues.rs` has the overlap.

@@ -4,6 +4,7 @@
 
 use crate::catalogue::Signal;
 use crate::signals::Entry;
+use crate::ties::Tie;
 use crate::{Driver, Error, since_boot};
 use protocol::field::{Lamp, Role, Saved, Tenure, Turn, Wiring, sample_outputs};
 use std::collections::BTreeSet;
@@ -41,11 +42,13 @@ pub(crate) struct Followed {
     streams: Vec<usize>,
     pub ports: BTreeSet<usize>,
     has_no_lamps: bool,
+    ties: Vec<Tie>,
 }
 
 pub(crate) struct Listener {
     lamp: Lamp,
     told: Told,
+    tie: Option<usize>,
     /// Where its lamp is, if the program has said so.
     wiring: Option<Wiring>,
     /// Whether what it last wrote was live.
@@ -109,6 +112,15 @@ impl Driver {
         let new = Wiring::of_place(hash((&signal.column.name, place)));
         listener.wiring = Some(listener.wiring.into_iter().chain([new]).sum());
         self.join(number)
+    }
+
+    /// For the parts of one lamp. A tick of any of these streams is then taken in only with that tick of
+    /// all the others, and is as old as the oldest.
+    pub fn tie(&mut self, streams: &[Stream]) {
+        for &Stream(number) in streams {
+            parts(&mut self.streams.entries[number]).0.tie = Some(self.followed.ties.len());
+        }
+        self.followed.ties.push(Tie::new(streams.iter().map(|it| it.0)));
     }
 
     pub fn stream_signal(&self, Stream(number): Stream) -> &Signal {
@@ -253,12 +265,17 @@ impl Driver {
                 let number = streams.carried[port][place];
                 let entry = &mut streams.entries[number];
                 let saved = Saved { bits: entry.to_driver(saved.bits), ..saved };
-                if let Some(Listener { lamp, told, .. }) = &mut entry.state
-                    && lamp.accept(saved, now)
-                    && matches!(told, Told::Live | Told::NotLive)
-                {
-                    *told = Told::Live;
-                    hear(Stream(number), live(lamp, saved));
+                let Some(Listener { tie, .. }) = entry.state else { return };
+                let mut take = |(number, saved): (usize, Saved)| {
+                    let (Listener { lamp, told, .. }, _) = parts(&mut streams.entries[number]);
+                    if lamp.accept(saved, now) && matches!(told, Told::Live | Told::NotLive) {
+                        *told = Told::Live;
+                        hear(Stream(number), live(lamp, saved));
+                    }
+                };
+                match tie.map(|it| self.followed.ties[it].add(number, saved)) {
+                    Some(whole) => whole.into_iter().flatten().for_each(take),
+                    None => take((number, saved)),
                 }
             });
         }
@@ -271,7 +288,8 @@ impl Driver {
         if entry.state.is_none() {
             let lamp = Lamp::new(max_age, since_boot());
             let (told, fell) = (Told::Nothing, None);
-            entry.state = Some(Listener { lamp, told, wiring: None, is_lit: false, fell });
+            entry.state =
+                Some(Listener { lamp, told, tie: None, wiring: None, is_lit: false, fell });
             self.followed.streams.push(number);
         }
         self.join(number).map(|()| Stream(number))
@@ -296,6 +314,7 @@ impl Driver {
     /// For a new start of the host.
     pub(crate) fn restart_lamps(&mut self, is_same_run: bool) -> Result<(), Error> {
         let max_age = Duration::from_millis(self.host.catalogue().max_age_ms);
+        self.followed.ties.iter_mut().for_each(Tie::clear);
         for &number in &self.followed.streams {
             let (listener, _) = parts(&mut self.streams.entries[number]);
             listener.lamp.restart(max_age, is_same_run);

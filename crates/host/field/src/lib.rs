@@ -32,6 +32,7 @@ pub mod moves;
 mod opened;
 pub mod owners;
 mod signals;
+mod ties;
 
 pub use clock::since_boot;
 pub use driver::{Driver, Input, Scan};

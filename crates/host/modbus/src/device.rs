@@ -174,6 +174,7 @@ impl Device {
         self.link.begin_cycle();
         self.visit(None).await?;
         if let Some(silent) = self.link.give_turn(|unit| self.outputs.lamps.owed(unit)) {
+            self.outputs.lamps.doubt(|unit| unit == silent);
             self.visit(Some(silent)).await?;
         }
         if !self.is_needed() {

@@ -20,6 +20,8 @@ const UNSHOWN: Duration = Duration::from_secs(1);
 pub struct Lamps {
     pub driver: Driver,
     lamps: Vec<Lamp>,
+    /// The lamps that show one tick together, or else their safe values: a record's fields, or one alone.
+    groups: Vec<Range<usize>>,
     pub heads: Vec<Head>,
     pub requests: Vec<Vec<Point<Setting>>>,
     /// The first time that is still to come at which some head is too old.
@@ -40,8 +42,8 @@ struct Lamp {
 
 impl Lamps {
     pub fn new(driver: Driver) -> Self {
-        let (lamps, heads, requests) = Default::default();
-        Self { driver, lamps, heads, requests, deadline: None, is_ending: false }
+        let (lamps, groups, heads, requests) = Default::default();
+        Self { driver, lamps, groups, heads, requests, deadline: None, is_ending: false }
     }
 
     /// Rows come in the order of their places.
@@ -72,6 +74,16 @@ impl Lamps {
             for (at, point) in points.iter().enumerate() {
                 let stream = self.driver.listen(&point.name).expect("it is followed already");
                 streams.entry(stream).or_default().push(((request, at), point));
+            }
+        }
+        let mut streams = Vec::from_iter(streams);
+        streams.sort_by_key(|(_, points)| record(&points[0].1.name));
+        let are_fields = |a: &str, b: &str| record(a).is_some() && record(a) == record(b);
+        for group in streams.chunk_by(|a, b| are_fields(&a.1[0].1.name, &b.1[0].1.name)) {
+            let first = self.groups.last().map_or(0, |it| it.end);
+            self.groups.push(first..first + group.len());
+            if group.len() > 1 {
+                self.driver.tie(&Vec::from_iter(group.iter().map(|it| it.0)));
             }
         }
         for (stream, points) in streams {
@@ -116,53 +128,76 @@ impl Lamps {
         self.requests.iter_mut().flatten().for_each(|point| point.state.shown = None);
     }
 
+    /// For a time without writes, in which a watchdog may have turned a coil on. That matters only
+    /// to heads whose coils take several requests. Returns whether there are any.
+    pub fn doubt(&mut self, is_meant: impl Fn(u8) -> bool) -> bool {
+        let is_split = |head: &&Head| head.points.iter().any(|it| it.0 != head.points[0].0);
+        let mut has_any = false;
+        for &(request, at) in self.heads.iter().filter(is_split).flat_map(|it| &it.points) {
+            let point = &mut self.requests[request][at];
+            has_any |= point.state.shown.take_if(|_| is_meant(point.place.unit)).is_some();
+        }
+        has_any
+    }
+
     /// Settles what each point is to show. A value must stay young for `margin`. Returns whether
     /// that has kept a lamp at its safe value for long.
     pub fn plan(&mut self, margin: Duration, troubles: &mut Troubles) -> bool {
+        let mut is_too_slow = false;
+        for group in 0..self.groups.len() {
+            is_too_slow |= self.plan_group(self.groups[group].clone(), margin, troubles);
+        }
+        self.review();
+        is_too_slow
+    }
+
+    fn plan_group(
+        &mut self,
+        group: Range<usize>,
+        margin: Duration,
+        troubles: &mut Troubles,
+    ) -> bool {
         let (now, mut is_too_slow) = (since_boot(), false);
-        for lamp in &mut self.lamps {
-            let heads = &mut self.heads[lamp.heads.clone()];
-            let is_lit = heads.iter().any(|head| head.lit_until.is_some() && !head.has_failed);
-            let margin = if is_lit { margin } else { margin + HYSTERESIS };
-            lamp.due = self.driver.due(lamp.stream, margin);
+        let heads =
+            &self.heads[self.lamps[group.start].heads.start..self.lamps[group.end - 1].heads.end];
+        let is_lit = heads.iter().any(|head| head.lit_until.is_some() && !head.has_failed);
+        let margin = if is_lit { margin } else { margin + HYSTERESIS };
+        let live = Vec::from_iter(group.clone().map(|lamp| self.live_bits(lamp, margin, troubles)));
+        let lamps = &mut self.lamps[group];
+        let values = live.into_iter().collect::<Option<Vec<_>>>();
+        let is_unsafe =
+            |values: &Vec<u64>| lamps.iter().zip(values).any(|(it, &bits)| it.safe != bits);
+        let values = values.filter(is_unsafe);
+        for (field, lamp) in lamps.iter_mut().enumerate() {
             let (signal, latest) =
                 (self.driver.stream_signal(lamp.stream), self.driver.output(lamp.stream));
             let trace::Column { name, kind } = &signal.column;
-            let mut set = |head: &Head, bits: Option<u64>, forgets: bool| {
-                for &(request, at) in &head.points {
-                    let Point { coding, state, .. } = &mut self.requests[request][at];
-                    state.wanted = bits.and_then(|bits| coding.encode(bits, kind));
-                    state.shown = state.shown.filter(|_| !forgets);
-                }
-                head.points.iter().all(|&(it, at)| self.requests[it][at].state.wanted.is_some())
-            };
+            let heads = &mut self.heads[lamp.heads.clone()];
             let Some(due) = lamp.due else {
                 for head in heads {
-                    set(head, None, true);
+                    set(&mut self.requests, head, None, kind, true);
                     (head.aim, head.lit_until) = (None, head.lit_until.and(until(latest)));
                 }
                 lamp.kept_up = now;
                 continue;
             };
-            let mut fits = |bits: &u64| heads.iter().all(|head| set(head, Some(*bits), false));
-            lamp.safe = signal.safe.filter(|it| *it == lamp.safe || fits(it)).unwrap_or(lamp.safe);
-            let bits = due.bits().filter(fits).unwrap_or_else(|| {
-                let value =
-                    due.bits().map_or("its lack of a safe value".into(), |it| kind.format(it));
-                let what = format!("`{name}` is held at its safe value");
-                troubles.note(None, &what, &format!("the map has no way to write {value}"));
-                lamp.safe
-            });
             let tenure = self.driver.tenure(lamp.stream);
             for head in heads {
-                let bits = if head.has_run_out(now + margin) { lamp.safe } else { bits };
+                let lit = values.as_ref().filter(|_| !head.has_run_out(now + margin));
+                let bits = lit.map_or(lamp.safe, |values| values[field]);
                 let last = head.aim.replace((bits, tenure.epoch));
-                head.aim_until = until(due).filter(|_| bits != lamp.safe);
+                head.aim_until = lit.and(until(due));
                 head.is_done &= last == head.aim;
                 // The other host may be writing it now, or may have done so between two epochs.
                 let is_left = head.is_done && (!tenure.repeats || self.is_ending);
                 let is_new = last.is_none_or(|(_, epoch)| epoch != tenure.epoch);
-                set(head, Some(bits).filter(|_| !is_left), is_left || is_new);
+                set(
+                    &mut self.requests,
+                    head,
+                    Some(bits).filter(|_| !is_left),
+                    kind,
+                    is_left || is_new,
+                );
             }
             if due.bits() == latest.bits() {
                 lamp.kept_up = now;
@@ -176,8 +211,32 @@ impl Lamps {
                 is_too_slow = true;
             }
         }
-        self.review();
         is_too_slow
+    }
+
+    /// Asks what is due on a lamp, and gives that if it is a live value that the map can express.
+    fn live_bits(&mut self, lamp: usize, margin: Duration, troubles: &mut Troubles) -> Option<u64> {
+        let lamp = &mut self.lamps[lamp];
+        lamp.due = self.driver.due(lamp.stream, margin);
+        let signal = self.driver.stream_signal(lamp.stream);
+        let trace::Column { name, kind } = &signal.column;
+        let Some(due) = lamp.due else {
+            // The device has it already, or it is the other host's.
+            let latest = self.driver.output(lamp.stream);
+            return until(latest).and(latest.bits());
+        };
+        let fits = |bits: &u64| {
+            let mut points = self.heads[lamp.heads.clone()].iter().flat_map(|it| &it.points);
+            points.all(|&(it, at)| self.requests[it][at].coding.encode(*bits, kind).is_some())
+        };
+        lamp.safe = signal.safe.filter(|it| *it == lamp.safe || fits(it)).unwrap_or(lamp.safe);
+        let bits = due.bits().filter(fits);
+        if bits.is_none() {
+            let value = due.bits().map_or("its lack of a safe value".into(), |it| kind.format(it));
+            let what = format!("`{name}` is held at its safe value");
+            troubles.note(None, &what, &format!("the map has no way to write {value}"));
+        }
+        until(due).and(bits)
     }
 
     /// Works out what each head may be showing, after a plan or some writes.
@@ -205,6 +264,20 @@ impl Lamps {
             }
         }
         Ok(())
+    }
+}
+
+fn set(
+    requests: &mut [Vec<Point<Setting>>],
+    head: &Head,
+    bits: Option<u64>,
+    kind: &trace::Kind,
+    forgets: bool,
+) {
+    for &(request, at) in &head.points {
+        let Point { coding, state, .. } = &mut requests[request][at];
+        state.wanted = bits.and_then(|bits| coding.encode(bits, kind));
+        state.shown = state.shown.filter(|_| !forgets);
     }
 }
 

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 /// For a late timer, and a new connection.
 const SLACK: Duration = Duration::from_millis(10);
+/// No watchdog is taken to trip in a shorter time without writes.
+const UNWATCHED: Duration = Duration::from_millis(100);
 
 pub struct Outputs {
     pub lamps: Lamps,
@@ -22,6 +24,8 @@ pub struct Outputs {
     cursor: usize,
     /// Where a sweep begins: after the last request that failed, so that it starves no other.
     first: usize,
+    /// When the last write would have ended, if nothing had held it up.
+    written: Duration,
 }
 
 /// How long one request takes.
@@ -58,7 +62,15 @@ struct Outdated;
 impl Outputs {
     pub fn new(lamps: Lamps, period: Duration) -> Self {
         let paces = vec![Pace::default(); lamps.requests.len()];
-        Self { lamps, period, paces, round: Default::default(), cursor: 0, first: 0 }
+        Self {
+            lamps,
+            period,
+            paces,
+            round: Default::default(),
+            cursor: 0,
+            first: 0,
+            written: since_boot(),
+        }
     }
 
     /// Whether the lamps must be planned and written before anything else is asked.
@@ -152,7 +164,7 @@ impl Outputs {
         let mut has_written = false;
         for run in self.runs(request, sweep) {
             let values = Vec::from_iter(run.clone().map(|at| self.value((request, at), &run)));
-            let Lamps { requests, heads, deadline, .. } = &self.lamps;
+            let Lamps { requests, heads, .. } = &self.lamps;
             let points = &requests[request][run.clone()];
             let is_new = |at: &usize| points[*at].state.shown != Some(values[*at]);
             let changed = Vec::from_iter((0..points.len()).filter(is_new));
@@ -169,6 +181,14 @@ impl Outputs {
             if !is_due || !link.may_ask(span.first.unit) {
                 continue;
             }
+            if since_boot() > self.written + UNWATCHED {
+                self.written = since_boot();
+                if self.lamps.doubt(|_| true) {
+                    return Err(Outdated);
+                }
+            }
+            let Lamps { requests, heads, deadline, .. } = &self.lamps;
+            let points = &requests[request][run.clone()];
             let expires = points.iter().filter_map(|it| heads[it.state.head].aim_until).min();
             let others = deadline.filter(|_| sweep != Sweep::Fall);
             if self.time_before(earlier(expires, others), link) <= link.slowest() {
@@ -204,6 +224,7 @@ impl Outputs {
             } else {
                 self.first = (request + 1) % self.paces.len();
             }
+            self.written = began + self.paces[request].times()[0];
         }
         Ok(has_written)
     }

@@ -88,3 +88,64 @@ fn a_coil_goes_on_only_once_the_device_has_said_that_the_others_are_off() {
         assert!((0..2).all(|head| lit.iter().map(|it| it[head]).sum::<u16>() <= 1), "{lit:?}");
     }
 }
+
+#[test]
+fn a_record_shows_one_tick_although_one_field_waits_for_a_neighbour() {
+    let site = Sandbox::new();
+    site.write(
+        "model.lus",
+        "type Head = struct { red: bool; green: bool };
+         node main(track, next: bool) returns (head: Head); var is_free: bool;
+         let is_free = not next; head = Head { red = track; green = not track and is_free }; tel",
+    );
+    site.write("placement.csv", "signal,controller\ntrack,hut\nhead,hut\nnext,far\nis_free,far\n");
+    site.write("safe.csv", "signal,value\nhead.red,true\nhead.green,false\n");
+    let _run = site.spawn(&format!("{RUN} --safe safe.csv --field track --max-age-ms 2000"));
+    let (device, address) = device(Limits::default());
+    let map = "signal,table,address\ntrack,discrete,0\nhead.red,coil,0\nhead.green,coil,1";
+    let _gateway = gateway(&site, address, map);
+    for is_stalled in [false, false, true] {
+        device.set(Table::Discrete.at(0), &[0]);
+        await_words(&device, RED, &[0, 1]);
+        device.set(Table::Discrete.at(0), &[1]);
+        if is_stalled {
+            site.signal("far", Signal::STOP);
+        }
+        await_words(&device, RED, &[1, 0]);
+    }
+    for write in take_writes(&device) {
+        assert!(matches!(write.words[..], [0, 1] | [1, 0]), "{write:?}");
+    }
+}
+
+#[test]
+fn no_coil_goes_on_beside_one_that_the_watchdog_has_lit() {
+    let ((site, _run), (device, address)) = (station(), device(Limits::default()));
+    let (sensors, coil) = (Field::start(&site, "aspect"), |address| Table::Coil.at(address));
+    sensors.scan(r#"{"wanted": ["Green", "Red"], "gauge": 0, "train": {"head": 0, "tail": 0}}"#);
+    let map = "signal,table,address,on
+aspect[0],coil,0,Green\naspect[0],coil,8,Yellow\naspect[0],coil,16,Red";
+    let gateway = gateway(&site, address, map);
+    for (now, next, at) in [(0, "Yellow", 8), (8, "Green", 0), (0, "Yellow", 8)] {
+        await_words(&device, coil(now), &[1]);
+        signal(gateway.pid(), Signal::STOP);
+        std::thread::sleep(ms(400));
+        let mut lit = [0, 0, 1];
+        (0..).step_by(8).zip(lit).for_each(|(at, word)| device.set(coil(at), &[word]));
+        device.take_record();
+        sensors.scan(&format!(r#"{{"wanted": ["{next}", "Red"]}}"#));
+        sensors.until(crate::is_live(next));
+        signal(gateway.pid(), Signal::CONT);
+        await_words(&device, coil(at), &[1]);
+        await_words(&device, coil(16), &[0]);
+        // The first may have been decided before the pause.
+        for (number, write) in take_writes(&device).into_iter().enumerate() {
+            lit[usize::from(write.first.address / 8)] = write.words[0];
+            let is_decided_early = number == 0 && write.first == coil(now);
+            if is_decided_early {
+                lit[usize::from(now / 8)] = 0;
+            }
+            assert!(lit.iter().sum::<u16>() <= 1, "{lit:?} after {write:?}");
+        }
+    }
+}

@@ -1,4 +1,4 @@
-//! What is left of two bugs, each with a test of the promise that it breaks. `--ignored` runs them.
+//! What is left of three bugs, each with a test of the promise that it breaks. `--ignored` runs them.
 
 use super::*;
 use field::{Driver, Output};
@@ -39,4 +39,26 @@ fn many_units_that_fall_silent_at_once_invent_no_train_on_another() {
     device.misbehave(|it| (it.first.unit > 1).then_some(Fault::Ignored));
     site.await_more("run", 100);
     assert!(!site.ok(&format!("export --dir run x --from {first}")).contains("true"));
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/w4-heads-between-two-writes.md"]
+fn no_coil_goes_on_beside_one_that_another_gateway_has_lit() {
+    let model = "type Aspect = enum { Red, Green };
+        node main(a: bool) returns (x: Aspect); let x = if a then Green else Red; tel";
+    let (site, _run) = hut(model, "a x", "x,Red", "--field a --max-age-ms 5000");
+    let ((device, address), green) = (device(Limits::default()), Table::Coil.at(8));
+    device.set(CLEAR, &[1]);
+    let map = "signal,table,address,on\na,discrete,3,\nx,coil,0,Red\nx,coil,8,Green";
+    let _gateway = gateway(&site, address, map);
+    for _ in 0..20 {
+        await_words(&device, green, &[1]);
+        await_words(&device, RED, &[0]);
+        // As the last leader's gateway does, if it has not heard of a handover.
+        device.set(green, &[0]);
+        device.set(RED, &[1]);
+        device.take_record();
+        let next = eventually("it writes", || take_writes(&device).into_iter().next());
+        assert_ne!(next.word(green), Some(1));
+    }
 }

@@ -1,0 +1,19 @@
+# New: a coil was lit beside one that the device's watchdog had lit
+
+Found by model-run outside testing, after [W4](w4-heads-between-two-writes.md) was fixed. 0.4.0 has it too.
+
+The gateway was paused for a second, and the watchdog that the manual asks for put its heads to Red. On waking it lit Yellow, and both were on for about 100 ms.
+
+It trusted an acknowledged "off" until the connection was seen to close. Now, for a head whose coils take several requests, it trusts none after 100 ms with no write, or after the unit has been silent.
+The time runs from when the last write would usually have ended, since a pause may fall within a request, and a slow device is no pause.
+
+Forgetting at each silent reconnection was the tester's other lead. But some devices close after every answer, and no coil would ever go on. The time covers a watchdog that closes the connection.
+Turning the others off before every write of an "on" needs no clock, but doubles the round of writes that every margin rests on.
+
+## Cost
+
+One more round of such heads' writes after a pause. A pause between the decision and the sending still lets one write through, and a watchdog of under 100 ms is not allowed for.
+
+## Test
+
+`no_coil_goes_on_beside_one_that_the_watchdog_has_lit`, in `crates/lockstep/tests/field/modbus/heads.rs`.

@@ -1,0 +1,29 @@
+# New: the gateway wrote an output record from several ticks
+
+Found by model-run outside testing, after [W10](w10-record-torn-by-requests.md) was fixed. 0.4.0 has it too.
+
+## How it showed
+
+A head was a record of `red` and `green`, on two neighbouring coils. No tick had both. But `green` needed another controller, and both coils were on for 10 to 30 ms at nearly every train, with no
+fault. With that controller paused, they were on for the whole pause.
+
+## Cause
+
+Each field is a stream, and is saved when its stage is ready. The gateway took each one's latest value. W10's fix had made sure only that they share a request.
+
+## Fix
+
+The gateway *ties* a record's streams in its driver, which takes in a tick only when all have it, and dates it by the oldest. They are then planned as one: a field that is too old, or does not fit
+its register, puts all at their safe values.
+
+Showing the safe values whenever the ticks differ would need no memory, but the head would blink at each change, and a record with a counter would never be shown.
+
+Arrays are not tied. Their elements are usually the lamps of different blocks, and one stall would put out all of them.
+
+## Cost
+
+A record is as late as its slowest field. In the example, a stall of the neighbour now keeps the head green until that value is too old, as it would keep an enum.
+
+## Test
+
+`a_record_shows_one_tick_although_one_field_waits_for_a_neighbour`, in `crates/lockstep/tests/field/modbus/heads.rs`.
