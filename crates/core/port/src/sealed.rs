@@ -24,6 +24,8 @@ pub struct Sealed<C> {
     /// The incoming and the outgoing cells whose other end is a controller, and the era in their keys.
     links: [Box<[usize]>; 2],
     era: u64,
+    /// The outgoing cell that was checked last.
+    checked: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +48,7 @@ impl<C: Cells> Sealed<C> {
             cells,
             links,
             era: 0,
+            checked: 0,
             incoming_keys: layout.incoming.iter().map(key).collect(),
             outgoing: layout.outgoing.iter().map(shown).collect(),
             scratch: vec![0; SEAL_BYTES + MAX_PAYLOAD],
@@ -54,6 +57,15 @@ impl<C: Cells> Sealed<C> {
 
     pub fn cells(&mut self) -> &mut C {
         &mut self.cells
+    }
+
+    /// Reads one of its outgoing cells back, in rotation, and panics if that is not as it was shown. A
+    /// steady cell is never written again but by a new boot, and only its writer can tell that it is damaged.
+    pub fn check_next(&mut self) {
+        self.checked = (self.checked + 1) % self.outgoing.len().max(1);
+        if let Some(&Shown { seal: Some(_), .. }) = self.outgoing.get(self.checked) {
+            assert!(self.recall(self.checked).is_some(), "a cell of this node's port is damaged");
+        }
     }
 
     /// Asks the cache for what sampling and showing use.
@@ -92,7 +104,9 @@ impl<C: Cells> Port for Sealed<C> {
         let era = u64::from_le_bytes(era);
         let change = era ^ core::mem::replace(&mut self.era, era);
         self.links[0].iter().for_each(|&cell| self.incoming_keys[cell] ^= change);
-        self.links[1].iter().for_each(|&cell| self.outgoing[cell].key ^= change);
+        self.links[1].iter().filter(|_| change != 0).for_each(|&cell| {
+            self.outgoing[cell] = Shown { key: self.outgoing[cell].key ^ change, seal: None };
+        });
     }
 
     fn publish(&mut self) {

@@ -69,5 +69,7 @@ pub fn run(config: Config) -> Result<(), Error> {
         port.cells().begin_batch();
         controller.trigger(&mut port, Some(&mut field_port), timer.count(), since_boot);
         port.cells().end_batch();
+        port.check_next();
+        field_port.check_next();
     }
 }

@@ -110,6 +110,20 @@ fn a_node_comes_back_after_only_its_own_port_was_deleted() {
     }
 }
 
+#[test]
+fn streams_move_again_after_a_controllers_port_is_damaged() {
+    use std::os::unix::fs::FileExt;
+    let site = sandbox();
+    let (_run, traces) = start(&site);
+    site.await_more("run", 20);
+    let port = fs::File::options().write(true).open(traces.ports.join("c1.port")).unwrap();
+    // Everything but the fingerprint.
+    port.write_all_at(&vec![0xA5; port.metadata().unwrap().len() as usize - 8], 8).unwrap();
+    site.await_more("run", 100);
+    site.ok("stop --dir run");
+    site.ok("verify --dir run");
+}
+
 /// On a busy machine the change may be made before it is ended, and then nothing waits.
 #[test]
 fn new_ports_let_no_node_go_that_waits_for_the_next_plan() {

@@ -61,6 +61,7 @@ pub fn run(config: Config) -> Result<(), Error> {
                 if let Some(error) = failure {
                     return Err(error.into());
                 }
+                port.check_next();
                 timer.wait();
             }
         }
@@ -73,6 +74,7 @@ pub fn run(config: Config) -> Result<(), Error> {
                     since_boot(),
                 );
                 sensors.advance();
+                port.check_next();
                 timer.wait();
             }
         }

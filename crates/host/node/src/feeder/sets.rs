@@ -69,6 +69,7 @@ impl SetService {
 
 impl Queues {
     fn trigger(&mut self) {
+        self.port.check_next();
         let mut committed = |id, outcome| {
             if let Some(waiting) = self.waiting.remove(&id) {
                 waiting.outcome.send_replace(Some(outcome));
