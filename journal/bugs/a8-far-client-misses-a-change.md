@@ -8,9 +8,15 @@ for TCP, TLS and that question. A connection that was not ready by then was drop
 The rounds that follow the first, which no command waits for, now allow 2 s. `tests/cluster/far.rs` shows it. While hosts are silent, a client that stays on may hear of a
 replacement up to 2 s later than before.
 
+## A silent host
+
+A client asked for a volume from one keeper after another, with 5 s for each. So with the first one paused, the first `status` from a bundle that had missed a change took 5.5 s.
+
+The next keeper is now asked too after 50 ms, and twice what the last answer took to begin. Only the first to answer is read. A fixed wait would have had three hosts begin
+to send each volume over a slow link. If a host that keeps none of it tells of a later plan, the client first sees whether any keeper answers, and otherwise goes on without it.
+
+Cost: on a link with a long round trip, the first volume is asked of all three. `tests/service/away.rs` shows it, with one, two and three keepers paused.
+
 ## Still open
 
-- A `status` over such a link ends before the second round. It says that hosts do not answer until a `watch`, an `export` or a console has run on that bundle.
-- A client asks for a volume from one keeper after another, with 5 s for each. So with the first one paused, the first `status` from a bundle that has missed a change takes
-  5.5 s. `watch --latest` took 10 s, and takes 0.3 s since [prune marks](h5-prune-mark-spreads.md) are no longer asked for that way. The fix would be to ask all keepers at once
-  which has the volume. I had no time to try it.
+A `status` over a link with a round trip of 100 ms ends before the second round. It says that hosts do not answer until a `watch`, an `export` or a console has run on that bundle.

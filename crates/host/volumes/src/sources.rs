@@ -2,14 +2,16 @@
 
 use crate::file::{Name, Volume};
 use crate::{Error, Shelf};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use tokio::time::timeout;
 
 /// `POST`, to a supervisor: see [`serve`]. The first is for clients, and the second for hosts.
 pub const ROUTE: &str = "/v1/plan/volume";
@@ -18,6 +20,8 @@ pub const PEER_ROUTE: &str = "/peer/plan/volume";
 /// The most bytes in one answer, and how long its host may be silent.
 const PIECE_BYTES: u64 = 1 << 20;
 const LIMIT: Duration = Duration::from_secs(5);
+/// The next host is asked too after this, and twice what the last answer took to begin.
+const HEDGE: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
 enum Question {
@@ -46,8 +50,8 @@ pub struct Sources {
     shelves: Vec<Shelf>,
     hosts: Vec<u32>,
     caller: Option<Arc<Caller>>,
-    /// The place in `hosts` of the one that last had what was asked for.
-    favourite: Arc<AtomicUsize>,
+    /// The host that last had what was asked for.
+    favourite: Arc<AtomicU32>,
     given_up: BTreeSet<Name>,
     floor: u64,
     /// The tick from which outputs are wanted.
@@ -57,44 +61,67 @@ pub struct Sources {
 struct Caller {
     network: net::Network,
     client: OnceLock<Result<(net::Client, tokio::runtime::Runtime), String>>,
+    /// What the last answer took to begin.
+    delay_ms: AtomicU64,
 }
 
+/// A host, and which of its copies.
+type Place = (u32, usize);
+
 impl Caller {
-    fn ask(&self, host: u32, question: &Question) -> Result<Option<net::Bytes>, net::Error> {
+    /// These bytes of a copy, from the first of `places` to answer, with that one's position. So a silent
+    /// host holds up nobody while another has the volume. None if it has no such copy.
+    fn read(
+        &self,
+        places: &[Place],
+        name: Name,
+        bytes: &Range<u64>,
+    ) -> (usize, Result<Option<Vec<u8>>, net::Error>) {
         let connect = || {
             let client = net::Client::new(&self.network).map_err(|it| it.to_string())?;
             Ok((client, net::runtime().map_err(|it| it.to_string())?))
         };
-        let (client, runtime) = self
-            .client
-            .get_or_init(connect)
-            .as_ref()
-            .map_err(|it| net::Error::Broken(it.clone()))?;
+        let (client, runtime) = match self.client.get_or_init(connect) {
+            Ok(both) => both,
+            Err(cause) => return (0, Err(net::Error::Broken(cause.clone()))),
+        };
         let route = if self.network.credentials.member.is_some() { PEER_ROUTE } else { ROUTE };
-        let body = postcard::to_stdvec(question).expect("a vector has room");
-        let reply = client.post_stream(net::Endpoint::supervisor(host), route, body, LIMIT);
-        match runtime.block_on(async { reply.await?.bytes_unless_silent(LIMIT).await }) {
-            Err(net::Error::Refused { status: 404, .. }) => Ok(None),
-            answer => answer.map(Some),
-        }
-    }
-
-    fn read(
-        &self,
-        (host, copy): (u32, usize),
-        name: Name,
-        bytes: &Range<u64>,
-    ) -> Result<Option<Vec<u8>>, net::Error> {
-        let mut all = Vec::new();
-        loop {
-            let rest = bytes.start + all.len() as u64..bytes.end;
-            let Some(piece) = self.ask(host, &Question::Bytes { name, bytes: rest, copy })? else {
-                return Ok(None);
-            };
-            all.extend_from_slice(&piece);
-            if (piece.len() as u64) < PIECE_BYTES {
-                return Ok(Some(all));
+        let ask = async |at: usize, from: u64| {
+            let ((host, copy), began) = (places[at], Instant::now());
+            let question = Question::Bytes { name, bytes: from..bytes.end, copy };
+            let body = postcard::to_stdvec(&question).expect("a vector has room");
+            let reply =
+                client.post_stream(net::Endpoint::supervisor(host), route, body, LIMIT).await;
+            if reply.is_ok() {
+                self.delay_ms.store(began.elapsed().as_millis() as u64, Relaxed);
             }
+            (at, reply)
+        };
+        let first = async {
+            let hedge = HEDGE + 2 * Duration::from_millis(self.delay_ms.load(Relaxed));
+            let mut open = FuturesUnordered::new();
+            loop {
+                open.extend((open.len() < places.len()).then(|| ask(open.len(), bytes.start)));
+                if let Ok(Some(answer)) = timeout(hedge, open.next()).await {
+                    break answer;
+                }
+            }
+        };
+        let (at, mut reply) = runtime.block_on(first);
+        let rest = async {
+            let mut all = Vec::new();
+            loop {
+                let piece = reply?.bytes_unless_silent(LIMIT).await?;
+                all.extend_from_slice(&piece);
+                if (piece.len() as u64) < PIECE_BYTES {
+                    return Ok(all);
+                }
+                (_, reply) = ask(at, bytes.start + all.len() as u64).await;
+            }
+        };
+        match runtime.block_on(rest) {
+            Err(net::Error::Refused { status: 404, .. }) => (at, Ok(None)),
+            answer => (at, answer.map(Some)),
         }
     }
 }
@@ -115,13 +142,16 @@ impl Sources {
 
     /// Adds the hosts of a network, none of which is asked until [`Self::on`] names it.
     pub fn over(self, network: &net::Network) -> Self {
-        let caller = Caller { network: network.clone(), client: OnceLock::new() };
+        let caller =
+            Caller { network: network.clone(), client: OnceLock::new(), delay_ms: 0.into() };
         Self { caller: Some(caller.into()), ..self }
     }
 
     /// The same shelves, and then these hosts.
     pub fn on(&self, hosts: impl IntoIterator<Item = u32>) -> Self {
-        Self { hosts: hosts.into_iter().collect(), favourite: Arc::default(), ..self.clone() }
+        let hosts = Vec::from_iter(hosts);
+        let favourite = Arc::new(hosts.first().copied().unwrap_or(0).into());
+        Self { hosts, favourite, ..self.clone() }
     }
 
     /// The same, but a fetch goes on without these volumes, which are lost.
@@ -147,12 +177,6 @@ impl Sources {
         name.is_below(self.floor) || self.given_up.contains(&name)
     }
 
-    fn hosts(&self) -> impl Iterator<Item = (usize, u32, &Caller)> {
-        let places = (0..self.hosts.len()).cycle().skip(self.favourite.load(Relaxed));
-        let places = places.take(self.hosts.len());
-        places.filter_map(|place| Some((place, self.hosts[place], self.caller.as_deref()?)))
-    }
-
     /// What `accept` makes of these bytes of the first copy that it finds sound.
     pub(crate) fn find<T>(
         &self,
@@ -165,18 +189,20 @@ impl Sources {
             return Ok(found);
         }
         let mut failure = Error::Lost(name);
-        for (place, host, caller) in self.hosts() {
-            for copy in 0.. {
-                match caller.read((host, copy), name, &bytes).map(|it| it.map(&mut accept)) {
-                    Ok(Some(Some(found))) => {
-                        self.favourite.store(place, Relaxed);
-                        return Ok(found);
-                    }
-                    Ok(Some(None)) => continue,
-                    Ok(None) => {}
-                    Err(cause) => failure = Error::Unreachable { name, cause },
+        let Some(caller) = &self.caller else { return Err(failure) };
+        let mut places = Vec::from_iter(self.hosts.iter().map(|&host| (host, 0)));
+        places.sort_by_key(|it| it.0 != self.favourite.load(Relaxed));
+        while !places.is_empty() {
+            let (at, answer) = caller.read(&places, name, &bytes);
+            let (host, copy) = places.remove(at);
+            match answer.map(|it| it.map(&mut accept)) {
+                Ok(Some(Some(found))) => {
+                    self.favourite.store(host, Relaxed);
+                    return Ok(found);
                 }
-                break;
+                Ok(Some(None)) => places.insert(0, (host, copy + 1)),
+                Ok(None) => {}
+                Err(cause) => failure = Error::Unreachable { name, cause },
             }
         }
         Err(failure)

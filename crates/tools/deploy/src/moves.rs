@@ -7,6 +7,7 @@
 use crate::api::{self, Moves};
 use crate::change::{Succession, install_client, reaching};
 use crate::{Cluster, Error, names, stored};
+use futures_util::future::select_ok;
 use net::{Client, Network};
 use rand::seq::SliceRandom;
 use std::collections::BTreeSet;
@@ -131,7 +132,7 @@ async fn ask(
     {
         if let Ok((host, Err(net::Error::Refused { status: net::OTHER_PLAN, .. }))) = answer {
             // A bundle that cannot be written goes on being refused, with the cause.
-            if refresh(dir, client, host).await == Some(true) {
+            if refresh(dir, client, host, limit).await == Some(true) || began.elapsed() > limit {
                 break;
             }
         }
@@ -159,9 +160,15 @@ pub async fn succession(client: &Client, host: u32) -> Option<Succession> {
     client.get_json(api::supervisor(host), api::SUCCESSION, 20 * LIMIT).await.ok()?
 }
 
-/// Takes a host's plan into the bundle. Returns whether that has changed.
-async fn refresh(dir: &Path, client: &Client, host: u32) -> Option<bool> {
+/// Takes a host's plan into the bundle, unless all that keep it are silent for `limit`. Returns whether
+/// the bundle has changed.
+async fn refresh(dir: &Path, client: &Client, host: u32, limit: Duration) -> Option<bool> {
     let succession = succession(client, host).await?;
+    if !succession.keepers.contains_key(&host) {
+        let client = Client::new(&reaching(client.network(), &succession.keepers)).ok()?;
+        let ask = |&keeper| Box::pin(client.get(api::supervisor(keeper), api::SUCCESSION, limit));
+        select_ok(succession.keepers.keys().map(ask)).await.ok()?;
+    }
     let (dir, network) = (dir.to_owned(), client.network().clone());
     let install = move || install_client(&dir, Vec::new(), &network, &succession).ok();
     tokio::task::spawn_blocking(install).await.ok()?
