@@ -17,6 +17,8 @@ pub enum Cause {
     CutOff(usize),
     /// A controller's process exists, and its triggers have stopped.
     Hung(usize),
+    /// A recorder answers, and its disk keeps it from doing its part, which the other two do.
+    HungDisk(usize),
     /// Two media, of which one or both do not hear the other.
     LinkDown(usize, usize),
     Starting(usize),
@@ -197,6 +199,9 @@ impl Cause {
             &Self::Deadlock(buffer) => {
                 ("deadlock", format!("stages wait for one another, round {}", survey.place(buffer)))
             }
+            Self::HungDisk(node) => {
+                ("slow_disk", format!("the disk of {} takes seconds for a commit", name(node)))
+            }
             Self::SlowDisks { zone, ms } => {
                 ("slow_disk", format!("the disks of zone {zone} take {ms} ms for a commit"))
             }
@@ -253,6 +258,7 @@ impl Cause {
             | &Self::Paused(node)
             | &Self::CutOff(node)
             | &Self::Hung(node)
+            | &Self::HungDisk(node)
             | &Self::Starting(node)
             | &Self::CatchingUp(node)
             | &Self::OldLog(node)

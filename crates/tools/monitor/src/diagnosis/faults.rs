@@ -2,7 +2,7 @@
 //!
 //! A path is blamed whichever way it is broken: values need it one way, acknowledgements the other.
 
-use super::slowness::{busy_host, slow_disks};
+use super::slowness::{busy_host, has_hung_disk, slow_disks};
 use super::{Cause, LONG_WAIT};
 use crate::survey::Survey;
 use deploy::Role;
@@ -221,6 +221,7 @@ fn own_fault(survey: &Survey, alive: &[bool], node: usize) -> Option<Cause> {
         _ if now.paused => Cause::Paused(node),
         _ if now.cut => Cause::CutOff(node),
         _ if survey.hung.get(node) == Some(&true) => Cause::Hung(node),
+        _ if role == Role::Recorder && has_hung_disk(survey, node) => Cause::HungDisk(node),
         _ => is_starting().then_some(Cause::Starting(node))?,
     })
 }

@@ -61,6 +61,18 @@ pub fn slow_disks(survey: &Survey, zone: u32) -> Option<Cause> {
     (f64::from(ms) > planner::SLOWEST_FSYNC_MS).then_some(Cause::SlowDisks { zone, ms })
 }
 
+/// Whether this recorder alone takes so long that its zone would stall without one of the others.
+pub fn has_hung_disk(survey: &Survey, node: usize) -> bool {
+    const HUNG_MS: u32 = 2_000;
+    survey.saved.recorders.iter().any(|it| {
+        it.disk.commit_ms >= HUNG_MS
+            && crate::survey::recorder_name(&survey.manifest, it) == survey.name(node)
+            && survey.saved.recorders.iter().all(|other| {
+                other.zone != it.zone || other.seat == it.seat || other.disk.commit_ms < HUNG_MS
+            })
+    })
+}
+
 fn quorum_commit_ms(survey: &Survey, zone: u32) -> u32 {
     let recorders = survey.saved.recorders.iter().filter(|it| it.zone == zone);
     let mut times = Vec::from_iter(recorders.map(|it| it.disk.commit_ms));

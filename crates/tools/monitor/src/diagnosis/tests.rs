@@ -343,6 +343,12 @@ fn a_slow_disk_that_costs_no_rate_is_no_fault() {
 }
 
 #[test]
+fn one_disk_that_hangs_is_a_fault_although_no_stream_waits_on_it() {
+    let summary = healthy().committing_in([1, 18_000, 1]).summary();
+    assert!(summary.starts_with("the disk of rec-1 takes seconds for a commit"), "{summary}");
+}
+
+#[test]
 fn a_circle_that_waits_for_a_snapshot_is_no_deadlock() {
     let circle = || {
         let survey = healthy().waiting(0, LONG, Wait::Release(on(1)));
