@@ -6,4 +6,4 @@ The console now goes by [the same rule as `watch`](a1-watch-skips-ticks.md#one-h
 If two hosts of the first zone were already dead at a `stop`, it now says that hosts are silent. `tests/cluster/endings.rs` shows it.
 
 A page that had seen the run stop and then lost its console kept saying "the run has stopped", even once the run was back. It now says that this was when it last
-saw the run, and that it has no contact. The page's test of a stop had asked for the old words, and asks for these.
+saw the run, and that it has no contact. The page's test of a stop had asked for the old words, and asks for exactly these. `web/test/truth.test.js` has both faults in Chromium.

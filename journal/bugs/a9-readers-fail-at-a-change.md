@@ -14,4 +14,4 @@ for their disks.
 
 A `replay` that has printed over a MiB, and then comes to the present model just as that is changed, still fails and says so.
 
-`tests/cluster/readers.rs` and `cluster/endings.rs` show all but the killed run, whose moment lasts a few milliseconds. That has no test of its own.
+`tests/cluster/readers.rs` and `cluster/endings.rs` show all but the killed run, whose moment lasts a few milliseconds. `service/files/decided.rs` puts the files of that moment together.

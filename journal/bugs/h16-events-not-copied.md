@@ -8,8 +8,12 @@ years, would have met the same limit.
 
 A host passed on its last events at SIGTERM, but not when `stop` ended it. It now does both. At a `stop` its keepers end too, so they stay for a second.
 
-Cost: a deployment's hosts with recorders end up to 1 s later at a `stop`. 
+That left a host which took the `stop` over a second late with the only copy of its last events. Now each host says on its ending when it has passed them on, and `stop` holds the
+endings of all until the last has. Stopping the keepers last was the other idea, but standbys would take over from the hosts that went first.
 
-Still open: a host that is cut off at the `stop`, or over a second late, has the only copy of its last events.
+Cost: a deployment's hosts end up to 1 s later at a `stop`, or up to 5 s if one is silent. `stop` makes two connections to each.
+
+A host that does not take the `stop`, which names it, still has the only copy of what it sees from then on, until it and a keeper next run. No fix is possible, since nobody is left to copy to.
+The test that was expected to fail asked for just that, and the present one has a host that is 2 s late.
 
 Tests: `crates/lockstep/tests/service/outposts.rs`.

@@ -12,7 +12,6 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 | D12 | `stop` from a read-only bundle of an earlier plan misses an added host, and exits 0. | yes |
 | H24 | With `--keep`, earlier plans are never dropped. | yes |
 | A7 | `verify` does not finish on overloaded recorders. | no |
-| A8 | With one host paused, the first `status` from an old client bundle takes 5 s. | yes |
 | D14, D15, W18 | Some kinds of railway run under 80% on small hosts, gaps are longer than promised, and lamps fall with no fault on a busy machine. | no |
 | D16 | `ask_eras` in `service/src/change` drops zones with no era. No failure is known. | no |
 | Q1 to Q5 | Some tests are sensitive to load, skip themselves, or were weakened, and the deep checks of the log do not run in CI. The manual contradicts itself in places. | no |

@@ -46,6 +46,4 @@ expected_to_fail! {
     a_leader_that_is_cut_off_is_replaced: "known/cut_off_leader_is_not_replaced",
     so_is_one_that_is_cut_off_from_its_feeder: "known/cut_off_leader_is_not_replaced --feeder",
     a_stop_from_a_read_only_bundle_misses_no_host: "edges/stop_from_read_only_bundle",
-    a_silent_host_delays_no_client_after_a_change: "clients/silent_host_delays_clients_after_change",
-    a_frozen_machine_leaves_a_stall_in_the_events: "clients/frozen_machine_leaves_no_stall",
 }

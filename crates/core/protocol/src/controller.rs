@@ -25,7 +25,7 @@ use crate::age::{Dial, Lead};
 use crate::appender::Appender;
 use crate::engine::{Engine, RowLog};
 use crate::field::FieldImage;
-use crate::health::{self, HEALTH_INTERVAL, Health, Item, Speedometer, Summary};
+use crate::health::{self, HEALTH_INTERVAL, Health, Item, Lapses, Speedometer, Summary};
 use crate::image::ControllerImage;
 use crate::link::ages::LinkAges;
 use crate::link::{Receivers, Senders};
@@ -54,6 +54,7 @@ pub struct Controller {
     /// Of each recorder's clock.
     leads: [Lead; SEATS],
     punctuality: Punctuality,
+    lapses: Lapses,
     running: Option<(Running, Routes)>,
     /// For each buffer, the last tick at which it has met a sign of two histories.
     forks: Box<[Option<Tick>]>,
@@ -165,6 +166,7 @@ impl Controller {
             io,
             leads: Default::default(),
             punctuality,
+            lapses: Lapses::default(),
             running: None,
             has_invited: false,
             forks,
@@ -231,6 +233,9 @@ impl Controller {
             self.io.sample_field(*field);
         }
         let now = clock();
+        if let Some(stall) = self.lapses.observe(now).filter(|_| self.running.is_some()) {
+            self.summary.stood_still_ms = Some(stall);
+        }
         self.sample_log(port, now, &clock);
         self.io.judge_drivers(&self.log.writer, now);
         let feed = &self.image.feed;
@@ -280,6 +285,7 @@ impl Controller {
     #[inline]
     fn sample_log(&mut self, port: &mut impl Port, now: Duration, clock: impl Fn() -> Duration) {
         let committed = self.log.committed();
+        let others = self.summary.is_paired.then(|| self.log.writer.other_note()).flatten();
         match self.log.writer.sample(port) {
             Some(Event::Started) => {
                 port.enter_era(self.log.writer.era());
@@ -291,7 +297,10 @@ impl Controller {
                     self.summary.took_over_ms = Some(now.as_millis() as u64);
                 }
             }
-            Some(Event::Superseded) => self.running = None,
+            Some(Event::Superseded) => {
+                let lacks_more = others.is_some_and(|it| it.lacks < self.io.note().lacks);
+                (self.running, self.summary.failing) = (None, self.lapses.failing(now, lacks_more));
+            }
             None => {}
         }
         let is_writer = self.log.writer.phase() == WriterPhase::Running;

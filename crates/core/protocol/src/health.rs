@@ -3,8 +3,11 @@
 //! Each buffer names the one thing that it waits for, so following `Wait`s from a stream's buffer
 //! leads to the root cause of a stall.
 
+mod failings;
 mod speedometer;
 
+pub(crate) use failings::Lapses;
+pub use failings::{Failing, STALL};
 pub(crate) use speedometer::Speedometer;
 
 use crate::entry::StopCause;
@@ -49,6 +52,10 @@ pub struct Summary {
     pub is_paired: bool,
     /// When this boot last took the lead from the other instance, on its own clock.
     pub took_over_ms: Option<u64>,
+    /// From when to when it last had no trigger for a [`STALL`] while it ran, on the same clock.
+    pub stood_still_ms: Option<[u64; 2]>,
+    /// When it last lost its log to another writer.
+    pub failing: Option<Failing>,
     /// The tick that it has been told not to fire.
     pub hold: Option<u64>,
     /// What it has no driver for. A standby counts what it had none for in the last 200 ms too.

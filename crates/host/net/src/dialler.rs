@@ -3,7 +3,6 @@
 //! The kernel repeats a lost first packet only after a second. So while no attempt has ended, more
 //! are made beside it, ever less often, and the first to end decides.
 
-use crate::server::PATIENCE;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use hyper::Uri;
@@ -15,6 +14,11 @@ use tower_service::Service;
 
 const FIRST_WAIT: Duration = Duration::from_millis(80);
 const LIMIT: Duration = Duration::from_secs(3);
+/// Between two probes of a silent connection. A machine that has lost power closes none, and once it is
+/// back it refuses the next probe. Until then a client would hear nothing of what it says, such as its ending.
+const PROBE: Duration = Duration::from_secs(1);
+/// So many may go unanswered.
+const PROBES: u32 = 18;
 
 #[derive(Clone)]
 pub(crate) struct Dialler(HttpConnector);
@@ -25,8 +29,9 @@ impl Dialler {
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(LIMIT));
-        tcp.set_keepalive(Some(PATIENCE));
-        tcp.set_keepalive_interval(Some(Duration::from_secs(1)));
+        tcp.set_keepalive(Some(PROBE));
+        tcp.set_keepalive_interval(Some(PROBE));
+        tcp.set_keepalive_retries(Some(PROBES));
         Self(tcp)
     }
 }
@@ -70,6 +75,17 @@ mod tests {
             async move { (sleep(Duration::from_millis(ms)).await, number).1 }
         });
         (winner.await, began.elapsed().as_millis())
+    }
+
+    #[tokio::test]
+    async fn a_silent_connection_is_probed_each_second_and_outlasts_an_outage_of_eighteen() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = format!("http://{}", listener.local_addr().unwrap());
+        let stream = Dialler::new().call(address.parse().unwrap()).await.unwrap();
+        let socket = socket2::SockRef::from(stream.inner());
+        let waits = [socket.tcp_keepalive_time(), socket.tcp_keepalive_interval()];
+        assert_eq!(waits.map(|it| it.unwrap().as_secs()), [1, 1]);
+        assert!(socket.keepalive().unwrap() && socket.tcp_keepalive_retries().unwrap() >= 18);
     }
 
     #[tokio::test(start_paused = true)]

@@ -19,8 +19,8 @@ pub(crate) struct Caller {
 
 /// The header with the caller's [`crate::Directory::plan`].
 pub(crate) const PLAN: &str = "lockstep-plan";
-/// What a caller of another plan may still ask: to learn of this one, or to end it.
-const OF_ANY_PLAN: [&str; 3] = ["/v1/plan/", FOR_ANY_HOST, "/v1/stop"];
+/// What a caller of another plan may still ask: to learn of this one, to end it, or to hear of its end.
+const OF_ANY_PLAN: [&str; 4] = ["/v1/plan/", FOR_ANY_HOST, "/v1/stop", "/v1/ending"];
 /// For all hosts of the deployment, since one that has missed a change has other neighbours.
 const FOR_ANY_HOST: &str = "/peer/plan/";
 /// The only `POST`s that a reader may make. They change nothing, and have a body for their question.

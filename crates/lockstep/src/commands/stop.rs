@@ -26,9 +26,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (client, hosts) = (cluster.client()?, cluster.network.directory.all());
     let stops = hosts.keys().map(|&host| stop(&cluster, &client, host));
     let (mut failures, mut added) = (0, Moves::new());
-    for (host, outcome) in
-        hosts.values().zip(net::runtime_for(hosts.len())?.block_on(join_all(stops)))
-    {
+    let outcomes = net::runtime_for(hosts.len())?.block_on(async {
+        if !cluster.manifest.local {
+            tokio::spawn(hold_until_all_have_parted(
+                client.clone(),
+                hosts.keys().copied().collect(),
+            ));
+        }
+        join_all(stops).await
+    });
+    for (host, outcome) in hosts.values().zip(outcomes) {
         match outcome {
             Ok(coming) => added.extend(coming.into_iter().filter(|it| !hosts.contains_key(&it.0))),
             Err(error) => {
@@ -50,6 +57,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         hosts.len() + added.len()
     );
     Ok(())
+}
+
+/// Keeps each host up until the last has passed on its events, which it needs the others for.
+async fn hold_until_all_have_parted(client: Client, hosts: Vec<u32>) {
+    let hold = async |host| {
+        let mut reply = client.stream(api::supervisor(host), api::ENDING, LIMIT).await.ok()?;
+        let mut said = Vec::new();
+        while said != api::ENDING_LINES.concat().as_bytes() {
+            said.extend(reply.chunk().await.ok()??);
+        }
+        Some(reply)
+    };
+    join_all(hosts.into_iter().map(hold)).await;
 }
 
 /// A local run has ended when its directory is free; a host has when it took the order and no

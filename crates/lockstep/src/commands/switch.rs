@@ -181,11 +181,11 @@ async fn hand_over(cluster: &Cluster, goals: &Goals) -> Result<()> {
     let client = cluster.client()?;
     // The old leader's host may soon be off, and unable to say why it was left.
     for (host, controllers) in successors {
-        let command = Command { verb: Command::SWITCH.into(), nodes: controllers };
+        let command = Command { nodes: controllers, ..Command::plain(Command::SWITCH) };
         cluster.record(host, &command, api::ORDER_LIMIT).await.context("cannot reach a standby")?;
     }
     for (host, nodes) in orders {
-        let order = Order { action: Action::Resign, nodes };
+        let order = Order { action: Action::Resign, nodes, alias: None };
         let _: Vec<api::NodeStatus> = client
             .post_json(api::supervisor(host), api::ORDER, &order, 2 * api::ORDER_LIMIT)
             .await

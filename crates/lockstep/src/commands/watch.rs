@@ -74,16 +74,7 @@ fn follow(
     let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
     let mut print =
         |watch: &Watch, events: &[Event]| Ok(print_all(&mut out, watch.legend(), events, as_json)?);
-    let mut has_warned = false;
     while let Some(events) = watch.poll().map_err(blame)? {
-        if let Some((stream, ticks)) = watch.take_uncompared().first().filter(|_| !has_warned) {
-            let (name, last) = (&watch.legend().column(*stream).name, ticks.end - 1);
-            eprintln!(
-                "warning: ticks below {0} are gone, so those from {0} to {last} cannot be compared with the cursor, for {name} and any stream like it",
-                ticks.start
-            );
-            has_warned = true;
-        }
         match &mut cursor {
             Some(cursor) => cursor.follow(&mut watch, events, &mut print)?,
             None => print(&watch, &events)?,

@@ -78,8 +78,8 @@ pub struct Host {
     watches: watches::Watches,
     events: &'static EventLog,
     checker: checker::Reports,
-    /// Each receiver is a client that holds [`api::ENDING`].
-    ended: watch::Sender<bool>,
+    /// How many lines of [`api::ENDING`] are due. Each receiver is a client that holds that.
+    ended: watch::Sender<usize>,
 }
 
 impl Host {
@@ -166,7 +166,7 @@ impl Supervisor {
             prospect: Default::default(),
             watches: Default::default(),
             checker: checker::Reports::new(),
-            ended: watch::Sender::new(false),
+            ended: watch::Sender::new(0),
         });
         host.furnish(quarters)?;
         // Only now: any nodes that wait from here on are the next plan's.
@@ -206,7 +206,7 @@ impl Supervisor {
             () = self.host.stop.notified() => Ok(End::Run),
             () = interrupted(&mut self.interrupts) => {
                 self.host.events.stop();
-                part(&self.host).await;
+                part(&self.host, PARTING).await;
                 Ok(End::Host)
             }
         }
@@ -232,14 +232,18 @@ impl Supervisor {
 
     /// Gives connected clients the time to read the last values, passes on the last events, and ends the other nodes.
     pub async fn finish(mut self) {
-        self.host.ended.send_replace(true);
+        self.host.ended.send_replace(1);
         let (host, bundle) = (&self.host, &self.host.bundle);
         let clients = tokio::time::timeout(api::LINGER, host.ended.closed());
-        // The other hosts end too, and bring their last events.
+        let parted = async {
+            part(host, api::LINGER / 2).await;
+            host.ended.send_replace(2);
+        };
+        // The other hosts end too, and bring their last events. By then `stop` holds it for the late ones.
         let is_keeper = !bundle.is_local() && bundle.share.has_recorders();
         let others = tokio::time::sleep(if is_keeper { PARTING } else { Duration::ZERO });
         tokio::select! {
-            _ = async { tokio::join!(clients, others, part(host)) } => {}
+            _ = async { tokio::join!(clients, others, parted) } => {}
             () = interrupted(&mut self.interrupts) => {}
         }
     }
@@ -260,8 +264,8 @@ impl Drop for Supervisor {
 }
 
 /// Passes on the last events, since the host may be off for long, or for good.
-async fn part(host: &Host) {
-    let _ = tokio::time::timeout(PARTING, events::copy(host)).await;
+async fn part(host: &Host, limit: Duration) {
+    let _ = tokio::time::timeout(limit, events::copy(host)).await;
 }
 
 async fn interrupted([interrupt, terminate]: &mut [Signal; 2]) {

@@ -72,12 +72,9 @@ async fn moves(host: Shared) -> Json<Moves> {
 
 /// The body keeps its receiver, and so the recorders, until the client closes the connection.
 async fn ending(host: Shared) -> Body {
-    Body::from_stream(stream::unfold((host.ended.subscribe(), false), async |(mut ended, told)| {
-        if told {
-            std::future::pending::<()>().await;
-        }
-        ended.wait_for(|&ended| ended).await.ok()?;
-        Some((Ok::<_, Infallible>("ended\n"), (ended, true)))
+    Body::from_stream(stream::unfold((host.ended.subscribe(), 0), async |(mut due, told)| {
+        due.wait_for(|&due| due > told).await.ok()?;
+        Some((Ok::<_, Infallible>(api::ENDING_LINES[told]), (due, told + 1)))
     }))
 }
 
@@ -96,7 +93,8 @@ async fn order(host: Shared, Json(order): Json<Order>) -> Result<Json<Vec<NodeSt
     let indices = order.nodes.iter().map(find).collect::<Result<Vec<_>, _>>()?;
     let before = statuses(&host, indices.clone());
     if let Some(verb) = verb(order.action) {
-        host.events.note(Fact::Command(Command { verb: verb.into(), nodes: order.nodes.clone() }));
+        let (nodes, alias) = (order.nodes.clone(), order.alias.clone());
+        host.events.note(Fact::Command(Command { verb: verb.into(), nodes, alias }));
     }
     for (&index, name) in indices.iter().zip(&order.nodes) {
         let cut = |cut| {

@@ -3,6 +3,7 @@
 use crate::fixture::{assert_watched_all, sandbox};
 use crate::support::{Background, Sandbox, eventually};
 use serde_json::Value;
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::process::Command;
@@ -145,6 +146,19 @@ fn frames_status_why_and_metrics_agree_on_a_fault() {
     eventually("a stalled stream's last value grows old", || {
         age().filter(|it| (1.0..600.0).contains(it))
     });
+}
+
+#[test]
+fn each_alarm_of_the_manual_has_a_count_before_it_is_ever_raised() {
+    let (_site, console, _run) = start();
+    let manual = include_str!("../../../../docs/reference/status.md");
+    let table = manual.split_once("## Alarms").unwrap().1.split("\n## ").next().unwrap();
+    let kinds = table.lines().filter_map(|row| row.strip_prefix("| `")?.split('`').next());
+    let kinds = BTreeSet::from_iter(kinds.skip(1));
+    let metrics = console.get("/metrics").1;
+    let counted = metrics.lines().filter_map(|it| it.strip_prefix("lockstep_alarms{kind=\""));
+    assert_eq!(BTreeSet::from_iter(counted.filter_map(|it| it.split('"').next())), kinds);
+    assert!(metrics.contains("lockstep_alarms{kind=\"wrong_value\"} 0\n"), "{metrics}");
 }
 
 #[test]

@@ -4,8 +4,9 @@ use crate::fixture::await_standstill;
 use crate::support::{Sandbox, eventually};
 use deploy::api::Action;
 
-#[test]
-fn ticks_that_only_one_recorder_knows_to_be_saved_are_not_counted_and_not_taken_for_lost() {
+/// Ticks that only one recorder knows to be saved are not counted, and not taken for lost, while that one is down
+/// and once these orders have brought a second back.
+fn assert_lone_ticks_last(orders: &[(Action, &str)]) {
     let site = Sandbox::new();
     site.write("model.lus", "node main(x: int) returns (y: int); let y = 0 -> pre y + 1; tel");
     let _run = site.start("model.lus --controllers 1 --random-inputs");
@@ -38,11 +39,25 @@ fn ticks_that_only_one_recorder_knows_to_be_saved_are_not_counted_and_not_taken_
         "{}",
         watch.stderr()
     );
-    site.order("run", Action::Heal, "rec-0c");
+    orders.iter().for_each(|&(action, node)| site.order("run", action, node));
     assert!(
         std::iter::from_fn(|| watch.line()).any(|it| it.starts_with("y ")),
         "{}",
         watch.stderr()
     );
     eventually("the count is back", || site.saved("run").filter(|&it| Some(it) >= before));
+}
+
+#[test]
+fn lone_ticks_last_when_the_recorder_that_knew_of_them_comes_back() {
+    assert_lone_ticks_last(&[
+        (Action::Restart, "rec-0a"),
+        (Action::Heal, "rec-0a"),
+        (Action::Heal, "rec-0c"),
+    ]);
+}
+
+#[test]
+fn lone_ticks_last_when_only_a_recorder_that_is_behind_comes_back() {
+    assert_lone_ticks_last(&[(Action::Heal, "rec-0c")]);
 }

@@ -35,6 +35,27 @@ fn a_cursor_is_told_of_another_history_although_its_oldest_ticks_are_pruned() {
 }
 
 #[test]
+fn a_cursor_and_an_id_are_each_told_of_the_kept_ticks_that_they_cannot_be_compared_with() {
+    let site = sandbox();
+    site.ok(&format!("{RUN} --inputs inputs.csv"));
+    let process = site.spawn("console --dir run --controls");
+    let console = Console::at(&process.line().unwrap());
+    let (_, lines) = console.send("GET /v1/values?streams=c&from=0&to=59", "", "");
+    let id = lines.filter_map(|line| Some(line.strip_prefix("id: ")?.to_owned())).last().unwrap();
+    site.ok("watch --dir run c --cursor cursor --to 59");
+    site.ok("prune --dir run --before 10");
+
+    let watched = site.ok("watch --dir run c --cursor cursor --json");
+    let lines = Vec::from_iter(watched.lines());
+    assert_eq!(lines[0], r#"{"event":"uncompared","stream":"c","tick":10,"to":22}"#);
+    assert!(lines.len() == 2 && lines[1].contains(r#""tick": 59"#), "{watched}");
+    let (_, sent) =
+        console.send("GET /v1/values?streams=c", &format!("last-event-id: {id}\r\n"), "");
+    let sent = sent.filter_map(|line| Some(format!("{{{}", line.strip_prefix("data: {")?)));
+    assert_eq!(Vec::from_iter(sent), lines);
+}
+
+#[test]
 fn a_watch_does_not_go_on_into_a_history_that_was_restored_under_it() {
     let deployment = Deployment::new(" --random-inputs");
     let (site, hosts) = (&deployment.site, deployment.begin());

@@ -2,13 +2,15 @@
 //! that it has caused.
 
 use crate::fixture::{MODEL, RUN, await_standstill, sandbox};
-use crate::support::{Sandbox, eventually, signal};
+use crate::support::{Background, Sandbox, eventually, signal};
 use deploy::api::Action;
 use deploy::events::unix_ms;
 use rustix::process::Signal;
 use serde_json::Value;
 use std::fs;
 use std::path::Path;
+use std::thread::sleep;
+use std::time::Duration;
 
 const CUT: Action = Action::Cut { outgoing: true, incoming: true };
 
@@ -73,7 +75,10 @@ fn all_that_happens_on_one_machine_outlives_a_crash_a_stop_a_backup_and_a_restor
     let crashes = of_kind(&all, "restart").into_iter().filter(|it| it.starts_with("c1 "));
     assert_eq!(crashes.count(), 9);
     let set = format!("set step to 3 at tick {}", tick.trim());
-    assert_eq!(of_kind(&all, "command"), [&set, "restart rec-0b", "hold c2", "stop"]);
+    let mut commands = of_kind(&all, "command");
+    // A starved machine may keep it waiting for that long.
+    (commands[0] == "set step to 3, not confirmed so far").then(|| commands.remove(0));
+    assert_eq!(commands, [&set, "restart rec-0b", "hold c2", "stop"]);
     let [old, new] = ["model.lus", "new.lus"].map(|file| sha256(&site, file));
     let changed = site.await_event("run", "change", &[&new[..12]]);
     assert_eq!((&changed["model"], changed["tick"].to_string() + "\n"), (&new.into(), change));
@@ -116,6 +121,83 @@ fn a_stall_is_put_down_to_the_pause_that_lasted_and_not_to_one_that_was_over() {
     let stall = site.await_event("run", "stall", &["stalled for", "after c2 was paused"]);
     assert!(stall["duration_ms"].as_u64().unwrap() >= 1000);
     site.await_event("run", "pause", &["c2 was paused for"]);
+}
+
+/// Stops a supervisor with all its nodes until `meanwhile` is done. The nodes go on first, so that it sees no pause.
+fn freeze(machine: &Background, meanwhile: impl FnOnce()) {
+    signal(machine.pid(), Signal::STOP);
+    let nodes = machine.children();
+    nodes.iter().for_each(|&node| signal(node, Signal::STOP));
+    meanwhile();
+    nodes.iter().for_each(|&node| signal(node, Signal::CONT));
+    // Long enough for each to report again, on a machine with time to spare.
+    sleep(Duration::from_millis(300));
+    signal(machine.pid(), Signal::CONT);
+}
+
+#[test]
+fn a_machine_that_stood_still_with_its_supervisor_has_a_stall_for_that_time() {
+    let site = sandbox();
+    let run = site.start("model.lus --placement placement.csv --random-inputs");
+    site.await_more("run", 50);
+    let mut middle = 0;
+    freeze(&run, || {
+        sleep(Duration::from_secs(1));
+        middle = unix_ms();
+        sleep(Duration::from_secs(1));
+    });
+    eventually("the stall is listed", || {
+        site.events("run").into_iter().find(|it| {
+            let [began, ms] = ["time_ms", "duration_ms"].map(|key| it[key].as_u64().unwrap_or(0));
+            it["kind"] == "stall" && began + 800 < middle && middle + 800 < began + ms
+        })
+    });
+}
+
+#[test]
+fn the_takeovers_from_a_frozen_host_keep_their_cause_once_it_is_back() {
+    let site = sandbox();
+    let host = |it| format!("[[host]]\nname = 'h{it}'\naddress = '{}.{it}'\n", site.subnet());
+    site.write("hosts.toml", &format!("standby = true\n{}", String::from_iter((1..=3).map(host))));
+    site.ok("bundle model.lus --placement placement.csv --hosts hosts.toml --out b");
+    let hosts = [1, 2, 3].map(|host| site.spawn(&format!("host b/hosts/h{host}")));
+    site.ok("begin --bundles b");
+    let leader = || site.node("b/client", "c0").map(|it| it["host"].as_str().unwrap().to_owned());
+    // A busy machine may have moved the lead just before, for a cause of its own.
+    eventually("the cause has lasted", || {
+        site.status_of("b/client").filter(|it| it["state"] == "healthy")?;
+        site.await_more("b/client", 50);
+        let (frozen, began) = (leader()?, unix_ms());
+        let takeover = || {
+            let is_it = |it: &Value| {
+                it["time_ms"].as_u64() >= Some(began)
+                    && it["text"].as_str().unwrap().contains(&format!("from host {frozen} "))
+            };
+            site.events("b/client").into_iter().find(is_it)
+        };
+        let mut seen = None;
+        freeze(&hosts[frozen[1..].parse::<usize>().unwrap() - 1], || {
+            site.await_more("b/client", 50);
+            seen = takeover();
+        });
+        eventually("it is back", || {
+            site.status_of("b/client").filter(|it| it["state"] == "healthy")
+        });
+        (seen?["cause"] == "host_silent" && takeover()?["cause"] == "host_silent").then_some(())
+    });
+}
+
+#[test]
+fn a_set_that_is_not_confirmed_is_listed_whether_its_caller_gives_up_or_is_killed() {
+    let site = sandbox();
+    let _run = site.start("model.lus --placement placement.csv");
+    site.order("run", Action::Pause, "c0");
+    eventually("it is sent", || {
+        site.stderr(1, "set --dir run step 7 --timeout 1").contains("not confirmed").then_some(())
+    });
+    site.await_event("run", "command", &["set step to 7, not confirmed so far"]);
+    let _waiting = site.spawn("set --dir run step 8 --timeout 600");
+    site.await_event("run", "command", &["set step to 8, not confirmed so far"]);
 }
 
 #[test]

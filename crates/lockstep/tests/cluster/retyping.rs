@@ -189,6 +189,11 @@ fn check(seed: u64, cut: impl Fn(&Sandbox, u64) -> u64) {
             Vec::from_iter(changes.map(|it| (it["tick"].as_u64(), it["value"].as_str()))),
             wanted
         );
+        let gaps = page["gaps"].as_array().unwrap().iter().rev();
+        let gaps = gaps.flat_map(|it| it["from"].as_u64().unwrap()..it["to"].as_u64().unwrap());
+        let from = page["from"].as_u64().unwrap();
+        let lacking = (from..end).filter(|tick| !values.contains_key(tick));
+        assert_eq!(Vec::from_iter(gaps.filter(|&it| it >= from)), Vec::from_iter(lacking));
     }
     site.ok("stop --dir run");
     run.expect(0, "");

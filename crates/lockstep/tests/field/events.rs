@@ -1,5 +1,6 @@
 //! What `lockstep events` has of the field.
 
+use crate::support::eventually;
 use crate::{CLEAR, DECLARED, Field, RUN, is_live, is_safe, sandbox};
 use deploy::api::Action;
 use serde_json::{Value, json};
@@ -29,7 +30,7 @@ fn a_lamp_that_falls_is_listed_by_name_while_its_controller_is_dead_and_once_aft
     field.until(is_safe);
     // The driver tells the next start, with the time at which it fell.
     let run = site.spawn(&format!("{RUN} {DECLARED}"));
-    let first = crate::support::eventually("the fall is listed", || falls_since(restarted).pop());
+    let first = eventually("the fall is listed", || falls_since(restarted).pop());
     site.ok("stop --dir run");
     run.expect(0, "");
     let start = site.await_event("run", "start", &[]);
@@ -50,4 +51,32 @@ fn inputs_that_take_their_safe_values_are_listed_by_name_until_they_are_read_aga
     field.scan(CLEAR);
     let event = site.await_event("run", "substitute", &["took their safe values for"]);
     assert_eq!(event["controllers"], json!(["hut"]));
+}
+
+#[test]
+fn a_takeover_after_a_drivers_end_is_put_down_to_that() {
+    let site = sandbox("");
+    let _run = site.spawn(&format!("{RUN} {DECLARED} --standby"));
+    let start = |instance: &str| {
+        let field = Field::start(&site, &format!("--instance {instance}"));
+        field.scan(CLEAR);
+        field
+    };
+    let _spare = start("standby");
+    // On a busy machine, the leader may have stood still at that moment too.
+    eventually("it is", || {
+        let home = start("home");
+        let await_home = |at_home: bool| {
+            eventually("the lead is where it should be", || {
+                at_home.then(|| site.output("switch --dir run --home hut"));
+                site.node("run", "hut").filter(|it| it["at_home"] == at_home)
+            });
+            site.await_more("run", 50);
+        };
+        await_home(true);
+        drop(home);
+        await_home(false);
+        let is_it = |it: &Value| it["cause"] == "no_driver" && it["controllers"] == json!(["hut"]);
+        site.events("run").into_iter().find(is_it)
+    });
 }

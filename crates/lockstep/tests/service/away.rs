@@ -1,10 +1,11 @@
-//! A watch of earlier plans' ticks, while the hosts that keep them are of no use.
+//! Clients of a deployment that has been changed, while the hosts that keep its volumes are of no use.
 
 use crate::hosts::Deployment;
-use crate::support::eventually;
+use crate::support::{eventually, signal};
 use client::watch::{Options, Watch};
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
+use std::time::{Duration, Instant};
 
 /// `disable` takes every host's copy out of reach, and `mend` brings them back.
 fn assert_waits(disable: impl Fn(&mut Deployment, usize), mend: impl Fn(&mut Deployment, usize)) {
@@ -48,14 +49,52 @@ fn a_disk_that_cannot_be_read_is_not_taken_for_one_that_lacks_a_volume() {
     });
 }
 
+/// One, two and all three of those that keep the new plan are paused. Each has 5 s to give a volume.
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-lagging-watch-misses-a-stop.md"]
-fn a_watch_that_is_still_in_an_earlier_plans_ticks_ends_after_a_stop() {
-    let it = Deployment::new(3, false);
+fn a_bundle_that_has_missed_a_change_does_not_wait_for_silent_hosts() {
+    let it = Deployment::new(4, false);
+    it.copy("client", "old");
     it.make_change();
+    it.await_health();
+    let mut seats = it.seats();
+    seats.sort();
+    for (paused, host) in (1..).zip(seats) {
+        signal(it.hosts[host - 1].as_ref().unwrap().pid(), Signal::STOP);
+        eventually("`status` is prompt", || {
+            it.copy("old", "copy");
+            let began = Instant::now();
+            it.status_of("copy").filter(|_| began.elapsed() < Duration::from_secs(4))?;
+            let plans = deploy::Cluster::read(&it.path("copy")).unwrap().past.chapters.len();
+            (plans == usize::from(paused < seats.len())).then_some(())
+        });
+    }
+}
+
+/// It begins under the first plan or the second, and is not read from its first events until the hosts have ended.
+fn assert_ends_after_a_stop(begins_after_the_change: bool) {
+    let mut it = Deployment::new(3, false);
+    begins_after_the_change.then(|| it.make_change());
     let cluster = deploy::Cluster::open(&it.path("bundles/client")).unwrap();
     let mut watch = Watch::new(&cluster, &Options::default()).unwrap();
     watch.poll().unwrap();
+    (!begins_after_the_change).then(|| it.make_change());
+    it.await_more(25);
     it.ok("stop --dir bundles/client");
-    eventually("it ends", || (!matches!(watch.poll(), Ok(Some(_)))).then_some(()));
+    it.hosts.iter_mut().flatten().for_each(|host| assert_eq!(host.exit_code(), Some(0)));
+    let failure = eventually("it ends", || match watch.poll() {
+        Ok(Some(_)) => None,
+        Ok(None) => panic!("it has left values out, and does not say so"),
+        Err(error) => Some(error.to_string()),
+    });
+    assert!(failure.contains("have stopped") || failure.contains("cannot answer"), "{failure}");
+}
+
+#[test]
+fn a_watch_that_is_still_in_an_earlier_plans_ticks_ends_after_a_stop() {
+    assert_ends_after_a_stop(true);
+}
+
+#[test]
+fn so_does_one_that_has_yet_to_follow_the_change() {
+    assert_ends_after_a_stop(false);
 }

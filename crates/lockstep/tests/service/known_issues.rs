@@ -3,10 +3,8 @@
 use crate::change::*;
 use crate::hosts::{CHANGE, Deployment};
 use crate::interruptions::pause_in_hold;
-use crate::outposts;
 use crate::support::{Sandbox, eventually, signal};
 use deploy::api::Action;
-use deploy::events::Logbook;
 use rustix::process::Signal;
 
 /// With `m.lus`, which has this equation.
@@ -46,36 +44,10 @@ fn a_run_whose_streams_have_all_ended_can_be_mended() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-unconfirmed-set-is-no-event.md"]
-fn a_set_that_is_latched_after_its_time_out_is_an_event() {
-    let site = site_with("x");
-    let _run = site.start(MODEL);
-    site.order("run", Action::Pause, "west");
-    site.expect(1, "not confirmed", "set --dir run x 7 --timeout 2");
-    site.order("run", Action::Resume, "west");
-    site.await_event("run", "command", &["set x"]);
-}
-
-#[test]
 #[ignore = "expected to fail: journal/bugs/n-switch-to-cut-off-standby.md"]
 fn a_switch_hands_nothing_over_if_one_standby_is_cut_off() {
     let site = site_with_new_model();
     let _run = site.start(&format!("{OLD} --standby"));
     site.order("run", Action::Cut { outgoing: true, incoming: true }, "east+standby");
     site.expect(1, "nothing was handed over", "switch --dir run west east");
-}
-
-#[test]
-#[ignore = "expected to fail: journal/bugs/h16-events-not-copied.md"]
-fn the_last_events_of_a_host_that_is_late_at_a_stop_reach_the_keepers() {
-    let mut it = outposts::deployment();
-    let late = it.hosts[3].as_ref().unwrap().pid();
-    signal(late, Signal::STOP);
-    let mut stop = it.spawn("stop --dir client");
-    it.hosts[..3].iter_mut().flatten().for_each(|host| assert_eq!(host.exit_code(), Some(0)));
-    signal(late, Signal::CONT);
-    stop.exit_code();
-    it.hosts[3].as_mut().unwrap().exit_code();
-    let events = |host| Logbook::within(&it.path(&format!("data-h{host}"))).latest(usize::MAX);
-    assert!(events(4).iter().all(|event| (1..=3).any(|host| events(host).contains(event))));
 }

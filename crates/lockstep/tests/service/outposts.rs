@@ -84,6 +84,25 @@ fn the_last_events_before_a_stop_reach_the_keepers() {
     let mut it = deployment();
     it.ok("restart --dir client west");
     it.ok("stop --dir client");
+    assert_last_events_are_kept(&mut it);
+}
+
+#[test]
+fn so_do_those_of_a_host_that_takes_the_stop_two_seconds_late() {
+    eventually("it takes the stop in time", || {
+        let mut it = deployment();
+        let late = it.hosts[3].as_ref().unwrap().pid();
+        signal(late, Signal::STOP);
+        let mut stop = it.spawn("stop --dir client");
+        eventually("a keeper has taken it", || (keeps(&it, 1, "stopped") > 0).then_some(()));
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        signal(late, Signal::CONT);
+        (stop.exit_code() == Some(0)).then(|| assert_last_events_are_kept(&mut it))
+    });
+}
+
+/// Those of h4, once all hosts have ended.
+fn assert_last_events_are_kept(it: &mut Deployment) {
     it.hosts.iter_mut().flatten().for_each(|host| assert_eq!(host.exit_code(), Some(0)));
     let own = Logbook::within(&it.path("data-h4")).latest(usize::MAX);
     let kept =

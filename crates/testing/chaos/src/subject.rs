@@ -80,7 +80,7 @@ impl Subject {
     }
 
     pub fn order(&self, action: Action, nodes: &[String]) -> Result<Vec<NodeStatus>> {
-        let order = Order { action, nodes: nodes.into() };
+        let order = Order { action, nodes: nodes.into(), alias: None };
         let limit = crate::PATIENCE;
         Ok(self.runtime.block_on(self.client.post_json(
             api::supervisor(0),

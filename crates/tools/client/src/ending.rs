@@ -36,13 +36,27 @@ impl Farewells {
         Self { words: zones.iter().flatten().map(|&host| (host, Word::Running)).collect(), zones }
     }
 
+    /// None of these may be running either.
+    pub fn including(mut self, hosts: impl Iterator<Item = u32>) -> Self {
+        self.words.extend(hosts.map(|host| (host, Word::Running)));
+        self
+    }
+
+    /// The same, with the farewells that its hosts have said under an earlier plan.
+    pub fn after(mut self, earlier: &Self) -> Self {
+        for (&host, word) in self.words.iter_mut().filter(|it| earlier.has_ended(*it.0)) {
+            *word = earlier.words[&host];
+        }
+        self
+    }
+
     pub fn hosts(&self) -> Vec<u32> {
         self.words.keys().copied().collect()
     }
 
     pub fn hear(&mut self, host: u32, word: Word) {
         let has_left = word == Word::Unreachable && self.has_ended(host);
-        self.words.insert(host, if has_left { Word::Left } else { word });
+        self.words.entry(host).and_modify(|it| *it = if has_left { Word::Left } else { word });
     }
 
     pub fn has_ended(&self, host: u32) -> bool {

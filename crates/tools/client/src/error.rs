@@ -37,6 +37,8 @@ pub enum Error {
     Rewritten { name: String, from: u64, to: u64 },
     #[error("the recorders of zone {zone} cannot answer: {cause}")]
     Unavailable { zone: u32, cause: String },
+    #[error("the hosts have stopped before all that they saved was read: {0}")]
+    LeftBehind(volumes::Error),
     #[error("cannot read the disks of zone {zone}: {cause}")]
     Disks { zone: u32, cause: recorder::Error },
     #[error("{input} was not set: {cause}")]

@@ -5,12 +5,16 @@
 use crate::{Error, find_input};
 use deploy::events::Command;
 use deploy::{Cluster, InputMode, Service};
+use futures_util::future::{FusedFuture, FutureExt};
 use node::feeder::api::{LEAD_PATH, NOT_LEADING, OUTCOME_UNKNOWN, SET_PATH, SetReply, SetRequest};
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
 const RECORDING: Duration = Duration::from_secs(3);
+/// A value that has waited this long is recorded meanwhile, since its caller may not wait for the outcome.
+const OVERDUE: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(20);
 /// How long a search for the leading instance lasts, before the run is checked again.
 const SEARCH: Duration = Duration::from_secs(2);
@@ -118,14 +122,22 @@ impl<'a> Setter<'a> {
                 Some((feeder, Ok(ticket))) => {
                     let request = SetRequest { input, bits, id: None, ticket: Some(ticket) };
                     let reply = client.post_json(feeder.endpoint, SET_PATH, &request, left());
+                    let what = format!("set {name} to {}", placed.column.kind.format(bits));
+                    let host = feeder.endpoint.host;
+                    let doubt = self.record(cluster, host, format!("{what}, not confirmed so far"));
+                    let mut doubt = pin!(doubt.fuse());
+                    let reply = async {
+                        let overdue = async {
+                            tokio::time::sleep(OVERDUE).await;
+                            doubt.as_mut().await;
+                            std::future::pending().await
+                        };
+                        tokio::select! { biased; reply = reply => reply, never = overdue => never }
+                    };
                     match self.runtime.block_on(reply) {
                         Ok(SetReply { tick }) => {
-                            let value = placed.column.kind.format(bits);
-                            let command =
-                                Command::plain(format!("set {name} to {value} at tick {tick}"));
-                            let record = cluster.record(feeder.endpoint.host, &command, RECORDING);
-                            // The value is set all the same.
-                            let _ = self.is_recorded.then(|| self.runtime.block_on(record));
+                            let done = format!("{what} at tick {tick}");
+                            self.runtime.block_on(self.record(cluster, host, done));
                             return Ok(Some(tick));
                         }
                         Err(
@@ -137,7 +149,12 @@ impl<'a> Setter<'a> {
                         {
                             return Err(not_set(message));
                         }
-                        Err(cause) => return Err(Error::Unconfirmed { input: name.into(), cause }),
+                        Err(cause) => {
+                            if !doubt.is_terminated() {
+                                self.runtime.block_on(doubt);
+                            }
+                            return Err(Error::Unconfirmed { input: name.into(), cause });
+                        }
                     }
                 }
             };
@@ -145,6 +162,16 @@ impl<'a> Setter<'a> {
                 return Err(not_set(cause));
             }
             thread::sleep(RETRY);
+        }
+    }
+
+    /// With the feeder's host, or else with one that keeps copies of events. The value is set all the same.
+    async fn record(&self, cluster: &Cluster, host: u32, what: String) {
+        let others = cluster.keepers(0).into_iter().filter(|&it| it != host);
+        for host in [host].into_iter().chain(others).filter(|_| self.is_recorded) {
+            if cluster.record(host, &Command::plain(&what), RECORDING).await.is_ok() {
+                break;
+            }
         }
     }
 

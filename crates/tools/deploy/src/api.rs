@@ -37,6 +37,8 @@ pub const STOP: &str = "/v1/stop";
 /// nothing more is saved, and the recorders stay up until every such stream has been closed by
 /// its client, or for [`LINGER`] at most.
 pub const ENDING: &str = "/v1/ending";
+/// That line, and the one that follows once the host has passed on its last events, or has failed to.
+pub const ENDING_LINES: [&str; 2] = ["ended\n", "parted\n"];
 
 /// `GET`: the [`Moves`] that the host knows of. `POST` some to a deployment's host: it stores them.
 pub const MOVES: &str = "/v1/moves";
@@ -138,6 +140,9 @@ pub struct MediumReport {
 pub struct Order {
     pub action: Action,
     pub nodes: Vec<String>,
+    /// As in [`crate::events::Command`].
+    #[serde(default)]
+    pub alias: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -306,8 +306,9 @@ impl Cluster {
     }
 
     fn unchanged<T>(&self, read: Result<T, Error>) -> Result<T, Error> {
-        let has_changed = handover::is_under_way(&self.dir) || self.has_changed();
-        if has_changed { Err(Error::Changed(self.dir.clone())) } else { read }
+        // So that the caller finds that it has changed, and begins again.
+        handover::complete(&self.dir)?;
+        if self.has_changed() { Err(Error::Changed(self.dir.clone())) } else { read }
     }
 
     /// Whether its disks are on this machine, with no `run` or `host` on them now. Asking disturbs
@@ -343,7 +344,9 @@ impl Cluster {
             return Err(Error::Stopped);
         }
         let node = &nodes[self.now_named(node).await?];
-        let (client, order) = (self.client()?, Order { action, nodes: vec![node.name.clone()] });
+        let alias = (node.name != name).then(|| name.into());
+        let (client, order) =
+            (self.client()?, Order { action, nodes: vec![node.name.clone()], alias });
         let (supervisor, limit) = (api::supervisor(node.host), 2 * api::ORDER_LIMIT);
         let [status] = client.post_json(supervisor, api::ORDER, &order, limit).await?;
         Ok(NodeStatus { name: name.into(), ..status })

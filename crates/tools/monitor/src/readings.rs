@@ -4,13 +4,18 @@
 //! One recorder of each zone is asked for single ticks, which costs far less than following streams.
 
 use crate::{http::Site, map, survey::Survey};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_ok};
+use net::Endpoint;
 use recorder::api::{self, Batch, Column, Phase, Read, Series, Span};
 use serde::Serialize;
 use std::collections::{BTreeMap, HashMap};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const LIMIT: Duration = Duration::from_millis(200);
+/// After this, the zone's next recorder is asked too.
+const HEDGE: Duration = Duration::from_millis(50);
+/// Inputs are read again after each of these pauses, until all have moved.
+const PAUSES_MS: [u64; 4] = [25, 25, 75, 125];
 /// Reaction is sampled on at most this many streams, spread evenly.
 const MAX_PAIRS: usize = 200;
 /// A stream's latest tick may be on only one recorder, so times are read this far back.
@@ -62,9 +67,11 @@ pub struct Reading {
     name: String,
     tick: u64,
     value: String,
-    /// When it was read. An input has none.
+    /// When it was read. An input has none, and is live if it has been seen to move within the limit.
     age_ms: Option<u32>,
     live: bool,
+    /// Whether it is an input's safe value, which has stood in for a reading.
+    substitute: bool,
 }
 
 /// It leaves out what no recorder gives in time.
@@ -80,16 +87,35 @@ pub async fn of_controller(site: &Site, survey: &Survey, controller: u32) -> Vec
         .take(api::MAX_SPANS)
         .unzip();
     let zone = manifest.nodes[controller as usize].zone.unwrap_or_default();
-    let reading = |(column, series): (&trace::Column, Series)| {
+    let (began, limit) = (Instant::now(), site.cluster.settings.field.max_age_ms);
+    let Some((recorder, mut all)) = ask_any(site, survey, zone, &spans).await else {
+        return Vec::new();
+    };
+    let ends = Vec::from_iter(all.iter().map(Series::end));
+    let mut has_moved = vec![false; all.len()];
+    for pause in PAUSES_MS.map(Duration::from_millis) {
+        if all.iter().zip(&has_moved).all(|(it, &has_moved)| has_moved || !it.column.is_input()) {
+            break;
+        }
+        tokio::time::sleep(pause).await;
+        let Some(again) = read(site, recorder, &spans).await else { break };
+        let is_soon = began.elapsed() <= Duration::from_millis(limit);
+        has_moved = again.iter().zip(&ends).map(|(it, &end)| is_soon && it.end() > end).collect();
+        all = again;
+    }
+    let reading = |((column, series), has_moved): ((&trace::Column, Series), bool)| {
+        let (value, tick) = (column.kind.format(*series.values.last()?), series.end() - 1);
+        let is_live = if series.column.is_input() { has_moved } else { is_live(site, &series) };
         Some(Reading {
             name: column.name.clone(),
-            value: column.kind.format(*series.values.last()?),
-            tick: series.first + series.values.len() as u64 - 1,
+            value,
+            tick,
             age_ms: age_ms(&series),
-            live: is_live(site, &series) && !survey.stopped,
+            live: is_live && !survey.stopped,
+            substitute: series.substitutes.contains(&tick),
         })
     };
-    columns.into_iter().zip(ask(site, survey, zone, spans).await).filter_map(reading).collect()
+    columns.into_iter().zip(all).zip(has_moved).filter_map(reading).collect()
 }
 
 /// Of each stream's latest saved value, where that is known.
@@ -150,16 +176,32 @@ fn questions(survey: &Survey, has_moved: impl Fn(usize) -> bool) -> Vec<Question
 
 /// Nothing, if no recorder of the zone gives an answer in time.
 async fn ask(site: &Site, survey: &Survey, zone: u32, spans: Vec<Span>) -> Vec<Series> {
-    let answer = async {
-        let serving = survey.saved.recorders.iter();
-        let serving = serving.filter(|it| it.zone == zone && it.phase == Phase::Serving);
-        let seat = serving.max_by_key(|it| survey.saved.reach[&(it.zone, it.seat)])?.seat;
-        let endpoint = site.cluster.manifest.zones[zone as usize][usize::from(seat)].endpoint;
-        let body = serde_json::to_vec(&Read { spans, times: true }).ok()?;
-        postcard::from_bytes::<Batch>(
-            &site.client.post(endpoint, api::READ, body, LIMIT).await.ok()?,
-        )
-        .ok()
+    ask_any(site, survey, zone, &spans).await.map_or(Vec::new(), |it| it.1)
+}
+
+/// The furthest recorder is asked first. It may have fallen silent since the survey.
+async fn ask_any(
+    site: &Site,
+    survey: &Survey,
+    zone: u32,
+    spans: &[Span],
+) -> Option<(Endpoint, Vec<Series>)> {
+    let serving = survey.saved.recorders.iter();
+    let mut serving =
+        Vec::from_iter(serving.filter(|it| it.zone == zone && it.phase == Phase::Serving));
+    serving.sort_by_key(|it| std::cmp::Reverse(survey.saved.reach[&(it.zone, it.seat)]));
+    let seats = &site.cluster.manifest.zones[zone as usize];
+    let ask = async |(endpoint, turn): (Endpoint, u32)| {
+        tokio::time::sleep(turn * HEDGE).await;
+        Ok::<_, ()>((endpoint, read(site, endpoint, spans).await.ok_or(())?))
     };
-    answer.await.unwrap_or_default().series
+    serving.first()?;
+    let endpoints = Vec::from_iter(serving.iter().map(|it| seats[usize::from(it.seat)].endpoint));
+    Some(select_ok(endpoints.into_iter().zip(0..).map(ask).map(Box::pin)).await.ok()?.0)
+}
+
+async fn read(site: &Site, recorder: Endpoint, spans: &[Span]) -> Option<Vec<Series>> {
+    let body = serde_json::to_vec(&Read { spans: spans.into(), times: true }).ok()?;
+    let reply = site.client.post(recorder, api::READ, body, LIMIT).await.ok()?;
+    Some(postcard::from_bytes::<Batch>(&reply).ok()?.series)
 }

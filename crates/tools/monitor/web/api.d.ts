@@ -75,7 +75,14 @@ export interface Why {
 }
 
 export interface Latest extends Timed {
-  values: { name: string; tick: number; value: string; age_ms: number | null; live: boolean }[];
+  values: {
+    name: string;
+    tick: number;
+    value: string;
+    age_ms: number | null;
+    live: boolean;
+    substitute: boolean;
+  }[];
 }
 
 export interface PastPage {
@@ -83,4 +90,5 @@ export interface PastPage {
   from: number;
   to: number;
   changes: { tick: number; value: string; time_ms: number | null }[];
+  gaps: { from: number; to: number }[];
 }

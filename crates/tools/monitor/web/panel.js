@@ -25,7 +25,7 @@ export class Panel {
   constructor(map, controls) {
     this.map = map;
     this.controls = controls;
-    this.values = new Values(map.layout.max_age_ms, (name) => this.#pick(name));
+    this.values = new Values((name) => this.#pick(name));
     byId("close").onclick = () => this.choose(undefined);
   }
 
@@ -49,7 +49,6 @@ export class Panel {
   /** @param {Frame | undefined} frame None while there is no contact. */
   update(frame) {
     this.#frame = frame;
-    this.values.substituted = new Set(frame?.substituted);
     const number = this.#chosen;
     if (number === undefined) return;
     this.controls.update(frame?.nodes[number].fault);

@@ -42,7 +42,9 @@ export class Past {
     if (typeof page === "string") return setText(byId("past-range"), page);
     const range = `Its changes from tick ${page.from} to ${page.to - 1}, with when each was saved.`;
     setText(byId("past-range"), page.changes.length ? range : "No value is kept for those ticks.");
-    const rows = page.changes.map(({ tick, time_ms, value }) => {
+    const gaps = page.gaps.map(({ from }) => ({ tick: from, time_ms: null, value: "no value" }));
+    const changes = [...page.changes, ...gaps].sort((a, b) => b.tick - a.tick);
+    const rows = changes.map(({ tick, time_ms, value }) => {
       const cells = [time_ms ? clockTime(time_ms, 3) : "", `${tick}`, value];
       return make("tr", "", ...cells.map((cell) => make("td", "", cell)));
     });

@@ -9,25 +9,17 @@ export class Values {
   #node;
   /** @type {Map<string, HTMLTableRowElement>} */
   #rows = new Map();
-  /** @type {{ asked: number, ticks: Map<string, number> } | undefined} */
-  #last;
   #lease = new Lease(() => this.#rows.forEach((row) => markLive(row, false)));
-  /** @type {Set<string>} */
-  substituted = new Set();
 
-  /**
-   * @param {number} maxAgeMs
-   * @param {(name: string) => void} pick
-   */
-  constructor(maxAgeMs, pick) {
-    this.maxAgeMs = maxAgeMs;
+  /** @param {(name: string) => void} pick */
+  constructor(pick) {
     this.pick = pick;
     repeat(() => this.#refresh());
   }
 
   /** @param {MapNode | undefined} node */
   choose(node) {
-    [this.#node, this.#last, this.#rows] = [node, undefined, new Map()];
+    [this.#node, this.#rows] = [node, new Map()];
     for (const kind of /** @type {const} */ (["streams", "inputs"])) {
       const rows = document.createDocumentFragment();
       for (const name of node?.[kind] ?? []) {
@@ -55,20 +47,13 @@ export class Values {
     const latest = await ask(`v1/latest/${encodeURIComponent(node.name)}`).catch(() => undefined);
     if (!latest || rows !== this.#rows) return;
     const readings = new Map(latest.values.map((reading) => [reading.name, reading]));
-    const inputs = new Set(node.inputs);
-    // An input has no age, but one with a new tick was saved since the last request.
-    const last = this.#last;
-    const isRecent = last && asked + latest.read_after_ms - last.asked <= this.maxAgeMs;
     rows.forEach((row, name) => {
       const reading = readings.get(name);
       if (!reading) return markLive(row, false);
-      const isNew = !!isRecent && reading.tick > (last.ticks.get(name) ?? Infinity);
       setText(row.cells[2], reading.value);
       row.title = `tick ${reading.tick}${reading.age_ms === null ? "" : `, ${reading.age_ms} ms old`}`;
-      markLive(row, inputs.has(name) ? isNew : reading.live, this.substituted.has(name));
+      markLive(row, reading.live, reading.substitute);
     });
-    const ticks = new Map(latest.values.map(({ name, tick }) => [name, tick]));
-    this.#last = { asked: asked + latest.read_after_ms, ticks };
     this.#lease.renew(asked, latest);
   }
 }
@@ -80,5 +65,5 @@ export class Values {
 function markLive(row, isLive, isSubstituted = false) {
   row.classList.toggle("stale", !isLive);
   row.classList.toggle("substituted", isSubstituted);
-  setText(row.cells[1], isSubstituted ? "safe value, no reading" : isLive ? "" : "not live");
+  setText(row.cells[1], !isLive ? "not live" : isSubstituted ? "safe value, no reading" : "");
 }

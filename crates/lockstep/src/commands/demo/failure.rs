@@ -31,8 +31,11 @@ pub fn strike(dir: &Path, at: u64) -> Result<String> {
 
     let nodes = cluster.manifest.nodes.iter().filter(|node| node.segment == SEGMENT);
     // The medium is listed last. It goes first, so that the others all fall silent at once.
-    let order =
-        Order { action: Action::Hold, nodes: nodes.rev().map(|it| it.name.clone()).collect() };
+    let order = Order {
+        action: Action::Hold,
+        nodes: nodes.rev().map(|it| it.name.clone()).collect(),
+        alias: None,
+    };
     let client = cluster.client()?;
     let killed = client.post_json(api::supervisor(0), api::ORDER, &order, 2 * api::ORDER_LIMIT);
     let killed: Vec<NodeStatus> = net::runtime()?.block_on(killed)?;

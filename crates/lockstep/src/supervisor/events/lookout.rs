@@ -112,13 +112,23 @@ impl Instance {
                 self.lead = Some((term, self.last_moves(health)));
             }
         }
+        let lapse = summary.stood_still_ms.filter(|&it| Some(it) != last.stood_still_ms);
+        // Neither the looks nor the instance's triggers have counted a time in which the whole machine stood still.
+        let unseen =
+            lapse.zip(self.lead.as_ref()).filter(|it| self.stalled == 0 && !it.1.1.is_empty());
+        if let Some(([from, _], &(term, ref moves))) = unseen {
+            self.stalled = moves.len() as u32;
+            let stall = Fact::Stalled { node: node.clone(), term, streams: self.stalled };
+            note(from.max(self.moved + 1), stall);
+        }
+        let end = unseen.map_or(now, |([_, to], _)| to);
         if let Some(time) = summary.took_over_ms.filter(|&it| Some(it) != last.took_over_ms) {
             (self.stalled, self.moved, self.substituted) = (0, time, None);
             note(time, Fact::Takeover { node: node.clone(), term });
         }
         if summary.stands_by && self.lead.take().is_some() {
             (self.stalled, self.moved, self.substituted) = (0, now, None);
-            note(now, Fact::Deposed { node: node.clone() });
+            note(now, Fact::Deposed { node: node.clone(), failing: summary.failing });
         }
         let Some((term, ref moves)) = self.lead else { return };
 
@@ -130,8 +140,8 @@ impl Instance {
                 note(time, Fact::Stalled { node: node.clone(), term, streams });
             }
             (0, _) if self.stalled > 0 => {
-                (self.stalled, self.moved) = (0, now);
-                note(now, Fact::Moved { node: node.clone() });
+                (self.stalled, self.moved) = (0, end);
+                note(end, Fact::Moved { node: node.clone() });
             }
             _ => {}
         }
@@ -225,11 +235,25 @@ mod tests {
     }
 
     #[test]
+    fn a_time_in_which_nothing_ran_is_one_stall_whether_or_not_a_look_has_seen_it() {
+        let thawed = |triggers, stood_still_ms| {
+            let mut health = leading(triggers, 0);
+            health.summary.stood_still_ms = Some(stood_still_ms);
+            health
+        };
+        let moved = || Fact::Moved { node: "c3".into() };
+        let unseen = [leading(1, 0), thawed(2, [2100, 3900]), thawed(3, [2100, 3900])];
+        assert_eq!(facts(&unseen), [(2100, stalled()), (3900, moved())]);
+        let seen = [leading(1, 0), leading(1, 0), thawed(2, [2100, 5900])];
+        assert_eq!(facts(&seen), [(2000, stalled()), (6000, moved())]);
+    }
+
+    #[test]
     fn a_boot_that_waits_for_its_log_stalls_only_if_the_instance_has_led_and_is_not_deposed() {
         assert_eq!(facts(&[idle(1, false), idle(2, false), idle(3, true), idle(3, true)]), []);
         let reports =
             [leading(9, 0), idle(1, false), idle(2, true), idle(1, false), idle(2, false)];
-        let deposed = Fact::Deposed { node: "c3".into() };
+        let deposed = Fact::Deposed { node: "c3".into(), failing: None };
         assert_eq!(facts(&reports), [(2000, stalled()), (6000, deposed)]);
     }
 

@@ -1,4 +1,4 @@
-//! The connections of a watch: one to every recorder of each zone, and one to each of their hosts.
+//! The connections of a watch: one to every recorder of each zone.
 //!
 //! They share one thread, which blocks while the watch's queue is full. A connection that breaks or
 //! falls silent is made again, from the streams' cursors as they are then.
@@ -6,11 +6,7 @@
 use super::ages::{self, Ages};
 use super::cursors::Cursors;
 use crate::Error;
-use crate::ending::{Farewells, Word};
-use deploy::{
-    Cluster,
-    api::{ENDING, supervisor},
-};
+use deploy::Cluster;
 use net::{Client, Endpoint};
 use protocol::age::{Echo, RECENT_MS};
 use recorder::api::{self, Batch, Column, Read, Series, Span};
@@ -20,14 +16,13 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-const RECONNECT: Duration = Duration::from_millis(50);
+pub const RECONNECT: Duration = Duration::from_millis(50);
 /// Far above the heartbeat: the other two recorders cover the wait.
-const SILENCE: Duration = Duration::from_secs(3);
-/// By then, each host that does not answer has been asked anew.
-const ASKED_AGAIN: Duration = Duration::from_secs(4);
+pub const SILENCE: Duration = Duration::from_secs(3);
 /// How often a recorder is asked for its clock, so that an echo is still recent while it is used.
 const RENEW_ECHO: Duration = Duration::from_millis(RECENT_MS as u64 * 3 / 4);
 const QUEUE: usize = 2;
@@ -38,7 +33,6 @@ const PAUSE_US_PER_STREAM: usize = 3;
 
 enum News {
     Batch(Vec<(Series, Ages)>),
-    Host(u32, Word),
     /// A recorder vouches for fewer ticks of a stream than it once did.
     Fallen {
         stream: u32,
@@ -50,10 +44,17 @@ enum News {
 /// Dropping it closes every connection.
 pub struct Followers {
     news: Receiver<News>,
-    hosts: Farewells,
-    /// From when the run counts as over, unless a host is heard running before.
-    over: Option<Instant>,
+    /// So that a wait for news lasts, also when there is nothing to follow.
+    _queue: SyncSender<News>,
     _alive: oneshot::Sender<()>,
+}
+
+/// A thread for tasks, which ends them when the sender is dropped.
+pub fn background(name: &str) -> Result<(Handle, oneshot::Sender<()>), Error> {
+    let (runtime, (alive, dropped)) = (net::runtime()?, oneshot::channel());
+    let handle = runtime.handle().clone();
+    thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(dropped))?;
+    Ok((handle, alive))
 }
 
 impl Followers {
@@ -68,9 +69,8 @@ impl Followers {
         }
         let extra = zones.values().map(Vec::len).sum::<usize>().saturating_sub(PROMPT_STREAMS);
         let pause_ms = u8::try_from(extra * PAUSE_US_PER_STREAM / 1_000).unwrap_or(u8::MAX);
-        let (runtime, client) = (net::runtime()?, cluster.client()?);
+        let ((runtime, _alive), client) = (background("follow")?, cluster.client()?);
         let (queue, news) = sync_channel(QUEUE);
-        let hosts = Farewells::new(&cluster.manifest, zones.keys().copied());
         for (&zone, streams) in &zones {
             for seat in &cluster.manifest.zones[zone as usize] {
                 for streams in streams.chunks(api::MAX_SPANS) {
@@ -87,46 +87,23 @@ impl Followers {
                 }
             }
         }
-        for host in hosts.hosts() {
-            runtime.spawn(await_ending(client.clone(), host, supervisor(host), queue.clone()));
-        }
-        let (_alive, dropped) = oneshot::channel();
-        thread::Builder::new().name("follow".into()).spawn(move || {
-            let _open_until_dropped = queue;
-            runtime.block_on(dropped)
-        })?;
-        Ok(Self { news, hosts, over: None, _alive })
+        Ok(Self { news, _queue: queue, _alive })
     }
 
-    /// The next batch's series, or none if other news comes first or `wait` passes.
+    /// The next batch's series, or none if `wait` passes first.
     pub fn receive(
         &mut self,
         cluster: &Cluster,
         wait: Duration,
     ) -> Result<Vec<(Series, Ages)>, Error> {
         match self.news.recv_timeout(wait) {
-            Ok(News::Batch(batch)) => return Ok(batch),
+            Ok(News::Batch(batch)) => Ok(batch),
             Ok(News::Fallen { stream, from, to }) => {
                 let name = cluster.manifest.streams[stream as usize].column.name.clone();
-                return Err(Error::Lost { name, from, to });
+                Err(Error::Lost { name, from, to })
             }
-            Ok(News::Host(host, word)) => {
-                self.hosts.hear(host, word);
-                let (hosts, now) = (&self.hosts, Instant::now());
-                let over = match () {
-                    _ if !hosts.any_runs() && cluster.is_stopped() => Some(now),
-                    _ if !hosts.is_over() => None,
-                    _ => Some(if hosts.any_has_left() { now + ASKED_AGAIN } else { now }),
-                };
-                self.over = over.map(|at| self.over.map_or(at, |known| known.min(at)));
-            }
-            Err(_) => {}
+            Err(_) => Ok(Vec::new()),
         }
-        Ok(Vec::new())
-    }
-
-    pub fn run_is_over(&self) -> bool {
-        self.over.is_some_and(|at| at <= Instant::now())
     }
 }
 
@@ -200,26 +177,5 @@ impl Follower {
             let from = std::mem::replace(known, to.max(*known));
             (to < from).then_some(News::Fallen { stream, from, to })
         })
-    }
-}
-
-/// Reports on one host. After its ending, the open connection keeps its recorders up for a while.
-async fn await_ending(
-    client: Client,
-    host: u32,
-    endpoint: Endpoint,
-    queue: SyncSender<News>,
-) -> Option<()> {
-    let report = |word| queue.send(News::Host(host, word)).ok();
-    loop {
-        if let Ok(mut reply) = client.stream(endpoint, ENDING, SILENCE).await {
-            report(Word::Running)?;
-            if let Ok(Some(_)) = reply.chunk().await {
-                report(Word::Ended)?;
-                while let Ok(Some(_)) = reply.chunk().await {}
-            }
-        }
-        report(Word::Unreachable)?;
-        sleep(RECONNECT).await;
     }
 }

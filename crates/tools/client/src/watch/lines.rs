@@ -46,6 +46,7 @@ pub fn print(out: &mut impl Write, legend: Legend, event: &Event, as_json: bool)
     let (Event::Values { stream, first: tick, .. }
     | Event::Stalled { stream, tick }
     | Event::Resumed { stream, tick, .. }
+    | Event::Uncompared { stream, tick, .. }
     | Event::Stopped { stream, stop: recorder::api::Stop { tick, .. } }) = *event;
     let name = &legend.column(stream).name;
     let (mut fields, phrase) = match event {
@@ -57,6 +58,10 @@ pub fn print(out: &mut impl Write, legend: Legend, event: &Event, as_json: bool)
             let ms = after.as_millis() as u64;
             (json!({"event": "resumed", "after_ms": ms}), format!("resumed after {ms} ms"))
         }
+        Event::Uncompared { to, .. } => (
+            json!({"event": "uncompared", "to": to}),
+            format!("uncompared up to tick {to}: earlier ticks that the cursor covers are gone"),
+        ),
         Event::Stopped { stop, .. } => {
             let cause = crate::describe_stop(legend.manifest, *stop);
             (json!({"event": "stopped", "cause": cause}), format!("stopped: {cause}"))

@@ -9,6 +9,7 @@ mod ages;
 mod bookmark;
 mod cursors;
 mod earlier;
+mod endings;
 mod followers;
 mod legend;
 mod lines;
@@ -27,12 +28,12 @@ use crate::timeline::{Side, Timeline};
 use cursors::{Cursors, Gap};
 use deploy::Cluster;
 use earlier::Earlier;
+use endings::Endings;
 use followers::Followers;
 use recorder::api::{Column, Series, Stop};
 use rereading::Rereading;
 use rest::Rest;
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use successor::Successor;
@@ -91,6 +92,9 @@ pub enum Event {
     Resumed { stream: u32, tick: u64, after: Duration },
     /// The stream has no more values; [`crate::describe_stop`] says why.
     Stopped { stream: u32, stop: Stop },
+    /// The client has seen the ticks from `tick` to `to`, and they are kept. But its bookmark cannot show that
+    /// they are still the same, since earlier ones are gone.
+    Uncompared { stream: u32, tick: u64, to: u64 },
 }
 
 impl Event {
@@ -125,6 +129,8 @@ pub struct Watch<'a> {
     successor: Option<Successor>,
     cursors: Arc<Mutex<Cursors>>,
     to: Option<u64>,
+    /// Of a run that is live, or has been.
+    endings: Option<Endings>,
     /// Until the cursors have reached the recorders' ticks.
     earlier: Option<Earlier>,
     /// From then until the run is over.
@@ -177,16 +183,18 @@ impl<'a> Watch<'a> {
         }
         let cursors =
             Cursors::new(streams.into_iter().zip(starts), to, options.stall_after, Instant::now());
+        let was_live = !cluster.is_stopped();
         Ok(Self {
             cluster,
             successor: None,
+            endings: was_live.then(|| Endings::start(cluster, &cursors)).transpose()?,
             earlier: Some(Earlier::new(cluster, &cursors, &former, |_, _, _| true)),
             former,
             cursors: Arc::new(Mutex::new(cursors)),
             to: options.to,
             followers: None,
             rest: None,
-            was_live: !cluster.is_stopped(),
+            was_live,
             searched: Instant::now(),
             rereading,
             count_at: Instant::now(),
@@ -204,13 +212,12 @@ impl<'a> Watch<'a> {
         self.rereading.take_place(stream)
     }
 
-    /// The ticks that a resuming client has seen, and that could not be compared although they are kept.
-    pub fn take_uncompared(&mut self) -> Vec<(u32, Range<u64>)> {
-        std::mem::take(&mut self.rereading.uncompared)
-    }
-
     fn cluster(&self) -> &Cluster {
         self.successor.as_ref().map_or(self.cluster, |it| &it.cluster)
+    }
+
+    fn run_is_over(&self) -> bool {
+        self.endings.as_ref().is_some_and(|it| it.run_is_over(self.cluster()))
     }
 
     fn name(&self, stream: u32) -> String {
@@ -294,6 +301,7 @@ impl<'a> Watch<'a> {
         };
         self.earlier =
             Some(Earlier::new(&successor.cluster, &cursors, &successor.dropped, is_shown));
+        self.endings.iter_mut().try_for_each(|it| it.turn_to(&successor.cluster, &cursors))?;
         (self.successor, self.cursors) = (Some(successor), Arc::new(Mutex::new(cursors)));
         Ok(())
     }
@@ -308,9 +316,12 @@ impl<'a> Watch<'a> {
                 return self.accept(page.into_iter().map(|it| (it.0, Ages::default(), Some(it.1))));
             }
             // Hosts that are away cost a stall here, as their recorders do later.
-            Err(Error::Volume(volumes::Error::Unreachable { .. }))
+            Err(Error::Volume(cause @ volumes::Error::Unreachable { .. }))
                 if !self.cluster().has_changed() =>
             {
+                if self.run_is_over() {
+                    return Err(Error::LeftBehind(cause));
+                }
                 self.earlier = Some(earlier);
                 std::thread::sleep(RETRY);
                 let mut events = Vec::new();
@@ -329,9 +340,12 @@ impl<'a> Watch<'a> {
         let ends = Vec::from_iter(lock(&self.cursors).open().filter(is_dropped).map(end));
         let events =
             self.accept(ends.into_iter().map(|it| (it, Ages::default(), Some(Kind::Bool))))?;
-        let cluster = self.cluster();
+        let cluster = self.successor.as_ref().map_or(self.cluster, |it| &it.cluster);
         // The run may have been resumed while its past was read.
         if self.was_live || !cluster.is_stopped() {
+            if self.endings.is_none() {
+                self.endings = Some(Endings::start(cluster, &lock(&self.cursors))?);
+            }
             let followers = Followers::start(cluster, &self.cursors, self.to)?;
             (self.followers, self.was_live) = (Some(followers), true);
         }
@@ -349,15 +363,19 @@ impl<'a> Watch<'a> {
         if lock(&self.cursors).open().all(is_done) || !cluster.has_logs() {
             return Ok(None);
         }
+        if self.run_is_over() {
+            self.followers = None;
+        }
         let series = match (&mut self.followers, &mut self.rest) {
-            (Some(followers), _) if !followers.run_is_over() => followers.receive(cluster, POLL)?,
+            (Some(followers), _) => followers.receive(cluster, POLL)?,
             (_, Some(rest)) => {
                 let Some(page) = rest.receive(POLL)? else { return Ok(None) };
                 // History has no known age.
                 page.into_iter().map(|series| (series, Ages::default())).collect()
             }
-            (followers, rest) => {
-                *rest = Some(Rest::start(cluster, &self.cursors, followers.take())?);
+            (None, rest) => {
+                let endings = self.endings.take_if(|_| cluster.manifest.local);
+                *rest = Some(Rest::start(cluster, &self.cursors, endings)?);
                 Vec::new()
             }
         };

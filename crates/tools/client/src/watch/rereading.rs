@@ -11,8 +11,6 @@ pub struct Rereading {
     open: BTreeMap<u32, Reread>,
     /// For each stream that has been compared, the bookmark to go on with.
     places: BTreeMap<u32, Bookmark>,
-    /// Ticks that are still kept, and could not be compared without earlier ones.
-    pub uncompared: Vec<(u32, Range<u64>)>,
 }
 
 struct Reread {
@@ -62,6 +60,7 @@ impl Rereading {
         if self.open.is_empty() {
             return Ok(());
         }
+        let mut uncompared = Vec::new();
         for event in &mut *events {
             // What the client waits for is the tick after those that it has seen.
             if let Event::Stalled { stream, tick } | Event::Resumed { stream, tick, .. } = event {
@@ -83,12 +82,18 @@ impl Rereading {
                 let chains = Vec::from_iter(chains.iter().map(|it| it.1));
                 let from = seen.compare(*kept, again, &chains);
                 let from = from.map_err(|from| (*stream, from..seen.next()))?;
-                self.uncompared.extend((*kept < from).then_some((*stream, *kept..from)));
-                self.places.insert(*stream, *again);
-                self.open.remove(stream);
+                let (stream, tick) = (*stream, *kept);
+                uncompared.extend((tick < from).then_some(Event::Uncompared {
+                    stream,
+                    tick,
+                    to: from,
+                }));
+                self.places.insert(stream, *again);
+                self.open.remove(&stream);
             }
         }
         events.retain(|it| !matches!(it, Event::Values { values, .. } if values.is_empty()));
+        events.splice(..0, uncompared);
         Ok(())
     }
 }
@@ -124,10 +129,15 @@ mod tests {
         let mut events = vec![values(kept..next + 2, changed)];
         let goes_on = rereading.compare(&mut events).is_ok();
         if goes_on {
-            assert_eq!(events, [values(next..next + 2, changed)]);
+            assert_eq!(events.pop(), Some(values(next..next + 2, changed)));
             assert_eq!(rereading.take_place(7).map(|it| it.next()), Some(next));
-            let is_named = rereading.uncompared.iter().any(|it| it.1.contains(&changed));
-            assert!(is_named || changed == next);
+            match events[..] {
+                [] => assert_eq!(changed, next),
+                [Event::Uncompared { stream: 7, tick, to }] => {
+                    assert!(tick == kept && (changed < to || changed == next))
+                }
+                _ => panic!("{events:?}"),
+            }
         }
         goes_on
     }

@@ -4,7 +4,7 @@
 //! watch goes on reporting stalls.
 
 use super::cursors::Cursors;
-use super::followers::Followers;
+use super::endings::Endings;
 use super::{POLL, lock};
 use crate::{Archive, Error, rows};
 use deploy::Cluster;
@@ -30,13 +30,13 @@ impl Rest {
     pub fn start(
         cluster: &Cluster,
         cursors: &Arc<Mutex<Cursors>>,
-        followers: Option<Followers>,
+        endings: Option<Endings>,
     ) -> Result<Self, Error> {
         let ((asks, asked), (answers, pages)) = (channel(), channel());
         let (cluster, cursors) = (cluster.clone(), cursors.clone());
         thread::Builder::new().name("rest".into()).spawn(move || {
             let archive = Archive::new(&cluster);
-            let mut reader = Reader { cluster: &cluster, cursors, followers, archive, ends: None };
+            let mut reader = Reader { cluster: &cluster, cursors, endings, archive, ends: None };
             asked.into_iter().try_for_each(|()| answers.send(reader.read_page()).ok())
         })?;
         Ok(Self { asks, has_asked: false, pages })
@@ -60,8 +60,8 @@ impl Rest {
 struct Reader<'a> {
     cluster: &'a Cluster,
     cursors: Arc<Mutex<Cursors>>,
-    /// None once they have no more use. They keep an ended run's recorders up.
-    followers: Option<Followers>,
+    /// Those of a local run, whose recorders they keep up. None once they have no more use.
+    endings: Option<Endings>,
     archive: Archive<'a>,
     /// Where each stream that still has events to come ends.
     ends: Option<HashMap<Column, Progress>>,
@@ -81,7 +81,7 @@ impl Reader<'_> {
             {
                 return Ok(ends);
             }
-            self.followers = None;
+            self.endings = None;
             let began = Instant::now();
             while !cluster.is_stopped() && began.elapsed() < 2 * deploy::api::LINGER {
                 thread::sleep(POLL);

@@ -74,6 +74,7 @@ impl Successor {
         let (Event::Values { stream, .. }
         | Event::Stalled { stream, .. }
         | Event::Resumed { stream, .. }
+        | Event::Uncompared { stream, .. }
         | Event::Stopped { stream, .. }) = event;
         *stream = self.first_number(*stream);
         if let Event::Stopped { stop, .. } = event

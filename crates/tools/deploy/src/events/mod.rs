@@ -5,12 +5,13 @@ mod logbook;
 
 pub use gather::Gathered;
 pub use logbook::{Excerpts, Logbook, Page};
+pub use protocol::health::Failing;
 
 use serde::{Deserialize, Serialize};
 use std::time::SystemTime;
 
 /// A shorter standstill is no stall.
-pub const STALL_MS: u64 = 1_000;
+pub const STALL_MS: u64 = protocol::health::STALL.as_millis() as u64;
 
 pub fn unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
@@ -122,6 +123,8 @@ pub enum Fact {
     /// An instance here that led has found that it does so no more.
     Deposed {
         node: String,
+        #[serde(default)]
+        failing: Option<Failing>,
     },
     /// Some streams of an instance that takes itself for the leader stand still, so many by now.
     Stalled {
@@ -169,6 +172,9 @@ pub struct Command {
     /// Such as "restart", or a whole phrase if it has no nodes.
     pub verb: String,
     pub nodes: Vec<String>,
+    /// The name by which the operator knew its one node, if that is another: names go with the lead.
+    #[serde(default)]
+    pub alias: Option<String>,
 }
 
 impl Command {
@@ -176,7 +182,7 @@ impl Command {
     pub const SWITCH: &str = "switch";
 
     pub fn plain(verb: impl Into<String>) -> Self {
-        Self { verb: verb.into(), nodes: Vec::new() }
+        Self { verb: verb.into(), nodes: Vec::new(), alias: None }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Each time that a node was dead, paused or cut off, from its start to its end.
 
-use super::{AFTER_MS, BEFORE_MS, Event, TOGETHER_MS, first_and_more, seconds, together};
-use deploy::events::{Fact, Mishap, Observation};
+use super::{AFTER_MS, BEFORE_MS, Event, TOGETHER_MS, first_and_more, label, seconds, together};
+use deploy::events::{Command, Fact, Mishap, Observation};
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
@@ -45,11 +45,14 @@ pub(super) struct Faults<'a> {
     pub all: Vec<Fault<'a>>,
     /// Starts after deaths that are older than the observations.
     late_starts: Vec<(u64, &'a str)>,
+    /// By node: when an order came for it, and under which other name, if any.
+    orders: HashMap<&'a str, Vec<(u64, Option<&'a str>)>>,
 }
 
 impl<'a> Faults<'a> {
     pub fn of(observations: &'a BTreeSet<Observation>) -> Self {
         let (mut all, mut late_starts) = (Vec::<Fault>::new(), Vec::new());
+        let mut orders = HashMap::<_, Vec<_>>::new();
         let mut open = HashMap::<&str, HashMap<(&str, Mishap), usize>>::new();
         for &Observation { time_ms, ref host, ref fact } in observations {
             let open = open.entry(host).or_default();
@@ -77,13 +80,25 @@ impl<'a> Faults<'a> {
                     None if *from == Mishap::Died => late_starts.push((time_ms, node.as_str())),
                     None => {}
                 },
+                Fact::Command(Command { nodes, alias, .. }) => {
+                    for node in nodes {
+                        orders.entry(node.as_str()).or_default().push((time_ms, alias.as_deref()));
+                    }
+                }
                 Fact::Started { .. } | Fact::Replanned | Fact::Stopped => {
                     open.drain().for_each(|(_, at)| all[at].ended = Some(time_ms))
                 }
                 _ => {}
             }
         }
-        Self { all, late_starts }
+        Self { all, late_starts, orders }
+    }
+
+    /// What an order has brought about has the name that the order had.
+    pub fn label(&self, node: &str, time_ms: u64) -> String {
+        let orders = self.orders.get(node).map_or(&[][..], Vec::as_slice);
+        let last = orders[..orders.partition_point(|it| it.0 <= time_ms)].last();
+        label(node, last.filter(|it| time_ms <= it.0 + BEFORE_MS).and_then(|it| it.1))
     }
 
     /// The positions of those that began near enough to be the cause of an effect at this time.
@@ -119,7 +134,8 @@ impl<'a> Faults<'a> {
         things.sort_by_key(|it| it.0);
         together(TOGETHER_MS, things).map(|(time_ms, (kind, how), nodes)| {
             let how = if nodes.len() > 1 { how.replace("was ", "were ") } else { how };
-            let event = Event::new(kind, time_ms, format!("{} {how}", first_and_more(&nodes)));
+            let labels = Vec::from_iter(nodes.iter().map(|node| self.label(node, time_ms)));
+            let event = Event::new(kind, time_ms, format!("{} {how}", first_and_more(&labels)));
             Event { nodes: nodes.into_iter().map(String::from).collect(), ..event }
         })
     }

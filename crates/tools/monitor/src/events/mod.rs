@@ -200,19 +200,23 @@ fn starts_and_stops(observations: &BTreeSet<Observation>, context: &Context) -> 
 /// One command may go to many hosts.
 fn commands(observations: &BTreeSet<Observation>) -> impl Iterator<Item = Event> {
     let things = observations.iter().filter_map(|Observation { time_ms, host, fact }| {
-        let Fact::Command(Command { verb, nodes }) = fact else { return None };
-        Some((*time_ms, verb, (host, nodes)))
+        let Fact::Command(command) = fact else { return None };
+        Some((*time_ms, &command.verb, (host, command)))
     });
     let mut last = HashMap::new();
     // Two orders to one host are two commands.
-    let things = Vec::from_iter(things.map(|(time, verb, (host, nodes))| {
+    let things = Vec::from_iter(things.map(|(time, verb, (host, command))| {
         let count = last.entry((verb, host)).or_insert((time, 0));
         *count = (time, if time <= count.0 + TOGETHER_MS { count.1 + 1 } else { 0 });
-        (time, (verb, count.1), (host, nodes))
+        (time, (verb, count.1), (host, command))
     }));
     together(TOGETHER_MS, things).map(|(time_ms, (verb, _), parts)| {
-        let nodes = sorted(parts.iter().flat_map(|it| it.1));
-        let text = format!("{verb} {}", first_and_more(&nodes)).trim_end().into();
+        let named = |it: &Command| {
+            Vec::from_iter(it.nodes.iter().map(|node| label(node, it.alias.as_deref())))
+        };
+        let labels = sorted(parts.iter().flat_map(|it| named(it.1)));
+        let text = format!("{verb} {}", first_and_more(&labels)).trim_end().into();
+        let nodes = sorted(parts.iter().flat_map(|it| &it.1.nodes));
         Event { nodes, ..Event::new("command", time_ms, text) }
     })
 }
@@ -247,6 +251,11 @@ fn falls(observations: &BTreeSet<Observation>) -> impl Iterator<Item = Event> {
 
 pub(crate) fn controller_of(instance: &str) -> &str {
     instance.strip_suffix(STANDBY_SUFFIX).unwrap_or(instance)
+}
+
+/// An instance in a text, under the name by which an operator has just known it.
+fn label(instance: &str, alias: Option<&str>) -> String {
+    alias.map_or(instance.into(), |alias| format!("{alias} (instance {instance})"))
 }
 
 /// The name of a controller's other instance.

@@ -111,7 +111,7 @@ fn seen<'a>(observations: &'a BTreeSet<Observation>, context: &Context) -> Vec<S
                 .remove(&(node, Kind::Substitution))
                 .into_iter()
                 .for_each(|at| close(&mut all[at])),
-            Fact::Deposed { node } | Fact::Takeover { node, .. } => {
+            Fact::Deposed { node, .. } | Fact::Takeover { node, .. } => {
                 for at in [Kind::Stall, Kind::Substitution]
                     .map(|kind| open.remove(&(node, kind)))
                     .into_iter()
@@ -192,7 +192,9 @@ fn stall(spells: &[&Spell], faults: &Faults) -> Event {
     let causes = causes.filter(|it| !it.is_covered && it.felt_until() >= began + STALL_MS / 2);
     let cause = causes
         .max_by_key(|it| (it.felt_until().min(end), std::cmp::Reverse(it.began.abs_diff(began))));
-    let after = cause.map(|it| format!(", after {} {}", it.node, it.words())).unwrap_or_default();
+    let after = cause
+        .map(|it| format!(", after {} {}", faults.label(it.node, it.began), it.words()))
+        .unwrap_or_default();
     let nodes = Vec::from_iter(cause.map(|it| it.node.into()));
     Event { text: format!("{streams} stalled {words}{after}"), nodes, ..event }
 }

@@ -4,7 +4,7 @@ use super::faults::Faults;
 use super::{AFTER_MS, BEFORE_MS, Context, Event, TOGETHER_MS};
 use super::{controller_of, first_and_more, other_than, place, together};
 use deploy::Role;
-use deploy::events::{Command, Fact, Mishap, Observation};
+use deploy::events::{Command, Fact, Failing, Mishap, Observation};
 use std::collections::{BTreeSet, HashMap};
 
 /// Why a leader was replaced.
@@ -12,24 +12,27 @@ use std::collections::{BTreeSet, HashMap};
 enum Loss {
     Own(Mishap),
     HostSilent,
+    NoDriver,
     /// Its host saw nothing happen to it.
     Unheard,
     /// The plan has changed since, so nothing tells where it was.
     Unknown,
 }
 
-pub(crate) const TAKEOVER_CAUSES: [&str; 7] =
-    ["dead", "paused", "cut_off", "switched", "host_silent", "unheard", "unknown"];
+pub(crate) const TAKEOVER_CAUSES: [&str; 8] =
+    ["dead", "paused", "cut_off", "switched", "host_silent", "no_driver", "unheard", "unknown"];
 
 impl Loss {
     fn words(self) -> (&'static str, &'static str) {
-        let [dead, paused, cut_off, switched, host_silent, unheard, unknown] = TAKEOVER_CAUSES;
+        let [dead, paused, cut_off, switched, host_silent, no_driver, unheard, unknown] =
+            TAKEOVER_CAUSES;
         match self {
             Self::Own(Mishap::Died) => (dead, "the leader died"),
             Self::Own(Mishap::Paused) => (paused, "the leader was paused"),
             Self::Own(Mishap::CutOff) => (cut_off, "the leader was cut off"),
             Self::Own(Mishap::Resigned) => (switched, "it was switched on purpose"),
             Self::HostSilent => (host_silent, "the leader's host fell silent"),
+            Self::NoDriver => (no_driver, "the leader lacked a driver that the other had"),
             Self::Unheard => (unheard, "the leader ran, and its recorders did not hear it"),
             Self::Unknown => (unknown, "the leader fell silent"),
         }
@@ -64,21 +67,31 @@ pub(super) fn events(
     };
 
     // An instance that runs on soon finds that it is deposed, which tells its host under any plan.
-    let mut depositions = HashMap::<&str, Vec<&Observation>>::new();
-    for observation in observations {
-        if let Fact::Deposed { node } = &observation.fact {
-            depositions.entry(node).or_default().push(observation);
+    let mut depositions = HashMap::<&str, Vec<(u64, &str, Option<Failing>)>>::new();
+    let mut returns = HashMap::<&str, Vec<u64>>::new();
+    for Observation { time_ms, host, fact } in observations {
+        match fact {
+            Fact::Deposed { node, failing } => {
+                depositions.entry(node).or_default().push((*time_ms, host, *failing))
+            }
+            Fact::Takeover { node, .. } => returns.entry(node).or_default().push(*time_ms),
+            _ => {}
         }
     }
-    let deposed_on = |node: &str, time_ms: u64| {
+    // One that has stood still finds it only when it runs again, but before it leads again.
+    let deposition = |node: &str, time_ms: u64| {
         let all = depositions.get(node)?;
-        let next = all.get(all.partition_point(|it| it.time_ms + AFTER_MS < time_ms))?;
-        (next.time_ms <= time_ms + BEFORE_MS).then_some(&*next.host)
+        let next = *all.get(all.partition_point(|it| it.0 + AFTER_MS < time_ms))?;
+        let has_returned = || {
+            returns.get(node).is_some_and(|all| all.iter().any(|it| (time_ms..next.0).contains(it)))
+        };
+        let was_away = next.2 == Some(Failing::StoodStill) && !has_returned();
+        (next.0 <= time_ms + BEFORE_MS || was_away).then_some((next.1, next.2))
     };
 
     let (mut things, mut switches) = (Vec::new(), HashMap::new());
     for &Observation { time_ms, ref host, ref fact } in observations {
-        if let Fact::Command(Command { verb, nodes }) = fact
+        if let Fact::Command(Command { verb, nodes, .. }) = fact
             && verb == Command::SWITCH
         {
             switches.extend(nodes.iter().map(|controller| ((host, &**controller), time_ms)));
@@ -99,8 +112,8 @@ pub(super) fn events(
         let cause = causes.min_by_key(|it| (it.began > time_ms, it.began.abs_diff(time_ms)));
         let was_switched =
             switches.remove(&(host, controller)).is_some_and(|it| time_ms <= it + BEFORE_MS);
-        let old_host = (old.map(host_of).or(cause.as_ref().map(|it| it.host)))
-            .or_else(|| deposed_on(&old_name, time_ms));
+        let (deposed_on, failing) = deposition(&old_name, time_ms).unzip();
+        let old_host = old.map(host_of).or(cause.as_ref().map(|it| it.host)).or(deposed_on);
         let loss = match (cause, old_host) {
             (Some(fault), _) => {
                 fault.is_covered = true;
@@ -108,7 +121,11 @@ pub(super) fn events(
             }
             _ if was_switched => Loss::Own(Mishap::Resigned),
             (_, None) => Loss::Unknown,
-            (_, Some(old)) if has_lived_on(old, time_ms) => Loss::Unheard,
+            (_, Some(old)) if has_lived_on(old, time_ms) => match failing.flatten() {
+                Some(Failing::StoodStill) => Loss::HostSilent,
+                Some(Failing::NoDriver) => Loss::NoDriver,
+                None => Loss::Unheard,
+            },
             _ => Loss::HostSilent,
         };
         let way = match (old.zip(new), old_host) {

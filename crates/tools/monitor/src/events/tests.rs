@@ -1,7 +1,7 @@
 //! Each controller's home is on `east`, and its standby on `west`.
 
 use super::*;
-use deploy::events::{Mishap, Term};
+use deploy::events::{Failing, Mishap, Term};
 
 const ALL: [&str; 2] = ["east", "west"];
 
@@ -61,7 +61,8 @@ fn a_takeover_gets_its_cause_from_the_other_host() {
     assert_eq!(causes(&["west"], &[], &[]), silent);
     assert_eq!(causes(&ALL, &[(17_000, started())], &[]), silent);
     assert_eq!(causes(&ALL, &[(9_900, Fact::Stopped), (17_000, started())], &[]), silent);
-    let switch = Command { verb: Command::SWITCH.into(), nodes: vec!["c0".into(), "c3".into()] };
+    let switch =
+        Command { nodes: vec!["c0".into(), "c3".into()], ..Command::plain(Command::SWITCH) };
     assert_eq!(
         causes(&["west"], &[], &[(9_900, Fact::Command(switch))]),
         ["c0 and 1 more: it was switched on purpose"]
@@ -85,10 +86,34 @@ fn a_takeover_under_an_earlier_plan_keeps_its_cause_if_the_old_leader_was_seen_a
     let term = Term { plan: 9, ..term(2) };
     let west = [(10_000, Fact::Takeover { node: "c0+standby".into(), term })];
     let cause = |east: &[(u64, Fact)]| texts("takeover", &ALL, east, &west);
-    let deposed = (10_400, Fact::Deposed { node: "c0".into() });
+    let deposed = (10_400, Fact::Deposed { node: "c0".into(), failing: None });
     assert_eq!(cause(&[deposed]), ["c0: the leader ran, and its recorders did not hear it"]);
     assert_eq!(cause(&[(9_950, mishap("c0", Mishap::Died))]), ["c0: the leader died"]);
     assert_eq!(cause(&[]), ["c0 went to host west: the leader fell silent"]);
+}
+
+#[test]
+fn a_leader_that_lives_on_says_why_it_was_replaced_however_late_it_runs_again() {
+    let cause = |east: &[(u64, Fact)]| {
+        texts("takeover", &ALL, east, &[(10_000, takeover("c0+standby", 2))]).remove(0)
+    };
+    let deposed = |time, it| (time, Fact::Deposed { node: "c0".into(), failing: Some(it) });
+    let lacked = "c0: the leader lacked a driver that the other had";
+    assert_eq!(cause(&[deposed(10_400, Failing::NoDriver)]), lacked);
+    let thawed = deposed(70_000, Failing::StoodStill);
+    assert_eq!(cause(std::slice::from_ref(&thawed)), "c0: the leader's host fell silent");
+    assert!(cause(&[(30_000, takeover("c0", 3)), thawed]).ends_with("did not hear it"));
+}
+
+#[test]
+fn what_follows_an_order_has_the_name_that_the_operator_gave() {
+    let (nodes, alias) = (vec!["c0+standby".into()], Some("c0".into()));
+    let order = Fact::Command(Command { nodes, alias, ..Command::plain("hold") });
+    let died = || mishap("c0+standby", Mishap::Died);
+    let west = [(100, order), (105, died()), (60_000, died())];
+    assert_eq!(texts("command", &ALL, &[], &west), ["hold c0 (instance c0+standby)"]);
+    let exits = ["c0 (instance c0+standby) died", "c0+standby died"];
+    assert_eq!(texts("exit", &ALL, &[], &west), exits);
 }
 
 #[test]
@@ -159,7 +184,7 @@ fn a_command_to_several_hosts_is_one_and_two_to_one_host_are_two() {
     let stop = [(7, Fact::Command(Command::plain("stop")))];
     assert_eq!(texts("command", &ALL, &stop, &stop), ["stop"]);
     let kill =
-        |node: &str| Fact::Command(Command { verb: "kill".into(), nodes: vec![node.into()] });
+        |node: &str| Fact::Command(Command { nodes: vec![node.into()], ..Command::plain("kill") });
     let kills = [(1, kill("c0")), (2, kill("c1")), (3, kill("c1"))];
     assert_eq!(texts("command", &ALL, &kills, &[]), ["kill c0", "kill c1", "kill c1"]);
 }

@@ -28,6 +28,14 @@ pub struct Page {
     to: u64,
     /// The latest first. The last is the value at `from`.
     changes: Vec<Change>,
+    /// Where it has no value, as when a model lacked it. The first may begin before `from`.
+    gaps: Vec<Gap>,
+}
+
+#[derive(Serialize)]
+struct Gap {
+    from: u64,
+    to: u64,
 }
 
 #[derive(Serialize)]
@@ -81,7 +89,11 @@ fn read(cluster: &Cluster, name: &str, to: Option<u64>) -> Result<Page, client::
         value: kind.format(bits),
         time_ms,
     };
+    let pieces = tracks[0].pieces.iter().map(|it| &it.ticks);
+    let pieces = Vec::from_iter(pieces.filter(|it| !it.is_empty() || it.end == end));
+    let gaps = pieces.windows(2).map(|it| Gap { from: it[0].end, to: it[1].start });
     Ok(Page {
+        gaps: gaps.filter(|it| it.from.max(from) < it.to.min(to)).rev().collect(),
         first,
         from,
         to,

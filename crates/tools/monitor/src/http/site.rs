@@ -46,7 +46,7 @@ impl Site {
         let imprint = Imprint::of(dir);
         let cluster = Cluster::open(dir)?;
         let surveyor = Surveyor::new(&cluster)?;
-        // A follower has a runtime, and a connection to each recorder and to each one's host.
+        // A follower has its runtimes, and a connection to each recorder and to each one's host.
         let followers = net::open_files() / 2 / (4 + 6 * cluster.manifest.zones.len());
         Ok(Self {
             plan_info: surveyor.plan_info.clone(),
@@ -96,8 +96,8 @@ impl Site {
         }
         let (at, mut survey) = (Instant::now(), surveyor.look().await);
         let hosts = self.cluster.network.directory.all().into_keys().zip(&survey.hosts);
-        survey.stopped |=
-            self.ending.has_come(hosts.filter(|it| it.1.answer.is_ok()).map(|it| it.0));
+        let answering = Vec::from_iter(hosts.filter(|it| it.1.answer.is_ok()).map(|it| it.0));
+        survey.stopped |= self.ending.has_come(at, &answering);
         self.survey.lock().expect("nothing panics with it").insert((at, Arc::new(survey))).clone()
     }
 

@@ -6,16 +6,22 @@ import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Station } from "./station.js";
-import { awaitState, button, eventually, inject, newProfile, open, search } from "./support.js";
+import {
+  awaitState,
+  button,
+  eventually,
+  inject,
+  newProfile,
+  open,
+  row,
+  search,
+} from "./support.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
 const LIT = ".tile .lamp[data-aspect]:not([data-aspect=''])";
 const LIVE = "#values tr:not(.stale) .value";
 
-/** @param {Page} page @param {string} name */
-const row = (page, name, state = "") =>
-  page.locator(`#values tr${state}`, { has: button(page, name) });
 /** @param {Page} page */
 const awaitNothingLive = (page) =>
   page.locator(`${LIT}, ${LIVE}`).first().waitFor({ state: "detached" });
@@ -285,8 +291,12 @@ for (const isDeployed of [false, true]) {
       }
       await sleep(2_500);
       assert.equal(await pages[0].locator("#summary").innerText(), "the run has stopped");
+      // The run's own console has ended with it.
+      const lastSeen = /^the run had stopped when last seen; no contact with the console$/;
       for (const page of pages.slice(1))
-        await page.locator("#summary", { hasText: "had stopped when last seen" }).waitFor();
+        await page.locator("#summary", { hasText: lastSeen }).waitFor();
+      for (const page of pages)
+        assert.equal(await page.locator("body").getAttribute("data-state"), "stopped");
       // Its survey was made a while ago, which must not read as a console that has hung.
       const frame = await (await fetch(new URL("v1/frame", console.address))).json();
       assert.equal(frame.read_after_ms, 0);

@@ -64,9 +64,15 @@ export class Station extends Site {
     return this.start(`host bundles/hosts/h${host}`);
   }
 
-  /** Changes a constant of the running model, and gives the first tick of the new one. */
-  async change() {
-    this.write("model.lus", MODEL.replaceAll("else 2", "else 3"));
+  /**
+   * Changes a constant of the running model, and gives the first tick of the new one.
+   * @param {string} [hidden] The last of the spares, if that is to be no output of it.
+   */
+  async change(hidden) {
+    const model = MODEL.replaceAll("else 2", "else 3");
+    const local = () =>
+      model.replace(`,${hidden}:`, ":").replace("let", `var ${hidden}: Aspect;\nlet`);
+    this.write("model.lus", hidden ? local() : model);
     const where = this.isDeployed ? "--bundles bundles --hosts hosts.toml" : "--dir run";
     return Number(await this.run(`change ${where} ${PLAN} --yes`));
   }

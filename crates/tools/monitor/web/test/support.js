@@ -62,6 +62,10 @@ export async function open(context, url, profile) {
 /** @param {Page} page @param {string} name */
 export const button = (page, name) => page.getByRole("button", { name, exact: true });
 
+/** @param {Page} page @param {string} name */
+export const row = (page, name, state = "") =>
+  page.locator(`#values tr${state}`, { has: button(page, name) });
+
 /** @param {Page} page @param {string} state */
 export const awaitState = (page, state) => page.locator(`body[data-state=${state}]`).waitFor();
 

@@ -1,0 +1,100 @@
+//! A watch's connection to each host of its streams' recorders, on which it hears that the run is over.
+//!
+//! A host says so only once. So these have a thread of their own, which listens from the watch's start,
+//! through every change, and however far behind the watch is.
+
+use super::cursors::Cursors;
+use super::followers::{RECONNECT, SILENCE, background};
+use crate::Error;
+use crate::ending::{Farewells, Word};
+use deploy::Cluster;
+use deploy::api::{ENDING, supervisor};
+use net::Client;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+/// By then, each host that does not answer has been asked anew.
+const ASKED_AGAIN: Duration = Duration::from_secs(4);
+
+/// Dropping it closes every connection.
+pub struct Endings {
+    heard: Arc<Mutex<Heard>>,
+    listeners: BTreeMap<u32, JoinHandle<()>>,
+    runtime: Handle,
+    _alive: oneshot::Sender<()>,
+}
+
+#[derive(Default)]
+struct Heard {
+    hosts: Farewells,
+    /// From when the run counts as over, unless a host is heard running before.
+    over: Option<Instant>,
+}
+
+impl Heard {
+    fn judge(&mut self) {
+        let wait = if self.hosts.any_has_left() { ASKED_AGAIN } else { Duration::ZERO };
+        let over = self.hosts.is_over().then(|| Instant::now() + wait);
+        self.over = over.map(|at| self.over.map_or(at, |known| known.min(at)));
+    }
+}
+
+fn lock(heard: &Mutex<Heard>) -> MutexGuard<'_, Heard> {
+    heard.lock().expect("nothing panics while it holds this")
+}
+
+impl Endings {
+    pub fn start(cluster: &Cluster, cursors: &Cursors) -> Result<Self, Error> {
+        let (runtime, _alive) = background("endings")?;
+        let mut this = Self { heard: Arc::default(), listeners: BTreeMap::new(), runtime, _alive };
+        this.turn_to(cluster, cursors).map(|()| this)
+    }
+
+    /// Listens to the hosts of this plan. The farewells that it has heard still hold.
+    pub fn turn_to(&mut self, cluster: &Cluster, cursors: &Cursors) -> Result<(), Error> {
+        let (client, streams) = (cluster.client()?, &cluster.manifest.streams);
+        let zone = |(stream, _)| streams.get(stream as usize).map_or(0, |it| it.zone);
+        let zones = BTreeSet::from_iter(cursors.open().map(zone));
+        let mut heard = lock(&self.heard);
+        heard.hosts = Farewells::new(&cluster.manifest, zones.into_iter()).after(&heard.hosts);
+        heard.judge();
+        let replaced = self.listeners.extract_if(.., |&host, _| !heard.hosts.has_ended(host));
+        replaced.for_each(|(_, listener)| listener.abort());
+        for host in heard.hosts.hosts() {
+            let listen = || self.runtime.spawn(listen(client.clone(), host, self.heard.clone()));
+            self.listeners.entry(host).or_insert_with(listen);
+        }
+        Ok(())
+    }
+
+    pub fn run_is_over(&self, cluster: &Cluster) -> bool {
+        let heard = lock(&self.heard);
+        heard.over.is_some_and(|at| at <= Instant::now())
+            || !heard.hosts.any_runs() && cluster.is_stopped()
+    }
+}
+
+/// After a host's ending, the open connection keeps its recorders up for a while.
+async fn listen(client: Client, host: u32, heard: Arc<Mutex<Heard>>) {
+    let hear = |word| {
+        let mut heard = lock(&heard);
+        heard.hosts.hear(host, word);
+        heard.judge();
+    };
+    loop {
+        if let Ok(mut reply) = client.stream(supervisor(host), ENDING, SILENCE).await {
+            hear(Word::Running);
+            if let Ok(Some(_)) = reply.chunk().await {
+                hear(Word::Ended);
+                while let Ok(Some(_)) = reply.chunk().await {}
+            }
+        }
+        hear(Word::Unreachable);
+        sleep(RECONNECT).await;
+    }
+}
