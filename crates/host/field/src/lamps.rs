@@ -55,6 +55,24 @@ pub(crate) struct Listener {
     is_lit: bool,
     /// When it fell, unless it has been lit since.
     fell: Option<Duration>,
+    contest: Contest,
+}
+
+/// After a takeover, the other host's program may still write a value until that is too old, and is
+/// then told to leave the lamp. So the safe value is told again until then.
+#[derive(Clone, Copy, Default)]
+struct Contest {
+    epoch: u64,
+    until: Duration,
+    told: Duration,
+}
+
+impl Contest {
+    const PERIOD: Duration = Duration::from_millis(100);
+
+    fn is_due(self, now: Duration) -> bool {
+        self.told < self.until && now >= self.told + Self::PERIOD
+    }
 }
 
 /// What `poll` last said of a stream.
@@ -178,7 +196,7 @@ impl Driver {
 
     /// [`Self::sample`], for a program that writes whatever it is told. `hear` gets each new value
     /// that is young enough, and once, as soon as a stream's last such value is too old, what stands
-    /// in for it. It gets nothing for a lamp that the other host drives.
+    /// in for it, which is repeated for a while after a takeover. It gets nothing for a lamp that the other host drives.
     pub fn poll(&mut self, mut hear: impl FnMut(Stream, Output)) -> Result<(), Error> {
         self.tell(|news| {
             if let News { stream, output: Some(output), stands_by: false } = news {
@@ -206,7 +224,8 @@ impl Driver {
         let mut now = since_boot();
         for index in 0..self.followed.streams.len() {
             let stream = Stream(self.followed.streams[index]);
-            let (Listener { lamp, told, .. }, signal) = parts(&mut self.streams.entries[stream.0]);
+            let (Listener { lamp, told, contest, .. }, signal) =
+                parts(&mut self.streams.entries[stream.0]);
             let due = due(lamp, signal, now, Duration::ZERO);
             let (next, output) = match (due, lamp.turn(), *told) {
                 (Some(Output::Live { .. }), ..) => (Told::Live, due),
@@ -219,7 +238,9 @@ impl Driver {
                 (None, Turn::Own, Told::Live | Told::NotLive) => (Told::Other, None),
                 (None, ..) => continue,
             };
-            if std::mem::replace(told, next) != next {
+            let is_repeated = next == Told::NotLive && contest.is_due(now);
+            if std::mem::replace(told, next) != next || is_repeated {
+                contest.told = now;
                 hear(News {
                     stream,
                     output,
@@ -255,7 +276,11 @@ impl Driver {
                 [(port, place)] if host.port(port).is_paired => (self.links[port].role(), place),
                 _ => (Role::SOLE, 0),
             };
-            parts(entry).0.lamp.follow(role, place, now);
+            let Listener { lamp, contest, .. } = parts(entry).0;
+            lamp.follow(role, place, now);
+            if role != Role::SOLE && lamp.leads(now) && contest.epoch != role.epoch {
+                (contest.epoch, contest.until) = (role.epoch, now + max_age);
+            }
         }
         for &port in &self.followed.ports {
             let Some(cells) = &mut self.links[port].port else {
@@ -287,9 +312,16 @@ impl Driver {
         let entry = &mut self.streams.entries[number];
         if entry.state.is_none() {
             let lamp = Lamp::new(max_age, since_boot());
-            let (told, fell) = (Told::Nothing, None);
-            entry.state =
-                Some(Listener { lamp, told, tie: None, wiring: None, is_lit: false, fell });
+            let (told, fell, contest) = (Told::Nothing, None, Contest::default());
+            entry.state = Some(Listener {
+                lamp,
+                told,
+                tie: None,
+                wiring: None,
+                is_lit: false,
+                fell,
+                contest,
+            });
             self.followed.streams.push(number);
         }
         self.join(number).map(|()| Stream(number))

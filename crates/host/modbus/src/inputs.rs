@@ -1,9 +1,10 @@
 //! One unit's inputs, which are read as one scan and have one lease.
 
 use crate::link::{Failed, Link};
-use crate::requests::{Point, Span};
+use crate::requests::{Point, Span, record};
 use field::{Driver, Input, LEASE, Scan, since_boot};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 pub struct Inputs {
@@ -49,14 +50,28 @@ impl Inputs {
         limit: Duration,
     ) -> Result<(), Failed> {
         let had_failed = std::mem::replace(&mut self.has_failed, true);
-        let is_dropped = |point: &Point<Input>| self.driver.is_dropped(point.state);
-        // What a change of model has dropped may have been unplugged.
-        let runs = self.requests[request].split(is_dropped).filter(|it| !it.is_empty());
-        for points in Vec::from_iter(runs) {
-            self.read_points(points, reading, link, limit).await?;
+        for run in self.runs(&self.requests[request]) {
+            self.read_points(&self.requests[request][run], reading, link, limit).await?;
         }
         self.has_failed = had_failed;
         Ok(())
+    }
+
+    /// The parts of a request to read. What a change of model has dropped may have been unplugged, so
+    /// it is left out, unless that would part a record.
+    fn runs(&self, points: &[Point<Input>]) -> Vec<Range<usize>> {
+        let (mut runs, mut firsts) = (Vec::<Range<usize>>::new(), BTreeMap::new());
+        for (at, point) in points.iter().enumerate() {
+            if !self.driver.is_dropped(point.state) {
+                let mut start =
+                    record(&point.name).map_or(at, |it| *firsts.entry(it).or_insert(at));
+                while let Some(run) = runs.pop_if(|run| run.end >= start) {
+                    start = start.min(run.start);
+                }
+                runs.push(start..at + 1);
+            }
+        }
+        runs
     }
 
     async fn read_points(
@@ -70,6 +85,9 @@ impl Inputs {
         let mut rest = &answer[..];
         for Point { place, coding, state: input, .. } in points {
             let words = rest.split_off(..coding.words()).expect("the answer fits the request");
+            if self.driver.is_dropped(*input) {
+                continue;
+            }
             let trace::Column { name, kind } = &self.driver.input_signal(*input).column;
             let Some(bits) = coding.decode(words, kind) else {
                 let what = format!("refused its scan: `{name}` is outside its type or codes");

@@ -117,7 +117,10 @@ impl Host {
             || quarters::open(&quarters.memory, bundle),
             || bundle.open_field(&quarters.catalogue),
         );
-        opened.and(joined.map_err(Into::into))?;
+        opened?;
+        if let Err(cause) = joined {
+            tracing::warn!("drivers cannot join until this is mended: {cause}");
+        }
         node::hold::write(path, self.prospect.hold())?;
         let Quarters { mut memory, instruments, catalogue } = quarters;
         *self.catalogue() = catalogue;

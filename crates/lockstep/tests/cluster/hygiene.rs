@@ -116,10 +116,19 @@ fn streams_move_again_after_a_controllers_port_is_damaged() {
     let site = sandbox();
     let (_run, traces) = start(&site);
     site.await_more("run", 20);
-    let port = fs::File::options().write(true).open(traces.ports.join("c1.port")).unwrap();
-    // Everything but the fingerprint.
-    port.write_all_at(&vec![0xA5; port.metadata().unwrap().len() as usize - 8], 8).unwrap();
-    site.await_more("run", 100);
+    let path = traces.ports.join("c1.port");
+    let before = fs::read(&path).unwrap();
+    site.await_more("run", 50);
+    let (after, port) =
+        (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
+    // A slot fills whole cache lines, and begins with its seal.
+    let lines = before.chunks_exact(64).zip(after.chunks_exact(64)).zip((0..).step_by(64)).skip(1);
+    let steady = lines
+        .filter(|((old, new), _)| old == new && new[..8].iter().filter(|&&it| it == 0).count() < 3);
+    let damaged = steady.map(|((_, line), at)| port.write_all_at(&[line[0] ^ 1], at).unwrap());
+    assert!(damaged.count() > 0);
+    // The medium's rotation takes 500 ticks to spread it.
+    site.await_more("run", 600);
     site.ok("stop --dir run");
     site.ok("verify --dir run");
 }

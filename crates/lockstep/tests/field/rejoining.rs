@@ -63,3 +63,20 @@ fn a_lamp_follows_a_run_that_has_gone_back_but_never_an_earlier_tick_of_its_own_
     assert!(!accepts(19, 4_980, 5_060));
     assert!(accepts(21, 5_020, 5_070));
 }
+
+#[test]
+fn controllers_start_although_the_catalogue_cannot_be_written_and_drivers_join_once_it_can() {
+    let site = sandbox("track,true\ntrain,0\n");
+    site.ok(&format!("{RUN} {DECLARED} --ticks 5"));
+    let path = site.path("run/field.json");
+    let _ = fs::remove_file(&path);
+    fs::create_dir(&path).unwrap();
+    let run = site.spawn(&format!("{RUN} {DECLARED}"));
+    eventually("it says so", || run.stderr().contains("drivers cannot join").then_some(()));
+    site.await_more("run", 20);
+    fs::remove_dir(&path).unwrap();
+    eventually("the catalogue is there", || path.exists().then_some(()));
+    let field = Field::start(&site, "aspect");
+    field.scan(CLEAR);
+    field.until(is_live("Green"));
+}

@@ -1,9 +1,10 @@
 //! Inputs and outputs follow the instance that leads.
 
-use crate::support::eventually;
-use crate::{CLEAR, DECLARED, Field, RUN, is_live, sandbox};
+use crate::support::{eventually, signal};
+use crate::{CLEAR, DECLARED, Field, RUN, is_live, is_safe, sandbox};
 use rustix::process::Signal;
 use serde_json::json;
+use std::time::Duration;
 
 #[test]
 fn a_driver_and_set_both_follow_a_takeover() {
@@ -131,4 +132,26 @@ fn a_controller_that_has_only_lamps_gives_way_too_when_their_driver_dies() {
     let spare = Field::start(&site, "--instance standby aspect");
     drop(home);
     spare.until(is_live("Green"));
+}
+
+#[test]
+fn a_new_leader_says_safe_again_once_the_old_ones_last_green_is_too_old() {
+    let site = sandbox("");
+    let _run = site.spawn(&format!("{RUN} {DECLARED} --standby --no-restart --max-age-ms 4000"));
+    let sensors = Field::start(&site, "");
+    sensors.scan(CLEAR);
+    let lamps =
+        ["standby", "home"].map(|it| Field::start(&site, &format!("aspect --instance {it}")));
+    site.await_saved(20);
+    lamps.iter().for_each(|it| drop(it.until(|_| true)));
+    // The stream stalls, so the next leader has no value. It first says so after half the limit.
+    let last_greens = field::since_boot() + Duration::from_millis(3_500);
+    drop(sensors);
+    std::thread::sleep(Duration::from_millis(300));
+    let leader =
+        eventually("one leads", || site.node("run", "post").filter(|it| it["pid"].is_u64()));
+    signal(leader["pid"].as_u64().unwrap() as u32, Signal::KILL);
+    lamps[usize::from(leader["at_home"] == false)].until(|line| {
+        is_safe(line) && line["standby"] != true && field::since_boot() > last_greens
+    });
 }

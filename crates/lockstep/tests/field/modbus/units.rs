@@ -327,3 +327,24 @@ fn an_input_that_a_change_has_dropped_may_read_anything_or_nothing() {
     await_words(&device, RED, &[1]);
     site.await_more("run", 20);
 }
+
+#[test]
+fn a_record_is_still_read_whole_once_a_change_has_dropped_a_field_within_it() {
+    let model = |more| {
+        format!(
+            "type Train = struct {{ head: bool; {more} tail: bool }};
+             node main(train: Train) returns (x: bool); let x = train.head and train.tail; tel"
+        )
+    };
+    let (site, _run) = hut(&model("spare: bool;"), "train x", "x,false", "--field train");
+    let (device, address) = device(Limits::default());
+    let map = "signal,table,address\ntrain.head,input,0\ntrain.spare,input,1\ntrain.tail,input,2\nx,coil,0";
+    let gateway = gateway(&site, address, map);
+    site.await_saved(5);
+    site.write("next.lus", &model(""));
+    site.ok("change next.lus --placement placement.csv --dir run --yes");
+    await_told(&gateway, "no longer have `train.spare`");
+    device.set(Table::Input.at(0), &[1, 7, 1]);
+    await_words(&device, RED, &[1]);
+    assert!(device.take_record().iter().all(|it| it.is_write || it.words.len() == 3));
+}
