@@ -38,9 +38,18 @@ for good in anything that accumulates. So a state is kept only if every saved va
 Each group costs about one more replay of the whole model. There is none while the whole replay is under a round behind, as in a
 healthy run of one region. A scout's state is not stored, so after a restart the checker replays all by which a region is ahead.
 
-`--keep` still counts by the slowest stream. A floor for each region needs a base for each, and volumes have one reach for all their
-columns, so it would change what is stored. `status` raises `keep_exceeded` instead. A checker that starts while a zone is down cannot
-begin, and raises `unchecked`.
+A checker that starts while a zone is down cannot begin, and raises `unchecked`.
+
+## Why `--keep` still counts by the slowest stream
+
+Let one region stand at tick s, and another be at t, far beyond. `status` raises `keep_exceeded`. With the stored formats as they are, no input of the second from s on can go:
+
+- The only stand-in for dropped inputs is a base, which has one tick and the whole model's state. A later one than s needs inputs of the first region that do not exist yet.
+- Without those inputs, or a state of its own, nothing could `verify`, `replay` or `change` the second region again.
+- A volume is deleted by its name, which has one reach for all columns of its zone. One that goes at t may hold the first region's last ticks, which are above s.
+
+A prune of the second region's outputs needs no base. But its mark has one tick for a zone, so it would hide the first region's outputs as they come, and the inputs would
+still fill the disk. So a fix takes a base with a tick for each region, and a reach for each in every name. `old_ticks_of_one_region_are_dropped_while_another_is_down` is expected to fail.
 
 ## Tests
 

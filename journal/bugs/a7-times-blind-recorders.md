@@ -9,4 +9,8 @@ for each column. The client then asked the other two recorders as well. There is
 The pass is still under the lock, as long as a read of the values themselves. `recorder/tests/disk/wide.rs` shows it with 50,000 columns, for which the old code
 had no answer after a minute.
 
-K30, a `verify` that does not finish on overloaded recorders, asks for no times. I did not try it.
+## K30: `verify` did not finish on overloaded recorders
+
+It was seen on small hosts under `fan-in`, and asks for no times. Every reader gave up on a zone that had not answered in 5 s. `verify` now doubles its limits at each
+time-out, up to 16 times their length, and is as much slower to ask a second recorder. One that refuses still ends it after 5 s. We had no such hosts again, so
+`verify_waits_for_recorders_that_take_longer_than_other_readers_do`, in `lockstep/tests/service/readers.rs`, pauses the recorders instead.

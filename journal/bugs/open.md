@@ -10,8 +10,6 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 | D9 | With one recorder's host dead, a second recorder cannot restart, so neither can the zone after a power cut. A controller that dies in mid-start hides its saved ticks. | yes |
 | D10 | A leader that is cut off from its neighbours or its feeder is never replaced. | yes |
 | D12 | `stop` from a read-only bundle of an earlier plan misses an added host, and exits 0. | yes |
-| H24 | With `--keep`, earlier plans are never dropped. | yes |
-| A7 | `verify` does not finish on overloaded recorders. | no |
 | D14, D15, W18 | Some kinds of railway run under 80% on small hosts, gaps are longer than promised, and lamps fall with no fault on a busy machine. | no |
 | D16 | `ask_eras` in `service/src/change` drops zones with no era. No failure is known. | no |
 | Q1 to Q5 | Some tests are sensitive to load, skip themselves, or were weakened, and the deep checks of the log do not run in CI. The manual contradicts itself in places. | no |
@@ -22,11 +20,11 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
   did not show it.
 - In one of nine such runs, at a load of 300, one substitute was latched at the tick of a change that moved 22 instances while two media were killed. In another, `unchecked` was raised.
 - `a_host_with_nothing_to_run_follows_a_change_that_it_has_missed` failed once, and passed in all later runs.
-- Adding to a backup of 0.4.0 was once refused for pruned outputs, with no prune since that backup. The run had an ended stream.
+- Adding to a backup of 0.4.0 was once refused for pruned outputs, with no prune since that backup. The run had an ended stream. 45 sequences of runs, prunes,
+  changes and restores with such a stream did not show it.
 - Since W8's fix, the tester's script for a `switch` to a rebooted standby cannot set its case up. Its replacement holds, but a second tester judged it less strict: it does not
   check that the standby led, and a later train could stand in for the missed one.
 - A deployment of one host has nobody to fetch its plan from if `opening.bin` or `settings.json` is damaged after a change.
 - Data that is put back by renaming keeps its birth time, so it probably passes for a power cut.
-- `adopt` does not compare an offered chain with a log that has no gap while another has one.
 - A feeder that has never heard its instance takes a `set` as if that led.
 - `no_changed_file_of_a_deployment_panics_its_reader` now stops at the checksum for some files, so it no longer reaches the code that reads bundles of 0.4.0.

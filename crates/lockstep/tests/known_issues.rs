@@ -33,7 +33,6 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
-    earlier_plans_are_dropped_in_time: "known/earlier_plans_are_never_dropped",
     a_disk_from_an_undone_change_stops_no_other: "files/undone_change_spreads_from_one_disk",
     a_host_from_an_undone_change_stops_no_other: "known/host_from_undone_change_stops_the_others",
     a_disk_from_an_undone_change_is_repaired: "known/disk_from_undone_change_is_not_repaired",

@@ -7,10 +7,12 @@ use std::fs;
 use std::io::ErrorKind::{NotFound, QuotaExceeded, StorageFull};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 /// Holds the tick below which the store that owns the shelf gives no outputs.
 const PRUNED: &str = "pruned";
+/// Holds the volumes of files.
+const PLANS: &str = "plans";
 /// Volumes share a directory if they reach into the same span of so many ticks: about 90 minutes.
 const SPAN: u64 = 250_000;
 const LONGEST_WRITE: Duration = Duration::from_secs(60 * 60);
@@ -30,7 +32,7 @@ impl Shelf {
 
     pub fn path(&self, name: Name) -> PathBuf {
         self.0.join(match name.reach {
-            FOR_EVER => format!("plans/{name}"),
+            FOR_EVER => format!("{PLANS}/{name}"),
             reach => format!("{}/{reach}-{name}", reach - reach % SPAN),
         })
     }
@@ -170,16 +172,30 @@ impl Shelf {
         };
         let mut freed = 0;
         for dir in entries(&self.0).filter(is_below) {
-            for file in entries(&dir).filter(is_below) {
-                let length = file.metadata().map_or(0, |it| it.len());
-                freed += fs::remove_file(file).map_or(0, |()| length);
-            }
+            freed += entries(&dir).filter(is_below).map(remove).sum::<u64>();
             // The floor's own span may be about to get a volume.
             if dir != self.0.join((floor - floor % SPAN).to_string()) {
                 let _ = fs::remove_dir(dir);
             }
         }
         freed
+    }
+
+    /// Deletes the volumes of files that were stored both before `since` and before all that the `needed` lead
+    /// to, and returns how many bytes they had. Later ones may be of a plan that is yet to come.
+    pub fn drop_plans(&self, needed: impl Iterator<Item = Name>, mut since: SystemTime) -> u64 {
+        let stored = |path: &Path| path.metadata().and_then(|it| it.modified()).ok();
+        let mut note = |name: Name, _| {
+            (name.reach == FOR_EVER).then_some(())?;
+            let volume = self.read(name);
+            // Nothing goes while one that is needed has yet to be mended.
+            let time = volume.as_ref().and_then(|_| stored(&self.path(name)));
+            since = since.min(time.unwrap_or(SystemTime::UNIX_EPOCH));
+            volume
+        };
+        needed.for_each(|root| walk(root, &mut note));
+        let old = entries(&self.0.join(PLANS)).filter(|it| stored(it).is_some_and(|it| it < since));
+        old.map(remove).sum()
     }
 
     /// Deletes what was left by writes that were cut short.
@@ -190,6 +206,11 @@ impl Shelf {
         let age = |path: &PathBuf| path.metadata().ok()?.modified().ok()?.elapsed().ok();
         let stale = self.files().filter(is_draft).filter(|it| age(it) > Some(LONGEST_WRITE));
         stale.for_each(|path| drop(fs::remove_file(path)));
+    }
+
+    /// Those of its volumes of ticks, and of its bases, in no order.
+    pub fn names(&self) -> impl Iterator<Item = Name> + use<> {
+        self.files().filter_map(|path| Self::name_at(&path))
     }
 
     /// In no order.
@@ -225,6 +246,12 @@ fn walk_after(
             walk_after(std::mem::replace(&mut done, number), (link, Some(number)), read);
         }
     }
+}
+
+/// Returns how many bytes that has freed.
+fn remove(file: PathBuf) -> u64 {
+    let length = file.metadata().map_or(0, |it| it.len());
+    fs::remove_file(file).map_or(0, |()| length)
 }
 
 /// Turns a volume's file into its pruned form where it is.

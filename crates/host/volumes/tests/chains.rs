@@ -201,3 +201,18 @@ fn only_an_old_draft_is_tidied_away() {
     chain.shelf.tidy();
     assert_eq!([old, new, volume].map(|it| it.exists()), [false, true, true]);
 }
+
+#[test]
+fn a_floor_that_passes_from_one_directory_into_the_next_takes_just_what_is_below_it() {
+    let root = tempfile::tempdir().unwrap();
+    let shelf = Shelf::within(root.path());
+    let reaches = [3, 249_999, 250_000, 250_001, 499_999, 1_000_000];
+    let volumes = reaches.map(|reach| Volume::base(reach, b"state"));
+    volumes.iter().for_each(|it| shelf.put(it).unwrap());
+    for (floor, dirs) in [(249_999, 3), (250_000, 2), (250_001, 2), (500_000, 1), (1_000_000, 1)] {
+        shelf.drop_below(floor);
+        let kept = volumes.each_ref().map(|it| shelf.read(it.name()).is_some());
+        assert_eq!(kept, reaches.map(|reach| reach >= floor));
+        assert_eq!(std::fs::read_dir(shelf.dir()).unwrap().count(), dirs);
+    }
+}

@@ -72,15 +72,39 @@ fn a_store_that_takes_the_place_of_a_damaged_one_can_stand_in_for_two_lost_disks
     site.ok("verify --dir run");
 }
 
+fn can_trace() -> bool {
+    let trial = Command::new("strace").args(["-o", "/dev/null", "true"]).status();
+    let can = trial.is_ok_and(|it| it.success());
+    if !can {
+        crate::support::skip("strace is absent, or may not trace here");
+    }
+    can
+}
+
+/// After a kill, a power cut could still undo the checkpoint's rename, on which the journal will rely.
+#[test]
+fn a_stores_directory_is_synced_before_its_checkpoint_is_read() {
+    if !can_trace() {
+        return;
+    }
+    let site = sandbox();
+    site.ok(&format!("{RUN} --random-inputs --ticks 5"));
+    let store = site.path("run/recorders/rec-0a/store").canonicalize().unwrap();
+    let mut traced = Command::new("strace");
+    traced.current_dir(site.path(".")).args(["-f", "-y", "-o", "calls", "--trace=fsync,read"]);
+    traced.arg("-P").arg(&store).arg("-P").arg(store.join("checkpoint"));
+    traced.arg(env!("CARGO_BIN_EXE_lockstep")).args(["export", "--dir", "run"]);
+    assert!(traced.output().unwrap().status.success());
+    let calls = fs::read_to_string(site.path("calls")).unwrap();
+    let (before, _) = calls.split_once("/store/checkpoint>").unwrap();
+    assert!(before.lines().any(|it| it.contains("fsync(") && it.contains("/store>")), "{calls}");
+}
+
 /// Has strace fail one of each recorder's calls on its journal, at every start, while a client
 /// watches. Each failure must end the recorder with its cause, and cost nothing but time.
 fn survives_failing(call: &str, errno: &str, cause: &str) {
-    if !Command::new("strace")
-        .args(["-o", "/dev/null", "true"])
-        .status()
-        .is_ok_and(|it| it.success())
-    {
-        return crate::support::skip("strace is absent, or may not trace here");
+    if !can_trace() {
+        return;
     }
     let site = sandbox();
     site.ok(&format!("{RUN} --random-inputs --ticks 5"));

@@ -1,6 +1,7 @@
 //! History that is dropped while the run goes on.
 
 use crate::change::{NEW, OLD, site_with_new_model};
+use crate::hosts::{CHANGE, Deployment};
 use crate::support::{Background, Sandbox, eventually, signal};
 use crate::{await_more, column};
 use client::timeline::Timeline;
@@ -22,7 +23,6 @@ pub fn oldest(site: &Sandbox, disk: &str) -> Option<u64> {
     files.filter_map(|it| it.file_name()?.to_str()?.split_once('-')?.0.parse().ok()).min()
 }
 
-/// With so short a time, the floor could outrun a recorder that is being filled on a busy machine.
 pub fn pause_checker(host: &Background) -> u32 {
     let is_checker = |pid: &u32| {
         fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("+checker"))
@@ -36,6 +36,19 @@ fn stop(site: &Sandbox, mut run: Background) -> u64 {
     site.ok("stop --dir run");
     run.exit_code();
     floor(site, "run").unwrap()
+}
+
+/// As the checker would.
+fn set_floor(site: &Sandbox, base: &volumes::Volume) {
+    await_more(site, "run", "sum", 10);
+    let network = deploy::stored::read_json(&site.path("run/network.json")).unwrap();
+    let cluster = deploy::Cluster::of_host(&site.path("run"), network).unwrap();
+    let mut archive = client::Archive::new(&cluster);
+    eventually("the floor is set", || {
+        let eras = archive.standings().ok()?.iter().map(|it| it.era).collect();
+        archive.seal(0.., &Seal::Floor { base: base.bytes().into(), eras }).ok()?;
+        floor(site, "run").filter(|&it| it == base.name().reach)
+    });
 }
 
 /// Inputs, outputs and a replay begin at the floor, and agree.
@@ -68,11 +81,9 @@ fn old_ticks_go_and_the_rest_outlives_a_wiped_disk_and_a_restore() {
     site.signal("rec-0a", Signal::STOP);
     fs::remove_dir_all(site.path("run/recorders/rec-0a")).unwrap();
     site.signal("rec-0a", Signal::KILL);
-    let checker = pause_checker(&run);
     eventually("it serves", || {
         site.node("run", "rec-0a").filter(|it| it["disk"].is_object() && it["starting"].is_null())
     });
-    signal(checker, Signal::CONT);
     await_floor(&site, "run", passed + 100);
     let floor = stop(&site, run);
     fs::remove_dir_all(site.path("run/recorders/rec-0b")).unwrap();
@@ -134,15 +145,7 @@ fn a_backup_keeps_what_the_run_drops_and_a_cursor_above_the_floor_goes_on() {
     let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
     let base = client::replay::base_before(&mut Timeline::new(&cluster), tick).unwrap().unwrap();
     let run = site.spawn(&format!("run {NEW} --random-inputs --dir run"));
-    await_more(&site, "run", "sum", 10);
-    let network = deploy::stored::read_json(&site.path("run/network.json")).unwrap();
-    let cluster = deploy::Cluster::of_host(&site.path("run"), network).unwrap();
-    let mut archive = client::Archive::new(&cluster);
-    eventually("the floor is set", || {
-        let eras = archive.standings().ok()?.iter().map(|it| it.era).collect();
-        archive.seal(0.., &Seal::Floor { base: base.bytes().into(), eras }).ok()?;
-        floor(&site, "run").filter(|&it| it == tick)
-    });
+    set_floor(&site, &base);
     assert_begins_at(&site, "run", tick);
     stop(&site, run);
     let next = site.ok("watch --dir run sum --cursor seen");
@@ -151,4 +154,67 @@ fn a_backup_keeps_what_the_run_drops_and_a_cursor_above_the_floor_goes_on() {
     let all = site.ok("export --dir copy sum");
     assert!(all.starts_with(&kept) && all.len() > kept.len());
     assert!(!site.stderr(0, "verify --dir copy").contains("dropped"));
+}
+
+#[test]
+fn plans_below_the_floor_leave_only_their_names_and_a_backup_keeps_them() {
+    let site = site_with_new_model();
+    let model = fs::read_to_string(site.path("new.lus")).unwrap();
+    let change = |number: u32, keep: &str| {
+        site.write("new.lus", &format!("-- {number} {}\n{model}", "padding ".repeat(2_000)));
+        let tick = site.ok(&format!("change --dir run {NEW} {keep} --yes")).trim().parse::<u64>();
+        await_more(&site, "run", "sum", 5);
+        tick.unwrap()
+    };
+    let run = site.spawn(&format!("run {OLD} --random-inputs --dir run"));
+    await_more(&site, "run", "sum", 60);
+    site.ok("watch --dir run sum --to 40 --cursor early");
+    let ticks = [0, 1, 2, 3].map(|number| change(number, ""));
+    stop(&site, run);
+    site.ok("backup --dir run --out copy");
+    let kept = site.ok("export --dir copy");
+    let changes =
+        || Vec::from_iter(site.events("run").into_iter().filter(|it| it["kind"] == "change"));
+    let before = changes();
+
+    // The test moves the floor itself at first, so that the backup can follow.
+    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
+    let base =
+        client::replay::base_before(&mut Timeline::new(&cluster), ticks[3]).unwrap().unwrap();
+    let run = site.spawn(&format!("run {NEW} --random-inputs --dir run"));
+    set_floor(&site, &base);
+    change(4, "");
+    site.ok("backup --dir run --out copy");
+    let whole = site.ok("export --dir copy --to 60");
+    assert!(kept.starts_with(&whole) && whole.lines().count() == 61);
+    assert!(!site.stderr(0, "verify --dir copy").contains("dropped"));
+    assert_begins_at(&site, "run", ticks[3]);
+
+    let last = change(5, "--keep 1s");
+    await_floor(&site, "run", last + 100);
+    let plans = || fs::read_dir(site.path("run/recorders/rec-0a/volumes/plans")).unwrap().count();
+    eventually("only the present plan's files are left", || (plans() <= 4).then_some(()));
+    change(6, "--keep all");
+    let floor = stop(&site, run);
+    assert!(site.path("run/past.bin").metadata().unwrap().len() < 3 * 16_000);
+    assert_begins_at(&site, "run", floor);
+    site.expect(2, "tick 40 is gone", "watch --dir run sum --cursor early");
+    assert!(before.len() == 4 && changes().starts_with(&before));
+    site.expect(2, "more often than --keep", "backup --dir run --out copy");
+    site.ok("backup --dir run --out late-copy");
+    assert_begins_at(&site, "late-copy", floor);
+}
+
+#[test]
+fn a_host_that_is_late_by_plans_which_have_been_dropped_follows_the_last() {
+    let mut it = Deployment::new(3, true);
+    let [_, _, late] = it.seats();
+    it.kill(late);
+    for _ in 0..3 {
+        let tick: u64 = it.ok(&format!("{CHANGE} --keep 1s")).trim().parse().unwrap();
+        await_floor(&it, "client", tick + 200);
+    }
+    it.start(late);
+    it.await_health();
+    it.await_more(25);
 }

@@ -1,4 +1,4 @@
-//! A reader of a stopped run leaves it fit to resume.
+//! Readers beside recorders that are slow, or that are yet to resume.
 
 use crate::support::{Sandbox, signal};
 use rustix::process::Signal;
@@ -56,4 +56,17 @@ fn a_reader_who_does_not_own_the_disks_leaves_no_file_of_its_own_there() {
     site.ok("backup --dir run --out copy");
     let strays = Command::new("find").arg(&disks).args(["!", "-uid", "65534"]).output().unwrap();
     assert_eq!(String::from_utf8_lossy(&strays.stdout), "");
+}
+
+#[test]
+fn verify_waits_for_recorders_that_take_longer_than_other_readers_do() {
+    let site = crate::site();
+    let _run = site.start(&format!("{} --random-inputs", crate::RUN));
+    let pid = |name| crate::support::eventually("it is up", || site.pid("run", name));
+    let recorders = ["rec-0a", "rec-0b", "rec-0c"].map(pid);
+    recorders.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    let verify = site.spawn("verify --dir run");
+    (0..2).for_each(|_| site.expect(1, "cannot answer", "export --dir run"));
+    recorders.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    assert!(verify.expect(0, "").contains("equal the reference"));
 }

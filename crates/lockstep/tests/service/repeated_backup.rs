@@ -76,14 +76,59 @@ fn a_backup_with_the_prune_of_release_0_4_on_its_shelf_is_brought_up_to_date() {
     assert_eq!(column(&site.ok("export --dir copy sum"), "sum").len(), 20);
 }
 
+/// Damages the index of a backup's last volume, or else all of its parts.
+fn damage_last_volume(site: &Sandbox, backup: &str, is_index: bool) {
+    let past = deploy::Cluster::open(&site.path(backup)).unwrap().past;
+    let shelf = volumes::Shelf::within(&site.path(backup));
+    let file = shelf.path(past.chapters.last().unwrap().heads[0]);
+    let mut bytes = fs::read(&file).unwrap();
+    let from = if is_index { 0 } else { 8 + usize::from(u16::from_le_bytes([bytes[4], bytes[5]])) };
+    bytes[from..].fill(0);
+    fs::write(file, bytes).unwrap();
+}
+
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-damaged-end-of-a-backup.md"]
 fn a_backup_whose_last_volume_is_damaged_is_brought_up_to_date() {
     let site = site_with_new_model();
-    run_to(&site, 25);
+    run_for_three_volumes(&site);
     site.ok("backup --dir run --out copy");
-    let shelf = volumes::Shelf::within(&site.path("copy"));
-    shelf.files().for_each(|file| fs::write(file, "damaged").unwrap());
-    run_to(&site, 30);
-    site.ok("backup --dir run --out copy");
+    for (is_index, ticks) in [(true, 60), (false, 70)] {
+        damage_last_volume(&site, "copy", is_index);
+        run_to(&site, ticks);
+        site.ok("backup --dir run --out copy");
+        site.ok("verify --dir copy");
+        assert_eq!(site.ok("export --dir copy"), site.ok("export --dir run"));
+    }
+}
+
+/// The inputs differ at tick 10 alone. One model remembers that, and the other has it in a sound volume.
+#[test]
+fn but_not_from_another_history() {
+    for (equation, is_sealed) in [("x + (0 -> pre y)", false), ("x", true)] {
+        let site = Sandbox::new();
+        site.write("m.lus", &format!("node m(x: int) returns (y: int); let y = {equation}; tel"));
+        let run = |dir: &str, odd: u64, ticks: u64| {
+            let rows = (0..40).map(|tick| format!("{tick},{}\n", if tick == 10 { odd } else { 0 }));
+            site.write("x.csv", &format!("tick,x\n{}", String::from_iter(rows)));
+            site.ok(&format!(
+                "run m.lus --controllers 1 --inputs x.csv --ticks {ticks} --dir {dir}"
+            ));
+        };
+        run("run", 1, 5);
+        let mut copy = std::process::Command::new("cp");
+        assert!(
+            copy.current_dir(site.path("."))
+                .args(["-a", "run", "other"])
+                .status()
+                .unwrap()
+                .success()
+        );
+        run("other", 2, 20);
+        is_sealed.then(|| site.ok("prune --dir other --before 0"));
+        run("other", 2, 30);
+        site.ok("backup --dir other --out copy");
+        damage_last_volume(&site, "copy", true);
+        run("run", 1, 40);
+        site.expect(2, "does not go on from", "backup --dir run --out copy");
+    }
 }

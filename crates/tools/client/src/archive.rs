@@ -31,6 +31,8 @@ const STRAGGLERS: Duration = Duration::from_millis(100);
 /// How long a read waits before it also asks the next recorder.
 const HEDGE: Duration = Duration::from_millis(400);
 const READ_LIMIT: Duration = Duration::from_secs(30);
+/// Time limits double at each time-out, up to this many times their length.
+const MOST_SLOWNESS: u32 = 16;
 const BEHIND: &str = "those that answer are behind";
 const UNFIT: &str = "the answer does not fit the request";
 
@@ -40,6 +42,8 @@ pub struct Archive<'a> {
     zones: BTreeMap<u32, Zone<'a>>,
     /// Whether the progress of a stopped zone includes the ends that only one of its disks has.
     pub counts_lone_ends: bool,
+    /// Whether a zone that it has yet to ask may take minutes over an answer.
+    pub waits_for_slow_zones: bool,
 }
 
 pub struct Standing {
@@ -51,7 +55,13 @@ pub struct Standing {
 
 impl<'a> Archive<'a> {
     pub fn new(cluster: &'a Cluster) -> Self {
-        Self { cluster, configs: Arc::default(), zones: BTreeMap::new(), counts_lone_ends: false }
+        Self {
+            cluster,
+            configs: Arc::default(),
+            zones: BTreeMap::new(),
+            counts_lone_ends: false,
+            waits_for_slow_zones: false,
+        }
     }
 
     /// How far each column is committed. No `next` in the answer is `None`.
@@ -206,7 +216,8 @@ impl<'a> Archive<'a> {
         }
         for &number in shares.keys() {
             if let Entry::Vacant(place) = self.zones.entry(number) {
-                place.insert(Zone::new(cluster, number, self.configs.clone())?);
+                let zone = place.insert(Zone::new(cluster, number, self.configs.clone())?);
+                zone.most_slowness = if self.waits_for_slow_zones { MOST_SLOWNESS } else { 1 };
             }
         }
         let mut answers = thread::scope(|scope| {
@@ -236,15 +247,29 @@ struct Zone<'a> {
     disks: Option<Disks>,
     base: Option<Name>,
     pruned: Option<u64>,
+    most_slowness: u32,
 }
 
 impl<'a> Zone<'a> {
     fn new(cluster: &'a Cluster, number: u32, configs: Arc<Configs>) -> Result<Self, Error> {
         let endpoints =
             cluster.manifest.zones[number as usize].iter().map(|seat| seat.endpoint).collect();
-        let recorders =
-            Recorders { runtime: net::runtime()?, client: cluster.client()?, endpoints };
-        Ok(Self { cluster, number, recorders, configs, disks: None, base: None, pruned: None })
+        let recorders = Recorders {
+            runtime: net::runtime()?,
+            client: cluster.client()?,
+            endpoints,
+            slowness: 1,
+        };
+        Ok(Self {
+            cluster,
+            number,
+            recorders,
+            configs,
+            disks: None,
+            base: None,
+            pruned: None,
+            most_slowness: 1,
+        })
     }
 
     fn progress(&mut self, columns: &[Column], is_whole: bool) -> Result<Vec<Progress>, Error> {
@@ -320,10 +345,18 @@ impl<'a> Zone<'a> {
             } else {
                 self.disks = None;
                 self.configs.forget();
+                let (asked, slowness) = (Instant::now(), self.recorders.slowness);
                 match running(&mut self.recorders) {
                     Ok(answer) => return Ok(answer),
                     Err(_) if self.cluster.has_changed() => {
                         return Err(deploy::Error::Changed(self.cluster.dir.clone()).into());
+                    }
+                    // Those that refuse do so at once.
+                    Err(_)
+                        if asked.elapsed() >= PATIENCE * slowness
+                            && slowness < self.most_slowness =>
+                    {
+                        self.recorders.slowness *= 2
                     }
                     Err(_) if started.elapsed() < PATIENCE || self.cluster.is_stopped() => {}
                     Err(cause) => return Err(Error::Unavailable { zone, cause }),
@@ -340,6 +373,8 @@ struct Recorders {
     client: Client,
     /// The one that last answered a read comes first.
     endpoints: Vec<Endpoint>,
+    /// By how much the time limits of a request are stretched.
+    slowness: u32,
 }
 
 impl Recorders {
@@ -355,7 +390,8 @@ impl Recorders {
     fn ask_all(&self) -> JoinSet<Result<Status, net::Error>> {
         let ask = |&endpoint| {
             let (client, path) = (self.client.clone(), self.route(api::PACKED_STATUS));
-            async move { client.get_packed(endpoint, &path, PATIENCE).await }
+            let limit = PATIENCE * self.slowness;
+            async move { client.get_packed(endpoint, &path, limit).await }
         };
         self.endpoints.iter().map(ask).collect()
     }
@@ -386,7 +422,8 @@ impl Recorders {
             let (mut known, mut base, mut pruned) = (Furthest::default(), None, 0);
             let (mut best, mut failure) = (None, String::new());
             loop {
-                let wait = if let Some(Ok(_)) = best { STRAGGLERS } else { PATIENCE };
+                let wait =
+                    if let Some(Ok(_)) = best { STRAGGLERS } else { PATIENCE * self.slowness };
                 match timeout(wait, asked.join_next()).await {
                     Ok(Some(answer)) => match answer.expect("a request panicked") {
                         Ok(Status { phase: Phase::Starting { why }, .. }) => {
@@ -410,10 +447,10 @@ impl Recorders {
 
     /// Of the first that serves.
     fn status(&mut self) -> Result<Status, String> {
-        let path = self.route(api::PACKED_STATUS);
+        let (path, limit) = (self.route(api::PACKED_STATUS), PATIENCE * self.slowness);
         let ask = |client: Client, endpoint| {
             let path = path.clone();
-            async move { client.get_packed::<Status>(endpoint, &path, PATIENCE).await }
+            async move { client.get_packed::<Status>(endpoint, &path, limit).await }
         };
         self.in_turn(HEDGE, ask, |status| match status.phase {
             Phase::Starting { why } => Err(why),
@@ -443,10 +480,10 @@ impl Recorders {
         hedge: Duration,
         accept: impl Fn(net::Bytes) -> Result<T, String>,
     ) -> Result<T, String> {
-        let body = net::Bytes::from(body);
+        let (body, limit) = (net::Bytes::from(body), READ_LIMIT * self.slowness);
         let ask = |client: Client, endpoint| {
             let (path, body) = (path.to_owned(), body.clone());
-            async move { client.post(endpoint, &path, body, READ_LIMIT).await }
+            async move { client.post(endpoint, &path, body, limit).await }
         };
         self.in_turn(hedge, ask, accept)
     }
@@ -466,7 +503,9 @@ impl Recorders {
                     let answer = ask(self.client.clone(), endpoint);
                     asked.spawn(async move { (seat, answer.await) });
                 }
-                let Ok(answer) = timeout(hedge, asked.join_next()).await else { continue };
+                let Ok(answer) = timeout(hedge * self.slowness, asked.join_next()).await else {
+                    continue;
+                };
                 let (seat, reply) =
                     answer.ok_or_else(|| failure.clone())?.expect("a request panicked");
                 match reply.map_err(|error| error.to_string()).and_then(&accept) {

@@ -99,6 +99,7 @@ pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
     let (mut report, mut before) = (Report::default(), None::<Replay>);
     // A value that two disks have may rest on an input that has lost one of its two.
     timeline.archive.counts_lone_ends = true;
+    timeline.archive.waits_for_slow_zones = true;
     if !cluster.has_logs() {
         timeline.libraries.read_all(&cluster.past)?;
     }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 /// The model as it was when the run began.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ModelText {
+    /// The main node, or the [hash](Self::hash) if there are no files.
     pub main: String,
     /// The name and text of the model's file, then of each file that it includes.
     pub files: Vec<(String, String)>,
@@ -28,6 +29,25 @@ impl ModelText {
     pub fn is_same(&self, other: &Self) -> bool {
         (&self.main, self.dialect) == (&other.main, other.dialect)
             && self.files.iter().map(|file| &file.1).eq(other.files.iter().map(|file| &file.1))
+    }
+
+    /// The SHA-256 of its file, followed by those that it includes.
+    pub fn hash(&self) -> String {
+        if self.is_forgotten() {
+            return self.main.clone();
+        }
+        let mut hash = ring::digest::Context::new(&ring::digest::SHA256);
+        self.files.iter().for_each(|(_, text)| hash.update(text.as_bytes()));
+        hex::encode(hash.finish())
+    }
+
+    /// Leaves only its hash, for a model whose ticks have all been dropped.
+    pub(crate) fn forget(&mut self) {
+        (self.main, self.files) = (self.hash(), Vec::new());
+    }
+
+    pub fn is_forgotten(&self) -> bool {
+        self.files.is_empty()
     }
 
     /// What the operator must be told, if this version would give the text another meaning than it keeps.

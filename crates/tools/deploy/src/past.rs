@@ -13,12 +13,12 @@ use crate::{Cluster, Error, Manifest, ModelText, Site, names, stored};
 use protocol::entry::StopCause;
 use recorder::api::Stop;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io::Read;
 use std::ops::Range;
 use std::path::Path;
-use trace::Column;
+use trace::{Column, Kind};
 use volumes::{Name, Volume};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -89,6 +89,19 @@ pub struct Chapter {
     pub closing: Option<(u64, Vec<u8>)>,
 }
 
+impl Chapter {
+    /// Whether history with this floor has none of its ticks. It may then lack most of its columns.
+    pub fn is_below(&self, floor: u64) -> bool {
+        self.heads.iter().all(|head| head.is_below(floor))
+    }
+
+    /// The first tick that a column lacks which has not stopped.
+    pub fn least(&self) -> Option<u64> {
+        let open = self.inputs.iter().chain(&self.streams).filter(|it| it.stop.is_none());
+        open.map(|it| it.ticks.end).min()
+    }
+}
+
 /// What a chapter has of one column.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Kept {
@@ -138,6 +151,45 @@ impl Past {
     pub fn take_floor(&mut self, rests: &[Volume]) {
         let names = rests.iter().map(|rest| rest.head()?.contents.base);
         self.base = self.base.max(Base::latest((0..).zip(names)));
+        self.thin_out();
+    }
+
+    /// Takes from the chapters and editions below the floor all but what names them, and what says where each
+    /// column last was in each of its types. They keep their places, which count the plans.
+    fn thin_out(&mut self) {
+        let floor = self.floor();
+        for number in 1..self.editions.len() {
+            if self.editions[number].from < floor {
+                let Edition { model, state, .. } = &mut self.editions[number - 1];
+                model.forget();
+                *state = FirstState::Initial;
+            }
+        }
+        // For inputs and for streams, by name: the types that later chapters have below the floor, each with
+        // whether it has ticks there.
+        let mut later = [(); 2].map(|()| HashMap::<String, Vec<(Kind, bool)>>::new());
+        let mut next_edition = None;
+        for chapter in self.chapters.iter_mut().rev() {
+            let is_dropped = chapter.is_below(floor);
+            // Where the same model went on, only this says from which tick.
+            let is_replanned = next_edition.replace(chapter.edition) == Some(chapter.edition);
+            let mut least = chapter.least().filter(|_| is_replanned);
+            chapter.closing.take_if(|_| is_dropped);
+            for (side, later) in
+                [&mut chapter.inputs, &mut chapter.streams].into_iter().zip(&mut later)
+            {
+                side.retain(|Kept { column, ticks, stop, .. }| {
+                    let (known, has_ticks) =
+                        (later.entry(column.name.clone()).or_default(), !ticks.is_empty());
+                    let is_told = known.iter().any(|it| it.0 == column.kind && it.1 >= has_ticks);
+                    known.extend(
+                        (!is_told && ticks.start < floor).then(|| (column.kind.clone(), has_ticks)),
+                    );
+                    let is_least = least.take_if(|it| stop.is_none() && *it == ticks.end).is_some();
+                    !is_dropped || !is_told || is_least
+                });
+            }
+        }
     }
 
     /// The chains that each of so many zones keeps, and the base.

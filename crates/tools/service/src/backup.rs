@@ -2,6 +2,7 @@
 //! and keeps what the run has dropped or pruned since. Each time, all of it is read back.
 
 use crate::{Error, Resumption, Tell};
+use client::replay::Replay;
 use client::timeline::{Side, Timeline};
 use client::{Libraries, at_once};
 use deploy::past::{Base, Chapter, Kept};
@@ -9,7 +10,7 @@ use deploy::{Cluster, DirLock, Form};
 use provision::bundles;
 use std::path::Path;
 use std::sync::Arc;
-use volumes::{Column, Extent, Name, Shelf, Sources, Volume};
+use volumes::{Column, Contents, Extent, Library, Name, Shelf, Sources, Volume};
 
 /// How many ticks of every column are compared at a time.
 const PAGE_TICKS: u64 = 256;
@@ -38,10 +39,7 @@ pub fn backup(cluster: &Cluster, out: &Path, tell: Tell) -> Result<u64, Error> {
             return pruned(out);
         }
         match Timeline::new(cluster).ask_floor() {
-            Ok(floor) if name.is_below(floor) => Error::Deploy(deploy::Error::Refused(format!(
-                "the run has dropped its ticks below {floor}, and {} does not have them all; back up into a new directory, and more often than --keep",
-                out.display()
-            ))),
+            Ok(floor) if name.is_below(floor) => dropped(floor, out),
             _ => error,
         }
     })?;
@@ -54,7 +52,20 @@ pub fn backup(cluster: &Cluster, out: &Path, tell: Tell) -> Result<u64, Error> {
 /// Has the history of a later backup begin where that of the earlier does.
 fn keep_starts(earlier: &Cluster, later: &mut Cluster, out: &Path) -> Result<(), Error> {
     let (own, past) = (Timeline::new(earlier).pruned_past()?, Arc::make_mut(&mut later.past));
-    past.base = own.base;
+    let floor = Base::floor(std::mem::replace(&mut past.base, own.base));
+    // The run has kept little of the plans below its floor.
+    let has_run = own.chapters.first().map(|it| it.plan) == past.chapters.first().map(|it| it.plan);
+    for (number, theirs) in past.chapters.iter_mut().enumerate() {
+        if has_run && theirs.is_below(floor) {
+            let ours = own.chapters.get(number).filter(|it| it.heads == theirs.heads);
+            theirs.clone_from(ours.ok_or_else(|| dropped(floor, out))?);
+        }
+    }
+    for (number, theirs) in past.editions.iter_mut().enumerate() {
+        if has_run && theirs.model.is_forgotten() {
+            theirs.clone_from(own.editions.get(number).ok_or_else(|| dropped(floor, out))?);
+        }
+    }
     for (ours, theirs) in
         own.chapters.iter().zip(&mut past.chapters).filter(|it| it.0.plan == it.1.plan)
     {
@@ -71,6 +82,13 @@ fn keep_starts(earlier: &Cluster, later: &mut Cluster, out: &Path) -> Result<(),
     own.leave_out_pruned(had.iter_mut())?;
     let is_whole = had.iter().zip(&has).all(|(had, has)| has.first() <= had.first());
     is_whole.then_some(()).ok_or_else(|| pruned(out))
+}
+
+fn dropped(floor: u64, out: &Path) -> Error {
+    Error::Deploy(deploy::Error::Refused(format!(
+        "the run has dropped its ticks below {floor}, and {} does not have them all; back up into a new directory, and more often than --keep",
+        out.display()
+    )))
 }
 
 fn pruned(out: &Path) -> Error {
@@ -143,7 +161,7 @@ fn write(ended: &Cluster, earlier: Option<&Cluster>, out: &Path) -> Result<(), E
 }
 
 /// The volumes of an earlier backup that a later one does not need. None unless the later one has
-/// every value that the earlier has.
+/// every value that the earlier still has, and the state in which that ends if it has lost any.
 fn superseded(
     earlier: &Cluster,
     later: &Cluster,
@@ -168,21 +186,22 @@ fn superseded(
         return Ok(None);
     }
     let (own, mut spare) = (Timeline::new(earlier).libraries, Vec::new());
+    let (floor, mut is_damaged) = (earlier.past.floor(), false);
     for (zone, (&old, &new)) in (0..).zip(last.heads.iter().zip(&same.heads)) {
         let (old_library, new_library) = (own.of(zone), libraries.of(zone));
         // Each backup's last volume is its own, so the chains part there, or a little before.
         let mut next = Some(old);
-        while let Some(name) = next.filter(|it| !it.is_below(earlier.past.floor())) {
-            let head = old_library.head(name)?;
+        while let Some(name) = next.filter(|it| !it.is_below(floor)) {
+            let Some(head) = unless_lost(old_library.head(name))? else {
+                is_damaged = true;
+                break;
+            };
             if new_library.numbered(new, head.contents.number)? == Some(name) {
                 break;
             }
             let mut spans = Vec::from_iter(head.contents.columns.iter().map(|(extent, count)| {
                 let [ours, theirs] = [last, same].map(|it| kept(it, extent.column));
-                let first = (extent.next - count)
-                    .max(ours.start)
-                    .max(theirs.start)
-                    .max(earlier.past.floor());
+                let first = (extent.next - count).max(ours.start).max(theirs.start).max(floor);
                 (extent.column, first..extent.next.min(ours.end))
             }));
             while spans.iter().any(|it| !it.1.is_empty()) {
@@ -191,15 +210,59 @@ fn superseded(
                     rest.start = rest.start.max(ticks.end);
                     (*column, ticks)
                 }));
-                if old_library.read(old, &page, false)? != new_library.read(new, &page, false)? {
-                    return Ok(None);
+                let is_whole = unless_lost(old_library.read(name, &page, false))?.is_some();
+                is_damaged |= !is_whole;
+                // What is sound of a damaged volume still counts.
+                for spans in page.chunks(if is_whole { page.len() } else { 1 }) {
+                    if let Some(had) = unless_lost(old_library.read(name, spans, false))?
+                        && had != new_library.read(new, spans, false)?
+                    {
+                        return Ok(None);
+                    }
                 }
             }
             spare.push(name);
             next = old_library.numbered(name, head.contents.number - 1)?;
         }
     }
-    Ok(Some(spare))
+    let goes_on = !is_damaged || (has_state(later, last)? && !has_strays(earlier, later, &spare));
+    Ok(goes_on.then_some(spare))
+}
+
+fn unless_lost<T>(read: Result<T, volumes::Error>) -> Result<Option<T>, Error> {
+    match read {
+        Err(volumes::Error::Lost(_)) => Ok(None),
+        read => Ok(Some(read?)),
+    }
+}
+
+/// Whether a history passes through the state in which this chapter ends.
+fn has_state(cluster: &Cluster, chapter: &Chapter) -> Result<bool, Error> {
+    let Some((tick, state)) = &chapter.closing else { return Ok(false) };
+    let mut timeline = Timeline::new(cluster);
+    let mut replay = Replay::at(&mut timeline, &cluster.past.editions, chapter.edition, *tick)?;
+    replay.advance(&mut timeline, *tick)?;
+    Ok(replay.checkpoint(&mut timeline)?.to_bytes(&replay.model) == *state)
+}
+
+/// Whether an earlier backup has sound volumes with values that are in no chain of the later, and have not been
+/// `compared`. A damaged volume may have been the only way to them.
+fn has_strays(earlier: &Cluster, later: &Cluster, compared: &[Name]) -> bool {
+    let (shelf, libraries) = (Shelf::within(&earlier.dir), Libraries::new(later));
+    let own = Library::new(Sources::new([shelf.clone()]), 0);
+    let chains = later.past.chapters.iter().flat_map(|it| (0..).zip(it.heads.iter().copied()));
+    let is_kept = |name: &Name| !compared.contains(name) && !name.is_below(earlier.past.floor());
+    for head in shelf.names().filter(is_kept).filter_map(|name| own.head(name).ok()) {
+        let Contents { number, columns, .. } = &head.contents;
+        let has_it = |(zone, last)| {
+            let mut both = [libraries.of(zone), &own].into_iter();
+            both.any(|it| it.numbered(last, *number).is_ok_and(|it| it == Some(head.name)))
+        };
+        if columns.iter().any(|it| it.1 > 0) && !chains.clone().any(has_it) {
+            return true;
+        }
+    }
+    false
 }
 
 fn kept(chapter: &Chapter, column: Column) -> &std::ops::Range<u64> {

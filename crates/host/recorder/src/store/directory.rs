@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub const LOCK: &str = "lock";
 pub const STORE: &str = "store";
-const IDENTITY: &str = "identity";
+pub const IDENTITY: &str = "identity";
 /// The stores of plans that have yet to start here, and that of the plan before the present one.
 pub const NEXT: &str = "next-";
 const EARLIER: &str = "earlier";

@@ -4,6 +4,7 @@
 //! step late, so that a client that has begun to read at the floor can go on when that moves.
 
 use super::Reader;
+use super::directory::IDENTITY;
 use super::sealed::Sealed;
 use crate::error::Result;
 use std::cmp::Ordering;
@@ -58,11 +59,13 @@ impl Reader {
         self.floor.tick()
     }
 
-    /// Deletes the volumes that the floor has left behind.
+    /// Deletes the volumes that the floor has left behind, and the files by which earlier plans were handed out.
     pub(super) fn sweep(&self) -> Result<()> {
         let doomed = self.floor.doomed.swap(0, SeqCst);
         if doomed > 0 {
-            self.usage.subtract(self.at_leisure(|| self.shelf.drop_below(doomed))?);
+            let made = self.dir.join(IDENTITY).metadata().and_then(|it| it.modified());
+            let plans = || made.map_or(0, |made| self.shelf.drop_plans(self.roots(), made));
+            self.usage.subtract(self.at_leisure(|| self.shelf.drop_below(doomed) + plans())?);
         }
         Ok(())
     }

@@ -28,7 +28,7 @@ const CACHE_BYTES: usize = 16 << 20;
 /// The side of a store that any thread may use.
 pub struct Reader {
     pub(super) identity: Identity,
-    dir: PathBuf,
+    pub(super) dir: PathBuf,
     pub(super) layout: Layout,
     pub(super) shelf: Shelf,
     pub(super) library: Library,

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
 use std::time::Duration;
-use volumes::{Marks, Name, Volume};
+use volumes::{Contents, Extent, Marks, Name, Volume};
 
 const REFRESH: Duration = Duration::from_millis(100);
 
@@ -152,15 +152,22 @@ impl Work {
             (has_gap || (chain.outranks(&own) && lost.is_empty()))
                 && (0..logs.len()).all(|log| is_further(chain, log) || goes_on(log))
         };
-        let offers = self.offers.iter().flatten().filter(is_of_use);
-        let Some(Offer { mut chain, lost }) = offers.min_by_key(|it| it.lost.len()).cloned() else {
+        let offers = self.offers.iter().enumerate().filter_map(|it| Some((it.0, it.1.as_ref()?)));
+        let offers = offers.filter(|it| is_of_use(&it.1));
+        let offers = offers.min_by_key(|it| it.1.lost.len());
+        let Some((seat, Offer { mut chain, lost })) = offers.map(|it| (it.0, it.1.clone())) else {
             return Ok(false);
         };
         drop(mirror);
         let longer = |log| if is_further(&chain, log) { &*own } else { &*chain };
         let base = own.base().filter(|_| !has_gap && own.floor() > chain.floor());
-        if base.is_some() || (0..gaps.len()).any(|log| is_further(&chain, log)) {
+        let further = Vec::from_iter((0..gaps.len()).filter(|&log| is_further(&chain, log)));
+        if base.is_some() || !further.is_empty() {
             // If its own volumes cannot be read, a later offer will have those ticks.
+            if !further.is_empty() && !self.agree(&own, &chain, &further).unwrap_or(false) {
+                self.offers[seat] = None;
+                return self.adopt();
+            }
             let Ok(joined) = self.join(&own, &chain, longer, base) else { return Ok(false) };
             chain = self.shelve(&joined)?;
         }
@@ -169,6 +176,31 @@ impl Work {
         });
         self.write(chain)?;
         self.reader.repair.note_adoption(lost, has_left);
+        Ok(true)
+    }
+
+    /// Whether a peer's chain has the values that its own has, in logs in which its own is further. It has no
+    /// digest of those at the peer's cut.
+    fn agree(&self, own: &Sealed, theirs: &Sealed, logs: &[usize]) -> Result<bool> {
+        let (Reader { library, layout, .. }, floor) =
+            (&*self.reader, own.floor().max(theirs.floor()));
+        let own = own.head.as_ref().expect("it is further").name;
+        let mut next = theirs.head.as_ref().map(|head| head.name);
+        while let Some(name) = next.filter(|it| !it.is_below(floor)) {
+            let Contents { number, columns, .. } = library.head(name)?.contents;
+            if self.reader.is_in_chain(own, name, number) {
+                break;
+            }
+            let columns = columns.iter().filter(|it| logs.contains(&layout.homes[&it.0.column].0));
+            let spans = Vec::from_iter(columns.map(|(Extent { column, next, .. }, count)| {
+                let pruned = if column.is_input() { 0 } else { self.reader.pruned() };
+                (*column, (next - count).max(floor).max(pruned)..*next)
+            }));
+            if library.read(own, &spans, false)? != library.read(name, &spans, false)? {
+                return Ok(false);
+            }
+            next = library.numbered(name, number - 1)?;
+        }
         Ok(true)
     }
 

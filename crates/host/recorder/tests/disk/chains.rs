@@ -1,8 +1,9 @@
 //! How the stores of a zone come to have the same volumes.
 
 use crate::traffic::*;
-use quorum::Store as _;
-use recorder::api::History;
+use protocol::entry::{Encoder, Record};
+use quorum::{Batch, Change, LogMeta, Store as _};
+use recorder::api::{Column, History, Read, Span};
 use recorder::store::{Settings, Store};
 use recorder::{Error, Stopped};
 use std::fs;
@@ -142,4 +143,38 @@ fn a_chain_that_has_lost_a_volume_gives_way_to_the_logs_and_is_taken_only_by_an_
     fs::remove_dir_all(&seats[0].dir).unwrap();
     let zone = Stopped::with(seats.clone(), &[Default::default(); LOGS]).unwrap();
     assert!(zone.status().unwrap().disk.lacks.is_some() && zone.read(&everything()).is_err());
+}
+
+/// Gives a store's log these ticks of its first input, all with this value.
+fn latch(store: &mut Store, log: usize, ticks: std::ops::Range<u64>, bits: u64) {
+    for tick in ticks {
+        let (mut entry, input) = (Encoder::default(), 10 * log as u32);
+        entry.push(Record::Input { input, tick, bits, set: None, is_substitute: false });
+        append(store, log, &[entry.bytes()]);
+    }
+}
+
+#[test]
+fn a_gap_in_one_log_is_not_closed_by_a_chain_that_has_another_history_of_a_second() {
+    for offered in [1, 9] {
+        let root = tempfile::tempdir().unwrap();
+        let (seats, mut stores) = zone(&root);
+        let [own, peer, _] = &mut stores;
+        latch(own, 2, 0..6, 1);
+        latch(peer, 2, 0..2, offered);
+        latch(peer, 1, 0..5, 1);
+        [&mut *own, &mut *peer].into_iter().for_each(|store| store.checkpoint().unwrap());
+        let first = peer.first(1).unwrap();
+        let meta = LogMeta { length: first.length, settled: first.length, ..peer.meta(1).unwrap() };
+        let (keep, skip, entries) = (first.length, Some(first.digest), Default::default());
+        let changes = vec![Change { log: 1, keep, skip, entries, meta }];
+        own.commit(&Batch { changes, ..Batch::default() }).unwrap();
+        latch(own, 1, 4..5, 1);
+
+        trade(&mut stores[..2], &seats);
+        assert_eq!(stores[0].is_complete().unwrap(), offered == 1);
+        let spans = vec![Span { column: Column::Input(20), from: 0, to: None }];
+        let batch = stores[0].reader().read(&Read { spans, times: false }).unwrap();
+        assert_eq!(batch.series[0].values, [1; 6]);
+    }
 }

@@ -1,9 +1,9 @@
 //! The models that a run has had, and its changes.
 
 use super::Event;
+use deploy::Cluster;
 use deploy::events::{Fact, Observation};
-use deploy::past::{Chapter, Edition};
-use deploy::{Cluster, ModelText};
+use deploy::past::Edition;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Default)]
@@ -14,30 +14,17 @@ pub(crate) struct Models {
     replans: BTreeMap<usize, u64>,
 }
 
-/// The SHA-256 of its file, followed by those that it includes.
-fn hash(model: &ModelText) -> String {
-    let mut hash = ring::digest::Context::new(&ring::digest::SHA256);
-    model.files.iter().for_each(|(_, text)| hash.update(text.as_bytes()));
-    hex::encode(hash.finish())
-}
-
 pub(super) fn short(hash: &str) -> String {
     format!("model {}", &hash[..12])
 }
 
-/// The first tick that a column lacks which has not stopped.
-fn least(chapter: &Chapter) -> Option<u64> {
-    let open = chapter.inputs.iter().chain(&chapter.streams).filter(|it| it.stop.is_none());
-    open.map(|it| it.ticks.end).min()
-}
-
 impl Models {
     pub fn of(cluster: &Cluster) -> Result<Self, deploy::Error> {
-        let edition = |Edition { from, model, time_ms, .. }| (time_ms, from, hash(&model));
+        let edition = |Edition { from, model, time_ms, .. }| (time_ms, from, model.hash());
         let chapters = &cluster.past.chapters;
         let replans = (1..).zip(chapters).filter_map(|(turn, chapter)| {
             let next = chapters.get(turn).map_or(cluster.edition().0, |it| it.edition);
-            Some((turn, least(chapter).filter(|_| next == chapter.edition)?))
+            Some((turn, chapter.least().filter(|_| next == chapter.edition)?))
         });
         let editions = cluster.editions()?.into_iter().map(edition).collect();
         Ok(Self { editions, replans: replans.collect() })
