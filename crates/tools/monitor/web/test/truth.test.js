@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync, readdirSync } from "node:fs";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Station } from "./station.js";
 import { awaitState, button, eventually, inject, open, row, search } from "./support.js";
 
@@ -151,11 +152,15 @@ test("after a takeover, events have the name that the button had", async (contex
 test("the stop of a deployment is listed with all its hosts", async (context) => {
   const { station, page } = await begin(context, true);
   await awaitState(page, "healthy");
-  // A host without recorders has nothing else to wait for. On a starved machine, none waits for the page.
+  // The page asks nothing for longer than hosts stay by themselves. On a starved machine, none waits for it.
   await eventually(async () => {
-    await station.stop();
+    await page.waitForResponse("**/v1/frame");
+    const late = sleep(3_000);
+    await page.route("**/v1/**", (route) => late.then(() => route.continue()));
+    await Promise.all([station.stop(), late]);
+    await page.unrouteAll({ behavior: "wait" });
     await awaitState(page, "stopped");
-    const last = await page.locator("#incidents .stop").first().innerText();
+    const last = await page.locator("#incidents :is(.start, .stop)").first().innerText();
     if (last.endsWith("host h0 and 3 more stopped")) return true;
     await station.boot();
     await awaitState(page, "healthy");
