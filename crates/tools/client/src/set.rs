@@ -167,7 +167,8 @@ impl<'a> Setter<'a> {
 
     /// With the feeder's host, or else with one that keeps copies of events. The value is set all the same.
     async fn record(&self, cluster: &Cluster, host: u32, what: String) {
-        let others = cluster.keepers(0).into_iter().filter(|&it| it != host);
+        let seats = cluster.manifest.zones.iter().take(1).flatten();
+        let others = seats.map(|it| it.endpoint.host).filter(|&it| it != host);
         for host in [host].into_iter().chain(others).filter(|_| self.is_recorded) {
             if cluster.record(host, &Command::plain(&what), RECORDING).await.is_ok() {
                 break;
