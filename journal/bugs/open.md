@@ -4,7 +4,6 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 
 | Bug | What happens | Script |
 |---|---|---|
-| D3 | One disk or host from an undone change stops the true hosts. Such a disk, or two from before a change, are not repaired. | yes |
 | D6 | `change` holds a region that is ahead for as long as it is ahead, even once the change is doomed. | yes |
 | D7 | A very large state may never start on a loaded machine. It started after 24 s in the last run of its script, whose test may therefore pass. | yes |
 | D9 | With one recorder's host dead, a second recorder cannot restart, so neither can the zone after a power cut. A controller that dies in mid-start hides its saved ticks. | yes |
@@ -25,6 +24,5 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - Since W8's fix, the tester's script for a `switch` to a rebooted standby cannot set its case up. Its replacement holds, but a second tester judged it less strict: it does not
   check that the standby led, and a later train could stand in for the missed one.
 - A deployment of one host has nobody to fetch its plan from if `opening.bin` or `settings.json` is damaged after a change.
-- Data that is put back by renaming keeps its birth time, so it probably passes for a power cut.
 - A feeder that has never heard its instance takes a `set` as if that led.
 - `no_changed_file_of_a_deployment_panics_its_reader` now stops at the checksum for some files, so it no longer reaches the code that reads bundles of 0.4.0.

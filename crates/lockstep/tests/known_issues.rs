@@ -33,10 +33,6 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
-    a_disk_from_an_undone_change_stops_no_other: "files/undone_change_spreads_from_one_disk",
-    a_host_from_an_undone_change_stops_no_other: "known/host_from_undone_change_stops_the_others",
-    a_disk_from_an_undone_change_is_repaired: "known/disk_from_undone_change_is_not_repaired",
-    two_disks_from_before_a_change_are_repaired: "known/two_disks_from_before_a_change",
     a_change_does_not_hold_a_region_that_is_ahead: "known/change_holds_a_region_that_is_ahead",
     nor_does_one_that_is_doomed: "known/change_holds_a_region_that_is_ahead --doomed",
     a_large_state_starts: "files/large_state_never_starts",

@@ -1,7 +1,7 @@
 use crate::arguments::tell_if_outdated;
 use crate::exit::refuse;
 use crate::notice;
-use crate::supervisor::neighbours::NeighbourHosts;
+use crate::supervisor::neighbours::{NeighbourHosts, Overruled};
 use crate::supervisor::{End, Policy, Relief, Successor, Supervisor};
 use deploy::{Disk, HostBundle};
 use std::net::IpAddr;
@@ -29,6 +29,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let mut next = Some((open(&args)?, None, Relief::default()));
+    while let Some(plan) = next {
+        next = run_plan(&args, plan)?;
+    }
+    Ok(())
+}
+
+fn open(args: &Args) -> anyhow::Result<HostBundle> {
     let data = args.data.clone().unwrap_or_else(|| args.bundle.join("data"));
     let mut bundle = HostBundle::open(&args.bundle, &data)?;
     bundle.listen = args.listen.unwrap_or(bundle.listen);
@@ -38,19 +46,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // What is wrong with these files is reported where they are needed.
     let model = deploy::read(&bundle.client_dir().join(deploy::names::MODEL));
     model.iter().for_each(tell_if_outdated);
-    let mut next = run_plan(&args, (bundle, None), Relief::default())?;
-    while let Some((Successor { bundle, is_announced }, relief)) = next {
-        next = run_plan(&args, (bundle, Some(is_announced)), relief)?;
-    }
-    Ok(())
+    Ok(bundle)
 }
 
-/// Returns any plan that has taken over.
-fn run_plan(
-    args: &Args,
-    (bundle, is_announced): (HostBundle, Option<bool>),
-    relief: Relief,
-) -> anyhow::Result<Option<(Successor, Relief)>> {
+/// One that has come by a change says whether `change` has announced it.
+type Plan = (HostBundle, Option<bool>, Relief);
+
+fn tell_of(set_aside: &[PathBuf]) {
+    for place in set_aside {
+        tracing::warn!("{} is from a change that was undone, and may be deleted", place.display());
+    }
+}
+
+/// Returns any plan that is to run next.
+fn run_plan(args: &Args, (bundle, is_announced, relief): Plan) -> anyhow::Result<Option<Plan>> {
     let (needed, allowed) = (FILES_PER_NEIGHBOUR * bundle.neighbours().len(), net::open_files());
     if needed > allowed {
         refuse!("this host's neighbours need {needed} open files, and the limit is {allowed}");
@@ -65,6 +74,7 @@ fn run_plan(
         deploy::Error::InUse(_) => anyhow::anyhow!("{error}"),
         error => error.into(),
     })?;
+    tell_of(&disk.set_aside);
     let neighbours = NeighbourHosts::new(disk, &bundle);
     let net::Host { name, generation, .. } = bundle.host();
     tracing::info!(
@@ -79,9 +89,17 @@ fn run_plan(
         let mut supervisor =
             Supervisor::new(bundle, (policy, relief), |host| neighbours.routes(host))?;
         let host = supervisor.host();
-        let end = supervisor.during(neighbours.keep_in_touch(&host, is_announced)).await?;
+        let end = match supervisor.during(neighbours.keep_in_touch(&host, is_announced)).await {
+            Err(error) if error.is::<Overruled>() => {
+                drop(supervisor);
+                tell_of(&neighbours.disk().give_up_plan(&host.bundle)?);
+                return Ok(Some((open(args)?, None, Relief::default())));
+            }
+            end => end?,
+        };
         if end == End::Plan {
-            return supervisor.into_successor().map(Some);
+            let (Successor { bundle, is_announced }, relief) = supervisor.into_successor()?;
+            return Ok(Some((bundle, Some(is_announced), relief)));
         } else if end == End::Run {
             supervisor.halt().await;
             supervisor.finish().await;

@@ -1,7 +1,7 @@
 //! A host's side of [`deploy::change`].
 
 use super::events::copy_to;
-use super::{Host, Relief};
+use super::{Footing, Host, Relief};
 use anyhow::{Context, Result, ensure};
 use axum::body::{Body, Bytes};
 use axum::extract::{Path, State};
@@ -140,10 +140,19 @@ pub fn routes(host: Arc<Host>) -> Router {
         });
         read.await.expect("a read does not panic")
     };
+    // A client takes this on one host's word, and for good.
+    let succession = async |State(host): State<Arc<Host>>| {
+        let mut footing = host.footing.subscribe();
+        let footing = footing.wait_for(|&it| it != Footing::Asking).await.ok().map(|it| *it);
+        Json(host.succession().filter(|_| footing == Some(Footing::Firm)))
+    };
+    let turns = async |State(host): State<Arc<Host>>| {
+        Json([host.bundle.turn(), host.succession().map_or(0, |it| it.turn)])
+    };
     Router::new()
         .route(&format!("{}/{{token}}", api::CHANGE), post(change))
-        .route(api::SUCCESSION, get(async |State(host): State<Arc<Host>>| Json(host.succession())))
-        .route(api::TURN, get(async |State(host): State<Arc<Host>>| Json(host.bundle.turn())))
+        .route(api::SUCCESSION, get(succession))
+        .route(api::TURN, get(turns))
         .route(volumes::ROUTE, post(volume))
         .route(volumes::PEER_ROUTE, post(volume))
         .with_state(host)
@@ -355,7 +364,8 @@ impl Host {
                 bundle
             }
         };
-        if let Err(error) = bundle.check_peers(succession.turn) {
+        let is_put_back = *self.footing.borrow() == Footing::PutBack;
+        if let Err(error) = bundle.check_peers(succession.turn, is_put_back) {
             *next = Next::Staged(bundle);
             return Err(error.into());
         }

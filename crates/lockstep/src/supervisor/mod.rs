@@ -3,6 +3,7 @@
 //! No model value passes through it. It must live on the main thread's runtime, because a node dies
 //! with the *thread* that started it, and that is what leaves nothing behind after a SIGKILL.
 
+mod accord;
 mod change;
 pub mod checker;
 mod events;
@@ -61,6 +62,17 @@ pub enum End {
     Plan,
 }
 
+/// How sure a host is that its plan is of the history that the railway goes on in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Footing {
+    /// Its neighbours may be about to say.
+    Asking,
+    /// Its data is a copy, for which they have yet to vouch.
+    PutBack,
+    Disputed,
+    Firm,
+}
+
 /// What the supervisor's tasks and routes share.
 pub struct Host {
     pub bundle: HostBundle,
@@ -75,6 +87,7 @@ pub struct Host {
     stop: Notify,
     changed: Notify,
     prospect: change::Prospect,
+    footing: watch::Sender<Footing>,
     watches: watches::Watches,
     events: &'static EventLog,
     checker: checker::Reports,
@@ -158,6 +171,11 @@ impl Supervisor {
         let (quarters, seat) = (relief.take_quarters(), bundle.share.first_zone_seat());
         let host = Arc::new(Host {
             events: EventLog::of(&bundle)?,
+            footing: watch::Sender::new(if bundle.is_local() {
+                Footing::Firm
+            } else {
+                Footing::Asking
+            }),
             bundle,
             processes: Processes::new(policy, relief).into(),
             instruments: Mutex::default(),

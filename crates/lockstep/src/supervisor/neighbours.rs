@@ -5,10 +5,15 @@
 //! the sender's first disk, or that the sender has itself been replaced or retired. Both pass on the latest change
 //! of plan and the replacements. A host that hears of a new replacement greets its neighbours again, so the
 //! old key is soon refused everywhere. No host talks to all others.
+//!
+//! A host does not take the word of one whose data is from an abandoned history, which it knows by
+//! [`deploy::starts`]. That one gives up its plan once two hosts of a zone have said so.
 
-use super::Host;
+use super::accord::{Accord, Answer};
+use super::{Footing, Host};
+use anyhow::ensure;
 use axum::{Extension, Json, Router, http::StatusCode, routing::post};
-use deploy::api::{self, DiskStatus, Hello, Invitation, Moves, Welcome};
+use deploy::api::{self, DiskStatus, Hello, Invitation, Moves, Standpoint, Welcome};
 use deploy::change::Succession;
 use deploy::{Disk, DiskStanding, HostBundle, Role};
 use net::Sender;
@@ -23,6 +28,11 @@ const LIMIT: Duration = Duration::from_secs(5);
 const ROUND: Duration = Duration::from_secs(2);
 /// How often a first start says whom it waits for.
 const REMINDER: Duration = Duration::from_secs(5);
+
+/// Ends a host's plan, which the railway does not have.
+#[derive(Debug, thiserror::Error)]
+#[error("this host's data is from a change that was undone")]
+pub struct Overruled;
 
 #[derive(Clone)]
 pub struct NeighbourHosts {
@@ -44,7 +54,7 @@ impl NeighbourHosts {
         Self { disk: Arc::new(Mutex::new(disk)), invitation: Arc::default(), prompts }
     }
 
-    fn disk(&self) -> MutexGuard<'_, Disk> {
+    pub fn disk(&self) -> MutexGuard<'_, Disk> {
         self.disk.lock().expect("a panic ends the process")
     }
 
@@ -71,22 +81,56 @@ impl NeighbourHosts {
             .route(api::MOVES, post(moves))
     }
 
+    fn standpoint(&self, host: &Host, neighbour: u32) -> Standpoint {
+        let (succession, disk) = (host.succession(), self.disk());
+        Standpoint {
+            succession,
+            plans: host.bundle.plans(),
+            zones: host.bundle.seats().into_keys().collect(),
+            is_put_back: disk.is_put_back(),
+            starts: disk.starts().clone(),
+            met: disk.met(neighbour),
+        }
+    }
+
+    /// Hears of any change from a neighbour that is of this host's history. Returns whether the two are in
+    /// dispute.
+    fn weigh(&self, host: &Host, neighbour: u32, other: &Standpoint) -> bool {
+        let own = self.standpoint(host, neighbour);
+        let is_stranger = own.met.is_some_and(|it| other.starts.lack(it));
+        // With no note of it, its own neighbours are to judge a copy first.
+        let is_unjudged = own.met.is_none() && other.is_put_back && !own.is_put_back;
+        if !is_stranger && !is_unjudged {
+            other.succession.iter().for_each(|succession| host.hear(succession));
+        }
+        if host.succession() != other.succession {
+            return is_stranger || other.met.is_some_and(|it| own.starts.lack(it));
+        }
+        if self.disk().meet(neighbour, &other.starts, other.met) {
+            self.greet_all();
+        }
+        false
+    }
+
+    fn greet_all(&self) {
+        self.prompts.values().for_each(|prompt| prompt.notify_one());
+    }
+
     fn welcome(&self, host: &Host, sender: u32, hello: &Hello) -> anyhow::Result<Welcome> {
         self.learn(host, hello.moves.clone())?;
-        hello.succession.iter().for_each(|succession| host.hear(succession));
+        self.weigh(host, sender, &hello.standpoint);
         host.events.copies.doubt(sender);
         let all = host.instruments().health().into_iter();
         let busy =
             all.filter(|it| it.health.as_ref().is_some_and(|it| it.summary.committed.length > 0));
         let busy = BTreeSet::from_iter(busy.map(|it| it.controller));
-        let mut disk = self.disk();
+        let (standpoint, mut disk) = (self.standpoint(host, sender), self.disk());
         let first_disk = hello.disk.map(|number| disk.witness(sender, number)).transpose()?;
         Ok(Welcome {
             disk: disk.to_witness(&host.bundle),
             moves: host.bundle.network.directory.replacements(),
             first_disk: first_disk.unwrap_or(true),
-            succession: host.succession(),
-            is_put_back: disk.is_put_back(),
+            standpoint,
             begun: host.bundle.begun_zones(|it| busy.contains(&it)),
         })
     }
@@ -98,7 +142,7 @@ impl NeighbourHosts {
                 tracing::info!(
                     "host {name} has been replaced by generation {generation}, at {address}"
                 );
-                self.prompts.values().for_each(|prompt| prompt.notify_one());
+                self.greet_all();
             }
         }
         Ok(())
@@ -125,78 +169,103 @@ impl NeighbourHosts {
     /// told whether the other hosts hear of that from `change` too.
     pub async fn keep_in_touch(
         &self,
-        host: &Host,
+        host: &Arc<Host>,
         is_announced: Option<bool>,
     ) -> anyhow::Result<()> {
         let bundle = &host.bundle;
         let client = net::Client::new(&bundle.network)?;
-        let (disk, succession) = (self.disk().to_witness(bundle), host.succession());
-        let hello = Hello { moves: Moves::new(), disk, succession };
         let (sender, mut answers) = mpsc::channel(1);
         let mut unheard = BTreeSet::from_iter(self.prompts.keys().copied());
         // This host may be back from before a change, so its recorders wait for a word from each of these.
         let mut awaited = if is_announced.is_some() { BTreeSet::new() } else { unheard.clone() };
-        let greet = |(&neighbour, prompt): (_, &Arc<Notify>)| {
-            let greet =
-                greet(client.clone(), neighbour, hello.clone(), prompt.clone(), sender.clone());
+        let greet = |&neighbour: &u32| {
+            let greet = self.clone().greet(host.clone(), client.clone(), neighbour, sender.clone());
             async move {
                 // The new plan's start needs the processors more.
                 time::sleep(if is_announced == Some(true) { ROUND } else { Duration::ZERO }).await;
                 greet.await
             }
         };
-        let _greeters: JoinSet<_> = self.prompts.iter().map(greet).collect();
+        let _greeters: JoinSet<_> = self.prompts.keys().map(greet).collect();
         let mut rounds = time::interval_at(time::Instant::now() + ROUND, ROUND);
         rounds.set_missed_tick_behavior(time::MissedTickBehavior::Delay);
 
         host.release(|role| role != Role::Recorder);
         let mut reminders = time::interval_at(time::Instant::now() + REMINDER, REMINDER);
-        let (mut denied, seats, mut intact) = (false, bundle.seats(), BTreeSet::new());
+        let (mut denied, seats, mut accord) = (false, bundle.seats(), Accord::default());
+        let mut was_dismissed = false;
         loop {
             let first = unheard.is_empty() && self.disk().is_invited();
             if self.disk().standing() == DiskStanding::Unknown && (denied || first) {
                 self.disk().settle(bundle, !denied)?;
             }
+            if let Some(other) = accord.overruling() {
+                ensure!(other.plans.contains(&bundle.plan()), Overruled);
+                other.succession.iter().for_each(|succession| host.hear(succession));
+            }
             // Two of a zone's recorders decide each change, so one of any two knows of it.
+            let vouching = accord.vouching(&bundle.opening.succession);
             let is_vouched_for =
-                |hosts: &[u32; 3]| hosts.iter().filter(|it| intact.contains(*it)).count() > 1;
+                |hosts: &[u32; 3]| hosts.iter().filter(|it| vouching.contains(it)).count() > 1;
+            let is_vouched_for = !vouching.is_empty() && seats.values().all(is_vouched_for);
             let is_current = host.succession() == bundle.opening.succession;
-            let has_asked_enough = unheard.is_empty() || seats.values().all(is_vouched_for);
+            let has_asked_enough = unheard.is_empty() || is_vouched_for;
             if is_current && (has_asked_enough || is_announced == Some(true)) {
                 self.disk().confirm();
             }
             let is_put_back = self.disk().is_put_back();
+            host.footing.send_replace(match () {
+                () if is_put_back => Footing::PutBack,
+                () if is_vouched_for => Footing::Firm,
+                () if accord.disputing().next().is_some() => Footing::Disputed,
+                () if awaited.is_empty() => Footing::Firm,
+                () => Footing::Asking,
+            });
             let waiting = is_put_back || self.disk().standing() == DiskStanding::Unknown;
             if !waiting && awaited.is_empty() {
                 host.release(|_| true);
             }
-            let why = (waiting && is_current).then(|| why_waiting(host, &unheard, is_put_back));
+            let why = (waiting && is_current && !seats.is_empty())
+                .then(|| why_waiting(host, &unheard, &accord, is_put_back));
             host.processes().explain(why.as_deref());
             let mut replaced = false;
             tokio::select! {
-                Some((neighbour, answer)) = answers.recv() => match (awaited.remove(&neighbour), answer).1 {
-                    Ok(Welcome { disk, moves, first_disk, succession, is_put_back, begun }) => {
-                        succession.iter().for_each(|succession| host.hear(succession));
-                        // A full disk must not end the host, and the next greeting tries again.
-                        let witnessed = disk.map(|number| self.disk().witness(neighbour, number));
-                        // A first disk that has not begun, in a zone that has, is from before `begin`.
-                        denied |= !first_disk || begun.iter().any(|zone| seats.contains_key(zone));
-                        intact.extend((!is_put_back).then_some(neighbour));
-                        if self.learn(host, moves).is_ok() && witnessed.transpose().is_ok() {
-                            unheard.remove(&neighbour);
+                Some((neighbour, answer)) = answers.recv() => {
+                    awaited.remove(&neighbour);
+                    // Unless it answers in full, it may have missed some news.
+                    unheard.insert(neighbour);
+                    let answer = match answer {
+                        Ok(Welcome { disk, moves, first_disk, standpoint, begun }) => {
+                            let is_disputed = self.weigh(host, neighbour, &standpoint);
+                            // A full disk must not end the host, and the next greeting tries again.
+                            let witnessed = disk.map(|number| self.disk().witness(neighbour, number));
+                            // A first disk that has not begun, in a zone that has, is from before `begin`.
+                            denied |= !first_disk || begun.iter().any(|zone| seats.contains_key(zone));
+                            if self.learn(host, moves).is_ok() && witnessed.transpose().is_ok() && !is_disputed {
+                                unheard.remove(&neighbour);
+                            }
+                            Some(if is_disputed { Answer::Disputes(standpoint) } else { Answer::Agrees(standpoint) })
                         }
-                    }
-                    refusal => {
-                        // It may have missed some news.
-                        unheard.insert(neighbour);
-                        replaced = is_gone(&refusal);
-                    }
-                },
+                        refusal if is_dismissal(&refusal) => Some(Answer::Dismisses),
+                        refusal => {
+                            replaced = is_gone(&refusal);
+                            None
+                        }
+                    };
+                    accord.note(neighbour, answer);
+                    replaced |= accord.dismissals() >= self.prompts.len().min(2);
+                }
                 () = self.invitation.notified() => self.prompt(host, &unheard),
                 _ = rounds.tick() => {
                     awaited.clear();
+                    self.disk().save();
                     replaced = bundle.network.directory.find(bundle.number()).as_ref() != Some(bundle.host());
-                    replaced |= take_leave(host).await;
+                    replaced |= self.take_leave(host).await;
+                    // One host's word may be from a change that was undone, so the next start asks again.
+                    let is_dismissed = accord.dismissals() > 0;
+                    if std::mem::replace(&mut was_dismissed, is_dismissed) && is_dismissed && !replaced {
+                        return Err(deploy::replaced(bundle).into());
+                    }
                     self.prompt(host, &unheard);
                 }
                 _ = reminders.tick(), if why.is_some() => why.iter().for_each(|why| tracing::info!("{why}")),
@@ -206,45 +275,63 @@ impl NeighbourHosts {
             }
         }
     }
+
+    fn hello(&self, host: &Host, neighbour: u32) -> Hello {
+        let (bundle, standpoint) = (&host.bundle, self.standpoint(host, neighbour));
+        let moves = bundle.network.directory.replacements();
+        Hello { moves, disk: self.disk().to_witness(bundle), standpoint }
+    }
+
+    async fn greet(
+        self,
+        host: Arc<Host>,
+        client: net::Client,
+        neighbour: u32,
+        answers: mpsc::Sender<(u32, Result<Welcome, net::Error>)>,
+    ) {
+        loop {
+            let hello = self.hello(&host, neighbour);
+            let answer =
+                client.post_json(api::supervisor(neighbour), api::HELLO, &hello, LIMIT).await;
+            let _ = answers.send((neighbour, answer)).await;
+            self.prompts[&neighbour].notified().await;
+        }
+    }
+
+    /// If a change has left this host out, tells the new plan's keepers of that change, since they may hear
+    /// of it from nobody else. Returns whether one of them has switched, so that this host may end.
+    async fn take_leave(&self, host: &Host) -> bool {
+        let retires = |it: &Succession| it.retired.contains(&host.bundle.number());
+        let Some(succession) = host.succession().filter(retires) else { return false };
+        let network = deploy::change::reaching(&host.bundle.network, &succession.keepers);
+        let Ok(client) = net::Client::new(&network) else { return false };
+        let tell = async |&keeper: &u32| {
+            let hello = Hello { disk: None, ..self.hello(host, keeper) };
+            client.post_json::<Welcome>(api::supervisor(keeper), api::HELLO, &hello, ROUND).await
+        };
+        let answers = futures_util::future::join_all(succession.keepers.keys().map(tell)).await;
+        answers.iter().any(is_gone)
+    }
 }
 
-/// If a change has left this host out, tells the new plan's keepers of that change, since they may hear
-/// of it from nobody else. Returns whether one of them has switched, so that this host may end.
-async fn take_leave(host: &Host) -> bool {
-    let retires = |it: &Succession| it.retired.contains(&host.bundle.number());
-    let Some(succession) = host.succession().filter(retires) else { return false };
-    let network = deploy::change::reaching(&host.bundle.network, &succession.keepers);
-    let Ok(client) = net::Client::new(&network) else { return false };
-    let moves = network.directory.replacements();
-    let hello = Hello { succession: Some(succession.clone()), disk: None, moves };
-    let tell = |&keeper: &u32| {
-        client.post_json::<Welcome>(api::supervisor(keeper), api::HELLO, &hello, ROUND)
-    };
-    let answers = futures_util::future::join_all(succession.keepers.keys().map(tell)).await;
-    answers.iter().any(is_gone)
+/// Unlike a replacement, a retirement may be undone.
+fn is_dismissal(answer: &Result<Welcome, net::Error>) -> bool {
+    is_gone(answer) && answer.as_ref().is_err_and(|it| it.to_string().contains("retired"))
 }
 
 fn is_gone(answer: &Result<Welcome, net::Error>) -> bool {
     matches!(answer, Err(net::Error::Refused { status, .. }) if *status == StatusCode::GONE)
 }
 
-async fn greet(
-    client: net::Client,
-    neighbour: u32,
-    hello: Hello,
-    prompt: Arc<Notify>,
-    answers: mpsc::Sender<(u32, Result<Welcome, net::Error>)>,
-) {
-    loop {
-        let hello = Hello { moves: client.network().directory.replacements(), ..hello.clone() };
-        let answer = client.post_json(api::supervisor(neighbour), api::HELLO, &hello, LIMIT).await;
-        let _ = answers.send((neighbour, answer)).await;
-        prompt.notified().await;
+fn why_waiting(host: &Host, unheard: &BTreeSet<u32>, accord: &Accord, is_put_back: bool) -> String {
+    let name = |number| host.bundle.network.directory.find(number);
+    if let Some(other) = accord.disputing().find_map(|it| name(it.0)).filter(|_| is_put_back) {
+        return format!(
+            "this host's data has been moved or put back, and host {} has another history, so its recorders wait; one of the two is from a change that was undone",
+            other.name
+        );
     }
-}
-
-fn why_waiting(host: &Host, unheard: &BTreeSet<u32>, is_put_back: bool) -> String {
-    let hosts = unheard.iter().filter_map(|&number| host.bundle.network.directory.find(number));
+    let hosts = unheard.iter().copied().filter_map(name);
     let names: Vec<_> =
         hosts.map(|host| format!("{} ({})", host.name, host.authority(0))).collect();
     match names[..] {

@@ -456,36 +456,6 @@ fn recorders_that_were_down_or_wiped_while_the_floor_moved_each_serve_all_above_
 }
 
 #[test]
-fn a_host_from_a_change_that_was_abandoned_stops_the_others_and_takes_nothing_from_them() {
-    let mut it = Deployment::new(3, false);
-    let restart = |it: &mut Deployment, copies: &[(&str, &str)]| {
-        (1..=3).for_each(|host| it.kill(host));
-        copies.iter().for_each(|(from, to)| it.copy(from, to));
-        (1..=3).for_each(|host| it.start(host));
-    };
-    let places = [("data-h1", "old-h1"), ("data-h2", "old-h2"), ("data-h3", "old-h3")];
-    restart(&mut it, &[&places[..], &[("client", "old-client")]].concat());
-    it.await_more(5);
-    it.make_change();
-    it.await_health();
-    let back = places.map(|(data, old)| (old, data));
-    restart(&mut it, &[&[("data-h1", "abandoned"), ("old-client", "client")], &back[..]].concat());
-    it.await_more(25);
-    let saved = assert_sums(&it, "client", None);
-
-    restart(&mut it, &[("abandoned", "data-h1")]);
-    for (host, other) in [(2, 3), (3, 2)] {
-        let (host, cause) =
-            (it.hosts[host - 1].as_ref().unwrap(), format!("host h{other} does not run"));
-        eventually("it says why it waits", || host.stderr().contains(&cause).then_some(()));
-    }
-    it.wipe(1);
-    restart(&mut it, &[]);
-    it.await_more(10);
-    assert!(assert_sums(&it, "client", None).starts_with(&saved));
-}
-
-#[test]
 fn switch_home_names_a_home_that_is_down_and_otherwise_gives_every_controller_back() {
     let mut it = Deployment::new(3, true);
     let cluster = deploy::Cluster::read(&it.path("client")).unwrap();

@@ -1,6 +1,7 @@
 //! What a host's supervisor answers. Bodies are JSON, unless a route says otherwise.
 
 use crate::change::Succession;
+use crate::starts::{Start, Starts};
 use crate::{DiskStanding, Node, Role};
 use net::Endpoint;
 use protocol::health::Health;
@@ -46,7 +47,7 @@ pub const MOVES: &str = "/v1/moves";
 pub const BEGIN: &str = "/v1/begin";
 /// `POST` a [`Hello`], between neighbouring hosts: answers with a [`Welcome`].
 pub const HELLO: &str = "/peer/plan/hello";
-/// `GET`, by any host: how many plans came before the one that the host runs.
+/// `GET`, by any host: how many plans came before the one that the host runs, and before the last that it knows of.
 pub const TURN: &str = "/peer/plan/turn";
 /// `GET`, between the hosts of the first zone's recorders: a [`Checking`](crate::events::Checking).
 pub const CHECKING: &str = "/peer/checking";
@@ -56,7 +57,7 @@ pub const COPY_EVENTS: &str = "/peer/plan/events";
 
 /// `POST` a [`crate::change::Step`], with the host's own token as the path's last part.
 pub const CHANGE: &str = "/v1/plan/change";
-/// `GET`: the [`Succession`] by which the host's plan came, or null.
+/// `GET`: the [`Succession`] by which the host's plan came. It is null while that may be of an abandoned history.
 pub const SUCCESSION: &str = "/v1/plan/succession";
 
 pub const LINGER: Duration = Duration::from_secs(10);
@@ -176,8 +177,23 @@ pub struct Hello {
     pub moves: Moves,
     /// Drawn when the sender first found its data directory empty. None if it has no recorder.
     pub disk: Option<u64>,
-    /// By which the sender's plan came.
+    pub standpoint: Standpoint,
+}
+
+/// Which history a host has, as it tells one neighbour.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Standpoint {
+    /// The last that it knows of.
     pub succession: Option<Succession>,
+    /// The one that it runs, and all before it.
+    pub plans: BTreeSet<u64>,
+    /// Those in which it has a seat.
+    pub zones: BTreeSet<u32>,
+    /// Whether its data is a copy, so that it may have forgotten a change, or have one that was undone.
+    pub is_put_back: bool,
+    pub starts: Starts,
+    /// The neighbour's last start that it knows of.
+    pub met: Option<Start>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -188,11 +204,7 @@ pub struct Welcome {
     pub moves: Moves,
     /// Whether the receiver has never known the sender by another disk.
     pub first_disk: bool,
-    /// By which the receiver's plan came.
-    pub succession: Option<Succession>,
-    /// Whether the receiver's data is a copy, so that it may have forgotten a later one.
-    #[serde(default)]
-    pub is_put_back: bool,
+    pub standpoint: Standpoint,
     /// The zones that the receiver knows to have committed something.
     #[serde(default)]
     pub begun: BTreeSet<u32>,

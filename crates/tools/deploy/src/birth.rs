@@ -23,6 +23,16 @@ impl Birth {
         path.metadata().is_ok_and(|file| Self::of(&file) == self)
     }
 
+    /// Whether a directory has been renamed, or made by linking another's files, since `file` was written.
+    /// Both keep the files' births, and change the directory's inode but none of its names. So does a new
+    /// owner or mode.
+    pub fn is_displaced(dir: &Path, file: &Path) -> bool {
+        let (Ok(dir), Ok(file)) = (dir.metadata(), file.metadata()) else { return false };
+        let written = |it: &Metadata| (it.mtime(), it.mtime_nsec());
+        let changed = (dir.ctime(), dir.ctime_nsec());
+        changed != written(&dir) && changed >= written(&file)
+    }
+
     /// Replaces `path` in one durable step by a private file that may hold its own birth.
     pub fn write(path: &Path, contents: impl FnOnce(Self) -> Vec<u8>) -> Result<(), Error> {
         net::files::write_private_with(path, |file| Ok(contents(Self::of(&file.metadata()?))))

@@ -6,11 +6,13 @@
 //! new, so nobody invites it. Any one neighbour with its memory intact denies it, and then the
 //! recorders start empty and catch up from their peers.
 //!
-//! The record also holds its own [`Birth`], by which a host knows that its data has been put back.
+//! The record also holds its own [`Birth`], by which a host knows that its data has been put back, and
+//! the [`Starts`] by which its neighbours know its history.
 
 use crate::error::{At, Error};
 use crate::share::Share;
-use crate::{Birth, DirLock, HostBundle, inventory, names, stored};
+use crate::starts::{Start, Starts};
+use crate::{Birth, DirLock, HostBundle, abandoned, inventory, names, stored};
 use net::Tenure;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -50,6 +52,14 @@ struct Record {
     /// Whether it was found to be a copy, and no other host has since said that it is of the present plan.
     #[serde(default)]
     is_put_back: bool,
+    #[serde(default)]
+    starts: Starts,
+    /// The last of those at which no recorder had a disk of an unknown plan.
+    #[serde(default)]
+    stamped: Option<Start>,
+    /// By neighbour, the last start at which it had this host's plan.
+    #[serde(default)]
+    met: BTreeMap<u32, Start>,
 }
 
 impl Record {
@@ -63,6 +73,10 @@ pub struct Disk {
     path: PathBuf,
     record: Record,
     invited: bool,
+    /// Whether the record has notes of starts that its file lacks.
+    has_met_more: bool,
+    /// Where it has put disks from a change that was undone.
+    pub set_aside: Vec<PathBuf>,
     _lock: DirLock,
 }
 
@@ -108,11 +122,18 @@ impl Disk {
                 latest: None,
                 birth: None,
                 is_put_back: false,
+                starts: Starts::default(),
+                stamped: None,
+                met: BTreeMap::new(),
             }
         };
         let has_gone_back =
             record.latest.replace(run).is_some_and(|it| it != run && !earlier.contains(&it));
-        record.is_put_back |= has_gone_back || record.birth.is_some_and(|it| !it.is_of(&path));
+        let mut around =
+            [&bundle.data, &bundle.original].into_iter().filter(|it| path.starts_with(it));
+        let is_copy =
+            |it: Birth| !it.is_of(&path) || around.any(|dir| Birth::is_displaced(dir, &path));
+        record.is_put_back |= has_gone_back || record.birth.is_some_and(is_copy);
         if has_changed && record.standing == DiskStanding::Unknown {
             record.standing = DiskStanding::Later;
         }
@@ -134,11 +155,18 @@ impl Disk {
             Record { latest: record.latest, is_put_back: record.is_put_back, ..it.clone() }
                 == record
         });
-        if found.as_ref() == Some(&record) {
+        let set_aside = abandoned::sift(bundle, record.run, record.stamped);
+        let mut started = record.clone();
+        started.starts.add();
+        started.stamped = if set_aside.is_some() { started.starts.last() } else { record.stamped };
+        match started.write(&path) {
+            Ok(()) => record = started,
             // The last write may lack its sync.
-            net::files::sync(&bundle.data).at(&bundle.data)?;
-        } else {
-            record.write(&path).or_else(|error| if is_known { Ok(()) } else { Err(error) })?;
+            Err(_) if is_known => net::files::sync(&bundle.data).at(&bundle.data)?,
+            Err(error) => return Err(error),
+        }
+        if set_aside.is_some() {
+            abandoned::stamp(bundle, record.run, &record.starts);
         }
         if bundle.is_unlisted
             && bundle.check_client().is_ok()
@@ -146,7 +174,8 @@ impl Disk {
         {
             inventory::adopt(&bundle.dir);
         }
-        Ok(Self { path, record, invited: false, _lock: lock })
+        let set_aside = set_aside.unwrap_or_default();
+        Ok(Self { path, record, invited: false, has_met_more: false, set_aside, _lock: lock })
     }
 
     pub fn number(&self) -> u64 {
@@ -173,6 +202,44 @@ impl Disk {
         if std::mem::take(&mut self.record.is_put_back) {
             let _ = self.record.write(&self.path);
         }
+    }
+
+    pub fn starts(&self) -> &Starts {
+        &self.record.starts
+    }
+
+    /// The last start at which a neighbour had this host's plan.
+    pub fn met(&self, neighbour: u32) -> Option<Start> {
+        self.record.met.get(&neighbour).copied()
+    }
+
+    /// For a neighbour with the same plan, which has `met` this host at some start. Whichever of the two
+    /// has lost starts takes them for its own from now on. Returns whether this one has.
+    pub fn meet(&mut self, neighbour: u32, starts: &Starts, met: Option<Start>) -> bool {
+        let is_same_host = self.met(neighbour).is_none_or(|it| !starts.lack(it));
+        if let Some(last) = starts.last().filter(|_| is_same_host) {
+            self.has_met_more |= self.record.met.insert(neighbour, last) != Some(last);
+        }
+        let lost = met.filter(|&it| self.record.starts.lack(it));
+        lost.is_some_and(|it| self.update(|record| record.starts.follow(it)).is_ok())
+    }
+
+    /// Stores whom it has met. A note that is lost only notices less.
+    pub fn save(&mut self) {
+        self.has_met_more = self.has_met_more && self.record.write(&self.path).is_err();
+    }
+
+    /// For a host whose plan came by a change that was undone. Its nodes must have ended. It is to be opened
+    /// again, and then has its bundle's plan. Returns where all else is now.
+    pub fn give_up_plan(&mut self, bundle: &HostBundle) -> Result<Vec<PathBuf>, Error> {
+        if bundle.dir == bundle.original {
+            return Err(Error::Refused(format!(
+                "{} is from a change that was undone; start this host on a bundle of the plan that the others run",
+                bundle.dir.display()
+            )));
+        }
+        self.update(|record| record.met.clear())?;
+        abandoned::give_up_plan(bundle)
     }
 
     /// Takes in `begin`'s leave for one disk, which holds until this process ends.
@@ -235,7 +302,8 @@ fn has_started(bundle: &HostBundle) -> bool {
     mark.is_ok_and(|it| it == bundle.plan().to_string() || (it.is_empty() && bundle.is_unlisted))
 }
 
-fn replaced(bundle: &HostBundle) -> Error {
+/// For a host that must end.
+pub fn replaced(bundle: &HostBundle) -> Error {
     let net::Host { name, generation, .. } = bundle.host();
     Error::Refused(format!(
         "generation {generation} of host `{name}` has been replaced or retired, and must not run again"

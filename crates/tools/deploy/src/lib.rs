@@ -5,6 +5,7 @@
 //! a Share for each host --> HostBundle --> Config    (what a node loads)
 //! ```
 
+mod abandoned;
 pub mod api;
 mod birth;
 pub mod change;
@@ -30,13 +31,14 @@ pub mod plan_info;
 pub mod released;
 mod settings;
 pub mod share;
+pub mod starts;
 pub mod stopped;
 pub mod stored;
 mod witness;
 
 pub use birth::Birth;
 pub use cluster::{Cluster, Form};
-pub use disk::{Disk, DiskStanding};
+pub use disk::{Disk, DiskStanding, replaced};
 pub use error::{At, Error};
 pub use field::FieldSettings;
 pub use handover::Handover;

@@ -84,6 +84,23 @@ fn hosts_that_are_put_back_wait_for_a_silent_one_which_may_know_of_a_change() {
 }
 
 #[test]
+fn so_do_hosts_whose_data_is_put_back_by_renaming() {
+    let mut it = changed();
+    for host in 1..=3 {
+        let [old, data] = ["aside", "data"].map(|it| format!("{it}-h{host}"));
+        copy(&it, &format!("old-h{host}"), &old);
+        fs::rename(it.path(&format!("record-h{host}")), it.path(&old).join("disk.json")).unwrap();
+        // The clock of a file's times ticks every few milliseconds.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        fs::remove_dir_all(it.path(&data)).unwrap();
+        fs::rename(it.path(&old), it.path(&data)).unwrap();
+        it.start(host);
+    }
+    (1..=3).for_each(|host| await_word(&it, host, "wait to hear from h4"));
+    (1..=3).for_each(|host| assert_no_recorder_has_run(&it, host));
+}
+
+#[test]
 #[ignore = "expected to fail: journal/bugs/h14-put-back-hosts-and-a-second-begin.md"]
 fn hosts_that_are_put_back_as_images_of_their_disks_never_run_the_old_model() {
     let mut it = changed();

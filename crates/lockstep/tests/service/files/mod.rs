@@ -8,6 +8,7 @@ mod foreign;
 mod gathered;
 mod lagging;
 mod strays;
+mod undone;
 
 use crate::hosts::Deployment;
 use crate::support::{Sandbox, eventually};

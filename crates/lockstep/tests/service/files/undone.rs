@@ -1,0 +1,164 @@
+//! Data from after a change that was undone, and from before one that was not.
+
+use super::{PLAN, await_word, change, copy, cut_power, deployment};
+use crate::hosts::Deployment;
+use crate::support::eventually;
+use std::fs;
+
+/// Keeps the data of the four hosts and the operator's files under this name. The hosts must be down.
+fn back_up(it: &Deployment, name: &str) {
+    for dir in ["data-h1", "data-h2", "data-h3", "data-h4", "bundles", "client"] {
+        copy(it, dir, &format!("{name}-{dir}"));
+    }
+}
+
+fn put_back(it: &Deployment, name: &str, dirs: &[&str]) {
+    dirs.iter().for_each(|dir| copy(it, &format!("{name}-{dir}"), dir));
+}
+
+fn start_all(it: &mut Deployment) {
+    (1..=4).for_each(|host| it.start(host));
+    it.await_health();
+}
+
+/// It runs its first plan. `after-data-hN` is the very directory that a host had after `change`, and the
+/// string has what has been saved since that was undone.
+fn undone(change: impl FnOnce(&mut Deployment)) -> (Deployment, String) {
+    let mut it = deployment();
+    cut_power(&mut it, 1..=4);
+    back_up(&it, "before");
+    start_all(&mut it);
+    change(&mut it);
+    cut_power(&mut it, 1..=4);
+    for dir in ["data-h1", "data-h2", "data-h3", "data-h4", "bundles", "client"] {
+        fs::rename(it.path(dir), it.path(&format!("after-{dir}"))).unwrap();
+        put_back(&it, "before", &[dir]);
+    }
+    start_all(&mut it);
+    it.await_more(5);
+    let has_met_all = |host| {
+        let record = fs::read(it.path(&format!("data-h{host}/disk.json"))).unwrap();
+        let record: serde_json::Value = serde_json::from_slice(&record).unwrap();
+        (record["met"].clone(), record["starts"].as_array().unwrap().last().cloned())
+    };
+    eventually("each has noted the others' starts", || {
+        let all = [1, 2, 3, 4].map(has_met_all);
+        let knows = |a: usize, b: usize| all[a].0.get(b.to_string()) == all[b].1.as_ref();
+        (0..4).all(|a| (0..4).all(|b| a == b || knows(a, b))).then_some(())
+    });
+    let saved = it.ok("export --dir client");
+    (it, saved)
+}
+
+fn plain_change(it: &mut Deployment) {
+    change(it);
+    it.await_health();
+}
+
+fn assert_goes_on(it: &Deployment, saved: &str, turn: usize) {
+    it.await_health();
+    it.await_more(5);
+    assert!(it.ok("export --dir client").starts_with(saved));
+    assert_eq!(deploy::Cluster::read(&it.path("client")).unwrap().past.chapters.len(), turn);
+}
+
+#[test]
+fn a_host_from_a_change_that_was_undone_stops_nobody_and_is_repaired() {
+    let (mut it, saved) = undone(plain_change);
+    // With a recorder or without, and while the others run or start too.
+    for (host, down) in [(1, 1..=1), (4, 4..=4), (2, 1..=4), (1, 1..=4)] {
+        cut_power(&mut it, down.clone());
+        put_back(&it, "after", &[&format!("data-h{host}")]);
+        down.for_each(|host| it.start(host));
+        await_word(&it, host, "is from a change that was undone");
+        assert_goes_on(&it, &saved, 0);
+    }
+    assert!(it.path("data-h1/recorders/rec-0a/abandoned-1/store").exists());
+
+    // The true history now has a change of its own, as the same turn.
+    plain_change(&mut it);
+    cut_power(&mut it, [3]);
+    put_back(&it, "after", &["data-h3"]);
+    it.start(3);
+    assert_goes_on(&it, &saved, 1);
+}
+
+#[test]
+fn a_recorders_disk_from_a_change_that_was_undone_is_set_aside_and_repaired() {
+    let (mut it, saved) = undone(plain_change);
+    for (host, down) in [(1, 1..=1), (2, 1..=4)] {
+        cut_power(&mut it, down.clone());
+        put_back(&it, "after", &[&format!("data-h{host}/recorders")]);
+        down.for_each(|host| it.start(host));
+        await_word(&it, host, "abandoned-1 is from a change that was undone");
+        assert_goes_on(&it, &saved, 0);
+    }
+}
+
+#[test]
+fn a_bundle_from_a_change_that_was_undone_is_refused_and_stops_nobody() {
+    let (mut it, saved) = undone(plain_change);
+    it.wipe(1);
+    it.expect(2, "is from a change that was undone", "host after-bundles/hosts/h1 --data data-h1");
+    it.wipe(1);
+    it.start(1);
+    assert_goes_on(&it, &saved, 0);
+}
+
+#[test]
+fn a_host_that_an_undone_change_had_retired_outlives_one_from_that_change() {
+    let (mut it, saved) = undone(|it| {
+        let hosts = fs::read_to_string(it.path("hosts.toml")).unwrap();
+        let three = hosts.rsplit_once("[[host]]").unwrap().0.replace("controllers = []", "");
+        it.write("three.toml", &three);
+        it.ok(&format!("change --bundles bundles {PLAN} --hosts three.toml --yes"));
+        it.await_health();
+    });
+    cut_power(&mut it, [1, 4]);
+    put_back(&it, "after", &["data-h1"]);
+    // It cannot give up its plan while it hears from no other.
+    let peers = [2, 3].map(|host| it.hosts[host - 1].as_ref().unwrap().pid());
+    peers.iter().for_each(|&it| crate::support::signal(it, rustix::process::Signal::STOP));
+    [1, 4].into_iter().for_each(|host| it.start(host));
+    assert_eq!(it.hosts[3].as_mut().unwrap().exit_code(), Some(2));
+    peers.iter().for_each(|&it| crate::support::signal(it, rustix::process::Signal::CONT));
+    await_word(&it, 1, "is from a change that was undone");
+    it.start(4);
+    assert_goes_on(&it, &saved, 0);
+}
+
+#[test]
+fn two_hosts_or_disks_from_before_a_change_are_repaired_by_the_third() {
+    let mut it = deployment();
+    cut_power(&mut it, 1..=4);
+    back_up(&it, "before");
+    start_all(&mut it);
+    plain_change(&mut it);
+    for dirs in [["data-h2", "data-h3"], ["data-h1/recorders", "data-h2/recorders"]] {
+        let saved = it.ok("export --dir client");
+        it.ok("stop --dir client");
+        it.hosts.iter_mut().flatten().for_each(|host| assert_eq!(host.exit_code(), Some(0)));
+        put_back(&it, "before", &dirs);
+        start_all(&mut it);
+        assert_goes_on(&it, &saved, 1);
+    }
+}
+
+#[test]
+fn the_one_true_disk_in_hosts_that_are_put_back_is_never_set_aside() {
+    let mut it = deployment();
+    cut_power(&mut it, 1..=4);
+    back_up(&it, "before");
+    start_all(&mut it);
+    plain_change(&mut it);
+    cut_power(&mut it, 1..=4);
+    back_up(&it, "true");
+    put_back(&it, "before", &["data-h1", "data-h2", "data-h3", "data-h4"]);
+    put_back(&it, "true", &["data-h1/recorders"]);
+    for _ in 0..2 {
+        (1..=4).for_each(|host| it.start(host));
+        await_word(&it, 1, "rec-0a is from another run");
+        cut_power(&mut it, 1..=4);
+    }
+    assert!(!it.path("data-h1/recorders/rec-0a/abandoned-1").exists());
+}
