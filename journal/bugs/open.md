@@ -4,13 +4,11 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 
 | Bug | What happens | Script |
 |---|---|---|
-| D6 | `change` holds a region that is ahead for as long as it is ahead, even once the change is doomed. | yes |
 | D7 | A very large state may never start on a loaded machine. It started after 24 s in the last run of its script, whose test may therefore pass. | yes |
 | D9 | With one recorder's host dead, a second recorder cannot restart, so neither can the zone after a power cut. A controller that dies in mid-start hides its saved ticks. | yes |
 | D10 | A leader that is cut off from its neighbours or its feeder is never replaced. | yes |
 | D12 | `stop` from a read-only bundle of an earlier plan misses an added host, and exits 0. | yes |
 | D14, D15, W18 | Some kinds of railway run under 80% on small hosts, gaps are longer than promised, and lamps fall with no fault on a busy machine. | no |
-| D16 | `ask_eras` in `service/src/change` drops zones with no era. No failure is known. | no |
 | Q1 to Q5 | Some tests are sensitive to load, skip themselves, or were weakened, and the deep checks of the log do not run in CI. The manual contradicts itself in places. | no |
 
 ## Leads, each seen once or only read

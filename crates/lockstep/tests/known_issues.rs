@@ -33,8 +33,6 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
-    a_change_does_not_hold_a_region_that_is_ahead: "known/change_holds_a_region_that_is_ahead",
-    nor_does_one_that_is_doomed: "known/change_holds_a_region_that_is_ahead --doomed",
     a_large_state_starts: "files/large_state_never_starts",
     a_recorder_restarts_while_another_is_dead: "known/second_recorder_cannot_restart",
     a_controller_that_dies_as_it_starts_hides_no_tick: "known/controller_dead_in_mid_start_hides_its_ticks",

@@ -38,7 +38,7 @@ pub struct Config {
 /// Fires at every trigger until the process is ended.
 pub fn run(config: Config) -> Result<(), Error> {
     let Config { image, run, port, field, field_port, clock, tick_limit, committed } = config;
-    let hold = Hold::beside(&port);
+    let mut hold = Hold::beside(&port);
     // The port outlives a boot, and still holds the last one's word.
     let mut own = Observer::open(&port, &image.layout)?.sealed(&image.layout, run);
     let last = Health::sample(&mut own, image.health.clone());
@@ -63,8 +63,9 @@ pub fn run(config: Config) -> Result<(), Error> {
         if resigns.swap(false, Ordering::Relaxed) {
             controller.resign();
         }
-        if must_look.swap(false, Ordering::Relaxed) {
-            controller.hold(hold.read());
+        let is_signalled = must_look.swap(false, Ordering::Relaxed);
+        if is_signalled || hold.is_on() {
+            controller.hold(hold.tick(is_signalled));
         }
         port.cells().begin_batch();
         controller.trigger(&mut port, Some(&mut field_port), timer.count(), since_boot);

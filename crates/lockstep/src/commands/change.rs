@@ -268,10 +268,15 @@ impl Lists {
         self.add("streams that have stopped, and go on after a gap", revived, false);
         self.add("streams that have stopped, and still have no value", ended, false);
 
-        let seconds = change.spread() as f64 / trace::TICK_HZ;
-        if seconds >= 1.0 {
+        let [lead, rest] = [change.lead(), change.spread() - change.lead()];
+        let [lead, rest] = [lead, rest].map(|ticks| ticks as f64 / trace::TICK_HZ);
+        if lead >= 1.0 {
             self.text += &format!(
-                "warning: some streams are {seconds:.0} s ahead of others, and will wait about that long for them\n"
+                "warning: some streams are {lead:.0} s ahead of others, and will be slowed until those have caught up\n"
+            );
+        } else if rest >= 1.0 {
+            self.text += &format!(
+                "warning: some streams are {rest:.0} s ahead of others, and will wait about that long for them\n"
             );
         }
         if !state.carried.is_empty() && !cluster.model().is_ok_and(|it| it.is_same(&planned.model))

@@ -11,6 +11,7 @@ use deploy::change::{
     self, Arrival, DISPLACED, Files, LEASE, MAX_STEP_BYTES, NOT_DECIDED, Step, Succession,
 };
 use deploy::{HostBundle, api};
+use node::hold::Lease;
 use quorum::{Epoch, Setback};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -57,8 +58,8 @@ pub struct Successor {
 struct Leases {
     /// The plan of the one change that has them.
     owner: u64,
-    /// Each with its end.
-    hold: Option<(u64, Instant)>,
+    hold: Option<Lease>,
+    /// Its end.
     stage: Option<Instant>,
     /// Those of the owner's plan that this host has been told of.
     hosts: api::Moves,
@@ -84,8 +85,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Prospect {
-    pub fn hold(&self) -> Option<u64> {
-        lock(&self.leases).hold.map(|(tick, _)| tick)
+    pub fn hold(&self) -> Option<Lease> {
+        lock(&self.leases).hold
     }
 
     /// The hosts that it knows to be in a plan which is decided on, or about to be.
@@ -215,19 +216,16 @@ async fn take(host: &Arc<Host>, step: Step) -> Result<()> {
             copy_to(host, &network, heirs.into_keys().collect()).await;
             Ok(())
         }
-        Step::Hold { plan, next, tick } => {
+        Step::Hold { plan, next, limit } => {
             let (mut leases, now) = (lock(&host.prospect.leases), Instant::now());
             leases.claim(next)?;
             leases.stage = leases.stage.map(|_| now + STAGE_LEASE);
-            let Some(tick) = tick.filter(|_| plan == host.bundle.plan()) else { return Ok(()) };
-            let before = leases.hold.replace((tick, now + LEASE));
-            Ok(if before.is_some_and(|it| it.0 == tick) {
-                Ok(())
-            } else {
-                host.show_hold(Some(tick))
-            }?)
+            let Some(limit) = limit.filter(|_| plan == host.bundle.plan()) else { return Ok(()) };
+            let before = leases.hold;
+            leases.hold = Some(Lease::new(limit, LEASE, before));
+            Ok(host.show_hold(leases.hold, before.is_none_or(|it| it.limit != limit))?)
         }
-        Step::Release(next) => Ok(host.end_leases(Instant::now() + STAGE_LEASE, Some(next))?),
+        Step::Release(next) => Ok(host.end_leases(Some(next))?),
         Step::Connect(port) => {
             let (client, endpoint) = reach_recorder(host, port)?;
             Ok(client.get(endpoint, recorder::END, LEASE).await.map(drop)?)
@@ -302,7 +300,8 @@ impl Host {
             {
                 let mut leases = lock(&self.prospect.leases);
                 ensure!(self.succession().is_none_or(|it| it.turn <= turn), Displaced);
-                if leases.owner == next || leases.hold.is_none() {
+                // One that only slows them is far from that.
+                if leases.owner == next || leases.hold.is_none_or(|it| it.limit.to == u64::MAX) {
                     (leases.owner, leases.stage) = (next, Some(Instant::now() + STAGE_LEASE));
                     return Ok(());
                 }
@@ -383,30 +382,32 @@ impl Host {
         outcome
     }
 
-    /// Tells the controllers, and those that start later.
-    fn show_hold(&self, tick: Option<u64>) -> std::io::Result<()> {
+    /// For the controllers, and those that start later. They find a renewal by themselves.
+    fn show_hold(&self, lease: Option<Lease>, is_news: bool) -> std::io::Result<()> {
         if let Some(memory) = self.memory().as_ref() {
-            node::hold::write(memory.path(), tick)?;
+            node::hold::write(memory.path(), lease)?;
         }
-        self.processes().signal_controllers(node::hold::LOOK);
+        if is_news {
+            self.processes().signal_controllers(node::hold::LOOK);
+        }
         Ok(())
     }
 
-    /// Those that end by `now`, unless the next plan has been decided on, or they are not this `owner`'s.
-    fn end_leases(&self, now: Instant, owner: Option<u64>) -> std::io::Result<()> {
+    /// This `owner`'s, or else those that have run out, unless the next plan has been decided on.
+    fn end_leases(&self, owner: Option<u64>) -> std::io::Result<()> {
         let mut leases = lock(&self.prospect.leases);
         if lock(&self.prospect.decided).is_some() || owner.is_some_and(|it| it != leases.owner) {
             return Ok(());
         }
-        if leases.stage.take_if(|until| *until <= now).is_some() {
+        if leases.stage.take_if(|until| owner.is_some() || *until <= Instant::now()).is_some() {
             self.stop_watching_ahead()?;
             self.processes().relief.replace(Relief::default());
         }
-        let Some((tick, _)) = leases.hold.take_if(|(_, until)| *until <= now) else {
-            return Ok(());
-        };
-        tracing::warn!("the change at tick {tick} was given up");
-        self.show_hold(None)
+        if leases.hold.take_if(|it| owner.is_some() || it.tick().is_none()).is_some() {
+            tracing::warn!("a change was given up");
+            self.show_hold(None, true)?;
+        }
+        Ok(())
     }
 }
 
@@ -416,7 +417,7 @@ pub async fn keep_up(host: Arc<Host>) -> Result<()> {
     loop {
         let _ = timeout(LOOK, host.prospect.news.notified()).await;
         host.bundle.decided().iter().for_each(|succession| host.hear(succession));
-        host.end_leases(Instant::now(), None)?;
+        host.end_leases(None)?;
         let Some(succession) = lock(&host.prospect.decided).clone() else { continue };
         if succession.retired.contains(&host.bundle.number()) {
             continue;

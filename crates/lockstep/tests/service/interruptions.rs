@@ -16,7 +16,12 @@ fn waiting(host: &Background) -> Vec<(u32, String)> {
 
 /// Waits until a host holds its controllers, and stops `change` there.
 pub fn pause_in_hold(it: &Deployment, change: &Background, host: usize) {
-    let host = it.hosts[host - 1].as_ref().unwrap();
+    await_hold(it.hosts[host - 1].as_ref().unwrap());
+    signal(change.pid(), Signal::STOP);
+}
+
+/// Waits until a supervisor has told its controllers their last tick.
+pub fn await_hold(host: &Background) {
     let hold = eventually("a controller runs", || {
         host.children().into_iter().find_map(|pid| {
             let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
@@ -24,8 +29,8 @@ pub fn pause_in_hold(it: &Deployment, change: &Background, host: usize) {
             Some(node::hold::Hold::beside(line.split('\0').nth(3).filter(|_| is_old)?.as_ref()))
         })
     });
-    eventually("it holds", || hold.read().filter(|&tick| tick > 0));
-    signal(change.pid(), Signal::STOP);
+    let is_last = |it: &node::hold::Lease| it.tick().is_some() && it.limit.to < u64::MAX;
+    eventually("it holds", || hold.read().filter(is_last));
 }
 
 #[test]
@@ -144,4 +149,14 @@ fn switch_home_does_not_take_a_silent_home_for_the_leader() {
     let it = Deployment::new(3, true);
     signal(it.hosts[0].as_ref().unwrap().pid(), Signal::STOP);
     it.expect(1, "could not go home: the home of", "switch --dir client --home");
+}
+
+#[test]
+fn the_hold_of_a_killed_change_ends_on_a_host_whose_supervisor_is_paused() {
+    let it = Deployment::new(3, true);
+    let change = it.spawn(CHANGE);
+    pause_in_hold(&it, &change, 3);
+    signal(it.hosts[2].as_ref().unwrap().pid(), Signal::STOP);
+    drop(change);
+    it.await_more(200);
 }

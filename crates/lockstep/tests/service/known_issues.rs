@@ -1,11 +1,8 @@
 //! Bugs that are still open, each with a test of the promise that it breaks. `--ignored` runs them.
 
 use crate::change::*;
-use crate::hosts::{CHANGE, Deployment};
-use crate::interruptions::pause_in_hold;
-use crate::support::{Sandbox, eventually, signal};
+use crate::support::{Sandbox, eventually};
 use deploy::api::Action;
-use rustix::process::Signal;
 
 /// With `m.lus`, which has this equation.
 fn site_with(equation: &str) -> Sandbox {
@@ -16,17 +13,6 @@ fn site_with(equation: &str) -> Sandbox {
 }
 
 const MODEL: &str = "m.lus --placement m.csv";
-
-#[test]
-#[ignore = "expected to fail: journal/bugs/n-paused-supervisor-keeps-hold.md"]
-fn the_hold_of_a_killed_change_ends_on_a_host_whose_supervisor_is_paused() {
-    let it = Deployment::new(3, true);
-    let change = it.spawn(CHANGE);
-    pause_in_hold(&it, &change, 3);
-    signal(it.hosts[2].as_ref().unwrap().pid(), Signal::STOP);
-    drop(change);
-    it.await_more(200);
-}
 
 #[test]
 #[ignore = "expected to fail: journal/bugs/n-ended-run-cannot-be-mended.md"]

@@ -13,6 +13,7 @@ mod interruptions;
 mod keep;
 mod known_issues;
 mod outposts;
+mod pacing;
 mod pruning;
 mod readers;
 mod repeated_backup;

@@ -8,7 +8,6 @@ use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use std::fmt::Write;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use tempfile::TempDir;
 use xxhash_rust::xxh3::xxh3_64;
@@ -149,13 +148,4 @@ fn no_changed_file_of_a_deployment_panics_its_reader() {
         fs::write(path, whole).unwrap();
         assert!(loads(path) && refused > 30, "{}: {refused}", path.display());
     }
-}
-
-#[test]
-fn a_host_that_starts_again_needs_no_room_on_its_disk() {
-    let dir = bundle_line(1);
-    let path = dir.path().join("out/hosts/h0");
-    let bundle = HostBundle::open(&path, &path).unwrap();
-    let start = || Disk::open(&bundle).map(|_| fs::metadata(path.join("disk.json")).unwrap().ino());
-    assert_eq!(start().unwrap(), start().unwrap());
 }

@@ -45,6 +45,8 @@ pub enum Error {
         "the streams went past tick {0}, because a host was restarted or did not hear from `change`"
     )]
     Overrun(u64),
+    #[error("the recorders of zone {0} have started again")]
+    Reopened(usize),
     #[error(
         "by --ticks or its input file, the new plan would end at tick {limit}, and the old one comes to {tick}"
     )]

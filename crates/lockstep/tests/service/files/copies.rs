@@ -207,3 +207,13 @@ fn begin_refuses_a_copy_of_the_bundles_unless_it_is_told_that_they_have_moved() 
     site.expect(0, "has begun", "begin --bundles copy --moved");
     site.await_more("copy/client", 1);
 }
+
+#[test]
+fn a_host_that_starts_again_needs_no_room_on_its_disk() {
+    let mut it = deployment();
+    cut_power(&mut it, [4]);
+    let script = r#""$0" host h4 --data small/data-h4 2> said &
+        until grep -q starting said || ! kill -0 $!; do sleep 0.05; done; kill $! || true; cat said"#;
+    let Some(output) = it.on_a_full_disk("data-h4", script) else { return };
+    assert!(String::from_utf8_lossy(&output.stdout).contains("starting 1 controllers"));
+}

@@ -13,6 +13,7 @@ mod host;
 pub mod watches;
 
 pub use host::{Files, install_client, write_client};
+pub use node::hold::Limit;
 
 use crate::{Error, Opening};
 use net::{Authority, Host, Network};
@@ -60,11 +61,11 @@ pub enum Step {
         next: u64,
         heirs: BTreeMap<u32, Host>,
     },
-    /// Keeps the nodes that were started ahead. No controller of `plan` is to fire any `tick`, for a [`LEASE`].
+    /// Keeps the nodes that were started ahead. No controller of `plan` is to pass any `limit`, for a [`LEASE`].
     Hold {
         plan: u64,
         next: u64,
-        tick: Option<u64>,
+        limit: Option<Limit>,
     },
     /// Ends this plan's hold, and its nodes that were started ahead.
     Release(u64),

@@ -2,7 +2,7 @@
 
 use super::Ending;
 use crate::{Error, Tell};
-use deploy::change::{Arrival, DISPLACED, LEASE, NOT_DECIDED, Step, pack, watches};
+use deploy::change::{Arrival, DISPLACED, LEASE, Limit, NOT_DECIDED, Step, pack, watches};
 use deploy::past::Base;
 use deploy::{Cluster, Role, api};
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -118,7 +118,7 @@ impl<'a> Hosts<'a> {
 
     /// Fails unless the new plan can run on the hosts that are up: two recorders of each zone, and an
     /// instance of each controller.
-    fn check(&self) -> Result<(), Error> {
+    pub fn check(&self) -> Result<(), Error> {
         if self.is_displaced.load(Relaxed) {
             return Err(Error::Displaced);
         }
@@ -246,16 +246,16 @@ impl<'a> Hosts<'a> {
     }
 
     /// Until the change is decided or given up. The recorders see whether it has lasted.
-    pub fn hold(&mut self, tick: u64) {
-        self.renew(Some(tick))
+    pub fn hold(&mut self, limit: Limit) {
+        self.renew(Some(limit))
     }
 
-    /// Keeps the staged plan's nodes waiting, and the controllers short of any `tick`.
-    fn renew(&mut self, tick: Option<u64>) {
+    /// Keeps the staged plan's nodes waiting, and the controllers short of any `limit`.
+    fn renew(&mut self, limit: Option<Limit>) {
         self.holders.abort_all();
         let (plan, next) = (self.cluster.manifest.run, self.next.manifest.run);
-        let hold = || Step::Hold { plan, next, tick };
-        let connect = self.deciders.first().filter(|_| tick.is_some());
+        let hold = || Step::Hold { plan, next, limit };
+        let connect = self.deciders.first().filter(|_| limit.is_some_and(|it| it.to < u64::MAX));
         let connect = connect.map(|it| (it.host, Step::Connect(it.port)));
         for (host, step) in self.next.sites.keys().map(|&host| (host, hold())).chain(connect) {
             // One that has staged nothing for this change may still have another's.

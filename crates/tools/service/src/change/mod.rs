@@ -4,6 +4,7 @@
 //! wherever each column has ended.
 
 mod hosts;
+mod pacing;
 mod watches;
 
 use crate::draft::Draft;
@@ -13,9 +14,9 @@ use crate::{Error, Resumption, Tell, WrongValue};
 use carry::{Answers, Carry};
 use client::replay::Replay;
 use client::timeline::{Timeline, Track};
-use deploy::change::{Takeover, pack};
+use deploy::change::{Limit, Takeover, pack};
 use deploy::past::{Edition, FirstState, Past};
-use deploy::{At, Cluster, Handover, ModelText, stored};
+use deploy::{At, Cluster, Handover, ModelText, PlanInfo, stored};
 use flatten::Begins;
 use hosts::Hosts;
 use provision::{NextPlan, Planned};
@@ -36,6 +37,8 @@ const SETTLING: Duration = Duration::from_millis(100);
 /// Fewer ticks are replayed in a moment.
 const LONG_LEAD: u64 = 250;
 const ATTEMPTS: u32 = 5;
+/// Between two looks at the eras, while the streams come to their last tick.
+const ERA_POLL: Duration = Duration::from_millis(250);
 const POLL: Duration = Duration::from_millis(5);
 
 pub struct Change<'a> {
@@ -46,6 +49,7 @@ pub struct Change<'a> {
     old: Replay,
     new: Replay,
     ends: Ends,
+    plan: PlanInfo,
     pub course: Course,
     /// The new model's streams that would have no value if it took over now, with the inputs as they are.
     pub undefined: Vec<String>,
@@ -78,15 +82,23 @@ pub(crate) struct Ending {
 
 /// Whether it may come of a slow moment, of a log that has moved after all, or of the era that opens then.
 fn may_pass(error: &Error) -> bool {
-    use Error::{Client, NotEnded, Overrun, Unfounded};
+    use Error::{Client, NotEnded, Overrun, Reopened, Unfounded};
     matches!(
         error,
-        Overrun(_) | NotEnded { .. } | Unfounded { .. } | Client(client::Error::Unavailable { .. })
+        Overrun(_)
+            | Reopened(_)
+            | NotEnded { .. }
+            | Unfounded { .. }
+            | Client(client::Error::Unavailable { .. })
     )
 }
 
 fn ask_eras(timeline: &mut Timeline) -> Result<Vec<Epoch>, Error> {
-    Ok(timeline.archive.standings()?.into_iter().filter_map(|it| it.era).collect())
+    by_zone(timeline.archive.standings()?.into_iter().map(|it| it.era))
+}
+
+fn by_zone(eras: impl Iterator<Item = Option<Epoch>>) -> Result<Vec<Epoch>, Error> {
+    eras.enumerate().map(|(zone, era)| era.ok_or(Error::Reopened(zone))).collect()
 }
 
 /// Replays the present model from its last checkpoint, as far as every column is committed.
@@ -132,7 +144,19 @@ impl<'a> Change<'a> {
                 Course::Even(carry.into())
             }
         };
-        Ok(Self { timeline, eras, old, new, ends, course, undefined, keeps_state, wrong_value })
+        let plan = cluster.plan_info()?;
+        Ok(Self {
+            timeline,
+            eras,
+            old,
+            new,
+            ends,
+            plan,
+            course,
+            undefined,
+            keeps_state,
+            wrong_value,
+        })
     }
 
     /// How each memory begins, for the new plan's graph.
@@ -151,6 +175,11 @@ impl<'a> Change<'a> {
     /// How many ticks the furthest column is ahead of the last.
     pub fn spread(&self) -> u64 {
         self.ends.most() - self.ends.least()
+    }
+
+    /// The part of that which lies between regions.
+    pub fn lead(&self) -> u64 {
+        pacing::lead(&self.ends, &self.plan)
     }
 
     /// Returns the new plan's first tick. The old plan goes on after an error, unless that says otherwise.
@@ -199,24 +228,17 @@ impl<'a> Change<'a> {
         hosts.gather((&sealed, self.timeline.base()?), &parcels)?;
         hosts.stage(tell)?;
         let movers = Movers::find(hosts, next.manifest.run);
-        if ask_eras(&mut self.timeline)? != self.eras
-            || self.timeline.ask_floor()? > self.old.tick()
-        {
-            (self.eras, self.ends, self.old) =
-                read(&mut self.timeline, self.wrong_value.is_some(), tell)?;
-        }
-        // The first pass may take long, and the second then replays what was saved meanwhile.
-        (0..2).try_for_each(|_| self.catch_up())?;
-        let (most, old_limit) = (self.ends.most(), self.timeline.cluster.settings.tick_limit);
-        let tick = match self.course {
-            Course::Even(_) => old_limit.unwrap_or(u64::MAX).clamp(most, most + NOTICE_TICKS),
-            Course::Uneven { .. } => most,
+        self.keep_up(tell)?;
+        let limit = match self.course {
+            Course::Even(_) => self.converge(hosts, tell)?,
+            Course::Uneven { .. } => Limit::at(self.ends.most()),
         };
+        let (tick, old_limit) = (limit.to, self.timeline.cluster.settings.tick_limit);
         if let Some(limit) = next.tick_limit.filter(|&it| it < tick && Some(it) != old_limit) {
             return Err(Error::TooShort { limit, tick });
         }
         let (rests, handover) = match self.course {
-            Course::Even(_) => self.end_evenly(planned, hosts, tick),
+            Course::Even(_) => self.end_evenly(planned, hosts, limit),
             Course::Uneven { .. } => self.end_unevenly(planned, hosts, tell),
         }?;
         let carried = match &self.course {
@@ -232,6 +254,18 @@ impl<'a> Change<'a> {
         let (tick, tally) = (self.ends.least(), self.ends.tally());
         let (floor, turn) = (handover.past.floor(), handover.past.chapters.len());
         Ok(Ending { tick, tally, floor, rests, takeover, turn })
+    }
+
+    /// Replays to the present, and afresh if a new era may have another history.
+    fn keep_up(&mut self, tell: Tell) -> Result<(), Error> {
+        if ask_eras(&mut self.timeline)? != self.eras
+            || self.timeline.ask_floor()? > self.old.tick()
+        {
+            (self.eras, self.ends, self.old) =
+                read(&mut self.timeline, self.wrong_value.is_some(), tell)?;
+        }
+        // The first pass may take long, and the second then replays what was saved meanwhile.
+        (0..2).try_for_each(|_| self.catch_up())
     }
 
     fn catch_up(&mut self) -> Result<(), Error> {
@@ -254,10 +288,19 @@ impl<'a> Change<'a> {
         }
     }
 
-    /// Replays until all below `tick` is saved, and fails if the last column stands still.
+    /// Replays until all below `tick` is saved, and fails if the last column stands still, or as soon as the
+    /// recorders would refuse the ending.
     fn drain(&mut self, tick: u64) -> Result<(), Error> {
-        let mut moved = (self.ends.least(), Instant::now());
+        let (mut moved, mut asked) = ((self.ends.least(), Instant::now()), Instant::now());
         loop {
+            if asked.elapsed() > ERA_POLL {
+                let eras = ask_eras(&mut self.timeline)?;
+                if let Some(zone) = eras.iter().zip(&self.eras).position(|(now, then)| now != then)
+                {
+                    return Err(Error::Reopened(zone));
+                }
+                asked = Instant::now();
+            }
             self.catch_up()?;
             match self.ends.least() {
                 _ if self.ends.most() > tick => return Err(Error::Overrun(tick)),
@@ -290,9 +333,10 @@ impl<'a> Change<'a> {
         &mut self,
         planned: &Planned,
         hosts: &mut Hosts,
-        tick: u64,
+        limit: Limit,
     ) -> Result<Closed, Error> {
-        hosts.hold(tick);
+        hosts.hold(limit);
+        let tick = limit.to;
 
         // This much is done before the streams stand still.
         self.timeline.archive.seal(0.., &Seal::Plain)?;
@@ -335,7 +379,7 @@ impl<'a> Change<'a> {
     ) -> Result<Closed, Error> {
         let ahead = self.run_ahead(tell)?;
         self.timeline.archive.seal(0.., &Seal::Plain)?;
-        hosts.hold(self.ends.least());
+        hosts.hold(Limit::at(self.ends.least()));
         self.settle()?;
         let rests = self.timeline.archive.rests(|it| self.ends.are_in(it))?;
         let closing = self.old.checkpoint(&mut self.timeline)?.to_bytes(&self.old.model);
@@ -399,5 +443,16 @@ fn await_movement(timeline: &mut Timeline, ends: &mut Ends, limit: Duration) -> 
             Some(_) => std::thread::sleep(POLL),
         }
         ends.refresh(timeline)?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_zone_with_no_era_does_not_take_the_next_ones() {
+        let eras = [Some(Epoch::default()), None, Some(Epoch::default())];
+        assert!(matches!(by_zone(eras.into_iter()), Err(Error::Reopened(1))));
     }
 }

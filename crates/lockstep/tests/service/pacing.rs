@@ -1,0 +1,51 @@
+//! A change of a model whose regions are far apart.
+
+use crate::await_more;
+use crate::change::*;
+use crate::support::{Background, Sandbox, eventually};
+use deploy::api::Action;
+
+/// The region of `sum` is so many ticks ahead of the ring's.
+fn apart(lead: u64) -> (Sandbox, Background) {
+    let site = site_with_new_model();
+    let run = site.start(&format!("{OLD} --random-inputs"));
+    site.order("run", Action::Pause, "r1");
+    await_more(&site, "run", "sum", lead);
+    site.order("run", Action::Resume, "r1");
+    (site, run)
+}
+
+fn times(site: &Sandbox, stream: &str) -> Vec<u64> {
+    let trace = site.ok(&format!("export --dir run {stream} --times"));
+    crate::column(&trace, &format!("{stream}@ms")).iter().flat_map(|it| it.parse()).collect()
+}
+
+/// A gap is counted in the other region's ticks, which a busy machine slows as well.
+#[test]
+fn a_region_that_is_ahead_keeps_moving_while_the_other_catches_up() {
+    const LEAD: u64 = 300;
+    let (site, _run) = apart(LEAD);
+    let tick: usize = site.ok(&format!("change --dir run {NEW} --yes")).trim().parse().unwrap();
+    ["sum", "ring"].iter().for_each(|it| _ = await_more(&site, "run", it, 5));
+    let (ahead, behind) = (times(&site, "sum"), times(&site, "ring"));
+    let missed =
+        |gap: &[u64]| behind[..tick].iter().filter(|it| (gap[0]..gap[1]).contains(it)).count();
+    let most = ahead[..=tick].windows(2).map(missed).max().unwrap();
+    assert!(most < LEAD as usize / 2, "it stood while the other saved {most} ticks");
+    assert_sums(&site, "run", Some(tick));
+}
+
+/// The ring never comes to the tick, so only the new era can end the attempt before the stall does.
+#[test]
+fn an_attempt_ends_as_soon_as_a_new_era_has_doomed_it() {
+    let (site, run) = apart(0);
+    let change = site.spawn(&format!("change --dir run {NEW} --yes"));
+    crate::interruptions::await_hold(&run);
+    crate::support::signal(change.pid(), rustix::process::Signal::STOP);
+    site.order("run", Action::Pause, "r1");
+    ["rec-0a", "rec-0b"].iter().for_each(|it| site.order("run", Action::Hold, it));
+    ["rec-0a", "rec-0b"].iter().for_each(|it| site.order("run", Action::Restart, it));
+    eventually("they serve again", || site.saved("run"));
+    crate::support::signal(change.pid(), rustix::process::Signal::CONT);
+    eventually("it tries again", || change.stderr().contains("trying again").then_some(()));
+}
