@@ -78,7 +78,11 @@ pub(crate) enum Question {
     Fetch(Vec<Want>),
     Poll,
     /// A poll by one that is opening an era.
-    Canvass(Hindrance),
+    Canvass {
+        hindrance: Hindrance,
+        /// How long ago it last offered others its turn, for want of answers.
+        rested: Option<Duration>,
+    },
     /// Serve no earlier era, and report.
     Promise {
         era: Epoch,
@@ -161,7 +165,7 @@ pub(crate) struct EraStatus {
     pub is_content: bool,
     /// Whether it waits for an audit that replays the logs.
     pub doubts: bool,
-    /// The lowest address from which it has lately heard that an era is being opened.
+    /// Whose turn it is, of those from which it has lately heard that an era is being opened.
     pub first_opener: Option<Address>,
     /// The latest time that the asker's start had told it before.
     pub your_clock: Duration,

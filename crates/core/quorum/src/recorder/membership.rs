@@ -4,6 +4,7 @@
 //! its peers are open, waits if somebody else is seeing to it, and otherwise opens an era itself.
 
 use super::opener::{Opener, Outcome, Scope};
+use super::turns::Place;
 use super::{Ledger, RecorderPhase, Tuning};
 use crate::SEATS;
 use crate::epoch::{Epoch, Instance};
@@ -43,8 +44,9 @@ pub(super) struct Membership {
     /// Until then another recorder is taken to be opening an era.
     led_until: Duration,
     lead_at: Duration,
-    /// The lowest address from which it has heard that an era is being opened, and until when.
-    first_opener: (Address, Duration),
+    place: Place,
+    /// The first of those from which it has heard that an era is being opened, and until when.
+    first_opener: Option<(Place, Duration)>,
     hindrance: Hindrance,
     opener: Option<Opener>,
     /// How many this boot has had.
@@ -82,7 +84,8 @@ impl Membership {
             polled: address.seat.into(),
             led_until: Duration::ZERO,
             lead_at: Duration::ZERO,
-            first_opener: (address, Duration::ZERO),
+            place: Place::new(address, None, Duration::ZERO),
+            first_opener: None,
             hindrance: Hindrance::default(),
             opener: None,
             openers: 0,
@@ -165,7 +168,8 @@ impl Membership {
 
     pub fn open(&mut self, era: Epoch) {
         (self.stage, self.is_current) = (Stage::Open { era }, true);
-        (self.hindrance, self.replays, self.first_opener.1, self.later_era) = Default::default();
+        (self.hindrance, self.replays, self.first_opener, self.later_era) = Default::default();
+        self.place = Place::new(self.address, None, Duration::ZERO);
         self.opener.take_if(|opener| opener.is_canvassing());
     }
 
@@ -188,31 +192,34 @@ impl Membership {
         now: Duration,
     ) -> Duration {
         let (is_own, until) = (route.from == self.address, now + tuning.patience);
-        let is_opening = matches!(
-            question,
-            Question::Canvass(_)
-                | Question::Promise { .. }
-                | Question::Examine { .. }
-                | Question::Mark { .. }
-        );
-        let is_linked = self.is_linked(route.from);
-        if is_linked && (is_opening && !self.is_open() || matches!(question, Question::Canvass(_)))
-        {
-            let first = self.first_opener(now).filter(|&first| first < route.from);
-            self.first_opener = first.map_or((route.from, until), |_| self.first_opener);
+        let place = match *question {
+            Question::Canvass { .. } if is_own => Some(self.place),
+            Question::Canvass { rested, .. } => Some(Place::new(route.from, rested, now)),
+            Question::Promise { .. } | Question::Examine { .. } | Question::Mark { .. } => {
+                (!self.is_open()).then(|| Place::new(route.from, None, now))
+            }
+            _ => None,
+        };
+        let place = place.filter(|_| self.is_linked(route.from));
+        if let Some(place) = place {
+            let stays = |&(first, until): &(Place, Duration)| {
+                now < until && first.address != place.address && first < place
+            };
+            self.first_opener = self.first_opener.filter(stays).or(Some((place, until)));
         }
         match question {
             Question::Starts | Question::Survey { .. } => {
                 ledger.peer(route.from).into_iter().for_each(|peer| self.peers[peer] = None);
             }
-            Question::Canvass(hindrance) if is_linked => {
-                let is_leading = self.opener.is_some();
-                if route.from < self.address {
+            Question::Canvass { hindrance, .. } => {
+                if place.is_some_and(|it| it < self.place) {
                     self.opener.take_if(|opener| opener.is_canvassing());
                 }
-                if is_own || !is_leading || self.opener.is_none() {
+                if let Some(place) = place.filter(|_| is_own || self.opener.is_none()) {
                     self.hindrance = hindrance.clone();
-                    self.led_until = until;
+                    if place.leads(self.place) {
+                        self.led_until = until;
+                    }
                 }
             }
             Question::Promise { era }
@@ -236,7 +243,7 @@ impl Membership {
     }
 
     pub fn first_opener(&self, now: Duration) -> Option<Address> {
-        (now < self.first_opener.1).then_some(self.first_opener.0)
+        self.first_opener.filter(|&(_, until)| now < until).map(|(place, _)| place.address)
     }
 
     /// The peers that have lately answered.
@@ -313,7 +320,8 @@ impl Membership {
                 self.opener = None;
             } else if self.opener.is_none() && !is_led && !may_wait && now >= self.lead_at {
                 let nonce = self.next_nonce(attempt);
-                self.opener = Some(Opener::new(self.address, &self.scope, nonce, now));
+                let opener = Opener::new(self.address, &self.scope, nonce, now);
+                self.opener = Some(opener.after(&self.hindrance));
             }
         }
         let Some(opener) = &mut self.opener else { return Verdict::Stay };
@@ -322,6 +330,7 @@ impl Membership {
         match outcome {
             Outcome::Going if opener.is_ending() => self.proposed = opener.era(),
             Outcome::Going => {}
+            Outcome::Stuck => self.place = Place::new(self.address, Some(Duration::ZERO), now),
             Outcome::Done => self.opener = None,
             Outcome::Ended(ending) => return Verdict::End(ending),
         }
@@ -343,8 +352,9 @@ impl Membership {
         tuning: &Tuning,
         now: Duration,
     ) -> Vec<(Address, Question)> {
+        let rested = self.place.rested(now);
         let mut questions =
-            self.opener.as_mut().map(|it| it.questions(tuning, now)).unwrap_or_default();
+            self.opener.as_mut().map(|it| it.questions(rested, tuning, now)).unwrap_or_default();
         if now >= self.poll_at && self.stage != Stage::Starting {
             let is_calm = self.takes_entries(now);
             self.poll_at = now + if is_calm { tuning.poll } else { tuning.start_retry / 2 };
@@ -368,7 +378,7 @@ impl Membership {
         (self.peers, self.opener, self.hindrance) = Default::default();
         self.clocks.fill(Default::default());
         (self.openers, self.polled, self.replays) = Default::default();
-        self.first_opener = (self.address, Duration::ZERO);
+        self.first_opener = None;
         self.led_until = Duration::ZERO;
     }
 }

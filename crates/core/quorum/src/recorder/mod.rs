@@ -12,6 +12,7 @@ mod membership;
 mod opener;
 mod replica;
 mod start;
+mod turns;
 
 pub use detector::longest_time_out;
 
@@ -336,7 +337,7 @@ impl Recorder {
                     let answer = Answer::Fetch { era, has_opened, suffixes };
                     return Ok(Some(Reply { route, answer }));
                 }
-                Question::Poll | Question::Canvass(_) => {
+                Question::Poll | Question::Canvass { .. } => {
                     return Ok(Some(Reply {
                         route,
                         answer: Answer::EraStatus(this.era_status(clock)),

@@ -4,7 +4,7 @@
 //! changes nothing, so zones that are running are not stopped for an era that cannot open.
 //!
 //! After a power cut every recorder would like to. So each first canvasses only the first zone,
-//! whose recorders say which of those that ask has the lowest address, and only that one goes on.
+//! whose recorders say whose [turn](super::turns) it is, and only that one goes on.
 //!
 //! For an [ending](super::ending), the era spans all zones, and "accept" takes the place of the rest.
 
@@ -24,6 +24,8 @@ use core::time::Duration;
 /// An era's counter exceeds the highest promise by this much, as writers may start meanwhile.
 pub(crate) const HEADROOM: u64 = 16;
 const MAX_BACK_OFF: u32 = 16;
+/// A canvass that hears nobody new for so many times its patience offers others its turn.
+const TURN: u32 = 2;
 /// A proposal is tried only once, so each of its rounds has so many times an opener's patience.
 pub(crate) const PROPOSAL_PATIENCE: u32 = 4;
 
@@ -44,7 +46,9 @@ pub(crate) struct Opener {
     back_off: u32,
     /// What the last audit objected to.
     objected: Hindrance,
-    /// Whether the first zone knows of no opener with a lower address.
+    /// The zones that were silent to the opener before it. It names no others until it has waited for them.
+    hearsay: Vec<u32>,
+    /// Whether the first zone says that it is its turn.
     is_first: bool,
     /// Whether any recorder waits for a replay.
     is_doubted: bool,
@@ -65,6 +69,8 @@ pub(crate) struct Scope {
 
 pub(crate) enum Outcome {
     Going,
+    /// It goes on, but another may do better.
+    Stuck,
     Done,
     Ended(Ending),
 }
@@ -138,6 +144,7 @@ impl Opener {
             moved_at: now,
             back_off: 1,
             objected: Hindrance::default(),
+            hearsay: Vec::new(),
             is_first: address.zone == zones[0],
             is_doubted: false,
             proposal: None,
@@ -145,6 +152,10 @@ impl Opener {
             accepted: Epoch::default(),
             marked: Epoch::default(),
         }
+    }
+
+    pub fn after(self, earlier: &Hindrance) -> Self {
+        Self { hearsay: earlier.silent.clone(), ..self }
     }
 
     pub fn proposing(mut self, proposal: Proposal) -> Self {
@@ -196,8 +207,14 @@ impl Opener {
         match answer {
             Answer::EraStatus(era_status) => {
                 self.is_doubted |= era_status.doubts;
-                if is_in_first_zone && self.round == Round::Canvass {
-                    self.is_first = era_status.first_opener.is_none_or(|it| it >= self.address);
+                if self.round == Round::Canvass {
+                    let was_first = self.is_first;
+                    if is_in_first_zone {
+                        self.is_first = era_status.first_opener.is_none_or(|it| it == self.address);
+                    }
+                    if member.era_status.is_none() || !was_first && is_in_first_zone {
+                        self.moved_at = self.moved_at.max(now);
+                    }
                 }
                 if let Stage::Marking { era, .. } | Stage::Open { era } = era_status.stage {
                     self.marked = self.marked.max(era);
@@ -264,12 +281,16 @@ impl Opener {
             Round::Canvass if is_canvassed => {
                 self.highest.counter += HEADROOM;
                 invariant!(self.highest > era, "no era is asked for twice");
-                self.era = self.highest;
+                (self.era, self.hearsay) = (self.highest, Vec::new());
                 self.enter(Round::Promise(false), now);
             }
             Round::Canvass if self.proposal.as_ref().is_some_and(|it| now >= it.until) => {
                 self.setback = Some(Setback::Moved);
                 return Outcome::Done;
+            }
+            Round::Canvass if now >= self.moved_at + tuning.patience * TURN => {
+                (self.moved_at, self.hearsay) = (now, Vec::new());
+                return Outcome::Stuck;
             }
             Round::Canvass => {}
             Round::Promise(has_news @ true) if zones().all(is_quorum) && !is_asking => {
@@ -395,7 +416,12 @@ impl Opener {
     }
 
     /// What to ask each member whose turn it is.
-    pub fn questions(&mut self, tuning: &Tuning, now: Duration) -> Vec<(Address, Question)> {
+    pub fn questions(
+        &mut self,
+        rested: Option<Duration>,
+        tuning: &Tuning,
+        now: Duration,
+    ) -> Vec<(Address, Question)> {
         let is_ending = self.proposal.is_some() || self.accepted > self.marked;
         let asks_all = self.is_first || is_ending || !self.is_canvassing();
         let asked = if asks_all { self.members.len() } else { SEATS };
@@ -404,12 +430,14 @@ impl Opener {
         }
         let (era, mut hindrance) = (self.era, self.objected.clone());
         if self.is_canvassing() {
-            let is_asked = |zone: &u32| self.zones[..asked / SEATS].contains(zone);
-            hindrance.silent.extend(self.silent(tuning, now).into_iter().filter(is_asked));
+            let named =
+                if self.hearsay.is_empty() { &self.zones[..asked / SEATS] } else { &self.hearsay };
+            let silent = self.silent(tuning, now).into_iter();
+            hindrance.silent.extend(silent.filter(|zone| named.contains(zone)));
             hindrance.silent.sort_unstable();
             hindrance.silent.dedup();
         }
-        let canvass = || Question::Canvass(hindrance.clone());
+        let canvass = || Question::Canvass { hindrance: hindrance.clone(), rested };
         let mut questions = Vec::new();
         let members = self.members[..asked].iter_mut().enumerate();
         for (index, member) in members.filter(|(_, it)| now >= it.ask_at) {
