@@ -4,8 +4,6 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 
 | Bug | What happens | Script |
 |---|---|---|
-| D7 | A very large state may never start on a loaded machine. It started after 24 s in the last run of its script, whose test may therefore pass. | yes |
-| D9 | With one recorder's host dead, a second recorder cannot restart, so neither can the zone after a power cut. A controller that dies in mid-start hides its saved ticks. | yes |
 | D10 | A leader that is cut off from its neighbours or its feeder is never replaced. | yes |
 | D12 | `stop` from a read-only bundle of an earlier plan misses an added host, and exits 0. | yes |
 | D14, D15, W18 | Some kinds of railway run under 80% on small hosts, gaps are longer than promised, and lamps fall with no fault on a busy machine. | no |

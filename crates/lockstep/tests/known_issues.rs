@@ -33,9 +33,6 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
-    a_large_state_starts: "files/large_state_never_starts",
-    a_recorder_restarts_while_another_is_dead: "known/second_recorder_cannot_restart",
-    a_controller_that_dies_as_it_starts_hides_no_tick: "known/controller_dead_in_mid_start_hides_its_ticks",
     a_leader_that_is_cut_off_is_replaced: "known/cut_off_leader_is_not_replaced",
     so_is_one_that_is_cut_off_from_its_feeder: "known/cut_off_leader_is_not_replaced --feeder",
     a_stop_from_a_read_only_bundle_misses_no_host: "edges/stop_from_read_only_bundle",

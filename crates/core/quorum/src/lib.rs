@@ -26,6 +26,7 @@ mod message;
 mod note;
 mod recorder;
 mod recover;
+mod standing;
 mod store;
 mod tail;
 #[cfg(test)]

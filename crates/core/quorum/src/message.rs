@@ -3,11 +3,13 @@
 
 use crate::chain::Prefix;
 use crate::entry::Entry;
-use crate::epoch::{Epoch, Starts};
+use crate::epoch::Epoch;
 use crate::era::audit::Opening;
 use crate::era::report::{Evidence, Inquiry, Report};
 use crate::lineage::{Ending, Lineage};
-use crate::store::{DiskMeta, LogMeta};
+use crate::recorder::Pledge;
+use crate::standing::Standing;
+use crate::store::LogMeta;
 use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::time::Duration;
@@ -63,7 +65,7 @@ pub(crate) struct Route {
     pub sent: Duration,
 }
 
-/// The first three are between peers. The others are answered with an [`EraStatus`], unless they
+/// The first four are between peers. The others are answered with an [`EraStatus`], unless they
 /// bring a report or evidence.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Question {
@@ -76,6 +78,12 @@ pub(crate) enum Question {
         settled: Vec<Prefix>,
     },
     Fetch(Vec<Want>),
+    /// If you are open in this era, promise this epoch for a log whose writer is gone.
+    Pledge {
+        log: usize,
+        era: Epoch,
+        epoch: Epoch,
+    },
     Poll,
     /// A poll by one that is opening an era.
     Canvass {
@@ -113,8 +121,8 @@ pub(crate) enum Question {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Answer {
-    Starts(DiskMeta),
-    Survey(DiskMeta, Vec<LogMeta>, Option<OpenPeer>),
+    Starts(Standing),
+    Survey(Standing, Vec<LogMeta>, Option<OpenPeer>),
     /// For as many of the wanted logs as fit.
     Fetch {
         /// The last of the peer's lineage, and whether it has seen that open.
@@ -122,6 +130,7 @@ pub(crate) enum Answer {
         has_opened: bool,
         suffixes: Vec<Suffix>,
     },
+    Pledge(Pledge),
     EraStatus(EraStatus),
     Report(Box<Report>),
     Evidence {
@@ -153,18 +162,16 @@ pub(crate) struct Hindrance {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct EraStatus {
     pub attempt: Epoch,
-    pub starts: Starts,
+    pub standing: Standing,
     pub stage: Stage,
     /// The highest epoch that it has promised, or seen in a cell.
     pub promised: Epoch,
     /// The era in which it has accepted an ending.
     pub accepted: Option<Epoch>,
-    /// Whether it has served since it started.
-    pub is_current: bool,
+    /// The seat of a peer that it would write off.
+    pub missed: Option<u8>,
     /// Whether it sees no need for another recorder to open an era.
     pub is_content: bool,
-    /// Whether it waits for an audit that replays the logs.
-    pub doubts: bool,
     /// Whose turn it is, of those from which it has lately heard that an era is being opened.
     pub first_opener: Option<Address>,
     /// The latest time that the asker's start had told it before.

@@ -7,7 +7,7 @@
 use crate::SEATS;
 use crate::claim::Claim;
 use crate::epoch::Epoch;
-use crate::era::audit::{Motion, Objection, Replays, audit};
+use crate::era::audit::{Memo, Motion, Objection, audit};
 use crate::era::auditor::Audit;
 use crate::era::report::Testimony;
 use crate::message::Answer;
@@ -133,7 +133,7 @@ fn is_at_rest<S: Store>(nodes: &mut [(Recorder, &mut S)]) -> Result<bool, S::Err
     }
     let is_alike = |Testimony { report: one, .. }: &Testimony, other: &Testimony| {
         let mut logs = one.logs.iter().zip(&other.report.logs);
-        one.is_whole
+        one.standing.disk.whole
             && one.lineage == other.report.lineage
             && logs
                 .all(|(a, b)| (a.meta.rank(), a.end) == (b.meta.rank(), b.end) && !a.meta.partial)
@@ -147,7 +147,7 @@ fn is_at_rest<S: Store>(nodes: &mut [(Recorder, &mut S)]) -> Result<bool, S::Err
         Motion { id: Epoch { counter: u64::MAX, nonce: 0 }, unix_ms: 0, by: &by, is_doubted };
     loop {
         let zones = Vec::from_iter(disks.chunks(SEATS).map(Vec::from_iter));
-        let inquiries = match audit(&zones, &motion, &mut Replays::new()) {
+        let inquiries = match audit(&zones, &motion, &mut Memo::default()) {
             Err(Objection::Asks(inquiries)) => inquiries,
             outcome => return Ok(outcome.is_ok()),
         };

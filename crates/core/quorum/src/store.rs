@@ -85,6 +85,7 @@ pub(crate) fn read_all<S: Store>(
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "PackedDisk", into = "PackedDisk")]
 pub struct DiskMeta {
     /// Set when the run is created and after a merge, so an empty disk lacks it (rule 9).
     pub whole: bool,
@@ -94,6 +95,24 @@ pub struct DiskMeta {
     pub has_served: bool,
     /// It has met a sign of two histories, and waits for an audit that replays the logs (rule 17).
     pub doubts: bool,
+    /// The seat whose number in `starts` is one that no start of it has had (rule 19).
+    pub written_off: Option<u8>,
+}
+
+/// Earlier releases stored only `doubts` in the last byte.
+type PackedDisk = (bool, [u64; SEATS], bool, u8);
+
+impl From<PackedDisk> for DiskMeta {
+    fn from((whole, starts, has_served, last): PackedDisk) -> Self {
+        let written_off = (last >> 1).checked_sub(1);
+        Self { whole, starts, has_served, doubts: last & 1 == 1, written_off }
+    }
+}
+
+impl From<DiskMeta> for PackedDisk {
+    fn from(DiskMeta { whole, starts, has_served, doubts, written_off }: DiskMeta) -> Self {
+        (whole, starts, has_served, written_off.map_or(0, |it| it + 1) << 1 | u8::from(doubts))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -158,8 +177,9 @@ pub fn founding(logs: usize, plan: u64) -> Batch {
     let epoch = Epoch { counter: 1, nonce: Instance::Home.mark(plan) };
     let meta = LogMeta { promised: epoch, epoch, ..LogMeta::default() };
     let change = |log| Change { log, keep: 0, skip: None, entries: Entries::new(), meta };
+    let disk = DiskMeta { whole: true, starts: [1; SEATS], has_served: true, ..Default::default() };
     Batch {
-        disk: Some(DiskMeta { whole: true, starts: [1; SEATS], has_served: true, doubts: false }),
+        disk: Some(disk),
         lineage: Some(Lineage::founded(epoch)),
         changes: (0..logs).map(change).collect(),
     }

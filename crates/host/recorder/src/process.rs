@@ -4,7 +4,7 @@
 use crate::api::Phase;
 use crate::error::{At, Error, Result};
 use crate::peers::{Message, Peers};
-use crate::store::{Reach, Readiness, Store};
+use crate::store::{self, Reach, Readiness, Store};
 use crate::{Config, http, mender};
 use node::clock::Timer;
 use quorum::{Recorder, RecorderPhase, Store as _};
@@ -17,6 +17,8 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 const LOCK_POLL: Duration = Duration::from_millis(2);
 /// Longer than the gap between two commits of a zone that is moving.
 const IDLE: Duration = Duration::from_millis(30);
+/// Of a file beside its port.
+const FOOTPRINT: &str = "footprint";
 
 /// Has what follows the plan of the present store, if that has seen it end.
 pub(crate) const SUCCESSOR: &str = "successor";
@@ -39,6 +41,9 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let mut core = Recorder::new(&config.image.wiring, config.tuning, rand::random(), &mut store)?
         .auditing(config.image.audit(), crate::unix_ms())
         .expecting(&config.committed);
+    if store.follow_footprint(&config.port.with_extension(FOOTPRINT))? {
+        core = core.continuing();
+    }
     let is_founder = is_ahead && store.is_furnished();
     let reader = store.reader().clone();
 
@@ -68,7 +73,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let logs = vec![Reach::default(); config.image.logs.len()];
     let mut readiness =
         Readiness { phase: Phase::Starting { why: String::new() }, era: None, logs };
-    let (mut proposers, mut has_ended) = (Vec::new(), false);
+    let (mut proposers, mut has_ended, mut written_off) = (Vec::new(), false, core.written_off());
     loop {
         let mut questions = Vec::new();
         for message in peers.inbox.try_iter() {
@@ -87,6 +92,13 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         port.cells().begin_batch();
         let requests = core.step(&mut port, &mut store, uptime.read())?;
         port.cells().end_batch();
+        store.set_current(core.is_current())?;
+        if std::mem::replace(&mut written_off, core.written_off()) != written_off
+            && let Some(seat) = written_off
+        {
+            let zone = config.image.zone;
+            store::say(format!("zone {zone} has written off its silent recorder in seat {seat}"));
+        }
         requests.into_iter().for_each(|request| peers.send(request));
         if update(&mut readiness, &core, &config) {
             store.announce(readiness.clone());

@@ -61,3 +61,22 @@ fn a_recorder_that_is_cut_off_from_its_peers_keeps_no_other_zone_from_restarting
     assert_moves(&mut hosts, "once it reaches the other zone");
     restart(&mut hosts, "after the second restart");
 }
+
+#[test]
+fn every_zone_starts_after_a_power_cut_although_one_host_of_three_is_dead() {
+    for dead in 0..3 {
+        let mut hosts = Hosts::new(Kind::Line, 18, 6, &Options::default(), 3);
+        hosts.kill(dead);
+        hosts.cluster.run_for(7 * SECOND).unwrap();
+        let living = || (0..3).filter(|&host| host != dead);
+        for when in ["after a power cut", "after another"] {
+            living().for_each(|host| hosts.kill(host));
+            living().for_each(|host| hosts.start(host));
+            assert_moves(&mut hosts, when);
+        }
+        hosts.start(dead);
+        hosts.cluster.run_for(2 * SECOND).unwrap();
+        hosts.kill((dead + 1) % 3);
+        assert_moves(&mut hosts, "once it has taken another's place");
+    }
+}

@@ -5,7 +5,7 @@
 
 use super::auditor::{Audit, Auditor, Findings, LogEnd};
 use super::report::{Inquiry, Testimony};
-use super::side::{Side, has_fork, open_comparisons};
+use super::side::{Side, has_fork, is_split, open_comparisons};
 use crate::SEATS;
 use crate::chain::Prefix;
 use crate::epoch::Epoch;
@@ -45,9 +45,14 @@ pub(crate) enum Objection {
     Old(Vec<usize>),
 }
 
-/// What each replay so far has found, by the logs that it was of. An audit is tried again and again
-/// while it fails, and an opener that is busy with a long replay may be overtaken by another.
-pub(crate) type Replays = BTreeMap<Vec<Prefix>, Vec<usize>>;
+/// What the auditor has found so far, by the logs that it was given. An audit is tried again and again
+/// while it fails, and an opener that is busy with a long one may be overtaken by another.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Memo {
+    /// Each log is its end, and how many of its entries are settled and proven.
+    counts: BTreeMap<Vec<(Prefix, u64, u64)>, Findings>,
+    replays: BTreeMap<Vec<Prefix>, Vec<usize>>,
+}
 
 /// The era that is to open.
 pub(crate) struct Motion<'a> {
@@ -70,7 +75,7 @@ fn none_asked(inquiries: BTreeMap<(usize, u8), Inquiry>) -> Result<(), Objection
 pub(crate) fn audit(
     zones: &[Vec<&Testimony>],
     motion: &Motion,
-    replays: &mut Replays,
+    memo: &mut Memo,
 ) -> Result<Vec<Opening>, Objection> {
     let disks = zones.iter().enumerate().flat_map(|(at, it)| it.iter().map(move |disk| (at, disk)));
     let inquiries = disks.filter_map(|(zone, disk)| {
@@ -80,7 +85,10 @@ pub(crate) fn audit(
     none_asked(inquiries.collect())?;
 
     let forked = Vec::from_iter((0..zones.len()).filter(|&zone| has_fork(&zones[zone])));
-    let awaited = Vec::from_iter(forked.iter().copied().filter(|&it| zones[it].len() < SEATS));
+    let is_awaited = |zone: &usize| {
+        forked.contains(zone) && zones[*zone].len() < SEATS || is_split(&zones[*zone])
+    };
+    let awaited = Vec::from_iter((0..zones.len()).filter(is_awaited));
     if !awaited.is_empty() && !without!(ForkNeedsThree) {
         return Err(Objection::Awaits(awaited));
     }
@@ -91,7 +99,7 @@ pub(crate) fn audit(
     let mut first_named = None;
     loop {
         let sides = Vec::from_iter(candidates.iter().map(|sides| &sides[0]));
-        let old = match judge(&sides, motion, is_doubted, replays) {
+        let old = match judge(&sides, motion, is_doubted, memo) {
             Err(Objection::Old(old)) => old,
             outcome => return outcome,
         };
@@ -106,7 +114,7 @@ fn judge(
     sides: &[&Side],
     motion: &Motion,
     is_doubted: bool,
-    replays: &mut Replays,
+    memo: &mut Memo,
 ) -> Result<Vec<Opening>, Objection> {
     let strangers = |era| (0..sides.len()).filter(|&zone| !sides[zone].follows(era)).collect();
     let last_used = sides.iter().map(|side| side.last_used).max().unwrap_or_default();
@@ -118,11 +126,11 @@ fn judge(
     }
     let mut is_replayed = is_doubted;
     if let Some(auditor) = motion.by.0.as_ref().filter(|_| !without!(Inputs)) {
-        let Findings { old, doubted } = count(sides, &**auditor);
+        let Findings { old, doubted } = count(sides, &**auditor, memo);
         none_old(old)?;
         is_replayed |= (!doubted.is_empty() && !without!(Unproven)) || are_of_several_eras(sides);
         if is_replayed {
-            let differing = replay(sides, &**auditor, replays)?;
+            let differing = replay(sides, &**auditor, memo)?;
             none_old(if differing.is_empty() || doubted.is_empty() { differing } else { doubted })?;
         }
     }
@@ -137,14 +145,20 @@ fn judge(
     Ok(sides.iter().map(opening).collect())
 }
 
-fn count(sides: &[&Side], auditor: &dyn Auditor) -> Findings {
+fn count(sides: &[&Side], auditor: &dyn Auditor, memo: &mut Memo) -> Findings {
+    let logs = sides.iter().flat_map(|side| {
+        side.bases().map(|(log, it)| (it.end(), it.meta.settled, side.proven(log, it)))
+    });
     let ends = sides.iter().map(|side| {
         Vec::from_iter(side.bases().map(|(log, base)| {
             let unproven = base.end().length.saturating_sub(side.proven(log, base));
             LogEnd { summary: &base.summary, unproven }
         }))
     });
-    auditor.count(&Vec::from_iter(ends))
+    memo.counts
+        .entry(logs.collect())
+        .or_insert_with(|| auditor.count(&Vec::from_iter(ends)))
+        .clone()
 }
 
 /// An era commits the unproven entries that it begins with. That proves nothing to a disk which its
@@ -158,10 +172,10 @@ fn are_of_several_eras(sides: &[&Side]) -> bool {
 fn replay(
     sides: &[&Side],
     auditor: &dyn Auditor,
-    replays: &mut Replays,
+    memo: &mut Memo,
 ) -> Result<Vec<usize>, Objection> {
     let logs = Vec::from_iter(sides.iter().flat_map(|side| side.bases()).map(|(_, it)| it.end()));
-    if let Some(found) = replays.get(&logs) {
+    if let Some(found) = memo.replays.get(&logs) {
         return Ok(found.clone());
     }
     let mut inquiries = BTreeMap::<_, Inquiry>::new();
@@ -175,5 +189,5 @@ fn replay(
         }
     }
     none_asked(inquiries)?;
-    Ok(replays.entry(logs).or_insert(auditor.replay(&exhibits)).clone())
+    Ok(memo.replays.entry(logs).or_insert(auditor.replay(&exhibits)).clone())
 }

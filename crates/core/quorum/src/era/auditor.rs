@@ -33,7 +33,7 @@ pub struct LogEnd<'a> {
     pub unproven: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Findings {
     /// The zones that lack something on which another log rests.
     pub old: Vec<usize>,

@@ -41,7 +41,7 @@ impl Proposal {
     /// Every zone's reports must show the logs that its maker has read, and no further value.
     pub fn check(&self, zones: &[Vec<&Report>], by: &Audit) -> Result<(), Setback> {
         let has_stayed = |(zone, &era): (&Vec<&Report>, &Epoch)| {
-            zone.iter().filter(|it| it.is_current && it.lineage.last() == era).count() >= 2
+            zone.iter().filter(|it| it.standing.is_current && it.lineage.last() == era).count() >= 2
         };
         let mut furthest = BTreeMap::new();
         for (zone, reports) in zones.iter().enumerate() {

@@ -2,8 +2,9 @@
 
 use crate::chain::{Digest, Prefix};
 use crate::claim::Claims;
-use crate::epoch::{Epoch, Starts, Vote};
+use crate::epoch::{Epoch, Vote};
 use crate::lineage::Lineage;
+use crate::standing::Standing;
 use crate::store::LogMeta;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -15,10 +16,7 @@ pub(crate) struct Report {
     /// The start that reports.
     pub attempt: Epoch,
     pub seat: u8,
-    pub starts: Starts,
-    pub is_whole: bool,
-    /// Whether it has served since it started, so that its disk is not an old one.
-    pub is_current: bool,
+    pub standing: Standing,
     pub lineage: Lineage,
     pub logs: Vec<LogReport>,
 }

@@ -65,6 +65,12 @@ pub(super) fn has_fork(zone: &[&Testimony]) -> bool {
     pairs.any(|(a, b)| a.report.lineage.opened == b.report.lineage.opened && differ(a, b))
 }
 
+/// Whether there are just two disks, which may be old and are of two histories. Neither outweighs the other.
+pub(super) fn is_split(zone: &[&Testimony]) -> bool {
+    let is_sure = zone.iter().all(|it| it.report.standing.is_current) || without!(PairAgrees);
+    !is_sure && matches!(zone, [one, other] if !agree(one, other))
+}
+
 /// The disks of a zone that are of one history.
 pub(super) struct Side<'a> {
     disks: Vec<&'a Testimony>,
@@ -88,7 +94,12 @@ impl<'a> Side<'a> {
         let mut sides =
             Vec::from_iter(largest.map(|&set| Self::of(members(set).map(|it| zone[it]).collect())));
         sides.sort_by_key(|side| {
-            Reverse((if without!(Majority) { 0 } else { side.disks.len() }, side.lineage.last()))
+            // A disk that was away when the other two went back is on the sides of both their histories.
+            let is_shared = side.disks.len() > 1 && !without!(BegunLast);
+            let begun_ms =
+                side.lineage.era(side.lineage.last()).filter(|_| is_shared).map(|it| it.unix_ms);
+            let disks = if without!(Majority) { None } else { Some((side.disks.len(), begun_ms)) };
+            Reverse((disks, side.lineage.last()))
         });
         let Some((lineage, used)) = sides.first().map(|it| (it.lineage.clone(), it.last_used))
         else {

@@ -99,6 +99,7 @@ impl Ledger {
     /// Gives up a disk of another history. What takes its place is like a copy from the run's start.
     pub fn set_aside<S: Store>(&mut self, store: &mut S) -> Result<(), S::Error> {
         store.set_aside()?;
+        self.disk.written_off = None;
         self.load(store)?;
         self.commit(store)
     }

@@ -4,6 +4,7 @@ use super::Recorder;
 use super::catch_up::CatchUp;
 use super::opener::PROPOSAL_PATIENCE;
 use super::replica::{Offer, Replica};
+use crate::chain::Prefix;
 use crate::entry::Entry;
 use crate::epoch::{Epoch, Rank};
 use crate::era::audit::Opening;
@@ -11,9 +12,15 @@ use crate::era::ending::{Proposal, Setback};
 use crate::era::report::{Evidence, Inquiry, LogReport, Report};
 use crate::lineage::{Ending, Fate};
 use crate::message::{EraStatus, Stage};
+use crate::standing::Standing;
 use crate::store::{Store, look_up, read_all};
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use core::time::Duration;
+
+/// By log, its last summary, with the end and the settled length that it was of. A large program takes longer to
+/// summarize than an opener waits, and each opener asks again and again.
+pub(super) type Summaries = BTreeMap<usize, ((Prefix, u64), Vec<u8>)>;
 
 impl Recorder {
     /// Tries once to end the plan. That fails if it is not serving, if a zone is no longer in the era
@@ -43,19 +50,22 @@ impl Recorder {
         self.membership.start();
     }
 
+    pub(super) fn standing(&self) -> Standing {
+        Standing { disk: self.ledger.disk, is_current: self.membership.is_current }
+    }
+
     pub(super) fn era_status(&self, your_clock: Duration) -> EraStatus {
         EraStatus {
             attempt: self.attempt,
-            starts: self.ledger.disk.starts,
+            standing: self.standing(),
             stage: self.membership.stage,
             promised: self.highest(),
             accepted: match self.ledger.lineage().fate {
                 Fate::Accepted { era, .. } => Some(era),
                 _ => None,
             },
-            is_current: self.membership.is_current,
+            missed: self.heard.missed(&self.ledger, &self.tuning, self.now),
             is_content: self.membership.is_content(&self.tuning, self.now),
-            doubts: self.ledger.disk.doubts,
             first_opener: self.membership.first_opener(self.now),
             your_clock,
         }
@@ -82,31 +92,36 @@ impl Recorder {
         may_promise && self.has_read_cells
     }
 
-    pub(crate) fn report<S: Store>(&self, store: &mut S) -> Result<Report, S::Error> {
-        let log = |(log, replica): (usize, &Replica)| {
-            let (meta, mut summary) = (*replica.meta(), Vec::new());
-            if let Some(auditor) = &self.audit.0 {
-                let unsettled = read_all(store, log, meta.settled..meta.rank().length)?;
-                summary = auditor.summarize(log, &self.replay(store, log)?, &unsettled);
+    fn summarize<S: Store>(&mut self, store: &mut S) -> Result<(), S::Error> {
+        let Some(auditor) = &self.audit.0 else { return Ok(()) };
+        for (log, replica) in self.ledger.replicas.iter().enumerate() {
+            let of @ (end, settled) = (replica.ranked(), replica.meta().settled);
+            if self.summaries.get(&log).is_none_or(|it| it.0 != of) {
+                let unsettled = read_all(store, log, settled..end.length)?;
+                let summary = auditor.summarize(log, &self.replay(store, log)?, &unsettled);
+                self.summaries.insert(log, (of, summary));
             }
-            Ok(LogReport {
-                meta,
-                settled: replica.settled().digest,
-                end: replica.ranked().digest,
-                receipt: self.ledger.receipts[log],
-                claims: self.heard_claims.claims[log].clone(),
-                summary,
-            })
+        }
+        Ok(())
+    }
+
+    pub(crate) fn report<S: Store>(&mut self, store: &mut S) -> Result<Report, S::Error> {
+        self.summarize(store)?;
+        let log = |(log, replica): (usize, &Replica)| LogReport {
+            meta: *replica.meta(),
+            settled: replica.settled().digest,
+            end: replica.ranked().digest,
+            receipt: self.ledger.receipts[log],
+            claims: self.heard_claims.claims[log].clone(),
+            summary: self.summaries.get(&log).map(|it| it.1.clone()).unwrap_or_default(),
         };
         Ok(Report {
             era: self.membership.promised,
             attempt: self.attempt,
             seat: self.membership.address.seat,
-            starts: self.ledger.disk.starts,
-            is_whole: self.ledger.disk.whole,
-            is_current: self.membership.is_current,
+            standing: self.standing(),
             lineage: self.ledger.lineage().clone(),
-            logs: self.ledger.replicas.iter().enumerate().map(log).collect::<Result<_, _>>()?,
+            logs: self.ledger.replicas.iter().enumerate().map(log).collect(),
         })
     }
 

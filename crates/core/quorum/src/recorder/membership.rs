@@ -8,7 +8,7 @@ use super::turns::Place;
 use super::{Ledger, RecorderPhase, Tuning};
 use crate::SEATS;
 use crate::epoch::{Epoch, Instance};
-use crate::era::audit::Replays;
+use crate::era::audit::Memo;
 use crate::era::auditor::Audit;
 use crate::era::ending::{Proposal, Setback};
 use crate::lineage::Ending;
@@ -26,7 +26,7 @@ pub(super) struct Membership {
     pub address: Address,
     scope: Scope,
     pub stage: Stage,
-    /// Whether it has served since it started, so that its disk is not an old one.
+    /// As in its [standing](crate::standing::Standing).
     pub is_current: bool,
     /// The last era that this start has promised.
     pub promised: Epoch,
@@ -51,7 +51,7 @@ pub(super) struct Membership {
     opener: Option<Opener>,
     /// How many this boot has had.
     openers: u64,
-    replays: Replays,
+    memo: Memo,
     /// The last era in which it has asked for an ending to be accepted.
     proposed: Epoch,
     pub setback: Setback,
@@ -89,7 +89,7 @@ impl Membership {
             hindrance: Hindrance::default(),
             opener: None,
             openers: 0,
-            replays: Replays::new(),
+            memo: Memo::default(),
             proposed: Epoch::default(),
             setback: Setback::Interrupted,
             scope,
@@ -168,7 +168,7 @@ impl Membership {
 
     pub fn open(&mut self, era: Epoch) {
         (self.stage, self.is_current) = (Stage::Open { era }, true);
-        (self.hindrance, self.replays, self.first_opener, self.later_era) = Default::default();
+        (self.hindrance, self.memo, self.first_opener, self.later_era) = Default::default();
         self.place = Place::new(self.address, None, Duration::ZERO);
         self.opener.take_if(|opener| opener.is_canvassing());
     }
@@ -289,7 +289,7 @@ impl Membership {
         if let Some(peer) = ledger.peer(from).filter(|_| self.stage != Stage::Starting) {
             self.peers[peer] = Some((era_status.clone(), now));
             self.awaited[peer].take_if(|it| it.start <= sent);
-            if era_status.starts[ledger.seat] > ledger.disk.starts[ledger.seat] {
+            if era_status.standing.disk.starts[ledger.seat] > ledger.disk.starts[ledger.seat] {
                 return Verdict::StartAgain;
             }
         }
@@ -325,7 +325,7 @@ impl Membership {
             }
         }
         let Some(opener) = &mut self.opener else { return Verdict::Stay };
-        let outcome = opener.advance((audit, &mut self.replays), tuning, now, unix_ms);
+        let outcome = opener.advance((audit, &mut self.memo), tuning, now, unix_ms);
         self.setback = opener.setback.unwrap_or(self.setback);
         match outcome {
             Outcome::Going if opener.is_ending() => self.proposed = opener.era(),
@@ -338,7 +338,7 @@ impl Membership {
     }
 
     /// No two openers share one. It is a home's, so that homes ask first in the new era.
-    fn next_nonce(&mut self, boot: Epoch) -> u64 {
+    pub fn next_nonce(&mut self, boot: Epoch) -> u64 {
         self.openers += 1;
         let member = self.member(self.address).unwrap_or(0) as u64;
         Instance::Home.mark(boot.nonce.wrapping_add(self.openers << 16 | member))
@@ -377,7 +377,7 @@ impl Membership {
     pub fn forget_polls(&mut self) {
         (self.peers, self.opener, self.hindrance) = Default::default();
         self.clocks.fill(Default::default());
-        (self.openers, self.polled, self.replays) = Default::default();
+        (self.openers, self.polled, self.memo) = Default::default();
         self.first_opener = None;
         self.led_until = Duration::ZERO;
     }

@@ -2,6 +2,7 @@
 //!
 //! Nothing leaves a recorder, in a cell, a message or a served length, before it is on disk.
 
+mod caretaker;
 mod catch_up;
 mod cells;
 mod detector;
@@ -13,7 +14,9 @@ mod opener;
 mod replica;
 mod start;
 mod turns;
+mod write_off;
 
+pub(crate) use caretaker::Pledge;
 pub use detector::longest_time_out;
 
 use crate::chain::Prefix;
@@ -22,21 +25,25 @@ use crate::epoch::Epoch;
 use crate::era::auditor::Audit;
 use crate::lineage::Fate;
 use crate::message::{Address, Answer, OpenPeer, Question, Reply, Request, Route, Stage};
+use crate::standing::Standing;
 use crate::store::Store;
 use crate::wiring::RecorderWiring;
 use alloc::boxed::Box;
 use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
+use caretaker::Caretaker;
 use catch_up::CatchUp;
 use cells::Cells;
 use core::time::Duration;
 use ledger::{HeardClaims, Ledger};
+use marking::Summaries;
 use membership::{Membership, Verdict};
 use opener::Scope;
 use port::Port;
 use serde::{Deserialize, Serialize};
 use start::Start;
+use write_off::Heard;
 
 /// A recorder whose steps are this far apart may have been put back with its memory (rule 11).
 pub const ABSENCE: Duration = Duration::from_secs(1);
@@ -58,6 +65,12 @@ pub struct Tuning {
     pub patience: Duration,
     /// The longest time between two beats of a writer that is on time, on a direct route.
     pub beat_gap: Duration,
+    /// How long a recorder may be silent before the other two write it off.
+    pub write_off: Duration,
+    /// How long a start that could do with one peer waits for the other.
+    pub third_peer: Duration,
+    /// How long a writer's start may keep a recorder from counting the log.
+    pub orphan: Duration,
 }
 
 impl Tuning {
@@ -77,6 +90,9 @@ impl Default for Tuning {
             poll: Duration::from_millis(200),
             patience: Duration::from_millis(700),
             beat_gap: Duration::from_millis(28),
+            write_off: Duration::from_secs(5),
+            third_peer: Duration::from_secs(2),
+            orphan: Duration::from_secs(3),
         }
     }
 }
@@ -152,6 +168,7 @@ pub struct Recorder {
     /// None unless its stage is `Starting`.
     start: Option<Start>,
     membership: Membership,
+    heard: Heard,
     heard_claims: HeardClaims,
     /// Whether that has all that its cells have held since it was last open.
     has_read_cells: bool,
@@ -163,6 +180,8 @@ pub struct Recorder {
     /// How far that is behind the caller's clock. None before the first step.
     absences: Option<Duration>,
     catch_up: CatchUp,
+    caretaker: Caretaker,
+    summaries: Summaries,
     /// While it is marked, the length with which each log begins the era.
     bases: Vec<u64>,
     cells: Cells,
@@ -188,6 +207,7 @@ impl Recorder {
                 address,
                 Scope { linked: wiring.linked.clone(), count: wiring.zones },
             ),
+            heard: Heard::default(),
             heard_claims: HeardClaims::new(logs),
             has_read_cells: false,
             audit: Audit::default(),
@@ -195,6 +215,8 @@ impl Recorder {
             unix_ms: 0,
             absences: None,
             catch_up: CatchUp::new(logs),
+            caretaker: Caretaker::default(),
+            summaries: Summaries::new(),
             bases: Vec::new(),
             cells: Cells::new(wiring, tuning.beat_gap),
             replies: Vec::new(),
@@ -223,6 +245,13 @@ impl Recorder {
         self
     }
 
+    /// Tells it that its disk is as an earlier boot left it, which [was current](Self::is_current).
+    /// Only memory that has outlasted that boot can know (rule 20).
+    pub fn continuing(mut self) -> Self {
+        self.membership.is_current = self.ledger.disk.has_served;
+        self
+    }
+
     /// Before each step, for statuses to show, so that writers can tell it the ages of their values.
     pub fn set_clock(&mut self, clock: i64) {
         self.ledger.clock = Some(clock);
@@ -236,6 +265,16 @@ impl Recorder {
             None if self.membership.is_open() => RecorderPhase::Serving,
             None => self.membership.phase(),
         }
+    }
+
+    /// Whether its disk is known not to be an old one.
+    pub fn is_current(&self) -> bool {
+        self.membership.is_current
+    }
+
+    /// The seat of a peer that it has written off (rule 19).
+    pub fn written_off(&self) -> Option<u8> {
+        self.ledger.disk.written_off
     }
 
     /// The era in which it serves.
@@ -271,7 +310,9 @@ impl Recorder {
             if this.ending().is_some() {
                 return this.ledger.commit(store).map(|()| Vec::new());
             }
+            let mut to_both = Vec::new();
             if this.membership.takes_entries(now) {
+                to_both = this.find_orphans();
                 this.cells.elect(port, &mut this.ledger, now);
                 if !this.cells.sample_writers(port, store, &mut this.ledger, &mut this.catch_up)? {
                     this.doubt();
@@ -290,7 +331,7 @@ impl Recorder {
             {
                 this.start_again();
             }
-            let mut requests = this.requests(store)?;
+            let mut requests = this.requests(store, &to_both)?;
             let own = this.membership.address;
             for request in requests.extract_if(.., |request| request.to() == own) {
                 let reply = this.answer(store, &request)?;
@@ -315,20 +356,24 @@ impl Recorder {
         }
         self.unless_stopped(|this| {
             let clock = this.membership.note(route, question, &this.ledger, &this.tuning, this.now);
+            peer.into_iter().for_each(|peer| this.heard.note(peer, this.now));
+            let standing = this.standing();
             let Self { ledger, .. } = this;
             let answer = match *question {
-                Question::Starts | Question::Survey { .. } | Question::Fetch(_)
+                Question::Starts
+                | Question::Survey { .. }
+                | Question::Fetch(_)
+                | Question::Pledge { .. }
                     if peer.is_none() =>
                 {
                     return Ok(None);
                 }
-                Question::Starts => Some(Answer::Starts(ledger.disk)),
+                Question::Starts => Some(Answer::Starts(standing)),
                 Question::Survey { start, ref settled } => {
-                    // Rule 8: from here on, no word of ours counts with one of an earlier start.
-                    let known = &mut ledger.disk.starts[usize::from(route.from.seat)];
-                    *known = start.max(*known);
+                    ledger.disk.note_start(route.from.seat, start);
+                    let standing = Standing { disk: ledger.disk, ..standing };
                     let open = this.membership.is_open().then(|| open_peer(ledger, store, settled));
-                    Some(Answer::Survey(ledger.disk, ledger.metas(), open.transpose()?))
+                    Some(Answer::Survey(standing, ledger.metas(), open.transpose()?))
                 }
                 Question::Fetch(ref wants) => {
                     let suffixes = catch_up::supply(ledger, store, wants, this.tuning.reply_bytes)?;
@@ -337,6 +382,7 @@ impl Recorder {
                     let answer = Answer::Fetch { era, has_opened, suffixes };
                     return Ok(Some(Reply { route, answer }));
                 }
+                Question::Pledge { log, era, epoch } => this.pledge(log, era, epoch),
                 Question::Poll | Question::Canvass { .. } => {
                     return Ok(Some(Reply {
                         route,
@@ -414,6 +460,7 @@ impl Recorder {
     fn take_replies<S: Store>(&mut self, store: &mut S) -> Result<(), S::Error> {
         for Reply { route, answer } in core::mem::take(&mut self.replies) {
             if route.from == self.membership.address
+                && self.membership.member(route.to).is_some()
                 && self.ending().is_none()
                 && (route.attempt == self.attempt || without!(FreshNonce))
             {
@@ -434,7 +481,8 @@ impl Recorder {
             return Ok(());
         };
         let is_complete = ledger.is_complete(store)?;
-        match start.advance(ledger, &mut self.catch_up, is_complete) {
+        let is_current = &mut membership.is_current;
+        match start.advance(ledger, is_current, &mut self.catch_up, is_complete) {
             start::Progress::Going => {}
             start::Progress::Again => self.start_again(),
             start::Progress::OtherHistory => self.set_aside(store)?,
@@ -453,7 +501,9 @@ impl Recorder {
         route: Route,
         answer: Answer,
     ) -> Result<(), S::Error> {
-        match (answer, self.ledger.peer(route.to)) {
+        let peer = self.ledger.peer(route.to);
+        peer.into_iter().for_each(|peer| self.heard.note(peer, self.now));
+        match (answer, peer) {
             (Answer::Fetch { era, has_opened, suffixes }, Some(peer)) => {
                 // Ranks compare only within one history, and a closed recorder's logs stand still.
                 let is_copying = self.start.as_ref().is_none_or(Start::is_copying)
@@ -479,11 +529,15 @@ impl Recorder {
             (answer @ (Answer::Starts(_) | Answer::Survey(..)), Some(peer)) => {
                 self.start.iter_mut().for_each(|start| start.hear(peer, &answer, &self.ledger));
             }
+            (Answer::Pledge(pledge), Some(peer)) => self.adopt(peer, pledge),
             (answer, peer) => {
                 let Self { membership, ledger, tuning, now, .. } = self;
                 let verdict = membership.hear(route, &answer, ledger, tuning, *now);
                 self.obey(verdict);
-                peer.into_iter().for_each(|peer| self.fetch_bases(peer));
+                if let (Some(peer), Answer::EraStatus(status)) = (peer, &answer) {
+                    self.fetch_bases(peer);
+                    self.write_off_with(peer, status);
+                }
             }
         }
         Ok(())
@@ -511,11 +565,16 @@ impl Recorder {
     }
 
     fn open(&mut self) {
-        (self.start, self.has_read_cells) = (None, false);
-        self.ledger.disk.has_served = true;
+        (self.start, self.has_read_cells, self.caretaker, self.summaries) = Default::default();
+        (self.ledger.disk.has_served, self.heard) = (true, Heard::since(self.now));
         self.membership.open(self.ledger.lineage().opened);
         self.catch_up = CatchUp::new(self.ledger.replicas.len());
         self.cells.revisit_all();
+    }
+
+    /// Whether some answer of one peer would be enough for a start.
+    pub(crate) fn may_skip_a_peer(&self) -> bool {
+        self.membership.is_current || self.ledger.disk.written_off.is_some()
     }
 
     fn set_aside<S: Store>(&mut self, store: &mut S) -> Result<(), S::Error> {
@@ -531,14 +590,20 @@ impl Recorder {
         self.catch_up = CatchUp::new(self.ledger.replicas.len());
     }
 
-    fn requests<S: Store>(&mut self, store: &mut S) -> Result<Vec<Request>, S::Error> {
+    fn requests<S: Store>(
+        &mut self,
+        store: &mut S,
+        to_both: &[Question],
+    ) -> Result<Vec<Request>, S::Error> {
+        let may_skip = self.may_skip_a_peer();
         let Self { ledger, tuning, now, .. } = self;
         let mut to_peers = Vec::new();
         if self.membership.stage != Stage::Closed {
             to_peers = self.catch_up.questions(ledger, store, tuning, *now)?;
         }
+        to_peers.extend(to_both.iter().flat_map(|it| [0, 1].map(|peer| (peer, it.clone()))));
         if let Some(start) = &mut self.start {
-            to_peers.extend(start.questions(ledger, tuning, *now));
+            to_peers.extend(start.questions(ledger, may_skip, tuning, *now));
         }
         let to_peers = to_peers.into_iter().map(|(peer, it)| (ledger.address_of(peer), it));
         let questions = to_peers.chain(self.membership.questions(ledger, tuning, *now));
@@ -573,6 +638,11 @@ impl Recorder {
         self.heard_claims = HeardClaims::new(self.ledger.replicas.len());
     }
 
+    /// As if it had just heard that its partner misses that seat too.
+    pub(crate) fn write_off(&mut self, seat: u8, partner: &crate::DiskMeta) {
+        self.ledger.disk.write_off(seat, partner);
+    }
+
     pub(crate) fn forget_polls(&mut self) {
         self.membership.forget_polls();
         self.replies.clear();
@@ -583,6 +653,7 @@ impl Recorder {
     pub(crate) fn forget_samples(&mut self, wiring: &RecorderWiring) {
         self.cells = Cells::new(wiring, self.tuning.beat_gap);
         self.cells.revisit_all();
+        self.caretaker = Caretaker::default();
         self.ledger.replicas.iter_mut().for_each(replica::Replica::forget_comparison);
         match self.membership.is_open() {
             false => self.catch_up.forget_requests(),

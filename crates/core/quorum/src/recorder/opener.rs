@@ -10,13 +10,14 @@
 
 use super::Tuning;
 use crate::SEATS;
-use crate::epoch::{Epoch, Rank, Vote, quorums};
-use crate::era::audit::{Motion, Objection, Opening, Replays, audit};
+use crate::epoch::Epoch;
+use crate::era::audit::{Memo, Motion, Objection, Opening, audit};
 use crate::era::auditor::Audit;
 use crate::era::ending::{Proposal, Setback, pending};
 use crate::era::report::{Inquiry, Report, Testimony};
 use crate::lineage::Ending;
 use crate::message::{Address, Answer, EraStatus, Hindrance, Question, Stage};
+use crate::standing::{Standing, is_quorum, pairs};
 use alloc::vec;
 use alloc::vec::Vec;
 use core::time::Duration;
@@ -117,17 +118,16 @@ impl Member {
     }
 }
 
-/// Whether a zone's reports have every entry that it has committed. It takes two disks that cannot
-/// be old, or all three.
-fn is_quorum(zone: &[Member]) -> bool {
-    let pairs = |counts: fn(&Report) -> bool| {
-        let vote = |seat: usize| zone[seat].report().filter(|it| counts(it));
-        let votes = [0, 1, 2]
-            .map(|it| vote(it).map(|it| Vote { starts: it.starts, rank: Rank::default() }));
-        quorums(votes).count()
-    };
-    pairs(|it| it.is_current || without!(AllThreeReport)) > 0
-        || (pairs(|_| true) == SEATS && (pairs(|it| it.is_whole) > 0 || without!(TwoWholeDisks)))
+/// By seat, the standing that `of` gives for each of a zone's members.
+fn standings(
+    zone: &[Member],
+    of: impl Fn(&Member) -> Option<Standing>,
+) -> [Option<Standing>; SEATS] {
+    core::array::from_fn(|seat| of(&zone[seat]))
+}
+
+fn has_reported(zone: &[Member]) -> bool {
+    is_quorum(standings(zone, |it| Some(it.report()?.standing)))
 }
 
 impl Opener {
@@ -206,7 +206,7 @@ impl Opener {
         let member = &mut self.members[SEATS * place + usize::from(from.seat)];
         match answer {
             Answer::EraStatus(era_status) => {
-                self.is_doubted |= era_status.doubts;
+                self.is_doubted |= era_status.standing.disk.doubts;
                 if self.round == Round::Canvass {
                     let was_first = self.is_first;
                     if is_in_first_zone {
@@ -262,7 +262,7 @@ impl Opener {
 
     pub fn advance(
         &mut self,
-        by: (&Audit, &mut Replays),
+        by: (&Audit, &mut Memo),
         tuning: &Tuning,
         now: Duration,
         unix_ms: u64,
@@ -271,8 +271,12 @@ impl Opener {
             self.span_linked();
         }
         let (era, is_late) = (self.era, now >= self.moved_at + tuning.patience * self.back_off);
-        let is_marked =
-            |zone: &[Member]| zone.iter().filter(|it| it.missing(era) == Some(0)).count() >= 2;
+        let is_marked = |zone: &[Member]| {
+            let marked = |it: &Member| {
+                it.report().filter(|_| it.missing(era) == Some(0)).map(|it| it.standing)
+            };
+            pairs(standings(zone, marked)).next().is_some()
+        };
         let is_canvassed =
             self.is_canvassing() && now >= self.moved_at && self.silent(tuning, now).is_empty();
         let is_asking = self.members.iter().any(|member| member.inquiry.is_some());
@@ -293,7 +297,7 @@ impl Opener {
                 return Outcome::Stuck;
             }
             Round::Canvass => {}
-            Round::Promise(has_news @ true) if zones().all(is_quorum) && !is_asking => {
+            Round::Promise(has_news @ true) if zones().all(has_reported) && !is_asking => {
                 *has_news = false;
                 if !self.end(by.0, now) {
                     self.audit(by, tuning, now, unix_ms);
@@ -316,7 +320,7 @@ impl Opener {
                     return Outcome::Done;
                 }
             }
-            _ if is_late || (self.highest > era && !zones().all(is_quorum)) => {
+            _ if is_late || (self.highest > era && !zones().all(has_reported)) => {
                 self.back_off = MAX_BACK_OFF.min(self.back_off << u32::from(is_late));
                 self.canvass_again(now, now);
             }
@@ -348,7 +352,7 @@ impl Opener {
 
     fn audit(
         &mut self,
-        (by, replays): (&Audit, &mut Replays),
+        (by, memo): (&Audit, &mut Memo),
         tuning: &Tuning,
         now: Duration,
         unix_ms: u64,
@@ -357,7 +361,7 @@ impl Opener {
         let zones = zones.map(|zone| zone.iter().filter_map(|it| it.testimony.as_ref()).collect());
         let motion = Motion { id: self.era, unix_ms, by, is_doubted: self.is_doubted };
         let numbers = |places: Vec<usize>| places.into_iter().map(|it| self.zones[it]).collect();
-        self.objected = match audit(&Vec::from_iter(zones), &motion, replays) {
+        self.objected = match audit(&Vec::from_iter(zones), &motion, memo) {
             Ok(openings) => {
                 invariant!(openings.len() == self.zones.len(), "an era spans every linked zone");
                 let is_last = |opening: &Opening| opening.lineage.last() == self.era;
@@ -396,17 +400,15 @@ impl Opener {
     /// The zones in which too few recorders have lately been ready to report.
     fn silent(&self, tuning: &Tuning, now: Duration) -> Vec<u32> {
         let is_silent = |number: u32, zone: &[Member]| {
-            let heard = zone.iter().filter_map(|member| member.era_status.as_ref());
-            let ready =
-                heard.filter(|(it, at)| it.stage != Stage::Starting && now < *at + tuning.patience);
-            let current = ready.clone().filter(|(it, _)| it.is_current || without!(AllThreeReport));
-            match &self.proposal {
-                None => ready.count() < SEATS && current.count() < 2,
-                Some(Proposal { eras, .. }) => {
-                    let open = Stage::Open { era: eras[number as usize] };
-                    current.filter(|(it, _)| it.stage == open || without!(EndingEra)).count() < 2
-                }
-            }
+            let is_ready = |status: &EraStatus| match &self.proposal {
+                None => status.stage != Stage::Starting,
+                Some(_) if without!(EndingEra) => status.standing.is_current,
+                Some(it) => status.stage == Stage::Open { era: it.eras[number as usize] },
+            };
+            !is_quorum(standings(zone, |member| {
+                let (status, at) = member.era_status.as_ref()?;
+                (is_ready(status) && now < *at + tuning.patience).then_some(status.standing)
+            }))
         };
         let zones = self.zones.iter().zip(self.members.chunks(SEATS));
         zones

@@ -280,6 +280,11 @@ impl Replica {
         self.owed.is_some_and(|owed| self.meta.settled >= owed.length)
     }
 
+    /// Whether it knows that it has yet to settle some entries before it vouches.
+    pub fn is_owing(&self) -> bool {
+        self.owed.is_some() && !self.vouches()
+    }
+
     pub fn is_about_to_skip(&self) -> bool {
         self.unsaved.as_ref().is_some_and(|splice| splice.skips)
     }

@@ -3,13 +3,16 @@
 //! It asks both peers for its last start number, stores the next, and has both store that and say
 //! what they hold. If both are open in one era, it copies until each of its logs is as good as
 //! theirs. Otherwise it copies nothing, and is closed (rules 7, 8, 9 and 11).
+//!
+//! If one peer stays silent, the other is enough where the two are sure to have all (rules 19 and 20).
 
 use super::catch_up::CatchUp;
 use super::{Ledger, RecorderPhase, Tuning};
 use crate::epoch::Rank;
 use crate::lineage::Lineage;
 use crate::message::{Answer, OpenPeer, Question};
-use crate::store::{DiskMeta, LogMeta};
+use crate::standing::Standing;
+use crate::store::LogMeta;
 use alloc::vec::Vec;
 use core::time::Duration;
 
@@ -17,8 +20,13 @@ use core::time::Duration;
 pub(super) struct Start {
     round: Round,
     /// Each peer's answer in this round. Copying goes by the survey's.
-    heard: [Option<(DiskMeta, Vec<LogMeta>)>; 2],
+    heard: [Option<(Standing, Vec<LogMeta>)>; 2],
     ask_at: Duration,
+    /// When it first asked, and whether it has since waited long enough for both to answer.
+    began: Option<Duration>,
+    has_waited: bool,
+    /// The peer that it does without.
+    skipped: Option<usize>,
     /// The seats with whole disks, if they were too few when last counted.
     too_few: Option<Vec<u8>>,
     /// The peers that the survey found open.
@@ -65,12 +73,12 @@ impl Start {
 
     pub fn hear(&mut self, peer: usize, answer: &Answer, ledger: &Ledger) {
         self.heard[peer] = match (self.round, answer) {
-            (Round::Starts, Answer::Starts(disk)) => Some((*disk, Vec::new())),
-            (Round::Survey, Answer::Survey(disk, logs, open))
-                if logs.len() == ledger.replicas.len() =>
+            (Round::Starts, Answer::Starts(standing)) => Some((*standing, Vec::new())),
+            (Round::Survey, Answer::Survey(standing, logs, open))
+                if logs.len() == ledger.replicas.len() && self.skipped != Some(peer) =>
             {
                 self.open[peer] = open.clone().filter(|it| it.lacks.len() == logs.len());
-                Some((*disk, logs.clone()))
+                Some((*standing, logs.clone()))
             }
             _ => return,
         };
@@ -79,17 +87,31 @@ impl Start {
     pub fn advance(
         &mut self,
         ledger: &mut Ledger,
+        is_current: &mut bool,
         catch_up: &mut CatchUp,
         is_complete: bool,
     ) -> Progress {
         if without!(Merge) && self.round == Round::Survey && ledger.disk.whole {
             self.heard.iter_mut().flatten().for_each(|(_, logs)| logs.fill(LogMeta::default()));
         }
-        let [Some((one, _)), Some((other, _))] = self.heard else { return Progress::Going };
+        let own = Standing { disk: ledger.disk, is_current: *is_current };
+        match self.round {
+            Round::Starts if self.has_waited => {
+                let suffices = |silent: &usize| self.suffices(1 - silent, ledger, own);
+                self.skipped = (0..2).filter(|&it| self.heard[it].is_none()).find(suffices);
+            }
+            Round::Survey => self.drop_outdated(ledger),
+            _ => {}
+        }
+        if self.unheard().next().is_some() {
+            return Progress::Going;
+        }
         let seat = ledger.seat;
-        let known_start = one.starts[seat].max(other.starts[seat]);
-        let disks = [(seat, ledger.disk), (ledger.peers[0], one), (ledger.peers[1], other)];
-        let whole = disks.iter().filter(|(_, disk)| disk.whole).map(|(seat, _)| *seat as u8);
+        let peers = ledger.peers.into_iter().zip(&self.heard);
+        let peers = peers.filter_map(|(seat, it)| Some((seat, it.as_ref()?.0.disk)));
+        let known_start = peers.clone().map(|(_, disk)| disk.starts[seat]).max().unwrap_or(0);
+        let disks = [(seat, ledger.disk)].into_iter().chain(peers);
+        let whole = disks.filter(|(_, disk)| disk.whole).map(|(seat, _)| seat as u8);
         let too_few = whole.clone().count() < 2 && !without!(TwoWholeDisks);
         self.too_few = too_few.then(|| whole.collect());
         match self.round {
@@ -99,17 +121,24 @@ impl Start {
                 ledger.remember_receipts();
                 let own = &mut ledger.disk.starts[seat];
                 (*own, ledger.disk.has_served) = (known_start.max(*own).saturating_add(1), false);
-                *self = Self { round: Round::Survey, ..Self::default() };
+                *is_current &= self.skipped.is_some() && known_start == *own - 1;
+                *self = Self { round: Round::Survey, skipped: self.skipped, ..Self::default() };
             }
             Round::Survey if too_few => return Progress::Again,
             Round::Survey if known_start > ledger.disk.starts[seat] => return Progress::Again,
+            Round::Survey if self.skipped.is_some_and(|it| !self.suffices(1 - it, ledger, own)) => {
+                return Progress::Again;
+            }
             Round::Survey => {
-                self.take_promises(ledger);
-                let Some(lineage) = self.peers_era().filter(|_| !ledger.disk.doubts) else {
+                self.take_promises(ledger, own);
+                let Some(lineage) = self.peers_era(ledger).filter(|_| !ledger.disk.doubts) else {
                     return Progress::Closed;
                 };
-                if !self.may_keep_disk(ledger, &lineage) {
-                    return Progress::OtherHistory;
+                match self.may_keep_disk(ledger, &lineage) {
+                    true => {}
+                    // It may have committed with the silent peer what the other has yet to copy.
+                    false if self.skipped.is_some() => return Progress::Closed,
+                    false => return Progress::OtherHistory,
                 }
                 ledger.set_lineage(lineage);
                 self.begin_copy(ledger, catch_up);
@@ -138,9 +167,39 @@ impl Start {
         Progress::Rejoined
     }
 
-    /// The lineage of the era in which both peers are open.
-    fn peers_era(&self) -> Option<Lineage> {
+    /// Whether this peer's answer is all that it needs.
+    fn suffices(&self, peer: usize, ledger: &Ledger, own: Standing) -> bool {
+        let Some((theirs, _)) = &self.heard[peer] else { return false };
+        let seat = ledger.seat;
+        let are_in_step = theirs.disk.starts[seat] == own.disk.starts[seat]
+            && own.disk.written_off != Some(ledger.peers[peer] as u8);
+        own.is_paired_with(theirs) || (own.suffices_with(theirs) && are_in_step)
+    }
+
+    /// A peer that has started again since it answered may have lost that answer, and need not have
+    /// asked this recorder. It is asked once more.
+    fn drop_outdated(&mut self, ledger: &Ledger) {
+        for peer in 0..2 {
+            let (Some((its, _)), Some((others, _))) = (&self.heard[peer], &self.heard[1 - peer])
+            else {
+                return;
+            };
+            let seat = ledger.peers[peer];
+            let has_restarted = others.disk.starts[seat] > its.disk.starts[seat]
+                && others.disk.written_off != Some(seat as u8);
+            if has_restarted && !without!(AnswersCountTogether) {
+                (self.heard[peer], self.open[peer], self.ask_at) = Default::default();
+            }
+        }
+    }
+
+    /// The lineage of the era in which both peers are open. Beside one peer, only its own disk can
+    /// show that it has not begun a later era with the other.
+    fn peers_era(&self, ledger: &Ledger) -> Option<Lineage> {
         match &self.open {
+            [one, other] if self.skipped.is_some() => {
+                one.as_ref().or(other.as_ref()).filter(|it| it.lineage == *ledger.lineage())
+            }
             [Some(one), Some(other)] if one.lineage.opened == other.lineage.opened => Some(one),
             [one, other] if without!(BothPeersOpen) => one.as_ref().or(other.as_ref()),
             _ => None,
@@ -160,9 +219,13 @@ impl Start {
         has_it && peers.admits(ledger.lineage(), ledger.metas().iter().map(|it| it.epoch))
     }
 
-    fn take_promises(&self, ledger: &mut Ledger) {
-        for (disk, logs) in self.heard.iter().flatten() {
-            for (own, known) in ledger.disk.starts.iter_mut().zip(disk.starts) {
+    fn take_promises(&self, ledger: &mut Ledger, own: Standing) {
+        for (theirs, logs) in self.heard.iter().flatten() {
+            // On an old disk, the write-off may be one that has ended.
+            if !(self.skipped.is_some() && own.is_paired_with(theirs) || without!(OldWriteOff)) {
+                ledger.disk.written_off = None;
+            }
+            for (own, known) in ledger.disk.starts.iter_mut().zip(theirs.disk.starts) {
                 *own = known.max(*own);
             }
             for (log, meta) in logs.iter().enumerate().filter(|_| !without!(MergePromises)) {
@@ -173,7 +236,8 @@ impl Start {
 
     fn begin_copy(&mut self, ledger: &mut Ledger, catch_up: &mut CatchUp) {
         self.round = Round::Copy;
-        for (peer, (_, logs)) in self.heard.iter().flatten().enumerate() {
+        for (peer, heard) in self.heard.iter().enumerate() {
+            let Some((_, logs)) = heard else { continue };
             for (log, meta) in logs.iter().enumerate() {
                 ledger.touch(log).begin_merge(self.best(log));
                 catch_up.note(peer, log, meta.rank());
@@ -188,15 +252,19 @@ impl Start {
     }
 
     fn unheard(&self) -> impl Iterator<Item = usize> {
-        (0..2).filter(|&peer| self.heard[peer].is_none())
+        (0..2).filter(|&peer| self.heard[peer].is_none() && self.skipped != Some(peer))
     }
 
     pub fn questions(
         &mut self,
         ledger: &Ledger,
+        may_skip: bool,
         tuning: &Tuning,
         now: Duration,
     ) -> Vec<(usize, Question)> {
+        if self.round == Round::Starts && may_skip {
+            self.has_waited = now >= *self.began.get_or_insert(now) + tuning.third_peer;
+        }
         if now < self.ask_at {
             return Vec::new();
         }
@@ -208,6 +276,9 @@ impl Start {
                 settled: ledger.settled(),
             },
         };
-        self.unheard().map(|peer| (peer, question.clone())).collect()
+        // A peer that was not enough may have become so.
+        let asked = Vec::from_iter(self.unheard());
+        let asked = if self.has_waited { &[0, 1] } else { &asked[..] };
+        asked.iter().map(|&peer| (peer, question.clone())).collect()
     }
 }

@@ -10,19 +10,19 @@ use core::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Place {
     /// When it last went to the back, in milliseconds on this recorder's clock.
-    yielded_at: Option<i64>,
+    yielded_at: Option<i128>,
     pub address: Address,
 }
 
 impl Place {
     /// A message's delay only makes its sender seem further back, so no two wait for each other.
     pub fn new(address: Address, rested: Option<Duration>, now: Duration) -> Self {
-        let yielded_at = rested.map(|it| now.as_millis() as i64 - it.as_millis() as i64);
+        let yielded_at = rested.map(|it| now.as_millis() as i128 - it.as_millis() as i128);
         Self { yielded_at, address }
     }
 
     pub fn rested(self, now: Duration) -> Option<Duration> {
-        self.yielded_at.map(|at| Duration::from_millis((now.as_millis() as i64 - at) as u64))
+        self.yielded_at.map(|at| Duration::from_millis((now.as_millis() as i128 - at) as u64))
     }
 
     /// Whether `other` should wait while this one canvasses, even if it has yet to ask for a turn.

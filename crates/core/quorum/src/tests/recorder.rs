@@ -1,4 +1,5 @@
 use super::disk::Disk;
+use super::rules::{Rule, removing};
 use super::wires::End;
 use super::zone::{Load, Message, Zone};
 use crate::message::{Answer, Question};
@@ -158,6 +159,33 @@ fn a_controller_that_dies_as_it_starts_leaves_all_served() {
     (0..SEATS).for_each(|seat| zone.boot_recorder(seat));
     zone.run(5);
     assert!((0..SEATS).all(|seat| has_caught_up(&zone, seat) && zone.recorder(seat).vouches(0)));
+}
+
+/// One recorder alone has the last entry when the next boot gets its promises, and dies.
+fn counts_after_a_start_that_never_ends() -> bool {
+    let mut zone = Zone::running(1, 1);
+    zone.cuts = vec![(End::Writer(0), End::Recorder(1)), (End::Writer(0), End::Recorder(2))];
+    zone.run(1);
+    zone.boot_controller(0);
+    zone.cuts.clear();
+    zone.run(1);
+    zone.controllers[0] = None;
+    for seat in 0..SEATS {
+        zone.boot_recorder(seat);
+        zone.run_until(10, |zone| zone.is_serving(seat));
+    }
+    zone.run(250);
+    let counts = (0..SEATS).all(|seat| zone.recorder(seat).vouches(0));
+    let served = zone.committed[0].len() as u64;
+    zone.boot_controller(0);
+    zone.run_until(10, |zone| zone.writer(0).committed() > served);
+    counts
+}
+
+#[test]
+fn rule_21_recorders_that_restart_in_turn_count_a_log_whose_writer_has_died_in_its_start() {
+    assert!(counts_after_a_start_that_never_ends());
+    assert!(!removing(Some(Rule::Caretaker), counts_after_a_start_that_never_ends));
 }
 
 #[test]

@@ -75,6 +75,14 @@ pub enum Rule {
     VoidEnding,
     AllAccepted,
     AcceptPromised,
+    SameWriteOff,
+    StartEndsWriteOff,
+    OldWriteOff,
+    AnswersCountTogether,
+    PairAgrees,
+    BegunLast,
+    Caretaker,
+    CaretakerHasAll,
 }
 
 thread_local! {

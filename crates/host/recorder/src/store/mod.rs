@@ -11,6 +11,7 @@ mod checkpoint;
 mod custody;
 mod directory;
 mod floor;
+mod footprint;
 #[cfg(test)]
 mod format;
 mod journal;
@@ -44,6 +45,7 @@ use crate::error::{Error, Result};
 use checkpoint::{Checkpoint, CheckpointFile};
 use custody::Custody;
 use directory::Directory;
+use footprint::Footprint;
 use mirror::{Mirror, Update};
 use quorum::{Batch, DiskMeta, Entry, Lineage, LogMeta, Prefix};
 use sealed::{Layout, Sealed};
@@ -94,6 +96,7 @@ pub struct Store {
     journal: Journal,
     checkpoint: Arc<CheckpointFile>,
     custody: Custody,
+    footprint: Option<Footprint>,
     state: State,
     sealed: Arc<Sealed>,
     /// By log, the most entries that any chain on the shelf has.
@@ -204,6 +207,7 @@ impl Store {
             journal,
             checkpoint,
             custody,
+            footprint: None,
             state,
             sealed,
             updates,
@@ -225,6 +229,16 @@ impl Store {
     /// Whether it has just been [furnished](Self::furnish), and was never opened before.
     pub fn is_furnished(&self) -> bool {
         self.is_furnished
+    }
+
+    /// Returns whether the footprint at `path` shows it to be as a recorder left it that knew it not to be old.
+    pub fn follow_footprint(&mut self, path: &Path) -> Result<bool> {
+        Ok(self.footprint.insert(Footprint::open(path, self.state.digest)?).is_kept())
+    }
+
+    /// Tells the next start, through the footprint, whether the store is known not to be old.
+    pub fn set_current(&mut self, is_current: bool) -> Result<()> {
+        self.footprint.iter_mut().try_for_each(|it| it.keep(is_current, self.state.digest))
     }
 
     /// For a stopped zone: gets the volumes that it lacks, and the chains of its peers, which go by seat.
@@ -367,6 +381,7 @@ impl quorum::Store for Store {
 
     fn set_aside(&mut self) -> Result<()> {
         self.sealer.stop();
+        self.set_current(false)?;
         let empty = |dir: &Path| fill(dir, &self.settings, &Batch::default());
         let aside = self.directory.replace("other-history", self.settings.identity, empty)?;
         say(format!(
@@ -419,10 +434,14 @@ impl quorum::Store for Store {
             self.reader.pruned.store(0, Relaxed);
             self.reader.repair.ask_scrub();
         }
-        let record = self.state.record(batch, crate::unix_ms());
+        let (record, before) = (self.state.record(batch, crate::unix_ms()), self.state.digest);
         // A record that could not be replayed must not reach the disk.
         self.state.stage(&record).expect("a batch keeps every settled entry and leaves no gap");
-        self.reader.stopwatch.time(|| self.journal.append(&record))?;
+        let mut append = || self.reader.stopwatch.time(|| self.journal.append(&record));
+        match &self.footprint {
+            Some(footprint) => footprint.follow([before, self.state.digest], append)?,
+            None => append()?,
+        }
         self.check_files(true)?;
         self.exposed = Some(Instant::now());
         self.send(Update::Record(record));
@@ -430,6 +449,6 @@ impl quorum::Store for Store {
     }
 }
 
-fn say(line: String) {
+pub(crate) fn say(line: String) {
     node::stderr::say(line, std::time::Duration::from_millis(50));
 }

@@ -1,6 +1,7 @@
 //! The files of runs, bundles and backups: which are trusted, and which are deleted.
 
 mod copies;
+mod dead_host;
 mod decided;
 mod declarations;
 mod every_file;

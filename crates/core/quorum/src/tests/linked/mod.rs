@@ -4,6 +4,7 @@
 mod absences;
 mod contents;
 mod openings;
+mod outages;
 mod scripts;
 mod storm;
 mod world;
@@ -11,6 +12,7 @@ mod world;
 use super::rules::{Rule, Rule::*, removing};
 use absences::*;
 use contents::*;
+use outages::*;
 use scripts::*;
 use std::ops::Range;
 use storm::{Faults, Faults::*, Storm};
@@ -36,6 +38,12 @@ fn two_true_disks_repair_a_third_from_any_history() {
 }
 
 #[test]
+fn two_recorders_that_start_without_the_third_lose_nothing() {
+    holds(Outages, 0..200);
+    holds(OutagesAndStrangers, 0..100);
+}
+
+#[test]
 fn no_restore_gives_an_era_two_histories() {
     holds(Wild, 0..300);
 }
@@ -54,9 +62,10 @@ fn after_any_images_of_memory_the_run_ends_as_one_history_or_is_refused() {
 #[ignore = "takes minutes"]
 fn the_same_holds_for_many_more_seeds() {
     std::thread::scope(|scope| {
-        for (faults, part) in [Sound, Strangers, Wild, WriterImages, Images]
-            .into_iter()
-            .flat_map(|it| (1..3).map(move |part| (it, part)))
+        for (faults, part) in
+            [Sound, Strangers, Outages, OutagesAndStrangers, Wild, WriterImages, Images]
+                .into_iter()
+                .flat_map(|it| (1..3).map(move |part| (it, part)))
         {
             scope.spawn(move || holds(faults, part * 10_000..(part + 1) * 10_000));
         }
@@ -260,4 +269,57 @@ fn a_power_cut_needs_no_replay_unless_a_disk_is_lost_and_then_that_passes() {
         [false, true].map(|is_lost| replays_after_a_power_cut(is_lost).unwrap() > 0),
         [false, true]
     );
+}
+
+#[test]
+fn rule_19_a_zone_with_a_dead_host_starts_after_a_power_cut_on_any_disk_from_since() {
+    assert_eq!(the_power_is_cut_while_a_host_is_dead(), Ok(()));
+}
+
+#[test]
+fn rule_19_a_disk_from_before_the_write_off_waits_for_the_third() {
+    assert_eq!(a_disk_from_before_the_write_off_comes_back(), Ok(()));
+}
+
+#[test]
+fn rule_19_so_does_one_from_an_earlier_write_off() {
+    script_shows(Harm::Lost, SameWriteOff, a_disk_from_an_earlier_write_off_comes_back);
+}
+
+#[test]
+fn rule_19_a_start_of_the_third_ends_the_write_off() {
+    script_shows(Harm::Lost, StartEndsWriteOff, a_disk_from_a_write_off_that_has_ended_comes_back);
+}
+
+#[test]
+fn rule_19_two_disks_of_two_histories_wait_for_the_third() {
+    script_shows(Harm::Refused, PairAgrees, a_stranger_has_written_off_the_same_start);
+    script_shows(Harm::Refused, BegunLast, a_stranger_has_written_off_the_same_start);
+}
+
+#[test]
+fn rule_20_recorders_that_know_their_disks_restart_beside_a_host_that_has_just_died() {
+    assert_eq!([&[0][..], &[0, 1]].map(recorders_restart_as_a_host_dies), [Ok(()); 2]);
+}
+
+/// To the other two, it is just as if one of them had been put back.
+#[test]
+#[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]
+fn a_zone_starts_after_a_power_cut_that_has_killed_a_host() {
+    assert_eq!(a_host_dies_in_a_power_cut(false), Ok(()));
+}
+
+#[test]
+fn two_disks_that_a_power_cut_could_have_left_may_lack_what_was_saved() {
+    assert_eq!(a_host_dies_in_a_power_cut(true), Err(Harm::Stuck));
+}
+
+#[test]
+fn rule_21_a_recorder_adopts_only_a_log_that_a_peer_holds_too() {
+    script_shows(Harm::Doubted, CaretakerHasAll, a_recorder_that_is_behind_takes_a_writers_place);
+}
+
+#[test]
+fn an_era_opens_although_summaries_and_counts_take_longer_than_anybody_waits() {
+    assert_eq!(the_auditor_is_slow(), Ok(()));
 }

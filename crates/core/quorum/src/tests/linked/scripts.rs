@@ -8,7 +8,7 @@ use crate::{MemoryStore, RecorderPhase, SEATS};
 
 pub type Outcome = Result<(), Harm>;
 
-fn asks(message: &Message, kind: impl Fn(&Question) -> bool) -> bool {
+pub fn asks(message: &Message, kind: impl Fn(&Question) -> bool) -> bool {
     matches!(message, Message::Request(request) if kind(&request.question))
 }
 
@@ -30,7 +30,7 @@ impl World {
     }
 
     /// Lets `live` run the world, and then puts every zone back. Returns the disks that it left.
-    fn abandon(
+    pub(super) fn abandon(
         &mut self,
         live: impl FnOnce(&mut Self) -> Outcome,
     ) -> Result<[[MemoryStore; SEATS]; ZONES], Harm> {

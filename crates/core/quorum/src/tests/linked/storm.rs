@@ -12,6 +12,9 @@ pub enum Faults {
     Sound,
     /// The same, but that disk may also be from a history that the whole run has abandoned.
     Strangers,
+    /// As `Sound` and as `Strangers`, with hosts that stay down until they are written off.
+    Outages,
+    OutagesAndStrangers,
     /// Any disks from any time, and hosts that thaw after copies of them have run.
     Wild,
     /// Any crashes, and controllers that are put back with their memory.
@@ -45,6 +48,12 @@ enum Action {
     Overwrite,
     TakeImage,
     RollBack,
+    /// A host dies, and any other dead one of its zone may start again.
+    KillHost,
+    MendHost,
+    Continue,
+    /// A controller dies in its start, and one recorder alone may have its last entries.
+    Orphan,
 }
 
 type Backup = [[MemoryStore; SEATS]; ZONES];
@@ -74,6 +83,9 @@ impl Storm {
             vec![Interrupt, Release, Crash, CrashTwo, CrashWriter, CutPower, Isolate, RestoreOne];
         match faults {
             Faults::Sound | Faults::Strangers => {}
+            Faults::Outages | Faults::OutagesAndStrangers => {
+                bag.extend([Run, KillHost, MendHost, Continue, RestoreOne, Orphan]);
+            }
             Faults::Wild => rare.extend([
                 RestoreTwo,
                 RestoreZone,
@@ -103,17 +115,25 @@ impl Storm {
             images,
             loss,
         };
+        let has_outages = matches!(faults, Faults::Outages | Faults::OutagesAndStrangers);
+        if has_outages {
+            let tuning = &mut storm.world.tuning;
+            (tuning.write_off, tuning.third_peer, tuning.poll) = (16 * ROUND, 6 * ROUND, 2 * ROUND);
+            tuning.orphan = 6 * ROUND;
+        }
         storm.act(BackUp)?;
-        if faults == Faults::Strangers {
+        if matches!(faults, Faults::Strangers | Faults::OutagesAndStrangers) {
             storm.abandon_a_history()?;
         }
         storm.world.is_sound = !matches!(faults, Faults::Wild | Faults::Images);
-        storm.world.may_doubt = !matches!(faults, Faults::Sound | Faults::Strangers);
+        storm.world.may_doubt =
+            !matches!(faults, Faults::Sound | Faults::Strangers) && !has_outages;
         storm.world.has_images = faults == Faults::Images;
         for _ in 0..60 {
             let action = *bag.choose(&mut storm.rng).unwrap();
             storm.act(action)?;
         }
+        storm.world.zones.iter_mut().for_each(|zone| zone.dead = None);
         match faults {
             Faults::Wild => {}
             Faults::Images => storm.world.end_as_one_history()?,
@@ -133,6 +153,11 @@ impl Storm {
             }
             self.world.heal()?;
             self.world.run(self.rng.random_range(0..20))?;
+            if self.faults == Faults::OutagesAndStrangers {
+                (0..ZONES).try_for_each(|_| self.act(Action::KillHost))?;
+                self.world.run(30)?;
+                self.world.zones.iter_mut().for_each(|zone| zone.dead = None);
+            }
             self.act(Action::BackUp)?;
         }
         for (zone, disks) in copy.into_iter().enumerate() {
@@ -268,6 +293,20 @@ impl Storm {
                 self.round(0.0, |_| false)?;
             }
             Action::Crash => self.world.zones[zone].recorders[seat] = None,
+            Action::KillHost => self.world.kill_host(zone, seat),
+            Action::Orphan => {
+                let at = self.rng.random_range(0..CONTROLLERS.len());
+                self.world.boot_controller(at);
+                for _ in 0..self.rng.random_range(1..4) {
+                    self.round(self.loss, |_| false)?;
+                }
+                self.world.controllers[at] = None;
+                if self.world.zones[CONTROLLERS[at].0].recorders[seat].is_some() {
+                    self.world.boot_recorder(CONTROLLERS[at].0, seat);
+                }
+            }
+            Action::MendHost => self.world.zones[zone].dead = None,
+            Action::Continue => self.world.continue_recorder(zone, seat),
             Action::CrashTwo => others.for_each(|it| self.world.zones[zone].recorders[it] = None),
             Action::CrashWriter => {
                 self.world.boot_controller(self.rng.random_range(0..CONTROLLERS.len()))

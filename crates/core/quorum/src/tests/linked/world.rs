@@ -43,6 +43,7 @@ struct Values;
 
 impl Auditor for Values {
     fn summarize(&self, _: usize, replay: &[Entry], _: &[Entry]) -> Vec<u8> {
+        AUDITOR_CALLS.set(AUDITOR_CALLS.get() + 1);
         replay.last().map_or(0, |last| last.replay_from + 1).to_le_bytes().into()
     }
 
@@ -51,6 +52,7 @@ impl Auditor for Values {
     }
 
     fn count(&self, zones: &[Vec<LogEnd>]) -> Findings {
+        AUDITOR_CALLS.set(AUDITOR_CALLS.get() + 1);
         let length = |log: &LogEnd| u64::from_le_bytes(*log.summary.first_chunk().unwrap());
         let used = zones.iter().flatten().skip(1).map(length).max().unwrap();
         let sensor = |length: u64| Vec::from_iter((length < used).then_some(0));
@@ -72,6 +74,8 @@ impl Auditor for Values {
 }
 
 thread_local! {
+    /// For summaries and counts.
+    pub static AUDITOR_CALLS: Cell<usize> = const { Cell::new(0) };
     pub static REPLAYS: Cell<usize> = const { Cell::new(0) };
     /// For each value, the one that its sensor had at the tick before, or 0. So a value names a history.
     static LATCHED_AFTER: RefCell<FxHashMap<u64, u64>> = RefCell::default();
@@ -120,6 +124,8 @@ pub struct Zone {
     pub wires: Wires,
     pub recorders: [Option<Recorder>; SEATS],
     pub disks: [MemoryStore; SEATS],
+    /// The seat whose host stays down.
+    pub dead: Option<usize>,
     /// How far each recorder's clock is behind the world's.
     pub slept: [Duration; SEATS],
     /// What each cell's writer last showed, and what its reader sees.
@@ -150,6 +156,8 @@ pub struct World {
     pub samples: Vec<(usize, usize, Vec<u8>)>,
     pub rows: Vec<Rows>,
     pub now: Duration,
+    /// For the recorders that boot from now on.
+    pub tuning: Tuning,
     /// Whether committed entries must stay for good, and not only within their era.
     pub is_sound: bool,
     /// Whether memory is put back, so that even one era may have two histories until that is found.
@@ -187,6 +195,7 @@ impl Zone {
             wires,
             recorders: Default::default(),
             disks: std::array::from_fn(|_| MemoryStore::whole()),
+            dead: None,
             slept: Default::default(),
             shown: cells.clone(),
             visible: cells,
@@ -227,6 +236,7 @@ impl World {
             samples: Vec::new(),
             rows: Vec::new(),
             now: Duration::ZERO,
+            tuning: Tuning { reply_bytes: 200, ..Tuning::default() },
             is_sound: true,
             has_images: false,
             may_doubt: true,
@@ -245,10 +255,25 @@ impl World {
 
     pub fn boot_recorder(&mut self, zone: usize, seat: usize) {
         let (nonce, zone) = (self.fresh(), &mut self.zones[zone]);
-        let tuning = Tuning { reply_bytes: 200, ..Tuning::default() };
+        let tuning = self.tuning;
         let recorder =
             Recorder::new(&zone.wires.recorders[seat], tuning, nonce, &mut zone.disks[seat]);
         zone.recorders[seat] = Some(recorder.unwrap().auditing(Audit::by(Values), 0));
+    }
+
+    /// Restarts a recorder whose host remembers the disk that it leaves.
+    pub fn continue_recorder(&mut self, zone: usize, seat: usize) {
+        let was_current =
+            self.zones[zone].recorders[seat].as_ref().is_some_and(Recorder::is_current);
+        if was_current {
+            self.boot_recorder(zone, seat);
+            let recorder = &mut self.zones[zone].recorders[seat];
+            *recorder = recorder.take().map(Recorder::continuing);
+        }
+    }
+
+    pub fn kill_host(&mut self, zone: usize, seat: usize) {
+        (self.zones[zone].dead, self.zones[zone].recorders[seat]) = (Some(seat), None);
     }
 
     /// It knows nothing of the boots before it.
@@ -260,7 +285,7 @@ impl World {
 
     pub fn boot_the_stopped(&mut self) {
         for (zone, seat) in recorders() {
-            if self.zones[zone].recorders[seat].is_none() {
+            if self.zones[zone].recorders[seat].is_none() && self.zones[zone].dead != Some(seat) {
                 self.boot_recorder(zone, seat);
             }
         }
@@ -462,7 +487,7 @@ impl World {
         (0..rounds).try_for_each(|_| self.round_with(|_| true))
     }
 
-    /// Runs until all recorders serve in one era, and the last controller has committed a new value.
+    /// Runs until all living recorders serve in one era, and the last controller has committed a new value.
     pub fn heal(&mut self) -> Result<(), Harm> {
         let goal = self.committed.into_iter().max().unwrap_or(0) + 2;
         for round in 0..2_000 {
@@ -471,9 +496,11 @@ impl World {
             }
             self.boot_the_stopped();
             self.run(1)?;
-            let era = self.zones[0].era(0);
-            let serves =
-                |(zone, seat): (usize, usize)| era.is_some() && self.zones[zone].era(seat) == era;
+            let era = (0..SEATS).find_map(|seat| self.zones[0].era(seat));
+            let serves = |(zone, seat): (usize, usize)| {
+                let zone = &self.zones[zone];
+                zone.dead == Some(seat) || era.is_some() && zone.era(seat) == era
+            };
             if self.committed[CONTROLLERS.len() - 1] > goal && recorders().all(serves) {
                 return Ok(());
             }

@@ -41,6 +41,10 @@ pub struct Scenario {
 pub enum Fault {
     /// A recorder restarts on its own disk.
     Restart,
+    /// The same, and it knows that.
+    Continue,
+    /// No restart: a recorder that serves writes off seat 2, with the other one that serves.
+    WriteOff,
     /// On an empty disk, once every earlier loss has been merged.
     Empty,
     /// On any disk that it has ever had, once every earlier loss has been merged.
@@ -81,6 +85,11 @@ impl Scenario {
 
     fn restores(&self) -> bool {
         matches!(self.faults, [Fault::Restore(..)])
+    }
+
+    /// Whether a start may do with one peer.
+    fn skips_peers(&self) -> bool {
+        self.faults.iter().any(|it| matches!(it, Fault::Continue | Fault::WriteOff))
     }
 
     /// The boots that may take steps, after so many faults.

@@ -26,6 +26,9 @@ const TUNING: Tuning = Tuning {
     fetch_retry: Duration::ZERO,
     lag: Duration::ZERO,
     reply_bytes: 1,
+    write_off: Duration::from_secs(1),
+    third_peer: Duration::ZERO,
+    orphan: Duration::from_secs(1),
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -107,8 +110,9 @@ fn pairs(inbox: &[&Message], one: usize, other: usize) -> Vec<Choice> {
     samples(inbox, one).into_iter().flat_map(|a| others.iter().map(move |b| [a, *b])).collect()
 }
 
-/// A round of a start does nothing until both peers have answered, so their replies come together.
-fn messages(inbox: &[&Message]) -> Vec<Choice> {
+/// A round of a start does nothing until both peers have answered, so their replies come together, unless
+/// it `may_skip` one.
+fn messages(inbox: &[&Message], may_skip: bool) -> Vec<Choice> {
     let round = |place: usize| match inbox[place] {
         Message::Reply(Reply { route, answer }) => Some((route.attempt, discriminant(answer))),
         _ => None,
@@ -125,6 +129,7 @@ fn messages(inbox: &[&Message]) -> Vec<Choice> {
                         && round(other) == round(place)
                 });
                 choices.extend(seconds.map(|other| [Some(place), Some(other)]));
+                choices.extend(may_skip.then_some([Some(place), None]));
             }
             Message::Sample(..) | Message::Backup(..) => {}
         }
@@ -196,6 +201,19 @@ impl Rules {
         self.boot_recorder_with(seat, nonce, store, Claim::default(), &[])
     }
 
+    pub fn continue_recorder(&self, seat: usize, nonce: u64, mut store: MemoryStore) -> Move {
+        let recorder = Recorder::new(&self.wires.recorders[seat], TUNING, nonce, &mut store);
+        self.step(seat, &recorder.unwrap().continuing(), &store, &[])
+    }
+
+    /// None unless both serve.
+    pub fn write_off(&self, node: &Node, partner: &Node) -> Option<Move> {
+        let Node::Recorder { seat, recorder, store } = node else { return None };
+        let mut recorder = recorder.clone();
+        recorder.write_off(2, &partner.store().clone().disk().unwrap());
+        (node.is_serving() && partner.is_serving()).then(|| self.step(*seat, &recorder, store, &[]))
+    }
+
     /// With its host's note, and samples that are left in its cells.
     pub fn boot_recorder_with(
         &self,
@@ -258,11 +276,14 @@ impl Rules {
                     choices.extend(read_back.into_iter().map(|sample| [sample, None]));
                 }
             }
-            Node::Recorder { seat, .. } => {
+            Node::Recorder { seat, recorder, .. } => {
                 let RecorderWiring { logs, peers, .. } = &self.wires.recorders[*seat];
                 choices.extend(pairs(inbox, logs[0].control, logs[0].entries.start));
                 choices.extend(pairs(inbox, peers[0].incoming.start, peers[1].incoming.start));
-                choices.extend(messages(inbox));
+                choices.extend(messages(
+                    inbox,
+                    self.scenario.skips_peers() && recorder.may_skip_a_peer(),
+                ));
             }
         }
         choices

@@ -63,6 +63,30 @@ fn a_restart_loses_nothing() {
 }
 
 #[test]
+fn a_start_beside_one_peer_loses_nothing() {
+    holds(Scenario::of(&[1]).with(&[Continue]));
+    holds(Scenario::of(&[1]).with(&[WriteOff, WriteOff, Old]));
+}
+
+#[test]
+#[ignore = "deep"]
+fn nor_does_it_under_two_boots() {
+    holds(Scenario::of(&[1, 0]).with(&[WriteOff, WriteOff, Old]));
+}
+
+#[test]
+#[ignore = "deep"]
+fn nor_if_a_disk_is_put_back_next() {
+    holds(Scenario::of(&[1]).with(&[Continue, Old]));
+}
+
+#[test]
+#[ignore = "deep"]
+fn nor_once_the_third_is_back() {
+    holds(Scenario::of(&[1]).with(&[WriteOff, WriteOff, Restart, Old]));
+}
+
+#[test]
 fn two_empty_disks_in_turn_lose_nothing() {
     holds(Scenario::of(&[1]).with(&[Empty, Empty]));
 }

@@ -195,6 +195,18 @@ impl Search {
             return self.make_moves(state, zone.into_iter().enumerate().collect(), number);
         }
         for (seat, store) in stores.iter().enumerate().take(if nonce == 1 { 1 } else { SEATS }) {
+            if matches!(fault, Fault::WriteOff | Fault::Continue) {
+                let node = |seat: usize| &self.nodes[state.core.nodes[seat] as usize];
+                let next = match fault {
+                    Fault::WriteOff if seat < 2 => self.rules.write_off(node(seat), node(1 - seat)),
+                    Fault::Continue if node(seat).is_serving() => {
+                        Some(self.rules.continue_recorder(seat, nonce, store.clone()))
+                    }
+                    _ => None,
+                };
+                next.map_or(Ok(()), |it| self.make_moves(state, vec![(seat, it)], number))?;
+                continue;
+            }
             let others_lost = (0..SEATS).any(|other| other != seat && state.core.lost[other]);
             let disks = match fault {
                 Fault::Restart => vec![store.clone()],

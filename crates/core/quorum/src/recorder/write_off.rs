@@ -1,0 +1,69 @@
+//! Two recorders write off a third that is gone, so that they can start again without it (rule 19).
+//!
+//! Each stores a start number for it that it has never had. By rule 8 none of its words then counts with
+//! theirs, until it has started again. That takes an answer from both, in which each ends the write-off.
+
+use super::{Ledger, Recorder, Tuning};
+use crate::message::EraStatus;
+use crate::store::DiskMeta;
+use core::time::Duration;
+
+/// A start beside one peer takes the next number, which must not pass for the end of a write-off.
+const GAP: u64 = 2;
+
+/// When it last heard from each peer, or began to listen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Heard([Duration; 2]);
+
+impl Heard {
+    pub fn since(now: Duration) -> Self {
+        Self([now; 2])
+    }
+
+    pub fn note(&mut self, peer: usize, now: Duration) {
+        self.0[peer] = now;
+    }
+
+    /// The seat of a peer that has been silent for long enough.
+    pub fn missed(&self, ledger: &Ledger, tuning: &Tuning, now: Duration) -> Option<u8> {
+        let peer = self.0.iter().position(|&at| now >= at + tuning.write_off)?;
+        Some(ledger.peers[peer] as u8)
+    }
+}
+
+impl Recorder {
+    /// Writes off the other peer, if that is silent to both while they serve together.
+    pub(super) fn write_off_with(&mut self, peer: usize, theirs: &EraStatus) {
+        let (seat, partner) = (self.ledger.peers[peer], &theirs.standing.disk);
+        let are_serving = self.membership.is_open()
+            && theirs.stage == self.membership.stage
+            && partner.starts[seat] == self.ledger.disk.starts[seat];
+        let missed = self.heard.missed(&self.ledger, &self.tuning, self.now);
+        if let Some(gone) = missed.filter(|_| are_serving && missed == theirs.missed) {
+            self.ledger.disk.write_off(gone, partner);
+        }
+    }
+}
+
+impl DiskMeta {
+    /// For a recorder that serves, as does the one with the disk `partner`. They come to the same number.
+    pub(crate) fn write_off(&mut self, seat: u8, partner: &Self) {
+        let (own, theirs) = (self.starts[usize::from(seat)], partner.starts[usize::from(seat)]);
+        let is_ahead = partner.written_off == Some(seat) && theirs > own;
+        self.starts[usize::from(seat)] = match self.written_off {
+            _ if is_ahead && theirs - own >= GAP => theirs,
+            Some(_) if !is_ahead => return,
+            _ => own.max(theirs).saturating_add(GAP),
+        };
+        self.written_off = Some(seat);
+    }
+
+    /// Rule 8: from here on, no word of this recorder counts with one of an earlier start of `seat`.
+    pub(super) fn note_start(&mut self, seat: u8, number: u64) {
+        let known = &mut self.starts[usize::from(seat)];
+        if number >= *known {
+            *known = number;
+            self.written_off.take_if(|it| *it == seat && !without!(StartEndsWriteOff));
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Starts that meet a dead host, a dead writer or a slow auditor.
+
+use super::scripts::{Outcome, asks};
+use super::world::{AUDITOR_CALLS, Harm, ROUND, World, ZONES, recorders};
+use crate::message::Question;
+use crate::tests::zone::Message;
+use crate::{MemoryStore, SEATS, Store};
+
+impl World {
+    fn sound() -> Result<Self, Harm> {
+        let mut world = Self::new();
+        world.heal().map(|()| world)
+    }
+
+    /// The host in seat 2 of zone 0 dies, and stays dead for long enough.
+    fn write_off(&mut self) -> Outcome {
+        self.kill_host(0, 2);
+        self.run(self.tuning.write_off.div_duration_f32(ROUND) as usize + 60)
+    }
+
+    fn mend_host(&mut self) -> Outcome {
+        self.zones[0].dead = None;
+        self.heal()?;
+        self.run(100)
+    }
+
+    /// Seats 0 and 2 of zone 0 save without seat 1, and nobody else gets those values.
+    fn save_without_seat_1(&mut self) -> Outcome {
+        let (lagging, saved) = (self.zones[0].recorders[1].take(), self.committed[0]);
+        self.controllers[1..].fill(None);
+        self.run(10)?;
+        assert!(self.committed[0] > saved);
+        self.zones[0].recorders[1] = lagging;
+        Ok(())
+    }
+
+    /// It hears nothing but that seat 0 misses the third as well.
+    fn write_off_on_seat_1(&mut self) -> Outcome {
+        let partner = self.zones[0].disks[0].disk().unwrap();
+        self.zones[0].wipe_cells();
+        self.zones[0].recorders[1].as_mut().unwrap().write_off(2, &partner);
+        self.step(0, 1)
+    }
+
+    /// The power is cut, and seat 0 gets this disk. Seat 2 is slow to come back.
+    fn start_on(&mut self, disk: MemoryStore) -> Outcome {
+        self.zones[0].disks[0] = disk;
+        self.kill_host(0, 2);
+        (0..ZONES).for_each(|zone| self.cut_power(zone));
+        self.run_all(200)?;
+        self.mend_host()
+    }
+}
+
+pub fn the_power_is_cut_while_a_host_is_dead() -> Outcome {
+    let mut world = World::sound()?;
+    world.write_off()?;
+    let [[backup, ..], ..] = world.disks();
+    for is_cold in [false, true] {
+        for disk in [None, Some(backup.clone())] {
+            world.zones[0].recorders[0] = None;
+            disk.into_iter().for_each(|it| world.zones[0].disks[0] = it);
+            if is_cold { world.restart() } else { world.heal() }?;
+        }
+    }
+    world.mend_host()
+}
+
+pub fn a_disk_from_before_the_write_off_comes_back() -> Outcome {
+    let mut world = World::sound()?;
+    let [[backup, ..], ..] = world.disks();
+    world.save_without_seat_1()?;
+    world.write_off_on_seat_1()?;
+    world.start_on(backup)
+}
+
+pub fn a_disk_from_an_earlier_write_off_comes_back() -> Outcome {
+    let mut world = World::sound()?;
+    world.write_off()?;
+    let [[backup, ..], ..] = world.disks();
+    world.mend_host()?;
+    world.save_without_seat_1()?;
+    world.write_off_on_seat_1()?;
+    world.start_on(backup)
+}
+
+pub fn a_disk_from_a_write_off_that_has_ended_comes_back() -> Outcome {
+    let mut world = World::sound()?;
+    world.write_off()?;
+    world.mend_host()?;
+    let [[backup, ..], ..] = world.disks();
+    world.save_without_seat_1()?;
+    world.start_on(backup)
+}
+
+pub fn a_stranger_has_written_off_the_same_start() -> Outcome {
+    let mut world = World::running()?;
+    world.write_off()?;
+    let [[stranger, ..], ..] = world.abandon(|it| (0..3).try_for_each(|_| it.restart()))?;
+    (world.is_sound, world.messages) = (true, Vec::new());
+    world.run(10)?;
+    world.start_on(stranger)
+}
+
+pub fn recorders_restart_as_a_host_dies(seats: &[usize]) -> Outcome {
+    let mut world = World::sound()?;
+    world.kill_host(0, 2);
+    seats.iter().for_each(|&seat| world.continue_recorder(0, seat));
+    world.heal()
+}
+
+/// If one `is_put_back`, the two that live start on the very same disks, although more has been saved.
+pub fn a_host_dies_in_a_power_cut(is_put_back: bool) -> Outcome {
+    let mut world = World::sound()?;
+    let [[one, other, _], ..] = world.disks();
+    if is_put_back {
+        world.save_without_seat_1()?;
+        world.zones[0].disks[0] = one.clone();
+    }
+    assert!(world.zones[0].disks[..2] == [one, other]);
+    world.kill_host(0, 2);
+    world.restart()
+}
+
+/// Seat 1 lacks what the other two have committed, and its copy is slow.
+pub fn a_recorder_that_is_behind_takes_a_writers_place() -> Outcome {
+    let mut world = World::sound()?;
+    world.boot_recorder(0, 1);
+    world.carries_receipts = false;
+    while world.zones[0].era(1).is_none() {
+        world.run(1)?;
+    }
+    world.save_without_seat_1()?;
+    world.may_doubt = false;
+    world.boot_controller(0);
+    world.trigger(0, &[], false)?;
+    (world.controllers[0], world.carries_receipts) = (None, true);
+    let is_fetch = |it: &Message| asks(it, |question| matches!(question, Question::Fetch(_)));
+    (0..200).try_for_each(|_| world.round_with(|it| !is_fetch(it)))?;
+    world.heal()
+}
+
+/// A recorder does nothing else while its auditor works, which takes twenty seconds each time.
+pub fn the_auditor_is_slow() -> Outcome {
+    let (mut world, mut busy_until) = (World::sound()?, [[0; SEATS]; ZONES]);
+    (0..ZONES).for_each(|zone| world.cut_power(zone));
+    world.boot_the_stopped();
+    for round in 0..40_000 {
+        world.now += ROUND;
+        for (zone, seat) in recorders() {
+            let is_own = |it: &mut Message| (it.zones()[1] as usize, it.seats()[1]) == (zone, seat);
+            let inbox = Vec::from_iter(world.messages.extract_if(.., is_own));
+            if round >= busy_until[zone][seat] {
+                let (calls, sent) = (AUDITOR_CALLS.get(), world.messages.len());
+                inbox.into_iter().for_each(|message| world.deliver(message));
+                world.step(zone, seat)?;
+                if AUDITOR_CALLS.get() > calls {
+                    busy_until[zone][seat] = round + 800;
+                    world.messages.truncate(sent);
+                }
+            }
+        }
+        if recorders().all(|(zone, seat)| world.zones[zone].era(seat).is_some()) {
+            return world.heal();
+        }
+    }
+    Err(Harm::Stuck)
+}
