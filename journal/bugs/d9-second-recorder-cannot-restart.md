@@ -26,7 +26,8 @@ The flag shares a byte with `doubts`, so stores of 0.4.0 read as they did.
 
 ## What nearly went wrong
 
-- A start of C asks A and B at different times. A could answer, be put back, and start beside B before B is asked. So C asks again a peer of which the other knows a later start.
+- A start of C asks A and B at different times. A could answer, be put back, and start beside B before B is asked. So C asks again if one knows of a later start of the other. In our first version it did that before it checked its own number, and
+  two old disks waited for each other, in 5 storms of about 50,000.
 - A start beside one peer takes the next number, which would have been just the one of a write-off, and ended it without the other peer. A write-off now skips a number.
 - An opener counted any two marked recorders, one that was written off too. It now counts pairs by rule 8, and the canvass uses the same test as the reports.
 - Beside one peer, a disk that has settled more than the peer is not of another history: it may have committed with C. It opens an era, and is not set aside.

@@ -92,6 +92,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         port.cells().begin_batch();
         let requests = core.step(&mut port, &mut store, uptime.read())?;
         port.cells().end_batch();
+        port.check_next();
         store.set_current(core.is_current())?;
         if std::mem::replace(&mut written_off, core.written_off()) != written_off
             && let Some(seat) = written_off

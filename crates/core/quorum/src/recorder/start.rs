@@ -95,13 +95,9 @@ impl Start {
             self.heard.iter_mut().flatten().for_each(|(_, logs)| logs.fill(LogMeta::default()));
         }
         let own = Standing { disk: ledger.disk, is_current: *is_current };
-        match self.round {
-            Round::Starts if self.has_waited => {
-                let suffices = |silent: &usize| self.suffices(1 - silent, ledger, own);
-                self.skipped = (0..2).filter(|&it| self.heard[it].is_none()).find(suffices);
-            }
-            Round::Survey => self.drop_outdated(ledger),
-            _ => {}
+        if self.has_waited {
+            let suffices = |silent: &usize| self.suffices(1 - silent, ledger, own);
+            self.skipped = (0..2).filter(|&it| self.heard[it].is_none()).find(suffices);
         }
         if self.unheard().next().is_some() {
             return Progress::Going;
@@ -128,6 +124,9 @@ impl Start {
             Round::Survey if known_start > ledger.disk.starts[seat] => return Progress::Again,
             Round::Survey if self.skipped.is_some_and(|it| !self.suffices(1 - it, ledger, own)) => {
                 return Progress::Again;
+            }
+            Round::Survey if self.is_outdated(ledger) => {
+                (self.heard, self.open) = Default::default()
             }
             Round::Survey => {
                 self.take_promises(ledger, own);
@@ -176,21 +175,16 @@ impl Start {
         own.is_paired_with(theirs) || (own.suffices_with(theirs) && are_in_step)
     }
 
-    /// A peer that has started again since it answered may have lost that answer, and need not have
-    /// asked this recorder. It is asked once more.
-    fn drop_outdated(&mut self, ledger: &Ledger) {
-        for peer in 0..2 {
-            let (Some((its, _)), Some((others, _))) = (&self.heard[peer], &self.heard[1 - peer])
-            else {
-                return;
-            };
-            let seat = ledger.peers[peer];
-            let has_restarted = others.disk.starts[seat] > its.disk.starts[seat]
-                && others.disk.written_off != Some(seat as u8);
-            if has_restarted && !without!(AnswersCountTogether) {
-                (self.heard[peer], self.open[peer], self.ask_at) = Default::default();
-            }
-        }
+    /// Whether a peer has started again since it answered. It may have lost that answer, and need not have
+    /// asked this recorder.
+    fn is_outdated(&self, ledger: &Ledger) -> bool {
+        let [Some((one, _)), Some((other, _))] = &self.heard else { return false };
+        let has_restarted = |(seat, [its, others]): (usize, [&Standing; 2])| {
+            others.disk.starts[seat] > its.disk.starts[seat]
+                && others.disk.written_off != Some(seat as u8)
+        };
+        ledger.peers.into_iter().zip([[one, other], [other, one]]).any(has_restarted)
+            && !without!(AnswersCountTogether)
     }
 
     /// The lineage of the era in which both peers are open. Beside one peer, only its own disk can

@@ -29,7 +29,7 @@ fn a_zone_starts_after_each_power_cut_while_a_recorders_host_is_dead() {
     }
     it.start(3);
     it.await_health();
-    it.assert_equals_reference("client");
+    it.ok("verify --dir client");
 }
 
 #[test]
@@ -43,7 +43,7 @@ fn a_recorder_restarts_although_another_ones_host_has_only_just_died() {
     signal(pid, Signal::KILL);
     eventually("it has restarted", || it.pid("client", &name).filter(|&it| it != pid));
     it.await_more(5);
-    it.assert_equals_reference("client");
+    it.ok("verify --dir client");
 }
 
 #[test]
@@ -68,5 +68,5 @@ fn a_store_from_before_the_write_off_waits_for_the_third_recorder() {
     eventually("it still waits", waits);
     it.start(3);
     it.await_health();
-    it.assert_equals_reference("client");
+    it.ok("verify --dir client");
 }

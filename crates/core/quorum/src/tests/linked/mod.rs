@@ -58,6 +58,15 @@ fn after_any_images_of_memory_the_run_ends_as_one_history_or_is_refused() {
     holds(Images, 0..100);
 }
 
+/// In each, a start waited for a peer to take a higher number, and did not see that it needed one itself, or
+/// that the word of it was old.
+#[test]
+fn the_same_holds_for_seeds_that_once_failed() {
+    for (faults, seed) in [(OutagesAndStrangers, 10_080), (Images, 20_222), (Strangers, 11_808)] {
+        Storm::run(seed, faults).unwrap();
+    }
+}
+
 #[test]
 #[ignore = "takes minutes"]
 fn the_same_holds_for_many_more_seeds() {
