@@ -1,6 +1,6 @@
 # New: on slow disks `switch` often fails, and a takeover takes 0.6 s
 
-Found by model-run outside testing of 0.4.0. It is open, and no fix was tried. No wrong value was seen.
+Found by model-run outside testing of 0.4.0. `switch` is fixed, and the gap is open. No wrong value was seen.
 
 An fsync of up to 100 ms is supported. Run 9 controllers in a line, with standbys, on four hosts, and delay each recorder's fsync by 90 to 95 ms
 (`strace -p PID -e inject=fdatasync,fsync:delay_exit=95000`). `status` says healthy, at 50 Hz.
@@ -15,7 +15,9 @@ time-outs nearly tenfold.
 
 In the simulator, with an fsync of 95 ms, 4 of 12 leaders that resign still lead 5 s later, and a paused leader leaves a gap of 759 ms. With 1 ms it is none, and 103 ms.
 
-Tests, expected to fail, in `crates/testing/sim/tests/known_issues.rs`:
+A resignation now lasts 3 s. The leader goes on counting its beats meanwhile, since its drivers' hold on their lamps hangs on the echoes. The test is
+`a_leader_that_resigns_is_replaced_on_slow_disks`, in `crates/testing/sim/tests/takeover.rs`.
 
-- `a_leader_that_resigns_is_replaced_on_slow_disks`. It asks once, as `switch` does. A fix that has `switch` ask again needs a test of the command in its place.
-- `slow_disks_do_not_stretch_the_time_out_for_a_paused_leader`. Its limit of 510 ms is no documented figure: it is the longest promised time-out, 130 ms, and four commits.
+Counting a recorder's usual step in full does not shorten the gap much, by our reading. On such disks a sound leader is seven beats ahead for half of the time, and is then silent for up to two
+steps, so its patience would have to grow by as much. `slow_disks_do_not_stretch_the_time_out_for_a_paused_leader`, in `known_issues.rs` there, is expected to fail. Its limit of 510 ms is no
+documented figure: it is the longest time-out on quick disks, 130 ms, and four commits.

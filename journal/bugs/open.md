@@ -4,7 +4,6 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 
 | Bug | What happens | Script |
 |---|---|---|
-| D10 | A leader that is cut off from its neighbours or its feeder is never replaced. | yes |
 | D12 | `stop` from a read-only bundle of an earlier plan misses an added host, and exits 0. | yes |
 | D14, D15, W18 | Some kinds of railway run under 80% on small hosts, gaps are longer than promised, and lamps fall with no fault on a busy machine. | no |
 | Q1 to Q5 | Some tests are sensitive to load, skip themselves, or were weakened, and the deep checks of the log do not run in CI. The manual contradicts itself in places. | no |
@@ -20,5 +19,4 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - Since W8's fix, the tester's script for a `switch` to a rebooted standby cannot set its case up. Its replacement holds, but a second tester judged it less strict: it does not
   check that the standby led, and a later train could stand in for the missed one.
 - A deployment of one host has nobody to fetch its plan from if `opening.bin` or `settings.json` is damaged after a change.
-- A feeder that has never heard its instance takes a `set` as if that led.
 - `no_changed_file_of_a_deployment_panics_its_reader` now stops at the checksum for some files, so it no longer reaches the code that reads bundles of 0.4.0.

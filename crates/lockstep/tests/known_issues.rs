@@ -33,7 +33,5 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
-    a_leader_that_is_cut_off_is_replaced: "known/cut_off_leader_is_not_replaced",
-    so_is_one_that_is_cut_off_from_its_feeder: "known/cut_off_leader_is_not_replaced --feeder",
     a_stop_from_a_read_only_bundle_misses_no_host: "edges/stop_from_read_only_bundle",
 }

@@ -117,6 +117,15 @@ fn switch_hands_over_unless_the_standby_is_down() {
     plain.expect(2, "no controller has a standby", "switch --dir run c1");
 }
 
+#[test]
+fn switch_hands_nothing_over_if_one_standby_is_cut_off() {
+    let site = sandbox();
+    let _run = site.start(&format!("{STANDBY} --random-inputs"));
+    await_state(&site, "run", "healthy");
+    site.order("run", Action::Cut { outgoing: true, incoming: true }, "c1+standby");
+    site.expect(1, "nothing was handed over", "switch --dir run c0 c1");
+}
+
 /// Four hosts.
 fn write_hosts(site: &Sandbox, head: &str) {
     let host = |it| format!("[[host]]\nname = 'h{it}'\naddress = '{}.1{it}'\n", site.subnet());

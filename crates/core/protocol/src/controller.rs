@@ -18,7 +18,7 @@
 //! | 6 | Note a committed snapshot, then show rows and acknowledgements. | The acknowledgements release what that snapshot covers. A neighbour's standby that has invited it is shown all since then. Neighbours wait for these cells, so they are published at once. |
 //! | 7 | Log the exported rows, close the entry, and go on with a snapshot. | A snapshot follows every record that it covers. |
 //! | 8 | Note the safe readings that are logged, and show the feeder what is needed next. | Both depend on what was latched. A starting controller shows its challenge alone. One that has met a sign of two histories then asks for an audit, and drops the engine. |
-//! | 9 | Show the drivers its receipts and role, the recorders its entries and note, and observers its health, and publish. | Nothing more is appended. The next boot finds a receipt for each entry with an alarm. The note says which lamps the drivers have written. |
+//! | 9 | Show the drivers its receipts and role, the recorders its entries and note, and observers its health, and publish. | Nothing more is appended. The next boot finds a receipt for each entry with an alarm. The note says which lamps the drivers have written, and what a [probe](crate::probe) has found. |
 //! | 10 | Show the drivers committed outputs. | No medium carries these, so nobody else waits for them. |
 
 use crate::age::{Dial, Lead};
@@ -29,6 +29,7 @@ use crate::health::{self, HEALTH_INTERVAL, Health, Item, Lapses, Speedometer, Su
 use crate::image::ControllerImage;
 use crate::link::ages::LinkAges;
 use crate::link::{Receivers, Senders};
+use crate::probe::Probe;
 use crate::process_io::ProcessIo;
 use crate::punctuality::Punctuality;
 use crate::ring::Tick;
@@ -39,7 +40,7 @@ use alloc::vec;
 use core::time::Duration;
 use port::Port;
 use port::cache::warm;
-use quorum::{Claim, Event, Note, SEATS, Writer, WriterPhase};
+use quorum::{Claim, Event, Note, SEATS, Unheard, Writer, WriterPhase};
 
 /// Bounds one trigger's work while a long replay is under way.
 const MAX_REFILLS: usize = 64;
@@ -55,6 +56,8 @@ pub struct Controller {
     leads: [Lead; SEATS],
     punctuality: Punctuality,
     lapses: Lapses,
+    /// Only with a standby.
+    probe: Option<Probe>,
     running: Option<(Running, Routes)>,
     /// For each buffer, the last tick at which it has met a sign of two histories.
     forks: Box<[Option<Tick>]>,
@@ -167,6 +170,7 @@ impl Controller {
             leads: Default::default(),
             punctuality,
             lapses: Lapses::default(),
+            probe: Probe::new(image, nonce),
             running: None,
             has_invited: false,
             forks,
@@ -257,7 +261,7 @@ impl Controller {
                 self.log.writer.doubt();
                 self.running = None;
             }
-        } else if self.log.writer.is_idle() {
+        } else if self.log.writer.is_idle() && !self.io.probes {
             self.io.stand_by(feed, port);
         } else {
             self.io.show(feed, port, None, now);
@@ -267,11 +271,12 @@ impl Controller {
             self.io.show_role(*field, &self.log.writer, now);
         }
         if self.summary.is_paired {
+            let unheard = self.probe(port, now);
             self.invite_if_alerted(port, now);
             let writer = &mut self.log.writer;
             self.punctuality.observe(count);
             let timing = self.punctuality.timing(writer.stands_by(), || writer.other_note());
-            writer.set_note(Note { timing, ..self.io.note() });
+            writer.set_note(Note { timing, unheard, ..self.io.note() });
         }
         self.log.writer.show(port);
         self.report(port, now);
@@ -315,6 +320,37 @@ impl Controller {
         let answered = settled || self.log.committed() > committed;
         self.summary.log_silence =
             if answered { 0 } else { self.summary.log_silence.saturating_add(1) };
+    }
+
+    /// For a leader that has stood still for a round, and for a standby that might do better.
+    #[inline]
+    fn probe(&mut self, port: &mut impl Port, now: Duration) -> Unheard {
+        let Some(probe) = &mut self.probe else { return Unheard::default() };
+        let (writer, io, image) = (&self.log.writer, &mut self.io, &self.image);
+        let (counter, is_wanted) = if let Some((Running { engine, .. }, _)) = &self.running {
+            (Some(writer.epoch().counter), io.is_unfed() || engine.longest_idle() >= io.round())
+        } else if let Some(era) = writer.stands_by_in() {
+            // One that has been cut off goes on, so that it is not elected for being punctual.
+            let is_asked = writer.other_note().is_some_and(|it| it.unheard.count().is_some());
+            let is_wanted = is_asked || probe.is_on() && probe.unheard().count() != Some(0);
+            if is_wanted {
+                port.enter_era(era);
+            }
+            (None, is_wanted)
+        } else {
+            probe.forget();
+            (None, false)
+        };
+        if is_wanted {
+            let round = (io.round(), now);
+            let is_fed = |port: &mut _, since| io.is_fed(&image.feed, port, since);
+            probe.step((&image.routes, port), counter, round, is_fed);
+        } else {
+            probe.stop((&image.routes, port), counter);
+        }
+        io.probes = is_wanted;
+        self.running.iter_mut().for_each(|(_, routes)| routes.resamples = is_wanted);
+        probe.unheard()
     }
 
     #[inline]

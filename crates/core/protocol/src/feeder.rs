@@ -11,13 +11,13 @@
 use crate::entry::SetId;
 use crate::field::LEASE;
 use crate::image::FeederImage;
-use crate::offer::{FeedCells, Need, Offer, Rows, TIMELESS, Term};
+use crate::offer::{Echo, FeedCells, Need, Offer, PROBING, Rows, TIMELESS, Term};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec;
 use alloc::vec::Vec;
 use core::ops::Range;
 use core::time::Duration;
-use port::bytes::{Put, Take};
+use port::bytes::Take;
 use port::{MAX_PAYLOAD, Port};
 
 /// The most requests that may wait for one input.
@@ -115,8 +115,15 @@ impl Feeder {
         Ok(())
     }
 
+    /// The same for a client that may have another feeder to ask. An instance that has never been heard may
+    /// stand by, and its feeder would keep a request until it next leads.
+    pub fn vouch_for_lead(&self, input: u32) -> Result<(), Refused> {
+        self.check_lead(input)?;
+        self.term(input).map(drop).ok_or(Refused::NotLeading)
+    }
+
     /// Whether a request for an input would be offered to an instance that seems to lead.
-    pub fn check_lead(&self, input: u32) -> Result<(), Refused> {
+    fn check_lead(&self, input: u32) -> Result<(), Refused> {
         let &(pair, _) = self.places.get(&input).ok_or(Refused::UnknownInput)?;
         let is_led = self.heard[pair].is_none_or(|heard| match heard.term {
             Term::Endless => true,
@@ -160,7 +167,9 @@ impl Feeder {
                 continue;
             }
             self.scratch.clear();
-            self.scratch.put(if is_file { TIMELESS } else { *challenge });
+            let challenge =
+                if is_file && *challenge & PROBING == 0 { TIMELESS } else { *challenge };
+            Echo { challenge, is_timeless: is_file }.put(&mut self.scratch);
             term.put(&mut self.scratch);
             for (&input, line) in cells.sensors.iter().zip(lines) {
                 line.offer(input, &mut supply).put(&mut self.scratch);

@@ -32,6 +32,7 @@ mod image;
 mod link;
 mod lists;
 mod offer;
+mod probe;
 mod process_io;
 mod punctuality;
 mod ring;

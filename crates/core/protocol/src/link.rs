@@ -1,7 +1,7 @@
 //! The cells between two controllers.
 //!
 //! ```text
-//!   | clock | ack | ack | first, rows, values.., digest, stamps | first, rows, ..
+//!   | clock | ack | ack | first, rows, values.., digest, stamps | first, rows, .. | pongs, if pinged
 //!     for the reader's exports            of the writer's exports
 //! ```
 //!
@@ -17,6 +17,7 @@ use crate::age::Code;
 use crate::engine::{Ack, Choices, Engine, RowDigest};
 use crate::lists::Lists;
 use crate::ring::{Rings, Tick};
+use crate::routes::Routed;
 use crate::rows::{is_partial, is_wide, longest_row, put_row, take_row};
 use ages::{LinkAges, STAMPS_BYTES};
 use alloc::boxed::Box;
@@ -205,7 +206,7 @@ impl Senders {
         warm(&self.scratch[..2 * MEMO_BYTES]);
     }
 
-    pub fn show(&mut self, engine: &mut Engine, ages: &mut LinkAges, port: &mut impl Port) {
+    pub fn show(&mut self, engine: &mut Engine, ages: &mut LinkAges, port: &mut Routed<impl Port>) {
         self.encoded.encode(engine);
         for (link, &(cell, bytes)) in self.cells.iter().enumerate() {
             let mut out = Pen { bytes: &mut self.scratch, at: 0 };
@@ -253,6 +254,12 @@ impl Senders {
                     let rows = (engine.rings(), buffer, first..end);
                     ages.put_stamps(link, rows, &mut last_stamp, &mut out);
                 }
+            }
+            if let Some(pongs) = port.pongs(cell as usize)
+                && out.at + pongs.len() <= bytes as usize
+            {
+                out.bytes[out.at..][..pongs.len()].copy_from_slice(pongs);
+                out.at += pongs.len();
             }
             port.show(cell as usize, &out.bytes[..out.at]);
         }

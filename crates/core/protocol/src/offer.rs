@@ -14,8 +14,29 @@ pub const ROWS_SHOWN: usize = 2 * ROWS_STEP as usize;
 /// These two have room for the challenge and the term as well.
 pub const OFFER_BYTES: usize = 2 + (2 + ROWS_SHOWN) * MAX_VARINT;
 pub const NEED_BYTES: usize = 6 * MAX_VARINT;
-/// In place of an echo, before offers that stay true however old they are.
+/// In place of a challenge, from a controller that asks for no lease.
 pub const TIMELESS: u64 = 0;
+
+/// Set in a challenge that even a file's feeder is to echo.
+pub const PROBING: u64 = 1;
+
+/// What a feeder's cell begins with.
+#[derive(Clone, Copy, Debug)]
+pub struct Echo {
+    pub challenge: u64,
+    /// Whether its offers stay true however old they are.
+    pub is_timeless: bool,
+}
+
+impl Echo {
+    pub fn put(self, out: &mut Vec<u8>) {
+        out.put(self.challenge << 1 | u64::from(self.is_timeless));
+    }
+
+    pub fn take(bytes: &mut &[u8]) -> Option<Self> {
+        bytes.number::<u64>().map(|it| Self { challenge: it >> 1, is_timeless: it & 1 == 1 })
+    }
+}
 
 /// The time within which a request may be latched. One that outlived it could be latched an hour
 /// late, when its instance next leads.

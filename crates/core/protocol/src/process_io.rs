@@ -8,10 +8,11 @@ use crate::appender::Appender;
 use crate::engine::Engine;
 use crate::field::{FieldImage, Inputs, LEASE, Outputs};
 use crate::image::ControllerImage;
-use crate::offer::{FeedCells, Offer, TIMELESS, Term};
+use crate::offer::{Echo, FeedCells, Offer, PROBING, TIMELESS, Term};
+use crate::probe::ROUND_LEASES;
 use alloc::vec::Vec;
 use core::time::Duration;
-use port::bytes::{Put, Take};
+use port::bytes::Put;
 use port::cache::warm_at;
 use port::{MAX_PAYLOAD, Port};
 use quorum::{Lacks, Note, Writer};
@@ -24,7 +25,7 @@ const RENEWAL: Duration = Duration::from_millis(30);
 pub struct ProcessIo {
     /// One for each pair of cells.
     leases: SmallVec<[Lease; 1]>,
-    /// What a challenge adds to the time in microseconds, so that no two boots share one.
+    /// What a challenge adds to twice the time in microseconds, so that no two boots share one.
     offset: u64,
     /// The time of the latest challenge. None while standing by.
     challenged: Option<Duration>,
@@ -32,6 +33,10 @@ pub struct ProcessIo {
     unoffered: Vec<u32>,
     /// Whether the running engine has sampled the cells once.
     sampled: bool,
+    /// The running engine's triggers in a row at which some lease has been missing.
+    unleased: u32,
+    /// Whether it shows a challenge even to a feeder of a file's rows.
+    pub probes: bool,
     term: Term,
     stands_by: bool,
     scratch: Vec<u8>,
@@ -51,16 +56,23 @@ enum Lease {
     Unused,
 }
 
+/// The time of the challenge.
+fn echoed(echo: Echo, offset: u64) -> Duration {
+    Duration::from_micros(echo.challenge.wrapping_sub(offset) / 2)
+}
+
 impl ProcessIo {
     /// `nonce` is random.
     pub fn new(image: &ControllerImage, nonce: u64) -> Self {
         let field = FieldImage::new(&image.program, LEASE, |_| Default::default());
         Self {
             leases: SmallVec::from_elem(Lease::None, image.feed.len()),
-            offset: TIMELESS + 1 + (nonce >> 16),
+            offset: 2 * (1 + (nonce >> 17)),
             challenged: None,
             unoffered: Vec::new(),
             sampled: false,
+            unleased: 0,
+            probes: false,
             stands_by: false,
             term: if image.log.writer.instance.is_some() {
                 Term::NotLeading
@@ -100,7 +112,7 @@ impl ProcessIo {
     /// Call it for each new engine, before [`Self::sample`].
     pub fn start(&mut self, engine: &mut Engine, log: &Writer) {
         self.inputs.connect(engine, &self.field, log, self.term != Term::Endless);
-        self.sampled = false;
+        (self.sampled, self.unleased) = (false, 0);
         self.unoffered.fill(0);
         self.enter(Term::Epoch(log.epoch().counter));
     }
@@ -139,12 +151,12 @@ impl ProcessIo {
             if *lease != Lease::Unused
                 && (!sampled || port.changed(cells.incoming))
                 && let Some(mut sample) = port.sample(cells.incoming)
-                && let Some(echo) = sample.number::<u64>()
+                && let Some(echo) = Echo::take(&mut sample)
             {
-                let since = Duration::from_micros(echo.wrapping_sub(self.offset));
+                let since = echoed(echo, self.offset);
                 let is_overtaken = matches!(*lease, Lease::Since(known) if since < known);
                 is_of_term = Term::take(&mut sample) == Some(self.term);
-                if echo == TIMELESS {
+                if echo.is_timeless {
                     (*lease, offers) = (Lease::Timeless, Some(sample));
                 } else if since <= latest && now < since + length && !is_overtaken {
                     (*lease, offers) = (Lease::Since(since), Some(sample));
@@ -164,6 +176,8 @@ impl ProcessIo {
                 }
             }
         }
+        self.unleased =
+            if self.leases.contains(&Lease::None) { self.unleased.saturating_add(1) } else { 0 };
         // As with a driver, only this controller's own triggers count against its feeder.
         for (&(buffer, safe), unoffered) in self.field.fed_safe.iter().zip(&mut self.unoffered) {
             let sensor = engine.sensor(buffer as usize).0;
@@ -171,6 +185,26 @@ impl ProcessIo {
             sensor.substitute = (*unoffered > self.field.lease_triggers).then_some(safe);
         }
         self.inputs.offer(engine);
+    }
+
+    /// The triggers of a [probe's](crate::probe) round.
+    pub fn round(&self) -> u32 {
+        ROUND_LEASES * self.field.lease_triggers
+    }
+
+    pub fn is_unfed(&self) -> bool {
+        self.unleased >= self.round()
+    }
+
+    /// Whether the feeder has echoed a challenge from `since` on, or is not needed.
+    pub fn is_fed(&mut self, pairs: &[FeedCells], port: &mut impl Port, since: Duration) -> bool {
+        // The cells will no longer count as changed.
+        self.sampled = false;
+        let recent = since..=self.challenged.unwrap_or_default();
+        pairs.iter().zip(&self.leases).filter(|it| *it.1 != Lease::Unused).all(|(cells, _)| {
+            let echo = port.sample(cells.incoming).and_then(|mut it| Echo::take(&mut it));
+            echo.is_some_and(|echo| recent.contains(&echoed(echo, self.offset)))
+        })
     }
 
     /// A controller that is starting shows its challenge alone, so the answer is there in time.
@@ -186,7 +220,8 @@ impl ProcessIo {
         if now >= *latest + RENEWAL {
             *latest = now;
         }
-        let challenge = self.offset + latest.as_micros() as u64;
+        let challenge =
+            self.offset + 2 * latest.as_micros() as u64 + PROBING * u64::from(self.probes);
         if engine.is_none() {
             self.enter(Term::NotLeading);
         }
@@ -202,7 +237,8 @@ impl ProcessIo {
     ) {
         for (cells, &lease) in pairs.iter().zip(&self.leases).filter(|it| *it.1 != Lease::Unused) {
             self.scratch.clear();
-            self.scratch.put(if lease == Lease::Timeless { TIMELESS } else { challenge });
+            let is_timeless = lease == Lease::Timeless && !self.probes;
+            self.scratch.put(if is_timeless { TIMELESS } else { challenge });
             self.term.put(&mut self.scratch);
             if let Some(engine) = &mut engine {
                 for &buffer in &cells.sensors {

@@ -7,6 +7,8 @@
 //! An instance that may be elected soon *invites* its neighbours instead. Each then shows it once what
 //! a restart needs, which is there by the election, and saves a round trip.
 //!
+//! An announcement may also have a [`Ping`]. For as long as it does, the neighbour's link cells end with that.
+//!
 //! A wrong route is only a lost sample. Links must show every cell at every trigger, since the cell
 //! behind a number may have changed.
 
@@ -37,10 +39,33 @@ pub struct Neighbour {
     pub incoming: Vec<[usize; 2]>,
 }
 
+/// A nonce, for a [probe](crate::probe). Zero stands for none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Ping(u32);
+
+/// The home's ping and the standby's.
+pub type Pongs = [[u8; size_of::<Ping>()]; 2];
+
+impl Ping {
+    pub fn new(random: u64) -> Self {
+        Self((random as u32).max(1))
+    }
+
+    pub fn is_answered_by(self, link_cell: &[u8], instance: Instance) -> bool {
+        let pongs = link_cell.last_chunk::<{ size_of::<Pongs>() }>();
+        pongs.is_some_and(|it| it.as_chunks().0[instance as usize] == self.0.to_le_bytes())
+    }
+
+    fn take(mut announcement: &[u8]) -> Option<Self> {
+        announcement.number::<u64>()?;
+        Some(Self(announcement.number::<i64>()?.checked_neg()?.try_into().ok()?))
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Routes {
-    /// For each neighbour, the cell in which the instance that does not lead would announce itself.
-    watched: Box<[u32]>,
+    /// For each neighbour, the cells in which its instances announce themselves. The leader's is the second.
+    watched: Box<[[u32; 2]]>,
     /// How many neighbours are led by their standbys. While none is, the tables go unread.
     moved: usize,
     /// By a home's cell, the cell in use.
@@ -49,6 +74,11 @@ pub struct Routes {
     /// By a home's outgoing cell, the standby's, if this trigger writes both.
     twins: Box<[Option<u32>]>,
     has_twins: bool,
+    /// By a home's outgoing cell. They go unread until some neighbour has pinged.
+    pongs: Box<[Pongs]>,
+    is_pinged: bool,
+    /// Whether every cell counts as changed.
+    pub resamples: bool,
     is_first_trigger: bool,
     /// This trigger's invitations: a home's incoming cell, and the clock of the instance that invites.
     invitations: Vec<(usize, Code)>,
@@ -63,10 +93,15 @@ impl RouteWiring {
         self.show(0, Some(clock), port);
     }
 
-    fn show(&self, counter: u64, clock: Option<Code>, port: &mut impl Port) {
+    /// A ping is a negative number, after the counter of a leader's epoch or else 0.
+    pub fn ping(&self, counter: Option<u64>, ping: Option<Ping>, port: &mut impl Port) {
+        self.show(counter.unwrap_or(0), ping.map(|Ping(nonce)| -i64::from(nonce)), port);
+    }
+
+    fn show(&self, counter: u64, more: Option<i64>, port: &mut impl Port) {
         let mut out = Pen { bytes: &mut [0; ANNOUNCEMENT_BYTES], at: 0 };
         out.put(counter);
-        clock.into_iter().for_each(|clock| out.put(clock));
+        more.into_iter().for_each(|more| out.put(more));
         self.announce.iter().for_each(|&cell| port.show(cell, &out.bytes[..out.at]));
     }
 }
@@ -82,9 +117,12 @@ impl Routes {
         };
         let outgoing = table(|it| &it.outgoing);
         let mut routes = Self {
-            watched: neighbours().map(|it| it.announces[1] as u32).collect(),
+            watched: neighbours().map(|it| [1, 0].map(|at| it.announces[at] as u32)).collect(),
             moved: 0,
             twins: vec![None; outgoing.len()].into(),
+            pongs: vec![Pongs::default(); outgoing.len()].into(),
+            is_pinged: false,
+            resamples: false,
             outgoing,
             incoming: table(|it| &it.incoming),
             has_twins: false,
@@ -93,6 +131,7 @@ impl Routes {
             answered: neighbours().map(|_| None).collect(),
         };
         for (at, neighbour) in neighbours().enumerate() {
+            routes.hear_pings(neighbour, port);
             routes.choose(at, neighbour, port);
             // It may be of any age, and the first trigger writes to both instances anyway.
             routes.answered[at] = routes.invitation(at, port);
@@ -121,7 +160,7 @@ impl Routes {
             wiring.neighbours.iter().for_each(|neighbour| self.write_both(neighbour));
         }
         for at in 0..self.watched.len() {
-            if port.changed(self.watched[at] as usize) {
+            if self.watched[at].iter().any(|&cell| port.changed(cell as usize)) {
                 self.hear(at, &wiring.neighbours[at], port);
             }
         }
@@ -134,12 +173,29 @@ impl Routes {
     }
 
     fn invitation(&self, at: usize, port: &mut impl Port) -> Option<Code> {
-        let mut news = port.sample(self.watched[at] as usize)?;
-        news.number::<u64>().filter(|&counter| counter == 0).and_then(|_| news.number())
+        let mut news = port.sample(self.watched[at][0] as usize)?;
+        news.number::<u64>()
+            .filter(|&counter| counter == 0)
+            .and_then(|_| news.number())
+            .filter(|&it| it > 0)
+    }
+
+    fn hear_pings(&mut self, neighbour: &Neighbour, port: &mut impl Port) {
+        let pings = neighbour.announces.map(|cell| port.sample(cell).and_then(Ping::take));
+        let pongs = pings.map(|ping| ping.unwrap_or_default().0.to_le_bytes());
+        let mut is_new = false;
+        for &[home, _] in &neighbour.outgoing {
+            is_new |= core::mem::replace(&mut self.pongs[home], pongs) != pongs;
+        }
+        if is_new && pongs != Pongs::default() {
+            self.is_pinged = true;
+            self.write_both(neighbour);
+        }
     }
 
     #[cold]
     fn hear(&mut self, at: usize, neighbour: &Neighbour, port: &mut impl Port) {
+        self.hear_pings(neighbour, port);
         if let Some(clock) = self.invitation(at, port) {
             if self.answered[at].replace(clock) != Some(clock) {
                 self.write_both(neighbour);
@@ -155,9 +211,11 @@ impl Routes {
         let counters = neighbour.announces.map(|cell| port.sample(cell)?.number::<u64>());
         let is_standby = counters[1] > Some(0) && counters[1] >= counters[0];
         let leader = if is_standby { Instance::Standby } else { Instance::Home };
-        let was_standby = self.watched[at] as usize == neighbour.announces[Instance::Home as usize];
+        let was_standby =
+            self.watched[at][0] as usize == neighbour.announces[Instance::Home as usize];
         self.moved = self.moved + usize::from(is_standby) - usize::from(was_standby);
-        self.watched[at] = neighbour.announces[leader.other() as usize] as u32;
+        self.watched[at] =
+            [leader.other(), leader].map(|it| neighbour.announces[it as usize] as u32);
         let tables = [&mut self.outgoing, &mut self.incoming];
         for (table, cells) in tables.into_iter().zip([&neighbour.outgoing, &neighbour.incoming]) {
             cells.iter().for_each(|pair| table[pair[0]] = pair[leader as usize] as u32);
@@ -181,12 +239,19 @@ impl<'a, P> Routed<'a, P> {
     pub fn invitations(&self) -> &'a [(usize, Code)] {
         &self.routes.invitations
     }
+
+    /// What an outgoing cell is to end with.
+    #[inline(always)]
+    pub fn pongs(&self, cell: usize) -> Option<&[u8]> {
+        let pongs = self.routes.is_pinged.then(|| self.routes.pongs.get(cell))??;
+        (*pongs != Pongs::default()).then_some(pongs.as_flattened())
+    }
 }
 
 impl<P: Port> Port for Routed<'_, P> {
     #[inline(always)]
     fn changed(&self, cell: usize) -> bool {
-        self.port.changed(self.routes.route(&self.routes.incoming, cell))
+        self.routes.resamples || self.port.changed(self.routes.route(&self.routes.incoming, cell))
     }
 
     #[inline(always)]

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 /// How many beats a writer may be ahead of an echo. It covers a slow round trip and a slow commit.
 const UNECHOED: u8 = 7;
-/// For how many triggers a writer asks to be replaced.
-const RESIGNING: u8 = 12;
+/// For how many triggers a writer asks to be replaced. That outlasts an election on the slowest disks.
+const RESIGNING: u8 = 150;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Beat {
@@ -21,8 +21,8 @@ pub(crate) enum Beat {
     Count(u8),
     /// No further beat comes until this one has been echoed, so a silence may be the recorders' fault.
     Waiting(u8),
-    /// The writer asks to be replaced.
-    Resign,
+    /// In place of either, while the writer asks to be replaced.
+    Resign(u8),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -56,19 +56,18 @@ impl Beats {
     /// Each recorder's beat for this trigger.
     #[inline]
     pub fn next(&mut self, echoes: [u8; SEATS]) -> [Beat; SEATS] {
-        if let Some(left) = self.resigning.checked_sub(1) {
-            self.resigning = left;
-            return [Beat::Resign; SEATS];
-        }
+        let resigns = self.resigning > 0;
+        self.resigning -= u8::from(resigns);
         let is_echoed = [0, 1, 2].map(|it| self.counts[it].wrapping_sub(echoes[it]) < UNECHOED);
         let is_heard = is_echoed.iter().filter(|&&it| it).count() >= 2;
         core::array::from_fn(|seat| {
-            let count = &mut self.counts[seat];
-            if !(is_heard && is_echoed[seat]) {
-                return Beat::Waiting(*count);
+            let (count, beats) = (&mut self.counts[seat], is_heard && is_echoed[seat]);
+            *count = count.wrapping_add(beats.into());
+            match (resigns, beats) {
+                (true, _) => Beat::Resign(*count),
+                (false, true) => Beat::Count(*count),
+                (false, false) => Beat::Waiting(*count),
             }
-            *count = count.wrapping_add(1);
-            Beat::Count(*count)
         })
     }
 }

@@ -21,7 +21,7 @@ pub(crate) struct Control {
     pub epoch: Epoch,
     pub demand: Demand,
     pub note: Note,
-    /// The last [`Status::alert`] that the writer has seen.
+    /// The last [`Call::Alert`] that the writer has seen.
     pub alert: u8,
     /// With a standby, the highest promise that the writer has seen.
     pub latest: Epoch,
@@ -61,10 +61,18 @@ pub(crate) struct Status {
     pub echo: u8,
     /// What the recorder's clock read, no later than this was shown. It serves ages alone.
     pub clock: Option<i64>,
-    /// While the leader is overdue: a nonce for the other instance to echo, and the recorder's era.
-    pub alert: Option<(u8, EraTag)>,
+    pub call: Call,
     /// The other instance's.
     pub note: Note,
+}
+
+/// What only the instance that stands by is told: the recorder's era.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Call {
+    None,
+    Rest(EraTag),
+    /// The leader is overdue. It has a nonce to echo.
+    Alert(u8, EraTag),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -88,6 +96,10 @@ impl Promise {
 }
 
 impl Status {
+    pub fn alert(&self) -> Option<(u8, EraTag)> {
+        if let Call::Alert(nonce, era) = self.call { Some((nonce, era)) } else { None }
+    }
+
     pub fn tip(&self) -> Prefix {
         Prefix { length: self.rank.length, digest: self.digest }
     }

@@ -43,7 +43,7 @@ pub use era::ending::{Setback, settle_ending};
 pub use lineage::{Ending, Lineage};
 pub use memory::{DiskFault, MemoryStore};
 pub use message::{Address, MAX_MESSAGE, Reply, Request};
-pub use note::{Lacks, Lamps, Note, Timing};
+pub use note::{Lacks, Lamps, Note, Timing, Unheard};
 pub use recorder::{ABSENCE, Recorder, RecorderPhase, Tuning, longest_time_out};
 pub use recover::{RecoverError, StoppedZone, recover, recover_linked};
 pub use store::{Batch, Change, DiskMeta, LogMeta, Store, create, founding};

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 pub struct Note {
     /// An instance that lacks less than the leader is elected in its place.
     pub lacks: Lacks,
-    /// Of two that lack as many, a punctual one is elected in place of a late one.
+    /// Of two that lack as many, one that is known to miss fewer neighbours and feeders is elected.
+    pub unheard: Unheard,
+    /// Or else a punctual one in place of a late one.
     pub timing: Timing,
     /// It means nothing to the log: a standby's latest question, or a leader's answer, in 63 bits.
     pub question: u64,
@@ -27,6 +29,25 @@ pub struct Lacks {
     pub lamps: u8,
 }
 
+impl Lacks {
+    /// What a status has room for.
+    pub const MOST_INPUTS: u16 = (1 << 14) - 1;
+}
+
+/// A count, if one has been made. It takes one byte.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Unheard(u8);
+
+impl Unheard {
+    pub fn new(count: Option<usize>) -> Self {
+        Self(count.map_or(0, |count| count.saturating_add(1).try_into().unwrap_or(u8::MAX)))
+    }
+
+    pub fn count(self) -> Option<u8> {
+        self.0.checked_sub(1)
+    }
+}
+
 /// What an instance says of its machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Timing {
@@ -42,7 +63,12 @@ impl Note {
     /// Whether this instance would lead better than the other.
     pub(crate) fn outdoes(&self, other: &Self) -> bool {
         let is_steadier = (self.timing, other.timing) == (Timing::Punctual, Timing::Late);
-        self.lacks < other.lacks || self.lacks == other.lacks && is_steadier
+        let is_better = match (self.unheard.count(), other.unheard.count()) {
+            (Some(own), Some(others)) if own != others => own < others,
+            (Some(1..), None) => false,
+            _ => is_steadier,
+        };
+        self.lacks < other.lacks || self.lacks == other.lacks && is_better
     }
 }
 

@@ -11,7 +11,7 @@ use crate::claim::Claim;
 use crate::entry::{Entry, MAX_ENTRY, MAX_FRAMED};
 use crate::entry_cells::EntryCells;
 use crate::epoch::{Epoch, EraTag, Rank, Vote, mark, quorums};
-use crate::frames::{Control, Demand, FrameEncoder, Run, Status, decode};
+use crate::frames::{Call, Control, Demand, FrameEncoder, Run, Status, decode};
 use crate::note::Note;
 use crate::tail::Tail;
 use crate::wiring::WriterWiring;
@@ -125,13 +125,22 @@ impl Writer {
 
     /// Whether it stands by, and no recorder has warned that it may be elected soon.
     pub fn is_idle(&self) -> bool {
-        self.stands_by() && !self.statuses.iter().flatten().any(|status| status.alert.is_some())
+        self.stands_by() && !self.statuses.iter().flatten().any(|status| status.alert().is_some())
     }
 
     /// The era in which two recorders have warned of that.
     pub fn alerted_in(&self) -> Option<EraTag> {
-        let mut alerts = self.statuses.iter().flatten().filter_map(|status| status.alert);
+        let mut alerts = self.statuses.iter().flatten().filter_map(Status::alert);
         alerts.nth(1).filter(|_| self.stands_by()).map(|(_, era)| era)
+    }
+
+    /// The era of the leader for which it stands by.
+    pub fn stands_by_in(&self) -> Option<EraTag> {
+        let latest = self.statuses.iter().flatten().max_by_key(|status| status.promised());
+        match latest.filter(|_| self.stands_by())?.call {
+            Call::None => None,
+            Call::Rest(era) | Call::Alert(_, era) => Some(era),
+        }
     }
 
     /// Each recorder's clock, as its latest status has it.
@@ -303,7 +312,7 @@ impl Writer {
         let latest = self.wiring.instance.map_or(Epoch::default(), |_| self.latest());
         for (seat, link) in self.wiring.links.iter().enumerate() {
             let alert =
-                self.beats.answer(seat, self.statuses[seat].and_then(|it| Some(it.alert?.0)));
+                self.beats.answer(seat, self.statuses[seat].and_then(|it| Some(it.alert()?.0)));
             let control = Control { epoch: self.epoch, demand, note: self.note, alert, latest };
             self.encoder.put(&control).show(port, link.control);
         }

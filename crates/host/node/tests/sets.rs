@@ -3,7 +3,7 @@
 use machine::program::{Buffer, Pacing, Program, Source};
 use net::{Client, Endpoint, Network};
 use node::clock::Clock;
-use node::feeder::api::{SET_PATH, SetReply, SetRequest};
+use node::feeder::api::{LEAD_PATH, NOT_LEADING, SET_PATH, SetReply, SetRequest};
 use node::feeder::{self, Config};
 use protocol::{MAX_QUEUED_SETS, wiring::wire};
 use std::net::TcpListener;
@@ -74,5 +74,20 @@ fn bad_values_and_a_full_queue_are_refused_and_nothing_uncommitted_is_accepted()
         // At most one of these two ids was the one refused.
         assert!([set(0, 6, 1).await, set(0, 6, 2).await].contains(&400));
         assert!(sets.try_join_next().is_none());
+    });
+}
+
+#[test]
+fn a_feeder_that_has_never_heard_its_instance_does_not_say_that_it_leads() {
+    let (network, dir) = (Network::loopback(), tempfile::tempdir().unwrap());
+    let (feeder, client) = (start_feeder(&network, dir.path()), Client::new(&network).unwrap());
+    net::runtime().unwrap().block_on(async {
+        // It listens once it refuses that.
+        refusal(client.clone(), feeder, 1, 5, 0).await;
+        let ticket = client.post_json::<u64>(feeder, LEAD_PATH, &0, Duration::from_secs(60)).await;
+        assert!(
+            matches!(ticket, Err(net::Error::Refused { status: NOT_LEADING, .. })),
+            "{ticket:?}"
+        );
     });
 }

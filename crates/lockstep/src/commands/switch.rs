@@ -5,6 +5,7 @@ use deploy::Instance;
 use deploy::api::{self, Action, Order};
 use deploy::events::Command;
 use deploy::{Cluster, Node, Role};
+use monitor::Surveyor;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use trace::{Hint, counted};
@@ -147,16 +148,18 @@ async fn goals(args: &Args, cluster: &Cluster) -> Result<Goals> {
 /// a driver would latch safe values, as if trains had come, or leave lamps dark. Gives each such trouble, by controller.
 async fn unfit_successors(cluster: &Cluster, goals: &Goals) -> Result<BTreeMap<u32, &'static str>> {
     let (controllers, began) = (Vec::from_iter(goals.keys().copied()), Instant::now());
-    let first = cluster.pairs(&controllers).await?;
+    let (first, mut surveyor) = (cluster.pairs(&controllers).await?, Surveyor::new(cluster)?);
     loop {
         tokio::time::sleep(REPORT).await;
+        // An idle standby hears nothing anyway, so it cannot tell.
+        let cut_off = surveyor.cut_off_standbys().await;
         let now = cluster.pairs(&controllers).await?;
         let trouble = |(controller, &goal): (&u32, &Instance)| {
             let (own, leader) = (now[controller].of(goal), now[controller].of(goal.other()));
             let runs = first[controller].of(goal).zip(own).is_some_and(|(before, own)| {
                 own.triggers != before.triggers && leader.is_none_or(|it| it.latest <= own.latest)
             });
-            if !runs {
+            if !runs || cut_off.contains(controller) {
                 return Some((*controller, "is down, paused or cut off"));
             }
             (own?.lacks > leader?.lacks)

@@ -1,8 +1,6 @@
 //! Bugs that are still open, each with a test of the promise that it breaks. `--ignored` runs them.
 
-use crate::change::*;
 use crate::support::{Sandbox, eventually};
-use deploy::api::Action;
 
 /// With `m.lus`, which has this equation.
 fn site_with(equation: &str) -> Sandbox {
@@ -27,13 +25,4 @@ fn a_run_whose_streams_have_all_ended_can_be_mended() {
         let change = site.output("change --dir run mended.lus --placement m.csv --yes");
         change.status.success().then_some(())
     });
-}
-
-#[test]
-#[ignore = "expected to fail: journal/bugs/n-switch-to-cut-off-standby.md"]
-fn a_switch_hands_nothing_over_if_one_standby_is_cut_off() {
-    let site = site_with_new_model();
-    let _run = site.start(&format!("{OLD} --standby"));
-    site.order("run", Action::Cut { outgoing: true, incoming: true }, "east+standby");
-    site.expect(1, "nothing was handed over", "switch --dir run west east");
 }

@@ -37,20 +37,6 @@ fn on_slow_disks() -> Hosts {
     hosts
 }
 
-#[test]
-#[ignore = "expected to fail: journal/bugs/n-switch-fails-on-slow-disks.md"]
-fn a_leader_that_resigns_is_replaced_on_slow_disks() {
-    let mut hosts = on_slow_disks();
-    let stays = Vec::from_iter((0..12).filter(|&controller| {
-        // Each resigns in another phase of the recorders' steps.
-        hosts.cluster.run_for(SLOW_FSYNC / 12).unwrap();
-        hosts.cluster.resign(NodeId::Controller(controller));
-        hosts.cluster.run_for(5 * SECOND).unwrap();
-        !hosts.cluster.health(controller).unwrap().summary.stands_by
-    }));
-    assert!(stays.is_empty(), "the homes of {stays:?} still lead");
-}
-
 /// It allows the longest time-out, three commits for the election, and one for the next value.
 #[test]
 #[ignore = "expected to fail: journal/bugs/n-switch-fails-on-slow-disks.md"]

@@ -165,3 +165,19 @@ fn a_takeover_over_round_trips_of_60_ms_leaves_no_gap_over_270_ms() {
     }
     hosts.check().unwrap();
 }
+
+#[test]
+fn a_leader_that_resigns_is_replaced_on_slow_disks() {
+    let (mut hosts, fsync) =
+        (Hosts::new(Kind::Line, 12, 6, &Options::default(), 3), 95 * MILLISECOND);
+    hosts.cluster.set_fsync(fsync);
+    hosts.cluster.run_on(100, 30 * SECOND).unwrap();
+    let stays = Vec::from_iter((0..12).filter(|&controller| {
+        // Each resigns in another phase of the recorders' steps.
+        hosts.cluster.run_for(fsync / 12).unwrap();
+        hosts.cluster.resign(NodeId::Controller(controller));
+        hosts.cluster.run_for(5 * SECOND).unwrap();
+        !hosts.cluster.health(controller).unwrap().summary.stands_by
+    }));
+    assert!(stays.is_empty(), "the homes of {stays:?} still lead");
+}

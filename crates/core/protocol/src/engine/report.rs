@@ -8,6 +8,11 @@ use crate::health::{BufferHealth, HEALTH_INTERVAL, Item, StreamHealth, Wait};
 const SUPERSEDED_TRIGGERS: u32 = 25;
 
 impl Engine {
+    /// The most triggers for which a buffer has not moved, as of the last report.
+    pub(crate) fn longest_idle(&self) -> u32 {
+        self.idle.iter().map(|&(_, triggers)| triggers).max().unwrap_or(0)
+    }
+
     /// Call it once every `HEALTH_INTERVAL` triggers.
     pub(crate) fn health(&mut self, log: &Appender) -> impl Iterator<Item = Item> {
         for (idle, ring) in self.idle.iter_mut().zip(self.rings.iter()) {

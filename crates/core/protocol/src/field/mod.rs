@@ -48,6 +48,7 @@ const TICK: Duration = Duration::from_millis(20);
 pub const MAX_DRIVERS: usize = 16;
 /// The most field inputs of one controller. A whole scan of them fits its log's tail.
 pub const MAX_INPUTS: usize = 2_048;
+const _: () = assert!(MAX_INPUTS <= quorum::Lacks::MOST_INPUTS as usize);
 
 /// What the user has declared of one input.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

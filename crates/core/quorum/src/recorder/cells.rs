@@ -12,7 +12,7 @@ use crate::entry::Break;
 use crate::entry_cells::ring;
 use crate::epoch::{Epoch, EraTag, Rank, Starts, Vote, mark};
 use crate::frames::{
-    Control, Demand, FrameEncoder, Holding, Promise, Rest, Run, RunCells, Status, decode,
+    Call, Control, Demand, FrameEncoder, Holding, Promise, Rest, Run, RunCells, Status, decode,
 };
 use crate::store::{Store, look_up};
 use crate::tail::Tail;
@@ -413,13 +413,14 @@ impl LogCells {
         let clock = self.clock.map(|(clock, _)| clock);
         let note = self.election.as_ref().map(|it| it.others_note()).unwrap_or_default();
         let digest = replica.ranked().digest;
-        let status = Status { alert: None, starts, rank, digest, promise, clock, echo, note };
+        let status = Status { call: Call::None, starts, rank, digest, promise, clock, echo, note };
         encoder.put(&status).show(port, self.link.status);
         if let Some((other, alert, note)) =
             self.election.as_mut().and_then(|it| it.tell(meta.promised, starts))
         {
-            let alert = alert.map(|nonce| (nonce, ledger.lineage().opened.tag()));
-            encoder.put(&Status { alert, note, ..status }).show(port, other);
+            let era = ledger.lineage().opened.tag();
+            let call = alert.map_or(Call::Rest(era), |nonce| Call::Alert(nonce, era));
+            encoder.put(&Status { call, note, ..status }).show(port, other);
         }
         Ok(())
     }

@@ -125,7 +125,7 @@ impl Election {
             core::mem::swap(link, &mut self.other);
             (self.leader, self.asked) = (promised.instance(), None);
             let is_for_era = (was_vacant || self.is_vacant) && !without!(EraDeposesNobody);
-            if self.beat != Beat::Resign && !is_for_era {
+            if !matches!(self.beat, Beat::Resign(_)) && !is_for_era {
                 self.detector.depose();
             }
         }
@@ -148,7 +148,7 @@ impl Election {
             (Beat::Count(_), Beat::Count(_)) => self.detector.hear_beat(),
             _ => self.detector.hear_other(),
         }
-        if let Beat::Count(count) | Beat::Waiting(count) = beat {
+        if let Beat::Count(count) | Beat::Waiting(count) | Beat::Resign(count) = beat {
             self.count = count;
         }
         true
@@ -235,7 +235,7 @@ impl Election {
         self.outdone =
             if is_outdone { self.outdone + Detector::on_time(elapsed) } else { Duration::ZERO };
         let expecting = match self.beat {
-            Beat::Resign => return Verdict::Gone,
+            Beat::Resign(_) => return Verdict::Gone,
             Beat::None => Expecting::Start,
             _ if others.lacks > own.lacks => Expecting::Start,
             Beat::Count(_) => Expecting::Beat,

@@ -34,7 +34,8 @@ fn the_largest_of_everything_fits() {
         wiring: (1 << crate::Lamps::WIRING_BITS) - 1,
     };
     let note = crate::Note {
-        lacks: crate::Lacks { inputs: u16::MAX, lamps: u8::MAX },
+        lacks: crate::Lacks { inputs: crate::Lacks::MOST_INPUTS, lamps: u8::MAX },
+        unheard: crate::Unheard::new(Some(usize::MAX)),
         question: most >> 1,
         lamps,
         timing: crate::Timing::Late,
@@ -48,7 +49,7 @@ fn the_largest_of_everything_fits() {
     let promise = Some(Promise { epoch, era, replay_from: most, settled: most, gathered: most });
     assert!(
         size(&Status {
-            alert: Some((u8::MAX, epoch.tag())),
+            call: crate::frames::Call::Alert(u8::MAX, epoch.tag()),
             note,
             starts,
             rank,

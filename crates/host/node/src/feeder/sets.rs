@@ -134,7 +134,7 @@ async fn lead(
     Json(input): Json<u32>,
 ) -> Result<Json<u64>, Refusal> {
     let mut queues = service.queues();
-    queues.feeder.check_lead(input).map_err(refusal)?;
+    queues.feeder.vouch_for_lead(input).map_err(refusal)?;
     let tickets = queues.tickets(input);
     tickets.end += 1;
     Ok(Json(tickets.end - 1))

@@ -62,6 +62,10 @@ impl<'a> Faults<'a> {
         }
     }
 
+    pub fn is_cut_off(&self, standby: usize) -> bool {
+        matches!(self.own[standby], Some(Cause::CutOff(_) | Cause::Deaf(_)))
+    }
+
     /// The standbys that could not take over now.
     pub fn lost_standbys(&self) -> impl Iterator<Item = usize> {
         let standbys = self.survey.manifest.standbys.iter().map(|it| it.node as usize);

@@ -10,6 +10,7 @@ pub(crate) mod tests;
 
 pub(crate) use cause::{Cause, Described};
 pub(crate) use chains::Chains;
+pub(crate) use faults::Faults;
 
 use crate::survey::{Survey, recorder_name};
 use chains::End;

@@ -120,6 +120,14 @@ impl Surveyor {
         Ok(survey)
     }
 
+    /// The controllers whose instance that does not lead is cut off from its recorders.
+    pub async fn cut_off_standbys(&mut self) -> Vec<u32> {
+        let survey = self.look().await;
+        let faults = crate::diagnosis::Faults::new(&survey);
+        let is_cut_off = |it: &&deploy::StandbyNode| faults.is_cut_off(it.node as usize);
+        survey.manifest.standbys.iter().filter(is_cut_off).map(|it| it.controller).collect()
+    }
+
     pub(crate) async fn look(&mut self) -> Survey {
         self.cluster.reread_settings();
         let (cluster, began) = (&self.cluster, Instant::now());

@@ -392,7 +392,7 @@ impl Rules {
             };
             let status = Status {
                 clock: None,
-                alert: None,
+                call: crate::frames::Call::None,
                 note: Default::default(),
                 starts: [0; SEATS],
                 rank: Rank::default(),
