@@ -101,6 +101,34 @@ fn a_scan_of_several_cells_and_entries_keeps_each_record_whole() {
 }
 
 #[test]
+fn a_scan_stays_whole_while_one_of_its_inputs_waits_for_a_takeover() {
+    for seed in 0..24 {
+        let declared = |input| field((input == 0).then_some(SAFE))(input);
+        let mut cluster = cluster(MODEL, seed, true, declared);
+        let instances = [HOME, STANDBY];
+        let mut drivers = instances.map(|it| Some(cluster.driver(it, 0)));
+        let broken = ..1 + seed as usize % 2;
+        for scan in 1..600 {
+            if scan == 200 {
+                drivers[broken].fill_with(|| None);
+                instances.iter().filter(|_| seed % 2 == 1).for_each(|&it| cluster.cut_power(it));
+            } else if scan == 211 + seed / 4 {
+                for (driver, instance) in drivers[broken].iter_mut().zip(instances) {
+                    *driver = Some(cluster.driver(instance, 0));
+                    if !cluster.is_up(instance) {
+                        cluster.start(instance);
+                    }
+                }
+            }
+            drivers.iter_mut().flatten().for_each(|it| it.scan(cluster.now_ns(), |_| Some(scan)));
+            cluster.run_for(10 * MILLISECOND).unwrap();
+        }
+        let mut ticks = latched(&cluster, 0).iter().zip(latched(&cluster, 1));
+        assert!(ticks.len() > 200 && ticks.all(|(a, b)| a == b || *a == SAFE), "seed {seed}");
+    }
+}
+
+#[test]
 fn an_input_that_comes_late_catches_up_with_its_scan() {
     let model = "node main(a, b: int) returns (x, y: int); let x = a + 0; y = a + b; tel";
     let mut cluster = cluster(model, 1, false, field(None));

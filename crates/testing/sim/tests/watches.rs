@@ -115,6 +115,22 @@ fn a_break_that_the_other_instance_has_watched_through_substitutes_nothing() {
 }
 
 #[test]
+fn drivers_that_restart_at_once_leave_no_break_whichever_seats_they_take() {
+    let mut track = Track::new(1, false, 0.0);
+    track.drivers[0] = None;
+    for order in [[0, 1], [1, 0], [0, 1]] {
+        let mut drivers = [0, 1].map(|seat| track.cluster.driver(HOME, seat));
+        for _ in 0..100 {
+            for (driver, own) in drivers.iter_mut().zip(order) {
+                driver.scan(track.cluster.now_ns(), |input| (input == own).then_some(0));
+                track.run(10);
+            }
+        }
+        assert_eq!([0, 1].map(|input| track.arrivals(input)), [0, 0]);
+    }
+}
+
+#[test]
 fn a_train_that_only_one_driver_reports_is_latched_once() {
     for (seed, network_ms) in (0..).zip([0.0, 10.0, 40.0].repeat(4)) {
         let mut track = Track::new(seed, true, network_ms);

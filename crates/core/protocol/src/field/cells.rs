@@ -22,6 +22,8 @@ use serde::{Deserialize, Serialize};
 pub(super) const BELL: usize = 0;
 pub(super) const FALLS_SHOWN: usize = 32;
 pub(super) const ROLE: usize = 0;
+/// An attempt fails only if a driver was writing during it.
+pub(super) const READ_ATTEMPTS: usize = 3;
 /// For a point or a receipt.
 const INPUT_BYTES: usize = 6 * MAX_VARINT;
 pub(super) const INPUTS_PER_CELL: usize = (MAX_PAYLOAD - MAX_VARINT) / INPUT_BYTES;
@@ -116,6 +118,8 @@ pub(super) fn take_time(bytes: &mut &[u8]) -> Option<Duration> {
 pub(super) struct Point {
     /// None while the input is not this driver's.
     pub bits: Option<u64>,
+    /// While it is not: when another driver last read it, whose scan this one may have replaced.
+    pub inherited: Duration,
     pub watch: Watch,
 }
 
@@ -123,13 +127,18 @@ impl Point {
     pub fn put(self, out: &mut Vec<u8>) {
         self.watch.put(out);
         out.put(u32::from(self.bits.is_some()));
-        self.bits.into_iter().for_each(|bits| out.put(bits as i64));
+        match self.bits {
+            Some(bits) => out.put(bits as i64),
+            None => put_time(out, self.inherited),
+        }
     }
 
     pub fn take(bytes: &mut &[u8]) -> Option<Self> {
         let (watch, has_bits) = (Watch::take(bytes)?, bytes.number::<u32>()? == 1);
-        let bits = if has_bits { Some(bytes.number::<i64>()? as u64) } else { None };
-        Some(Self { bits, watch })
+        Some(match has_bits {
+            true => Self { bits: Some(bytes.number::<i64>()? as u64), watch, ..Self::default() },
+            false => Self { bits: None, inherited: take_time(bytes)?, watch },
+        })
     }
 }
 

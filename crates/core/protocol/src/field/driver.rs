@@ -97,6 +97,7 @@ impl Scanner {
             line.watched_until = found
                 .read
                 .map_or(line.watched_until, |taken| line.watched_until.max(taken + LEASE));
+            line.point.inherited = line.point.inherited.max(found.read.unwrap_or_default());
             line.learn(found.watch);
         }
     }

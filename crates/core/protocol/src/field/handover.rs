@@ -1,7 +1,7 @@
 //! What a port shows of each input to whoever takes it over: the next driver, or another host.
 
 use super::Watch;
-use super::cells::{INPUTS_PER_CELL, Point, Receipt, Shape, take_time};
+use super::cells::{INPUTS_PER_CELL, Point, READ_ATTEMPTS, Receipt, Shape, take_time};
 use alloc::vec;
 use alloc::vec::Vec;
 use core::time::Duration;
@@ -20,12 +20,7 @@ impl Survey {
         let mut all = vec![Self::default(); shape.inputs];
         for seat in 0..shape.seats() {
             for (cell, part) in shape.scan_cells(seat).zip(all.chunks_mut(INPUTS_PER_CELL)) {
-                let mut bytes = port.recall(cell).unwrap_or_default();
-                let taken = take_time(&mut bytes);
-                for it in part {
-                    let Point { bits, watch } = Point::take(&mut bytes).unwrap_or_default();
-                    (it.read, it.watch) = (it.read.max(bits.and(taken)), it.watch.merged(watch));
-                }
+                (0..READ_ATTEMPTS).find_map(|_| Self::add(port.recall(cell)?, part));
             }
         }
         for (cell, part) in shape.receipt_cells().zip(all.chunks_mut(INPUTS_PER_CELL)) {
@@ -35,6 +30,16 @@ impl Survey {
             }
         }
         all
+    }
+
+    fn add(mut scan: &[u8], part: &mut [Self]) -> Option<()> {
+        let taken = take_time(&mut scan)?;
+        for it in part {
+            let Point { bits, inherited, watch } = Point::take(&mut scan)?;
+            let read = bits.map(|_| taken).or((!inherited.is_zero()).then_some(inherited));
+            (it.read, it.watch) = (it.read.max(read), it.watch.merged(watch));
+        }
+        Some(())
     }
 
     /// Whether the safe value is still to be latched, for a train or a gap.

@@ -7,7 +7,7 @@
 //! Only then does its safe value stand in. Time in which the instance did not run does not count,
 //! since the driver may have been held up with it.
 
-use super::cells::{INPUTS_PER_CELL, Point, Receipt, Shape, take_time};
+use super::cells::{INPUTS_PER_CELL, Point, READ_ATTEMPTS, Receipt, Shape, take_time};
 use super::line::Line;
 use super::question::{Answers, Questions, Word};
 use super::{FieldImage, PROBATION};
@@ -20,8 +20,6 @@ use core::time::Duration;
 use port::{MAX_PAYLOAD, Port};
 use quorum::{Note, Writer};
 
-/// An attempt fails only if the driver was writing during it.
-const READ_ATTEMPTS: usize = 3;
 /// So many times as long as for a reading, a leader waits for a better standby to be elected. That covers
 /// the slowest disks. It is spent in vain only if the standby has died since its last note.
 const ELECTION: u32 = 10;
@@ -200,6 +198,8 @@ impl Inputs {
 
     /// Tells each sensor what it may latch at this trigger.
     pub fn offer(&mut self, engine: &mut Engine) {
+        // The rest of a scan waits with a reading that does, or that would take their ticks from later scans.
+        let mut waiting_seats = 0u32;
         for line in &mut self.lines {
             let (sensor, ring) = engine.sensor(line.buffer);
             // Nothing was to be watched before an input's first tick.
@@ -207,7 +207,12 @@ impl Inputs {
                 line.watch.settle(line.watch.gap);
                 (line.defers, self.has_new_receipt) = (line.defers && line.has_failed, true);
             }
-            let good = line.reading.filter(|_| line.blind == 0 && !line.defers);
+            waiting_seats |= u32::from(line.defers && line.blind == 0) << line.seat;
+        }
+        for line in &self.lines {
+            let sensor = engine.sensor(line.buffer).0;
+            let waits = waiting_seats >> line.seat & 1 == 1;
+            let good = line.reading.filter(|_| line.blind == 0 && !waits);
             let is_held = line.watch.alarm() > line.pending;
             let has_failed = line.has_failed && !line.defers;
             sensor.seat = Some(line.seat);

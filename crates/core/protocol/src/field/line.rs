@@ -40,7 +40,7 @@ impl Line {
         Self { buffer, safe, seat: NO_SEAT, ..Self::default() }
     }
 
-    pub fn hear(&mut self, seat: u8, Point { bits, watch }: Point, taken: Duration) {
+    pub fn hear(&mut self, seat: u8, Point { bits, watch, .. }: Point, taken: Duration) {
         if watch.train > self.watch.train.max(self.watch.receipt) {
             self.untold = watch.train;
         }
