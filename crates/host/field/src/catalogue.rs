@@ -4,12 +4,13 @@
 
 use crate::Instance;
 use protocol::field::Shape;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use trace::Column;
+use trace::{Column, checked};
 
 /// In a run's directory or a host's data directory.
 pub const FILE: &str = "field.json";
@@ -73,11 +74,29 @@ impl Catalogue {
     }
 }
 
-/// Whether a running host should put its `own` catalogue at `path` again. One whose ports are there is
+/// The file in `dir` for the `json` of a catalogue or a prospect. It names that directory, since a
+/// copy would have the same ports but locks of its own.
+pub fn text(dir: &Path, json: &[u8]) -> io::Result<Vec<u8>> {
+    Ok(checked::object(&[&stamp(dir)?, &json["{".len()..]].concat()))
+}
+
+fn stamp(dir: &Path) -> io::Result<Vec<u8>> {
+    fs::metadata(dir).map(|it| format!("\"directory\":[{},{}],", it.dev(), it.ino()).into())
+}
+
+/// Reads such a file, and says whether it was made for `dir`.
+pub(crate) fn parse<T: DeserializeOwned>(dir: &Path, text: &[u8]) -> io::Result<(T, bool)> {
+    let rest = checked::rest(text).ok_or_else(|| io::Error::other("it is damaged"))?;
+    Ok((serde_json::from_slice(text)?, rest.starts_with(&stamp(dir)?)))
+}
+
+/// Whether a running host should put its `own` text in `dir` again. A catalogue whose ports are there is
 /// another host's, which has been given the same directory.
-pub fn is_lost(path: &Path, own: &[u8]) -> bool {
-    let is_live = |found: Catalogue| !found.ports.is_empty() && !found.is_defunct();
-    !fs::read(path).is_ok_and(|it| it == own || serde_json::from_slice(&it).is_ok_and(is_live))
+pub fn is_lost(dir: &Path, own: &[u8]) -> bool {
+    let is_live = |(found, is_here): (Catalogue, _)| {
+        is_here && !found.ports.is_empty() && !found.is_defunct()
+    };
+    !fs::read(dir.join(FILE)).is_ok_and(|it| it == own || parse(dir, &it).is_ok_and(is_live))
 }
 
 impl Port {

@@ -34,10 +34,15 @@ impl Scan {
     }
 }
 
+/// The wait before a catalogue that could not be read is tried again.
+const REREAD: Duration = Duration::from_millis(20);
+
 pub struct Driver {
     pub(crate) host: Opened,
     /// A catalogue that has been put back over that one, and that the host is about to replace.
     stale: Option<Opened>,
+    /// When it last could not read the file that has replaced those.
+    unread: Option<Duration>,
     owner: Owner,
     /// One for each port that it serves.
     pub(crate) links: Vec<Link>,
@@ -79,6 +84,7 @@ impl Driver {
             owner: host.scope.owner()?,
             host,
             stale: None,
+            unread: None,
             links: Vec::new(),
             seated: Vec::new(),
             inputs: Signals::new("field input"),
@@ -122,7 +128,8 @@ impl Driver {
     }
 
     /// The signals in use that changes of model have dropped since the last call. The driver goes
-    /// on: such an input's readings are ignored, and such a stream is not live.
+    /// on: such an input's readings are ignored, and such a stream is not live. So it does
+    /// after a catalogue that it cannot read.
     pub fn take_notices(&mut self) -> Vec<Error> {
         std::mem::take(&mut self.notices)
     }
@@ -193,8 +200,9 @@ impl Driver {
 
     /// Joins a new start of the host, and rings each bell that was busy.
     pub(crate) fn review(&mut self) -> Result<(), Error> {
-        if self.stale.as_ref().unwrap_or(&self.host).is_replaced() {
-            let next = Opened::read(self.host.scope.clone())?;
+        if self.stale.as_ref().unwrap_or(&self.host).is_replaced()
+            && let Some(next) = self.read_next()?
+        {
             if next.catalogue().is_defunct() && !self.host.catalogue().is_defunct() {
                 self.stale = Some(next);
             } else {
@@ -206,6 +214,28 @@ impl Driver {
             }
         }
         self.followed.ports.iter().try_for_each(|&port| self.links[port].listen(&self.host, port))
+    }
+
+    /// The new catalogue, unless it is damaged, half written or not this directory's. The host mends that.
+    fn read_next(&mut self) -> Result<Option<Opened>, Error> {
+        if self.unread.is_some_and(|at| since_boot() < at + REREAD) {
+            return Ok(None);
+        }
+        match Opened::read(self.host.scope.clone()) {
+            Ok(next) => {
+                self.unread = None;
+                Ok(Some(next))
+            }
+            Err(cause @ (Error::Version | Error::OtherClock))
+                if self.host.catalogue().is_defunct() =>
+            {
+                Err(cause)
+            }
+            Err(cause) => {
+                self.notices.extend(self.unread.replace(since_boot()).is_none().then_some(cause));
+                Ok(None)
+            }
+        }
     }
 
     /// Takes the last scan and the trains that are not logged yet to the catalogue's ports. After an

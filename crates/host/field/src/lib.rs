@@ -51,6 +51,8 @@ pub enum Error {
         .0.display()
     )]
     NotStarted(PathBuf),
+    #[error("{} is a copy, and its controllers run in another directory", .0.display())]
+    Copy(PathBuf),
     #[error("{}: {cause}", path.display())]
     File { path: PathBuf, cause: io::Error },
     #[error("the controllers run under another version of lockstep")]

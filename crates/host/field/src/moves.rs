@@ -23,7 +23,7 @@ const NEXT_SCAN: Duration = LEASE.saturating_mul(5);
 
 fn read_catalogue(dir: &Path) -> io::Result<(Catalogue, u64)> {
     let file = File::open(dir.join(catalogue::FILE))?;
-    Ok((serde_json::from_reader(io::BufReader::new(&file))?, file.metadata()?.ino()))
+    Ok((catalogue::parse(dir, io::read_to_string(&file)?.as_bytes())?.0, file.metadata()?.ino()))
 }
 
 /// A host's inputs in a staged plan.

@@ -3,7 +3,7 @@
 //! A gateway has a driver for each device. Those share one reading of the catalogue, and each serves
 //! only the ports of its own signals, so that the work follows the map and not the machine.
 
-use crate::catalogue::{Catalogue, FILE, FORMAT, PROSPECT, Port, Prospect, clock_offsets};
+use crate::catalogue::{Catalogue, FILE, FORMAT, PROSPECT, Port, Prospect, clock_offsets, parse};
 use crate::owners::Owner;
 use crate::{Error, Instance, since_boot};
 use serde::Deserialize;
@@ -90,7 +90,7 @@ impl Opened {
         let mut shared = scope.shared();
         let parsed = match shared.last_read.upgrade().filter(|last| last.inodes == inodes) {
             Some(parsed) => parsed,
-            None => Arc::new(Parsed::read(&mut file, prospect, inodes, failed)?),
+            None => Arc::new(Parsed::read(&scope.dir, &mut file, prospect, inodes, failed)?),
         };
         (shared.last_read, shared.last_look.1) = (Arc::downgrade(&parsed), Some(inodes));
         drop(shared);
@@ -157,6 +157,7 @@ impl Opened {
 
 impl Parsed {
     fn read(
+        dir: &Path,
         file: &mut File,
         prospect: Option<File>,
         inodes: Inodes,
@@ -172,12 +173,16 @@ impl Parsed {
         if serde_json::from_slice::<Head>(&text).map_err(damaged)?.format != FORMAT {
             return Err(Error::Version);
         }
-        let mut catalogue: Catalogue = serde_json::from_slice(&text).map_err(damaged)?;
+        let (mut catalogue, is_here): (Catalogue, _) = parse(dir, &text).map_err(&failed)?;
+        if !is_here && !catalogue.ports.is_empty() && !catalogue.is_defunct() {
+            return Err(Error::Copy(dir.into()));
+        }
         if catalogue.clock_offsets != clock_offsets() {
             return Err(Error::OtherClock);
         }
         let own_ports = catalogue.ports.len();
-        let read = |file| serde_json::from_reader::<_, Prospect>(io::BufReader::new(file)).ok();
+        let read =
+            |file| Some(parse::<Prospect>(dir, io::read_to_string(file).ok()?.as_bytes()).ok()?.0);
         if let Some(prospect) = prospect.as_ref().and_then(read).filter(|it| it.extends == inodes.0)
         {
             catalogue = prospect.catalogue;

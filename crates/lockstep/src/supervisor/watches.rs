@@ -38,7 +38,8 @@ impl Host {
         self.stop_watching_ahead()?;
         let (data, staged) = (&self.bundle.data, Move::new(&self.bundle.data, catalogue)?);
         if let Some(prospect) = &staged.prospect {
-            net::files::write_private(&data.join(PROSPECT), &serde_json::to_vec(prospect)?)?;
+            let text = field::catalogue::text(data, &serde_json::to_vec(prospect)?)?;
+            net::files::write_private(&data.join(PROSPECT), &text)?;
         }
         *self.watches.lock() = Some(staged);
         Ok(())

@@ -1,10 +1,11 @@
 //! A driver is heard, and hears, whatever has been deleted or put back.
 
 use crate::sensors::Sensors;
-use crate::support::{Sandbox, eventually};
+use crate::support::{Sandbox, eventually, signal};
 use crate::{CLEAR, DECLARED, Field, RUN, is_live, sandbox};
 use field::catalogue::Catalogue;
 use protocol::field::{Lamp, Role, Saved};
+use rustix::process::Signal;
 use std::fs;
 use std::time::Duration;
 
@@ -79,4 +80,37 @@ fn controllers_start_although_the_catalogue_cannot_be_written_and_drivers_join_o
     let field = Field::start(&site, "aspect");
     field.scan(CLEAR);
     field.until(is_live("Green"));
+}
+
+#[test]
+fn a_damaged_catalogue_is_refused_by_a_new_driver_passed_over_by_a_running_one_and_mended() {
+    let site = sandbox("track,true\ntrain,0\n");
+    let run = site.start(&format!("model.lus --placement placement.csv {DECLARED}"));
+    let field = Field::start(&site, "aspect");
+    field.scan(CLEAR);
+    field.until(is_live("Green"));
+    let sound = String::from_utf8(catalogue(&site)).unwrap();
+    let (before, after) = sound.rsplit_once(r#""safe":0"#).unwrap();
+    signal(run.pid(), Signal::STOP);
+    for text in [&format!(r#"{before}"safe":1{after}"#), &sound[..40]] {
+        fs::write(site.path("copy"), text).unwrap();
+        fs::rename(site.path("copy"), site.path("run/field.json")).unwrap();
+        assert!(field::Driver::open(&site.path("run")).is_err());
+        field.await_refusal("field.json: it is damaged");
+    }
+    field.scan(r#"{"track": true}"#);
+    field.until(is_live("Red"));
+    signal(run.pid(), Signal::CONT);
+    eventually("the host replaces it", || (catalogue(&site) == sound.as_bytes()).then_some(()));
+    field.scan(CLEAR);
+    field.until(is_live("Green"));
+}
+
+#[test]
+fn a_driver_on_a_copy_of_a_running_directory_is_refused() {
+    let site = sandbox("track,true\ntrain,0\n");
+    let _run = site.start(&format!("model.lus --placement placement.csv {DECLARED}"));
+    fs::create_dir(site.path("trial")).unwrap();
+    fs::write(site.path("trial/field.json"), catalogue(&site)).unwrap();
+    Field::start_in(&site, "trial", "aspect").process.expect(2, "trial is a copy");
 }

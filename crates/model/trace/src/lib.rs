@@ -1,5 +1,6 @@
-//! Columns, the CSV files that hold traces and placements, and wording that messages share.
+//! Columns, the CSV files that hold traces and placements, checked JSON, and wording that messages share.
 
+pub mod checked;
 mod column;
 mod error;
 mod pattern;

@@ -192,15 +192,16 @@ impl HostBundle {
 
     /// Gives this machine's drivers a catalogue. No earlier controller may still latch inputs, since the
     /// drivers leave those.
-    pub fn open_field(&self, text: &[u8]) -> Result<(), Error> {
+    pub fn open_field(&self, json: &[u8]) -> Result<(), Error> {
         let path = self.data.join(catalogue::FILE);
-        catalogue::publish(&path, || net::files::write_private(&path, text)).at(&path)
+        let text = catalogue::text(&self.data, json).at(&self.data)?;
+        catalogue::publish(&path, || net::files::write_private(&path, &text)).at(&path)
     }
 
-    /// Gives it to them again, if it has been deleted or put back.
-    pub fn mend_field(&self, text: &[u8]) -> Result<(), Error> {
-        let is_lost = catalogue::is_lost(&self.data.join(catalogue::FILE), text);
-        if is_lost { self.open_field(text) } else { Ok(()) }
+    /// Gives it to them again, if it has been deleted, damaged or put back.
+    pub fn mend_field(&self, json: &[u8]) -> Result<(), Error> {
+        let text = catalogue::text(&self.data, json).at(&self.data)?;
+        if catalogue::is_lost(&self.data, &text) { self.open_field(json) } else { Ok(()) }
     }
 }
 

@@ -151,7 +151,7 @@ fn checksum(dir: &Path, name: &str) -> Result<Option<String>, Error> {
     let path = dir.join(name);
     match fs::read(&path) {
         Err(error) if error.kind() == NotFound => Ok(None),
-        read => Ok(Some(stored::checksum(&read.at(&path)?))),
+        read => Ok(Some(trace::checked::checksum(&read.at(&path)?))),
     }
 }
 

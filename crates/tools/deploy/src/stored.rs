@@ -5,6 +5,7 @@
 use crate::error::{At, Error};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{fs, path::Path};
+use trace::checked;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Lower ones are [`crate::released`].
@@ -12,8 +13,6 @@ pub(crate) const FORMAT: u32 = 4;
 
 /// The bytes of a binary file before its value.
 pub(crate) const HEADER: u64 = 12;
-/// How a JSON object with a checksum begins. That is of all the text after its line.
-const CHECKED: &str = "{\n  \"checksum\": \"";
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     encode_as(FORMAT, value)
@@ -84,29 +83,17 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
 
 /// For an object with a key at least.
 pub(crate) fn checked_json(value: &impl Serialize) -> Vec<u8> {
-    let rest = json(value).split_off("{\n".len());
-    [checked_head(&rest), rest].concat()
+    checked::object(&json(value)["{\n".len()..])
 }
 
 /// Earlier releases wrote no checksum. A damaged head reads as an unknown key, which `T` may refuse.
 pub(crate) fn read_checked_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     let mut text = fs::read(path).at(path)?;
-    if text.starts_with(CHECKED.as_bytes()) {
-        let rest = text.split_off(checked_head(&[]).len().min(text.len()));
-        if text != checked_head(&rest) {
-            return Err(damaged(path, "its checksum is wrong"));
-        }
-        text = [b"{\n", &rest[..]].concat();
+    if checked::has_checksum(&text) {
+        let rest = checked::rest(&text).ok_or_else(|| damaged(path, "its checksum is wrong"))?;
+        text = [b"{\n", rest].concat();
     }
     serde_json::from_slice(&text).map_err(|cause| damaged(path, cause))
-}
-
-fn checked_head(rest: &[u8]) -> Vec<u8> {
-    format!("{CHECKED}{}\",\n", checksum(rest)).into()
-}
-
-pub(crate) fn checksum(bytes: &[u8]) -> String {
-    format!("{:016x}", xxh3_64(bytes))
 }
 
 pub(crate) fn damaged(path: &Path, cause: impl ToString) -> Error {
