@@ -18,6 +18,9 @@ use core::time::Duration;
 /// What an entry is taken to cost a reply, beyond its payload.
 const ENTRY_OVERHEAD: usize = 32;
 
+/// About a second of them.
+const MOST_IDLE_REVIEWS: u8 = 25;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct CatchUp {
     logs: Vec<Progress>,
@@ -25,6 +28,8 @@ pub(super) struct CatchUp {
     review_at: Duration,
     /// There may be something to ask before the next review.
     urgent: bool,
+    /// For so many reviews, each log has been at its goal while the store's archive was incomplete.
+    idle_reviews: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -100,6 +105,7 @@ impl CatchUp {
             peers: Default::default(),
             review_at: Duration::ZERO,
             urgent: false,
+            idle_reviews: 0,
         }
     }
 
@@ -118,12 +124,14 @@ impl CatchUp {
         self.logs.iter_mut().for_each(|progress| progress.peers[peer] = Rank::default());
     }
 
-    /// False once a peer has lost the only copy of something that is required.
+    /// False once a peer has lost the only copy of something that is required, or if the goals seem too low: a
+    /// store takes only an archive that its logs have come up to, and the peers' may have moved beyond.
     pub fn can_reach_goals(&self, ledger: &Ledger) -> bool {
-        self.logs.iter().zip(&ledger.replicas).all(|(progress, replica)| {
-            !matches!(progress.need, Need::Reach(goal) if replica.meta().rank() < goal)
-                || (0..2).any(|peer| progress.wants(peer, replica))
-        })
+        self.idle_reviews < MOST_IDLE_REVIEWS
+            && self.logs.iter().zip(&ledger.replicas).all(|(progress, replica)| {
+                !matches!(progress.need, Need::Reach(goal) if replica.meta().rank() < goal)
+                    || (0..2).any(|peer| progress.wants(peer, replica))
+            })
     }
 
     /// The log's writer no longer has what it needs.
@@ -185,6 +193,10 @@ impl CatchUp {
             (self.review_at, self.urgent) = (now + tuning.lag, true);
             let logs = self.logs.iter_mut().zip(&ledger.replicas);
             logs.for_each(|(progress, replica)| progress.review(replica));
+            let is_at_goal = |(progress, replica): (&Progress, &Replica)| matches!(progress.need, Need::Reach(goal) if replica.meta().rank() >= goal);
+            if self.logs.iter().zip(&ledger.replicas).all(is_at_goal) && !store.is_complete()? {
+                self.idle_reviews = self.idle_reviews.saturating_add(1);
+            }
             for peer in &mut self.peers {
                 let overdue = peer.asked.take_if(|(sent, _)| now >= *sent + tuning.fetch_retry);
                 peer.silent |= overdue.is_some();

@@ -1,3 +1,4 @@
+mod archives;
 mod chaos;
 mod decoding;
 mod disk;
