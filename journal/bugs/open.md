@@ -5,7 +5,7 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 | Bug | What happens | Script |
 |---|---|---|
 | D12 | `stop` from a read-only bundle of an earlier plan misses an added host, and exits 0. | yes |
-| D14, D15, W18 | Some kinds of railway run under 80% on small hosts, gaps are longer than promised, and lamps fall with no fault on a busy machine. | no |
+| D14, D15 | Some kinds of railway run under 80% on small hosts, and gaps are longer than promised. | no |
 | Q1 to Q5 | Some tests are sensitive to load, skip themselves, or were weakened, and the deep checks of the log do not run in CI. The manual contradicts itself in places. | no |
 
 ## Leads, each seen once or only read

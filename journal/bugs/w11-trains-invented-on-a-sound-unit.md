@@ -17,7 +17,8 @@ its first answer was not believed. Now a unit that has missed only once gets the
 still have time, and only then the dead ones.
 
 Several units that fall silent in the same moment still cost 30 ms each, once, since nothing tells them from the sound ones before they are asked. Seven or more can invent a train, as
-`crates/lockstep/tests/field/modbus/known_issues.rs` shows.
+`crates/lockstep/tests/field/modbus/known_issues.rs` shows. We weighed two more ways, and built neither. Reading the sound units again after each new silence helps only those that come early in
+the order. A shorter wait after several silences helps only where answers take 2 ms, and takes a sound unit for silent at any hiccup. Asking several at once would do, but many serial gateways take one request.
 
 ## A dropped input
 

@@ -27,7 +27,8 @@ whose gain is under the limit. No real clock was frozen for this fix.
 - A driver on the frozen machine goes on showing its last value, for the rest of the age limit. Before its first message, a thawed machine is in the very state of one that never stopped. Only a round trip before each write would
   show it, so the lamp's own time-out must cover the freeze. A reading may likewise be latched after its lease.
 - A freeze of under 100 ms, or in the first seconds of a boot, is not noticed. With an fsync of 90 ms, one at 3 s left an age 676 ms too low.
-- A frozen recorder still tells its clients ages that are too low, for the values that it held. No lamp depends on those. We had no time for it.
+- A frozen recorder still tells its clients ages that are too low, for the values that it held. No lamp depends on those. As with a driver, it is at first in the very state of one that never
+  stopped, and the values of a stalled stream bring it no other clock. So it would need a round trip to a peer for each answer, which we did not build.
 
 ## Cost
 

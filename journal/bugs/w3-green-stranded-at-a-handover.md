@@ -33,6 +33,8 @@ only the killed gateway had, staying Green.
 ## Not fixed
 
 Two programs that follow one stream through pipes, one on each host, cannot be told apart. If only one of them drives the lamp, its own time-out is all that is left.
+That deployment is in every respect that we can see the one in which both do, whose lamp must not blink. We weighed an option that names the lamps, with a blink for all who do not give it, and
+looking in `/proc` for the reader of the pipe, which a `tee` or a shell that is still starting defeats. `a_green_is_not_left_to_a_program_that_only_reads_its_pipe` is expected to fail.
 Unlike wirings have the same digest once in two million.
 
 ## Cost

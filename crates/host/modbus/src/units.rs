@@ -114,3 +114,25 @@ impl Units {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_unit_that_has_missed_once_has_its_turn_in_that_cycle_and_ahead_of_lit_ones() {
+        let mut units = Units::new(1..=9);
+        let miss = |units: &mut Units, unit| units.note_silence(unit, Duration::ZERO);
+        (0..2).for_each(|_| (1..9).for_each(|dead| miss(&mut units, dead)));
+        units.begin_cycle();
+        miss(&mut units, 9);
+        let owed = |unit| (unit < 9).then_some(Duration::MAX);
+        assert_eq!(units.give_turn(Duration::ZERO, owed), Some(9));
+        // In a later cycle it still comes first, until it misses again.
+        units.begin_cycle();
+        assert_eq!(units.give_turn(Duration::ZERO, owed), Some(9));
+        miss(&mut units, 9);
+        units.begin_cycle();
+        assert_eq!(units.give_turn(Duration::ZERO, owed), Some(1));
+    }
+}

@@ -47,6 +47,11 @@ fn sandbox(more: &str) -> Sandbox {
     site
 }
 
+/// A driver waits only a second for a run to take its directory, and a busy disk can take longer.
+fn await_catalogue(site: &Sandbox, dir: &str) {
+    eventually("the run starts", || site.path(dir).join("field.json").exists().then_some(()));
+}
+
 /// `lockstep field`, under a program that writes `{}` whenever it has had nothing else for 10 ms.
 struct Field {
     process: Background,
@@ -59,6 +64,7 @@ impl Field {
     }
 
     fn start_in(site: &Sandbox, dir: &str, streams: &str) -> Self {
+        await_catalogue(site, dir);
         let mut command = site.command(&format!("field --dir {dir} {streams}"));
         command.stdin(Stdio::piped());
         let (mut process, (scans, queue)) = (Background::spawn(command), channel());

@@ -135,6 +135,22 @@ fn a_controller_that_has_only_lamps_gives_way_too_when_their_driver_dies() {
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/w3-green-stranded-at-a-handover.md"]
+fn a_green_is_not_left_to_a_program_that_only_reads_its_pipe() {
+    let site = sandbox("");
+    let _run = site.spawn(&format!("{RUN} {DECLARED} --standby --max-age-ms 2000"));
+    let (sensors, lamp) = (Field::start(&site, ""), Field::start(&site, "--instance home aspect"));
+    sensors.scan(CLEAR);
+    lamp.until(is_live("Green"));
+    let _listener = Field::start(&site, "--instance standby aspect");
+    eventually("it switches", || {
+        site.output("switch --dir run post").status.success().then_some(())
+    });
+    let parting = lamp.until(|line| line["standby"] == true).pop().unwrap();
+    assert!(is_safe(&parting), "the lamp is left green");
+}
+
+#[test]
 fn a_new_leader_says_safe_again_once_the_old_ones_last_green_is_too_old() {
     let site = sandbox("");
     let _run = site.spawn(&format!("{RUN} {DECLARED} --standby --no-restart --max-age-ms 4000"));

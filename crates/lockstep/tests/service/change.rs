@@ -135,6 +135,7 @@ fn a_new_model_takes_over_at_one_tick_with_the_state_and_the_inputs_that_it_shar
 fn a_driver_a_setter_and_standbys_go_on_through_a_change() {
     let site = site_with_new_model();
     let _run = site.spawn(&format!("run {OLD} --field on --standby --dir run"));
+    eventually("the run starts", || site.path("run/field.json").exists().then_some(()));
     let mut driver = site.command("field --dir run sum");
     driver.stdin(Stdio::piped());
     let mut driver = Background::spawn(driver);

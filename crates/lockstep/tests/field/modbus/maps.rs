@@ -88,6 +88,7 @@ fn a_map_may_have_a_title_notes_and_hexadecimal_numbers() {
     );
     site.write("map.csv", &map);
     let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    super::await_start(&site);
     let _gateway = site.spawn("modbus --dir run --map map.csv");
     device.set(CLEAR, &[1]);
     await_words(&device, RED, &[0, 1]);

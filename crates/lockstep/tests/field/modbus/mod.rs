@@ -43,9 +43,8 @@ fn hut(model: &str, variables: &str, safe: &str, options: &str) -> (Sandbox, Bac
     (site, run)
 }
 
-/// A driver waits only a second for a run to take its directory, and a busy disk can take longer.
 pub fn await_start(site: &Sandbox) {
-    eventually("the run starts", || site.path("run/field.json").exists().then_some(()));
+    crate::await_catalogue(site, "run");
 }
 
 /// Gives their ids, from one look at the run: two instances swap their names when the lead moves.
@@ -120,6 +119,7 @@ fn a_device_drives_the_model_and_its_lamps_fall_to_red_at_any_failure() {
     let rows = rows.map(|row| format!("127.0.0.1:{port},{row}\n")).concat();
     site.write("map.csv", &format!("device,signal,table,address,type,order,on\n{rows}"));
     let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    await_start(&site);
     let gateway = site.spawn("modbus --dir run --map map.csv");
     let tells = |text: &str| eventually(text, || gateway.stderr().contains(text).then_some(()));
     tells("cannot connect");
@@ -162,6 +162,7 @@ fn an_address_that_a_device_refuses_is_named_and_holds_up_no_other() {
         .map(|row| format!("127.0.0.1:{port},{row}\n"));
     site.write("map.csv", &format!("device,signal,table,address,on,type\n{}", rows.concat()));
     let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    await_start(&site);
     let (device, gateway) = (start(port), site.spawn("modbus --dir run --map map.csv"));
     await_words(&device, Table::Holding.at(7), &[0xffff]);
     eventually("it is named", || {
