@@ -11,6 +11,8 @@ No value of the old leader is young after that.
 We first meant the old driver to take no value while it is not known to lead. That mends this run, but the same Green can wait in the pipe of a program that is paused. Having the old driver always write the
 safe value would blink every lamp at each `switch`.
 
+Outside testing of the fix found that it missed a takeover after a `change`, whose epochs count afresh. The last epoch is now forgotten at each start.
+
 ## Cost
 
 A few more lines for each stream that is not live, after a start with standbys or a takeover. Such a Green may be on for up to 100 ms, which can end past its limit.

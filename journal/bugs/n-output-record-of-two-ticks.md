@@ -20,6 +20,10 @@ Showing the safe values whenever the ticks differ would need no memory, but the 
 
 Arrays are not tied. Their elements are usually the lamps of different blocks, and one stall would put out all of them.
 
+Outside testing of this fix found a record that stayed safe for good, in silence. A field that needs no input runs on through a stall and stays ahead, so its value of the common tick is always too old.
+A value now counts as young as the last tick that still had it, which mends constants. A flasher, a dropped field, or fields that lead on two hosts still hold the record at its safe value, and the
+gateway says so. Falling back to each field's latest value would tear the records whose fields do depend on each other.
+
 ## Cost
 
 A record is as late as its slowest field. In the example, a stall of the neighbour now keeps the head green until that value is too old, as it would keep an enum.

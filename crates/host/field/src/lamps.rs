@@ -141,6 +141,16 @@ impl Driver {
         self.followed.ties.push(Tie::new(streams.iter().map(|it| it.0)));
     }
 
+    /// Whether it is not live although a stream of its tie has a young value.
+    pub fn is_held_by_tie(&self, Stream(number): Stream) -> bool {
+        let Listener { lamp, tie, .. } =
+            self.streams.entries[number].state.as_ref().expect(GIVEN_OUT);
+        let now = since_boot();
+        let is_young = |it: Saved| it.born.is_some_and(|born| now < born + lamp.max_age());
+        lamp.value(now).is_none()
+            && tie.is_some_and(|it| self.followed.ties[it].latest().any(is_young))
+    }
+
     pub fn stream_signal(&self, Stream(number): Stream) -> &Signal {
         &self.streams.entries[number].signal
     }
@@ -350,6 +360,7 @@ impl Driver {
         for &number in &self.followed.streams {
             let (listener, _) = parts(&mut self.streams.entries[number]);
             listener.lamp.restart(max_age, is_same_run);
+            listener.contest.epoch = 0;
             // The last start may have ended before it heard of the fall.
             let fall = listener.fell.zip(self.streams.entries[number].places.first());
             if let Some((time, &(port, place))) = fall {

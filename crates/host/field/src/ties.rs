@@ -3,34 +3,86 @@
 use protocol::field::Saved;
 use std::collections::VecDeque;
 
-/// The most ticks that are kept of a stream that is ahead.
+/// The most changes of value that are kept of a stream that is ahead.
 const KEPT: usize = 256;
+/// A cell repeats fewer ticks than this, so a stream that falls further has begun anew.
+const REPEATED: u64 = 16;
 
-/// Each stream's number, and its values that wait for the others', in the order in which they came.
-pub(crate) struct Tie(Vec<(usize, VecDeque<Saved>)>);
+pub(crate) struct Tie {
+    parts: Vec<Part>,
+    given: Option<u64>,
+}
+
+struct Part {
+    stream: usize,
+    /// Each value that the others have yet to pass: its first tick, and its last as that was saved.
+    runs: VecDeque<(u64, Saved)>,
+}
 
 impl Tie {
     pub fn new(streams: impl Iterator<Item = usize>) -> Self {
-        Self(streams.map(|it| (it, VecDeque::new())).collect())
+        let parts = streams.map(|stream| Part { stream, runs: VecDeque::new() }).collect();
+        Self { parts, given: None }
     }
 
     pub fn clear(&mut self) {
-        self.0.iter_mut().for_each(|(_, values)| values.clear());
+        *self = Self::new(self.parts.iter().map(|it| it.stream));
     }
 
-    /// Takes one stream's value. If that completes its tick, gives them all, as old as the oldest.
+    /// The latest of each stream that has any.
+    pub fn latest(&self) -> impl Iterator<Item = Saved> {
+        self.parts.iter().filter_map(|it| Some(it.runs.back()?.1))
+    }
+
+    /// Takes one stream's value. If that completes a tick, gives them all, as old as the oldest. A value
+    /// is as young as the last tick that still had it, so a constant may be any way ahead.
     pub fn add(&mut self, stream: usize, saved: Saved) -> Option<Vec<(usize, Saved)>> {
-        let (_, values) = self.0.iter_mut().find(|it| it.0 == stream)?;
-        values.retain(|it| it.tick != saved.tick);
-        values.drain(..values.len().saturating_sub(KEPT));
-        values.push_back(saved);
-        let of_tick = |(stream, values): &(usize, VecDeque<Saved>)| {
-            Some((*stream, *values.iter().find(|it| it.tick == saved.tick)?))
+        let runs = &mut self.parts.iter_mut().find(|it| it.stream == stream)?.runs;
+        match runs.back_mut() {
+            Some((_, last)) if saved.tick + REPEATED < last.tick => {
+                *runs = [(saved.tick, saved)].into()
+            }
+            Some((_, last)) if saved.tick <= last.tick => return None,
+            Some((_, last)) if (saved.tick, saved.bits) == (last.tick + 1, last.bits) => {
+                *last = saved
+            }
+            _ => runs.push_back((saved.tick, saved)),
+        }
+        runs.drain(..runs.len().saturating_sub(KEPT));
+        let tick = self.parts.iter().map(|it| it.runs.back().map(|it| it.1.tick)).min()?;
+        let tick = tick.filter(|_| tick != self.given)?;
+        let of_tick = |Part { stream, runs }: &mut Part| {
+            while runs.pop_front_if(|(_, last)| last.tick < tick).is_some() {}
+            runs.front().filter(|it| it.0 <= tick).map(|it| (*stream, Saved { tick, ..it.1 }))
         };
-        let mut all = self.0.iter().map(of_tick).collect::<Option<Vec<_>>>()?;
+        let mut all = self.parts.iter_mut().map(of_tick).collect::<Option<Vec<_>>>()?;
         let born = all.iter().map(|it| it.1.born).min()?;
         all.iter_mut().for_each(|it| it.1.born = born);
-        self.0.iter_mut().for_each(|(_, values)| values.retain(|it| it.tick > saved.tick));
+        self.given = Some(tick);
         Some(all)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    fn saved(tick: u64, bits: u64, born_ms: u64) -> Saved {
+        Saved { tick, bits, born: Some(Duration::from_millis(born_ms)) }
+    }
+
+    #[test]
+    fn a_stream_that_is_ahead_gives_the_value_of_the_common_tick_and_ages_only_once_it_has_changed()
+    {
+        let mut tie = Tie::new(0..2);
+        for tick in 0..1_000 {
+            assert_eq!(tie.add(0, saved(tick, u64::from(tick >= 5), 20 * tick)), None);
+        }
+        let whole =
+            |tick, bits, born| Some(vec![(0, saved(tick, bits, born)), (1, saved(tick, 7, born))]);
+        assert_eq!(tie.add(1, saved(4, 7, 19_000)), whole(4, 0, 80));
+        assert_eq!(tie.add(1, saved(5, 7, 19_020)), whole(5, 1, 19_020));
+        assert_eq!(tie.add(1, saved(4, 7, 19_000)), None);
     }
 }

@@ -199,8 +199,14 @@ impl Lamps {
                     is_left || is_new,
                 );
             }
-            if due.bits() == latest.bits() {
+            let is_held = self.driver.is_held_by_tie(lamp.stream);
+            if due.bits() == latest.bits() && !is_held {
                 lamp.kept_up = now;
+            } else if now > lamp.kept_up + UNSHOWN && is_held {
+                let what = format!("`{}` is held at its safe value", record(name).unwrap_or(name));
+                let detail = "its fields have no young tick in common; one that does not keep step with the \
+                              others must be a variable of its own";
+                troubles.note(None, &what, detail);
             } else if now > lamp.kept_up + UNSHOWN {
                 let detail = format!(
                     "`{name}` is held at its safe value, since it takes {} ms to be sure of \

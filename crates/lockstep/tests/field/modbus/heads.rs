@@ -119,6 +119,19 @@ fn a_record_shows_one_tick_although_one_field_waits_for_a_neighbour() {
 }
 
 #[test]
+fn a_record_whose_fields_have_no_young_tick_in_common_is_safe_and_named() {
+    let model = "type Head = struct { green: bool; flash: bool };
+        node main(clear: bool) returns (head: Head); var flash: bool;
+        let flash = false -> not pre flash; head = Head { green = clear; flash = flash }; tel";
+    let (site, _run) = hut(model, "clear flash head", "head,false", "--field clear");
+    let (device, address) = device(Limits::default());
+    let gateway =
+        gateway(&site, address, "signal,table,address\nhead.green,coil,0\nhead.flash,coil,1");
+    await_told(&gateway, "`head` is held at its safe value");
+    assert!(take_writes(&device).iter().all(|it| it.words == [0, 0]));
+}
+
+#[test]
 fn no_coil_goes_on_beside_one_that_the_watchdog_has_lit() {
     let ((site, _run), (device, address)) = (station(), device(Limits::default()));
     let (sensors, coil) = (Field::start(&site, "aspect"), |address| Table::Coil.at(address));

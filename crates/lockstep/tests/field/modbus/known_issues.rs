@@ -1,4 +1,4 @@
-//! What is left of three bugs, each with a test of the promise that it breaks. `--ignored` runs them.
+//! What is left of some bugs, each with a test of the promise that it breaks. `--ignored` runs them.
 
 use super::*;
 use field::{Driver, Output};
@@ -61,4 +61,20 @@ fn no_coil_goes_on_beside_one_that_another_gateway_has_lit() {
         let next = eventually("it writes", || take_writes(&device).into_iter().next());
         assert_ne!(next.word(green), Some(1));
     }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-output-record-of-two-ticks.md"]
+fn a_record_with_a_flasher_is_shown_again_after_a_stall() {
+    let model = "type Head = struct { green: bool; flash: bool };
+        node main(clear: bool) returns (head: Head); var flash: bool;
+        let flash = false -> not pre flash; head = Head { green = clear; flash = flash }; tel";
+    let (site, _run) = hut(model, "clear flash head", "head,false", "--field clear");
+    let (device, address) = device(Limits::default());
+    let gateway =
+        gateway(&site, address, "signal,table,address\nhead.green,coil,0\nhead.flash,coil,1");
+    await_told(&gateway, "`head` is held at its safe value");
+    let sensors = crate::Field::start(&site, "");
+    sensors.scan(r#"{"clear": true}"#);
+    await_words(&device, Table::Coil.at(0), &[1]);
 }
