@@ -35,6 +35,32 @@ fn a_cursor_is_told_of_another_history_although_its_oldest_ticks_are_pruned() {
 }
 
 #[test]
+fn so_is_one_whose_history_differs_only_in_the_oldest_tick_that_is_kept_or_in_one_that_is_not() {
+    for differing in [10, 7] {
+        let site = Sandbox::new();
+        site.write("model.lus", "node main(x: bool) returns (y: bool); let y = x; tel");
+        let run = |odd: u64, ticks| {
+            let rows = (0..160).map(|tick| format!("{tick},{}\n", tick == odd));
+            site.write("inputs.csv", &format!("tick,x\n{}", String::from_iter(rows)));
+            site.ok(&format!(
+                "run model.lus --controllers 1 --dir run --inputs inputs.csv --ticks {ticks}"
+            ));
+        };
+        run(999, 5);
+        copy(&site.path("run"), &site.path("earlier"));
+        run(999, 150);
+        site.ok("watch --dir run --cursor cursor");
+
+        fs::remove_dir_all(site.path("run")).unwrap();
+        fs::rename(site.path("earlier"), site.path("run")).unwrap();
+        run(differing, 160);
+        site.ok("prune --dir run --before 10");
+        let printed = site.spawn("watch --dir run --cursor cursor").expect(1, "it was made anew");
+        assert_eq!(printed, "");
+    }
+}
+
+#[test]
 fn a_cursor_and_an_id_are_each_told_of_the_kept_ticks_that_they_cannot_be_compared_with() {
     let site = sandbox();
     site.ok(&format!("{RUN} --inputs inputs.csv"));

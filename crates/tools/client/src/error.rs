@@ -35,6 +35,10 @@ pub enum Error {
         "saved ticks have been lost: {name} now has other values between ticks {from} and {to}"
     )]
     Rewritten { name: String, from: u64, to: u64 },
+    #[error(
+        "saved ticks have been lost: tick {tick} of {name} is dated later than this cursor saw it, so it was made anew, unless the clocks are wrong; too few ticks are kept to compare all values"
+    )]
+    Remade { name: String, tick: u64 },
     #[error("the recorders of zone {zone} cannot answer: {cause}")]
     Unavailable { zone: u32, cause: String },
     #[error("the hosts have stopped before all that they saved was read: {0}")]

@@ -20,6 +20,8 @@ pub struct Bookmark {
     since: u64,
     next: u64,
     digests: Digests,
+    /// When it saw the last of them, in Unix milliseconds on its own machine. Release 0.4.0 did not note that.
+    pub(super) seen_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +36,7 @@ enum Digests {
 impl Bookmark {
     /// Of a client that has seen nothing yet.
     pub fn before(tick: u64) -> Self {
-        Self { since: tick, next: tick, digests: Digests::Tails([0; TAILS]) }
+        Self { since: tick, next: tick, digests: Digests::Tails([0; TAILS]), seen_ms: None }
     }
 
     /// The first tick that it has not seen.
@@ -64,7 +66,7 @@ impl Bookmark {
         };
         let hash = xxh3_64_with_seed(&bits.to_le_bytes(), tick) as u32;
         sums.iter_mut().for_each(|sum| *sum = sum.wrapping_add(hash));
-        self.next += 1;
+        (self.next, self.seen_ms) = (tick + 1, Some(deploy::events::unix_ms()));
         if self.next.is_multiple_of(STEP) {
             // Each tail whose step has ended now begins where the next shorter one did.
             let ended = (self.next / STEP).trailing_zeros() as usize + 1;
@@ -109,6 +111,7 @@ impl fmt::Display for Bookmark {
             Digests::Tails(sums) => sums.iter().try_for_each(|sum| write!(f, "{sum:08x}"))?,
             Digests::Chain(all, recent) => write!(f, "{all:016x}.{recent:016x}")?,
         }
+        self.seen_ms.iter().try_for_each(|ms| write!(f, ".{ms}"))?;
         write!(f, "-{}", self.next - 1)
     }
 }
@@ -122,21 +125,26 @@ impl FromStr for Bookmark {
 
     fn from_str(text: &str) -> Result<Self, Malformed> {
         let parse = || {
-            let (since, digests, last) = match Vec::from_iter(text.split(['.', '-']))[..] {
+            let (since, digests, seen_ms, last) = match Vec::from_iter(text.split(['.', '-']))[..] {
                 [since, "unseen"] => return since.parse().ok().map(Self::before),
-                [since, sums, last] if sums.len() == 8 * TAILS => {
+                [since, sums, seen_ms, last] if sums.len() == 8 * TAILS => {
                     let sum = |at| u32::from_str_radix(sums.get(8 * at..8 * at + 8)?, 16).ok();
                     let sums = (0..TAILS).map(sum).collect::<Option<Vec<_>>>()?;
-                    (since, Digests::Tails(sums.try_into().ok()?), last)
+                    (
+                        since,
+                        Digests::Tails(sums.try_into().ok()?),
+                        Some(seen_ms.parse().ok()?),
+                        last,
+                    )
                 }
                 [since, all, recent, last] => {
                     let [all, recent] = [all, recent].map(|it| u64::from_str_radix(it, 16).ok());
-                    (since, Digests::Chain(all?, recent?), last)
+                    (since, Digests::Chain(all?, recent?), None, last)
                 }
                 _ => return None,
             };
             let (since, next) = (since.parse().ok()?, last.parse::<u64>().ok()?.checked_add(1)?);
-            (since < next).then_some(Self { since, next, digests })
+            (since < next).then_some(Self { since, next, digests, seen_ms })
         };
         parse().ok_or(Malformed)
     }
@@ -148,7 +156,7 @@ mod tests {
 
     #[test]
     fn other_text_is_no_bookmark() {
-        let wide = format!("1.{}-2", "€".repeat(42) + "00");
+        let wide = format!("1.{}.0-2", "€".repeat(42) + "00");
         for text in [
             "",
             "41",

@@ -13,6 +13,7 @@ mod endings;
 mod followers;
 mod legend;
 mod lines;
+mod remaking;
 mod rereading;
 mod rest;
 mod successor;
@@ -236,7 +237,17 @@ impl<'a> Watch<'a> {
             from: ticks.start,
             to: ticks.end - 1,
         })?;
-        Ok(Some(events))
+        self.check_sightings().map(|()| Some(events))
+    }
+
+    /// If the times cannot be read just now, the client has only the word of [`Event::Uncompared`].
+    fn check_sightings(&mut self) -> Result<(), Error> {
+        let all = std::mem::take(&mut self.rereading.sightings);
+        let columns = Vec::from_iter(all.iter().map(|it| self.legend().column(it.stream).clone()));
+        match (!all.is_empty()).then(|| remaking::find(self.cluster(), &columns, &all)) {
+            Some(Ok(Some(it))) => Err(Error::Remade { name: self.name(it.stream), tick: it.tick }),
+            _ => Ok(()),
+        }
     }
 
     /// Fails if a stream has fewer ticks than its client has seen. Until the last count, no answer is no

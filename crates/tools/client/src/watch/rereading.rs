@@ -2,6 +2,7 @@
 
 use super::Event;
 use super::bookmark::{Bookmark, chain};
+use super::remaking::Sighting;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use trace::Kind;
@@ -11,6 +12,9 @@ pub struct Rereading {
     open: BTreeMap<u32, Reread>,
     /// For each stream that has been compared, the bookmark to go on with.
     places: BTreeMap<u32, Bookmark>,
+    /// For each stream of which only a part could be compared: a tick in the middle of that part, so that
+    /// the time which the part took is room for clocks that differ, either way.
+    pub sightings: Vec<Sighting>,
 }
 
 struct Reread {
@@ -88,6 +92,10 @@ impl Rereading {
                     tick,
                     to: from,
                 }));
+                if let Some(by_ms) = seen.seen_ms.filter(|_| seen.first() < from) {
+                    let tick = from.midpoint(seen.next()).min(seen.next() - 1);
+                    self.sightings.push(Sighting { stream, tick, by_ms });
+                }
                 self.places.insert(stream, *again);
                 self.open.remove(&stream);
             }
