@@ -19,4 +19,5 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - Since W8's fix, the tester's script for a `switch` to a rebooted standby cannot set its case up. Its replacement holds, but a second tester judged it less strict: it does not
   check that the standby led, and a later train could stand in for the missed one.
 - A deployment of one host has nobody to fetch its plan from if `opening.bin` or `settings.json` is damaged after a change.
+- A `set` over a slow link may never get in while another client sets the same input many times a second, since each later ticket voids its own. It then says `was not set`.
 - `no_changed_file_of_a_deployment_panics_its_reader` now stops at the checksum for some files, so it no longer reaches the code that reads bundles of 0.4.0.

@@ -194,3 +194,20 @@ fn a_crowd_of_followers_does_not_keep_out_a_set() {
     let _crowd = Vec::from_iter((0..70).map(follow));
     assert_eq!(console.post("/v1/inputs/step", "7").0, 200);
 }
+
+#[test]
+fn a_value_that_follows_a_gap_is_a_change_although_it_equals_the_last() {
+    let site = Sandbox::new();
+    let model = |name| format!("node m(x: int) returns ({name}: int); let {name} = 7; tel");
+    site.write("y.lus", &model("y"));
+    site.write("z.lus", &model("z"));
+    let run = site.start("y.lus --controllers 1");
+    let [gone, back] = ["z", "y"].map(|name| {
+        let tick = site.ok(&format!("change --dir run {name}.lus --controllers 1 --yes"));
+        site.await_more("run", 2);
+        tick.trim().parse::<u64>().unwrap()
+    });
+    let path = format!("/v1/values?streams=y&changes=true&from=0&to={}&stall_ms=600000", back + 2);
+    let events = Console::of(&site, &run).events(&path, "");
+    assert_eq!(Vec::from_iter(events.map(|it| it["tick"].as_u64().unwrap())), [0, gone, back]);
+}

@@ -157,6 +157,9 @@ impl Relay {
     }
 
     fn relay(&mut self, watch: &mut Watch, event: Event) {
+        if let (Event::Stopped { stream, .. }, Some(last)) = (&event, &mut self.last) {
+            last.remove(stream);
+        }
         let Event::Values { stream, first, values, kind, behind, ages } = event else {
             return self.send(event, None);
         };
