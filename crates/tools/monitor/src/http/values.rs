@@ -98,7 +98,7 @@ impl AsRef<[u8]> for Unsent {
 
 /// It becomes text only as the client takes it, so that its age has the wait in it.
 enum Message {
-    Line { event: Event, id: Option<Bookmark> },
+    Line { event: Event, id: Option<Box<Bookmark>> },
     Last { name: &'static str, text: String },
 }
 
@@ -177,6 +177,6 @@ impl Relay {
     }
 
     fn send(&self, event: Event, id: Option<Bookmark>) {
-        let _ = self.sender.blocking_send(Message::Line { event, id });
+        let _ = self.sender.blocking_send(Message::Line { event, id: id.map(Box::new) });
     }
 }
