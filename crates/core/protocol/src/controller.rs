@@ -267,7 +267,7 @@ impl Controller {
             self.io.show(feed, port, None, now);
         }
         if let Some(field) = &mut field {
-            self.io.show_receipts(*field);
+            self.io.show_receipts(*field, now);
             self.io.show_role(*field, &self.log.writer, now);
         }
         if self.summary.is_paired {

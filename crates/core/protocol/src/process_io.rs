@@ -94,11 +94,7 @@ impl ProcessIo {
                 *lease = Lease::Unused;
             }
         }
-        // A standby whose driver lives needs this long to take over, across a slow network too.
-        let patience = match self.term {
-            Term::Endless => field.lease_triggers,
-            _ => field.lease_triggers * 5 / 2,
-        };
+        let patience = crate::field::patience(field.lease_triggers, self.term != Term::Endless);
         self.inputs = Inputs::new(&field, patience, nonce);
         self.outputs = Outputs::new(field.shape());
         self.unoffered = alloc::vec![0; field.fed_safe.len()];
@@ -288,8 +284,10 @@ impl ProcessIo {
         self.outputs.falls()
     }
 
-    pub fn show_receipts(&mut self, port: &mut impl Port) {
-        self.inputs.show_receipts(port);
+    pub fn show_receipts(&mut self, port: &mut impl Port, now: Duration) {
+        if !self.field.inputs.is_empty() {
+            self.inputs.show_receipts(port, now);
+        }
     }
 
     pub fn show_role(&mut self, port: &mut impl Port, log: &Writer, now: Duration) {

@@ -5,6 +5,8 @@
 //! plus the time spent suspended, which is what the boot clock has over the monotonic one.
 
 use rustix::time::{ClockId, clock_gettime};
+use std::sync::Once;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 #[inline]
@@ -24,6 +26,23 @@ pub fn since_boot() -> Duration {
 fn steady(mut read: impl FnMut(ClockId) -> Duration) -> Duration {
     let (boot, monotonic) = (read(ClockId::Boottime), read(ClockId::Monotonic));
     (read(ClockId::MonotonicRaw) + boot).saturating_sub(monotonic)
+}
+
+/// A clock that stands still while this process does, or its machine. The first call starts the thread
+/// that counts it.
+pub(crate) fn time_running() -> Duration {
+    const STEP_MS: u64 = 20;
+    static STEPS: AtomicU64 = AtomicU64::new(0);
+    static COUNTER: Once = Once::new();
+    COUNTER.call_once(|| {
+        std::thread::spawn(|| {
+            loop {
+                std::thread::sleep(Duration::from_millis(STEP_MS));
+                STEPS.fetch_add(1, Relaxed);
+            }
+        });
+    });
+    Duration::from_millis(STEPS.load(Relaxed) * STEP_MS)
 }
 
 /// One moment on this clock and on `CLOCK_BOOTTIME`, which programs in any language can read.

@@ -2,13 +2,14 @@
 //! runs. Its streams are in [`crate::lamps`].
 
 use crate::catalogue::{Catalogue, Signal};
+use crate::clock::time_running;
 use crate::lamps::{Followed, Listener};
 use crate::link::Link;
 use crate::opened::{Opened, Scope};
 use crate::owners::Owner;
 use crate::signals::{Entry, Signals};
 use crate::{Error, Instance, since_boot};
-use protocol::field::Watch;
+use protocol::field::{Watch, Written};
 use std::path::Path;
 use std::time::Duration;
 
@@ -52,6 +53,7 @@ pub struct Driver {
     inputs: Signals<u64>,
     /// When the last scan was taken.
     taken: Duration,
+    written: Written,
     pub(crate) streams: Signals<Listener>,
     pub(crate) followed: Followed,
     notices: Vec<Error>,
@@ -89,6 +91,7 @@ impl Driver {
             seated: Vec::new(),
             inputs: Signals::new("field input"),
             taken: Duration::ZERO,
+            written: Written::default(),
             streams: Signals::new("output stream"),
             followed: Followed::default(),
             notices: Vec::new(),
@@ -148,7 +151,9 @@ impl Driver {
         }
         self.claim(new.into_iter())?;
         scan.readings.iter().for_each(|&(Input(number), bits)| self.read(number, bits));
-        self.taken = scan.taken;
+        let next = Written { at: since_boot(), running: time_running() };
+        self.seated.iter().for_each(|&port| self.links[port].judge_silence(self.written, next));
+        (self.taken, self.written) = (scan.taken, next);
         self.show();
         Ok(())
     }

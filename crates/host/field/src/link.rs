@@ -4,7 +4,7 @@ use crate::Error;
 use crate::opened::Opened;
 use cells::DriverSide;
 use port::Sealed;
-use protocol::field::{Bell, MAX_DRIVERS, Pulse, Role, Scanner, Wiring, sample_role};
+use protocol::field::{Bell, MAX_DRIVERS, Pulse, Role, Scanner, Wiring, Written, sample_role};
 use std::time::Duration;
 
 #[derive(Default)]
@@ -47,7 +47,7 @@ impl Link {
         for seat in 0..port.shape().seats() {
             if host.try_lock(byte(host.position(number), seat))? {
                 let safe = port.inputs.iter().map(|&input| host.catalogue().inputs[input].safe);
-                let scanner = Scanner::new(port.shape(), seat, safe);
+                let scanner = Scanner::new(port.shape(), seat, port.is_paired, safe);
                 self.seat = Some((scanner, byte(host.position(number), seat)));
                 return Ok(true);
             }
@@ -66,6 +66,12 @@ impl Link {
     pub fn take_receipts(&mut self) {
         if let (Some((scanner, _)), Some(cells)) = (&mut self.seat, &mut self.port) {
             scanner.take_receipts(cells);
+        }
+    }
+
+    pub fn judge_silence(&mut self, last: Written, next: Written) {
+        if let Some((scanner, _)) = &mut self.seat {
+            scanner.judge_silence(self.port.as_mut(), last, next);
         }
     }
 

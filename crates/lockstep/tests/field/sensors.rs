@@ -10,9 +10,15 @@ use std::time::{Duration, Instant};
 /// An input fails a lease after its reading's has ended, less a trigger and its jitter.
 const LAPSE: Duration = LEASE.saturating_mul(2).saturating_sub(Duration::from_millis(30));
 
+enum Order {
+    Train,
+    /// For at least this long. The sender is dropped at its end.
+    Silence(Duration, Sender<()>),
+}
+
 /// It reads 0 for its inputs, so the track is clear.
 pub struct Sensors {
-    trains: Sender<()>,
+    orders: Sender<Order>,
     thread: JoinHandle<Duration>,
 }
 
@@ -34,31 +40,42 @@ impl Sensors {
     }
 
     fn scan(mut driver: Driver, inputs: impl Fn(&Driver) -> Vec<Input> + Send + 'static) -> Self {
-        let (trains, passing) = channel();
+        let (orders, ordered) = channel();
         let thread = thread::spawn(move || {
             let (mut last_began, mut longest) = (Instant::now(), Duration::ZERO);
             loop {
-                let train = passing.recv_timeout(Duration::from_millis(10));
+                let order = ordered.recv_timeout(Duration::from_millis(10));
+                if let Ok(Order::Silence(length, _ended)) = &order {
+                    thread::sleep(*length);
+                }
+                let train = matches!(order, Ok(Order::Train));
                 let (began, mut scan) = (Instant::now(), Scan::begin());
-                inputs(&driver).iter().for_each(|&input| scan.set(input, train.is_ok().into()));
+                inputs(&driver).iter().for_each(|&input| scan.set(input, train.into()));
                 driver.write(&scan).unwrap();
                 longest = longest.max(std::mem::replace(&mut last_began, began).elapsed());
-                if train == Err(RecvTimeoutError::Disconnected) {
+                if matches!(order, Err(RecvTimeoutError::Disconnected)) {
                     return longest;
                 }
             }
         });
-        Self { trains, thread }
+        Self { orders, thread }
     }
 
     /// For one scan.
     pub fn see_train(&self) {
-        self.trains.send(()).unwrap();
+        self.orders.send(Order::Train).unwrap();
+    }
+
+    /// Returns once it has scanned again.
+    pub fn fall_silent(&self, length: Duration) {
+        let (ended, end) = channel();
+        self.orders.send(Order::Silence(length, ended)).unwrap();
+        end.recv().unwrap_err();
     }
 
     /// Ends the driver, and gives the greatest age that a reading reached before the next.
     pub fn end(self) -> Duration {
-        drop(self.trains);
+        drop(self.orders);
         self.thread.join().unwrap()
     }
 

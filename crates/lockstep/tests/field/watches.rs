@@ -25,6 +25,24 @@ fn a_train_outlives_a_driver_that_ends_while_the_run_is_stopped() {
 }
 
 #[test]
+fn a_silence_while_the_run_is_stopped_is_held_for_its_resume() {
+    let (site, start) = (sandbox("track,true\ntrain,0\n"), format!("{RUN} {DECLARED}"));
+    let run = site.spawn(&start);
+    let (sensors, lamps) = (Sensors::start(&site, "*"), Field::start(&site, "aspect"));
+    lamps.until(is_live("Green"));
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    let export = "export --dir run --inputs --substitutes track";
+    let before = site.ok(export);
+    sensors.fall_silent(10 * field::LEASE);
+
+    let _run = site.spawn(&start);
+    site.await_more("run", 20);
+    let is_latched = || site.ok(export)[before.len()..].contains("true,true");
+    eventually("the safe value is latched", || is_latched().then_some(()));
+}
+
+#[test]
 fn a_change_that_wires_an_input_or_renames_one_substitutes_nothing() {
     let site = sandbox("key,true\ntrack,true\ntrain,0\n");
     let _run = site.spawn(&format!("{RUN} {DECLARED}"));

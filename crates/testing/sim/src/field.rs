@@ -8,7 +8,7 @@ use node::clock::Schedule;
 use planner::Conditions;
 use port::{NodeId, Port};
 use protocol::field::{
-    Bell, Declared, FieldImage, Pulse, Role, Saved, Scanner, feeder_lease, sample_outputs,
+    Bell, Declared, FieldImage, Pulse, Role, Saved, Scanner, Written, feeder_lease, sample_outputs,
     sample_role,
 };
 use std::cell::RefCell;
@@ -74,6 +74,9 @@ pub struct Driver {
     image: FieldImage,
     clock: Schedule,
     scanner: Option<Scanner>,
+    written: Written,
+    /// For how long it has run with no scan since.
+    blind: Duration,
     /// The model's number for each stream of the controller.
     outputs: Vec<u32>,
 }
@@ -82,6 +85,11 @@ impl Driver {
     /// What its machine's clock reads.
     pub fn clock(&self, now_ns: u64) -> Duration {
         self.clock.reading(now_ns)
+    }
+
+    /// It has run for so long, and could not read. In any other time of over a tick between two scans, it was paused.
+    pub fn run_blind(&mut self, time: Duration) {
+        self.blind += time;
     }
 
     /// Writes a scan that is taken now. `reading` is asked about each of the controller's field inputs.
@@ -100,7 +108,12 @@ impl Driver {
         for (place, input) in self.image.inputs.iter().enumerate() {
             reading(input.input).into_iter().for_each(|bits| scanner.read(place, bits));
         }
-        scanner.write(Some(&mut self.side), taken, self.clock.reading(now_ns));
+        let (last, at) = (self.written, self.clock.reading(now_ns));
+        let awake = at.saturating_sub(last.at).min(Duration::from_millis(20));
+        self.written =
+            Written { at, running: last.running + awake.max(std::mem::take(&mut self.blind)) };
+        scanner.judge_silence(Some(&mut self.side), last, self.written);
+        scanner.write(Some(&mut self.side), taken, at);
     }
 
     /// Shows this pulse, and gives what the role cell shows, if it has changed.
@@ -164,10 +177,13 @@ impl Cluster {
         let mut side = Side::new(outputs, scans);
         Bell::default().ring(&mut side);
         let safe = image.inputs.iter().map(|input| input.declared.safe);
-        let scanner =
-            (seat < image.shape().seats()).then(|| Scanner::new(image.shape(), seat, safe));
+        let is_paired = self.field_cells.keys().any(|it| matches!(it, NodeId::Standby(_)));
+        let scanner = (seat < image.shape().seats())
+            .then(|| Scanner::new(image.shape(), seat, is_paired, safe));
         Driver {
             scanner,
+            written: Written::default(),
+            blind: Duration::ZERO,
             side,
             image: image.clone(),
             clock: clock.clone(),

@@ -73,6 +73,32 @@ fn a_failure_outlives_the_boot_that_counted_it_even_if_that_never_had_its_log() 
 }
 
 #[test]
+fn a_silence_is_a_break_also_while_no_instance_runs() {
+    // For how long the instances have been out when it begins, its length, and whether the driver runs.
+    let cases = [
+        (0, 400, true, 1),
+        (0, 190, true, 0),
+        (500, 600, false, 1),
+        (500, 300, false, 0),
+        (0, 3_000, false, 0),
+    ];
+    for (seed, (ahead, length, runs, breaks)) in (0..).zip(cases.repeat(4)) {
+        let mut track = Track::new(seed, seed % 2 == 1, 0.0);
+        let instances = &[HOME, STANDBY][..1 + seed as usize % 2];
+        instances.iter().for_each(|&it| track.cluster.pause(it, true));
+        track.run(ahead);
+        let mut drivers = std::mem::take(&mut track.drivers);
+        track.run(length);
+        let blind = Duration::from_millis(length * u64::from(runs));
+        drivers.iter_mut().flatten().for_each(|it| it.run_blind(blind));
+        track.drivers = drivers;
+        instances.iter().filter(|_| seed >= 10).for_each(|&it| track.restart(it));
+        track.cluster.wake_all();
+        assert_eq!(track.trains(), [breaks; 2], "seed {seed}");
+    }
+}
+
+#[test]
 fn a_train_in_a_scan_of_unknown_age_is_latched() {
     let mut track = Track::new(1, false, 0.0);
     track.train(50);

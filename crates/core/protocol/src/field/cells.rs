@@ -6,6 +6,7 @@
 //! | scan | when the scan was taken, and a [`Point`] for each input |
 //! | pulse | the lamps that a driver serves, those that it has written, and until when it lives, if the controller has a standby |
 //! | role | a [`Role`](super::Role), if the controller has a standby |
+//! | beat | a number that changes while the instance runs |
 //! | receipt | a [`Receipt`] for each input |
 //! | output | for each stream, its latest saved values |
 
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 pub(super) const BELL: usize = 0;
 pub(super) const FALLS_SHOWN: usize = 32;
 pub(super) const ROLE: usize = 0;
+pub(super) const BEAT: usize = 1;
 /// An attempt fails only if a driver was writing during it.
 pub(super) const READ_ATTEMPTS: usize = 3;
 /// For a point or a receipt.
@@ -62,8 +64,13 @@ impl Shape {
                 cells(self.pulse_cells().len(), PULSE_BYTES),
             ]
             .concat(),
-            outgoing: [cells(1, ROLE_BYTES), cells(parts, scan_bytes), cells(outputs, MAX_PAYLOAD)]
-                .concat(),
+            outgoing: [
+                cells(1, ROLE_BYTES),
+                cells(1, size_of::<u64>()),
+                cells(parts, scan_bytes),
+                cells(outputs, MAX_PAYLOAD),
+            ]
+            .concat(),
         }
     }
 
@@ -82,7 +89,7 @@ impl Shape {
     }
 
     pub(super) fn receipt_cells(self) -> Range<usize> {
-        ROLE + 1..ROLE + 1 + self.parts()
+        BEAT + 1..BEAT + 1 + self.parts()
     }
 
     pub(super) fn show_receipts(

@@ -6,7 +6,8 @@ use super::cells::{
     BELL, FALLS_SHOWN, INPUTS_PER_CELL, Point, Receipt, STREAMS_PER_CELL, Shape, put_time,
     take_time,
 };
-use super::{LEASE, Saved, Survey, Watch};
+use super::silence::Silences;
+use super::{LEASE, Saved, Survey, Watch, Written};
 use alloc::vec::Vec;
 use core::time::Duration;
 use port::Port;
@@ -20,6 +21,7 @@ pub struct Scanner {
     /// When the last scan was taken.
     taken: Duration,
     lines: Vec<Line>,
+    silences: Silences,
     scratch: Vec<u8>,
 }
 
@@ -36,10 +38,16 @@ struct Line {
 
 impl Scanner {
     /// `safe` has each field input's safe value, in the order of the cells.
-    pub fn new(shape: Shape, seat: usize, safe: impl Iterator<Item = Option<u64>>) -> Self {
+    pub fn new(
+        shape: Shape,
+        seat: usize,
+        is_paired: bool,
+        safe: impl Iterator<Item = Option<u64>>,
+    ) -> Self {
         let lines = Vec::from_iter(safe.map(|safe| Line { safe, ..Line::default() }));
         assert!(seat < shape.seats() && lines.len() == shape.inputs);
-        Self { shape, seat, taken: Duration::ZERO, lines, scratch: Vec::new() }
+        let silences = Silences::new(is_paired);
+        Self { shape, seat, taken: Duration::ZERO, lines, silences, scratch: Vec::new() }
     }
 
     /// For an input that it has read.
@@ -56,6 +64,15 @@ impl Scanner {
     /// Gives the next scan a reading.
     pub fn read(&mut self, input: usize, bits: u64) {
         self.lines[input].next = Some(bits);
+    }
+
+    /// Call it before each new scan is written. The `last` may have gone to other cells.
+    pub fn judge_silence(&mut self, port: Option<&mut impl Port>, last: Written, next: Written) {
+        if self.silences.is_break(port, last, next) {
+            for line in self.lines.iter_mut().filter(|line| line.point.bits.is_some()) {
+                line.learn(Watch { gap: next.at, ..Watch::default() });
+            }
+        }
     }
 
     /// Ends a scan whose readings were all true at `taken` or later, and shows it. Those left out are
@@ -200,7 +217,8 @@ mod tests {
     #[test]
     fn a_train_that_is_logged_and_still_there_raises_no_alarm_in_new_cells() {
         let ms = Duration::from_millis;
-        let scanner = || Scanner::new(Shape { inputs: 1, streams: 0 }, 0, [Some(1)].into_iter());
+        let scanner =
+            || Scanner::new(Shape { inputs: 1, streams: 0 }, 0, false, [Some(1)].into_iter());
         let write = |scanner: &mut Scanner, bits, taken, now| {
             scanner.read(0, bits);
             scanner.write(Some(&mut Unread), ms(taken), ms(now));

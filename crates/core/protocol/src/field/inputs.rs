@@ -10,6 +10,7 @@
 use super::cells::{INPUTS_PER_CELL, Point, READ_ATTEMPTS, Receipt, Shape, take_time};
 use super::line::Line;
 use super::question::{Answers, Questions, Word};
+use super::silence::show_beat;
 use super::{FieldImage, PROBATION};
 use crate::appender::Appender;
 use crate::engine::{Engine, Scanned};
@@ -264,7 +265,8 @@ impl Inputs {
     }
 
     /// Before the recorders are shown what the receipts speak of, since the next boot goes by them.
-    pub fn show_receipts(&mut self, port: &mut impl Port) {
+    pub fn show_receipts(&mut self, port: &mut impl Port, now: Duration) {
+        show_beat(port, now);
         if core::mem::take(&mut self.has_new_receipt) {
             self.shape.show_receipts(port, &mut self.scratch, |at| self.lines[at].receipt());
         }

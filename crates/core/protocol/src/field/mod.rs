@@ -19,6 +19,7 @@ mod outputs;
 mod pulse;
 mod question;
 mod role;
+mod silence;
 mod watch;
 
 pub use crate::engine::Saved;
@@ -30,6 +31,7 @@ pub use lamp::{Lamp, Tenure, Turn};
 pub(crate) use outputs::Outputs;
 pub use pulse::{Pulse, Wiring};
 pub use role::{Role, sample_role};
+pub use silence::Written;
 pub use watch::Watch;
 
 use alloc::vec::Vec;
@@ -107,6 +109,12 @@ impl FieldImage {
     pub fn shape(&self) -> Shape {
         Shape { inputs: self.inputs.len(), streams: self.streams }
     }
+}
+
+/// The triggers without a good reading after which an input has failed. A standby whose driver lives
+/// needs longer to take over, across a slow network too.
+pub(crate) fn patience(lease_triggers: u32, is_paired: bool) -> u32 {
+    if is_paired { lease_triggers * 5 / 2 } else { lease_triggers }
 }
 
 /// [`LEASE`], and what a medium or clocks that are set slower than the standard ones add to the
