@@ -14,7 +14,7 @@ A receipt for all groups at once, as before, would have been simpler for the fir
 
 ## Cost
 
-Where the digests differ, each group takes two round trips. The drivers of a run on one machine may name a new input a second or two before the change.
+Where the digests differ, each group takes a round trip. The drivers of a run on one machine may name a new input a second or two before the change.
 
 ## Tests
 

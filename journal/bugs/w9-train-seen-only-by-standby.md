@@ -18,7 +18,7 @@ The hard part is not to invent one. A question that waited in a cut or a pause, 
 one in the log. So the leader first has it asked again, and counts the age from its own request. It answers in two steps, *taken* and *logged*, so that a stall
 does not hold up later questions.
 
-Stored plans fix the size of the log's cells, which left 63 bits. So a question covers one group of 32 inputs, and has one coarse age.
+Stored plans fix the size of the log's cells, which left 63 bits. So a question covers one group of inputs, and has one age.
 
 | Also thought of | Why not |
 |---|---|
@@ -41,8 +41,8 @@ the very state of one beside a clear track, and its watch is unbroken. So only a
 
 ## Cost
 
-Such a train is latched two round trips late. Two drivers' reports within 100 ms of each other count as one train. That span grows by the network's delay, and by up to a third of the
-train's age if the standby tells of it late. Trains in many groups at once [needed more](n-faults-of-the-first-watch-fixes.md).
+Such a train is latched two round trips late. Two drivers' reports within 100 ms of each other count as one train. That span grows by the network's delay, and [a little](n-late-train-taken-for-an-earlier.md)
+if the standby tells of it late. Trains in many groups at once [needed more](n-faults-of-the-first-watch-fixes.md).
 
 ## Tests
 

@@ -120,12 +120,12 @@ impl Prospect {
     }
 }
 
-/// Tells `hear` of each wanted input in the catalogue in `dir`, with its port's position and whether
-/// the safe value is still to be latched. One that holds no alarm is left out unless it gets a new scan.
+/// Tells `hear` of each wanted input in the catalogue in `dir`, with its port's position and what that
+/// shows. One that holds no alarm is left out unless it gets a new scan.
 pub fn survey(
     dir: &Path,
     wanted: &BTreeSet<String>,
-    mut hear: impl FnMut(&str, usize, bool),
+    mut hear: impl FnMut(&str, usize, Survey),
 ) -> io::Result<()> {
     let (asked, (catalogue, _)) = (since_boot(), read_catalogue(dir)?);
     let name = |at: usize| &catalogue.inputs[at].column.name;
@@ -146,7 +146,7 @@ pub fn survey(
             std::thread::sleep(Duration::from_millis(1));
         };
         let found = found.into_iter().filter(|(_, it)| it.is_held() || it.read >= Some(asked));
-        found.for_each(|(name, it)| hear(name, position, it.is_held()));
+        found.for_each(|(name, it)| hear(name, position, it));
     }
     Ok(())
 }

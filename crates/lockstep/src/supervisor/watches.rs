@@ -63,10 +63,11 @@ impl Host {
             }
             (Request::Survey { plan, inputs }, _) if plan == self.bundle.plan() => {
                 let (instances, mut reports) = (self.instruments().health(), Vec::new());
-                moves::survey(&self.bundle.data, &inputs, |input, port, is_held| {
+                moves::survey(&self.bundle.data, &inputs, |input, port, found| {
                     let health = instances.get(port).and_then(|it| it.health.as_ref());
                     let leads = health.filter(|it| it.summary.running).map(|it| it.summary.latest);
-                    reports.push(Report { input: input.into(), leads, is_held });
+                    let (is_held, has_train) = (found.is_held(), found.has_train());
+                    reports.push(Report { input: input.into(), leads, is_held, has_train });
                 })?;
                 return Ok(json!(reports));
             }

@@ -4,6 +4,7 @@ use crate::sensors::Sensors;
 use crate::support::{Sandbox, eventually};
 use deploy::api::Action;
 use field::LEASE;
+use std::collections::{BTreeMap, BTreeSet};
 
 const PLAN: &str = "model.lus --placement placement.csv --hosts hosts.toml";
 
@@ -15,8 +16,8 @@ fn list_hosts(site: &Sandbox, keys: &[&str]) {
     site.write("hosts.toml", &String::from_iter(hosts));
 }
 
-/// `hut` goes from h4, which retires, to h2. Only h4's driver sees the train, while a node is paused.
-fn move_with_a_held_train(keys_of_h4: &str, paused: &str) {
+/// `hut` goes from h4, which retires, to h2. Only one host's driver sees the train, while nodes are paused.
+fn move_with_a_held_train(keys_of_h4: &str, paused: &[&str], witness: &str) {
     let site = Sandbox::new();
     let model = "node main(busy, quiet: bool) returns (stop: bool); let stop = busy or quiet; tel";
     site.write("model.lus", model);
@@ -26,8 +27,11 @@ fn move_with_a_held_train(keys_of_h4: &str, paused: &str) {
     site.ok(&format!("bundle {PLAN} --out b --field * --safe safe.csv"));
     let _hosts = [1, 2, 3, 4].map(|number| site.spawn(&format!("host b/hosts/h{number}")));
     site.ok("begin --bundles b");
-    let sensors = [("h4", "busy"), ("h4", "quiet"), ("h2", "busy"), ("h2", "quiet")]
-        .map(|(host, input)| Sensors::start_in(&site, &format!("b/hosts/{host}/data"), input));
+    let sensors = BTreeSet::from(["h2", "h4", witness]).into_iter().map(|host| {
+        let dir = format!("b/hosts/{host}/data");
+        (host, ["busy", "quiet"].map(|input| Sensors::start_in(&site, &dir, input)))
+    });
+    let sensors = BTreeMap::from_iter(sensors);
     let latched = |input: &str| {
         let rows = site.output(&format!("export --dir b/client --inputs {input}")).stdout;
         let rows = String::from_utf8(rows).unwrap();
@@ -39,14 +43,14 @@ fn move_with_a_held_train(keys_of_h4: &str, paused: &str) {
         site.output("switch --dir b/client --home");
         site.node("b/client", "hut").filter(|it| it["host"] == "h4")
     });
-    site.order("b/client", Action::Pause, paused);
+    paused.iter().for_each(|node| site.order("b/client", Action::Pause, node));
     let mut last = 0;
     let before = eventually("the tracks stand still", || {
         site.status_of("b/client").filter(|it| it["state"] == "stalled")?;
         let ticks = latched("quiet").len();
         (ticks >= 20 && std::mem::replace(&mut last, ticks) == ticks).then_some(ticks)
     });
-    sensors[0].see_train();
+    sensors[witness][0].see_train();
 
     list_hosts(&site, &["['post']", "['hut']", "[]"]);
     site.ok(&format!("change --bundles b {PLAN} --yes"));
@@ -57,16 +61,21 @@ fn move_with_a_held_train(keys_of_h4: &str, paused: &str) {
         ticks[before..].iter().filter(|&&is_occupied| is_occupied).count()
     });
     assert!(busy > 0, "the train was missed");
-    let longest = sensors.map(Sensors::end).into_iter().max().unwrap();
+    let longest = sensors.into_values().flatten().map(Sensors::end).max().unwrap();
     assert!((busy, quiet) == (1, 0) || longest > LEASE, "{busy} and {quiet} ticks, {longest:?}");
 }
 
 #[test]
 fn a_held_train_moves_with_its_controller_and_a_clear_track_stays_clear() {
-    move_with_a_held_train("['hut']", "hut");
+    move_with_a_held_train("['hut']", &["hut"], "h4");
 }
 
 #[test]
 fn so_it_does_to_the_host_of_a_standby_whose_driver_has_missed_it() {
-    move_with_a_held_train("['hut']\nstandby = 'h2'", "post");
+    move_with_a_held_train("['hut']\nstandby = 'h2'", &["post"], "h4");
+}
+
+#[test]
+fn so_does_one_that_a_standby_has_not_told_its_leader_of() {
+    move_with_a_held_train("['hut']\nstandby = 'h3'", &["hut+standby", "post"], "h3");
 }

@@ -298,6 +298,33 @@ fn nor_does_one_whose_home_has_lost_power_and_it_keeps_the_standbys_train() {
 }
 
 #[test]
+fn a_home_that_resumes_repeats_no_train_from_its_absence_and_loses_none() {
+    for seed in 0..24 {
+        let mut track = Track::new(seed, true, [0.0, 15.0][seed as usize % 2]);
+        track.cluster.kill(HOME);
+        track.run(1_000);
+        track.train(100);
+        track.run(1_000);
+        let (is_another_unlogged, is_standby_back) = (seed / 2 % 2 == 1, seed < 20);
+        if is_another_unlogged {
+            report(&mut track, &[0], |input| input == 1);
+        }
+        let recorders = (0..3).map(recorder);
+        recorders.clone().chain([STANDBY]).for_each(|node| track.cluster.kill(node));
+        track.run(1_000);
+        recorders.chain([HOME]).for_each(|node| track.cluster.start(node));
+        track.run(seed / 4 * 300);
+        if is_standby_back {
+            track.cluster.start(STANDBY);
+        }
+        track.run(3_000);
+        let [busy, quiet] = track.trains();
+        assert!(busy == 1 || !is_standby_back, "seed {seed}");
+        assert_eq!(quiet, usize::from(is_another_unlogged), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_leader_waits_for_a_takeover_that_slow_disks_hold_up_but_not_for_ever() {
     for seed in 0..8 {
         let mut track = Track::new(seed, true, 0.0);
@@ -333,6 +360,48 @@ fn trains_all_over_a_large_controller_are_not_repeated_at_a_switch_nor_is_one_am
         track.run(2_000);
         track.trains();
         assert!((0..512).all(|it| track.arrivals(it) == if it % 32 == 0 { 2 } else { 0 }));
+    }
+}
+
+/// For one scan, of these instances' drivers.
+fn report(track: &mut Track, instances: &[usize], has_train: impl Fn(u32) -> bool) {
+    for &instance in instances {
+        let driver = track.drivers[instance].as_mut().unwrap();
+        driver.scan(track.cluster.now_ns(), |input| Some(has_train(input).into()));
+    }
+    track.run(10);
+}
+
+#[test]
+fn a_train_that_the_standby_tells_of_late_is_not_taken_for_an_earlier_one() {
+    // How many other trains come with the first, and how much later the second is.
+    let cases = [(1, 250), (1, 3_000), (1, 15_000), (12, 500), (12, 15_000)];
+    for (seed, (others, later)) in (0..).zip(cases.repeat(4)) {
+        let mut track = Track::of(YARD, seed, true, 0.0);
+        let (apart, first_seen_by) =
+            ([1, 40][seed as usize % 2], &[0, 1][..1 + seed as usize / 10]);
+        track.cluster.pause(STANDBY, true);
+        report(&mut track, &[0, 1], |input| (1..=others).any(|it| input == it * apart));
+        report(&mut track, first_seen_by, |input| input == 0);
+        track.run(later);
+        report(&mut track, &[1], |input| input == 0);
+        track.run(20_000 - later);
+        track.cluster.wake_all();
+        assert_eq!(track.trains()[0], 2, "seed {seed}");
+        assert!((1..=others).all(|it| track.arrivals((it * apart) as _) == 1), "seed {seed}");
+    }
+}
+
+#[test]
+fn drivers_that_disagree_all_over_a_large_controller_cost_one_round_trip_a_group() {
+    for seed in 0..4 {
+        let mut track = Track::of(YARD, seed, true, 0.0);
+        report(&mut track, &[0, 1], |input| input % 32 == 0);
+        report(&mut track, &[1], |input| input % 32 == 1);
+        track.run(1_200);
+        track.cluster.resign(HOME);
+        track.trains();
+        assert!((0..512).all(|it| track.arrivals(it) == usize::from(it % 32 < 2)), "seed {seed}");
     }
 }
 

@@ -46,6 +46,10 @@ impl Survey {
     pub fn is_held(self) -> bool {
         !self.watch.alarm().is_zero()
     }
+
+    pub fn has_train(self) -> bool {
+        !self.watch.train.is_zero()
+    }
 }
 
 impl Watch {

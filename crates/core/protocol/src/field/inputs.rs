@@ -19,7 +19,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 use core::time::Duration;
 use port::{MAX_PAYLOAD, Port};
-use quorum::{Note, Writer};
+use quorum::{Instance, Note, Writer};
 
 /// So many times as long as for a reading, a leader waits for a better standby to be elected. That covers
 /// the slowest disks. It is spent in vain only if the standby has died since its last note.
@@ -74,7 +74,8 @@ impl Inputs {
 
     /// Takes each driver's new scan, if all of it is there.
     pub fn sample(&mut self, port: &mut impl Port) {
-        if !core::mem::replace(&mut self.has_recalled, true) {
+        let is_first = !core::mem::replace(&mut self.has_recalled, true);
+        if is_first {
             self.recall_receipts(port);
         }
         for seat in 0..self.shape.seats() {
@@ -88,6 +89,9 @@ impl Inputs {
             for (line, &point) in self.lines.iter_mut().zip(&self.staged) {
                 line.hear(seat as u8, point, taken);
             }
+        }
+        if is_first {
+            self.lines.iter_mut().for_each(Line::doubt);
         }
     }
 
@@ -147,7 +151,7 @@ impl Inputs {
     }
 
     /// Holds back the substitutes that a takeover would spare. `unsound` counts the inputs that have a
-    /// gap or no reading, and the recorders are told of them all while the standby has fewer.
+    /// gap, a doubted train or no reading, and the recorders are told of them all while the standby has fewer.
     fn defer(&mut self, log: &Writer, unsound: u16) {
         let other = log.other_note();
         let is_outdone = Word::of_other(log).is_whole
@@ -178,6 +182,9 @@ impl Inputs {
         is_paired: bool,
     ) {
         self.unheard = if is_paired { self.patience / FIRST_NOTE } else { 0 };
+        // A new era gives the home the lead, although the standby has had it and is there to be asked.
+        let may_ask =
+            (self.asks || log.has_taken_over()) && log.epoch().instance() == Instance::Home;
         (self.asks, self.word, self.has_new_receipt) = (false, Word::default(), true);
         (self.answers, self.unanswered) = (Answers::new(image.feeder_lease), None);
         for line in &mut self.lines {
@@ -188,6 +195,10 @@ impl Inputs {
                 line.settle();
             }
             line.take_back();
+            line.doubted.take_if(|_| !may_ask);
+            if line.is_doubted() {
+                self.unheard = ELECTION * self.patience;
+            }
             (line.deferred, line.untold, sensor.seat) = (0, line.watch.train, Some(line.seat));
         }
         let scanned = |input: &super::FieldInput| Scanned {

@@ -30,6 +30,8 @@ pub(super) struct Line {
     pub tick: Option<u64>,
     /// The last train from its driver, until the standby has told of it too.
     pub untold: Duration,
+    /// A train that the other instance may have logged while this one was down, and has not been asked about.
+    pub doubted: Option<Duration>,
     /// The alarm that the standby waits to hear is committed.
     pub awaited: Duration,
 }
@@ -64,9 +66,19 @@ impl Line {
         self.has_failed || self.reading.is_some_and(|(_, taken)| taken >= time)
     }
 
-    /// Whether its next tick is a substitute for want of a driver.
+    /// At a boot. A train that is still there, or a gap, takes a tick in any case.
+    pub fn doubt(&mut self) {
+        let has_left = self.reading.is_some_and(|(bits, _)| Some(bits) != self.safe);
+        self.doubted = (has_left && self.watch.gap.is_zero()).then_some(self.watch.train);
+    }
+
+    pub fn is_doubted(&self) -> bool {
+        self.doubted == Some(self.watch.train) && self.watch.train > self.pending
+    }
+
+    /// Whether its next tick is a substitute that the other instance might do without.
     pub fn is_unwatched(&self) -> bool {
-        self.has_failed && self.safe.is_some() || self.watch.gap > self.pending
+        self.has_failed && self.safe.is_some() || self.watch.gap > self.pending || self.is_doubted()
     }
 
     pub fn is_pending(&self) -> bool {

@@ -6,14 +6,15 @@
 //! reading. That is the standby's receipt, for gaps too. While no train comes, nothing is sent.
 //!
 //! A note has room for one group of inputs. So a standby with trains in several first gives only a digest
-//! of their set, which the leader takes if it has had the same.
+//! of their set, which the leader takes if it has had the same. A question also has only one age, so its
+//! trains are all of about one time.
 //!
 //! A train that the leader cannot latch at once would be lost with its host, unless the standby has seen it
 //! too. So the leader names those that no question has, and the standby holds and asks of them like its own.
 //!
 //! No clocks are compared. A question may be slow to arrive, which makes its train seem later than one
 //! that the leader has logged. So the leader has it asked *again* before it raises an alarm, and
-//! counts the age from its own request.
+//! counts the age from its own request. A question that follows any answer at once needs no such repeat.
 
 use super::line::Line;
 use super::{LEASE, MAX_INPUTS};
@@ -22,14 +23,17 @@ use quorum::{Epoch, Writer};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A question's inputs are all of one group of so many.
-const GROUP: usize = u32::BITS as usize;
+const GROUP: usize = 25;
 /// In place of a group, for a question that has a digest in place of its inputs.
-const DIGEST: u64 = (MAX_INPUTS / GROUP) as u64;
-/// The leader looks for that set among its trains as they were after each of its last so many scans with one.
-const LOOK_BACK: usize = 8;
+const DIGEST: u64 = MAX_INPUTS.div_ceil(GROUP) as u64;
+/// The leader looks for that set among its trains as they were after each of so many scans with one.
+const LOOK_BACK: usize = 48;
 const GROUP_BITS: u32 = DIGEST.ilog2() + 1;
+const DIGEST_BITS: u32 = GROUP_BITS + GROUP as u32;
 const NUMBER_BITS: u32 = 13;
-const AGE_BITS: u32 = 9;
+const AGE_BITS: u32 = 14;
+/// So many of those divide each doubling of an age.
+const FINE_BITS: u32 = 9;
 const ANSWER_BITS: u32 = 2 * NUMBER_BITS + 2;
 /// Beside an answer there is room for the leader's own trains in a group of so many inputs.
 const HELD_GROUP: usize = 16;
@@ -37,6 +41,12 @@ const HELD_GROUP_BITS: u32 = (MAX_INPUTS / HELD_GROUP).ilog2();
 const EPOCH_BITS: u32 = 10;
 /// Two drivers that read the safe value this close together have seen one train.
 const SAME_TRAIN: Duration = LEASE;
+/// The trains of one question are this close together. Of a train that only the standby has seen, the
+/// leader cannot tell that it came so much later than the first.
+const SPREAD: Duration = Duration::from_millis(50);
+/// The same while more than a `FEW` wait, so that the standby catches up across a slow network too.
+const WIDE_SPREAD: Duration = Duration::from_millis(250);
+const FEW: usize = 4;
 /// A question that is asked again counts if it comes within so many of the feeder's leases.
 const ROUND_TRIP_LEASES: u32 = 4;
 
@@ -52,6 +62,8 @@ pub(super) struct Word {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Question {
     number: u64,
+    /// Whether it was asked on hearing the answer to the one before.
+    is_prompt: bool,
     group: u64,
     /// The code of a time. Each input had its safe value no longer ago, or with a digest its alarm.
     age: u64,
@@ -86,18 +98,21 @@ fn wrapped(mut number: u64) -> u64 {
 
 fn digest(lines: &[Line], is_in: impl Fn(&Line) -> bool) -> u64 {
     let inputs = (0u32..).zip(lines).filter(|(_, line)| is_in(line));
-    inputs.fold(0, |all, (at, _)| all ^ xxh3_64(&at.to_le_bytes())) >> GROUP
+    inputs.fold(0, |all, (at, _)| all ^ xxh3_64(&at.to_le_bytes())) >> (u64::BITS - DIGEST_BITS)
 }
 
-/// There are sixteen codes to each doubling, up to a year.
-fn age_of(code: u64) -> Duration {
-    Duration::from_millis((16 + code % 16) << (code / 16) >> 1)
+/// From 8 ms to a year.
+fn age_of(mut code: u64) -> Duration {
+    let fine = cut(&mut code, FINE_BITS);
+    Duration::from_micros((((1 << FINE_BITS) + fine) * 16) << code)
 }
 
 /// It is rounded up, also for the difference of two crystals.
 fn code_of(age: Duration) -> u64 {
-    let last = (1 << AGE_BITS) - 1;
-    (0..last).find(|&code| age_of(code) >= age + age / 256).unwrap_or(last)
+    (0..AGE_BITS).rev().fold((1 << AGE_BITS) - 1, |code, bit| {
+        let less = code - (1 << bit);
+        if age_of(less) >= age + age / 500 { less } else { code }
+    })
 }
 
 impl Word {
@@ -112,8 +127,10 @@ impl Word {
 
     pub fn question(self) -> Option<Question> {
         let mut body = Some(self.body).filter(|_| self.is_question)?;
-        let [number, group, age] = [NUMBER_BITS, GROUP_BITS, AGE_BITS].map(|it| cut(&mut body, it));
-        Some(Question { number, group, age, inputs: body })
+        let [number, is_prompt, age, is_digest] =
+            [NUMBER_BITS, 1, AGE_BITS, 1].map(|it| cut(&mut body, it));
+        let group = if is_digest == 1 { DIGEST } else { cut(&mut body, GROUP_BITS) };
+        Some(Question { number, is_prompt: is_prompt == 1, group, age, inputs: body })
     }
 
     fn of_leader(answer: Option<Answer>, held: Option<Held>) -> Self {
@@ -137,7 +154,11 @@ impl Word {
 
 impl Question {
     fn body(self) -> u64 {
-        ((self.inputs << AGE_BITS | self.age) << GROUP_BITS | self.group) << NUMBER_BITS
+        let subject = match self.group {
+            DIGEST => self.inputs << 1 | 1,
+            group => (self.inputs << GROUP_BITS | group) << 1,
+        };
+        ((subject << AGE_BITS | self.age) << 1 | u64::from(self.is_prompt)) << NUMBER_BITS
             | self.number
     }
 
@@ -156,7 +177,10 @@ impl Answer {
 impl Held {
     /// Those of the first group that has any. The next has its turn once the standby has asked of them.
     fn of(lines: &[Line], epoch: Epoch) -> Option<Self> {
-        let is_held = |line: &Line| line.untold > line.pending.max(line.watch.receipt);
+        let is_held = |line: &Line| {
+            line.untold > line.pending.max(line.watch.receipt)
+                && !(line.defers && line.is_doubted())
+        };
         let group = lines.iter().position(is_held)? / HELD_GROUP;
         let lines = lines.iter().skip(group * HELD_GROUP).take(HELD_GROUP).enumerate();
         let inputs = lines.map(|(at, line)| u64::from(is_held(line)) << at).sum();
@@ -177,23 +201,27 @@ impl Held {
 }
 
 /// The standby's end.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Questions {
     /// That of its latest question. The first is random, so that no old answer fits a new one.
     number: u64,
     shown: Option<Question>,
     is_open: bool,
     must_repeat: bool,
+    /// Whether its question has been answered at this trigger.
+    is_just_answered: bool,
+    /// The trains up to this time have been in a digest. Any that are left differ from the leader's.
+    digested: Duration,
 }
 
 impl Questions {
     pub fn new(nonce: u64) -> Self {
-        Self { number: nonce >> 32, shown: None, is_open: false, must_repeat: false }
+        Self { number: nonce >> 32, ..Self::default() }
     }
 
     /// For an instance that has led since it last asked.
     pub fn withdraw(&mut self) {
-        (self.shown, self.is_open, self.must_repeat) = (None, false, false);
+        *self = Self { number: self.number, ..Self::default() };
     }
 
     pub fn word(&self, is_whole: bool) -> Word {
@@ -209,7 +237,8 @@ impl Questions {
         if self.shown.is_none_or(|own| own.number != answer.number) {
             return false;
         }
-        (self.is_open, self.must_repeat) = (false, !answer.is_taken);
+        self.is_just_answered = core::mem::take(&mut self.is_open);
+        self.must_repeat = !answer.is_taken;
         let (logged, mut is_news) =
             (answer.unlogged.map(|it| self.number.saturating_sub(it)), false);
         for line in lines.iter_mut().filter(|line| line.is_pending()) {
@@ -218,6 +247,8 @@ impl Questions {
                 is_news = true;
             } else if self.must_repeat && line.carrier == self.number {
                 line.take_back();
+            } else {
+                line.doubted = None;
             }
         }
         is_news
@@ -240,6 +271,7 @@ impl Questions {
 
     /// Tells of the oldest train that the leader has not taken, and of those that are near it.
     pub fn ask(&mut self, lines: &mut [Line], now: Duration) {
+        let is_prompt = core::mem::take(&mut self.is_just_answered);
         // A gap has no end while the input has no reading.
         let due = |it: &Line| if it.blind == 0 { it.watch.alarm() } else { it.watch.train };
         if self.is_open || !(self.must_repeat || lines.iter().any(|it| due(it) > it.pending)) {
@@ -247,25 +279,31 @@ impl Questions {
         }
         let has_train = |line: &Line| line.watch.train > line.pending;
         let trains = lines.iter().enumerate().filter(|(_, line)| has_train(line));
-        let oldest = trains.clone().map(|(at, it)| (it.watch.seen, at)).min();
-        let (mut since, first) = oldest.unwrap_or((now, 0));
-        let near = since + (now.saturating_sub(since) / 4).max(SAME_TRAIN / 2);
-        let (mut group, mut inputs) = ((first / GROUP) as u64, 0);
-        if !self.must_repeat && trains.clone().any(|(at, _)| at / GROUP != first / GROUP) {
-            since = trains.map(|(_, it)| it.watch.train).min().unwrap_or(now);
-            (group, inputs) = (DIGEST, digest(lines, has_train));
-        }
+        let spread = if trains.clone().count() > FEW { WIDE_SPREAD } else { SPREAD };
+        let oldest = trains.clone().map(|(at, it)| (it.watch.train, at / GROUP)).min();
+        let (began, group) = oldest.unwrap_or((now, 0));
+        let is_early = |line: &Line| has_train(line) && line.watch.train <= began + spread;
+        let is_digest = began > self.digested
+            && trains.clone().any(|(at, line)| is_early(line) && at / GROUP != group);
+        let (group, since, mut inputs) = if is_digest {
+            self.digested = now.min(began + spread);
+            (DIGEST, began, digest(lines, is_early))
+        } else {
+            let seen = trains.filter(|(at, _)| at / GROUP == group).map(|(_, it)| it.watch.seen);
+            (group as u64, seen.min().unwrap_or(now), 0)
+        };
         self.number += 1;
         for (at, line) in lines.iter_mut().enumerate().filter(|(_, it)| due(it) > it.pending) {
-            let is_named =
-                has_train(line) && (at / GROUP) as u64 == group && line.watch.seen <= near;
+            let is_named = has_train(line)
+                && (at / GROUP) as u64 == group
+                && line.watch.seen <= since + spread;
             inputs |= u64::from(is_named) << (at % GROUP);
-            if is_named || group == DIGEST || !has_train(line) {
+            if is_named || is_digest && is_early(line) || !has_train(line) {
                 (line.pending, line.carrier) = (due(line), self.number);
             }
         }
         let (number, age) = (wrapped(self.number), code_of(now.saturating_sub(since)));
-        self.shown = Some(Question { number, group, age, inputs });
+        self.shown = Some(Question { number, is_prompt, group, age, inputs });
         (self.is_open, self.must_repeat) = (true, false);
     }
 }
@@ -278,8 +316,8 @@ pub(super) struct Answers {
     heard: Option<(Question, Duration)>,
     /// None until that is decided.
     is_taken: Option<bool>,
-    /// When it last had a question asked again. The one that follows is no older.
-    requested: Option<Duration>,
+    /// When it last gave an answer. A prompt question is no older.
+    answered: Option<Duration>,
     /// The question whose alarms the lines await, and the last whose alarms are committed.
     awaited: Option<u64>,
     logged: Option<u64>,
@@ -311,7 +349,7 @@ impl Answers {
             Some((last, heard)) if last == question => heard,
             last => {
                 if last.is_none_or(|(last, _)| wrapped(last.number + 1) != question.number) {
-                    (self.requested, self.awaited, self.logged) = (None, None, None);
+                    (self.answered, self.awaited, self.logged) = (None, None, None);
                 }
                 self.is_taken = None;
                 self.heard.insert((question, clock())).1
@@ -341,11 +379,12 @@ impl Answers {
         if question.group == DIGEST {
             let is_taken = take_digest(question, heard, lines);
             if is_taken || lines.iter().all(|it| it.safe.is_none() || it.is_read_since(heard)) {
-                (self.is_taken, self.requested) = (Some(is_taken), None);
+                (self.is_taken, self.answered) = (Some(is_taken), Some(clock()));
             }
             return false;
         }
-        let requested = self.requested.filter(|&it| heard <= it + self.longest_round_trip);
+        let requested =
+            self.answered.filter(|&it| question.is_prompt && heard <= it + self.longest_round_trip);
         let passed = requested.unwrap_or(heard).saturating_sub(age_of(question.age));
         let is_missed = |at: usize, line: &Line| {
             question.names(at)
@@ -359,7 +398,7 @@ impl Answers {
             return false;
         }
         let (now, is_taken) = (clock(), !has_missed || requested.is_some());
-        (self.is_taken, self.requested) = (Some(is_taken), (!is_taken).then_some(now));
+        (self.is_taken, self.answered) = (Some(is_taken), Some(now));
         for (at, line) in lines.iter_mut().enumerate() {
             if is_taken && is_missed(at, line) {
                 line.watch.train = now;
@@ -374,15 +413,19 @@ impl Answers {
 
 /// Whether the leader has had trains on just the inputs of a digest, which then count as told.
 fn take_digest(question: Question, heard: Duration, lines: &mut [Line]) -> bool {
-    let earliest = heard.saturating_sub(age_of(question.age) + SAME_TRAIN);
-    let mut later = Duration::MAX;
+    let began = heard.saturating_sub(age_of(question.age));
+    let (earliest, mut later) =
+        (began.saturating_sub(SAME_TRAIN), began + WIDE_SPREAD + SAME_TRAIN);
     for _ in 0..LOOK_BACK {
         let is_in = move |line: &Line| earliest < line.untold && line.untold < later;
         if digest(lines, is_in) == question.inputs {
             lines.iter_mut().filter(|it| is_in(it)).for_each(|it| it.untold = Duration::ZERO);
             return true;
         }
-        later = lines.iter().filter(|it| is_in(it)).map(|it| it.untold).max().unwrap_or_default();
+        let Some(last) = lines.iter().filter(|it| is_in(it)).map(|it| it.untold).max() else {
+            break;
+        };
+        later = last;
     }
     false
 }
@@ -393,12 +436,14 @@ mod tests {
 
     #[test]
     fn the_largest_words_come_back_and_fit_a_note() {
-        let [number, group, age, inputs] =
-            [NUMBER_BITS, GROUP_BITS, AGE_BITS, GROUP as u32].map(|bits| (1 << bits) - 1);
-        let question = Question { number, group, age, inputs };
-        let word = Word { is_whole: true, is_question: true, body: question.body() };
-        assert_eq!((word.question(), word.answer()), (Some(question), None));
-        assert_eq!(word.bits(), u64::MAX >> 1);
+        let [number, age, named, digest] =
+            [NUMBER_BITS, AGE_BITS, GROUP as u32, DIGEST_BITS].map(|bits| (1 << bits) - 1);
+        for (group, inputs) in [(DIGEST - 1, named), (DIGEST, digest)] {
+            let question = Question { number, is_prompt: true, group, age, inputs };
+            let word = Word { is_whole: true, is_question: true, body: question.body() };
+            assert_eq!((word.question(), word.answer()), (Some(question), None));
+            assert_eq!(word.bits().ilog2(), 62);
+        }
         let answer = Answer { number, is_taken: true, unlogged: Some(number) };
         let [epoch, group, inputs] =
             [EPOCH_BITS, HELD_GROUP_BITS, HELD_GROUP as u32].map(|bits| (1 << bits) - 1);
@@ -411,7 +456,7 @@ mod tests {
     #[test]
     fn an_age_is_rounded_up_by_little() {
         for age in (1..24).map(|power| Duration::from_millis(7 << power)) {
-            assert!((age..age + age / 8).contains(&age_of(code_of(age))), "{age:?}");
+            assert!((age..age + age / 250).contains(&age_of(code_of(age))), "{age:?}");
         }
     }
 }

@@ -35,7 +35,9 @@ pub struct Mark {
 #[derive(Serialize, Deserialize)]
 pub struct Report {
     pub input: String,
-    /// The epoch in which it leads. A leader holds its standby's trains too, so its word counts.
+    /// The epoch in which it leads. A leader's word counts for gaps, since one unbroken watch is enough.
     pub leads: Option<Epoch>,
     pub is_held: bool,
+    /// Whether it holds a train, of which the leader may not have been told.
+    pub has_train: bool,
 }

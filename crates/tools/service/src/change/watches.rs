@@ -51,9 +51,10 @@ impl Movers {
         let survey = |host| (host, Request::Survey { plan, inputs: inputs.clone() });
         let reports = hosts.consult::<Vec<Report>>(hosts.up().into_iter().map(survey));
         let mut verdicts = BTreeMap::new();
-        for Report { input, leads, is_held } in reports.into_iter().flat_map(|it| it.1) {
-            let verdict = verdicts.entry(input).or_insert((leads, is_held));
-            *verdict = (leads, is_held).max(*verdict);
+        for Report { input, leads, is_held, has_train } in reports.into_iter().flat_map(|it| it.1) {
+            let word = ((has_train, leads), is_held);
+            let verdict = verdicts.entry(input).or_insert(word);
+            *verdict = word.max(*verdict);
         }
         // Nothing is held for an input that no driver was to watch.
         let is_held = BTreeMap::from_iter(sources.into_iter().filter_map(|(name, source)| {

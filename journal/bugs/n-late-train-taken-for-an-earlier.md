@@ -1,0 +1,31 @@
+# New: a train that only the standby had seen was taken for an earlier one, or dropped in a move
+
+Found by model-run outside testing of [the first fix](w9-train-seen-only-by-standby.md). 0.4.0 dropped all such trains.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A standby was paused for 20 s. A train that only its driver saw came 3 s after one that both saw, and was never latched. | A question named all trains within a quarter of its age, and gave the oldest's. An age was also rounded up by 6%. | Its trains are within 50 ms of each other, and an age is within 0.4%. |
+| The same after 15 s, with trains in several groups. | A digest was of all that waited, at any distance in time. | It has the same limit. |
+| A change moved the controller while the standby was paused with such a train. | The leader's "clear" overruled the standby. | A train counts whoever holds it. The leader's word still counts for gaps. |
+| Where the drivers disagreed on many inputs, such trains came up to 2.4 s late, and a takeover meanwhile repeated those that waited. | Each group took a refused digest, an *again* and the question itself. | A digest is tried once. A question that follows any answer at once says so, and needs no *again*. |
+
+With 50 ms for each round trip, a standby of a busy controller would never catch up across a slow network, and each `switch` would repeat its backlog. So the limit is 250 ms while more than four trains wait.
+
+| Also thought of | Why not |
+|---|---|
+| A digest of the times too | Two drivers differ by a scan, so with many trains some time always falls on the other side of any rounding. |
+| One question for each train | 64 trains at once would wait for seconds. |
+| A digest of any span, but for inputs that have had two trains | A train that only the leader saw would hide a later one that only the standby saw. |
+
+## What is left
+
+A train that only the standby's driver saw is still taken for one up to 350 ms before it on the same input, while the standby is behind. 0.2% of its age is the crystals' difference, which nothing can take out.
+
+## Cost
+
+The finer age took the bits of seven inputs, so a group has 25. A standby that was away needs a round trip for each 250 ms in which trains came. A move repeats a train that is logged if its standby has no receipt, as a takeover does.
+
+## Tests
+
+`a_train_that_the_standby_tells_of_late_is_not_taken_for_an_earlier_one` and `drivers_that_disagree_all_over_a_large_controller_cost_one_round_trip_a_group` in `crates/testing/sim/tests/watches.rs`, and
+`so_does_one_that_a_standby_has_not_told_its_leader_of` in `crates/lockstep/tests/field/moves.rs`.
