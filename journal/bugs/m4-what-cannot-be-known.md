@@ -1,6 +1,6 @@
 # M4: one unexplained mismatch with Kind 2, and a recoding that `change` can miss
 
-Both were known (K19 and K20). Both are open.
+Both were known (K19 and K20). The first is open, and so is a part of the second.
 
 ## The mismatch
 
@@ -14,14 +14,19 @@ lockstep gave no value there that could be wrong. The likeliest cause is that th
 apart by running both models: if they give the same streams, carried state must not alter those. When the same change also alters the stream, there is nothing to compare
 with, and the old number is carried.
 
-We looked again for a rule that needs no trial.
+But the two edits differ in the constants around the number. A new limit changes what it is compared with, and a new setting what is stored in it. A new code changes both.
+`codes.rs` now asks about a number that takes only constants, if one of those and one that it is compared with have each been replaced. Constants count with their places, so two codes
+that change places are caught. It asks about a count whose step has changed with all its other constants but zero, which is a new unit.
 
-- Asking about every variable under a `pre` whose definition has changed is sound. It refuses each edit of a timer's limit, which 0.4.0's manual promises needs no help, and
-  users would learn to answer `*,*`.
-- Asking only if the present value is a constant that the old text has and the new one lacks catches the example. It misses two codes that change places, and a new unit.
+What failed:
+
+- Asking about every variable under a `pre` whose definition has changed is sound. It refuses each edit of a timer's limit, which 0.4.0's manual promises needs no help.
+- Asking if the present value is a constant that the new text lacks misses two codes that change places, and a new unit.
+- Our first rule for units asked if the step and any one limit had changed. That refused a new `SECTION_METRES` in the generated railways, which is both.
 - Asking if the new model cannot reach the carried value is the provers' job, and is undecidable with integers.
 
-What a number means is not in either text, so no rule is both sound and usable. `change` lists each variable that is defined otherwise, and the manual says to make a recoding
-a change of its own.
+Still open: an inverted flag, and a code that passes through a table or a product. `s = a; x = pre s` to `s = not a; x = not pre s and b` is also two plain edits of logic, after
+which `pre s` must keep its value. `change` lists each variable that is defined otherwise, and the manual says to make a recoding a change of its own.
 
-Test, expected to fail: `known_issue_a_code_that_is_renumbered_beside_another_edit_of_its_stream_is_refused`, in `crates/plan/carry/tests/carry/refusals.rs`.
+Tests, in `crates/plan/carry/tests/carry/refusals.rs`: `a_code_that_is_renumbered_beside_another_edit_of_its_stream_is_refused`, and, expected to fail,
+`known_issue_a_flag_that_is_inverted_beside_another_edit_of_its_stream_is_refused`.

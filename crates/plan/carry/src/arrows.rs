@@ -4,12 +4,14 @@
 //! how old state would be lost. So it does that only if nothing old is hidden by it.
 
 use crate::answers::Answer;
+use crate::guards::Guard;
 use crate::mapping::{Mapping, Source};
 use crate::numbered::Numbered;
 use crate::{Question, Reason};
 use reference::Undefined;
 use reference::rule::{Leaf, Rule};
 use rustc_hash::FxHashMap;
+use trace::Kind;
 
 /// What a leaf reads within a tick. Only `has_new_below` looks past another arrow, and only that stops
 /// at an old variable.
@@ -83,6 +85,34 @@ impl Mapping {
             };
         }
         questions
+    }
+
+    /// In `a -> a and not pre a or pre lock`, the left side stands for an edge because `a` has no past at
+    /// tick 0. At K it has one, but the new lock beside it has none, so neither side is right.
+    pub fn false_edges(&self) -> Vec<Question> {
+        let (both, graph) = (&self.both, &self.both.graphs.new);
+        let read = |leaf: Leaf| graph.reach(vec![leaf], |it| both.pairs.atoms.new[it].map(|_| it));
+        let sees_edge = |guard: &Guard| {
+            let Some(left) = guard.left.map(|it| read(it).atoms) else { return false };
+            let is_edge = |&it: &u32| {
+                graph.memory_kinds[it] == Kind::Bool
+                    && !graph.is_arrow(it)
+                    && !self.is_new(it)
+                    && !read(self.operand(it)).atoms.is_disjoint(&left)
+            };
+            read(guard.right).memories.iter().any(is_edge)
+        };
+        let is_open = |guard: &Guard| {
+            self.is_new(guard.arrow)
+                && !self.is_ordered[guard.arrow]
+                && !both.is_named(guard.arrow)
+                && self.is_live(guard.arrow)
+        };
+        let ask = |guard: Guard| Question {
+            name: graph.name_of(graph.home_of_memory(guard.arrow)),
+            reason: Reason::FalseEdge,
+        };
+        both.guards.new.all().map(|it| it.1).filter(is_open).filter(sees_edge).map(ask).collect()
     }
 
     /// What the right sides of each arrow read.

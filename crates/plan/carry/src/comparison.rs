@@ -6,7 +6,8 @@ use crate::graph::Graph;
 use crate::guards::Guards;
 use crate::homes::Home;
 use crate::numbered::{Both, Numbered};
-use crate::pairs::{Dispute, Pairs, Rival};
+use crate::pairs::Pairs;
+use crate::rivals::{Dispute, Rival};
 use crate::{Question, Reason, Refusal};
 use lustre::Model;
 use reference::rule::Leaf;
@@ -140,13 +141,17 @@ impl Comparison {
             || self.new_home(self.graphs.new.home_of_memory(memory)).is_named
     }
 
-    /// The calls whose names and arguments disagree, and of which the user has said nothing.
-    pub fn disputed_calls(&self) -> Vec<Question> {
+    /// The calls whose names and arguments disagree, and of which the user has said nothing. A call is
+    /// past dispute if each of its memories `is_certain`.
+    pub fn disputed_calls(&self, is_certain: impl Fn(u32) -> bool) -> Vec<(u32, Question)> {
         let name =
             |graph: &Graph, call| graph.name_of(graph.home_of_call(call).expect("it is a call"));
         let (old, new) = (&self.graphs.old, &self.graphs.new);
-        let question = |&Dispute { call, rival }: &Dispute| {
-            let home = new.home_of_call(call)?;
+        let doubted = (0..new.memories.len() as u32).filter(|&it| !is_certain(it));
+        let doubted = doubted.flat_map(|it| new.outwards(new.home_of_memory(it)));
+        let doubted = FxHashSet::from_iter(doubted.map(|home| home.instance));
+        let question = |&Dispute { new: call, rival }: &Dispute| {
+            let home = new.home_of_call(call).filter(|_| doubted.contains(&call))?;
             let is_open = |leaf| self.is_live.new[leaf] && !self.is_pinned[leaf];
             let is_open = new.variables_in(call).iter().any(|it| !it.is_input && is_open(it.leaf));
             let reason = match rival {
@@ -154,7 +159,7 @@ impl Comparison {
                 Rival::New(call) => Reason::ActedAs(name(new, call)),
             };
             let is_named = self.new_home(home).is_named || self.answers.instances[call].is_some();
-            (is_open && !is_named).then(|| Question { name: name(new, call), reason })
+            (is_open && !is_named).then(|| (call, Question { name: name(new, call), reason }))
         };
         self.disputes.iter().filter_map(question).collect()
     }

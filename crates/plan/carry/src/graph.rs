@@ -257,6 +257,20 @@ impl Graph {
         self.copied(leaf).last().is_some_and(|source| matches!(self.rules[source], Rule::Const(_)))
     }
 
+    /// The bits of a leaf that is no more than a constant.
+    pub fn constant(&self, leaf: Leaf) -> Option<u64> {
+        match self.rules[self.copied(leaf).last().unwrap_or(leaf)] {
+            Rule::Const(bits) => Some(bits),
+            _ => None,
+        }
+    }
+
+    /// Whether a leaf reads its own past, by way of leaves that all pass.
+    pub fn reads_itself(&self, leaf: Leaf, passes: impl Fn(Leaf) -> bool) -> bool {
+        let reads = |it| self.reads(it).iter().copied().filter(|&it| passes(it));
+        nearest(leaf, usize::MAX, reads).into_iter().any(|it| self.reads(it).contains(&leaf))
+    }
+
     pub fn has_varying_argument(&self, call: u32) -> bool {
         self.variables_in(call).iter().any(|it| it.is_input && !self.is_constant(it.leaf))
     }
@@ -291,11 +305,16 @@ impl Graph {
 
     /// `roots` and all that reads them.
     pub fn downstream(&self, roots: impl IntoIterator<Item = Leaf>) -> Numbered<bool> {
+        self.flood(roots, |leaf| self.readers(leaf))
+    }
+
+    /// The leaves that read a leaf, in its tick or the next.
+    pub fn readers(&self, leaf: Leaf) -> &[Leaf] {
         let readers = self.readers.get_or_init(|| {
             let edges = |reader| self.reads(reader).iter().map(move |&read| (read, reader));
             Lists::new(self.rules.len(), (0..self.rules.len() as Leaf).flat_map(edges))
         });
-        self.flood(roots, |leaf| &readers[leaf])
+        &readers[leaf]
     }
 
     fn flood<'a>(
@@ -338,6 +357,21 @@ impl Graph {
         }
         values
     }
+}
+
+/// `root` and the leaves that the fewest steps lead to from it, `count` in all at most.
+pub fn nearest<I: Iterator<Item = Leaf>>(
+    root: Leaf,
+    count: usize,
+    steps: impl Fn(Leaf) -> I,
+) -> Vec<Leaf> {
+    let (mut all, mut seen, mut done) = (vec![root], FxHashSet::from_iter([root]), 0);
+    while let Some(&leaf) = all.get(done) {
+        let room = count - all.len();
+        all.extend(steps(leaf).filter(|&it| seen.insert(it)).take(room));
+        done += 1;
+    }
+    all
 }
 
 fn rename(kind: Kind, renames: &Renames) -> Kind {

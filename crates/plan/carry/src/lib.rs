@@ -10,9 +10,12 @@
 //! matches      which old memories each new one is
 //! mapping      each `pre`'s source: an old memory, its operand at K - 1, or none
 //! arrows       which side each `->` takes
+//! rivals       finds state whose place says one thing and whose sources say another
+//! moves        refuses such memories
 //! losses       refuses lost state, and new state that may stand in for it
 //! delays       refuses a new `pre` of old variables that cannot be worked out
-//! trial        refuses state whose encoding has changed
+//! codes        refuses a number whose constants have changed with its meaning
+//! trial        refuses state whose old value would alter a stream that the edit has not
 //! values       the new state from the old
 //! rehearsal    the new model beside the old, on past inputs
 //! ```
@@ -22,6 +25,7 @@
 mod answers;
 mod arrows;
 mod classes;
+mod codes;
 mod comparison;
 mod delays;
 mod graph;
@@ -30,10 +34,12 @@ mod homes;
 mod losses;
 mod mapping;
 mod matches;
+mod moves;
 mod numbered;
 mod pairs;
 mod refusal;
 mod rehearsal;
+mod rivals;
 mod trial;
 mod values;
 
@@ -47,7 +53,7 @@ use lustre::Model;
 use mapping::{Mapping, Source};
 use numbered::Both;
 use reference::Checkpoint;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// A way from each state of one model to a state of another.
 pub struct Carry {
@@ -97,12 +103,15 @@ impl Carry {
             let cause = "no `pre` remembers this variable, so give the value to one that it is computed from";
             return Err(answers.refuse(line, cause));
         }
-        let dropped = mapping.matches.dropped(&mapping.both);
-        let disputed = [mapping.both.disputed_calls(), mapping.matches.disputed(&mapping.both)];
+        let (both, matches) = (&mapping.both, &mapping.matches);
+        let dropped = matches.dropped(both);
+        let (calls, of_calls): (FxHashSet<_>, Vec<_>) =
+            both.disputed_calls(|memory| matches.is_certain(both, memory)).into_iter().unzip();
+        let disputed = [of_calls, matches.disputed(both), mapping.moves(&calls)];
         let unfit = mapping.apply(now).err().unwrap_or_default();
         let (losses, delays) = (mapping.losses(&dropped), mapping.unknown_delays());
         Refusal::check([disputed.concat(), losses, exposed, delays, unfit].concat())?;
-        Refusal::check(mapping.trial())?;
+        Refusal::check([mapping.trial(), mapping.recodings()].concat())?;
         Ok(Self { mapping, dropped })
     }
 

@@ -8,7 +8,6 @@ use crate::{Question, Reason};
 use reference::rule::Leaf;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem::discriminant;
 
 impl Mapping {
     /// `dropped` has the old memories that no new one is.
@@ -141,30 +140,18 @@ impl Mapping {
         open.into_iter().filter(may_stand_in).map(ask).collect()
     }
 
-    /// Only the user knows whether an input has a new name, or has given way to another sensor.
+    /// Only the user knows whether an input has a new name, or has given way to another sensor, of any type.
     fn renamed_inputs(&self) -> Vec<Question> {
         let (both, graphs) = (&self.both, &self.both.graphs);
-        let mut gone: FxHashMap<_, Vec<_>> = FxHashMap::default();
         let kept =
             FxHashSet::from_iter((0..graphs.new.input_count).filter_map(|it| self.old_input(it)));
-        let is_gone = |it: &Leaf| *it < graphs.old.input_count && !kept.contains(it);
-        let all_gone = || (0..graphs.old.input_count).filter(is_gone);
-        // Whatever its type, an input is related to those if it feeds one that is now a variable, or was
-        // a variable that one fed.
-        let defined =
-            both.pairs.variables.numbered().filter(|it| it.1.as_ref().is_some_and(is_gone));
-        let feeds_gone = graphs.new.upstream(defined.map(|it| it.0), |_| true);
-        let was_fed = graphs.old.downstream(all_gone());
-        let is_related =
-            |it: Leaf| feeds_gone[it] || both.pairs.variables[it].is_some_and(|old| was_fed[old]);
-        let any_gone = some_of(all_gone().map(|it| graphs.old.variables[it].path.clone()));
-        for input in all_gone() {
-            let variable = &graphs.old.variables[input];
-            gone.entry(discriminant(&variable.kind)).or_default().push(variable.path.clone());
+        let gone = Vec::from_iter((0..graphs.old.input_count).filter(|it| !kept.contains(it)));
+        if gone.is_empty() {
+            return Vec::new();
         }
-        let gone = FxHashMap::from_iter(
-            gone.into_iter().map(|(kind, names)| (kind, some_of(names.into_iter()))),
-        );
+        let reason = Reason::MayReplace(some_of(
+            gone.into_iter().map(|it| graphs.old.variables[it].path.clone()),
+        ));
         let is_open = |&input: &Leaf| {
             let is_answered =
                 both.answers.of_leaves.get(&input).is_some_and(|it| match it.answer {
@@ -173,14 +160,11 @@ impl Mapping {
                 });
             self.old_input(input).is_none() && !is_answered
         };
-        let ask = |input| {
-            let variable = &graphs.new.variables[input];
-            let names = gone.get(&discriminant(&variable.kind));
-            let reason =
-                Reason::MayReplace(names.or(is_related(input).then_some(&any_gone))?.clone());
-            Some(Question { name: variable.path.clone(), reason })
+        let ask = |input| Question {
+            name: graphs.new.variables[input].path.clone(),
+            reason: reason.clone(),
         };
-        (0..graphs.new.input_count).filter(is_open).filter_map(ask).collect()
+        (0..graphs.new.input_count).filter(is_open).map(ask).collect()
     }
 
     /// The line of a row that gives a value which no input holds and no memory takes.

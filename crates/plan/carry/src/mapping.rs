@@ -51,6 +51,7 @@ impl Mapping {
         mapping.cure_ended_streams(now);
         let mut questions = mapping.choose_for_arrows(now.last_inputs.is_some());
         questions.extend(mapping.begin_exposed());
+        questions.extend(mapping.false_edges());
         (mapping, questions)
     }
 
@@ -60,6 +61,11 @@ impl Mapping {
 
     pub fn is_new(&self, memory: u32) -> bool {
         matches!(self.sources[memory], Source::Afresh | Source::Begun(_))
+    }
+
+    /// Whether a stream depends on a memory.
+    pub fn is_live(&self, memory: u32) -> bool {
+        self.both.is_live.new[self.both.graphs.new.leaf_of(memory)]
     }
 
     /// Whether the user has said what a memory's past is, whatever the old model held.

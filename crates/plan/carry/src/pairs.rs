@@ -13,6 +13,7 @@ use crate::answers::{Answer, Resolved};
 use crate::classes::{Atoms, Class, Constants, classes, definition, digest};
 use crate::graph::Graph;
 use crate::numbered::{Both, Lists, Numbered};
+use crate::rivals::{Dispute, Readers, Rival};
 use reference::rule::Leaf;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
@@ -37,20 +38,6 @@ pub struct Pairs {
 
 /// The calls of one node in one pair of instances.
 type Siblings = Both<Vec<u32>>;
-
-/// A new call whose home makes it one old call, while arguments say otherwise.
-pub struct Dispute {
-    pub call: u32,
-    pub rival: Rival,
-}
-
-#[derive(Clone, Copy)]
-pub enum Rival {
-    /// This call had the arguments that it has.
-    Old(u32),
-    /// This call has the arguments that it had.
-    New(u32),
-}
 
 impl Pairs {
     pub fn new(graphs: Both<&Graph>, answers: &Resolved) -> (Self, Vec<Dispute>) {
@@ -138,6 +125,8 @@ impl Pairs {
             return Vec::new();
         }
         let arguments = self.arguments(graphs, siblings, constants);
+        let arguments =
+            arguments.map(|all| Vec::from_iter(all.into_iter().map(|it| (digest(it.0), it.1))));
         let mut found = match constants {
             Constants::Compared => {
                 let free = sole(arguments.old.iter().copied().filter(|it| !taken.contains(&it.1)));
@@ -159,13 +148,13 @@ impl Pairs {
         found
     }
 
-    /// Each call, after a key for its clocks and for those of its arguments that all the calls have.
+    /// Each call, after a key for its clocks and one for each of its arguments that all the calls have.
     fn arguments(
         &self,
         graphs: Both<&Graph>,
         siblings: &Siblings,
         constants: Constants,
-    ) -> Both<Vec<(u128, u32)>> {
+    ) -> Both<Vec<(Vec<u128>, u32)>> {
         let classes = match constants {
             Constants::Compared => &self.classes,
             Constants::Ignored => self.loose_classes(graphs),
@@ -200,7 +189,9 @@ impl Pairs {
         calls.each_ref().map(|calls| {
             Vec::from_iter(calls.iter().map(|(call, clocks, arguments)| {
                 let common = arguments.iter().filter(|(name, _)| counts[*name] == count);
-                (digest([(clocks, digest(common))]), *call)
+                let clocks = clocks.iter().enumerate().filter(|it| it.1.is_some());
+                let keys = clocks.map(|it| digest([it])).chain(common.map(|it| digest([it])));
+                (keys.collect(), *call)
             }))
         })
     }
@@ -208,23 +199,47 @@ impl Pairs {
     /// A call may have other arguments than its partner, unless they have moved between calls.
     fn disputes(&self, graphs: Both<&Graph>, siblings: &Siblings) -> Vec<Dispute> {
         let arguments = self.arguments(graphs, siblings, Constants::Compared);
-        let old_keys = FxHashMap::from_iter(arguments.old.iter().map(|&(key, call)| (call, key)));
-        let paired = arguments
-            .new
-            .iter()
-            .filter_map(|&(key, call)| Some((call, key, *old_keys.get(&self.instances[call]?)?)));
-        let settled = FxHashSet::from_iter(paired.clone().filter(|it| it.1 == it.2).map(|it| it.1));
-        let unsettled = arguments.each_ref().map(|calls| {
-            FxHashMap::from_iter(calls.iter().filter(|it| !settled.contains(&it.0)).copied())
+        let numbers = FxHashMap::from_iter(siblings.old.iter().copied().zip(0..));
+        let partner = |&call: &u32| numbers.get(&self.instances[call]?).copied();
+        let mut partners = Numbered::from_iter(siblings.new.iter().map(partner));
+        let sources = arguments.map(|calls| {
+            Numbered::from_iter(calls.into_iter().map(|(mut keys, _)| {
+                keys.push(digest(&keys));
+                keys.sort_unstable();
+                keys
+            }))
         });
-        let dispute = |(call, now, before)| {
-            let rival = unsettled.old.get(&now).map(|&old| Rival::Old(old));
-            Some(Dispute {
-                call,
-                rival: rival.or(unsettled.new.get(&before).map(|&new| Rival::New(new)))?,
-            })
+        // A second call like an old one has taken its arguments, if the first now has others.
+        let is_changed = |new: u32, old: u32| sources.new[new] != sources.old[old];
+        let changed =
+            partners.numbered().filter_map(|(new, old)| old.filter(|&it| is_changed(new, it)));
+        let changed = FxHashSet::from_iter(changed);
+        for (new, partner) in (0..).zip(partners.iter_mut()) {
+            partner.take_if(|old| changed.contains(old) && !is_changed(new, *old));
+        }
+        let of_calls = |Dispute { new, rival }| Dispute {
+            new: siblings.new[new as usize],
+            rival: match rival {
+                Rival::Old(it) => Rival::Old(siblings.old[it as usize]),
+                Rival::New(it) => Rival::New(siblings.new[it as usize]),
+            },
         };
-        paired.filter(|it| it.1 != it.2).filter_map(dispute).collect()
+        let moved = Readers { sources, partners }.disputes(|_| true).into_iter().map(of_calls);
+        moved.chain(self.wrappers(graphs, siblings)).collect()
+    }
+
+    /// New calls that are the whole value of an equation, as an old one was that is now another call.
+    fn wrappers(&self, graphs: Both<&Graph>, siblings: &Siblings) -> Vec<Dispute> {
+        let heirs = siblings.new.iter().filter_map(|&new| Some((self.instances[new]?, new)));
+        let heirs = FxHashMap::from_iter(heirs);
+        let whole = graphs.zip(siblings.each_ref()).map(|(graph, calls)| {
+            Vec::from_iter(calls.iter().filter(|&&it| graph.is_whole_value(it)).map(|&it| (0, it)))
+        });
+        let dispute = |(new, old): (u32, u32)| {
+            let rival = Rival::New(*heirs.get(&old)?);
+            self.instances[new].is_none().then_some(Dispute { new, rival })
+        };
+        at_homes(graphs, whole, &self.variables).into_iter().filter_map(dispute).collect()
     }
 }
 
@@ -308,14 +323,38 @@ fn atoms(graphs: Both<&Graph>, variables: &Numbered<Option<Leaf>>) -> Both<Atoms
     let mut atoms =
         Both { old: Numbered::new(graphs.old.rules.len(), None), new: variables.clone() };
     variables.iter().flatten().for_each(|&old| atoms.old[old] = Some(old));
-    graphs.zip(atoms).map(|(graph, mut atoms)| {
-        for variable in graph.variables.iter() {
-            let Some(atom) = atoms[variable.leaf] else { continue };
-            if let Some(output) = graph.defining_output(variable) {
-                atoms[output].get_or_insert(atom);
-            }
+    for variable in graphs.old.variables.iter() {
+        if let Some((atom, output)) =
+            atoms.old[variable.leaf].zip(graphs.old.defining_output(variable))
+        {
+            atoms.old[output].get_or_insert(atom);
         }
-        atoms
+    }
+    let was_lock = |atom: Leaf| {
+        graphs.old.reads_itself(atom, |it| atoms.old[it].is_none_or(|it| it == atom))
+            || graphs
+                .old
+                .copied(atom)
+                .any(|it| atoms.old[it] == Some(atom) && is_lock(graphs.old, it))
+    };
+    for variable in graphs.new.variables.iter() {
+        let Some(atom) = atoms.new[variable.leaf] else { continue };
+        // A new lock has no past, although the variable that it now defines has one.
+        if let Some(output) = graphs.new.defining_output(variable)
+            && atoms.new[output].is_none()
+            && (!is_lock(graphs.new, output) || was_lock(atom))
+        {
+            atoms.new[output] = Some(atom);
+        }
+    }
+    atoms
+}
+
+/// Whether an output of a call reads its own past within that call.
+fn is_lock(graph: &Graph, output: Leaf) -> bool {
+    let call = graph.variable(output).map(|it| it.instance);
+    graph.reads_itself(output, |leaf| {
+        graph.variable(leaf).is_none_or(|it| !it.is_input || Some(it.instance) != call)
     })
 }
 

@@ -27,6 +27,8 @@ pub enum Reason {
     ActsAs(String),
     #[error("has changed, while `{0}` is now computed as this was")]
     ActedAs(String),
+    #[error("has changed, and `{0}` no longer stands for it")]
+    WasShownAs(String),
     #[error("would lose the state `{0}`")]
     Loses(String),
     #[error("is new, and may take the place of {0}")]
@@ -47,6 +49,14 @@ pub enum Reason {
     NotYetKnown,
     #[error("has another meaning: its old value gives streams that neither model gives")]
     Recoded,
+    #[error(
+        "may have another meaning: the numbers that it holds and is compared with have changed"
+    )]
+    Renumbered,
+    #[error(
+        "is new, and its `->` would hide a last value that is known, so it may see a false edge"
+    )]
+    FalseEdge,
     #[error("is new, but starting it afresh gives streams that neither model gives")]
     StartsOutOfStep,
 }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod edits;
+mod moves;
 mod pasts;
 mod railways;
 mod random;

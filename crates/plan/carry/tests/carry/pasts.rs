@@ -139,3 +139,23 @@ fn a_value_for_what_an_idle_call_passes_out_is_what_its_condact_holds() {
         assert_eq!([run.ticks(""), run.ticks("b=true")], ["x=true"; 2], "{text}");
     }
 }
+
+#[test]
+fn an_input_with_another_name_and_another_type_is_asked_about() {
+    let run = after("node m(busy: bool) returns (go: bool); let go = not busy; tel", "busy=true");
+    let new = "node m(axles: int) returns (go: bool); let go = axles = 0; tel";
+    assert_eq!(run.questions(new, ""), "axles");
+    assert_eq!(run.changed(new, "axles,4").ticks(""), "go=false");
+}
+
+#[test]
+fn a_new_lock_that_would_see_a_false_edge_at_its_first_tick_is_asked_about() {
+    let run = after(&main_of("x: bool", "let x = b; tel"), "a=true");
+    let text = |first| {
+        main_of("x, y: bool", &format!("let x = b; y = {first} -> a and not pre a or pre y; tel"))
+    };
+    assert_eq!(run.questions(&text("a"), ""), "y");
+    assert_eq!(run.changed(&text("a"), "y,false").ticks(""), "x=false y=false");
+    assert_eq!(run.changed(&text("a"), "y,afresh").ticks(""), "x=false y=true");
+    assert_eq!(run.changed(&text("false"), "").ticks(""), "x=false y=false");
+}

@@ -46,3 +46,31 @@ fn a_timer_in_another_unit_is_refused_in_every_section() {
     let rows = Vec::from_iter(names.split(' ').map(|name| format!("{name},afresh")));
     assert!(after(&railway(), "").carry(&load(&new), &rows.join(" ")).is_ok());
 }
+
+#[test]
+fn a_line_gains_a_section_unaided() {
+    let old = Railway::new(Kind::Line, SECTIONS, 1).unwrap().model();
+    let (start, last) = old.split_at(old.find("-- Section 19").unwrap());
+    let heard = "SILENT -> pre telegram_18";
+    let last = last.replace(heard, &format!("Converge2({heard}, SILENT -> pre telegram)"));
+    let section = "busy, clear, code = Track(20, track, 0); heard = SILENT -> pre telegram_19;
+        released, ready, sealed = Route(clear, heard, code);
+        aspect, telegram, check = Signal(busy, ready, heard, sealed);";
+    let locals =
+        "busy, clear, released, ready: bool; code, sealed: int; heard, telegram: Telegram;";
+    let new = format!("{start}{section}\n{last}")
+        .replace("node Railway(", "node Railway(track: bool;")
+        .replace("\n) returns (", "\n) returns (aspect: Aspect; check: int;")
+        .replace("\nvar\n", &format!("\nvar {locals}\n"));
+    assert_eq!(after(&old, ";;").listing(&new).dropped, [""; 0]);
+}
+
+#[test]
+fn each_limit_and_length_changes_unaided() {
+    let (old, run) = (railway(), after(&railway(), ";;"));
+    let numbers = old.lines().filter(|it| it.starts_with("const ") && !it.contains('{'));
+    for line in numbers.filter(|it| !it.contains("MODULUS")) {
+        let new = old.replace(line, &line.replace("= ", "= 1 + "));
+        assert_eq!(run.listing(&new).afresh, [""; 0], "{line}");
+    }
+}

@@ -210,13 +210,56 @@ fn a_constructor_that_is_gone_is_refused_until_it_has_a_new_name() {
     assert_eq!(run.changed(&text("Held"), "Held,Locked").ticks(""), "x=Held");
 }
 
-/// The edit changes the only stream that shows the lock, so the trial takes the new code for meant.
+/// The edit changes each stream that shows the state, so the trial has nothing to compare.
+#[test]
+fn a_code_that_is_renumbered_beside_another_edit_of_its_stream_is_refused() {
+    let codes = |locked, failed| {
+        format!(
+            "s = if a then {locked} else if rel then {failed} else (0 -> pre s); y = s = {failed}; x = s = {locked}"
+        )
+    };
+    let up =
+        |tick| format!("s = if a then (0 -> pre s) + {tick} else 0; y = b; x = s >= 2 * {tick}");
+    let down = |tick| {
+        format!(
+            "s = if a then (2 * {tick} -> pre s) - {tick} else 9 * {tick}; y = b; x = s < 0 or s = 0"
+        )
+    };
+    let text = |body: &str| main_of("x, y: bool", &format!("var s: int; let {body}; tel"));
+    for (old, new, row) in [
+        (codes(1, 3), codes(2, 3), "s,2"),
+        (codes(1, 2), codes(2, 1), "s,2"),
+        (up(1), up(20), "s,20"),
+        (down(1), down(20), "s,20"),
+    ] {
+        let (run, new) = (after(&text(&old), "a=true"), text(&format!("{new} and not b")));
+        assert_eq!(run.questions(&new, ""), "s", "{new}");
+        assert_eq!(run.changed(&new, row).ticks(""), "x=true y=false");
+    }
+}
+
+#[test]
+fn a_limit_that_is_both_stored_and_compared_is_no_code() {
+    for body in [
+        "s = if (0 -> pre s) >= LIMIT then LIMIT else (0 -> pre s) + 1; x = s = LIMIT;",
+        "s = if v > LIMIT then LIMIT else v; x = false -> pre s = LIMIT;",
+    ] {
+        let text = |limit| {
+            main_of("x: bool", &format!("const LIMIT = {limit}; var s: int; let {body} tel"))
+        };
+        assert_eq!(after(&text(9), "v=3;;").changed(&text(3), "").ticks(""), "x=true");
+    }
+}
+
+/// Nothing tells this from two edits of the logic, after which the flag must keep its value.
 #[test]
 #[should_panic(expected = "no question was asked")]
-fn known_issue_a_code_that_is_renumbered_beside_another_edit_of_its_stream_is_refused() {
-    let text = |locked, shown| {
-        let state = format!("s = if a then {locked} else if rel then 0 else (0 -> pre s);");
-        main_of("x: bool", &format!("var s: int; let {state} x = s <> {locked} {shown}; tel"))
+fn known_issue_a_flag_that_is_inverted_beside_another_edit_of_its_stream_is_refused() {
+    let text = |not, shown| {
+        main_of(
+            "x: bool",
+            &format!("var s: bool; let s = {not} a; x = false -> {not} pre s {shown}; tel"),
+        )
     };
-    assert_eq!(after(&text(1, ""), "a=true; a=false").questions(&text(2, "and not b"), ""), "s");
+    assert_eq!(after(&text("", ""), "a=true").questions(&text("not", "and not b"), ""), "s");
 }

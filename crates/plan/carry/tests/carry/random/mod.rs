@@ -4,6 +4,7 @@
 mod author;
 mod edits;
 mod oracle;
+mod routes;
 mod syntax;
 mod texts;
 

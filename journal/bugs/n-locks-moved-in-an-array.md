@@ -1,0 +1,14 @@
+# New: `change` freed or swapped locks whose routes moved in an array
+
+Found by model-run outside testing. 0.4.0 has it too.
+
+- **How it showed.** `x = [a, c, b]; y[i] = Latch(x[i], false)` became `x = [a, b]; y[i] = Latch(x[i], release)`. Route b's lock fell at K, as it had c's state. Either edit alone was carried rightly.
+- **Cause.** Elements pair by their index, and their arguments by the name `x[1]`. Only equal behaviour could object, and any second edit changes that.
+- **Fix.** `moves.rs` compares what each remembered value is computed from, whatever the names, and asks if some of that has moved to or from other state. It also asks about an
+  element that behaves otherwise and is shown under another name.
+- **A wrong first version** left out new state that no stream reads. Its old state then looked dropped, which tripled the refusals of single edits. And an unread element could keep the
+  lock that its neighbour should have had.
+- **What it cannot know.** `[a, c]` to `[a, d]`, with no other name changed, is a change of one argument. The element keeps its state, as the manual says.
+- **Cost.** Three in four random moves of routes are refused, and the rest are carried rightly. [The other shares](../../docs/performance.md) hardly moved.
+
+Tests: `locks_whose_routes_move_in_an_array_are_asked_about_whatever_else_has_changed` in `crates/plan/carry/tests/carry/moves.rs`, and `random/routes.rs` beside it.
