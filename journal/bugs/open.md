@@ -1,10 +1,9 @@
 # Known bugs for which no fix has been tried yet
 
-Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went first. Those with a script have a test in `crates/lockstep/tests/known_issues.rs`, which is expected to fail.
+Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went first.
 
 | Bug | What happens | Script |
 |---|---|---|
-| D12 | `stop` from a read-only bundle of an earlier plan misses an added host, and exits 0. | yes |
 | D14, D15 | Some kinds of railway run under 80% on small hosts, and gaps are longer than promised. | no |
 | Q1 to Q5 | Some tests are sensitive to load, skip themselves, or were weakened, and the deep checks of the log do not run in CI. The manual contradicts itself in places. | no |
 
@@ -18,6 +17,4 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
   changes and restores with such a stream did not show it.
 - Since W8's fix, the tester's script for a `switch` to a rebooted standby cannot set its case up. Its replacement holds, but a second tester judged it less strict: it does not
   check that the standby led, and a later train could stand in for the missed one.
-- A deployment of one host has nobody to fetch its plan from if `opening.bin` or `settings.json` is damaged after a change.
 - A `set` over a slow link may never get in while another client sets the same input many times a second, since each later ticket voids its own. It then says `was not set`.
-- `no_changed_file_of_a_deployment_panics_its_reader` now stops at the checksum for some files, so it no longer reaches the code that reads bundles of 0.4.0.

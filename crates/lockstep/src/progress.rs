@@ -134,6 +134,11 @@ impl<'a> Tracker<'a> {
         }
     }
 
+    /// Whether it has seen any stream save a tick.
+    pub fn has_moved(&self) -> bool {
+        self.streams.iter().any(|track| track.first_moved.is_some())
+    }
+
     /// `running` is false once the controllers have been ended, when time no longer counts.
     pub async fn look(&mut self, running: bool) -> Saved {
         let now = Instant::now();

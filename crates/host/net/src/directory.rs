@@ -105,12 +105,15 @@ impl Directory {
 
     /// The latest that is known of any host. A machine with a lower one has been replaced.
     pub fn tenure(&self, host: u32) -> Option<Tenure> {
-        [&self.hosts, &self.moved()].iter().filter_map(|it| it.get(&host)).map(Host::tenure).max()
+        let moved = self.moved();
+        self.latest(host, &moved).as_ref().or(moved.get(&host)).map(Host::tenure)
     }
 
-    /// Whether `host` replaces what is known of the host with this number.
+    /// Whether `host` replaces what is known of the host with this number. Two copies of the bundles may
+    /// have given that to different hosts.
     pub fn is_news(&self, number: u32, host: &Host) -> bool {
-        self.tenure(number).map_or(host.generation > 0, |known| known < host.tenure())
+        self.hosts.get(&number).is_none_or(|known| known.name == host.name)
+            && self.tenure(number).map_or(host.generation > 0, |known| known < host.tenure())
     }
 
     /// Durably records a replacement, and says whether it was news. One that comes from another
@@ -129,7 +132,7 @@ impl Directory {
         Some(
             moved
                 .get(&host)
-                .filter(|later| later.tenure() > first.tenure())
+                .filter(|later| later.name == first.name && later.tenure() > first.tenure())
                 .unwrap_or(first)
                 .clone(),
         )

@@ -68,9 +68,10 @@ fn supervise(args: &Args) -> Result<Summary> {
     let model = args.launch.load(stored.as_ref())?;
     let mut dir = RunDir::lock(&args.dir)?;
     let (mut bundle, mut console) = (open(args, &mut dir, model)?, None);
+    let mut is_resumed = stored.is_some();
     let mut relief = Relief::default();
     loop {
-        match run_plan(args, (bundle, relief), &mut console)? {
+        match run_plan(args, (bundle, relief), std::mem::take(&mut is_resumed), &mut console)? {
             Break(summary) => {
                 if let Some(console) = console {
                     console.dismiss(|| drop(dir));
@@ -90,6 +91,7 @@ fn supervise(args: &Args) -> Result<Summary> {
 fn run_plan(
     args: &Args,
     (bundle, relief): (HostBundle, Relief),
+    is_resumed: bool,
     console: &mut Option<Attached>,
 ) -> Result<ControlFlow<Summary, (Successor, Relief)>> {
     net::runtime()?.block_on(async {
@@ -103,7 +105,14 @@ fn run_plan(
         let mut tracker = Tracker::new(&cluster)?;
         let follow = async {
             let limit = args.time_limit.unwrap_or(Duration::MAX);
-            let _ = tokio::time::timeout(limit, tracker.follow()).await;
+            let follow = async {
+                tracker.follow().await;
+                if is_resumed && cluster.settings.tick_limit.is_none() && !tracker.has_moved() {
+                    tracing::warn!("every stream had ended, so the run waits for a `change` that mends one, or for `stop`");
+                    std::future::pending().await
+                }
+            };
+            let _ = tokio::time::timeout(limit, follow).await;
             Ok(())
         };
         if supervisor.during(follow).await? == End::Plan {

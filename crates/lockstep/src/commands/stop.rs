@@ -1,12 +1,16 @@
 use crate::arguments::DirArgs;
 use anyhow::ensure;
-use deploy::Cluster;
-use deploy::api::{self, Moves};
+use deploy::api::{self, Farewell, Moves};
+use deploy::change::reaching;
+use deploy::{Cluster, moves};
 use futures_util::future::join_all;
 use net::{Client, Error};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 const LIMIT: Duration = Duration::from_secs(3);
+/// A host does not listen between two plans.
+const SWITCH: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(20);
 
 /// End a run on all its hosts, and wait until it has ended. Nothing saved is lost.
@@ -23,39 +27,44 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         eprintln!("the run has already stopped");
         return Ok(());
     }
-    let (client, hosts) = (cluster.client()?, cluster.network.directory.all());
-    let stops = hosts.keys().map(|&host| stop(&cluster, &client, host));
-    let (mut failures, mut added) = (0, Moves::new());
-    let outcomes = net::runtime_for(hosts.len())?.block_on(async {
-        if !cluster.manifest.local {
-            tokio::spawn(hold_until_all_have_parted(
-                client.clone(),
-                hosts.keys().copied().collect(),
-            ));
+    let mut hosts = cluster.network.directory.all();
+    let (mut asked, mut failures) = (Moves::new(), BTreeMap::new());
+    let mut retired = BTreeSet::new();
+    let runtime = net::runtime_for(hosts.len())?;
+    // Each host names those that it knows, which the bundle may not.
+    loop {
+        let is_due = |(number, host): &(u32, net::Host)| match asked.get(number) {
+            None => true,
+            Some(earlier) => earlier != host && failures.contains_key(number),
+        };
+        let due = Moves::from_iter(hosts.clone().into_iter().filter(is_due));
+        if due.is_empty() {
+            break;
         }
-        join_all(stops).await
-    });
-    for (host, outcome) in hosts.values().zip(outcomes) {
-        match outcome {
-            Ok(coming) => added.extend(coming.into_iter().filter(|it| !hosts.contains_key(&it.0))),
-            Err(error) => {
-                eprintln!("host {}: {error}", host.name);
-                failures += 1;
+        let client = Client::new(&reaching(&cluster.network, &due))?;
+        if !cluster.manifest.local {
+            runtime
+                .spawn(hold_until_all_have_parted(client.clone(), due.keys().copied().collect()));
+        }
+        let outcomes =
+            runtime.block_on(join_all(due.keys().map(|&it| stop(&cluster, &client, it))));
+        for (&number, outcome) in due.keys().zip(outcomes) {
+            failures.remove(&number);
+            match outcome {
+                Ok(farewell) => {
+                    moves::merge(&mut hosts, farewell.hosts);
+                    retired.extend(farewell.retired);
+                }
+                Err(error) => failures.extend([(number, error)]),
             }
         }
+        asked.extend(due);
     }
-    for host in added.values() {
-        eprintln!(
-            "host {}: a change is adding it, so it may run on; once that has ended, give `stop` the client bundle that it wrote",
-            host.name
-        );
-    }
-    failures += added.len();
-    ensure!(
-        failures == 0,
-        "{failures} of {} hosts did not confirm that they have stopped",
-        hosts.len() + added.len()
-    );
+    failures
+        .retain(|it, error| !(retired.contains(it) && matches!(error, Error::Unreachable { .. })));
+    failures.iter().for_each(|(it, error)| eprintln!("host {}: {error}", hosts[it].name));
+    let (failures, all) = (failures.len(), hosts.len());
+    ensure!(failures == 0, "{failures} of {all} hosts did not confirm that they have stopped");
     Ok(())
 }
 
@@ -73,9 +82,9 @@ async fn hold_until_all_have_parted(client: Client, hosts: Vec<u32>) {
 }
 
 /// A local run has ended when its directory is free; a host has when it took the order and no
-/// longer listens. Gives the hosts of any change that it knew to be under way.
-async fn stop(cluster: &Cluster, client: &Client, host: u32) -> Result<Moves, Error> {
-    let mut coming = Moves::new();
+/// longer listens.
+async fn stop(cluster: &Cluster, client: &Client, host: u32) -> Result<Farewell, Error> {
+    let mut farewell = Farewell::default();
     let (local, began, mut accepted) = (cluster.manifest.local, Instant::now(), false);
     while began.elapsed() < api::LINGER + 2 * LIMIT {
         let answer = match accepted {
@@ -86,12 +95,12 @@ async fn stop(cluster: &Cluster, client: &Client, host: u32) -> Result<Moves, Er
             Ok(_) if accepted => {}
             // An earlier release answers with nothing.
             Ok(body) => {
-                (accepted, coming) = (true, serde_json::from_slice(&body).unwrap_or_default())
+                (accepted, farewell) = (true, serde_json::from_slice(&body).unwrap_or_default())
             }
-            _ if cluster.is_stopped() => return Ok(coming),
-            Err(Error::Unreachable { .. }) if accepted && !local => return Ok(coming),
+            _ if cluster.is_stopped() => return Ok(farewell),
+            Err(Error::Unreachable { .. }) if accepted && !local => return Ok(farewell),
             // A local run that holds its directory and does not listen is starting or ending.
-            Err(error) if !accepted && !local => return Err(error),
+            Err(error) if !accepted && !local && began.elapsed() > SWITCH => return Err(error),
             Err(_) => {}
         }
         tokio::time::sleep(POLL).await;

@@ -89,12 +89,10 @@ impl Prospect {
         lock(&self.leases).hold
     }
 
-    /// The hosts that it knows to be in a plan which is decided on, or about to be.
+    /// The hosts that it knows to be in a plan which is about to be decided on.
     pub fn hosts(&self) -> api::Moves {
         let leases = lock(&self.leases);
-        let mut hosts = leases.stage.map(|_| leases.hosts.clone()).unwrap_or_default();
-        hosts.extend(lock(&self.decided).iter().flat_map(|it| it.keepers.clone()));
-        hosts
+        leases.stage.map(|_| leases.hosts.clone()).unwrap_or_default()
     }
 
     pub fn has_ended(&self) -> bool {
@@ -174,11 +172,15 @@ async fn take(host: &Arc<Host>, step: Step) -> Result<()> {
     let own = host.clone();
     match step {
         Step::Ask => Ok(()),
+        Step::Probe(recorder) => {
+            let disk = Some(disk_of(host, &recorder)?).filter(|it| it.exists());
+            let probe = move || {
+                tempfile::tempfile_in(disk.as_ref().unwrap_or(&own.bundle.data))?.sync_all()
+            };
+            Ok(spawn_blocking(probe).await??)
+        }
         Step::Keep { recorder, volume, floor, sources, next } => {
-            ensure!(
-                recorder.chars().all(|it| it.is_alphanumeric() || it == '-'),
-                "no such recorder"
-            );
+            let shelf = Shelf::within(&disk_of(host, &recorder)?);
             if let Some(next) = next {
                 lock(&host.prospect.leases).claim(next)?;
                 ensure!(host.processes().relief.waits(&recorder), "its new {recorder} has ended");
@@ -188,7 +190,6 @@ async fn take(host: &Arc<Host>, step: Step) -> Result<()> {
                     (&own.bundle, Volume::check(volume).context("it is damaged")?);
                 let sources =
                     change::sources(bundle.shelves(), &bundle.network, &sources).above(floor);
-                let shelf = Shelf::within(&bundle.disk_of(&recorder));
                 // Years of history may have to be copied while the old plan runs.
                 let head = volume.head();
                 let base = head.as_ref().and_then(|head| head.contents.base);
@@ -200,8 +201,9 @@ async fn take(host: &Arc<Host>, step: Step) -> Result<()> {
             };
             spawn_blocking(keep).await?
         }
-        Step::Stage { turn, next, files } => {
+        Step::Stage { turn, next, files, hosts } => {
             host.make_way(turn, next).await?;
+            lock(&host.prospect.leases).hosts = hosts;
             spawn_blocking(move || own.stage(files, next)).await??;
             while !host.processes().relief.is_ready() {
                 sleep(POLL).await;
@@ -242,6 +244,11 @@ async fn take(host: &Arc<Host>, step: Step) -> Result<()> {
             spawn_blocking(move || own.follow(arrival.succession.clone(), Some(*arrival))).await?
         }
     }
+}
+
+fn disk_of(host: &Host, recorder: &str) -> Result<std::path::PathBuf> {
+    ensure!(recorder.chars().all(|it| it.is_alphanumeric() || it == '-'), "no such recorder");
+    Ok(host.bundle.disk_of(recorder))
 }
 
 fn reach_recorder(host: &Host, port: u16) -> Result<(net::Client, net::Endpoint)> {
@@ -321,7 +328,6 @@ impl Host {
         relief.catalogue().map_or(Ok(()), |it| self.watch_ahead(it))?;
         let mut leases = lock(&self.prospect.leases);
         leases.claim(plan)?;
-        leases.hosts = bundle.network.directory.all();
         leases.stage = Some(Instant::now() + STAGE_LEASE);
         self.processes().relief.replace(relief);
         self.due.notify_one();
@@ -364,7 +370,9 @@ impl Host {
             }
         };
         let is_put_back = *self.footing.borrow() == Footing::PutBack;
-        if let Err(error) = bundle.check_peers(succession.turn, is_put_back) {
+        // A full disk must not end the host, and the next look tries again.
+        let ready = bundle.check_peers(succession.turn, is_put_back);
+        if let Err(error) = ready.and_then(|()| bundle.complete(arrival)) {
             *next = Next::Staged(bundle);
             return Err(error.into());
         }
@@ -372,7 +380,8 @@ impl Host {
         let controllers = processes.retire();
         processes.relief.retire(controllers, ports);
         drop(processes);
-        let outcome = bundle.switch(arrival).context("cannot switch to the new plan");
+        let outcome =
+            deploy::handover::switch(&bundle.data).context("cannot switch to the new plan");
         *next = if outcome.is_ok() {
             Next::Arrived(Successor { bundle, is_announced })
         } else {

@@ -221,10 +221,12 @@ impl Supervisor {
         work: impl Future<Output = anyhow::Result<()>>,
     ) -> anyhow::Result<End> {
         tokio::select! {
+            // A `stop` that has been answered must not be lost to a switch.
+            biased;
+            () = self.host.stop.notified() => Ok(End::Run),
             outcome = work => outcome.map(|()| End::Run),
             Some(failure) = self.tasks.join_next() => failure?.map(|()| End::Run),
             () = self.host.changed.notified() => Ok(End::Plan),
-            () = self.host.stop.notified() => Ok(End::Run),
             () = interrupted(&mut self.interrupts) => {
                 self.host.events.stop();
                 part(&self.host, PARTING).await;

@@ -60,10 +60,18 @@ async fn survey(host: Shared, Path(cursor): Path<u64>) -> impl IntoResponse {
     Packed((status, (health, media), recent))
 }
 
-async fn stop(host: Shared) -> Json<Moves> {
+async fn stop(host: Shared) -> Json<api::Farewell> {
     host.events.note(Fact::Command(Command::plain("stop")));
     host.stop.notify_one();
-    Json(host.prospect.hosts())
+    let (directory, mut hosts) = (&host.bundle.network.directory, host.prospect.hosts());
+    deploy::moves::merge(&mut hosts, directory.all());
+    let mut retired = directory.retired.clone();
+    if let Some(succession) = host.succession() {
+        // No host has one with nothing to run in its directory.
+        deploy::moves::merge(&mut hosts, succession.hosts(host.bundle.shelves()));
+        retired = succession.retired;
+    }
+    Json(api::Farewell { hosts, retired })
 }
 
 async fn moves(host: Shared) -> Json<Moves> {

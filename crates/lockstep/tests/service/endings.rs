@@ -66,3 +66,60 @@ fn the_listing_tells_a_stream_that_is_mended_from_one_that_stays_stopped() {
     site.write("m.lus", &model("(0 -> pre y) + b"));
     site.expect(0, "go on after a gap: 1\n  y\n", &change);
 }
+
+#[test]
+fn a_run_whose_streams_have_all_ended_can_be_mended() {
+    let site = site("b");
+    site.write("m.lus", &model("100 div (7 - b)").replace("x = a", "x = a + y"));
+    let mut run = site.start(PLAN);
+    site.output("set --dir run b 7");
+    assert_eq!(run.exit_code(), Some(1));
+    let run = site.spawn(&format!("run {PLAN} --dir run"));
+    eventually("it waits", || run.stderr().contains("waits for a `change`").then_some(()));
+    site.write("m.lus", &model("b"));
+    site.ok(&format!("change --dir run {PLAN} --yes"));
+    await_more(&site, "run", "y", 5);
+    site.ok("verify --dir run");
+}
+
+#[test]
+fn so_can_a_deployment_with_no_input_at_the_second_try() {
+    let site = Sandbox::new();
+    let model = |end| {
+        format!(
+            "node m() returns (sum: int); var n: int; let n = 0 -> pre n + 1; sum = 1 div (if n < {end} then 1 else 0); tel"
+        )
+    };
+    site.write("m.lus", &model(100));
+    site.write("hosts.toml", &format!("[[host]]\nname = 'h1'\naddress = '{}.1'\n", site.subnet()));
+    site.ok("bundle m.lus --controllers 1 --hosts hosts.toml --out bundles");
+    let _host = site.spawn("host bundles/hosts/h1 --data data");
+    site.ok("begin --bundles bundles");
+    for end in [50, 1_000_000] {
+        eventually("it has ended", || {
+            site.status_of("bundles/client")?["streams"][0]["stopped"].is_string().then_some(())
+        });
+        site.write("m.lus", &model(end));
+        site.ok("change --bundles bundles m.lus --controllers 1 --hosts hosts.toml --yes");
+    }
+    await_more(&site, "bundles/client", "sum", 5);
+    site.ok("verify --dir bundles/client");
+}
+
+#[test]
+fn a_change_that_does_not_mend_a_stream_adds_nothing_to_its_count() {
+    let site = site("100 div (7 - b)");
+    let _run = site.start(PLAN);
+    site.ok("set --dir run b 7");
+    let ended = || {
+        let y = site.status()?["streams"][1].clone();
+        y["stopped"].as_str().and(y["saved"].as_u64())
+    };
+    let saved = eventually("it has ended", ended);
+    for _ in 0..2 {
+        site.ok(&format!("change --dir run {PLAN} --yes"));
+        await_more(&site, "run", "x", 5);
+        assert_eq!(eventually("it has ended again", ended), saved);
+    }
+    assert!(site.ok("verify --dir run").contains(&format!(" {saved} to ")));
+}

@@ -2,7 +2,7 @@
 
 use crate::change::*;
 use crate::hosts::{CHANGE, Deployment};
-use crate::support::{Background, PATIENCE, eventually, signal};
+use crate::support::{Background, PATIENCE, eventually, is_alive, signal};
 use deploy::api::Action;
 use deploy::change::Step;
 use rustix::process::Signal;
@@ -14,14 +14,26 @@ fn waiting(host: &Background) -> Vec<(u32, String)> {
     host.children().into_iter().filter_map(line).filter(|it| it.1.contains("--wait")).collect()
 }
 
+/// To a supervisor and to all its nodes. The first comes first, so that it starts no more.
+pub fn signal_host(it: &Deployment, host: usize, how: Signal) {
+    let host = it.hosts[host - 1].as_ref().unwrap();
+    signal(host.pid(), how);
+    for pid in
+        host.children().into_iter().filter_map(|it| rustix::process::Pid::from_raw(it as i32))
+    {
+        // It may have ended since.
+        let _ = rustix::process::kill_process(pid, how);
+    }
+}
+
 /// Waits until a host holds its controllers, and stops `change` there.
 pub fn pause_in_hold(it: &Deployment, change: &Background, host: usize) {
-    await_hold(it.hosts[host - 1].as_ref().unwrap());
+    await_hold(it.hosts[host - 1].as_ref().unwrap(), change);
     signal(change.pid(), Signal::STOP);
 }
 
-/// Waits until a supervisor has told its controllers their last tick.
-pub fn await_hold(host: &Background) {
+/// Waits until a supervisor has told its controllers their last tick, or `change` has ended.
+pub fn await_hold(host: &Background, change: &Background) {
     let hold = eventually("a controller runs", || {
         host.children().into_iter().find_map(|pid| {
             let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
@@ -30,7 +42,8 @@ pub fn await_hold(host: &Background) {
         })
     });
     let is_last = |it: &node::hold::Lease| it.tick().is_some() && it.limit.to < u64::MAX;
-    eventually("it holds", || hold.read().filter(is_last));
+    let is_over = || hold.read().is_some_and(|it| is_last(&it)) || !is_alive(change.pid());
+    eventually("it holds", || is_over().then_some(()));
 }
 
 #[test]
@@ -159,4 +172,44 @@ fn the_hold_of_a_killed_change_ends_on_a_host_whose_supervisor_is_paused() {
     signal(it.hosts[2].as_ref().unwrap().pid(), Signal::STOP);
     drop(change);
     it.await_more(200);
+}
+
+#[test]
+fn a_change_is_made_although_the_deciders_host_falls_silent_in_the_hold() {
+    let it = Deployment::new(3, true);
+    let (change, [silent, other, _]) = (it.spawn(CHANGE), it.seats());
+    pause_in_hold(&it, &change, other);
+    signal_host(&it, silent, Signal::STOP);
+    signal(change.pid(), Signal::CONT);
+    await_step(&it, &change, &format!("data-h{other}/opening.bin"));
+    assert!(it.path(&format!("data-h{other}/opening.bin")).exists(), "{}", change.stderr());
+    it.await_more(10);
+}
+
+/// A paused controller keeps `change` between its roll-call and the copying.
+#[test]
+fn a_change_does_not_wait_for_ever_for_a_host_that_falls_silent_before_it_copies_history() {
+    let it = Deployment::new(3, false);
+    let ring = eventually("it runs", || it.pid("client", "r1"));
+    signal(ring, Signal::STOP);
+    let mut change = it.spawn(CHANGE);
+    eventually("it has planned", || change.stderr().contains("new streams").then_some(()));
+    it.await_more(50);
+    signal(it.hosts[2].as_ref().unwrap().pid(), Signal::STOP);
+    signal(ring, Signal::CONT);
+    assert_eq!(change.exit_code(), Some(1));
+}
+
+/// A directory in the place of a file stands in for a full disk.
+#[test]
+fn a_host_that_cannot_write_at_the_switch_follows_once_it_can() {
+    let it = Deployment::new(3, true);
+    let mut change = it.spawn(CHANGE);
+    pause_in_hold(&it, &change, 3);
+    let in_the_way = it.path("data-h3/next/opening.bin");
+    let is_blocked = fs::create_dir(&in_the_way).is_ok();
+    signal(change.pid(), Signal::CONT);
+    assert_eq!(change.exit_code(), Some(0));
+    let _ = is_blocked.then(|| fs::remove_dir(in_the_way));
+    it.await_health();
 }

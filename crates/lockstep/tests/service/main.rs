@@ -1,17 +1,18 @@
 //! Years in service: replays, backups and changes.
 
+mod additions;
 mod away;
 mod backup;
 mod carry;
 mod change;
 mod checker;
 mod endings;
+mod every_step;
 mod files;
 mod full_disk;
 mod hosts;
 mod interruptions;
 mod keep;
-mod known_issues;
 mod outposts;
 mod pacing;
 mod pruning;

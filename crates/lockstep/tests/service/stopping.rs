@@ -2,26 +2,64 @@
 
 use crate::hosts::{CHANGE, Deployment};
 use crate::interruptions::pause_in_hold;
-use crate::support::eventually;
+use crate::support::{Background, eventually};
 
-#[test]
-fn a_stop_during_a_change_ends_or_names_the_host_that_is_added() {
-    let mut it = Deployment::new(3, false);
-    let change = it.spawn(&CHANGE.replace("hosts.toml", "more.toml"));
+/// It has nothing to run, and so is no host's neighbour.
+fn add_spare(it: &mut Deployment) -> Background {
+    let hosts = std::fs::read_to_string(it.path("more.toml")).unwrap();
+    it.write("hosts.toml", &(hosts + "controllers = []\nrecorders = false\n"));
+    let change = it.spawn(CHANGE);
     eventually("it waits", || change.stderr().contains("waiting for host h4").then_some(()));
     it.install(4);
-    pause_in_hold(&it, &change, 1);
-    let stop = it.output("stop --dir client");
-    let said = String::from_utf8_lossy(&stop.stderr);
-    if stop.status.success() {
-        assert_eq!(it.hosts[3].as_mut().unwrap().exit_code(), Some(0));
-    } else {
-        assert!(said.contains("host h4: a change is adding it"), "{said}");
-    }
+    change
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-replace-cuts-client-from-old-machine.md"]
+fn a_stop_during_a_change_ends_the_host_that_is_added() {
+    let mut it = Deployment::new(3, false);
+    let change = add_spare(&mut it);
+    pause_in_hold(&it, &change, 1);
+    it.ok("stop --dir client");
+    it.hosts.iter_mut().flatten().for_each(|host| assert_eq!(host.exit_code(), Some(0)));
+}
+
+/// A directory in the way of the new plan keeps the bundle from following, as a read-only mount does.
+#[test]
+fn so_does_one_from_a_bundle_that_cannot_follow_the_change() {
+    let mut it = Deployment::new(3, false);
+    it.copy("client", "stale");
+    std::fs::create_dir_all(it.path("stale/next/something")).unwrap();
+    let change = add_spare(&mut it);
+    change.expect(0, "");
+    it.await_health();
+    it.ok("stop --dir stale");
+    it.hosts.iter_mut().flatten().for_each(|host| assert_eq!(host.exit_code(), Some(0)));
+}
+
+/// A host that is started late stands in for one that is between two plans.
+#[test]
+fn a_stop_asks_again_a_host_that_does_not_listen_yet() {
+    let mut it = Deployment::new(3, false);
+    eventually("one that started meanwhile is stopped", || {
+        it.kill(3);
+        let mut stop = it.spawn("stop --dir client");
+        let runs = |pid| std::fs::read_to_string(format!("/proc/{pid}/cmdline"));
+        let is_controller = |pid| runs(pid).is_ok_and(|it| it.contains("\0controller\0"));
+        let has_controller =
+            || it.hosts[0].as_ref().unwrap().children().into_iter().any(is_controller);
+        eventually("the others have the order", || (!has_controller()).then_some(()));
+        it.start(3);
+        let is_stopped = stop.exit_code() == Some(0);
+        if !is_stopped {
+            (1..=2).for_each(|host| (it.kill(host), it.start(host)).1);
+            it.await_more(1);
+        }
+        is_stopped.then_some(())
+    });
+    assert_eq!(it.hosts[2].as_mut().unwrap().exit_code(), Some(0));
+}
+
+#[test]
 fn a_machine_that_runs_on_after_its_replacement_is_written_can_be_stopped() {
     let it = Deployment::new(3, true);
     it.expect(0, "still answers", "replace h1 --bundles bundles");

@@ -155,7 +155,10 @@ fn compare(
     let reach = ends.chain(stops.iter().flatten().map(|stop| stop.tick + 1)).max();
     let ticks = reference.tick()..end.or(reach).unwrap_or(0);
 
-    let lengths = || streams.iter().map(|track| track.end());
+    let length = |track: &crate::timeline::Track| {
+        track.pieces.iter().rfind(|it| !it.ticks.is_empty()).map_or(track.end(), |it| it.ticks.end)
+    };
+    let lengths = || streams.iter().map(length);
     report.streams = streams.len();
     let pruned = streams.iter().filter(|track| track.is_pruned).map(|track| track.first());
     report.pruned = pruned.fold(report.pruned, u64::max);

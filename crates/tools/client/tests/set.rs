@@ -27,6 +27,7 @@ fn error_after(status: StatusCode) -> Error {
         hosts: 1,
         blocks: 1,
         standbys: Vec::new(),
+        gaps: Default::default(),
         bound_hz: 50.0,
     };
     let settings = Settings {

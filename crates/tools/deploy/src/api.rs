@@ -32,7 +32,7 @@ pub const LOGBOOK_BYTES: u64 = 4 << 20;
 pub const COMMAND: &str = "/v1/command";
 /// `POST` an [`Order`]: answers, once it is carried out, with the nodes' [`NodeStatus`]es.
 pub const ORDER: &str = "/v1/order";
-/// `POST`: ends the host's share of the run. Gives the hosts of any change that is under way.
+/// `POST`: ends the host's share of the run. Answers with a [`Farewell`].
 pub const STOP: &str = "/v1/stop";
 /// `GET`: a stream that is silent until the run ends, and then sends one line. From that line on
 /// nothing more is saved, and the recorders stay up until every such stream has been closed by
@@ -170,6 +170,14 @@ pub enum Action {
 
 /// The hosts that are replacements, by number.
 pub type Moves = BTreeMap<u32, net::Host>;
+
+/// For a `stop` whose bundle is of an earlier plan, or that comes during a change.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Farewell {
+    /// All that the host knows to be in its plan, or in one that is to come.
+    pub hosts: Moves,
+    pub retired: BTreeSet<u32>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {

@@ -196,6 +196,7 @@ impl Cluster {
             Form::Planned | Form::Backup => Past::read(dir)?,
         };
         manifest.sites.extend(past.sites.iter().cloned());
+        manifest.gaps = past.gaps(&manifest.streams);
         let cluster = Self {
             dir: dir.into(),
             manifest,

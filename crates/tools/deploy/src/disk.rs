@@ -9,6 +9,7 @@
 //! The record also holds its own [`Birth`], by which a host knows that its data has been put back, and
 //! the [`Starts`] by which its neighbours know its history.
 
+use crate::change::Succession;
 use crate::error::{At, Error};
 use crate::share::Share;
 use crate::starts::{Start, Starts};
@@ -54,6 +55,9 @@ struct Record {
     is_put_back: bool,
     #[serde(default)]
     starts: Starts,
+    /// By which the latest plan came, in case that plan's own files are damaged.
+    #[serde(default)]
+    succession: Option<Succession>,
     /// The last of those at which no recorder had a disk of an unknown plan.
     #[serde(default)]
     stamped: Option<Start>,
@@ -123,6 +127,7 @@ impl Disk {
                 birth: None,
                 is_put_back: false,
                 starts: Starts::default(),
+                succession: None,
                 stamped: None,
                 met: BTreeMap::new(),
             }
@@ -158,6 +163,7 @@ impl Disk {
         let set_aside = abandoned::sift(bundle, record.run, record.stamped);
         let mut started = record.clone();
         started.starts.add();
+        started.succession = bundle.opening.succession.clone().or(started.succession);
         started.stamped = if set_aside.is_some() { started.starts.last() } else { record.stamped };
         match started.write(&path) {
             Ok(()) => record = started,
@@ -238,7 +244,7 @@ impl Disk {
                 bundle.dir.display()
             )));
         }
-        self.update(|record| record.met.clear())?;
+        self.update(|record| (record.met, record.succession) = Default::default())?;
         abandoned::give_up_plan(bundle)
     }
 
@@ -284,6 +290,13 @@ impl Disk {
         self.record = record;
         Ok(())
     }
+}
+
+/// By which the plan came whose share is in a host's data, if its record says so.
+pub(crate) fn recorded_succession(data: &Path) -> Option<Succession> {
+    let succession =
+        stored::read_checked_json::<Record>(&data.join(names::DISK)).ok()?.succession?;
+    (Share::read(data).ok()?.run == succession.plan).then_some(succession)
 }
 
 /// One more witness, against a `begin` from an old copy of the bundles. It names the plan, since another

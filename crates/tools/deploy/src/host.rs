@@ -58,7 +58,7 @@ pub struct HostBundle {
     pub witness: Witness,
     /// Why the plan that a change had brought is not used. The host fetches it again, as after a wipe.
     pub discarded: Option<Error>,
-    /// By which that plan came, if the file that says so is sound. The host may have nobody to ask.
+    /// By which that plan came, if a file that says so is sound. The host may have nobody to ask.
     pub(crate) to_fetch: Option<crate::change::Succession>,
     /// Whether an earlier release wrote its files, and so made no inventory.
     pub(crate) is_unlisted: bool,
@@ -83,9 +83,11 @@ impl HostBundle {
             }
             Err(error) => (None, Some(error)),
         };
+        let recorded = brought.is_none().then(|| crate::disk::recorded_succession(data)).flatten();
         let bundle = brought.map_or_else(|| Self::read(dir, data, share), Ok)?;
         let is_known = discarded.is_some() && inventory::check(data, &[names::OPENING]).is_ok();
-        let to_fetch = is_known.then(|| Opening::read(data).ok()?.succession).flatten();
+        let to_fetch =
+            is_known.then(|| Opening::read(data).ok()?.succession).flatten().or(recorded);
         Ok(Self { original, discarded, to_fetch, ..bundle })
     }
 

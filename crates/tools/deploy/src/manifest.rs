@@ -28,6 +28,9 @@ pub struct Manifest {
     pub bound_hz: f64,
     /// In the order of their controllers.
     pub standbys: Vec<StandbyNode>,
+    /// From the past, as [`crate::past::Past::gaps`] gives them.
+    #[serde(skip)]
+    pub gaps: std::collections::BTreeMap<usize, std::ops::Range<u64>>,
 }
 
 /// A controller's second instance.

@@ -97,12 +97,28 @@ pub fn follow(cluster: &mut Cluster, whom: Whom) -> Result<(), Error> {
 
 /// Tells the client bundle in `dir`, if there is one, of hosts that may come to run.
 pub fn leave_hints(dir: &Path, hosts: &Moves) -> Result<(), Error> {
-    if dir.exists() { stored::write_json(&dir.join(names::HINTS), hosts) } else { Ok(()) }
+    let mut all = hints(dir);
+    merge(&mut all, hosts.clone());
+    if dir.exists() { stored::write_json(&dir.join(names::HINTS), &all) } else { Ok(()) }
+}
+
+/// All that have been left in a client bundle.
+pub fn hints(dir: &Path) -> Moves {
+    stored::read_json(&dir.join(names::HINTS)).unwrap_or_default()
+}
+
+/// Keeps the later machine of each host.
+pub fn merge(hosts: &mut Moves, more: impl IntoIterator<Item = (u32, net::Host)>) {
+    for (number, host) in more {
+        if hosts.get(&number).is_none_or(|known| known.tenure() < host.tenure()) {
+            hosts.insert(number, host);
+        }
+    }
 }
 
 /// A hint is only an address. What the host there says is checked like any other's word.
 async fn ask_by_hints(cluster: &Cluster) -> Option<Moves> {
-    let mut hints: Moves = stored::read_json(&cluster.dir.join(names::HINTS)).ok()?;
+    let mut hints = hints(&cluster.dir);
     let directory = &cluster.network.directory;
     let known = directory.all();
     hints.retain(|number, _| !directory.retired.contains(number));

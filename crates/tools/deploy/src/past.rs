@@ -202,6 +202,24 @@ impl Past {
         inherited
     }
 
+    /// By position, for the streams that had stopped under the last plan: from the end of their values to
+    /// where the present plan takes them up.
+    pub fn gaps(&self, streams: &[crate::Stream]) -> BTreeMap<usize, Range<u64>> {
+        let from = self.editions.last().map_or(0, |it| it.from);
+        let stopped = self.chapters.last().into_iter().flat_map(|it| &it.streams);
+        let stopped = stopped.filter(|it| it.stop.is_some());
+        let mut gaps = HashMap::<_, _>::from_iter(
+            stopped.map(|it| (&it.column.name, it.ticks.end..it.ticks.end.max(from))),
+        );
+        for kept in self.chapters.iter().flat_map(|it| &it.streams) {
+            if let Some(gap) = gaps.get_mut(&kept.column.name).filter(|_| !kept.ticks.is_empty()) {
+                gap.start = kept.ticks.end;
+            }
+        }
+        let gap = |(at, it): (usize, &crate::Stream)| Some((at, gaps.remove(&it.column.name)?));
+        streams.iter().enumerate().filter_map(gap).collect()
+    }
+
     /// Adds the chapter of the plan with this manifest. `kept` gives the ticks and the end of each column.
     pub fn close(
         &mut self,

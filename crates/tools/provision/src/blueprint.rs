@@ -166,6 +166,7 @@ impl Blueprint {
             blocks: graph.blocks.iter().filter(|block| !block.is_input).count() as u32,
             bound_hz: plan.bound_hz,
             standbys,
+            gaps: Default::default(),
         };
         let run = manifest.run;
         let triggers_per_tick = options.conditions.triggers_per_tick;

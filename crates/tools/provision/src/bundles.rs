@@ -167,7 +167,7 @@ pub(crate) fn authority(out: &Path, cluster: &Cluster) -> Result<Authority, Erro
     }
 }
 
-/// Writes the bundle of a host's next generation beside the others, and points the client's at it.
+/// Writes the bundle of a host's next generation beside the others.
 pub fn replace(
     out: &Path,
     name: &str,
@@ -191,7 +191,7 @@ pub fn replace(
         generation: old.generation + 1,
         ..Host::default()
     });
-    // A crash may have left a bundle that the client's does not know of.
+    // The client's bundle does not know of one that has yet to start.
     while host_dir(out, &host).exists() {
         host.generation += 1;
     }
@@ -200,6 +200,11 @@ pub fn replace(
     check_ports(others.chain([(&host, first.share.ports)]))?;
     let keys = authority.admit(number, &mut host)?;
     hosts.insert(number, host.clone());
+    // Other machines that have yet to start may be its only neighbours by then.
+    let is_known =
+        |it: &(u32, Host, _)| hosts.get(&it.0).is_some_and(|known| known.name == it.1.name);
+    let others = Vec::from_iter(crate::roster::issued(&cluster).into_iter().filter(is_known));
+    moves::merge(&mut hosts, others.into_iter().map(|it| (it.0, it.1)));
     let retired = cluster.network.directory.retired.clone();
     let directory = Directory { retired, ..Directory::of(hosts) };
 
@@ -220,10 +225,10 @@ pub fn replace(
         }
         inventory::tie(draft)
     })?;
-    let network = Network { credentials: cluster.network.credentials.clone(), directory };
-    inventory::write(&cluster.dir, &cluster.settings, Some(&network))?;
-    moves::leave_hints(&names::reader_dir(out), &network.directory.hosts)?;
-    let revocation = Revocation { network: cluster.network, number, successor: host.clone() };
+    for client in [names::client_dir(out), names::reader_dir(out)] {
+        moves::leave_hints(&client, &directory.hosts)?;
+    }
+    let revocation = Revocation { cluster, number, successor: host.clone() };
     Ok((Written { dir, host, ports: first.share.ports }, revocation))
 }
 

@@ -115,9 +115,7 @@ impl NextPlan {
                 sites.insert(share.host, site);
             }
         }
-        let mut retired = cluster.network.directory.retired.clone();
-        retired.extend(roster.leaving.into_keys());
-        let directory = Directory { retired, ..Directory::of(hosts) };
+        let directory = Directory { retired: roster.retired, ..Directory::of(hosts) };
         let mut client = bundles::client_files(&manifest, planned, &settings);
         let of_host = |(dir, share): (&Path, &Share)| {
             let mut files = files_in(dir)?;
@@ -195,17 +193,13 @@ fn admit(
     host: &mut Host,
     share: &Share,
 ) -> Result<Network, Error> {
-    let is_retired = |dir: &Path| {
-        let network = stored::read_json::<Network>(&dir.join(names::NETWORK)).ok();
-        let member = network.and_then(|it| it.credentials.member);
-        member.is_some_and(|it| cluster.network.directory.retired.contains(&it.host))
-    };
-    // A retired host may have had the name, and its bundles stay.
-    while is_retired(&host_dir(root, host)) {
-        host.generation += 1;
-    }
-    let (dir, number) = (host_dir(root, host), share.host);
-    if !dir.exists() {
+    // Only the host of an earlier attempt has a key.
+    if host.key == Default::default() {
+        // Another host may have had the name, and its bundles stay.
+        while host_dir(root, host).exists() {
+            host.generation += 1;
+        }
+        let (dir, number) = (host_dir(root, host), share.host);
         let keys = authority.admit(number, host)?;
         let idle = Share {
             run: cluster.manifest.run,
@@ -225,14 +219,5 @@ fn admit(
             deploy::inventory::tie(draft)
         })?;
     }
-    let network: Network = stored::read_json(&dir.join(names::NETWORK))?;
-    let is_same = |it: &&Host| (&it.address, it.base_port) == (&host.address, host.base_port);
-    let stale = || {
-        Error::Refused(format!(
-            "{} is for another address or place in the list; delete it",
-            dir.display()
-        ))
-    };
-    *host = network.directory.hosts.get(&number).filter(is_same).ok_or_else(stale)?.clone();
-    Ok(network)
+    stored::read_json(&host_dir(root, host).join(names::NETWORK))
 }

@@ -1,9 +1,10 @@
 //! Which hosts stay, come and go at a change. They are told apart by name.
 
 use crate::Deployment;
-use deploy::{Cluster, Error};
-use net::Host;
-use std::collections::{BTreeMap, HashMap};
+use deploy::{Cluster, Error, HostBundle, moves, names, stored};
+use net::{Host, Network};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::path::PathBuf;
 
 pub struct Roster {
     /// In the order of the deployment file. A host keeps its number, and a new one gets an unused one.
@@ -12,6 +13,19 @@ pub struct Roster {
     pub hosts: BTreeMap<u32, Host>,
     /// Those that the file leaves out.
     pub leaving: BTreeMap<u32, Host>,
+    /// The numbers of those, and all others that were ever given and that no host has.
+    pub retired: BTreeSet<u32>,
+}
+
+/// Every host's bundle beside this client's, with the number and the host that it is for.
+pub(crate) fn issued(cluster: &Cluster) -> Vec<(u32, Host, PathBuf)> {
+    let dirs = std::fs::read_dir(cluster.dir.with_file_name(names::HOSTS)).into_iter().flatten();
+    let read = |dir: PathBuf| {
+        let mut network: Network = stored::read_json(&dir.join(names::NETWORK)).ok()?;
+        let number = network.credentials.member?.host;
+        Some((number, network.directory.hosts.remove(&number)?, dir))
+    };
+    dirs.flatten().map(|entry| entry.path()).filter_map(read).collect()
 }
 
 impl Roster {
@@ -19,12 +33,25 @@ impl Roster {
         let directory = &cluster.network.directory;
         let mut leaving = directory.all();
         let named = HashMap::<_, _>::from_iter(leaving.iter().map(|(&n, it)| (it.name.clone(), n)));
-        let mut unused = leaving.keys().chain(&directory.retired).max().map_or(0, |it| it + 1)..;
+        // A change that was given up has signed for its new hosts, whose bundles may since have been deleted.
+        let mut issued = issued(cluster);
+        let mut given = &directory.retired | &moves::hints(&cluster.dir).into_keys().collect();
+        given.extend(leaving.keys().copied().chain(issued.iter().map(|it| it.0)));
+        let mut unused = given.last().map_or(0, |it| it + 1)..;
+        issued.retain(|(number, _, dir)| {
+            !leaving.contains_key(number)
+                && !directory.retired.contains(number)
+                && HostBundle::open(dir, dir).is_ok_and(|it| it.plan() == cluster.manifest.run)
+        });
         let (mut numbers, mut hosts) = (Vec::new(), BTreeMap::new());
         for listed in deployment.hosts().into_values() {
-            let number = named.get(&listed.name).copied().or_else(|| unused.next());
-            let number = number.expect("the range has no end");
-            let host = leaving.remove(&number).unwrap_or_else(|| listed.clone());
+            let is_listed =
+                |it: &Host| it.name == listed.name && it.authority(0) == listed.authority(0);
+            let earlier = issued.iter().find(|it| is_listed(&it.1));
+            let number = named.get(&listed.name).copied().or(earlier.map(|it| it.0));
+            let number = number.or_else(|| unused.next()).expect("the range has no end");
+            let host = leaving.remove(&number).or(earlier.map(|it| it.1.clone()));
+            let host = host.unwrap_or_else(|| listed.clone());
             let has_moved = (&host.address, host.base_port) != (&listed.address, listed.base_port);
             if has_moved && host.generation == 0 {
                 return Err(Error::Refused(format!(
@@ -36,7 +63,8 @@ impl Roster {
             numbers.push(number);
             hosts.insert(number, host);
         }
-        Ok(Self { numbers, hosts, leaving })
+        given.retain(|number| !hosts.contains_key(number));
+        Ok(Self { numbers, hosts, leaving, retired: given })
     }
 }
 

@@ -116,8 +116,24 @@ fn a_changed_node_file_is_refused_and_never_panics_its_decoder() {
     assert!(refused > 250, "{refused}");
 }
 
+/// As release 0.4.0 wrote it. No checksum then keeps a changed file from the code that reads it.
+fn unlist(path: &Path) {
+    let mut all: serde_json::Map<_, _> = deploy::stored::read_json(path).unwrap();
+    all.retain(|key, _| !["checksum", "inventory"].contains(&key.as_str()));
+    deploy::stored::write_json(path, &all).unwrap();
+}
+
 #[test]
 fn no_changed_file_of_a_deployment_panics_its_reader() {
+    change_each_file(false);
+}
+
+#[test]
+fn nor_does_one_of_a_bundle_with_no_inventory() {
+    change_each_file(true);
+}
+
+fn change_each_file(is_unlisted: bool) {
     let dir = bundle_line(3);
     let [file, host, client] =
         ["hosts.toml", "out/hosts/h0", "out/client"].map(|it| dir.path().join(it));
@@ -138,6 +154,10 @@ fn no_changed_file_of_a_deployment_panics_its_reader() {
     let of_client = ["manifest.bin", "atlas.bin"].map(|it| client.join(it));
     let mut random = StdRng::seed_from_u64(2);
     for path in of_host.iter().chain(&of_client).chain([&file]) {
+        // A start gives the bundle an inventory again.
+        if is_unlisted {
+            of_host[1..].iter().for_each(|it| unlist(it));
+        }
         let (whole, mut refused) = (fs::read(path).unwrap(), 0);
         for _ in 0..300 {
             let bytes = mutated(&whole, &mut random);
@@ -147,5 +167,6 @@ fn no_changed_file_of_a_deployment_panics_its_reader() {
         }
         fs::write(path, whole).unwrap();
         assert!(loads(path) && refused > 30, "{}: {refused}", path.display());
+        assert!(!is_unlisted || !path.ends_with("share.bin") || refused < 270, "{refused}");
     }
 }

@@ -190,9 +190,11 @@ fn a_host_with_no_neighbour_gets_its_damaged_plan_again_from_its_own_disks() {
     let mut it = crate::hosts::Deployment::begin(site, 1, PLAN);
     change(&it);
     change(&it);
-    cut_power(&mut it, [1]);
-    it.write("data-h1/client/model.bin", "damaged");
-    it.start(1);
-    it.await_more(5);
+    for file in ["client/model.bin", "opening.bin", "settings.json"] {
+        cut_power(&mut it, [1]);
+        it.write(&format!("data-h1/{file}"), "damaged");
+        it.start(1);
+        it.await_more(5);
+    }
     it.ok("verify --dir client");
 }

@@ -26,6 +26,15 @@ fn write_next(dir: &Path, mut files: Files, network: &Network) -> Result<Network
             serde_json::from_slice(&bytes).at(Path::new(names::DIRECTORY))?;
         let known = std::mem::replace(&mut network.directory.hosts, hosts);
         network.directory.retired = retired;
+        let own = network.credentials.member.as_ref().map(|own| own.host);
+        let name = |hosts: &BTreeMap<u32, net::Host>| Some(hosts.get(&own?)?.name.clone());
+        if let Some((own, other)) = name(&known).zip(name(&network.directory.hosts))
+            && own != other
+        {
+            return Err(Error::Refused(format!(
+                "host `{own}` is no part of the new plan, in which `{other}` has its number"
+            )));
+        }
         // A host may have been replaced since the plan was made, this one too.
         for (number, host) in &mut network.directory.hosts {
             if let Some(later) = known.get(number).filter(|it| it.tenure() > host.tenure()) {
@@ -107,7 +116,15 @@ impl HostBundle {
     }
 
     /// Makes this staged bundle the host's, in one durable step.
-    pub fn switch(&mut self, Arrival { succession, opening, past }: Arrival) -> Result<(), Error> {
+    pub fn switch(&mut self, arrival: Arrival) -> Result<(), Error> {
+        self.complete(arrival).and_then(|()| handover::switch(&self.data))
+    }
+
+    /// Writes all that a staged bundle lacks, so that [`handover::switch`] needs no more room.
+    pub fn complete(
+        &mut self,
+        Arrival { succession, opening, past }: Arrival,
+    ) -> Result<(), Error> {
         let next = self.data.join(names::NEXT);
         self.opening = opening;
         self.opening.inherited.entry(0).or_default().push(succession.takeover);
@@ -118,7 +135,7 @@ impl HostBundle {
             || past.map(|it| net::files::write_private(&client.join(names::PAST), &it));
         let (opening, past) = rayon::join(|| self.opening.write(&next), write_past);
         opening.and(past.transpose().at(&client))?;
-        handover::switch(&self.data)
+        inventory::tie(&next)
     }
 
     /// The succession that one of its recorders has seen decided, or that of a plan whose files it has discarded.

@@ -39,6 +39,8 @@ pub const MAX_STEP_BYTES: usize = 2 << 30;
 #[derive(Serialize, Deserialize)]
 pub enum Step {
     Ask,
+    /// Fail unless this recorder's disk takes a write.
+    Probe(String),
     /// Put a volume on a recorder's shelf, with all that it links to above the floor, which these hosts have.
     Keep {
         recorder: String,
@@ -54,6 +56,8 @@ pub enum Step {
         turn: usize,
         next: u64,
         files: Files,
+        /// Of that plan, for a `stop` that comes meanwhile: all for a keeper, and otherwise the keepers.
+        hosts: BTreeMap<u32, Host>,
     },
     /// Instead of that, for a host that is left out: give its events to these, while they still let it.
     Bequeath {
@@ -137,12 +141,7 @@ fn unpack<T: DeserializeOwned>(sources: &Sources, name: Name) -> Result<T, Error
 /// A machine's network, with some hosts that it may not know.
 pub fn reaching(network: &Network, hosts: &BTreeMap<u32, Host>) -> Network {
     let mut network = network.clone();
-    for (&number, host) in hosts {
-        let known = network.directory.hosts.entry(number).or_insert_with(|| host.clone());
-        if known.tenure() < host.tenure() {
-            known.clone_from(host);
-        }
-    }
+    crate::moves::merge(&mut network.directory.hosts, hosts.clone());
     network
 }
 
@@ -154,6 +153,17 @@ pub fn sources(shelves: Vec<Shelf>, network: &Network, hosts: &BTreeMap<u32, Hos
 }
 
 impl Succession {
+    /// All hosts of its plan if these shelves have its takeover, and otherwise its keepers.
+    pub fn hosts(&self, shelves: Vec<Shelf>) -> BTreeMap<u32, Host> {
+        let all = || {
+            let sources = Sources::new(shelves);
+            let Takeover { client, .. } = unpack(&sources, self.takeover).ok()?;
+            let files: Files = unpack(&sources, client).ok()?;
+            serde_json::from_slice::<net::Directory>(files.get(crate::names::DIRECTORY)?).ok()
+        };
+        all().map_or_else(|| self.keepers.clone(), |directory| directory.hosts)
+    }
+
     fn statement(&self) -> Vec<u8> {
         let unsigned = Self { signature: Vec::new(), ..self.clone() };
         postcard::to_stdvec(&("lockstep succession", unsigned)).expect("a vector has room")

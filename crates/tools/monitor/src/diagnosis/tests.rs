@@ -45,6 +45,7 @@ pub(super) fn healthy() -> Survey {
         hosts: 1,
         blocks: CONTROLLERS,
         standbys: Vec::new(),
+        gaps: Default::default(),
         bound_hz: 50.0,
     };
     let plan_info = PlanInfo {

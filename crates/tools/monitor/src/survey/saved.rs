@@ -7,7 +7,8 @@ use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use net::Client;
 use recorder::api::{self, Column, History, Phase, Progress, Status};
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::Range;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -33,6 +34,8 @@ pub struct Saved {
     /// For each stream, a count that is no lower than any that was published, if there is one. With it,
     /// whether two recorders have reached it, so that no later one is lower.
     counts: Vec<Option<(u64, bool)>>,
+    /// A stream that has had no value since its gap counts as it did before.
+    gaps: BTreeMap<usize, Range<u64>>,
 }
 
 impl Saved {
@@ -53,6 +56,7 @@ impl Saved {
             streams: streams.clone().map(|column| known.get(column, 1)).collect(),
             inputs: inputs.map(|column| known.get(column, 1)).collect(),
             counts: streams.map(count).collect(),
+            gaps: manifest.gaps.clone(),
             recorders,
             silent: Vec::new(),
             reach,
@@ -155,6 +159,7 @@ impl Saved {
             silent: Vec::new(),
             reach: HashMap::new(),
             counts: Vec::new(),
+            gaps: BTreeMap::new(),
         }
         .for_good()
     }
@@ -166,7 +171,8 @@ impl Saved {
 
     /// The count to publish, which never falls.
     pub(crate) fn sure_count(&self, stream: usize) -> Option<u64> {
-        self.counts[stream].filter(|it| it.1).map(|it| it.0)
+        let count = self.counts[stream].filter(|it| it.1)?.0;
+        Some(self.gaps.get(&stream).filter(|gap| gap.end == count).map_or(count, |gap| gap.start))
     }
 
     /// Each recorder that is still starting, by name, with its reason.

@@ -23,6 +23,8 @@ use volumes::{Name, Volume};
 const PROMPTLY: Duration = Duration::from_secs(4);
 const SOON: Duration = Duration::from_secs(30);
 const EVENTUALLY: Duration = Duration::from_secs(24 * 60 * 60);
+/// For a host that is copying history to show that it and its disk still work.
+const MEANWHILE: Duration = Duration::from_secs(12);
 /// For a step that the change can do without, while the streams stand still.
 const BRIEFLY: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(200);
@@ -61,9 +63,28 @@ impl<'a> Hosts<'a> {
 
     fn ask(&self, host: u32, step: &Step, limit: Duration) -> impl Future<Output = Answer> + use<> {
         let (client, path) = (self.client.clone(), self.path(host));
-        let body = postcard::to_stdvec(step).expect("a vector has room");
-        let is_displaced = self.is_displaced.clone();
-        async move { post(&client, (host, &path), body, limit, &is_displaced).await }
+        let encode = |step: &Step| postcard::to_stdvec(step).expect("a vector has room");
+        let probe = match step {
+            Step::Keep { recorder, .. } if limit > SOON => {
+                Some(encode(&Step::Probe(recorder.clone())))
+            }
+            _ => None,
+        };
+        let (body, is_displaced) = (encode(step), self.is_displaced.clone());
+        async move {
+            let post = |body, limit| post(&client, (host, &path), body, limit, &is_displaced);
+            let Some(probe) = probe else { return post(body, limit).await };
+            let watch = async {
+                loop {
+                    sleep(REMINDER).await;
+                    post(probe.clone(), MEANWHILE).await?;
+                }
+            };
+            tokio::select! {
+                answer = post(body, limit) => answer,
+                failure = watch => failure,
+            }
+        }
     }
 
     fn path(&self, host: u32) -> String {
@@ -214,8 +235,12 @@ impl<'a> Hosts<'a> {
         let mut heirs = next.keepers();
         heirs.retain(|host, _| !self.down.contains_key(host));
         let (turn, plan) = (self.cluster.past.chapters.len(), next.manifest.run);
+        let hosts =
+            |host| if heirs.contains_key(&host) { &next.network.directory.hosts } else { &heirs };
         let step = |host| match next.hosts.get(&host) {
-            Some(files) => Step::Stage { turn, next: plan, files: files.clone() },
+            Some(files) => {
+                Step::Stage { turn, next: plan, files: files.clone(), hosts: hosts(host).clone() }
+            }
             None => Step::Bequeath { turn, next: plan, heirs: heirs.clone() },
         };
         self.tell_each(step, SOON);
@@ -298,11 +323,17 @@ impl<'a> Hosts<'a> {
         let volume = pack(&takeover, vec![takeover.hosts, takeover.client]);
         let volumes = (0..).zip(&rests).chain([(0, &volume)]);
         let next = Some(self.next.manifest.run);
-        let steps =
-            volumes.flat_map(|(zone, volume)| self.keep(zone, volume, floor, next)).collect();
-        let has_two =
-            |all: &[bool]| all.chunks(3).all(|seats| seats.iter().filter(|&&it| it).count() >= 2);
-        let is_kept = has_two(&self.take(steps, SOON, has_two));
+        let mut steps =
+            Vec::from_iter(volumes.flat_map(|(zone, volume)| self.keep(zone, volume, floor, next)));
+        let keeps = steps.len();
+        let has_two = |all: &[bool]| {
+            all[..keeps].chunks(3).all(|seats| seats.iter().filter(|&&it| it).count() >= 2)
+        };
+        // One that has fallen silent would leave the outcome unknown until the hold lapses.
+        steps.extend(self.deciders.iter().take(quorum::SEATS).map(|it| (it.host, Step::Ask)));
+        let answers = self.take(steps, SOON, has_two);
+        self.deciders.drain(..answers[keeps..].iter().position(|&it| it).unwrap_or(0));
+        let is_kept = has_two(&answers);
         let succession = self.check().and_then(|()| {
             assert!(is_kept, "a step fails only with its host");
             Ok(self.next.succession(turn, volume.name())?)

@@ -230,7 +230,13 @@ impl<'a> Change<'a> {
         let movers = Movers::find(hosts, next.manifest.run);
         self.keep_up(tell)?;
         let limit = match self.course {
-            Course::Even(_) => self.converge(hosts, tell)?,
+            Course::Even(_) => {
+                let pace = self.converge(hosts, tell)?;
+                // A silent recorder may delay this by seconds, so no stream is held for it.
+                self.timeline.archive.seal(0.., &Seal::Plain)?;
+                self.catch_up()?;
+                self.last_limit(pace)
+            }
             Course::Uneven { .. } => Limit::at(self.ends.most()),
         };
         let (tick, old_limit) = (limit.to, self.timeline.cluster.settings.tick_limit);
@@ -339,7 +345,6 @@ impl<'a> Change<'a> {
         let tick = limit.to;
 
         // This much is done before the streams stand still.
-        self.timeline.archive.seal(0.., &Seal::Plain)?;
         let firsts = planned.plan.programs.iter().map(|it| vec![tick; it.buffers.len()]);
         let mut draft = Draft::new(planned, firsts.collect());
         // This connects, and leaves only the last ticks to be searched for the values that inputs hold.

@@ -32,38 +32,67 @@ pub(super) fn lead(ends: &Ends, plan: &PlanInfo) -> u64 {
     regions.into_values().max().map_or(0, |furthest| furthest - ends.least())
 }
 
+/// A limit with no end, and since when it has been rising.
+pub(super) struct Pace(Limit, Instant);
+
 impl Change<'_> {
-    /// The limit at which every stream can end, from the moment at which this returns.
-    pub(super) fn converge(&mut self, hosts: &mut Hosts, tell: Tell) -> Result<Limit, Error> {
-        let last_tick = self.timeline.cluster.settings.tick_limit.unwrap_or(u64::MAX);
-        let end = |most: u64, more: u64| last_tick.clamp(most, most + more);
-        let first_lead = self.lead();
-        if first_lead <= SHORT_LEAD || self.ends.most() >= last_tick {
-            return Ok(Limit::at(end(self.ends.most(), NOTICE_TICKS)));
+    fn last_tick(&self) -> u64 {
+        self.timeline.cluster.settings.tick_limit.unwrap_or(u64::MAX)
+    }
+
+    /// Returns once no region is far ahead, with any pace that is still set.
+    pub(super) fn converge(
+        &mut self,
+        hosts: &mut Hosts,
+        tell: Tell,
+    ) -> Result<Option<Pace>, Error> {
+        if self.lead() <= SHORT_LEAD || self.ends.most() >= self.last_tick() {
+            return Ok(None);
         }
         let (began, first) = (Instant::now(), self.ends.least());
-        let (mut paced, mut gained) = (None::<(Limit, Instant)>, (first_lead, began));
+        let (mut pace, mut gained) = (None::<Pace>, (self.lead(), began));
         loop {
             std::thread::sleep(WINDOW);
             await_movement(&mut self.timeline, &mut self.ends, PATIENCE)?;
             self.keep_up(tell)?;
             hosts.check()?;
-            let (lead, most) = (self.lead(), self.ends.most());
-            let hz = self.ends.least().saturating_sub(first) as f64 / began.elapsed().as_secs_f64();
-            let ms_per_tick = (2.0 * TICK_MS * TICK_HZ / hz.clamp(2.0, TICK_HZ)) as u64;
-            let from = paced.map_or(most + UNSAVED_TICKS, |(it, since)| it.after(since.elapsed()));
-            let limit = Limit { from: from.max(most), to: u64::MAX, ms_per_tick };
+            let (lead, least, most) = (self.lead(), self.ends.least(), self.ends.most());
             if lead + SHORT_LEAD < gained.0 {
                 gained = (lead, Instant::now());
             }
             // What is left of the lead may be the length of a path, which no pace shortens.
             if lead <= SHORT_LEAD || gained.1.elapsed() > PATIENCE {
-                let notice = NOTICE_TICKS * TICK_MS as u64 / ms_per_tick;
-                return Ok(Limit { to: end(most, limit.from - most + lead + notice), ..limit });
+                return Ok(pace);
             }
-            tell("slowing some streams, since the last is at", self.ends.least(), limit.from);
+            let hz = least.saturating_sub(first) as f64 / began.elapsed().as_secs_f64();
+            let ms_per_tick = (2.0 * TICK_MS * TICK_HZ / hz.clamp(2.0, TICK_HZ)) as u64;
+            let from = pace.map_or(most + UNSAVED_TICKS, |it| it.now().max(most));
+            let limit = Limit { from, to: u64::MAX, ms_per_tick };
+            tell("slowing some streams, since the last is at", least, from);
             hosts.hold(limit);
-            paced = Some((limit, Instant::now()));
+            pace = Some(Pace(limit, Instant::now()));
         }
+    }
+
+    /// The limit at which every stream can end.
+    pub(super) fn last_limit(&self, pace: Option<Pace>) -> Limit {
+        let most = self.ends.most();
+        let end = |tick: u64| self.last_tick().clamp(most, tick);
+        match pace {
+            // No column would come to a later tick.
+            _ if self.ends.last().is_none() => Limit::at(most),
+            None => Limit::at(end(most + NOTICE_TICKS)),
+            Some(pace) => {
+                let (from, ms_per_tick) = (pace.now().max(most), pace.0.ms_per_tick);
+                let notice = (NOTICE_TICKS * TICK_MS as u64).div_ceil(ms_per_tick);
+                Limit { from, to: end(from + self.lead() + notice), ms_per_tick }
+            }
+        }
+    }
+}
+
+impl Pace {
+    fn now(&self) -> u64 {
+        self.0.after(self.1.elapsed())
     }
 }
