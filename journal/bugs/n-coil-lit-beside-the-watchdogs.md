@@ -10,6 +10,8 @@ The time runs from when the last write would usually have ended, since a pause m
 Forgetting at each silent reconnection was the tester's other lead. But some devices close after every answer, and no coil would ever go on. The time covers a watchdog that closes the connection.
 Turning the others off before every write of an "on" needs no clock, but doubles the round of writes that every margin rests on.
 
+Outside testing of the fix saw the fault twice in 580 pauses. The clock was read once for the check and again for the write, and a pause between the two went unseen. One reading now serves both; no test can aim at that spot.
+
 ## Cost
 
 One more round of such heads' writes after a pause. A pause between the decision and the sending still lets one write through, and a watchdog of under 100 ms is not allowed for.

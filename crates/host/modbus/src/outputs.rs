@@ -181,8 +181,10 @@ impl Outputs {
             if !is_due || !link.may_ask(span.first.unit) {
                 continue;
             }
-            if since_boot() > self.written + UNWATCHED {
-                self.written = since_boot();
+            // One reading, or a pause between two would go unseen.
+            let checked = since_boot();
+            if checked > self.written + UNWATCHED {
+                self.written = checked;
                 if self.lamps.doubt(|_| true) {
                     return Err(Outdated);
                 }
@@ -224,7 +226,7 @@ impl Outputs {
             } else {
                 self.first = (request + 1) % self.paces.len();
             }
-            self.written = began + self.paces[request].times()[0];
+            self.written = checked + self.paces[request].times()[0];
         }
         Ok(has_written)
     }

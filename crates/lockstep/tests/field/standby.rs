@@ -160,6 +160,19 @@ fn a_new_leader_says_safe_again_once_the_old_ones_last_green_is_too_old() {
         ["standby", "home"].map(|it| Field::start(&site, &format!("aspect --instance {it}")));
     site.await_saved(20);
     lamps.iter().for_each(|it| drop(it.until(|_| true)));
+    let change = || {
+        site.ok("change model.lus --placement placement.csv --dir run --yes");
+        site.await_more("run", 50);
+    };
+    change();
+    // So the next takeover has an epoch that the standby's driver has seen in another plan.
+    for target in ["post", "--home"] {
+        eventually("it switches", || {
+            site.output(&format!("switch --dir run {target}")).status.success().then_some(())
+        });
+        site.await_more("run", 20);
+    }
+    change();
     // The stream stalls, so the next leader has no value. It first says so after half the limit.
     let last_greens = field::since_boot() + Duration::from_millis(3_500);
     drop(sensors);

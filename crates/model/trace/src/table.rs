@@ -189,7 +189,8 @@ impl<R: Read> Table<R> {
 fn has_text_after_quote(line: &[u8], separator: u8) -> bool {
     // Two quotes in a row stand for one, and have nothing between them.
     let after = line.split(|&byte| byte == b'"').skip(1).step_by(2).find(|it| !it.is_empty());
-    let next = after.and_then(|it| it.iter().find(|&&byte| byte != b' '));
+    let next =
+        after.and_then(|it| it.iter().find(|&&byte| byte == separator || !b" \t".contains(&byte)));
     next.is_some_and(|&byte| byte != separator && byte != b'\n')
 }
 
