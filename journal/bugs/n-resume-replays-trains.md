@@ -12,21 +12,22 @@ A driver holds a train until its own instance gives a receipt, which a standby g
 
 ## Fix
 
-A home that finds such trains at its boot, and that the standby has led, treats them like gaps. It holds them back until the standby has taken over, and then asks as usual. So a train that only the home's
-driver saw is still latched.
+An instance that boots into the lead with trains that left over 2 s ago holds them back. Those that the standby holds too are in no log, and are latched. For any others the standby takes over, and is
+asked as usual. So a train that only one driver saw is still latched.
 
-We first went by who had last written the log. But an era's own epoch passes for the home's, so it also counts if the home has seen the standby's epoch at the recorders.
+We first did that only if the standby had led last. It passed in the simulator, and failed on real hosts: an era's own epoch passes for the home's, and a home that boots later sees no other. We then had only the home
+wait, but a standby that has been out of service can win the race at a resume too.
 
-Doubting all trains at every boot would have moved the lead of each controller that had a train in the gap of a change.
+Handing over at once would move the lead after every stop with a train in it. It would also replay the trains of a standby that had been out of service.
 
 ## What is left
 
-The home latches them after 2.4 s if the standby is not back, or has a gap. A home that boots only once the new era has begun cannot tell that the standby led.
+It latches them after 2.4 s if the other instance is not back, or has a gap.
 
 ## Cost
 
-After such a resume the standby leads again. Without it, that driver's inputs stall for 2.4 s once.
+After such a resume the instance that led last leads again. After any start with such trains, that driver's inputs wait for the other's word, or for 2.4 s if that is down.
 
 ## Test
 
-`a_home_that_resumes_repeats_no_train_from_its_absence_and_loses_none` in `crates/testing/sim/tests/watches.rs`.
+`a_resume_repeats_no_train_from_an_instances_absence_and_loses_none` in `crates/testing/sim/tests/watches.rs`.

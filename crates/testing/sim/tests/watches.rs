@@ -298,30 +298,40 @@ fn nor_does_one_whose_home_has_lost_power_and_it_keeps_the_standbys_train() {
 }
 
 #[test]
-fn a_home_that_resumes_repeats_no_train_from_its_absence_and_loses_none() {
-    for seed in 0..24 {
+fn a_resume_repeats_no_train_from_an_instances_absence_and_loses_none() {
+    for seed in 0..48 {
         let mut track = Track::new(seed, true, [0.0, 15.0][seed as usize % 2]);
-        track.cluster.kill(HOME);
+        let (absent, other) = if seed < 36 { (HOME, STANDBY) } else { (STANDBY, HOME) };
+        track.cluster.kill(absent);
         track.run(1_000);
         track.train(100);
         track.run(1_000);
-        let (is_another_unlogged, is_standby_back) = (seed / 2 % 2 == 1, seed < 20);
-        if is_another_unlogged {
-            report(&mut track, &[0], |input| input == 1);
-        }
         let recorders = (0..3).map(recorder);
-        recorders.clone().chain([STANDBY]).for_each(|node| track.cluster.kill(node));
-        track.run(1_000);
-        recorders.chain([HOME]).for_each(|node| track.cluster.start(node));
-        track.run(seed / 4 * 300);
-        if is_standby_back {
-            track.cluster.start(STANDBY);
-        }
+        recorders.clone().chain([other]).for_each(|node| track.cluster.kill(node));
+        // These drivers see another train during the stop.
+        let witnesses = [&[][..], &[0, 1], &[0]][seed as usize / 2 % if seed < 36 { 3 } else { 2 }];
+        report(&mut track, witnesses, |input| input == 1);
         track.run(3_000);
-        let [busy, quiet] = track.trains();
-        assert!(busy == 1 || !is_standby_back, "seed {seed}");
-        assert_eq!(quiet, usize::from(is_another_unlogged), "seed {seed}");
+        recorders.for_each(|node| track.cluster.start(node));
+        track.run(seed / 6 % 2 * 1_000);
+        track.cluster.start(HOME);
+        track.run(seed / 12 % 3 * 700);
+        track.cluster.start(STANDBY);
+        track.run(1_000);
+        assert_eq!(track.trains(), [1, witnesses.len().min(1)], "seed {seed}");
+        assert!(track.leads(other), "seed {seed}");
     }
+}
+
+#[test]
+fn a_home_whose_standby_does_not_come_back_latches_what_it_holds() {
+    let mut track = Track::new(1, true, 0.0);
+    [HOME, STANDBY].into_iter().for_each(|node| track.cluster.kill(node));
+    track.train(100);
+    track.run(3_000);
+    track.cluster.start(HOME);
+    track.run(2_000);
+    assert_eq!(track.trains(), [1, 0]);
 }
 
 #[test]

@@ -19,7 +19,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 use core::time::Duration;
 use port::{MAX_PAYLOAD, Port};
-use quorum::{Instance, Note, Writer};
+use quorum::{Note, Writer};
 
 /// So many times as long as for a reading, a leader waits for a better standby to be elected. That covers
 /// the slowest disks. It is spent in vain only if the standby has died since its last note.
@@ -44,6 +44,8 @@ pub struct Inputs {
     unheard: u32,
     /// The note of a standby that it has waited for in vain, and that may be dead.
     unanswered: Option<Note>,
+    /// The standby's last word, and the triggers for which it has held back a tick since that changed.
+    steady: (Word, u32),
     questions: Questions,
     answers: Answers,
     word: Word,
@@ -64,6 +66,7 @@ impl Inputs {
             asks: false,
             unheard: 0,
             unanswered: None,
+            steady: Default::default(),
             questions: Questions::new(nonce),
             answers: Answers::new(image.feeder_lease),
             word: Word::default(),
@@ -153,18 +156,23 @@ impl Inputs {
     /// Holds back the substitutes that a takeover would spare. `unsound` counts the inputs that have a
     /// gap, a doubted train or no reading, and the recorders are told of them all while the standby has fewer.
     fn defer(&mut self, log: &Writer, unsound: u16) {
-        let other = log.other_note();
-        let is_outdone = Word::of_other(log).is_whole
+        let (other, word) = (log.other_note(), Word::of_other(log));
+        self.steady =
+            (word, if word == self.steady.0 { self.steady.1.saturating_add(1) } else { 0 });
+        // A train that the standby tells of is in no log, so it need not take over for that one.
+        let has_told_all = self.steady.1 > self.patience;
+        let is_outdone = word.is_whole
             && other != self.unanswered
             && other.is_some_and(|other| other.lacks.inputs < unsound);
         for line in self.lines.iter_mut().filter(|line| line.is_unwatched()) {
-            let is_awaited = is_outdone || self.unheard > 0;
+            let is_awaited = is_outdone || self.unheard > 0 || line.is_doubted();
             line.defers = is_awaited && line.deferred < ELECTION * self.patience;
             if is_outdone && line.deferred == ELECTION * self.patience {
                 self.unanswered = other;
             }
             line.deferred = if line.defers { line.deferred + 1 } else { u32::MAX };
-            self.lacks += u16::from(line.defers && is_outdone && line.blind == 0);
+            let is_settled = has_told_all || !line.is_doubted();
+            self.lacks += u16::from(line.defers && is_outdone && is_settled && line.blind == 0);
         }
     }
 
@@ -182,9 +190,7 @@ impl Inputs {
         is_paired: bool,
     ) {
         self.unheard = if is_paired { self.patience / FIRST_NOTE } else { 0 };
-        // A new era gives the home the lead, although the standby has had it and is there to be asked.
-        let may_ask =
-            (self.asks || log.has_taken_over()) && log.epoch().instance() == Instance::Home;
+        self.steady = Default::default();
         (self.asks, self.word, self.has_new_receipt) = (false, Word::default(), true);
         (self.answers, self.unanswered) = (Answers::new(image.feeder_lease), None);
         for line in &mut self.lines {
@@ -195,10 +201,7 @@ impl Inputs {
                 line.settle();
             }
             line.take_back();
-            line.doubted.take_if(|_| !may_ask);
-            if line.is_doubted() {
-                self.unheard = ELECTION * self.patience;
-            }
+            line.doubted.take_if(|_| !is_paired);
             (line.deferred, line.untold, sensor.seat) = (0, line.watch.train, Some(line.seat));
         }
         let scanned = |input: &super::FieldInput| Scanned {

@@ -6,6 +6,8 @@ use core::time::Duration;
 
 /// The seat of the inputs that no driver has.
 const NO_SEAT: u8 = MAX_DRIVERS as u8;
+/// Only a train from before this is doubted, so that a quick restart or change waits for no standby.
+const LONG_AGO: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Line {
@@ -30,7 +32,7 @@ pub(super) struct Line {
     pub tick: Option<u64>,
     /// The last train from its driver, until the standby has told of it too.
     pub untold: Duration,
-    /// A train that the other instance may have logged while this one was down, and has not been asked about.
+    /// A train that the other instance may have logged while this one was down, until either has told of it.
     pub doubted: Option<Duration>,
     /// The alarm that the standby waits to hear is committed.
     pub awaited: Duration,
@@ -68,8 +70,15 @@ impl Line {
 
     /// At a boot. A train that is still there, or a gap, takes a tick in any case.
     pub fn doubt(&mut self) {
-        let has_left = self.reading.is_some_and(|(bits, _)| Some(bits) != self.safe);
-        self.doubted = (has_left && self.watch.gap.is_zero()).then_some(self.watch.train);
+        let has_left =
+            |(bits, taken)| Some(bits) != self.safe && self.watch.seen + LONG_AGO < taken;
+        let is_doubted = self.reading.is_some_and(has_left) && self.watch.gap.is_zero();
+        self.doubted = is_doubted.then_some(self.watch.train);
+    }
+
+    /// For an input whose train the standby has told of.
+    pub fn set_told(&mut self) {
+        (self.untold, self.doubted) = (Duration::ZERO, None);
     }
 
     pub fn is_doubted(&self) -> bool {

@@ -404,7 +404,7 @@ impl Answers {
                 line.watch.train = now;
             }
             if is_taken && question.names(at) {
-                line.untold = Duration::ZERO;
+                line.set_told();
             }
         }
         is_taken && has_missed
@@ -419,7 +419,7 @@ fn take_digest(question: Question, heard: Duration, lines: &mut [Line]) -> bool 
     for _ in 0..LOOK_BACK {
         let is_in = move |line: &Line| earliest < line.untold && line.untold < later;
         if digest(lines, is_in) == question.inputs {
-            lines.iter_mut().filter(|it| is_in(it)).for_each(|it| it.untold = Duration::ZERO);
+            lines.iter_mut().filter(|it| is_in(it)).for_each(Line::set_told);
             return true;
         }
         let Some(last) = lines.iter().filter(|it| is_in(it)).map(|it| it.untold).max() else {
