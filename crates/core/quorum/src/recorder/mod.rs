@@ -486,6 +486,7 @@ impl Recorder {
             start::Progress::Going => {}
             start::Progress::Again => self.start_again(),
             start::Progress::OtherHistory => self.set_aside(store)?,
+            start::Progress::Doubt => self.doubt(),
             start::Progress::Rejoined => self.open(),
             start::Progress::Closed => {
                 self.start = None;

@@ -47,6 +47,8 @@ pub(super) enum Progress {
     Again,
     /// Its disk is not of the history that its peers are in.
     OtherHistory,
+    /// Its peers are of two histories.
+    Doubt,
     Rejoined,
     Closed,
 }
@@ -133,11 +135,8 @@ impl Start {
                 let Some(lineage) = self.peers_era(ledger).filter(|_| !ledger.disk.doubts) else {
                     return Progress::Closed;
                 };
-                match self.may_keep_disk(ledger, &lineage) {
-                    true => {}
-                    // It may have committed with the silent peer what the other has yet to copy.
-                    false if self.skipped.is_some() => return Progress::Closed,
-                    false => return Progress::OtherHistory,
+                if let Some(objection) = self.objection(ledger, &lineage) {
+                    return objection;
                 }
                 ledger.set_lineage(lineage);
                 self.begin_copy(ledger, catch_up);
@@ -151,6 +150,9 @@ impl Start {
             || replicas.any(|(log, replica)| replica.meta().rank() < self.best(log))
         {
             return Progress::Going;
+        }
+        if self.has_copied_a_fork(ledger) {
+            return Progress::Doubt;
         }
         for ((_, logs), peer) in self.heard.iter().flatten().zip(self.open.iter().flatten()) {
             for ((replica, meta), settled) in
@@ -201,16 +203,40 @@ impl Start {
         .map(|peer| peer.lineage.clone())
     }
 
-    /// Whether the better of the peers' logs has all that the disk has settled, and no log of another
+    /// None if the better of the peers' logs has all that the disk has settled, and no log of another
     /// era would outrank theirs (rule 12).
-    fn may_keep_disk(&self, ledger: &Ledger, peers: &Lineage) -> bool {
-        let is_lacking = |log: usize| {
-            let peers = self.heard.iter().flatten().zip(&self.open);
-            let best = peers.max_by_key(|((_, logs), _)| logs[log].rank());
-            best.and_then(|(_, open)| open.as_ref()).is_some_and(|peer| peer.lacks[log])
+    fn objection(&self, ledger: &Ledger, lineage: &Lineage) -> Option<Progress> {
+        let peers = || {
+            self.heard
+                .iter()
+                .zip(&self.open)
+                .filter_map(|(it, open)| Some((&it.as_ref()?.1, open.as_ref()?)))
         };
-        let has_it = !(0..ledger.replicas.len()).any(is_lacking) || without!(OwnDiskIsJudged);
-        has_it && peers.admits(ledger.lineage(), ledger.metas().iter().map(|it| it.epoch))
+        let is_lacking = |&log: &usize| {
+            peers().max_by_key(|(logs, _)| logs[log].rank()).is_some_and(|(_, it)| it.lacks[log])
+        };
+        let logs = (0..ledger.replicas.len()).filter(|_| !without!(OwnDiskIsJudged));
+        let lacking = Vec::from_iter(logs.filter(is_lacking));
+        let is_alone =
+            |&log: &usize| peers().all(|(_, it)| it.lacks[log]) || without!(OnePeerJudgesNobody);
+        let is_admitted =
+            lineage.admits(ledger.lineage(), ledger.metas().iter().map(|it| it.epoch));
+        match (is_admitted && lacking.is_empty(), self.skipped) {
+            (true, _) => None,
+            // It may have committed with the silent peer what the other has yet to copy.
+            (false, Some(_)) => Some(Progress::Closed),
+            _ if !is_admitted || lacking.iter().any(is_alone) => Some(Progress::OtherHistory),
+            _ => Some(Progress::Doubt),
+        }
+    }
+
+    /// Whether a peer has settled other entries than it has copied. The longer of two branches need not
+    /// be the one that was committed (rule 16).
+    fn has_copied_a_fork(&self, ledger: &Ledger) -> bool {
+        let mut settled =
+            self.open.iter().flatten().flat_map(|it| it.settled.iter().zip(&ledger.replicas));
+        settled.any(|(theirs, own)| own.digest(theirs.length).is_some_and(|it| it != theirs.digest))
+            && !without!(CopiesNoFork)
     }
 
     fn take_promises(&self, ledger: &mut Ledger, own: Standing) {

@@ -1,7 +1,7 @@
 //! Orders of events in which the counts of entries agree, and their contents do not.
 
-use super::scripts::Outcome;
-use super::world::{Harm, REPLAYS, World, ZONES};
+use super::scripts::{Outcome, asks};
+use super::world::{Harm, REPLAYS, ROUND, World, ZONES};
 use crate::message::Question;
 use crate::tests::wires::End;
 use crate::tests::zone::Message;
@@ -223,4 +223,54 @@ pub fn replays_after_a_power_cut(is_a_disk_lost: bool) -> Result<usize, Harm> {
     }
     REPLAYS.set(0);
     world.heal().map(|()| REPLAYS.get())
+}
+
+/// Seats 0 and 1 save two inputs. The sensor goes back with its memory, and gives seat 2 a longer branch.
+/// Seat 0 restarts before the other two have compared their logs. Returns whether it has kept its disk.
+pub fn a_recorder_restarts_beside_a_fork(is_emptied: bool) -> Result<bool, Harm> {
+    let mut world = World::at_rest()?;
+    world.is_sound = true;
+    let (image, saved) = (world.image(), world.committed[0]);
+    for _ in 0..2 {
+        world.trigger(0, &[], true)?;
+        world.rest(&[0, 1])?;
+    }
+    world.roll_back_controller(0, &image);
+    world.zones[0].wipe_cells();
+    (0..3).try_for_each(|_| world.trigger(0, &[], true))?;
+    world.zones[0].slept[2] += 60 * ROUND;
+    world.store_on(&[2])?;
+    assert_eq!(world.zones[0].disks[2].entries(0).len(), saved + 3);
+    world.controllers[0] = None;
+    if is_emptied {
+        world.zones[0].disks[0] = MemoryStore::default();
+    }
+    world.boot_recorder(0, 0);
+    let mut has_kept_it = true;
+    for _ in 0..400 {
+        let is_fetch = |it: &Message| asks(it, |question| matches!(question, Question::Fetch(_)));
+        let is_open = world.zones[0].era(1).is_some();
+        world.round_with(|it| !(is_fetch(it) && it.seats()[0] == 1 && is_open))?;
+        has_kept_it &= !world.zones[0].disks[0].entries(0).is_empty();
+    }
+    world.heal().map(|()| has_kept_it)
+}
+
+/// The same with one input, of whose commit only the sensor has heard, and seat 0 loses its disk.
+pub fn a_disk_is_lost_beside_a_fork_that_nobody_has_settled() -> Outcome {
+    let mut world = World::at_rest()?;
+    world.is_sound = true;
+    let image = world.image();
+    world.trigger(0, &[], true)?;
+    world.zones[0].refresh(|from, to| from == SENSOR && to != End::Recorder(2));
+    (0..2).try_for_each(|seat| world.step(0, seat))?;
+    world.zones[0].refresh(|_, to| to == SENSOR);
+    world.trigger(0, &[], false)?;
+    world.roll_back_controller(0, &image);
+    world.zones[0].wipe_cells();
+    world.trigger(0, &[], true)?;
+    world.latch_on(&[2])?;
+    world.zones[0].disks[0] = MemoryStore::default();
+    world.cut_power(0);
+    world.heal()
 }

@@ -231,6 +231,24 @@ fn rule_16_only_three_disks_settle_a_fork() {
 }
 
 #[test]
+fn rule_16_a_start_copies_no_branch_that_a_peer_has_ruled_out() {
+    script_shows(Harm::Lost, CopiesNoFork, || a_recorder_restarts_beside_a_fork(true).map(drop));
+}
+
+#[test]
+fn rule_16_and_keeps_a_disk_that_one_peer_bears_out() {
+    let is_kept = || a_recorder_restarts_beside_a_fork(false);
+    assert_eq!([is_kept(), removing(Some(OnePeerJudgesNobody), is_kept)], [Ok(true), Ok(false)]);
+}
+
+/// The two disks that are left are just as if the other branch had been committed.
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-restart-copies-the-wrong-branch.md"]
+fn a_controller_that_goes_back_just_as_a_disk_is_lost_loses_nothing() {
+    assert_eq!(a_disk_is_lost_beside_a_fork_that_nobody_has_settled(), Ok(()));
+}
+
+#[test]
 fn rule_17_rows_continue_only_the_history_that_they_follow() {
     storms_show(Harm::Spliced, LinkDigest, Images);
 }

@@ -53,6 +53,12 @@ fn nor_does_the_boot_that_follows_it() {
 }
 
 #[test]
+#[ignore = "deep"]
+fn nor_does_a_recorder_that_restarts_beside_it() {
+    holds(Scenario::of(&[2, 1]).with_image().with(&[Restart]));
+}
+
+#[test]
 fn an_old_disk_loses_nothing() {
     holds(Scenario::of(&[1]).with(&[Old]));
 }
