@@ -1,7 +1,6 @@
 # D8: takeovers backed off for minutes
 
-Found by model-run outside testing of 0.4.0. The other half of D8, a takeover that is forgotten by nodes that go back with their
-memory (K22), is still open: we did not get to it.
+Found by model-run outside testing of 0.4.0.
 
 With one host dead, each new era stopped its controllers four times as long as the one before, if the eras came within a second
 of beats of each other.
@@ -15,11 +14,16 @@ one that is slow still gets ever longer. To excuse every leader that never beat 
 `eras_in_quick_succession_do_not_slow_a_standby_whose_home_is_dead`, in `quorum`, runs with the rule and without. Its first form
 opened each era by restarting two recorders, and showed nothing: a recorder that restarts forgets its back-off.
 
-## Still open: the forgotten takeover
+## The forgotten takeover
 
-No fix was tried in this round. `cargo run -p sim --example seeds 740588 --images --standby` still ends with "a run that was restored does not move although every node is up".
-In its last fault the home of controller 2 is paused and a recorder is killed. Then that home and all three recorders go back by up to 150 ms with their memory, and its standby
-does not. Afterwards all recorders serve, and the home runs but waits for room in a buffer. [digests.md](../digests.md) has the first account.
+This was known as K22, from `seeds 740588 --images --standby` in the simulator. A standby was elected and announced its epoch. Then the home and all three recorders went back by up to 150 ms with their
+memory. The home led again under a lower epoch, its neighbours went on routing to the standby, and no node saw anything wrong.
 
-Test, expected to fail: `a_takeover_that_nodes_forget_by_going_back_with_their_memory_stalls_nothing_for_good`, in `crates/testing/sim/tests/known_issues.rs`. It is that seed,
-so a change to how faults are drawn can make it pass with nothing fixed.
+Each instance tells the recorders the highest promise that it knows of, and they follow that. But it took that from their latest statuses, so it forgot along with them. It now keeps the highest that it has ever
+seen, or that its claim names after a restart. The recorders so depose the home again. If the standby had committed anything, they lack that, and the zone is named as after any such restore.
+
+Having the standby take its announcement back failed on paper: neighbours watch only the instance that does not lead, and it would have hidden a loss of saved ticks.
+
+It costs nothing. What is left is a standby that also dies in that moment, and comes back with no claim of that epoch. Nobody then knows of the takeover but the neighbours, who do not answer the home. By reading, the standby then takes over as from any leader that is cut off from its neighbours. We did not test that.
+
+`recorders_that_have_forgotten_a_takeover_are_told_of_it`, in `quorum`, runs with the rule and without. The seed is in `sim/tests/seeds.rs`.

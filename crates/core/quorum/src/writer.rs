@@ -57,6 +57,9 @@ pub struct Writer {
     phase: WriterPhase,
     /// The latest sample from each recorder.
     statuses: [Option<Status>; SEATS],
+    /// The highest promise that it has ever known of, if it has a twin. Recorders that go back with their memory
+    /// forget a takeover, and its neighbours do not.
+    highest: Epoch,
     adopted: Adopted,
     /// What is known to be committed (rule 15).
     known: Claim,
@@ -83,6 +86,7 @@ impl Writer {
             epoch: Epoch { counter: 0, nonce },
             phase: WriterPhase::Electing,
             statuses: [None; SEATS],
+            highest: Epoch::default(),
             adopted: Adopted::default(),
             known,
             doubts: false,
@@ -309,7 +313,12 @@ impl Writer {
                 Demand::Write { adopted: rank, digest, settled, era }
             }
         };
-        let latest = self.wiring.instance.map_or(Epoch::default(), |_| self.latest());
+        if self.wiring.instance.is_some() {
+            let earlier = self.highest.max(self.known.epoch);
+            self.highest =
+                if without!(TakeoverIsKept) { self.latest() } else { self.latest().max(earlier) };
+        }
+        let latest = self.highest;
         for (seat, link) in self.wiring.links.iter().enumerate() {
             let alert =
                 self.beats.answer(seat, self.statuses[seat].and_then(|it| Some(it.alert()?.0)));

@@ -8,7 +8,6 @@ use hosts::Hosts;
 use planner::Options;
 use port::NodeId;
 use railway::Kind;
-use sim::scenario::{self, Family, Scenario};
 use sim::{MILLISECOND, SECOND};
 
 const SLOW_FSYNC: u64 = 95 * MILLISECOND;
@@ -21,13 +20,6 @@ fn two_zones() -> Hosts {
 fn assert_moves(hosts: &mut Hosts, when: &str) {
     hosts.cluster.run_on(100, 30 * SECOND).unwrap_or_else(|it| panic!("{when}: {it}"));
     hosts.check().unwrap();
-}
-
-#[test]
-#[ignore = "expected to fail: journal/bugs/d8-takeovers-back-off.md"]
-fn a_takeover_that_nodes_forget_by_going_back_with_their_memory_stalls_nothing_for_good() {
-    let scenario = Scenario { seed: 740_588, family: Family::Language, standby: true };
-    scenario::run_with_images(scenario, false).unwrap_or_else(|it| panic!("{it}"));
 }
 
 fn on_slow_disks() -> Hosts {

@@ -46,6 +46,15 @@ fn nodes_that_go_back_with_their_memory_leave_one_history_or_a_zone_that_is_name
     assert!((0..120).into_par_iter().map(run).sum::<u64>() > 0);
 }
 
+/// In the first, recorders forget a takeover. In the second, one restarts beside a fork.
+#[test]
+fn the_same_holds_for_seeds_that_once_failed() {
+    for (seed, standby) in [(740_588, true), (800_212, false)] {
+        let scenario = Scenario { seed, family: Family::Language, standby };
+        scenario::run_with_images(scenario, false).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    }
+}
+
 #[test]
 fn no_column_shows_a_change_of_plan_under_any_faults() {
     let kinds = [(Family::Language, false), (Family::Language, true), (Family::Network, true)];
