@@ -10,7 +10,8 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 ## Leads, each seen once or only read
 
 - Under random faults, all three recorders of a zone stayed `starting` for over 60 s, some time after a change. One refused connections. The record was lost, and 14 more runs of that seed (9001)
-  did not show it.
+  did not show it. By reading, it fits a recorder that its host held back or that kept exiting, beside two that had restarted and waited for it. [Those two now go on](d9-second-recorder-cannot-restart.md)
+  if it has been away for 6 s. Why the one stayed down is not known.
 - In one of nine such runs, at a load of 300, one substitute was latched at the tick of a change that moved 22 instances while two media were killed. In another, `unchecked` was raised.
 - `a_host_with_nothing_to_run_follows_a_change_that_it_has_missed` failed once, and passed in all later runs.
 - Adding to a backup of 0.4.0 was once refused for pruned outputs, with no prune since that backup. The run had an ended stream. 45 sequences of runs, prunes,
