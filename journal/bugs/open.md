@@ -19,3 +19,5 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - Since W8's fix, the tester's script for a `switch` to a rebooted standby cannot set its case up. Its replacement holds, but a second tester judged it less strict: it does not
   check that the standby led, and a later train could stand in for the missed one.
 - A `set` over a slow link may never get in while another client sets the same input many times a second, since each later ticket voids its own. It then says `was not set`.
+- Once, `export` of a stopped deployment's copies found one usable disk of three. The zone had been healthy five seconds before, so its own disks were whole. The copies were made in 0.17 s and not kept.
+  Six more runs of that seed did not show it.

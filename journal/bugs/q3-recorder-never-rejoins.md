@@ -13,3 +13,14 @@ It now starts again once it has stood at its goals for a second, and so copies f
 The model check and the simulator never have an incomplete store, so their states are as they were.
 
 Test: `a_recorder_whose_archive_stays_incomplete_does_not_let_its_logs_fall_behind_for_good`, in `quorum/src/tests/archives.rs`.
+
+## The peers outran it
+
+With that fixed, 11 of 20 runs at a load of 260 still failed, most at "copying 3078 entries". A recorder can take its peers' logs only once it has their latest chain, and it fetches at the lowest
+priority. With `--keep 1s` the checker sealed two or three volumes for each second of ticks, and a recorder with a gap asked for more itself. On slow disks the checker also fell behind without limit, since each round
+stored every checkpoint that had come due in the last, and so the floor stood.
+
+- With a `--keep` of under a minute, a round now stores only its last checkpoint, and only one a minute while a recorder is starting. The floor then waits too, within the three minutes that a disk needs room for.
+- A recorder asks for a seal only once its peers' chains have stood still for a second.
+
+A host so starved that it cannot fetch a volume between two of a zone's own seals would still not catch up. The two tests, in `service/keep.rs` and `service/hosts.rs`, no longer pause the checker.

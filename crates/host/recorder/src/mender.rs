@@ -104,8 +104,11 @@ pub fn spawn(config: &Config, reader: Arc<Reader>, runtime: Handle) -> Result<Jo
             (None, Instant::now(), Inventory::default());
         reader.take_stock(&mut inventory);
         loop {
-            if let Err(error) = reader.repair(&sources) {
-                return error;
+            match reader.repair(&sources) {
+                // A later volume would only put it further behind.
+                Ok(true) => gap_since = None,
+                Ok(false) => {}
+                Err(error) => return error,
             }
             thread::sleep(ROUND);
             if checked.elapsed() >= TIMES_PERIOD {

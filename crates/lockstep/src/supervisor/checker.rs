@@ -25,8 +25,8 @@ struct Config {
     seat: u8,
 }
 
-/// A round's outcome, as [`service::Checker::round`] has it, and all findings so far.
-type Report = (Result<bool, String>, Vec<Finding>);
+/// A round's outcome, as [`service::Checker::round`] has it, all findings so far, and the floor.
+type Report = (Result<bool, String>, Vec<Finding>, u64);
 
 /// What they add up to, and when a round last got through.
 pub struct Reports(Mutex<(Checking, Instant)>);
@@ -40,7 +40,7 @@ impl Reports {
         self.0.lock().expect("a panic ends the process")
     }
 
-    fn take(&self, (outcome, findings): Report) {
+    fn take(&self, (outcome, findings, floor): Report) {
         let (checking, through) = &mut *self.lock();
         if outcome == Ok(true) {
             *through = Instant::now();
@@ -49,7 +49,7 @@ impl Reports {
         if outcome.is_ok() || !findings.is_empty() {
             checking.findings = findings;
         }
-        checking.failure = outcome.err();
+        (checking.failure, checking.floor) = (outcome.err(), floor);
     }
 }
 
@@ -69,7 +69,7 @@ pub async fn keep_running(host: Arc<Host>, seat: u8) -> Result<()> {
         let file = host.memory().as_ref().map(|memory| memory.node_file(NAME));
         let written = file.filter(|file| std::fs::write(file, stored::encode(&config)).is_ok());
         let Some(mut child) = written.and_then(|file| node::spawn_checker(&file).ok()) else {
-            host.checker.take((Err("its process cannot be started".into()), Vec::new()));
+            host.checker.take((Err("its process cannot be started".into()), Vec::new(), 0));
             continue;
         };
         host.processes().relief.outlive(&child);
@@ -89,7 +89,7 @@ pub fn run(file: &Path) -> Result<()> {
         std::process::exit(0)
     });
     ::node::idle::enter();
-    check(file).or_else(|error| print(&(Err(format!("{error:#}")), Vec::new())))
+    check(file).or_else(|error| print(&(Err(format!("{error:#}")), Vec::new(), 0)))
 }
 
 fn check(file: &Path) -> Result<()> {
@@ -98,7 +98,7 @@ fn check(file: &Path) -> Result<()> {
     let mut checker = service::Checker::new(&cluster, seat)?;
     loop {
         let outcome = checker.round().map_err(|error| error.to_string());
-        print(&(outcome, checker.findings()))?;
+        print(&(outcome, checker.findings(), checker.floor()))?;
         std::thread::sleep(checker.pause());
     }
 }

@@ -7,6 +7,7 @@ mod accord;
 mod change;
 pub mod checker;
 mod events;
+mod former;
 mod instruments;
 pub mod memory;
 pub mod neighbours;
@@ -207,6 +208,7 @@ impl Supervisor {
         tasks.spawn(keep_running(host.clone(), deaths));
         tasks.spawn(keep_observing(host.clone()));
         tasks.spawn(events::keep_copying(host.clone()));
+        tasks.spawn(former::keep_dropping(host.clone()));
         let _witness_writer = WitnessWriter::start(host.clone())?;
         Ok(Self { host, tasks, interrupts, _witness_writer })
     }

@@ -56,3 +56,16 @@ fn a_prune_needs_no_room() {
     let Some(shown) = on_a_full_disk(&site, &format!("{prune}; {READ}")) else { return };
     assert_eq!(shown, site.ok("export --dir run --from 50"));
 }
+
+#[test]
+fn a_backup_goes_through_a_link_to_an_empty_directory_and_a_mount_point_is_refused_at_once() {
+    let site = with_volumes();
+    std::fs::create_dir_all(site.path("far/away")).unwrap();
+    std::os::unix::fs::symlink("far/away", site.path("link")).unwrap();
+    site.ok("backup --dir run --out link");
+    site.ok("verify --dir far/away");
+    let mount = "mkdir disk; mount -t tmpfs disk disk";
+    let script = format!(r#"{mount}; "$0" backup --dir run --out disk 2>&1 || echo "exit $?""#);
+    let Some(said) = on_a_full_disk(&site, &script) else { return };
+    assert!(said.contains("is a mount point") && said.ends_with("exit 2\n"), "{said}");
+}

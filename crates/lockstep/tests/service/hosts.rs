@@ -2,7 +2,7 @@
 
 use crate::await_more;
 use crate::change::*;
-use crate::keep::{assert_begins_at, await_floor, oldest, pause_checker};
+use crate::keep::{assert_begins_at, await_floor, oldest};
 use crate::support::{Background, Sandbox, eventually, signal};
 use rustix::process::Signal;
 use std::fs;
@@ -437,11 +437,8 @@ fn recorders_that_were_down_or_wiped_while_the_floor_moved_each_serve_all_above_
     {
         take_down(&mut it, host);
         floor = await_floor(&it, "client", floor + 200);
-        let mut checkers = Vec::from_iter(it.hosts.iter().flatten().map(pause_checker));
         it.install(host);
-        checkers.extend(it.hosts[host - 1].iter().map(pause_checker));
         it.await_health();
-        checkers.into_iter().for_each(|checker| signal(checker, Signal::CONT));
     }
     it.kill(first);
     for (seat, host) in [('b', second), ('c', third)] {

@@ -218,3 +218,16 @@ fn a_host_that_is_late_by_plans_which_have_been_dropped_follows_the_last() {
     it.await_health();
     it.await_more(25);
 }
+
+#[test]
+fn old_ticks_go_from_the_disk_of_a_recorder_that_its_host_no_longer_has() {
+    let it = Deployment::new(4, false);
+    let seats = it.seats();
+    let other = (1..=4).find(|host| !seats.contains(host)).unwrap();
+    // As if an earlier plan had had a second zone.
+    let former = format!("data-h{other}/recorders/rec-1a");
+    let shelf = volumes::Shelf::within(&it.path(&former));
+    [10, 1 << 40].iter().for_each(|&tick| shelf.put(&volumes::Volume::base(tick, b"")).unwrap());
+    it.ok(&format!("{CHANGE} --keep 1s"));
+    eventually("they go", || oldest(&it, &former).filter(|&tick| tick == 1 << 40));
+}

@@ -30,6 +30,8 @@ const RETRY: Duration = Duration::from_millis(25);
 const STRAGGLERS: Duration = Duration::from_millis(100);
 /// How long a read waits before it also asks the next recorder.
 const HEDGE: Duration = Duration::from_millis(400);
+/// How long it waits for the word of a recorder that it can do without.
+const ROLL_CALL: Duration = Duration::from_secs(2);
 const READ_LIMIT: Duration = Duration::from_secs(30);
 /// Time limits double at each time-out, up to this many times their length.
 const MOST_SLOWNESS: u32 = 16;
@@ -144,6 +146,11 @@ impl<'a> Archive<'a> {
     pub fn read(&mut self, spans: &[Span], times: bool) -> Result<Vec<Series>, Error> {
         let manifest = &self.cluster.manifest;
         self.by_zone(spans, |it| look_up(manifest, it.column).1, |zone, it| zone.read(it, times))
+    }
+
+    /// Whether any recorder says that it is starting.
+    pub fn has_starting_recorder(&mut self) -> Result<bool, Error> {
+        Ok(self.in_each(0.., |zone| Ok(zone.recorders.is_any_starting()))?.contains(&true))
     }
 
     /// By zone.
@@ -394,6 +401,18 @@ impl Recorders {
             async move { client.get_packed(endpoint, &path, limit).await }
         };
         self.endpoints.iter().map(ask).collect()
+    }
+
+    fn is_any_starting(&self) -> bool {
+        self.runtime.block_on(async {
+            let mut asked = self.ask_all();
+            while let Ok(Some(status)) = timeout(ROLL_CALL, asked.join_next()).await {
+                if let Ok(Ok(Status { phase: Phase::Starting { .. }, .. })) = status {
+                    return true;
+                }
+            }
+            false
+        })
     }
 
     /// Asks each once for its counts, until those so far give an `answer`.

@@ -49,7 +49,7 @@ pub const BEGIN: &str = "/v1/begin";
 pub const HELLO: &str = "/peer/plan/hello";
 /// `GET`, by any host: how many plans came before the one that the host runs, and before the last that it knows of.
 pub const TURN: &str = "/peer/plan/turn";
-/// `GET`, between the hosts of the first zone's recorders: a [`Checking`](crate::events::Checking).
+/// `GET`, from any host to those of the first zone's recorders: a [`Checking`](crate::events::Checking).
 pub const CHECKING: &str = "/peer/checking";
 /// `POST` [`Excerpts`](crate::events::Excerpts) as postcard, to a host with a recorder of the sender's zone:
 /// it stores them, and answers with the bytes that it has of each page.

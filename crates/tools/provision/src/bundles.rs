@@ -15,6 +15,7 @@ use deploy::{Cluster, Handover, HostBundle, InputMode, Manifest, Settings};
 use deploy::{inventory, names, stored};
 use net::{Authority, Credentials, Directory, Host, Network};
 use rayon::prelude::*;
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use std::fmt;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -293,7 +294,13 @@ pub fn scratch(dir: &Path) -> Result<tempfile::TempDir, Error> {
             dir.display(),
         )));
     }
-    let dir = std::path::absolute(dir).at(dir)?;
+    let attributes =
+        statx(CWD, dir, AtFlags::empty(), StatxFlags::empty()).map(|it| it.stx_attributes);
+    if attributes.is_ok_and(|it| it.contains(StatxAttributes::MOUNT_ROOT)) {
+        let dir = dir.display();
+        return Err(Error::Refused(format!("{dir} is a mount point; name a new directory in it")));
+    }
+    let dir = dir.canonicalize().or_else(|_| std::path::absolute(dir)).at(dir)?;
     let parent = dir.parent().unwrap_or(&dir);
     fs::create_dir_all(parent).at(parent)?;
     tempfile::tempdir_in(parent).at(parent)
@@ -308,7 +315,8 @@ pub fn write_whole<E: From<Error>>(
     let draft = scratch.path().join("draft");
     net::files::create_private_dir(&draft).at(&draft)?;
     fill(&draft)?;
-    Ok(fs::rename(&draft, dir)
+    // It may be a link to an empty directory.
+    Ok(fs::rename(&draft, dir.canonicalize().unwrap_or(dir.into()))
         .and_then(|()| net::files::sync(&scratch.path().join("..")))
         .at(dir)?)
 }

@@ -168,8 +168,9 @@ impl Reader {
         }
     }
 
-    /// Fetches all that it is known to lack. What is out of reach is left for the next call.
-    pub fn repair(&self, sources: &Sources) -> Result<()> {
+    /// Fetches all that it is known to lack. What is out of reach is left for the next call. Returns whether it
+    /// has read a peer's chain that it had not.
+    pub fn repair(&self, sources: &Sources) -> Result<bool> {
         self.sweep()?;
         let mut needs = self.repair.needs();
         let (heads, unread, read) = (take(&mut needs.heads), take(&mut needs.unread), needs.read);
@@ -185,19 +186,19 @@ impl Reader {
         }
         offers.sort_by_key(|it| it.1.lost.len());
         offers.into_iter().for_each(|(seat, it)| drop(self.jobs.send(Job::Offer(seat, it))));
-        Ok(())
+        Ok(self.repair.needs().read != read)
     }
 
     fn mend(&self, sources: &Sources) -> Result<()> {
         let missing = Vec::from_iter(self.roots().filter(|&root| !self.shelf.has(root)));
         let (floor, mut needs) = (self.floor.tick(), self.repair.needs());
-        needs.damaged.extend(missing);
         needs.damaged.retain(|it| !it.is_below(floor));
         needs.lost.retain(|it| !it.is_below(floor));
         let (damaged, mut has_all) = (needs.damaged.clone(), true);
         drop(needs);
-        for name in damaged {
-            match self.restore(name, sources, false)? {
+        // A root that has yet to be fetched for the first time is no damage, unless that fails.
+        for &name in BTreeSet::from_iter(damaged.iter().chain(&missing)) {
+            match self.restore(name, sources, missing.contains(&name))? {
                 // No scrub could look beyond it.
                 Ok(_) => self.repair.ask_scrub(),
                 Err(_) => has_all &= self.repair.needs().lost.contains(&name),

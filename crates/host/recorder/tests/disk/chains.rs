@@ -178,3 +178,27 @@ fn a_gap_in_one_log_is_not_closed_by_a_chain_that_has_another_history_of_a_secon
         assert_eq!(batch.series[0].values, [1; 6]);
     }
 }
+
+#[test]
+fn an_earlier_plans_volume_that_is_being_fetched_is_not_reported_as_damaged() {
+    let root = tempfile::tempdir().unwrap();
+    let volume = Volume::base(5, b"state");
+    let seat = Settings { inherited: vec![volume.name()], ..settings(root.path(), 0) };
+    // The fetch waits at each of two pipes, before it comes to a true copy.
+    let shelves = ["a", "b", "c"].map(|it| Shelf::within(&root.path().join(it)));
+    shelves.iter().for_each(|shelf| shelf.put(&volume).unwrap());
+    let pipes = [0, 1].map(|it| shelves[it].path(volume.name()));
+    for pipe in &pipes {
+        fs::remove_file(pipe).unwrap();
+        assert!(std::process::Command::new("mkfifo").arg(pipe).status().unwrap().success());
+    }
+    let mut store = created(&seat);
+    let reader = store.reader().clone();
+    let lacks = std::thread::scope(|scope| {
+        scope.spawn(|| reader.repair(&Sources::new(shelves.clone())).unwrap());
+        fs::File::create(&pipes[0]).unwrap();
+        let lacks = reader.status().unwrap().disk.lacks;
+        fs::File::create(&pipes[1]).map(|_| lacks).unwrap()
+    });
+    assert_eq!((lacks, store.is_complete().unwrap()), (None, true));
+}

@@ -40,6 +40,8 @@ pub struct Checking {
     /// Why its last round failed, or its process ended.
     pub failure: Option<String>,
     pub findings: Vec<Finding>,
+    /// The tick below which it has seen history dropped.
+    pub floor: u64,
 }
 
 impl Checking {

@@ -70,7 +70,7 @@ mod tests {
     fn there_is_an_alarm_once_no_checker_gets_through() {
         let checker = |idle, failure: Option<&str>| {
             let failure = failure.map(Into::into);
-            ("h1".into(), Checking { idle, failure, findings: Vec::new() })
+            ("h1".into(), Checking { idle, failure, ..Checking::default() })
         };
         let mut survey = healthy();
         survey.checkers =

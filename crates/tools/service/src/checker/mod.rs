@@ -75,6 +75,11 @@ impl<'a> Checker<'a> {
         all
     }
 
+    /// The tick below which it has seen history dropped.
+    pub fn floor(&self) -> u64 {
+        self.timeline.floor()
+    }
+
     /// Checks all that has been saved since the last round, unless another host does, and says whether
     /// it did. It fails if any part of that does, once it has done the others. The next round tries again.
     pub fn round(&mut self) -> Result<bool, Error> {
@@ -123,6 +128,8 @@ impl<'a> Checker<'a> {
                     self.progress.insert(Progress { eras, ends, due, replay, scouts })
                 }
             };
+        // Each seal gives a recorder that is being filled more to fetch before it can take its peers' logs.
+        let is_filling = interval < INTERVAL && timeline.archive.has_starting_recorder()?;
         ends.refresh(timeline)?;
         loop {
             let mut sightings = Sightings::default();
@@ -136,8 +143,14 @@ impl<'a> Checker<'a> {
             if replay.tick() < *due {
                 return Ok(());
             }
+            // Within a minute it stores only a round's last, or slow disks would put it further and further behind.
+            let is_last = ends.least() < next_checkpoint(*due);
+            if *due % INTERVAL >= interval && (is_filling || !is_last) {
+                *due = next_checkpoint(*due);
+                continue;
+            }
             // The floor makes one step in a round, so that readers have time to follow.
-            let keep = keep.filter(|_| ends.least() < next_checkpoint(*due));
+            let keep = keep.filter(|_| is_last || is_filling);
             let base = match keep.and_then(|keep| due.checked_sub(keep)) {
                 Some(oldest) => {
                     let oldest = self.evidence.first(timeline, oldest, &self.findings)?;
