@@ -7,6 +7,9 @@ A reader held the recorders' disks, and only its own thread gave them up.
 It needs them only to recover the zone. All that it reads afterwards is in memory, or in volumes, which never change. So it now lets go at once, and opens
 them again only if their files have been written since. The thread is gone, and so is the byte in `lock` by which others asked for a disk.
 
+At first it looked at the files before each page. Opening a store writes to it, so six readers at once kept each other opening the disks until most gave up, as model-run outside testing showed. It now
+looks only when it asks for counts, or a read has failed.
+
 A reader that is suspended while it opens the disks still holds them, since two processes must not write there at once. Each recorder's error then names its process.
 
-Tests: `a_run_resumes_beside_a_reader_that_is_suspended` and `a_client_that_outlives_a_resume_reads_the_disks_again`, in `lockstep/tests/service/readers.rs`.
+Tests: `a_run_resumes_beside_a_reader_that_is_suspended` and the two after it, in `lockstep/tests/service/readers.rs`.

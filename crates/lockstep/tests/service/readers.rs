@@ -43,6 +43,19 @@ fn a_client_that_outlives_a_resume_reads_the_disks_again() {
 }
 
 #[test]
+fn a_reader_goes_on_with_its_values_while_another_opens_the_disks() {
+    let site = stopped_run();
+    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
+    let (mut archive, column) = (client::Archive::new(&cluster), volumes::Column::Output(0));
+    archive.progress(&[column]).unwrap();
+    site.ok("export --dir run --to 1");
+    let lock = std::fs::File::open(site.path("run/recorders/rec-0a/lock")).unwrap();
+    lock.lock().unwrap();
+    let series = archive.read(&[recorder::api::Span { column, from: 0, to: Some(50) }], false);
+    assert_eq!(series.unwrap()[0].values, [1_000_000; 50]);
+}
+
+#[test]
 fn a_reader_who_does_not_own_the_disks_leaves_no_file_of_its_own_there() {
     let site = stopped_run();
     let whole = site.ok("export --dir run");

@@ -280,6 +280,7 @@ impl<'a> Zone<'a> {
     }
 
     fn progress(&mut self, columns: &[Column], is_whole: bool) -> Result<Vec<Progress>, Error> {
+        self.disks.as_mut().map(Disks::refresh);
         let (progress, base, pruned) = self.ask(
             |recorders| recorders.progress(columns),
             |disks| {

@@ -35,10 +35,23 @@ impl Disks {
         Self { configs, opened: None }
     }
 
+    /// Has the next read open them again, if they have been written. Every other reader writes them too, so
+    /// this is only for counts, and for what has failed. Returns whether it did.
+    pub fn refresh(&mut self) -> bool {
+        self.opened.take_if(|it| !it.is_current()).is_some()
+    }
+
     /// Fails with [`Error::InUse`] while another process has the disks.
-    pub fn with<T>(&mut self, read: impl FnOnce(&Stopped) -> Result<T, Error>) -> Result<T, Error> {
-        let current = self.opened.take().filter(Stopped::is_current);
-        read(self.opened.insert(current.map_or_else(|| self.configs.open(), Ok)?))
+    pub fn with<T, E>(
+        &mut self,
+        read: impl Fn(&Stopped) -> Result<Result<T, E>, Error>,
+    ) -> Result<Result<T, E>, Error> {
+        if let Some(answer) = self.opened.as_ref().map(&read)
+            && (matches!(answer, Ok(Ok(_))) || !self.refresh())
+        {
+            return answer;
+        }
+        read(self.opened.insert(self.configs.open()?))
     }
 
     /// As they were last read.
