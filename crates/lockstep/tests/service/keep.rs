@@ -38,6 +38,16 @@ fn stop(site: &Sandbox, mut run: Background) -> u64 {
     floor(site, "run").unwrap()
 }
 
+/// Makes a change, and gives its tick. On a busy machine, a floor that is a second behind may overtake its replay.
+fn outrun_floor(site: &Sandbox, change: &str) -> u64 {
+    eventually("a change gets ahead of the floor", || {
+        let output = site.output(change);
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() || said.contains(" is gone"), "{said}");
+        String::from_utf8_lossy(&output.stdout).trim().parse().ok()
+    })
+}
+
 /// As the checker would.
 fn set_floor(site: &Sandbox, base: &volumes::Volume) {
     await_more(site, "run", "sum", 10);
@@ -162,9 +172,9 @@ fn plans_below_the_floor_leave_only_their_names_and_a_backup_keeps_them() {
     let model = fs::read_to_string(site.path("new.lus")).unwrap();
     let change = |number: u32, keep: &str| {
         site.write("new.lus", &format!("-- {number} {}\n{model}", "padding ".repeat(2_000)));
-        let tick = site.ok(&format!("change --dir run {NEW} {keep} --yes")).trim().parse::<u64>();
+        let tick = outrun_floor(&site, &format!("change --dir run {NEW} {keep} --yes"));
         await_more(&site, "run", "sum", 5);
-        tick.unwrap()
+        tick
     };
     let run = site.spawn(&format!("run {OLD} --random-inputs --dir run"));
     await_more(&site, "run", "sum", 60);
@@ -211,7 +221,7 @@ fn a_host_that_is_late_by_plans_which_have_been_dropped_follows_the_last() {
     let [_, _, late] = it.seats();
     it.kill(late);
     for _ in 0..3 {
-        let tick: u64 = it.ok(&format!("{CHANGE} --keep 1s")).trim().parse().unwrap();
+        let tick = outrun_floor(&it, &format!("{CHANGE} --keep 1s"));
         await_floor(&it, "client", tick + 200);
     }
     it.start(late);
