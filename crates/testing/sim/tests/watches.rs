@@ -416,6 +416,31 @@ fn drivers_that_disagree_all_over_a_large_controller_cost_one_round_trip_a_group
 }
 
 #[test]
+fn a_standby_catches_up_with_seventy_trains_a_second() {
+    for seed in 0..8 {
+        let mut track = Track::of(YARD, seed, true, [0.0, 15.0][seed as usize % 2]);
+        let mut random = SmallRng::seed_from_u64(seed);
+        // The scan at which each driver reports each train. They are up to 30 ms apart.
+        let scans = Vec::from_iter((0..512).map(|_| {
+            let first = random.random_range(0..700);
+            [(); 2].map(|()| first + random.random_range(0..4))
+        }));
+        for scan in 0..740 {
+            track.cluster.pause(STANDBY, (50..250).contains(&scan));
+            for (instance, driver) in track.drivers.iter_mut().flatten().enumerate() {
+                let reading = |input| Some((scans[input as usize][instance] == scan).into());
+                driver.scan(track.cluster.now_ns(), reading);
+            }
+            track.cluster.run_for(10 * MILLISECOND).unwrap();
+        }
+        track.run(1_000);
+        track.cluster.resign(HOME);
+        track.trains();
+        assert_eq!((0..512).filter(|&it| track.arrivals(it) != 1).count(), 0, "seed {seed}");
+    }
+}
+
+#[test]
 fn trains_all_over_a_large_controller_outlive_the_only_host_that_has_seen_them() {
     let mut track = Track::of(YARD, 1, true, 0.0);
     let has_train = |input| input % 37 == 0;

@@ -18,6 +18,7 @@
 
 use super::line::Line;
 use super::{LEASE, MAX_INPUTS};
+use core::ops::Range;
 use core::time::Duration;
 use quorum::{Epoch, Writer};
 use xxhash_rust::xxh3::xxh3_64;
@@ -27,7 +28,7 @@ const GROUP: usize = 25;
 /// In place of a group, for a question that has a digest in place of its inputs.
 const DIGEST: u64 = MAX_INPUTS.div_ceil(GROUP) as u64;
 /// The leader looks for that set among its trains as they were after each of so many scans with one.
-const LOOK_BACK: usize = 48;
+const LOOK_BACK: usize = 128;
 const GROUP_BITS: u32 = DIGEST.ilog2() + 1;
 const DIGEST_BITS: u32 = GROUP_BITS + GROUP as u32;
 const NUMBER_BITS: u32 = 13;
@@ -41,12 +42,12 @@ const HELD_GROUP_BITS: u32 = (MAX_INPUTS / HELD_GROUP).ilog2();
 const EPOCH_BITS: u32 = 10;
 /// Two drivers that read the safe value this close together have seen one train.
 const SAME_TRAIN: Duration = LEASE;
-/// The trains of one question are this close together. Of a train that only the standby has seen, the
-/// leader cannot tell that it came so much later than the first.
-const SPREAD: Duration = Duration::from_millis(50);
-/// The same while more than a `FEW` wait, so that the standby catches up across a slow network too.
-const WIDE_SPREAD: Duration = Duration::from_millis(250);
-const FEW: usize = 4;
+/// The trains of one question are this close together, for each that waits, so that a standby catches up.
+/// Of a train that only the standby has seen, the leader cannot tell that it came so much later than the first.
+const SPREAD: Duration = Duration::from_millis(20);
+const WIDEST_SPREAD: Duration = Duration::from_secs(1);
+/// A digest may differ only in where it ends. So another is tried after this many questions that name inputs.
+const BETWEEN_DIGESTS: u64 = 4;
 /// A question that is asked again counts if it comes within so many of the feeder's leases.
 const ROUND_TRIP_LEASES: u32 = 4;
 
@@ -210,8 +211,8 @@ pub(super) struct Questions {
     must_repeat: bool,
     /// Whether its question has been answered at this trigger.
     is_just_answered: bool,
-    /// The trains up to this time have been in a digest. Any that are left differ from the leader's.
-    digested: Duration,
+    /// After a digest that the leader has not taken, the number of the last question that may not be one.
+    names_until: u64,
 }
 
 impl Questions {
@@ -239,6 +240,9 @@ impl Questions {
         }
         self.is_just_answered = core::mem::take(&mut self.is_open);
         self.must_repeat = !answer.is_taken;
+        if self.must_repeat && self.shown.is_some_and(|own| own.group == DIGEST) {
+            self.names_until = self.number + BETWEEN_DIGESTS;
+        }
         let (logged, mut is_news) =
             (answer.unlogged.map(|it| self.number.saturating_sub(it)), false);
         for line in lines.iter_mut().filter(|line| line.is_pending()) {
@@ -279,14 +283,13 @@ impl Questions {
         }
         let has_train = |line: &Line| line.watch.train > line.pending;
         let trains = lines.iter().enumerate().filter(|(_, line)| has_train(line));
-        let spread = if trains.clone().count() > FEW { WIDE_SPREAD } else { SPREAD };
+        let spread = (SPREAD * trains.clone().count() as u32).clamp(SAME_TRAIN / 2, WIDEST_SPREAD);
         let oldest = trains.clone().map(|(at, it)| (it.watch.train, at / GROUP)).min();
         let (began, group) = oldest.unwrap_or((now, 0));
         let is_early = |line: &Line| has_train(line) && line.watch.train <= began + spread;
-        let is_digest = began > self.digested
+        let is_digest = self.number >= self.names_until
             && trains.clone().any(|(at, line)| is_early(line) && at / GROUP != group);
         let (group, since, mut inputs) = if is_digest {
-            self.digested = now.min(began + spread);
             (DIGEST, began, digest(lines, is_early))
         } else {
             let seen = trains.filter(|(at, _)| at / GROUP == group).map(|(_, it)| it.watch.seen);
@@ -376,16 +379,17 @@ impl Answers {
         lines: &mut [Line],
         clock: impl Fn() -> Duration,
     ) -> bool {
+        let requested =
+            self.answered.filter(|&it| question.is_prompt && heard <= it + self.longest_round_trip);
+        let passed = requested.unwrap_or(heard).saturating_sub(age_of(question.age));
         if question.group == DIGEST {
-            let is_taken = take_digest(question, heard, lines);
+            let latest = heard.saturating_sub(age_of(question.age)) + WIDEST_SPREAD;
+            let is_taken = take_digest(question.inputs, passed..latest, lines);
             if is_taken || lines.iter().all(|it| it.safe.is_none() || it.is_read_since(heard)) {
                 (self.is_taken, self.answered) = (Some(is_taken), Some(clock()));
             }
             return false;
         }
-        let requested =
-            self.answered.filter(|&it| question.is_prompt && heard <= it + self.longest_round_trip);
-        let passed = requested.unwrap_or(heard).saturating_sub(age_of(question.age));
         let is_missed = |at: usize, line: &Line| {
             question.names(at)
                 && line.safe.is_some()
@@ -412,13 +416,11 @@ impl Answers {
 }
 
 /// Whether the leader has had trains on just the inputs of a digest, which then count as told.
-fn take_digest(question: Question, heard: Duration, lines: &mut [Line]) -> bool {
-    let began = heard.saturating_sub(age_of(question.age));
-    let (earliest, mut later) =
-        (began.saturating_sub(SAME_TRAIN), began + WIDE_SPREAD + SAME_TRAIN);
+fn take_digest(wanted: u64, times: Range<Duration>, lines: &mut [Line]) -> bool {
+    let (earliest, mut later) = (times.start.saturating_sub(SAME_TRAIN), times.end + SAME_TRAIN);
     for _ in 0..LOOK_BACK {
         let is_in = move |line: &Line| earliest < line.untold && line.untold < later;
-        if digest(lines, is_in) == question.inputs {
+        if digest(lines, is_in) == wanted {
             lines.iter_mut().filter(|it| is_in(it)).for_each(Line::set_told);
             return true;
         }
