@@ -7,9 +7,19 @@ Found by model-run outside testing of [the first fix](w9-train-seen-only-by-stan
 | A standby was paused for 20 s. A train that only its driver saw came 3 s after one that both saw, and was never latched. | A question named all trains within a quarter of its age, and gave the oldest's. An age was also rounded up by 6%. | Its trains are within 50 ms of each other, and an age is within 0.4%. |
 | The same after 15 s, with trains in several groups. | A digest was of all that waited, at any distance in time. | It has the same limit. |
 | A change moved the controller while the standby was paused with such a train. | The leader's "clear" overruled the standby. | A train counts whoever holds it. The leader's word still counts for gaps. |
-| Where the drivers disagreed on many inputs, such trains came up to 2.4 s late, and a takeover meanwhile repeated those that waited. | Each group took a refused digest, an *again* and the question itself. | A digest is tried once. A question that follows any answer at once says so, and needs no *again*. |
+| Where the drivers disagreed on many inputs, such trains came up to 2.4 s late, and a takeover meanwhile repeated those that waited. | Each group took a refused digest, an *again* and the question itself. | A digest is tried once in five questions. A question that follows any answer at once says so, and needs no *again*. |
 
-With 50 ms for each round trip, a standby of a busy controller would never catch up across a slow network, and each `switch` would repeat its backlog. So the limit is 250 ms while more than four trains wait.
+With 50 ms for each round trip, a standby of a busy controller would never catch up across a slow network, and each `switch` would repeat its backlog. So the limit is 20 ms for each train that waits, up to 1 s.
+
+We first had 250 ms, and tried each digest only once. At 70 trains a second, two drivers that agree still order the trains at a digest's end differently, and the standby never recovered from a pause.
+
+One controller with 500 inputs and about 2,080 trains in 30 s, one run of each, side by side on a machine with a load of 200:
+
+| Trains that only one driver reports | Faults | Repeated before, after | Merged with the next, or lost |
+|---|---|---|---|
+| none | switches, pauses, stops, changes | 221, 8 | 0, 1 |
+| 30% | switches, pauses, restarts | 843, 340 | 19, 1 |
+| 30% | none | 0, 0 | 153, 32 |
 
 | Also thought of | Why not |
 |---|---|
@@ -19,13 +29,15 @@ With 50 ms for each round trip, a standby of a busy controller would never catch
 
 ## What is left
 
-A train that only the standby's driver saw is still taken for one up to 350 ms before it on the same input, while the standby is behind. 0.2% of its age is the crystals' difference, which nothing can take out.
+A train that only the standby's driver saw is still taken for one up to 1.1 s before it on the same input, while 50 others wait to be told. 0.2% of its age is the crystals' difference, which nothing can take out.
+
+Drivers that disagree 20 times a second still leave the standby seconds behind on a busy machine. A note has 63 bits, and stored plans fix the size of its cell.
 
 ## Cost
 
-The finer age took the bits of seven inputs, so a group has 25. A standby that was away needs a round trip for each 250 ms in which trains came. A move repeats a train that is logged if its standby has no receipt, as a takeover does.
+The finer age took the bits of seven inputs, so a group has 25. A standby that was away needs a round trip for each such span in which trains came. A move repeats a train that is logged if its standby has no receipt, as a takeover does.
 
 ## Tests
 
-`a_train_that_the_standby_tells_of_late_is_not_taken_for_an_earlier_one` and `drivers_that_disagree_all_over_a_large_controller_cost_one_round_trip_a_group` in `crates/testing/sim/tests/watches.rs`, and
+`a_train_that_the_standby_tells_of_late_is_not_taken_for_an_earlier_one`, `a_standby_catches_up_with_seventy_trains_a_second` and `drivers_that_disagree_all_over_a_large_controller_cost_one_round_trip_a_group` in `crates/testing/sim/tests/watches.rs`, and
 `so_does_one_that_a_standby_has_not_told_its_leader_of` in `crates/lockstep/tests/field/moves.rs`.

@@ -20,9 +20,11 @@ wait, but a standby that has been out of service can win the race at a resume to
 
 Handing over at once would move the lead after every stop with a train in it. It would also replay the trains of a standby that had been out of service.
 
+We took a standby that asks nothing new to have told all. Among many trains it never falls quiet, so a question about later trains counts too.
+
 ## What is left
 
-It latches them after 2.4 s if the other instance is not back, or has a gap.
+It latches them after 2.4 s if the other instance is not back, and at once if that has a gap.
 
 ## Cost
 
@@ -30,4 +32,4 @@ After such a resume the instance that led last leads again. After any start with
 
 ## Test
 
-`a_resume_repeats_no_train_from_an_instances_absence_and_loses_none` in `crates/testing/sim/tests/watches.rs`.
+`a_resume_repeats_no_train_from_an_instances_absence_and_loses_none` and the next two in `crates/testing/sim/tests/watches.rs`.

@@ -324,6 +324,32 @@ fn a_resume_repeats_no_train_from_an_instances_absence_and_loses_none() {
 }
 
 #[test]
+fn a_standby_that_is_busy_or_has_a_gap_does_not_hold_up_a_home_with_an_old_train() {
+    for has_gap in [false, true] {
+        let mut track = Track::new(1, true, 0.0);
+        track.cluster.kill(HOME);
+        track.run(1_000);
+        track.train(100);
+        track.run(3_000);
+        let recorders = (0..3).map(recorder);
+        recorders.clone().chain([STANDBY]).for_each(|node| track.cluster.kill(node));
+        if has_gap {
+            track.cluster.cut_power(STANDBY);
+            track.drivers[1] = Some(track.cluster.driver(STANDBY, 0));
+        }
+        track.run(500);
+        let before = track.input(0).values.len();
+        recorders.chain([HOME, STANDBY]).for_each(|node| track.cluster.start(node));
+        for _ in 0..15 {
+            report(&mut track, &[0, 1], |input| input == 1);
+            track.run(90);
+        }
+        assert!(track.input(0).values.len() > before + 10, "{has_gap}");
+        assert!(track.trains()[0] == 1 || has_gap);
+    }
+}
+
+#[test]
 fn a_home_whose_standby_does_not_come_back_latches_what_it_holds() {
     let mut track = Track::new(1, true, 0.0);
     [HOME, STANDBY].into_iter().for_each(|node| track.cluster.kill(node));

@@ -8,7 +8,7 @@
 //! since the driver may have been held up with it.
 
 use super::cells::{INPUTS_PER_CELL, Point, READ_ATTEMPTS, Receipt, Shape, take_time};
-use super::line::Line;
+use super::line::{LONG_AGO, Line};
 use super::question::{Answers, Questions, Word};
 use super::silence::show_beat;
 use super::{FieldImage, PROBATION};
@@ -160,12 +160,14 @@ impl Inputs {
         self.steady =
             (word, if word == self.steady.0 { self.steady.1.saturating_add(1) } else { 0 });
         // A train that the standby tells of is in no log, so it need not take over for that one.
-        let has_told_all = self.steady.1 > self.patience;
+        let has_told_all =
+            self.steady.1 > self.patience || word.question().is_some_and(|it| it.age() < LONG_AGO);
+        let has_gap = word.question().is_some() && !word.is_whole;
         let is_outdone = word.is_whole
             && other != self.unanswered
             && other.is_some_and(|other| other.lacks.inputs < unsound);
         for line in self.lines.iter_mut().filter(|line| line.is_unwatched()) {
-            let is_awaited = is_outdone || self.unheard > 0 || line.is_doubted();
+            let is_awaited = is_outdone || self.unheard > 0 || line.is_doubted() && !has_gap;
             line.defers = is_awaited && line.deferred < ELECTION * self.patience;
             if is_outdone && line.deferred == ELECTION * self.patience {
                 self.unanswered = other;

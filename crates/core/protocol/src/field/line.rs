@@ -7,7 +7,7 @@ use core::time::Duration;
 /// The seat of the inputs that no driver has.
 const NO_SEAT: u8 = MAX_DRIVERS as u8;
 /// Only a train from before this is doubted, so that a quick restart or change waits for no standby.
-const LONG_AGO: Duration = Duration::from_secs(2);
+pub(super) const LONG_AGO: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Line {

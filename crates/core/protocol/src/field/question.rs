@@ -154,6 +154,11 @@ impl Word {
 }
 
 impl Question {
+    /// No train that the standby has yet to tell of is older.
+    pub fn age(self) -> Duration {
+        age_of(self.age)
+    }
+
     fn body(self) -> u64 {
         let subject = match self.group {
             DIGEST => self.inputs << 1 | 1,
@@ -381,9 +386,9 @@ impl Answers {
     ) -> bool {
         let requested =
             self.answered.filter(|&it| question.is_prompt && heard <= it + self.longest_round_trip);
-        let passed = requested.unwrap_or(heard).saturating_sub(age_of(question.age));
+        let passed = requested.unwrap_or(heard).saturating_sub(question.age());
         if question.group == DIGEST {
-            let latest = heard.saturating_sub(age_of(question.age)) + WIDEST_SPREAD;
+            let latest = heard.saturating_sub(question.age()) + WIDEST_SPREAD;
             let is_taken = take_digest(question.inputs, passed..latest, lines);
             if is_taken || lines.iter().all(|it| it.safe.is_none() || it.is_read_since(heard)) {
                 (self.is_taken, self.answered) = (Some(is_taken), Some(clock()));
