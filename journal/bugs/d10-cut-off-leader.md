@@ -27,4 +27,4 @@ Such a takeover takes 2.5 to 4 s. Until then, inputs of a silent feeder have the
 
 ## Tests
 
-`crates/testing/sim/tests/cuts.rs`. Three of its cases guard against handing over in vain.
+`crates/testing/sim/tests/cuts.rs`. Five of its six tests fail without the comparison, and the other guards against handing over in vain.

@@ -60,6 +60,8 @@ pub struct Summary {
     pub hold: Option<u64>,
     /// What it has no driver for. A standby counts what it had none for in the last 200 ms too.
     pub lacks: quorum::Lacks,
+    /// Whether its watch has had a break, for which it would latch a safe value.
+    pub holds_gap: bool,
     /// Since its host made its port: the safe values that it has latched in place of a reading, and
     /// how often its drivers' lamps have fallen to theirs.
     pub substitutes: u64,

@@ -280,6 +280,10 @@ impl ProcessIo {
         Note { lacks, question, lamps: self.outputs.written(), ..Note::default() }
     }
 
+    pub fn holds_gap(&self) -> bool {
+        self.inputs.holds_gap()
+    }
+
     pub fn falls(&self) -> u64 {
         self.outputs.falls()
     }

@@ -483,6 +483,26 @@ fn trains_all_over_a_large_controller_outlive_the_only_host_that_has_seen_them()
 }
 
 #[test]
+fn a_standby_with_a_new_driver_says_so_for_as_long_as_it_would_give_the_lead_back() {
+    let holds_gap = |track: &Track, it| track.cluster.health_of(it).unwrap().summary.holds_gap;
+    let mut track = stalled(1, true);
+    track.drivers[1] = None;
+    track.train(300);
+    track.drivers[1] = Some(track.cluster.driver(STANDBY, 0));
+    track.run(2_000);
+    assert_eq!([HOME, STANDBY].map(|it| holds_gap(&track, it)), [false, true]);
+    track.cluster.resign(HOME);
+    track.run(2_000);
+    assert!(track.leads(HOME));
+
+    track.cluster.wake_all();
+    track.run(2_000);
+    assert!(!holds_gap(&track, STANDBY));
+    track.cluster.resign(HOME);
+    assert_eq!((track.trains(), track.leads(STANDBY)), ([1, 0], true));
+}
+
+#[test]
 fn a_dead_standby_is_waited_for_only_once() {
     let mut track = Track::new(1, true, 0.0);
     track.cluster.kill(STANDBY);

@@ -183,6 +183,11 @@ impl Inputs {
         (self.lacks, self.word.bits())
     }
 
+    /// Whether an input that it reads has a gap with no receipt.
+    pub fn holds_gap(&self) -> bool {
+        self.lines.iter().any(|line| line.blind == 0 && !line.watch.gap.is_zero())
+    }
+
     /// For an engine that has just taken over the log, in which uncommitted latches may be lost.
     pub fn connect(
         &mut self,
