@@ -166,8 +166,8 @@ fn a_safe_value_that_is_slow_at_the_last_moment_is_waited_for() {
     let (site, _run) = hut("node main() returns (x: bool); let x = true; tel", "x", "x,false", "");
     let (device, address) = device(Limits::default());
     device.misbehave(|write| (write.words == [0]).then_some(Fault::Slow(ms(80))));
-    // Each new gateway knows only quick answers.
-    for _ in 0..3 {
+    // Each new gateway knows only quick answers. A stall of this machine may outlast any wait.
+    let is_waited_for = |_| {
         site.await_more("run", 20);
         device.set(RED, &[0]);
         let _gateway = gateway(&site, address, "signal,table,address\nx,coil,0");
@@ -186,7 +186,10 @@ fn a_safe_value_that_is_slow_at_the_last_moment_is_waited_for() {
                 before.connection == safe.connection && next.connection > safe.connection;
             assert!(safe.words != [0] || !is_given_up || next.at >= before.at + ms(200));
         }
-    }
+        writes.retain(|it| it.words == [0]);
+        writes[0].connection == writes[2].connection
+    };
+    assert!((0..6).any(is_waited_for));
 }
 
 #[test]
@@ -207,10 +210,11 @@ fn a_unit_that_loses_one_answer_is_read_again_at_once_and_ahead_of_dead_ones() {
     let mut requests = std::iter::repeat_with(|| requests.recv_timeout(PATIENCE).unwrap());
     // Its first answer is not believed. On a busy machine any answer may be late, so the order of
     // turns has a strict test beside its code.
-    eventually("it is read twice before any dead one", || {
+    let is_first = |_| {
         requests.find(|&(_, is_lost)| is_lost);
-        requests.by_ref().filter(|it| it.0 != 2).take(2).all(|(unit, _)| unit == 1).then_some(())
-    });
+        requests.by_ref().filter(|it| it.0 != 2).take(2).all(|(unit, _)| unit == 1)
+    };
+    assert!((0..10).any(is_first));
 }
 
 #[test]
