@@ -2,6 +2,7 @@
 
 use crate::fixture::{copy, sandbox};
 use crate::support::{Sandbox, eventually, is_alive, signal};
+use recorder::api::Span;
 use rustix::process::Signal;
 use std::fs;
 use std::process::Output;
@@ -49,8 +50,10 @@ fn outlast_the_loss_of_the_longest_disk(gathered: &[&str]) {
     let data = |root: &str, name: &str| site.path(&format!("{root}/hosts/{name}/data"));
     gathered.iter().for_each(|name| copy(&data("bundles", name), &data("gathered", name)));
     fs::remove_dir_all(data("bundles", "west")).unwrap();
-    let (left, has_all) = (lengths(&site, "bundles"), gathered.len() == HOSTS.len());
-    let is_left = |inputs: &str| inputs.starts_with(&seen) && inputs.lines().count() <= 1 + left[0];
+    let ([inputs, outputs], has_all) = (whole(&site, "bundles"), gathered.len() == HOSTS.len());
+    let rows = inputs.iter().enumerate().map(|(tick, &x)| format!("{tick},{}\n", x as i64));
+    let left = format!("tick,x\n{}", String::from_iter(rows));
+    let is_left = |shown: &str| shown.starts_with(&seen) && left.starts_with(shown);
     (0..2).for_each(|_| assert!(is_left(&certain(&site, "gathered"))));
     site.ok("verify --dir gathered");
     if has_all {
@@ -58,7 +61,7 @@ fn outlast_the_loss_of_the_longest_disk(gathered: &[&str]) {
         assert!(is_left(&site.ok("export --dir copy --inputs")));
     }
     // A controller that was starved may have latched nothing more.
-    if lengths(&site, "gathered")[1] > left[1] {
+    if whole(&site, "gathered")[1].len() > outputs.len() {
         let (code, said) = if has_all { (0, "left out as not saved") } else { (1, IN_DOUBT) };
         for command in ["export", "replay", "watch", "backup --out other"] {
             site.expect(code, said, &format!("{command} --dir gathered"));
@@ -68,13 +71,15 @@ fn outlast_the_loss_of_the_longest_disk(gathered: &[&str]) {
 
 const IN_DOUBT: &str = "may or may not have been saved";
 
-/// How many inputs and outputs the hosts would go on with, on these disks.
-fn lengths(site: &Sandbox, dir: &str) -> [usize; 2] {
+/// The inputs and outputs that the hosts would go on with, on these disks.
+fn whole(site: &Sandbox, dir: &str) -> [Vec<u64>; 2] {
     let cluster = deploy::Cluster::open(&site.path(dir)).unwrap();
     let mut archive = client::Archive::new(&cluster);
     archive.counts_lone_ends = true;
-    let all = archive.progress(&[Column::Input(0), Column::Output(0)]).unwrap();
-    [0, 1].map(|it| all[it].next.unwrap() as usize)
+    [Column::Input(0), Column::Output(0)].map(|column| {
+        let to = archive.progress(&[column]).unwrap()[0].next;
+        archive.read(&[Span { column, from: 0, to }], false).unwrap().remove(0).values
+    })
 }
 
 /// All inputs, or those that a refusal names as certain.

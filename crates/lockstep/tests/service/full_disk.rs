@@ -1,4 +1,4 @@
-use crate::support::Sandbox;
+use crate::support::{Sandbox, eventually, is_alive};
 use crate::{RUN, site};
 
 /// What a script prints that reads `small/run`.
@@ -16,15 +16,30 @@ fn a_run_that_was_killed_is_read_on_a_disk_with_no_room() {
     let run = site.spawn(&format!("run {RUN} --random-inputs --dir run"));
     crate::await_more(&site, "run", "ring", 10);
     let seen = site.ok("export --dir run");
+    let nodes = run.children();
     drop(run);
+    eventually("all are dead", || (!nodes.iter().any(|&pid| is_alive(pid))).then_some(()));
     let Some(shown) = on_a_full_disk(&site, READ) else { return };
-    // With no room, a tick that only one disk has cannot become saved.
+    // With no room, a tick that only one disk has cannot become saved. All that outlasts any one's loss is shown.
+    let without = ["a", "b", "c"].map(|seat| {
+        let script = format!("cp -a run {seat}; rm -r {seat}/recorders/rec-0{seat}");
+        let mut copy = std::process::Command::new("sh");
+        assert!(
+            copy.current_dir(site.path(".")).args(["-ec", &script]).status().unwrap().success()
+        );
+        site.ok(&format!("export --dir {seat}"))
+    });
     let all = site.ok("export --dir run");
-    for name in all.lines().next().unwrap().split(',') {
-        let [seen, shown, all] = [&seen, &shown, &all].map(|trace| {
+    for name in all.lines().next().unwrap().split(',').skip(1) {
+        let values = |trace| {
             Vec::from_iter(crate::column(trace, name).into_iter().filter(|it| !it.is_empty()))
-        });
-        assert!(shown.starts_with(&seen) && all.starts_with(&shown), "{name}");
+        };
+        let lasting = without.iter().map(|it| values(it)).min_by_key(Vec::len).unwrap();
+        assert_eq!(values(&shown), lasting, "{name}");
+        assert!(
+            lasting.starts_with(&values(&seen)) && values(&all).starts_with(&lasting),
+            "{name}"
+        );
     }
 }
 

@@ -43,7 +43,7 @@ fn a_client_that_outlives_a_resume_reads_the_disks_again() {
 }
 
 #[test]
-fn a_reader_goes_on_with_its_values_while_another_opens_the_disks() {
+fn a_reader_goes_on_while_another_opens_the_disks() {
     let site = stopped_run();
     let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
     let (mut archive, column) = (client::Archive::new(&cluster), volumes::Column::Output(0));
@@ -53,6 +53,7 @@ fn a_reader_goes_on_with_its_values_while_another_opens_the_disks() {
     lock.lock().unwrap();
     let series = archive.read(&[recorder::api::Span { column, from: 0, to: Some(50) }], false);
     assert_eq!(series.unwrap()[0].values, [1_000_000; 50]);
+    assert_eq!(archive.progress(&[column]).unwrap()[0].next, Some(50));
 }
 
 #[test]

@@ -35,8 +35,8 @@ impl Disks {
         Self { configs, opened: None }
     }
 
-    /// Has the next read open them again, if they have been written. Every other reader writes them too, so
-    /// this is only for counts, and for what has failed. Returns whether it did.
+    /// Has the next read open them again, if they have been written. A value never changes, so this is only
+    /// for counts, and for what has failed. Returns whether it did.
     pub fn refresh(&mut self) -> bool {
         self.opened.take_if(|it| !it.is_current()).is_some()
     }

@@ -114,7 +114,10 @@ impl Journal {
         // After a kill, the last record may be only in the kernel's cache. After a failed fsync the
         // kernel even takes it for written, so it is written again and not only synced.
         let mut journal = Self { next, halves, seed, written, buffer: Vec::new() };
+        let written_at = journal.halves[0].file.metadata().and_then(|it| it.modified());
         journal.append(&last[HEADER..])?;
+        // It has no new record, so other readers of a stopped zone need not open it again.
+        let _ = written_at.and_then(|time| journal.halves[0].file.set_modified(time));
         Ok(journal)
     }
 
