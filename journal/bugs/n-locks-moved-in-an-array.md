@@ -8,6 +8,9 @@ Found by model-run outside testing. 0.4.0 has it too.
   element that behaves otherwise and is shown under another name.
 - **A wrong first version** left out new state that no stream reads. Its old state then looked dropped, which tripled the refusals of single edits. And an unread element could keep the
   lock that its neighbour should have had.
+- **The second version** looked only within a tick, and as far back as it could. The random test then found locks that were swapped in silence beside an edited `pre` on the way, or where
+  each lock reads all routes. So sources are compared at four depths. A search that was merely cut off at its limit saw moves at that edge, and refused plain edits of the
+  generated railways. Such a search now counts for nothing, nor does a constant unless something is tested for it: a limit of 15 had passed for section 15.
 - **What it cannot know.** `[a, c]` to `[a, d]`, with no other name changed, is a change of one argument. The element keeps its state, as the manual says.
 - **Cost.** Three in four random moves of routes are refused, and the rest are carried rightly. [The other shares](../../docs/performance.md) hardly moved.
 

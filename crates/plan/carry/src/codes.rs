@@ -73,7 +73,7 @@ impl Constants {
 
     fn of(graph: &Graph, atoms: &Atoms, loose: &Numbered<Class>, memory: u32) -> Self {
         let (mut all, start) = (Self::default(), graph.leaf_of(memory));
-        let origins = nearest(start, NEAREST, |leaf| passed_on(graph, leaf).iter().copied());
+        let origins = nearest([start], NEAREST, |leaf| passed_on(graph, leaf).iter().copied());
         for &leaf in &origins {
             let constants = passed_on(graph, leaf).iter().filter_map(|&it| graph.constant(it));
             match graph.rules[leaf] {
@@ -86,7 +86,7 @@ impl Constants {
             }
         }
         let readers = |leaf: Leaf| graph.readers(leaf).iter().copied();
-        let holders = nearest(graph.memories[memory].of, NEAREST, |leaf| {
+        let holders = nearest([graph.memories[memory].of], NEAREST, |leaf| {
             readers(leaf).filter(move |&it| passed_on(graph, it).contains(&leaf))
         });
         for test in holders.into_iter().flat_map(readers) {
@@ -94,7 +94,8 @@ impl Constants {
                 graph.rules[test]
                 && let Some(constant) = sides.into_iter().find_map(|it| graph.constant(it))
             {
-                let decided = nearest(test, NEAREST, readers).into_iter().find_map(|it| atoms[it]);
+                let decided =
+                    nearest([test], NEAREST, readers).into_iter().find_map(|it| atoms[it]);
                 all.tested.insert((decided.unwrap_or(Leaf::MAX), constant));
             }
         }

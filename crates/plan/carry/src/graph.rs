@@ -268,7 +268,7 @@ impl Graph {
     /// Whether a leaf reads its own past, by way of leaves that all pass.
     pub fn reads_itself(&self, leaf: Leaf, passes: impl Fn(Leaf) -> bool) -> bool {
         let reads = |it| self.reads(it).iter().copied().filter(|&it| passes(it));
-        nearest(leaf, usize::MAX, reads).into_iter().any(|it| self.reads(it).contains(&leaf))
+        nearest([leaf], usize::MAX, reads).into_iter().any(|it| self.reads(it).contains(&leaf))
     }
 
     pub fn has_varying_argument(&self, call: u32) -> bool {
@@ -359,15 +359,16 @@ impl Graph {
     }
 }
 
-/// `root` and the leaves that the fewest steps lead to from it, `count` in all at most.
+/// `roots` and the leaves that the fewest steps lead to from them, until there are `count`.
 pub fn nearest<I: Iterator<Item = Leaf>>(
-    root: Leaf,
+    roots: impl IntoIterator<Item = Leaf>,
     count: usize,
     steps: impl Fn(Leaf) -> I,
 ) -> Vec<Leaf> {
-    let (mut all, mut seen, mut done) = (vec![root], FxHashSet::from_iter([root]), 0);
+    let (mut seen, mut done) = (FxHashSet::default(), 0);
+    let mut all = Vec::from_iter(roots.into_iter().filter(|&it| seen.insert(it)));
     while let Some(&leaf) = all.get(done) {
-        let room = count - all.len();
+        let room = count.saturating_sub(all.len());
         all.extend(steps(leaf).filter(|&it| seen.insert(it)).take(room));
         done += 1;
     }

@@ -1,21 +1,31 @@
 //! Old values that keep their names, while what they are computed from has moved to other state.
 //!
 //! In `y[i] = Latch(x[i])`, each call keeps its home and its argument when `x = [a, b]` becomes
-//! `x = [b, a]`. So names do not count here. A value's *sources* are the behaviours that both models have
-//! among all that it reads within a tick, and the old memories there.
+//! `x = [b, a]`. So an element's name does not count here. A value's *sources* are the behaviours that both
+//! models have among all that it reads, and the old memories there.
 
-use crate::classes::Class;
+use crate::classes::{Atoms, Class};
 use crate::graph::{Graph, Variable, nearest};
 use crate::mapping::{Mapping, Source};
 use crate::numbered::{Both, Numbered};
 use crate::rivals::{Dispute, Readers, Rival};
 use crate::{Question, Reason};
+use lustre::Binary;
 use rayon::prelude::*;
 use reference::rule::{Leaf, Rule};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-/// Sources are looked for among this many of the nearest leaves.
+/// A search for sources gives up at this many leaves.
 const NEAREST: usize = 256;
+
+/// How far back sources are looked for. Each depth sees moves that the others miss.
+#[derive(Clone, Copy)]
+struct Depth {
+    /// At the main node's old variables that are in no array. Further back, all locks may read all routes.
+    ends_at_names: bool,
+    /// One `pre`, as that may be new or edited.
+    passes_delays: bool,
+}
 
 /// A leaf whose last value a memory holds, or is worked out from.
 #[derive(Clone, Copy)]
@@ -83,8 +93,13 @@ impl Mapping {
                 all.old.len() as u32 - 1
             })
         };
+        // A `pre` that is edited in place has given nothing away.
+        let edited = self.pres().filter(|&it| self.sources[it] == Source::WorkedOut);
+        let edited = edited.filter_map(|it| both.new_home(graphs.new.home_of_memory(it)).atom);
+        let edited = FxHashSet::from_iter(edited);
         for (memory, it) in graphs.old.memories.numbered() {
-            if !graphs.old.is_arrow(memory) {
+            let owner = both.old_home(graphs.old.home_of_memory(memory)).atom;
+            if !graphs.old.is_arrow(memory) && owner.is_none_or(|it| !edited.contains(&it)) {
                 number(Remembered { leaf: it.next, memory: Some(memory) });
             }
         }
@@ -92,7 +107,9 @@ impl Mapping {
         for memory in self.pres() {
             for (leaf, old) in self.pasts(memory) {
                 all.new.push(Remembered { leaf, memory: Some(memory) });
-                partners.push(old.map(|leaf| number(Remembered { leaf, memory: None })));
+                let memory =
+                    self.matches.old(memory).filter(|_| self.sources[memory] != Source::WorkedOut);
+                partners.push(old.map(|leaf| number(Remembered { leaf, memory })));
             }
         }
         let is_doubted = |(new, partner): (u32, &Option<u32>)| {
@@ -106,21 +123,31 @@ impl Mapping {
         let had = FxHashSet::from_iter(both.behaviours.old.iter().copied());
         let common = both.behaviours.new.iter().copied().filter(|it| had.contains(it));
         let common = FxHashSet::from_iter(common);
-        let of_old = |leaf: Leaf| {
+        // An old memory or variable is a source even if it behaves otherwise now.
+        let of_old = |leaf: Leaf, is_end: bool| {
             let class = both.behaviours.old[leaf];
-            (matches!(graphs.old.rules[leaf], Rule::Memory(_)) || common.contains(&class))
+            (is_end || matches!(graphs.old.rules[leaf], Rule::Memory(_)) || common.contains(&class))
                 .then_some(class)
         };
-        let of_new = |leaf: Leaf| match graphs.new.rules[leaf] {
+        let of_new = |leaf: Leaf, is_end: bool| match graphs.new.rules[leaf] {
+            _ if is_end => of_old(both.pairs.atoms.new[leaf]?, true),
             Rule::Memory(memory) if let Some(old) = self.matches.old(memory) => {
-                of_old(graphs.old.leaf_of(old))
+                of_old(graphs.old.leaf_of(old), false)
             }
             _ => common.get(&both.behaviours.new[leaf]).copied(),
         };
-        let sources = Both {
-            old: sources(graphs.old, &all.old, of_old),
-            new: sources(graphs.new, &all.new, of_new),
-        };
+        let depths = [true, false].map(|ends_at_names| {
+            [false, true].map(|passes_delays| Depth { ends_at_names, passes_delays })
+        });
+        let disputes = depths.into_iter().flatten().flat_map(|depth| {
+            let sources = Both {
+                old: depth.sources(graphs.old, &both.pairs.atoms.old, &all.old, of_old),
+                new: depth.sources(graphs.new, &both.pairs.atoms.new, &all.new, of_new),
+            };
+            let sources = where_complete(sources, &partners);
+            // What is only paired by its name is no evidence that names are right.
+            Readers { sources, partners: &partners }.disputes(|it| common.contains(&it))
+        });
         let name = |graph: &Graph, it: Remembered| match it.memory {
             None => graph.variable(it.leaf).expect("an atom is a variable").path.clone(),
             Some(memory) => graph.name_of_memory(memory),
@@ -138,11 +165,8 @@ impl Mapping {
             is_live(new).is_some()
                 || matches!(rival, Rival::New(it) if is_live(it).is_some_and(&is_open))
         };
-        // A memory that is only paired by its name is no evidence that names are right.
-        let readers = Readers { sources, partners };
-        let disputes = readers.disputes(|it| common.contains(&it)).into_iter();
         disputes
-            .filter(|it| is_doubted((it.new, &readers.partners[it.new])))
+            .filter(|it| is_doubted((it.new, &partners[it.new])))
             .filter(matters)
             .map(question)
             .collect()
@@ -165,7 +189,6 @@ impl Mapping {
 
 /// For each element of an array, the variables of its instance that copy it and are in no array.
 fn names_of_elements(graph: &Graph) -> FxHashMap<Leaf, Vec<&Variable>> {
-    let is_element = |it: &Variable| it.split_path().1.contains('[');
     let mut names: FxHashMap<_, Vec<_>> = FxHashMap::default();
     for name in graph.variables.iter().filter(|it| !is_element(it)) {
         let copied = graph.copied(name.leaf).filter_map(|it| graph.variable(it));
@@ -176,17 +199,62 @@ fn names_of_elements(graph: &Graph) -> FxHashMap<Leaf, Vec<&Variable>> {
     names
 }
 
-fn sources(
-    graph: &Graph,
-    all: &[Remembered],
-    source: impl Fn(Leaf) -> Option<Class> + Sync,
-) -> Numbered<Vec<Class>> {
-    let of_one = |it: &Remembered| {
-        let read = nearest(it.leaf, NEAREST, |leaf| graph.rules[leaf].operands().iter().copied());
-        let mut sources = Vec::from_iter(read.into_iter().filter_map(&source));
-        sources.sort_unstable();
-        sources.dedup();
-        sources
-    };
-    Numbered(all.par_iter().map(of_one).collect())
+/// A pair has no sources if either search gave up. An edit would seem to move those at its edge.
+fn where_complete(
+    Both { mut old, mut new }: Both<Numbered<Option<Vec<Class>>>>,
+    partners: &Numbered<Option<u32>>,
+) -> Both<Numbered<Vec<Class>>> {
+    let pairs = || partners.numbered().filter_map(|(new, old)| Some((new, (*old)?)));
+    pairs().filter(|it| new[it.0].is_none()).for_each(|it| old[it.1] = None);
+    pairs().filter(|it| old[it.1].is_none()).for_each(|it| new[it.0] = None);
+    Both { old, new }.map(|all| all.0.into_iter().map(Option::unwrap_or_default).collect())
+}
+
+fn is_element(variable: &Variable) -> bool {
+    variable.split_path().1.contains('[')
+}
+
+impl Depth {
+    /// `source` is also told whether a leaf is a variable at which the search ends.
+    fn sources(
+        self,
+        graph: &Graph,
+        atoms: &Atoms,
+        all: &[Remembered],
+        source: impl Fn(Leaf, bool) -> Option<Class> + Sync,
+    ) -> Numbered<Option<Vec<Class>>> {
+        let memories = (0..graph.memories.len() as u32).map(|it| graph.leaf_of(it));
+        let varies = graph.downstream((0..graph.input_count).chain(memories));
+        let of_one = |&Remembered { leaf: root, .. }: &Remembered| {
+            let is_end = |leaf: Leaf| {
+                self.ends_at_names
+                    && atoms[leaf].is_some()
+                    && graph.variable(leaf).is_some_and(|it| it.instance == 0 && !is_element(it))
+                    && leaf != root
+                    && !graph.copied(root).any(|it| it == leaf)
+            };
+            let operands = |leaf: Leaf| {
+                graph.rules[leaf].operands().iter().copied().filter(move |_| !is_end(leaf))
+            };
+            let search =
+                |roots| Some(nearest(roots, NEAREST, operands)).filter(|it| it.len() < NEAREST);
+            let mut read = search(vec![root])?;
+            if self.passes_delays {
+                let delayed = read.iter().filter(|&&it| matches!(graph.rules[it], Rule::Memory(_)));
+                let delayed = Vec::from_iter(delayed.map(|&it| graph.reads(it)[0]));
+                read.extend(search(delayed)?);
+            }
+            // A constant may name a route where it is tested for. Elsewhere, equal ones are a coincidence.
+            let tested = read.iter().flat_map(|&it| match &graph.rules[it] {
+                Rule::Binary(Binary::Eq(_) | Binary::Ne(_), sides) => &sides[..],
+                _ => &[],
+            });
+            let read = read.iter().filter(|&&it| varies[it]).chain(tested);
+            let mut sources = Vec::from_iter(read.filter_map(|&it| source(it, is_end(it))));
+            sources.sort_unstable();
+            sources.dedup();
+            Some(sources)
+        };
+        Numbered(all.par_iter().map(of_one).collect())
+    }
 }

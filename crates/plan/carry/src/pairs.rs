@@ -224,7 +224,8 @@ impl Pairs {
                 Rival::New(it) => Rival::New(siblings.new[it as usize]),
             },
         };
-        let moved = Readers { sources, partners }.disputes(|_| true).into_iter().map(of_calls);
+        let moved =
+            Readers { sources, partners: &partners }.disputes(|_| true).into_iter().map(of_calls);
         moved.chain(self.wrappers(graphs, siblings)).collect()
     }
 

@@ -25,14 +25,14 @@ pub enum Rival {
     New(u32),
 }
 
-pub struct Readers<S> {
+pub struct Readers<'a, S> {
     /// What each reads, in ascending order.
     pub sources: Both<Numbered<Vec<S>>>,
     /// The old one that each new one is taken for.
-    pub partners: Numbered<Option<u32>>,
+    pub partners: &'a Numbered<Option<u32>>,
 }
 
-impl<S: Copy + Ord + Hash> Readers<S> {
+impl<S: Copy + Ord + Hash> Readers<'_, S> {
     /// A rival has taken a source from a pair, or given it one. It has either traded with the pair, or has
     /// as many sources in common with one of the two as those have with each other. Only a source that
     /// `is_sure` speaks for the pair.

@@ -74,3 +74,15 @@ fn each_limit_and_length_changes_unaided() {
         assert_eq!(run.listing(&new).afresh, [""; 0], "{line}");
     }
 }
+
+#[test]
+fn logic_and_limits_change_together_unaided_where_sections_read_each_other_within_a_tick() {
+    for kind in [Kind::Ring, Kind::Mesh, Kind::Emergency, Kind::Clique] {
+        let old = Railway::new(kind, 2 * SECTIONS, 1).unwrap().model();
+        let new = (old.replace("CLEAR_TICKS = 10", "CLEAR_TICKS = 15"))
+            .replace("if not clear then InUse", "if not clear or heard.authority < 0 then InUse")
+            .replace("ready and not occupied then", "not occupied then")
+            .replace("so_far.train or next.train", "next.train or so_far.train");
+        assert_eq!(after(&old, ";;").listing(&new).afresh, [""; 0], "{kind:?}");
+    }
+}

@@ -21,9 +21,10 @@ let was = false -> pre q; n = if on then 1 else if off then 0 else (0 -> pre n);
 const LOCKS: [&str; 5] = [
     "Latch(ON, OFF)",
     "Wrapped(ON, OFF)",
-    "Machine(ON, OFF)",
     "ON or (not OFF and (false -> pre SELF))",
     "if ON then true else if OFF then false else (false -> pre SELF)",
+    // Only this has more state than the lock, so no other can be respelt as it.
+    "Machine(ON, OFF)",
 ];
 
 #[derive(Clone, Copy, PartialEq)]
@@ -35,6 +36,8 @@ enum Layout {
     /// `y0 = lock(a); y1 = lock(b)`.
     Numbered,
 }
+
+const LAYOUTS: [Layout; 3] = [Layout::Elementwise, Layout::Listed, Layout::Numbered];
 
 #[derive(Clone)]
 struct Model {
@@ -48,9 +51,13 @@ struct Model {
     names_streams: bool,
     /// Requests come by way of an input's `pre`, so the locks read state.
     is_delayed: bool,
+    /// Each lock also reads whether any route is asked for, which changes no value.
+    reads_all: bool,
     has_release: bool,
     has_override: bool,
+    /// A guard blocks a request after its delay, and a bar before it.
     has_guard: bool,
+    has_bar: bool,
 }
 
 type Edit = (&'static str, fn(&mut SmallRng, &mut Model));
@@ -62,6 +69,15 @@ const IN_PLACE: [Edit; 5] = [
     ("add a guard", |_, it| it.has_guard ^= true),
     ("name the conditions", |_, it| it.names_conditions ^= true),
     ("add the last route", |random, it| it.routes.push(it.unused(random))),
+];
+
+/// These may be refused by themselves.
+const REWRITES: [Edit; 5] = [
+    ("delay the requests", |_, it| it.is_delayed ^= true),
+    ("add a bar", |_, it| it.has_bar ^= true),
+    ("name the streams", |_, it| it.names_streams ^= true),
+    ("respell the locks", |random, it| it.lock = LOCKS[..4].choose(random).unwrap()),
+    ("lay the row out anew", |random, it| it.layout = *LAYOUTS.choose(random).unwrap()),
 ];
 
 const MOVES: [Edit; 4] = [
@@ -80,17 +96,17 @@ impl Model {
         routes.truncate(random.random_range(2..=4));
         Self {
             routes,
-            layout: *[Layout::Elementwise, Layout::Listed, Layout::Numbered]
-                .choose(random)
-                .unwrap(),
+            layout: *LAYOUTS.choose(random).unwrap(),
             lock: LOCKS.choose(random).unwrap(),
             is_coded: random.random(),
             names_conditions: random.random(),
             names_streams: random.random(),
             is_delayed: random.random(),
+            reads_all: random.random(),
             has_release: random.random(),
             has_override: random.random(),
             has_guard: random.random(),
+            has_bar: random.random(),
         }
     }
 
@@ -117,6 +133,7 @@ impl Model {
             let mut on =
                 if self.is_coded { format!("(code = {route})") } else { format!("ask{route}") };
             for (is_used, form) in [
+                (self.has_bar, "(@ and not guard)"),
                 (self.is_delayed, "(false -> pre @)"),
                 (self.has_guard, "(@ and not guard)"),
                 (self.has_override, "(@ or all)"),
@@ -125,10 +142,11 @@ impl Model {
             }
             if self.names_conditions { define(format!("wants{route}"), "bool", "", on) } else { on }
         }));
+        define("some".into(), "bool", "", on.join(" or "));
+        let spelt = self.lock.replace("ON", if self.reads_all { "(ON and some)" } else { "ON" });
         let off = if self.has_release { "release" } else { "false" };
-        let lock = |on: &str, own: &str| {
-            self.lock.replace("ON", on).replace("OFF", off).replace("SELF", own)
-        };
+        let lock =
+            |on: &str, own: &str| spelt.replace("ON", on).replace("OFF", off).replace("SELF", own);
         let own = |at| {
             if self.layout == Layout::Numbered { format!("y{at}") } else { format!("y[{at}]") }
         };
@@ -161,9 +179,12 @@ impl Model {
     }
 }
 
-/// For each route, its lock and whether it was asked for at the last tick.
+/// The lock of each route, and the last tick's code and guard.
 #[derive(Default)]
-struct Oracle([(bool, bool); ROUTES]);
+struct Oracle {
+    locks: [bool; ROUTES],
+    last: Option<(usize, bool)>,
+}
 
 impl Oracle {
     fn follow(&mut self, model: &Model, run: &mut Run, random: &mut SmallRng, context: &str) {
@@ -175,13 +196,14 @@ impl Oracle {
         let mut row = Row::from_iter(flags.map(|(name, it)| (name, it.to_string())));
         row.insert("code".into(), code.to_string());
         let outputs = run.step(&row);
-        for (route, (lock, was_asked)) in self.0.iter_mut().enumerate() {
-            let before = std::mem::replace(was_asked, route == code);
+        let last = self.last.replace((code, guard));
+        let request = if model.is_delayed { last } else { self.last };
+        for (route, lock) in self.locks.iter_mut().enumerate() {
             let Some(at) = model.routes.iter().position(|&it| it == route) else {
                 *lock = false;
                 continue;
             };
-            let is_asked = if model.is_delayed { before } else { route == code };
+            let is_asked = request.is_some_and(|it| it.0 == route && !(model.has_bar && it.1));
             let on = is_asked && !(model.has_guard && guard) || model.has_override && all;
             *lock = on || *lock && !(model.has_release && release);
             if let Some(stream) = model.stream(at) {
@@ -191,16 +213,23 @@ impl Oracle {
     }
 }
 
-/// Makes one of `first` and `others` edits in place at once. Says whether that was refused.
-fn change(seed: u64, first: &[Edit], others: usize) -> (&'static str, bool) {
+/// Makes one of `first` and `count` of `others` at once. Says whether that was refused.
+fn change(
+    seed: u64,
+    first: &[Edit],
+    others: &[Edit],
+    count: usize,
+) -> Option<(&'static str, bool)> {
     let random = &mut SmallRng::seed_from_u64(seed);
     let old = Model::new(random);
     let (mut new, &(name, edit)) = (old.clone(), first.choose(random).unwrap());
-    // A route that is added where one is dropped would be an edit of that one's argument.
-    Vec::from_iter(IN_PLACE[..4].choose_multiple(random, others))
-        .iter()
-        .for_each(|it| it.1(random, &mut new));
     edit(random, &mut new);
+    for (_, edit) in Vec::from_iter(others.choose_multiple(random, count)) {
+        edit(random, &mut new);
+    }
+    // A new route in the place of a dropped one is only another argument.
+    let is_replaced = |(a, b)| !new.routes.contains(a) && !old.routes.contains(b);
+    (!old.routes.iter().zip(&new.routes).any(is_replaced)).then_some(())?;
     let context = format!("seed {seed}, {name}:\n{}\nto\n{}", old.text(), new.text());
     let (mut run, mut oracle) = (Run::new(&old.text()), Oracle::default());
     (0..random.random_range(1..12)).for_each(|_| oracle.follow(&old, &mut run, random, &context));
@@ -211,23 +240,24 @@ fn change(seed: u64, first: &[Edit], others: usize) -> (&'static str, bool) {
             if std::env::var_os("CARRY_REFUSALS").is_some() {
                 println!("{context}\n{refusal}\n");
             }
-            return (name, true);
+            return Some((name, true));
         }
         Err(other) => panic!("{other}\n{context}"),
     };
     (0..FOLLOWED).for_each(|_| oracle.follow(&new, &mut run, random, &context));
-    (name, false)
+    Some((name, false))
 }
 
 #[test]
 fn locks_that_stay_in_their_places_keep_their_state_unaided() {
-    let outcomes = seeds(300).map(|seed| change(seed, &IN_PLACE, seed as usize % 3));
+    let outcomes =
+        seeds(300).filter_map(|seed| change(seed, &IN_PLACE, &IN_PLACE, seed as usize % 3));
     assert!(share_refused(Vec::from_par_iter(outcomes)) < 0.001);
 }
 
 #[test]
 fn locks_that_move_keep_their_state_or_are_refused() {
-    share_refused(Vec::from_par_iter(
-        seeds(600).map(|seed| change(seed, &MOVES, seed as usize % 4)),
-    ));
+    let others = [&IN_PLACE[..], &REWRITES, &MOVES[..1]].concat();
+    let outcomes = seeds(2000).filter_map(|seed| change(seed, &MOVES, &others, seed as usize % 4));
+    assert!(share_refused(Vec::from_par_iter(outcomes)) < 0.9);
 }
