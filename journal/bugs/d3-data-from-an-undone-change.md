@@ -39,6 +39,6 @@ Each start writes `disk.json`, and each host writes it once more within two seco
 Two disks from before a change now have the limit of any two old disks: ticks that only they had, and of which no witness is left, are made again.
 
 The others still stop, and keep their data, for a host that the undone change added and that was left running, or if no host has started under this version since the undo. Neither can be told from
-a host that knows better. A run on one machine, and a disk that 0.4.0 wrote last, have no stamp: such a disk is refused by name, as before.
+a host that knows better. A disk that 0.4.0 wrote last has no stamp, and is refused by name, as before.
 
-Tests: `crates/lockstep/tests/service/files/undone.rs`.
+Tests: `crates/lockstep/tests/service/files/undone.rs`, and for a run on one machine the last two of `change.rs` beside it.

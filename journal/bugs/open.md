@@ -13,7 +13,8 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
   did not show it. By reading, it fits a recorder that its host held back or that kept exiting, beside two that had restarted and waited for it. [Those two now go on](d9-second-recorder-cannot-restart.md)
   if it has been away for 6 s. Why the one stayed down is not known.
 - In one of nine such runs, at a load of 300, one substitute was latched at the tick of a change that moved 22 instances while two media were killed. In another, `unchecked` was raised.
-- `a_host_with_nothing_to_run_follows_a_change_that_it_has_missed` failed once, and passed in all later runs.
+- `a_host_with_nothing_to_run_follows_a_change_that_it_has_missed` failed once, and passed in all later runs, 18 of them at a load of 300. Reading found no race.
+- A change of a state over 8 MiB is untried: such a model ran too slowly on a loaded machine to be changed.
 - Adding to a backup of 0.4.0 was once refused for pruned outputs, with no prune since that backup. The run had an ended stream. 45 sequences of runs, prunes,
   changes and restores with such a stream did not show it.
 - Since W8's fix, the tester's script for a `switch` to a rebooted standby cannot set its case up. Its replacement holds, but a second tester judged it less strict: it does not

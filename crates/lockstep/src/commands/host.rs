@@ -52,7 +52,7 @@ fn open(args: &Args) -> anyhow::Result<HostBundle> {
 /// One that has come by a change says whether `change` has announced it.
 type Plan = (HostBundle, Option<bool>, Relief);
 
-fn tell_of(set_aside: &[PathBuf]) {
+pub(super) fn tell_of(set_aside: &[PathBuf]) {
     for place in set_aside {
         tracing::warn!("{} is from a change that was undone, and may be deleted", place.display());
     }

@@ -300,7 +300,7 @@ fn a_crash_at_any_step_leaves_the_old_plan_or_the_new() {
 }
 
 #[test]
-fn a_disk_from_a_change_that_was_abandoned_is_named_and_brings_no_plan_with_it() {
+fn a_disk_from_a_change_that_was_abandoned_is_set_aside_and_brings_no_plan_with_it() {
     let site = site_with_new_model();
     let copy = |from: &str, to: &str| {
         let _ = fs::remove_dir_all(site.path(to));
@@ -324,11 +324,33 @@ fn a_disk_from_a_change_that_was_abandoned_is_named_and_brings_no_plan_with_it()
     let saved = assert_sums(&site, "run", None);
     copy("abandoned/recorders/rec-0a", "run/recorders/rec-0a");
     let run = site.spawn(&resume);
-    eventually("it is named", || run.stderr().contains("rec-0a is from another run").then_some(()));
-    drop(run);
-    fs::remove_dir_all(site.path("run/recorders/rec-0a")).unwrap();
-    let _run = site.spawn(&resume);
+    let words = "rec-0a/abandoned-1 is from a change that was undone";
+    eventually("it is named", || run.stderr().contains(words).then_some(()));
     await_more(&site, "run", "sum", 5);
     assert_eq!(changed_at(&site, "run"), None);
     assert!(assert_sums(&site, "run", None).starts_with(&saved));
+}
+
+#[test]
+fn two_disks_of_a_run_from_before_a_change_are_repaired_by_the_third() {
+    let site = site_with_new_model();
+    site.output(&format!("run {OLD} --random-inputs --dir run --ticks 10"));
+    let disks = ["rec-0a", "rec-0b"].map(|it| (site.path("run/recorders").join(it), site.path(it)));
+    for (disk, old) in &disks {
+        let mut copy = std::process::Command::new("cp");
+        assert!(copy.arg("-r").args([disk, old]).status().unwrap().success());
+    }
+    let mut run = site.spawn(&format!("run {OLD} --random-inputs --dir run"));
+    await_more(&site, "run", "sum", 10);
+    let tick = site.ok(&format!("change --dir run {NEW} --yes")).trim().parse().ok();
+    await_more(&site, "run", "sum", 10);
+    site.ok("stop --dir run");
+    run.exit_code();
+    let saved = assert_sums(&site, "run", tick);
+    for (disk, old) in &disks {
+        fs::remove_dir_all(disk).and_then(|()| fs::rename(old, disk)).unwrap();
+    }
+    let _run = site.spawn(&format!("run {NEW} --random-inputs --dir run"));
+    await_more(&site, "run", "sum", 5);
+    assert!(assert_sums(&site, "run", tick).starts_with(&saved));
 }

@@ -23,7 +23,7 @@ fn times(site: &Sandbox, stream: &str) -> Vec<u64> {
 /// A gap is counted in the other region's ticks, which a busy machine slows as well.
 #[test]
 fn a_region_that_is_ahead_keeps_moving_while_the_other_catches_up() {
-    const LEAD: u64 = 300;
+    const LEAD: u64 = 600;
     let (site, _run) = apart(LEAD);
     let tick: usize = site.ok(&format!("change --dir run {NEW} --yes")).trim().parse().unwrap();
     ["sum", "ring"].iter().for_each(|it| _ = await_more(&site, "run", it, 5));
@@ -31,7 +31,7 @@ fn a_region_that_is_ahead_keeps_moving_while_the_other_catches_up() {
     let missed =
         |gap: &[u64]| behind[..tick].iter().filter(|it| (gap[0]..gap[1]).contains(it)).count();
     let most = ahead[..=tick].windows(2).map(missed).max().unwrap();
-    assert!(most < LEAD as usize / 2, "it stood while the other saved {most} ticks");
+    assert!(most < LEAD as usize / 4, "it stood while the other saved {most} ticks");
     assert_sums(&site, "run", Some(tick));
 }
 

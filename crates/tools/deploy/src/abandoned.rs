@@ -56,6 +56,24 @@ pub(crate) fn stamp(bundle: &HostBundle, first_plan: u64, starts: &Starts) {
     }
 }
 
+/// For each start of a plan on one machine, which has no [`crate::Disk`] to keep its starts. Returns where it
+/// has put any disks.
+pub fn sift_run(bundle: &HostBundle) -> Vec<PathBuf> {
+    #[derive(Default, Serialize, Deserialize)]
+    struct Record {
+        starts: Starts,
+    }
+    let path = bundle.data.join(names::STARTS);
+    let mut record: Record = stored::read_checked_json(&path).unwrap_or_default();
+    let first_plan = bundle.opening.earlier_plans.first().copied().unwrap_or(bundle.plan());
+    let Some(set_aside) = sift(bundle, first_plan, record.starts.last()) else { return Vec::new() };
+    record.starts.add();
+    if net::files::write_private(&path, &stored::checked_json(&record)).is_ok() {
+        stamp(bundle, first_plan, &record.starts);
+    }
+    set_aside
+}
+
 /// Leaves a host with its bundle's plan and empty disks. Returns where the rest is now.
 pub(crate) fn give_up_plan(bundle: &HostBundle) -> Result<Vec<PathBuf>, Error> {
     let mut places = disks(bundle).map(|disk| empty(&disk)).collect::<Result<Vec<_>, _>>()?;

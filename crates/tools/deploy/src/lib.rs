@@ -5,7 +5,7 @@
 //! a Share for each host --> HostBundle --> Config    (what a node loads)
 //! ```
 
-mod abandoned;
+pub mod abandoned;
 pub mod api;
 mod birth;
 pub mod change;

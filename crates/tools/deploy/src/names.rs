@@ -34,6 +34,8 @@ pub const ORIGIN: &str = "origin.bin";
 pub const CREATING: &str = "creating";
 /// In a host's data directory: what it knows of its own disk and its neighbours'.
 pub const DISK: &str = "disk.json";
+/// In a run's directory, in its place: its last starts.
+pub const STARTS: &str = "starts.json";
 /// In a host bundle that has had its first start.
 pub const STARTED: &str = "started";
 /// Beside the bundles: the key that signs for hosts and clients.
