@@ -31,7 +31,7 @@ One controller with 500 inputs and about 2,080 trains in 30 s, one run of each, 
 
 A train that only the standby's driver saw is still taken for one up to 1.1 s before it on the same input, while 50 others wait to be told. 0.2% of its age is the crystals' difference, which nothing can take out.
 
-Drivers that disagree 20 times a second still leave the standby seconds behind on a busy machine. A note has 63 bits, and stored plans fix the size of its cell.
+Drivers that disagree 20 times a second still leave the standby seconds behind on a busy machine. In the simulator, with 70 trains a second and 15 ms on each hop, one seed of about a hundred had not caught up a second after the last train. A note has 63 bits, and stored plans fix the size of its cell.
 
 ## Cost
 
@@ -41,3 +41,4 @@ The finer age took the bits of seven inputs, so a group has 25. A standby that w
 
 `a_train_that_the_standby_tells_of_late_is_not_taken_for_an_earlier_one`, `a_standby_catches_up_with_seventy_trains_a_second` and `drivers_that_disagree_all_over_a_large_controller_cost_one_round_trip_a_group` in `crates/testing/sim/tests/watches.rs`, and
 `so_does_one_that_a_standby_has_not_told_its_leader_of` in `crates/lockstep/tests/field/moves.rs`.
+`a_standby_with_many_trains_to_tell_of_keeps_two_apart_that_are_close` is expected to fail.

@@ -568,3 +568,16 @@ fn a_train_outlives_a_host_that_could_tell_nobody_of_it() {
     track.drivers[0] = None;
     assert_eq!(track.trains()[0], 1);
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-late-train-taken-for-an-earlier.md"]
+fn a_standby_with_many_trains_to_tell_of_keeps_two_apart_that_are_close() {
+    let mut track = Track::of(YARD, 1, true, 0.0);
+    track.cluster.pause(STANDBY, true);
+    report(&mut track, &[0, 1], |input| input < 60);
+    track.run(600);
+    report(&mut track, &[1], |input| input == 0);
+    track.run(1_000);
+    track.cluster.wake_all();
+    assert_eq!(track.trains()[0], 2);
+}
