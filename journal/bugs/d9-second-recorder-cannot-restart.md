@@ -50,7 +50,8 @@ with `replace`, by which someone says that the dead host's disk is given up.
 
 - The same argument forces a choice. If C was only paused or cut off for 5 s, and B dies before C has started again, A and C now wait for B. Before, they went on. A shorter time would cover more power cuts, and meet
   this more often.
-- Such a C starts again, so `status` lists it as starting while it catches up.
+- Such a C needs two round trips to both peers before it counts again. At first it also copied their logs, as any start does. A sweep of the simulator (`seeds 213 --standby --networks`) then had the peer
+  with the longer log die 50 ms after C woke, and C waited for good. It now copies first only if it is not sure of its disk, or the numbers show that a copy of it has run.
 - A start without one peer takes 2 s longer. That wait lets a living third recorder repair two old disks.
 - If *two* disks are put back to within one write-off while C is off, they now start, and only `witness/` or another zone can tell. Before, they waited for C. That is not a covered fault.
 - Each commit makes two writes of 16 bytes to shared memory.

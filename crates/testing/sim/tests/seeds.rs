@@ -32,7 +32,7 @@ fn every_promise_holds_on_networks_under_faults() {
 
 #[test]
 fn every_promise_holds_on_networks_under_faults_with_standbys() {
-    hold(Family::Network, true, networks().chain([2021]));
+    hold(Family::Network, true, networks().chain([213, 2021]));
 }
 
 #[test]

@@ -329,7 +329,7 @@ impl Recorder {
             if this.membership.is_open()
                 && !this.cells.sample_peers(port, &mut this.ledger, &mut this.catch_up)
             {
-                this.start_again();
+                this.ask_to_rejoin();
             }
             let mut requests = this.requests(store, &to_both)?;
             let own = this.membership.address;
@@ -547,7 +547,7 @@ impl Recorder {
     fn obey(&mut self, verdict: Verdict) {
         match verdict {
             Verdict::Stay => {}
-            Verdict::StartAgain => self.start_again(),
+            Verdict::StartAgain => self.ask_to_rejoin(),
             Verdict::Doubt => {
                 self.ledger.disk.doubts = true;
                 self.start_again();
@@ -581,6 +581,13 @@ impl Recorder {
     fn set_aside<S: Store>(&mut self, store: &mut S) -> Result<(), S::Error> {
         self.start_again();
         self.ledger.set_aside(store)
+    }
+
+    /// Starts again with no reason yet to doubt its disk. The peers' start numbers may give one.
+    fn ask_to_rejoin(&mut self) {
+        let is_current = self.membership.is_current;
+        self.start_again();
+        self.membership.is_current = is_current;
     }
 
     /// Begins a new start, to which no earlier reply applies.

@@ -12,7 +12,7 @@ use crate::epoch::Rank;
 use crate::lineage::Lineage;
 use crate::message::{Answer, OpenPeer, Question};
 use crate::standing::Standing;
-use crate::store::LogMeta;
+use crate::store::{DiskMeta, LogMeta};
 use alloc::vec::Vec;
 use core::time::Duration;
 
@@ -116,10 +116,13 @@ impl Start {
             Round::Starts if too_few => self.heard = Default::default(),
             Round::Starts => {
                 let known_start = if without!(AskForStartNumber) { 0 } else { known_start };
+                *is_current &= match self.skipped {
+                    Some(_) => known_start == ledger.disk.starts[seat],
+                    None => self.was_only_written_off(ledger),
+                };
                 ledger.remember_receipts();
                 let own = &mut ledger.disk.starts[seat];
                 (*own, ledger.disk.has_served) = (known_start.max(*own).saturating_add(1), false);
-                *is_current &= self.skipped.is_some() && known_start == *own - 1;
                 *self = Self { round: Round::Survey, skipped: self.skipped, ..Self::default() };
             }
             Round::Survey if too_few => return Progress::Again,
@@ -138,6 +141,11 @@ impl Start {
                 if let Some(objection) = self.objection(ledger, &lineage) {
                     return objection;
                 }
+                // It is only behind. To wait for the better peer's log would be to depend on that peer.
+                if *is_current && is_complete && lineage == *ledger.lineage() {
+                    return Progress::Rejoined;
+                }
+                *is_current = false;
                 ledger.set_lineage(lineage);
                 self.begin_copy(ledger, catch_up);
             }
@@ -166,6 +174,16 @@ impl Start {
         ledger.touched.extend(0..ledger.replicas.len());
         ledger.disk.whole = true;
         Progress::Rejoined
+    }
+
+    /// Whether a peer has written it off, and neither knows of any start since its own.
+    fn was_only_written_off(&self, ledger: &Ledger) -> bool {
+        let (seat, own) = (ledger.seat, ledger.disk.starts[ledger.seat]);
+        let disks = || self.heard.iter().flatten().map(|(it, _)| it.disk);
+        let has_written_off = |it: &DiskMeta| it.has_written_off(seat as u8, own);
+        disks().any(|it| has_written_off(&it))
+            && disks().all(|it| has_written_off(&it) || it.starts[seat] == own)
+            && !without!(OnlyBehind)
     }
 
     /// Whether this peer's answer is all that it needs.

@@ -58,6 +58,12 @@ impl DiskMeta {
         self.written_off = Some(seat);
     }
 
+    /// Whether it has written off this very start of `seat`, and knew of no later one.
+    pub(super) fn has_written_off(&self, seat: u8, start: u64) -> bool {
+        let is_next = self.starts[usize::from(seat)].checked_sub(GAP) == Some(start);
+        self.written_off == Some(seat) && (is_next || without!(NoStartSince))
+    }
+
     /// Rule 8: from here on, no word of this recorder counts with one of an earlier start of `seat`.
     pub(super) fn note_start(&mut self, seat: u8, number: u64) {
         let known = &mut self.starts[usize::from(seat)];

@@ -82,6 +82,8 @@ pub enum Rule {
     PairAgrees,
     BegunLast,
     Caretaker,
+    OnlyBehind,
+    NoStartSince,
     TakeoverIsKept,
     OnePeerJudgesNobody,
     CopiesNoFork,

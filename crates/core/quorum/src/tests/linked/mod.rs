@@ -325,6 +325,16 @@ fn rule_19_two_disks_of_two_histories_wait_for_the_third() {
 }
 
 #[test]
+fn rule_19_a_recorder_that_has_only_slept_needs_one_peer_once_both_have_answered() {
+    script_shows(Harm::Stuck, OnlyBehind, a_sleeper_wakes_just_before_another_host_dies);
+}
+
+#[test]
+fn rule_19_but_catches_up_first_if_a_copy_of_it_has_run() {
+    script_shows(Harm::Lost, NoStartSince, a_sleeper_wakes_after_a_copy_of_it_has_run);
+}
+
+#[test]
 fn rule_20_recorders_that_know_their_disks_restart_beside_a_host_that_has_just_died() {
     assert_eq!([&[0][..], &[0, 1]].map(recorders_restart_as_a_host_dies), [Ok(()); 2]);
 }

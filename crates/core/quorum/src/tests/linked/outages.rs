@@ -4,7 +4,7 @@ use super::scripts::{Outcome, asks};
 use super::world::{AUDITOR_CALLS, Harm, ROUND, World, ZONES, recorders};
 use crate::message::Question;
 use crate::tests::zone::Message;
-use crate::{MemoryStore, SEATS, Store};
+use crate::{MemoryStore, Recorder, SEATS, Store};
 
 impl World {
     fn sound() -> Result<Self, Harm> {
@@ -165,4 +165,54 @@ pub fn the_auditor_is_slow() -> Outcome {
         }
     }
     Err(Harm::Stuck)
+}
+
+impl World {
+    /// Seat 2 goes on from where it was, until both peers have ended its write-off and it has heard that.
+    fn wake(&mut self, (recorder, disk): (Option<Recorder>, MemoryStore)) -> Outcome {
+        let zone = &mut self.zones[0];
+        (zone.dead, zone.recorders[2], zone.disks[2]) = (None, recorder, disk);
+        while self.zones[0].disks[..2].iter_mut().any(|it| it.disk().unwrap().written_off.is_some())
+        {
+            self.run(1)?;
+        }
+        self.run(1)
+    }
+
+    fn sleeper(&self) -> (Option<Recorder>, MemoryStore) {
+        (self.zones[0].recorders[2].clone(), self.zones[0].disks[2].clone())
+    }
+}
+
+/// The one that dies has the longest log.
+pub fn a_sleeper_wakes_just_before_another_host_dies() -> Outcome {
+    let mut world = World::sound()?;
+    let sleeper = world.sleeper();
+    world.write_off()?;
+    world.controllers[1..].fill(None);
+    let lagging = world.zones[0].recorders[1].take();
+    world.run(3)?;
+    world.controllers[0] = None;
+    world.zones[0].wipe_cells();
+    (world.zones[0].recorders[1], world.carries_receipts) = (lagging, false);
+    world.wake(sleeper)?;
+    world.kill_host(0, 0);
+    world.carries_receipts = true;
+    world.heal()
+}
+
+/// The copy has committed with seat 0 what seat 1 never gets.
+pub fn a_sleeper_wakes_after_a_copy_of_it_has_run() -> Outcome {
+    let mut world = World::sound()?;
+    let sleeper = world.sleeper();
+    world.boot_recorder(0, 2);
+    world.mend_host()?;
+    world.save_without_seat_1()?;
+    world.controllers[0] = None;
+    world.zones[0].wipe_cells();
+    world.carries_receipts = false;
+    world.write_off()?;
+    world.wake(sleeper)?;
+    let lacks = world.zones[0].disks[2].entries(0).len() < world.committed[0];
+    if lacks && world.zones[0].era(2).is_some() { Err(Harm::Lost) } else { world.heal() }
 }
