@@ -22,8 +22,11 @@ memory. The home led again under a lower epoch, its neighbours went on routing t
 Each instance tells the recorders the highest promise that it knows of, and they follow that. But it took that from their latest statuses, so it forgot along with them. It now keeps the highest that it has ever
 seen, or that its claim names after a restart. The recorders so depose the home again. If the standby had committed anything, they lack that, and the zone is named as after any such restore.
 
-Having the standby take its announcement back failed on paper: neighbours watch only the instance that does not lead, and it would have hidden a loss of saved ticks.
+Having the standby take its announcement back failed on paper: it would have hidden a loss of saved ticks.
 
 It costs nothing. What is left is a standby that also dies in that moment, and comes back with no claim of that epoch. Nobody then knows of the takeover but the neighbours, who do not answer the home. By reading, the standby then takes over as from any leader that is cut off from its neighbours. We did not test that.
 
 `recorders_that_have_forgotten_a_takeover_are_told_of_it`, in `quorum`, runs with the rule and without. The seed is in `sim/tests/seeds.rs`.
+
+A sweep of 12,000 more seeds with images then stalled once, with a standby that waited for rows which its neighbours had. By reading, they kept to a home whose announcement had gone back, since they watched only the other
+instance's cell. They now watch both, for another reason. The seed, 813072 with `--images --standby`, passes since then, but its run has changed too, so the cause is not confirmed.
