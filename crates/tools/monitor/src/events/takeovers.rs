@@ -33,7 +33,10 @@ impl Loss {
             Self::Own(Mishap::Resigned) => (switched, "it was switched on purpose"),
             Self::HostSilent => (host_silent, "the leader's host fell silent"),
             Self::NoDriver => (no_driver, "the leader lacked a driver that the other had"),
-            Self::Unheard => (unheard, "the leader ran, and its recorders did not hear it"),
+            Self::Unheard => (
+                unheard,
+                "the leader ran, but was out of touch with its recorders, a neighbour or its feeder",
+            ),
             Self::Unknown => (unknown, "the leader fell silent"),
         }
     }

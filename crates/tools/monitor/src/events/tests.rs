@@ -77,7 +77,10 @@ fn a_takeover_gets_its_cause_from_the_other_host() {
     ];
     assert_eq!(
         causes(&ALL, &own, &[]),
-        ["c0: the leader was paused", "c3: the leader ran, and its recorders did not hear it"]
+        [
+            "c0: the leader was paused",
+            "c3: the leader ran, but was out of touch with its recorders, a neighbour or its feeder"
+        ]
     );
 }
 
@@ -87,7 +90,10 @@ fn a_takeover_under_an_earlier_plan_keeps_its_cause_if_the_old_leader_was_seen_a
     let west = [(10_000, Fact::Takeover { node: "c0+standby".into(), term })];
     let cause = |east: &[(u64, Fact)]| texts("takeover", &ALL, east, &west);
     let deposed = (10_400, Fact::Deposed { node: "c0".into(), failing: None });
-    assert_eq!(cause(&[deposed]), ["c0: the leader ran, and its recorders did not hear it"]);
+    assert_eq!(
+        cause(&[deposed]),
+        ["c0: the leader ran, but was out of touch with its recorders, a neighbour or its feeder"]
+    );
     assert_eq!(cause(&[(9_950, mishap("c0", Mishap::Died))]), ["c0: the leader died"]);
     assert_eq!(cause(&[]), ["c0 went to host west: the leader fell silent"]);
 }
@@ -102,7 +108,7 @@ fn a_leader_that_lives_on_says_why_it_was_replaced_however_late_it_runs_again() 
     assert_eq!(cause(&[deposed(10_400, Failing::NoDriver)]), lacked);
     let thawed = deposed(70_000, Failing::StoodStill);
     assert_eq!(cause(std::slice::from_ref(&thawed)), "c0: the leader's host fell silent");
-    assert!(cause(&[(30_000, takeover("c0", 3)), thawed]).ends_with("did not hear it"));
+    assert!(cause(&[(30_000, takeover("c0", 3)), thawed]).ends_with("a neighbour or its feeder"));
 }
 
 #[test]
