@@ -8,7 +8,8 @@ It needs them only to recover the zone. All that it reads afterwards is in memor
 them again only if their files have been written since. The thread is gone, and so is the byte in `lock` by which others asked for a disk.
 
 At first it looked at the files before each page. Opening a store writes to it, so six readers at once kept each other opening the disks until most gave up, as model-run outside testing showed. It now
-looks only when it asks for counts, or a read has failed, and a journal whose last record is only written again keeps its time.
+looks only when it asks for counts, or a read has failed, and a journal whose last record is only written again keeps its time. That was not all: each reader took some
+of a zone's three locks, and read those stores before it gave up on the others. They now take all three first, in order.
 
 A reader that is suspended while it opens the disks still holds them, since two processes must not write there at once. Each recorder's error then names its process.
 

@@ -187,7 +187,9 @@ fn to_read(mut linked: Vec<Zone>) -> Result<Vec<Stopped>> {
 
 /// Sets a damaged store aside only if the other two are whole, and so can fill its place.
 fn open(settings: &[Settings; SEATS]) -> Result<[Store; SEATS]> {
-    let mut opened = each(settings, read_in);
+    // In order, or readers that each hold some of the three would keep each other out.
+    let locked = settings.iter().map(Store::lock).collect::<Result<Vec<_>>>()?;
+    let mut opened = each(locked, read_in);
     let (mut whole, mut causes) = (0, String::new());
     for (store, seat) in opened.iter_mut().zip(settings) {
         match store {
@@ -221,9 +223,9 @@ fn mend(stores: &mut [Store; SEATS], zone: &Zone) -> Result<()> {
 /// glibc grows a thread's heap by one `mprotect` for each allocation, and the threads of a large run
 /// then spin on the kernel's lock for that. It maps the first of these blocks apart, and once that
 /// is freed takes such blocks from the heap, so the second grows the heap in one step.
-fn read_in(settings: &Settings) -> Result<Store> {
+fn read_in(open: impl FnOnce() -> Result<Store>) -> Result<Store> {
     (0..2).for_each(|_| drop(std::hint::black_box(Vec::<u8>::with_capacity(HEAP_BYTES))));
-    let store = Store::open_unless_damaged(settings)?;
+    let store = open()?;
     store.reader().status().map(|_| store)
 }
 

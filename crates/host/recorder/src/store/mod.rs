@@ -168,7 +168,13 @@ impl Store {
 
     /// Like [`Self::open`], but damage is an error and nothing is moved.
     pub fn open_unless_damaged(settings: &Settings) -> Result<Self> {
-        Self::load(settings, Arc::new(Directory::lock(&settings.dir)?))
+        Self::lock(settings)?()
+    }
+
+    /// The same in two steps, of which the first is quick and takes the lock.
+    pub(crate) fn lock(settings: &Settings) -> Result<impl FnOnce() -> Result<Self> + Send> {
+        let directory = Directory::lock(&settings.dir)?;
+        Ok(move || Self::load(settings, directory.into()))
     }
 
     fn load(settings: &Settings, directory: Arc<Directory>) -> Result<Self> {

@@ -159,3 +159,13 @@ fn a_disk_keeps_its_eras_through_a_checkpoint_and_one_of_another_era_with_the_sa
     let is_set_aside = seats.each_ref().map(|seat| seat.dir.join("other-history-1").exists());
     assert_eq!(is_set_aside, [false; 3]);
 }
+
+#[test]
+fn a_reader_that_finds_one_disk_in_use_does_not_begin_on_the_others() {
+    let root = tempfile::tempdir().unwrap();
+    let (seats, ..) = zone(root.path());
+    fs::remove_dir_all(seats[2].dir.join("store")).unwrap();
+    let _holder = serving(&seats[0]);
+    let opened = Stopped::with(seats.clone(), &[Default::default(); LOGS]);
+    assert!(matches!(opened, Err(Error::InUse(_))) && !seats[2].dir.join("store").exists());
+}
