@@ -20,7 +20,6 @@ know of. So each start draws a number, and neighbours note the last (`deploy::st
 - A host that was wiped or restored and has rejoined takes its lost starts for its own. Otherwise images of its peers from before that would overrule it.
 - A host gives clients a succession only once its neighbours have had their say.
 - Each recorder's disk is stamped with its host's starts. One of an unknown plan is set aside only if it lacks the start at which the host last ran, so the one true disk in a host that was put back stays.
-- A whole store from before a change becomes the new plan's store as it was founded. It is then an old disk like any other, under the same audit and witnesses. A wiped one still counts as lost.
 - One host's 410 for a retirement is ignored while two of a zone agree with the host, and is never stored. Two are.
 
 ## What failed
@@ -36,9 +35,18 @@ know of. So each start draws a number, and neighbours note the last (`deploy::st
 
 Each start writes `disk.json`, and each host writes it once more within two seconds of a neighbour's start. A greeting is up to 1.5 kB longer. A retired host that reaches one neighbour ends 4 s later.
 
-Two disks from before a change now have the limit of any two old disks: ticks that only they had, and of which no witness is left, are made again.
+## Still open
 
-The others still stop, and keep their data, for a host that the undone change added and that was left running, or if no host has started under this version since the undo. Neither can be told from
+Each of these only stalls, and has a test that is expected to fail.
+
+- **Two disks from before a change count as lost.** A fix made a whole store of an earlier plan an old disk of the new one, and let a host whose data is a copy follow one peer. Model-run outside testing
+  showed that it lost saved ticks: two true hosts believed one from an undone change, the one that had been moved followed it, and the other then had two peers to follow. Both set their
+  stores aside and counted as whole. It was taken back. A store of the earlier plan may be the true one, and only its log's end against the change's tally could tell.
+- **A host that was repaired before the undo is believed.** Taking its lost starts for its own covers every lower count, and so the undo's start too. The others stop, and keep their data. A neighbour
+  would have to hand back the lost starts themselves, where it has only the last.
+- **A host that believes a repaired neighbour in that way** follows the later plan and is never overruled, so its recorder goes on refusing its disk.
+
+The others also stop, and keep their data, for a host that the undone change added and that was left running, or if no host has started under this version since the undo. Neither can be told from
 a host that knows better. A disk that 0.4.0 wrote last has no stamp, and is refused by name, as before.
 
 Tests: `crates/lockstep/tests/service/files/undone.rs`, and for a run on one machine the last two of `change.rs` beside it.

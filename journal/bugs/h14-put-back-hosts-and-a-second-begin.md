@@ -20,7 +20,7 @@ tool copies. So `disk.json` and `authority.json` now hold their own (`deploy::Bi
 The record is made anew for each plan. So a copy that is written over the file in place, or a tool that skips unchanged files, brings a birth that is not the file's either.
 
 Renaming a directory keeps its files' births, and so does `cp -al`. But both change the directory's inode and none of its names, so its two times differ. A host takes that for a copy too, in
-its data and in a bundle around that. A new owner or mode looks the same, and costs one wait. Renaming a directory further up is not noticed.
+its data and in a bundle around that. A new owner or mode looks the same, and costs one wait: with a host of the zone dead, until that is replaced. That is open, and has a test in `service/files/undone.rs`. Renaming a directory further up is not noticed.
 
 The time of the last change of the record's own inode was tried first, on paper. A file cannot hold its own, and a second file leaves a moment at which a power cut looks like a restore.
 

@@ -99,16 +99,6 @@ impl Config {
         false
     }
 
-    /// Turns a store from before a change into an old disk of this plan, as the recorder would at its start.
-    pub fn leave_earlier_plan(&self) -> Result<(), Error> {
-        let settings = self.settings();
-        let is_earlier = |&run| store::Identity { run, ..settings.identity }.is_in(&self.data_dir);
-        if !self.has_store() && self.earlier_plans.iter().any(is_earlier) {
-            store::Store::open(&settings)?;
-        }
-        Ok(())
-    }
-
     fn local_sources(&self) -> Sources {
         Sources::new(self.shelves.iter().cloned())
     }

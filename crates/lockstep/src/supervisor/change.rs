@@ -145,13 +145,10 @@ pub fn routes(host: Arc<Host>) -> Router {
         let footing = footing.wait_for(|&it| it != Footing::Asking).await.ok().map(|it| *it);
         Json(host.succession().filter(|_| footing == Some(Footing::Firm)))
     };
-    let turns = async |State(host): State<Arc<Host>>| {
-        Json([host.bundle.turn(), host.succession().map_or(0, |it| it.turn)])
-    };
     Router::new()
         .route(&format!("{}/{{token}}", api::CHANGE), post(change))
         .route(api::SUCCESSION, get(succession))
-        .route(api::TURN, get(turns))
+        .route(api::TURN, get(async |State(host): State<Arc<Host>>| Json(host.bundle.turn())))
         .route(volumes::ROUTE, post(volume))
         .route(volumes::PEER_ROUTE, post(volume))
         .with_state(host)
@@ -369,9 +366,8 @@ impl Host {
                 bundle
             }
         };
-        let is_put_back = *self.footing.borrow() == Footing::PutBack;
         // A full disk must not end the host, and the next look tries again.
-        let ready = bundle.check_peers(succession.turn, is_put_back);
+        let ready = bundle.check_peers(succession.turn);
         if let Err(error) = ready.and_then(|()| bundle.complete(arrival)) {
             *next = Next::Staged(bundle);
             return Err(error.into());

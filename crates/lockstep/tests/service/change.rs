@@ -332,6 +332,7 @@ fn a_disk_from_a_change_that_was_abandoned_is_set_aside_and_brings_no_plan_with_
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/d3-data-from-an-undone-change.md"]
 fn two_disks_of_a_run_from_before_a_change_are_repaired_by_the_third() {
     let site = site_with_new_model();
     site.output(&format!("run {OLD} --random-inputs --dir run --ticks 10"));

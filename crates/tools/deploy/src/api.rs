@@ -47,7 +47,7 @@ pub const MOVES: &str = "/v1/moves";
 pub const BEGIN: &str = "/v1/begin";
 /// `POST` a [`Hello`], between neighbouring hosts: answers with a [`Welcome`].
 pub const HELLO: &str = "/peer/plan/hello";
-/// `GET`, by any host: how many plans came before the one that the host runs, and before the last that it knows of.
+/// `GET`, by any host: how many plans came before the one that the host runs.
 pub const TURN: &str = "/peer/plan/turn";
 /// `GET`, from any host to those of the first zone's recorders: a [`Checking`](crate::events::Checking).
 pub const CHECKING: &str = "/peer/checking";

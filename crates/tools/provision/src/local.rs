@@ -216,10 +216,6 @@ impl RunDir {
             new_file = (!unchanged).then_some((file, spool));
         }
         let zones = Vec::from_iter((0..manifest.zones.len() as u32).map(|zone| bundle.zone(zone)));
-        for seats in zones.iter().filter(|seats| seats.iter().any(|it| it.has_store())) {
-            // Any trouble shows in the next step.
-            seats.iter().for_each(|it| _ = it.leave_earlier_plan());
-        }
         match (cluster.open_patiently(|| Stopped::open_all(&zones)), &new_file) {
             (Err(cause @ (TooFewDisks { .. } | Outdated { .. })), _) | (Err(cause), Some(_)) => {
                 return Err(cause.into());

@@ -126,13 +126,6 @@ impl Directory {
         self.install(&next).map(|()| true)
     }
 
-    /// Whose the store is, if it can say.
-    pub fn owner(&self) -> Option<Identity> {
-        let bytes = fs::read(self.identity()).ok()?;
-        let (format, found) = checked::decode::<(u32, Identity)>(&bytes, 0, "its identity").ok()?;
-        (format == FORMAT).then_some(found)
-    }
-
     /// Refuses a store that is another recorder's.
     pub fn check(&self, expected: Identity, earlier_plans: &[u64]) -> Result<()> {
         let path = self.identity();

@@ -125,17 +125,6 @@ fn fill(dir: &Path, settings: &Settings, batch: &Batch) -> Result<()> {
     CheckpointFile::new(dir, seed)?.write(&Checkpoint { state, head: None })
 }
 
-/// Whether the store is of an earlier plan, and counted under that.
-fn is_whole_and_earlier(directory: &Directory, settings: &Settings) -> bool {
-    let is_whole = |seed| -> Result<bool> {
-        let mut state = CheckpointFile::new(&directory.store(), seed)?.read()?.state;
-        Journal::open(&directory.store(), seed, state.record, |record| state.apply(record))?;
-        Ok(state.disk.whole)
-    };
-    let earlier = directory.owner().filter(|it| settings.earlier_plans.contains(&it.run));
-    earlier.is_some_and(|it| is_whole(it.seed()).unwrap_or(false))
-}
-
 impl Store {
     /// Makes the whole, empty store of a plan that has not begun. Any store of an earlier plan may still
     /// be in use. It gives way when this one is first opened.
@@ -149,12 +138,7 @@ impl Store {
         let directory = Arc::new(Directory::lock(&settings.dir)?);
         match Self::load(settings, directory.clone()) {
             Err(error @ Error::Damaged(_)) => {
-                // One from before a change is an old disk, which lacks all of this plan.
-                let batch = match is_whole_and_earlier(&directory, settings) {
-                    true => quorum::founding(settings.columns.len(), settings.identity.run),
-                    false => Batch::default(),
-                };
-                let empty = |dir: &Path| fill(dir, settings, &batch);
+                let empty = |dir: &Path| fill(dir, settings, &Batch::default());
                 let aside = directory.replace("damaged", settings.identity, empty)?;
                 say(format!(
                     "{error}; it is kept in {}, and the peers will supply what is lost",

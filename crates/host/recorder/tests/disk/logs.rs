@@ -142,20 +142,14 @@ fn the_next_plans_store_waits_beside_the_one_in_use_and_any_earlier_one_is_set_a
     let mut before = files(&old);
     assert!(serving(&plan(8)).disk().unwrap().whole);
 
-    // It is an old disk, with nothing of this plan. Format 4 is that of lockstep 0.3, whose plans end at an upgrade.
-    for (format, is_whole) in [(5, true), (4, false)] {
+    // Format 4 is that of lockstep 0.3, whose plans end at an upgrade.
+    for format in [5, 4] {
         let identity = before.get_mut("identity").unwrap();
         let body = postcard::to_stdvec(&(format as u32, old.identity)).unwrap();
         *identity = recorder::store::checked::wrap(&body, 0);
         restore(&old, &before);
-        assert_eq!(serving(&plan(8)).disk().unwrap().whole, is_whole);
-        assert!(old.dir.join("damaged-1").exists());
+        assert!(!serving(&plan(8)).disk().unwrap().whole && old.dir.join("damaged-1").exists());
     }
-
-    // One that had yet to be filled is still a lost one.
-    std::fs::remove_dir_all(&old.dir).unwrap();
-    drop(serving(&old));
-    assert!(!serving(&plan(8)).disk().unwrap().whole);
 }
 
 #[test]

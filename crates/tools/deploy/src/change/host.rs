@@ -92,24 +92,15 @@ impl HostBundle {
 
     /// For a staged bundle, of a plan that came after `turn` others. A recorder with no store of that plan
     /// gives up the one that it has only if both peers can fill a new one. Otherwise the plan may be from
-    /// an abandoned history, and the stores that it would set aside the true ones. If the host's data
-    /// `is_put_back`, it is enough that one peer runs the plan and the other is about to.
-    pub fn check_peers(&self, turn: usize, is_put_back: bool) -> Result<(), Error> {
+    /// an abandoned history, and the stores that it would set aside the true ones.
+    pub fn check_peers(&self, turn: usize) -> Result<(), Error> {
         let bare = self.recorders().filter(|(_, it)| it.data_dir.exists() && !it.has_store());
-        for seats in bare.map(|(_, it)| it.zones[&it.image.zone]) {
-            let (client, runtime) =
-                (net::Client::new(&self.network)?, net::runtime().at(&self.data)?);
-            let ask = |host| {
-                let answer = client.get_json(api::supervisor(host), api::TURN, PATIENCE);
-                (host, runtime.block_on(answer).unwrap_or([0; 2]).map(|it: usize| it >= turn))
-            };
-            let peers = seats.iter().map(|it| it.host).filter(|&it| it != self.number());
-            let peers = Vec::from_iter(peers.map(ask));
-            let may_lead = is_put_back && peers.iter().any(|(_, [runs, _])| *runs);
-            if let Some((host, _)) =
-                peers.iter().find(|(_, [runs, knows])| !(*runs || may_lead && *knows))
-            {
-                return Err(Error::Unfollowed(self.network.directory.hosts[host].name.clone()));
+        let seats = bare.flat_map(|(_, it)| it.zones[&it.image.zone]);
+        for host in seats.map(|seat| seat.host).filter(|&it| it != self.number()) {
+            let client = net::Client::new(&self.network)?;
+            let answer = client.get_json(api::supervisor(host), api::TURN, PATIENCE);
+            if !net::runtime().at(&self.data)?.block_on(answer).is_ok_and(|it: usize| it >= turn) {
+                return Err(Error::Unfollowed(self.network.directory.hosts[&host].name.clone()));
             }
         }
         Ok(())
