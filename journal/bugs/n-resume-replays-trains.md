@@ -22,7 +22,12 @@ Handing over at once would move the lead after every stop with a train in it. It
 
 We took a standby that asks nothing new to have told all. Among many trains it never falls quiet, so a question about later trains counts too.
 
+Outside testing then found that the fix caused a repeat of its own. A standby had been out of service, and only the home's driver saw a train during the stop. The home handed over, and the standby
+replayed what the home had logged. A leader now drops its doubts when it is told of an old train that it has logged.
+
 ## What is left
+
+A train from the last 2 s before a boot is not doubted, since each quick restart or change would then wait for the other instance. `an_instance_that_was_away_does_not_repeat_a_train_at_a_quick_resume` shows that, and is expected to fail.
 
 It latches them after 2.4 s if the other instance is not back, and at once if that has a gap.
 

@@ -309,7 +309,7 @@ fn a_resume_repeats_no_train_from_an_instances_absence_and_loses_none() {
         let recorders = (0..3).map(recorder);
         recorders.clone().chain([other]).for_each(|node| track.cluster.kill(node));
         // These drivers see another train during the stop.
-        let witnesses = [&[][..], &[0, 1], &[0]][seed as usize / 2 % if seed < 36 { 3 } else { 2 }];
+        let witnesses = [&[][..], &[0, 1], &[0]][seed as usize / 2 % 3];
         report(&mut track, witnesses, |input| input == 1);
         track.run(3_000);
         recorders.for_each(|node| track.cluster.start(node));
@@ -580,4 +580,17 @@ fn a_standby_with_many_trains_to_tell_of_keeps_two_apart_that_are_close() {
     track.run(1_000);
     track.cluster.wake_all();
     assert_eq!(track.trains()[0], 2);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-resume-replays-trains.md"]
+fn an_instance_that_was_away_does_not_repeat_a_train_at_a_quick_resume() {
+    let mut track = Track::new(1, true, 0.0);
+    track.cluster.kill(HOME);
+    track.run(1_000);
+    track.train(1_000);
+    track.run(500);
+    (0..3).map(recorder).chain([STANDBY]).for_each(|node| track.restart(node));
+    track.cluster.start(HOME);
+    assert!(track.trains()[0] < 2, "it is latched twice");
 }

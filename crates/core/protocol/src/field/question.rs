@@ -16,7 +16,7 @@
 //! that the leader has logged. So the leader has it asked *again* before it raises an alarm, and
 //! counts the age from its own request. A question that follows any answer at once needs no such repeat.
 
-use super::line::Line;
+use super::line::{LONG_AGO, Line};
 use super::{LEASE, MAX_INPUTS};
 use core::ops::Range;
 use core::time::Duration;
@@ -408,6 +408,13 @@ impl Answers {
         }
         let (now, is_taken) = (clock(), !has_missed || requested.is_some());
         (self.is_taken, self.answered) = (Some(is_taken), Some(now));
+        // A standby that holds an old train which is logged here has been away. It would repeat that if it led.
+        let is_logged = |(at, line): (usize, &Line)| {
+            question.names(at) && !is_missed(at, line) && line.watch.train.is_zero()
+        };
+        if question.age() >= LONG_AGO && lines.iter().enumerate().any(is_logged) {
+            lines.iter_mut().for_each(|line| line.doubted = None);
+        }
         for (at, line) in lines.iter_mut().enumerate() {
             if is_taken && is_missed(at, line) {
                 line.watch.train = now;
