@@ -33,6 +33,8 @@ The flag shares a byte with `doubts`, so stores of 0.4.0 read as they did.
 - Beside one peer, a disk that has settled more than the peer is not of another history: it may have committed with C. It opens an era, and is not set aside.
 - Two disks can now be put back and start while C is away, so C may later agree with two histories that do not agree with each other. The one with the higher era won, which a script showed to be the
   abandoned one. It is now the one that was begun last.
+- A start did without a peer only in its first round. Model-run outside testing had the third answer that, and then die or fail on a full disk, and the start waited for good. The survey now times out too.
+  A recorder on a full disk still answers, so it is not written off, and a power cut then waits for it.
 
 ## What no node can tell
 

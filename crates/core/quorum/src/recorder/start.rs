@@ -27,6 +27,8 @@ pub(super) struct Start {
     has_waited: bool,
     /// The peer that it does without.
     skipped: Option<usize>,
+    /// Whether it was sure of its disk when both peers answered. It may need that if one then falls silent.
+    was_current: bool,
     /// The seats with whole disks, if they were too few when last counted.
     too_few: Option<Vec<u8>>,
     /// The peers that the survey found open.
@@ -96,10 +98,11 @@ impl Start {
         if without!(Merge) && self.round == Round::Survey && ledger.disk.whole {
             self.heard.iter_mut().flatten().for_each(|(_, logs)| logs.fill(LogMeta::default()));
         }
-        let own = Standing { disk: ledger.disk, is_current: *is_current };
-        if self.has_waited {
+        let own = Standing { disk: ledger.disk, is_current: *is_current || self.was_current };
+        if self.has_waited && self.skipped.is_none() {
             let suffices = |silent: &usize| self.suffices(1 - silent, ledger, own);
             self.skipped = (0..2).filter(|&it| self.heard[it].is_none()).find(suffices);
+            *is_current |= self.was_current && self.skipped.is_some();
         }
         if self.unheard().next().is_some() {
             return Progress::Going;
@@ -116,14 +119,20 @@ impl Start {
             Round::Starts if too_few => self.heard = Default::default(),
             Round::Starts => {
                 let known_start = if without!(AskForStartNumber) { 0 } else { known_start };
+                let was_current = *is_current && known_start == ledger.disk.starts[seat];
                 *is_current &= match self.skipped {
-                    Some(_) => known_start == ledger.disk.starts[seat],
+                    Some(_) => was_current,
                     None => self.was_only_written_off(ledger),
                 };
                 ledger.remember_receipts();
                 let own = &mut ledger.disk.starts[seat];
                 (*own, ledger.disk.has_served) = (known_start.max(*own).saturating_add(1), false);
-                *self = Self { round: Round::Survey, skipped: self.skipped, ..Self::default() };
+                *self = Self {
+                    round: Round::Survey,
+                    skipped: self.skipped,
+                    was_current,
+                    ..Self::default()
+                };
             }
             Round::Survey if too_few => return Progress::Again,
             Round::Survey if known_start > ledger.disk.starts[seat] => return Progress::Again,
@@ -300,7 +309,9 @@ impl Start {
         tuning: &Tuning,
         now: Duration,
     ) -> Vec<(usize, Question)> {
-        if self.round == Round::Starts && may_skip {
+        let is_asking =
+            self.round == Round::Starts || self.round == Round::Survey && !without!(SurveyTimesOut);
+        if is_asking && (may_skip || self.was_current) {
             self.has_waited = now >= *self.began.get_or_insert(now) + tuning.third_peer;
         }
         if now < self.ask_at {
@@ -316,7 +327,7 @@ impl Start {
         };
         // A peer that was not enough may have become so.
         let asked = Vec::from_iter(self.unheard());
-        let asked = if self.has_waited { &[0, 1] } else { &asked[..] };
+        let asked = if self.has_waited && self.round != Round::Copy { &[0, 1] } else { &asked[..] };
         asked.iter().map(|&peer| (peer, question.clone())).collect()
     }
 }

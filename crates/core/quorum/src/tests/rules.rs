@@ -82,6 +82,7 @@ pub enum Rule {
     PairAgrees,
     BegunLast,
     Caretaker,
+    SurveyTimesOut,
     OnlyBehind,
     NoStartSince,
     TakeoverIsKept,

@@ -335,6 +335,18 @@ fn rule_19_but_catches_up_first_if_a_copy_of_it_has_run() {
 }
 
 #[test]
+fn a_start_does_without_a_peer_that_has_answered_only_once() {
+    script_shows(Harm::Stuck, SurveyTimesOut, || the_third_answers_once(false));
+    script_shows(Harm::Stuck, SurveyTimesOut, || the_third_answers_once(true));
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-change-forgets-a-write-off.md"]
+fn a_zone_starts_after_a_power_cut_just_after_a_change() {
+    assert_eq!(the_power_is_cut_as_a_plan_begins(), Ok(()));
+}
+
+#[test]
 fn rule_20_recorders_that_know_their_disks_restart_beside_a_host_that_has_just_died() {
     assert_eq!([&[0][..], &[0, 1]].map(recorders_restart_as_a_host_dies), [Ok(()); 2]);
 }

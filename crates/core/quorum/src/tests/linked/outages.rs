@@ -216,3 +216,33 @@ pub fn a_sleeper_wakes_after_a_copy_of_it_has_run() -> Outcome {
     let lacks = world.zones[0].disks[2].entries(0).len() < world.committed[0];
     if lacks && world.zones[0].era(2).is_some() { Err(Harm::Lost) } else { world.heal() }
 }
+
+/// It says which starts it knows, and dies before it can store the next. It `was_dead` before, or not.
+pub fn the_third_answers_once(was_dead: bool) -> Outcome {
+    let mut world = World::sound()?;
+    if was_dead {
+        world.write_off()?;
+        world.boot_recorder(0, 0);
+        world.boot_recorder(0, 2);
+    } else {
+        world.continue_recorder(0, 0);
+    }
+    let is_survey = |it: &Message| asks(it, |question| matches!(question, Question::Survey { .. }));
+    while !world.messages.iter().any(|it| is_survey(it) && it.seats()[0] == 0) {
+        world.run(1)?;
+    }
+    world.kill_host(0, 2);
+    world.messages.retain(|it| it.seats()[0] != 2);
+    world.heal()
+}
+
+/// The third has long been dead, and the other two get the disks of a new plan.
+pub fn the_power_is_cut_as_a_plan_begins() -> Outcome {
+    let mut world = World::new();
+    for zone in &mut world.zones {
+        let founding = crate::founding(zone.wires.writers.len(), 1);
+        zone.disks.iter_mut().for_each(|disk| disk.commit(&founding).unwrap());
+    }
+    world.kill_host(0, 2);
+    world.restart()
+}
