@@ -24,12 +24,14 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [H14: hosts that were put back, or begun again from an old copy, made saved ticks anew](h14-put-back-hosts-and-a-second-begin.md)
 - [H15: recorders that are put back with their memory could save ticks anew](h15-recorders-put-back.md)
 - [H16: events stopped being copied, and an upgrade lost the last ones](h16-events-not-copied.md)
+- [H17: with `--keep`, a change dropped the evidence of a wrong value](h17-change-drops-a-wrong-value.md)
 - [H18: with one abandoned disk, `run` and `export` spun for ever](h18-abandoned-disk-hangs.md)
 - [H19: one old or damaged file kept a host out for good, or a deployment from beginning](h19-one-file-keeps-a-host-out.md)
 - [H20: a run that had filled its disk could not be read or pruned, and a prune as root stopped a recorder](h20-full-disk-and-prune.md)
 - [H21: a run of 0.3.0 could not be upgraded if an earlier model of it was now refused](h21-upgrade-blocked-by-earlier-model.md)
 - [H22: an interrupted `change` or `replace` made `bundles` unreadable](h22-draft-passes-for-a-host.md)
 - [H23: `prune` made a paused recorder's late times permanent](h23-prune-seals-late-times.md)
+- [H24: with `--keep`, earlier plans were never dropped](h24-earlier-plans-never-dropped.md)
 
 ## The wayside
 
@@ -51,6 +53,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [W15: a driver was cut off in silence](w15-driver-cut-off-in-silence.md)
 - [W16: one dead Modbus device made the lead flap, and a gateway ended in service or could not start](w16-one-device-upsets-the-gateway.md)
 - [W17: a resume took a `--max-age-ms` that a first start refuses](w17-resume-skips-the-age-check.md)
+- [W18: lamps fall at a change, and calm running has needless takeovers](w18-lamps-fall-with-no-fault.md)
 
 ## The model
 
@@ -59,19 +62,27 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [M3: a safe value, a range of controllers and a moved part were misread in silence](m3-files-misread-in-silence.md)
 - [M4: one unexplained mismatch with Kind 2, and a recoding that `change` can miss](m4-what-cannot-be-known.md)
 - [M5: a valid model panicked `change`, could not be backed up, or had its plan refused](m5-valid-models-that-failed.md)
+- [M6: a model within the limits aborted `run`, or hung `check`](m6-input-within-the-limits.md)
 - [M7: `change` promised a stream that stayed stopped, and halted the railway on a short file](m7-change-misreports-and-halts.md)
 
 ## Recovery
 
 - [D1: a late host, an interrupted `change` and one death stopped everything](d1-late-host-and-a-death.md)
 - [D2: a second `change` stopped the railway while a host was down](d2-overlapping-changes.md)
+- [D3: data from an undone change stopped the true hosts, and old disks were not repaired](d3-data-from-an-undone-change.md)
 - [D4: after a `change` that was killed once it was decided, `replace` or `bundles` no longer worked](d4-bundles-left-behind-by-a-change.md)
 - [D4: a killed run refused the model that had been decided, if a client looked at it](d4-busy-disks-pass-for-no-decision.md)
 - [D5: with one recorder down, every change failed and stopped the streams for 4.7 s](d5-first-recorder-down.md)
+- [D6: `change` held a region that was ahead for as long as it was ahead, even once it was doomed](d6-change-holds-a-region.md)
 - [D7: recovery never ended on a slow link](d7-slow-links.md)
 - [D8: takeovers backed off for minutes](d8-takeovers-back-off.md)
+- [D9: a controller that died as it started hid its saved ticks](d9-controller-dead-in-mid-start.md)
+- [D9: with one recorder's host dead, a second recorder could not restart](d9-second-recorder-cannot-restart.md)
+- [D10: a leader that was cut off from its neighbours or its feeder was never replaced](d10-cut-off-leader.md)
 - [D11: forged handshakes stalled streams, and a replaced host's certificate went on working](d11-strangers-and-old-keys.md)
 - [D12: `restart` hit another run, and one node's crash ended all](d12-wrong-run-and-early-crash.md)
+- [D13: one burst on a busy link began an overload that fed itself](d13-overload-feeds-itself.md)
+- [D14 and D15: rates and gaps that are missed on small hosts](d14-small-hosts.md)
 
 ## Answers
 
@@ -87,51 +98,84 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [A9: readers failed at a change, and `watch` failed or hung at a run's end](a9-readers-fail-at-a-change.md)
 - [A10: the console said "the run has stopped" while the railway ran](a10-console-says-stopped.md)
 - [A11: with one host paused, the page struck out sound values, and lost contact with the console](a11-page-with-a-silent-host.md)
-- [A12: the page's past had a false change, and metrics lacked zeros](a12-false-history.md)
-- [A13: the page drew `RedYellow` as yellow, and has other small faults](a13-page-details.md)
+- [A12: events and the page's past were false or missing](a12-false-history.md)
+- [A13: the page drew `RedYellow` as yellow, and had other small faults](a13-page-details.md)
 - [A14: `watch` said that every copy of a volume was missing or damaged, and nothing was lost](a14-unreadable-is-not-lost.md)
 
 ## Tests
 
+- [Q2: deep checks that nothing ran, and tests that skipped themselves unseen](q2-checks-that-never-ran.md)
+- [Q3: a recorder that was being filled might never rejoin](q3-recorder-never-rejoins.md)
 - [Q3: the train checks of `chaos` excused any lapse of 60 ms](q3-train-checks-excuse-lapses.md)
+- [Q5: the manual contradicted itself in 19 places](q5-manual-contradicts-itself.md)
 
 ## Found during the fixes
 
+- [a host whose addition was given up threw out the next one, or could never be added](n-abandoned-addition.md)
 - [a spare host that `change` added never found the plan again after losing its data](n-added-spare-never-rejoins.md)
+- [closing a gap in one log could take another history's values in a second](n-adopted-chain-mixes-histories.md)
+- [`backup --out` on an empty mount point filled the wrong disk, and then failed](n-backup-to-a-mount-point.md)
+- [drivers trusted whatever catalogue they found](n-catalogue-trusted-as-found.md)
 - [after files in `/dev/shm` were deleted during a change, a node that died never came back](n-cells-deleted-in-a-change.md)
+- [after a change, a stream that had ended counted ticks that it never had](n-change-counts-unsaved-ticks.md)
 - [a change ended a stream with an undefined value of the old model](n-change-ends-a-sound-stream.md)
+- [a host that fell silent held up a change, or the railway](n-change-waits-for-a-silent-host.md)
+- [`changes=true` left out the first value after a gap](n-changes-skip-value-after-gap.md)
+- [a coil was lit beside one that the device's watchdog had lit](n-coil-lit-beside-the-watchdogs.md)
 - [N: a cursor was told that a tick was gone which had never existed](n-cursor-false-loss-for-ended-stream.md)
 - [a recorder that cannot reach a quorum keeps all others from opening an era](n-cut-off-recorder-blocks-eras.md)
 - [one flipped bit in a run's copy of its input file stalled it for good](n-damaged-copy-of-inputs.md)
-- [New, and open: a backup whose own last volume is damaged cannot be brought up to date](n-damaged-end-of-a-backup.md)
+- [a backup whose own last volume was damaged could not be brought up to date](n-damaged-end-of-a-backup.md)
+- [a damaged cell in a node's own port stalled its streams for good](n-damaged-port-stalls-for-good.md)
+- [two ditto marks swallowed a row](n-ditto-marks-swallow-a-row.md)
+- [the gateway tore a record once a change had dropped its middle field](n-dropped-field-tears-a-record.md)
 - [An input that a change brought back got its reading from before it was dropped](n-dropped-reading-comes-back.md)
-- [a run on one machine whose streams have all ended can never be mended](n-ended-run-cannot-be-mended.md)
+- [a run whose streams had all ended could never be mended](n-ended-run-cannot-be-mended.md)
+- [a new lock saw a false edge at a `change`](n-false-edge-in-a-new-lock.md)
+- [`history_damaged` was raised with no damage](n-false-history-damaged.md)
 - [The first fixes for lost trains invented some, and stalled beside a dead standby](n-faults-of-the-first-watch-fixes.md)
+- [a feeder that had never heard its instance took a `set` as if that led](n-feeder-vouches-for-unheard-instance.md)
 - [N: a new Modbus gateway lit more lamps than it could put out in time](n-first-round-lights-green.md)
-- [N: a `watch` that is still in an earlier plan's ticks at a `stop` never ends](n-lagging-watch-misses-a-stop.md)
+- [`--keep` never cleared the disk of a recorder that a change had taken away](n-former-recorder-keeps-old-ticks.md)
+- [a host with a full disk could not start its controllers](n-full-disk-keeps-controllers-down.md)
+- [`status` said `healthy` while one recorder's disk hung](n-hung-disk-is-healthy.md)
+- [a `watch` missed a `stop`, and never ended](n-lagging-watch-misses-a-stop.md)
+- [a Green that was printed after a takeover stayed on for good](n-late-green-after-a-takeover.md)
 - [a `set` that had timed out landed after a later one, and undid it](n-late-set-undoes-a-confirmed-one.md)
+- [a train that only the standby had seen was taken for an earlier one, or dropped in a move](n-late-train-taken-for-an-earlier.md)
 - [N: a running `watch` went on into a restored history](n-live-watch-splices-restore.md)
+- [`change` freed or swapped locks whose routes moved in an array](n-locks-moved-in-an-array.md)
+- [a deployment of one host could not start if `opening.bin` or `settings.json` was damaged after a change](n-lone-host-loses-its-plan.md)
 - [a new edge detector saw an edge that never was](n-new-delay-sees-false-edge.md)
-- [a paused supervisor keeps the hold of an interrupted `change`](n-paused-supervisor-keeps-hold.md)
+- [`change` gave a new lock a copy of an old one's state](n-new-lock-took-old-state.md)
+- [the gateway wrote an output record from several ticks](n-output-record-of-two-ticks.md)
+- [a paused supervisor kept the hold of an interrupted `change`](n-paused-supervisor-keeps-hold.md)
+- [a takeover for a neighbour or a feeder was blamed on the recorders](n-probe-takeover-blamed-on-recorders.md)
 - [three ways in which the fix of H5 forgot a prune](n-prunes-that-were-forgotten.md)
 - [N: a Modbus device that refused one value kept its Green for good](n-refused-value-strands-green.md)
 - [a rename gave an input or a lamp another safe value](n-rename-changes-safe-value.md)
-- [after `replace`, the client bundle refuses the old machine that runs on](n-replace-cuts-client-from-old-machine.md)
+- [after `replace`, the client bundle refused the old machine that ran on](n-replace-cuts-client-from-old-machine.md)
 - [an input that took another's place started at zero, and nothing asked](n-replaced-input-starts-at-zero.md)
 - [a path named the call of another variable](n-replay-path-names-other-call.md)
+- [a recorder that restarted beside a fork gave up saved entries](n-restart-copies-the-wrong-branch.md)
+- [a resume latched every train again that had passed while the home was out of service](n-resume-replays-trains.md)
+- [an input with another name and another type fell to zero at a `change`](n-retyped-input-reset.md)
+- [`export` as root left files that a recorder could not read](n-root-reader-spoils-a-disk.md)
 - [One `sudo lockstep status` after a change took a client bundle from its owner](n-root-takes-a-client-bundle.md)
 - [a row that gave a new input an old variable had no effect](n-row-for-new-input-ignored.md)
+- [a driver's silence left no trace while its controller did not run](n-silence-while-no-instance-runs.md)
 - [N: with a slow reader, `lockstep field` left Green as the last word on its later streams](n-slow-reader-starves-lamps.md)
-- [`stop` exited 0 while hosts that a change had added ran on](n-stop-misses-added-hosts.md)
+- [`stop` missed hosts that a change had added](n-stop-misses-added-hosts.md)
 - [a restore held an old substitute as if it had been `set`](n-substitute-becomes-set-value.md)
 - [A leader with no driver latched safe values although its standby's driver was sound](n-substitutes-before-the-takeover.md)
-- [a suspended reader of a stopped run keeps it from resuming](n-suspended-reader-keeps-run-down.md)
+- [a suspended reader of a stopped run kept it from resuming](n-suspended-reader-keeps-run-down.md)
 - [on slow disks `switch` often fails, and a takeover takes 0.6 s](n-switch-fails-on-slow-disks.md)
 - [`switch --home` exited 0 while a home's host was dead](n-switch-home-passes-a-dead-home.md)
 - [`switch` does not see that a standby is cut off, and hands over the others](n-switch-to-cut-off-standby.md)
+- [`switch` to a standby with a new driver gave the lead away and back](n-switch-to-standby-with-new-driver.md)
 - [N: a window by time was empty if the first stream did not exist then, or had ended](n-time-window-by-first-stream.md)
-- [a `set` that times out and is latched later is not in `events`](n-unconfirmed-set-is-no-event.md)
+- [a `set` that timed out and was latched later was not in `events`](n-unconfirmed-set-is-no-event.md)
 - [after `replace` had missed one living host, no era opened until the new machine started](n-unstarted-replacement-blocks-eras.md)
 - [a carried value did not reach a lock in a `condact`, and a new hold lost one](n-value-ignored-in-condact.md)
 - [N: `/v1/values` on a run's own console was cut off at the run's end](n-values-cut-at-end-of-run.md)
-- [once a wrong value is in a controller's state, `backup` and `change` fail for good](n-wrong-value-blocks-backup.md)
+- [once a wrong value was in a controller's state, `backup` and `change` failed for good](n-wrong-value-blocks-backup.md)

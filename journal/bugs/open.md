@@ -4,8 +4,8 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 
 | Bug | What happens | Script |
 |---|---|---|
-| D14, D15 | Some kinds of railway run under 80% on small hosts, and gaps are longer than promised. | no |
-| Q1 to Q5 | Some tests are sensitive to load, skip themselves, or were weakened, and the deep checks of the log do not run in CI. The manual contradicts itself in places. | no |
+| Q1, Q3 | Some tests on real processes can fail on a starved machine. Two Modbus tests pass on any of several tries. | no |
+| Q4 | An hour with no standbys is untested. `chaos` injects no power cut, failed fsync or memory image, and may run out of memory on an hour's record. | no |
 
 ## Leads, each seen once or only read
 
@@ -22,3 +22,6 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - A `set` over a slow link may never get in while another client sets the same input many times a second, since each later ticket voids its own. It then says `was not set`.
 - Once, `export` of a stopped deployment's copies found one usable disk of three. The zone had been healthy five seconds before, so its own disks were whole. The copies were made in 0.17 s and not kept.
   Six more runs of that seed did not show it.
+- A port whose fingerprint is damaged may keep its node down until its host starts again. A leader that is killed again and again may never be deposed. Both were only read.
+- `switch` once handed over to a standby that was cut off from its neighbours, and streams stood for 3 s until the lead came back.
+- `modbus::pairs::a_lamp_follows_the_lead_on_a_device_that_takes_one_connection` failed once, at a load of 280.

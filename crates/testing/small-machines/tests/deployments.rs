@@ -105,3 +105,28 @@ fn the_two_routes_of_a_link_share_no_relay_and_every_relay_may_pass_them_on() {
     }
     assert!(relayed > 100, "{relayed}");
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/d14-small-hosts.md"]
+fn an_all_to_all_railway_keeps_four_fifths_of_the_rate_on_small_hosts() {
+    let hertz = site(Kind::Clique, 16, LAN, None).cluster.slowest_hz(4 * SECOND).unwrap();
+    assert!(hertz >= 40.0, "{hertz} Hz");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/d14-small-hosts.md"]
+fn the_death_of_a_small_host_leaves_a_gap_of_120_ms_at_the_median() {
+    let mut site = site(Kind::Junctions, 16, LAN, None);
+    let mut gaps_ms = [0, 1, 2, 3, 4].map(|host| {
+        site.cluster.run_for(2 * SECOND).unwrap();
+        let from_ns = site.cluster.now_ns();
+        site.power_off(host);
+        site.cluster.run_for(SECOND).unwrap();
+        let gaps = site.cluster.saved().outputs.iter().map(|it| it.longest_gap_ns(from_ns));
+        let gap_ms = gaps.max().unwrap() / MILLISECOND;
+        site.power_on(host).unwrap();
+        gap_ms
+    });
+    gaps_ms.sort_unstable();
+    assert!(gaps_ms[2] <= 120 && gaps_ms[4] <= 200, "{gaps_ms:?}");
+}
