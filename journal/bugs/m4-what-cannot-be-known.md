@@ -23,6 +23,7 @@ What failed:
 - Asking about every variable under a `pre` whose definition has changed is sound. It refuses each edit of a timer's limit, which 0.4.0's manual promises needs no help.
 - Asking if the present value is a constant that the new text lacks misses two codes that change places, and a new unit.
 - Our first rule for units asked if the step and any one limit had changed. That refused a new `SECTION_METRES` in the generated railways, which is both.
+- Our first rule for codes missed two that change places where one variable decodes both, as outside testing found. Stored constants that change places are now enough.
 - Asking if the new model cannot reach the carried value is the provers' job, and is undecidable with integers.
 
 Still open: an inverted flag, and a code that passes through a table or a product. `s = a; x = pre s` to `s = not a; x = not pre s and b` is also two plain edits of logic, after

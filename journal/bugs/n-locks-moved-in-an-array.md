@@ -11,7 +11,9 @@ Found by model-run outside testing. 0.4.0 has it too.
 - **The second version** looked only within a tick, and as far back as it could. The random test then found locks that were swapped in silence beside an edited `pre` on the way, or where
   each lock reads all routes. So sources are compared at four depths. A search that was merely cut off at its limit saw moves at that edge, and refused plain edits of the
   generated railways. Such a search now counts for nothing, nor does a constant unless something is tested for it: a limit of 15 had passed for section 15.
+- **Outside testing of the fix** found that a common condition outvoted the one input that names a route. A pair that has both lost and gained a source now cannot outvote new or dropped state.
 - **What it cannot know.** `[a, c]` to `[a, d]`, with no other name changed, is a change of one argument. The element keeps its state, as the manual says.
 - **Cost.** Three in four random moves of routes are refused, and the rest are carried rightly. [The other shares](../../docs/performance.md) hardly moved.
+  The example `cost`, which compares large railways, took 32 s of CPU where it took 19, in one run each of a development build on a loaded machine.
 
 Tests: `locks_whose_routes_move_in_an_array_are_asked_about_whatever_else_has_changed` in `crates/plan/carry/tests/carry/moves.rs`, and `random/routes.rs` beside it.

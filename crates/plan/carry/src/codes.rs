@@ -58,13 +58,25 @@ fn has_replaced(old: &FxHashSet<(u32, u64)>, new: &FxHashSet<(u32, u64)>) -> boo
     old.difference(new).any(|gone| new.difference(old).any(|come| gone.1 != come.1))
 }
 
+/// Whether constants have only changed places. What tests for them may then look as it did.
+fn has_permuted(old: &FxHashSet<(u32, u64)>, new: &FxHashSet<(u32, u64)>) -> bool {
+    let [gone, come] = [(old, new), (new, old)].map(|(these, those)| {
+        let replaced =
+            these.difference(those).filter(|it| those.iter().any(|other| other.0 == it.0));
+        FxHashSet::from_iter(replaced.map(|it| it.1))
+    });
+    gone.len() > 1 && gone == come
+}
+
 impl Constants {
     fn mean_otherwise(&self, new: &Self) -> bool {
         let all =
             [(&self.stored, &new.stored), (&self.steps, &new.steps), (&self.tested, &new.tested)];
         let [stored, steps, tested] = all.map(|(old, new)| has_replaced(old, new));
         if self.steps.is_empty() {
-            return stored && tested && !self.is_measured;
+            return stored
+                && (tested || has_permuted(&self.stored, &new.stored))
+                && !self.is_measured;
         }
         // Only zero is the same in every unit.
         let is_scaled = all.iter().all(|(old, new)| old.intersection(new).all(|it| it.1 == 0));

@@ -146,7 +146,8 @@ impl Mapping {
             };
             let sources = where_complete(sources, &partners);
             // What is only paired by its name is no evidence that names are right.
-            Readers { sources, partners: &partners }.disputes(|it| common.contains(&it))
+            Readers { sources, partners: &partners, overlap: true }
+                .disputes(|it| common.contains(&it))
         });
         let name = |graph: &Graph, it: Remembered| match it.memory {
             None => graph.variable(it.leaf).expect("an atom is a variable").path.clone(),

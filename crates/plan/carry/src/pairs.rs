@@ -224,8 +224,10 @@ impl Pairs {
                 Rival::New(it) => Rival::New(siblings.new[it as usize]),
             },
         };
-        let moved =
-            Readers { sources, partners: &partners }.disputes(|_| true).into_iter().map(of_calls);
+        let moved = Readers { sources, partners: &partners, overlap: false }
+            .disputes(|_| true)
+            .into_iter()
+            .map(of_calls);
         moved.chain(self.wrappers(graphs, siblings)).collect()
     }
 

@@ -30,6 +30,9 @@ pub struct Readers<'a, S> {
     pub sources: Both<Numbered<Vec<S>>>,
     /// The old one that each new one is taken for.
     pub partners: &'a Numbered<Option<u32>>,
+    /// Sources may be parts of each other, so a common condition counts many times. A pair that has both
+    /// lost and gained one then cannot outvote a rival that is in no pair.
+    pub overlap: bool,
 }
 
 impl<S: Copy + Ord + Hash> Readers<'_, S> {
@@ -51,16 +54,25 @@ impl<S: Copy + Ord + Hash> Readers<'_, S> {
             let (now, before) = (&new[it], &old[(*partner)?]);
             let kept = now.iter().filter(|&&it| is_sure(it) && has(before, it)).count();
             let fits = |a: &[S], b: &[S]| a.iter().filter(|&&it| has(b, it)).count() >= kept;
+            let is_turned = self.overlap
+                && only_in(now, before).next().is_some()
+                && only_in(before, now).next().is_some();
             let has_traded = |giver: u32| {
                 let has_taken = |heir: u32| {
                     only_in(before, now).any(|it| has(&new[heir], it) && !has(&old[giver], it))
                 };
                 heirs[giver].iter().copied().any(has_taken)
             };
-            let giver = (only_in(now, before).filter_map(|it| givers.get(&it)).flatten())
-                .find(|&&giver| fits(now, &old[giver]) || has_traded(giver));
-            let taker = (only_in(before, now).filter_map(|it| takers.get(&it)).flatten())
-                .find(|&&taker| fits(before, &new[taker]));
+            let giver =
+                (only_in(now, before).filter_map(|it| givers.get(&it)).flatten()).find(|&&giver| {
+                    fits(now, &old[giver])
+                        || has_traded(giver)
+                        || is_turned && heirs[giver].is_empty()
+                });
+            let taker =
+                (only_in(before, now).filter_map(|it| takers.get(&it)).flatten()).find(|&&taker| {
+                    fits(before, &new[taker]) || is_turned && self.partners[taker].is_none()
+                });
             let rivals =
                 giver.copied().map(Rival::Old).into_iter().chain(taker.copied().map(Rival::New));
             Some(rivals.map(move |rival| Dispute { new: it, rival }))

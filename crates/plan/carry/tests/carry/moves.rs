@@ -107,3 +107,27 @@ fn a_timer_keeps_its_count_beside_a_new_one_that_has_its_old_limit() {
     let new = main_of("x, y: bool", "let x = Timer(a, 3); y = Timer(a, 9); tel");
     assert_eq!(run.changed(&new, "").ticks(""), "x=true y=false");
 }
+
+#[test]
+fn a_common_condition_does_not_outvote_the_input_that_names_a_route() {
+    let body = |routes: &[&str], at: usize| {
+        let (count, on) = (routes.len(), routes.join(", "));
+        format!(
+            "var on, y: bool^{count}; let on = [{on}]; y[i] = Latch(on[i], rel); x = y[{at}]; tel"
+        )
+    };
+    for (old, new) in [
+        (body(&["b and v = 0", "a"], 1), body(&["a and v = 0"], 0)),
+        (body(&["a and v = 0"], 0), body(&["b and v = 0", "a and v < 1"], 0)),
+    ] {
+        assert!(locked(&old).questions(&main_of("x: bool", &new), "").starts_with('y'), "{new}");
+    }
+}
+
+/// This is also a new call, and another argument for the old one.
+#[test]
+#[should_panic(expected = "no question was asked")]
+fn known_issue_a_new_lock_round_an_old_one_whose_arguments_all_change_is_asked_about() {
+    let new = "var p: bool; let p = Latch(a and v < 9, rel or v > 9); x = Latch(b and p, rel); tel";
+    locked("let x = Latch(a, rel); tel").questions(&main_of("x: bool", new), "");
+}

@@ -263,3 +263,16 @@ fn known_issue_a_flag_that_is_inverted_beside_another_edit_of_its_stream_is_refu
     };
     assert_eq!(after(&text("", ""), "a=true").questions(&text("not", "and not b"), ""), "s");
 }
+
+#[test]
+fn codes_that_change_places_are_refused_where_one_variable_decodes_both() {
+    let text = |slow, fast, more| {
+        let state = format!("s = if a then {slow} else if b then {fast} else (0 -> pre s);");
+        let shown =
+            format!("if s = {fast} {more} then Main else if s = {slow} then Branch else Nothing");
+        main_of("x: Route", &format!("var s: int; let {state} x = {shown}; tel"))
+    };
+    let (run, new) = (after(&text(1, 2, ""), "a=true; a=false"), text(2, 1, "and not rel"));
+    assert_eq!(run.questions(&new, ""), "s");
+    assert_eq!(run.changed(&new, "s,2").ticks(""), "x=Branch");
+}
