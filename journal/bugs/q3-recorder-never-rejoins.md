@@ -24,3 +24,5 @@ stored every checkpoint that had come due in the last, and so the floor stood.
 - A recorder asks for a seal only once its peers' chains have stood still for a second.
 
 A host so starved that it cannot fetch a volume between two of a zone's own seals would still not catch up. The two tests, in `service/keep.rs` and `service/hosts.rs`, no longer pause the checker.
+
+Without the pause, 8 of 8 runs of the second passed at a load of 115. At 490, 9 of 16 gave up waiting for the floor, with supervisors that did not answer and a checker that was too slow.
