@@ -9,7 +9,7 @@ Found by model-run outside testing. 0.4.0 has it too.
 - **Fix.** Calls are compared argument by argument (`rivals.rs`), so a second edit hides no rival, and a second call like the old one is a rival too. A call that takes another's place as an
   equation's whole value is asked about. An output that reads its own past is no old variable, unless that variable read its own too.
 - **Cost.** Changing one call's argument while a new call of its node gets the old argument is now a question, unless the state is the same either way.
-- **Still open**, from outside testing of this fix: `x = Latch(a, rel)` to `p = Latch(a and c, rel or d); x = Latch(b and p, rel)`. No argument has moved whole, and `x` still reads all that it did, so
-  it keeps the state. That has the form of a new filter before an old lock, which must need no help. No rule for it has been tried yet.
+- **Outside testing of this fix** found `x = Latch(a, rel)` to `p = Latch(a and c, rel or d); x = Latch(b and p, rel)`, where no argument moves whole. A call that now reads a new call of its own
+  node is asked about. Locks that are written out, with no call, have no such rule: there it is the form of a new filter before an old lock, which keeps its state.
 
-Tests: the first four of `crates/plan/carry/tests/carry/moves.rs`, and, expected to fail, `known_issue_a_new_lock_round_an_old_one_whose_arguments_all_change_is_asked_about`.
+Tests: the first four of `crates/plan/carry/tests/carry/moves.rs`, and `a_new_lock_round_an_old_one_whose_arguments_all_change_is_asked_about`.

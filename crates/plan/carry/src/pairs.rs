@@ -228,7 +228,23 @@ impl Pairs {
             .disputes(|_| true)
             .into_iter()
             .map(of_calls);
-        moved.chain(self.wrappers(graphs, siblings)).collect()
+        moved.chain(self.wrappers(graphs, siblings)).chain(self.fed(graphs.new, siblings)).collect()
+    }
+
+    /// Calls that now read a new call of their own node, which may be the old one with other arguments.
+    fn fed(&self, graph: &Graph, siblings: &Siblings) -> Vec<Dispute> {
+        let (paired, added): (FxHashSet<u32>, FxHashSet<u32>) =
+            siblings.new.iter().partition(|&&it| self.instances[it].is_some());
+        let added_at =
+            |leaf| graph.variable(leaf).map(|it| it.instance).filter(|it| added.contains(it));
+        let dispute = |&new: &u32| {
+            let inputs = graph.variables_in(new).iter().filter(|it| it.is_input);
+            let arguments = inputs.flat_map(|it| graph.reads(it.leaf)).copied().collect();
+            let end = |leaf| added_at(leaf).map(|_| leaf).or(self.atoms.new[leaf].map(|_| leaf));
+            let rival = graph.reach(arguments, end).atoms.into_iter().find_map(added_at)?;
+            Some(Dispute { new, rival: Rival::New(rival) })
+        };
+        paired.iter().filter(|_| !added.is_empty()).filter_map(dispute).collect()
     }
 
     /// New calls that are the whole value of an equation, as an old one was that is now another call.

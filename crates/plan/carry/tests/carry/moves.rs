@@ -124,10 +124,10 @@ fn a_common_condition_does_not_outvote_the_input_that_names_a_route() {
     }
 }
 
-/// This is also a new call, and another argument for the old one.
 #[test]
-#[should_panic(expected = "no question was asked")]
-fn known_issue_a_new_lock_round_an_old_one_whose_arguments_all_change_is_asked_about() {
+fn a_new_lock_round_an_old_one_whose_arguments_all_change_is_asked_about() {
     let new = "var p: bool; let p = Latch(a and v < 9, rel or v > 9); x = Latch(b and p, rel); tel";
-    locked("let x = Latch(a, rel); tel").questions(&main_of("x: bool", new), "");
+    let (run, new) = (locked("let x = Latch(a, rel); tel"), main_of("x: bool", new));
+    assert_eq!(run.questions(&new, ""), "x");
+    assert_eq!(run.changed(&new, "x,afresh p,x").ticks(""), "x=false");
 }
