@@ -63,4 +63,4 @@ with `replace`, by which someone says that the dead host's disk is given up.
 `service/files/dead_host.rs` has the power cut, the restart and an old store on real processes, and `sim/tests/eras.rs` the power cut with standbys. In `quorum`, the `rule_19` scripts lose a
 value with a rule taken out. The model check has write-offs and starts beside one peer, and two new kinds of storm have hosts that stay down.
 
-`a_zone_starts_after_a_power_cut_that_has_killed_a_host` is the open case, and is expected to fail.
+`a_zone_starts_after_a_power_cut_that_has_killed_a_host` is the open case, and `a_zone_goes_on_when_a_long_sleeper_wakes_after_another_has_died` the first cost. Both are expected to fail.

@@ -11,6 +11,16 @@ fn recorder(it: &Deployment) -> String {
     format!("rec-0{}", ["a", "b", "c"][seat])
 }
 
+/// Up to a tick that is saved, on the inputs that were committed.
+fn assert_equals_reference(it: &Deployment) {
+    it.ok("verify --dir client");
+    it.await_more(5);
+    let end = eventually("it counts", || it.saved("client")) - 2;
+    it.write("inputs.csv", &it.ok(&format!("export --dir client --inputs --to {end}")));
+    let saved = it.ok(&format!("export --dir client --to {end}"));
+    assert_eq!(saved, it.ok("reference model.lus --inputs inputs.csv"));
+}
+
 fn await_write_off(it: &Deployment) {
     [1, 2].into_iter().for_each(|host| await_word(it, host, "has written off"));
 }
@@ -29,7 +39,7 @@ fn a_zone_starts_after_each_power_cut_while_a_recorders_host_is_dead() {
     }
     it.start(3);
     it.await_health();
-    it.ok("verify --dir client");
+    assert_equals_reference(&it);
 }
 
 #[test]
@@ -43,7 +53,7 @@ fn a_recorder_restarts_although_another_ones_host_has_only_just_died() {
     signal(pid, Signal::KILL);
     eventually("it has restarted", || it.pid("client", &name).filter(|&it| it != pid));
     it.await_more(5);
-    it.ok("verify --dir client");
+    assert_equals_reference(&it);
 }
 
 #[test]
@@ -68,5 +78,5 @@ fn a_store_from_before_the_write_off_waits_for_the_third_recorder() {
     eventually("it still waits", waits);
     it.start(3);
     it.await_health();
-    it.ok("verify --dir client");
+    assert_equals_reference(&it);
 }

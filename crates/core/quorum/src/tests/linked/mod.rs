@@ -346,6 +346,13 @@ fn a_zone_starts_after_a_power_cut_just_after_a_change() {
     assert_eq!(the_power_is_cut_as_a_plan_begins(), Ok(()));
 }
 
+/// It is the price of a start after a power cut.
+#[test]
+#[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]
+fn a_zone_goes_on_when_a_long_sleeper_wakes_after_another_has_died() {
+    assert_eq!(a_sleeper_wakes_after_another_host_has_died(), Ok(()));
+}
+
 #[test]
 fn rule_20_recorders_that_know_their_disks_restart_beside_a_host_that_has_just_died() {
     assert_eq!([&[0][..], &[0, 1]].map(recorders_restart_as_a_host_dies), [Ok(()); 2]);

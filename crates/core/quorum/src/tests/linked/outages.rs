@@ -246,3 +246,12 @@ pub fn the_power_is_cut_as_a_plan_begins() -> Outcome {
     world.kill_host(0, 2);
     world.restart()
 }
+
+pub fn a_sleeper_wakes_after_another_host_has_died() -> Outcome {
+    let mut world = World::sound()?;
+    let (sleeper, _) = world.sleeper();
+    world.write_off()?;
+    world.kill_host(0, 1);
+    world.zones[0].recorders[2] = sleeper;
+    world.heal()
+}
