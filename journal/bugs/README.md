@@ -119,6 +119,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [after files in `/dev/shm` were deleted during a change, a node that died never came back](n-cells-deleted-in-a-change.md)
 - [after a change, a stream that had ended counted ticks that it never had](n-change-counts-unsaved-ticks.md)
 - [a change ended a stream with an undefined value of the old model](n-change-ends-a-sound-stream.md)
+- [a change forgets that a recorder was written off](n-change-forgets-a-write-off.md)
 - [a host that fell silent held up a change, or the railway](n-change-waits-for-a-silent-host.md)
 - [`changes=true` left out the first value after a gap](n-changes-skip-value-after-gap.md)
 - [a coil was lit beside one that the device's watchdog had lit](n-coil-lit-beside-the-watchdogs.md)
