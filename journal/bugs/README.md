@@ -164,6 +164,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [`export` as root left files that a recorder could not read](n-root-reader-spoils-a-disk.md)
 - [One `sudo lockstep status` after a change took a client bundle from its owner](n-root-takes-a-client-bundle.md)
 - [a row that gave a new input an old variable had no effect](n-row-for-new-input-ignored.md)
+- [New, and open: `run` sets all three true disks aside](n-run-sets-true-disks-aside.md)
 - [a driver's silence left no trace while its controller did not run](n-silence-while-no-instance-runs.md)
 - [N: with a slow reader, `lockstep field` left Green as the last word on its later streams](n-slow-reader-starves-lamps.md)
 - [`stop` missed hosts that a change had added](n-stop-misses-added-hosts.md)
@@ -176,6 +177,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [`switch` to a standby with a new driver gave the lead away and back](n-switch-to-standby-with-new-driver.md)
 - [N: a window by time was empty if the first stream did not exist then, or had ended](n-time-window-by-first-stream.md)
 - [a `set` that timed out and was latched later was not in `events`](n-unconfirmed-set-is-no-event.md)
+- [New, and open: a host from an undone change now and then waits for good](n-undone-host-waits-for-good.md)
 - [after `replace` had missed one living host, no era opened until the new machine started](n-unstarted-replacement-blocks-eras.md)
 - [a carried value did not reach a lock in a `condact`, and a new hold lost one](n-value-ignored-in-condact.md)
 - [N: `/v1/values` on a run's own console was cut off at the run's end](n-values-cut-at-end-of-run.md)

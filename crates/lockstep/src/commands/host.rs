@@ -54,7 +54,10 @@ type Plan = (HostBundle, Option<bool>, Relief);
 
 pub(super) fn tell_of(set_aside: &[PathBuf]) {
     for place in set_aside {
-        tracing::warn!("{} is from a change that was undone, and may be deleted", place.display());
+        tracing::warn!(
+            "{} is from a change that was undone; keep it until all is healthy",
+            place.display()
+        );
     }
 }
 

@@ -236,6 +236,8 @@ fn each_client_gives_every_saved_tick_and_says_which_are_dropped() {
             let cluster = deploy::Cluster::open(&site.path("run")).ok()?;
             client::timeline::Timeline::new(&cluster).ask_floor().ok()
         };
+        // A watch that names a tick of an earlier plan still gets it, while that plan's last volume is there.
+        let beyond = beyond.max(deploy::Cluster::open(&site.path("run")).unwrap().edition().1);
         eventually("the floor moves", || floor().filter(|&it| it > beyond));
         site.ok("stop --dir run");
         run.expect(0, "");
