@@ -26,8 +26,26 @@ What failed:
 - Our first rule for codes missed two that change places where one variable decodes both, as outside testing found. Stored constants that change places are now enough.
 - Asking if the new model cannot reach the carried value is the provers' job, and is undecidable with integers.
 
-Still open: an inverted flag, and a code that passes through a table or a product. `s = a; x = pre s` to `s = not a; x = not pre s and b` is also two plain edits of logic, after
-which `pre s` must keep its value. `change` lists each variable that is defined otherwise, and the manual says to make a recoding a change of its own.
+## Inverted flags, and codes that are computed
 
-Tests, in `crates/plan/carry/tests/carry/refusals.rs`: `a_code_that_is_renumbered_beside_another_edit_of_its_stream_is_refused`, and, expected to fail,
-`known_issue_a_flag_that_is_inverted_beside_another_edit_of_its_stream_is_refused`.
+We first left these open, since `s = a; x = pre s` to `s = not a; x = not pre s and b` is also two plain edits of logic, after which `pre s` must keep its value. But that is the reason to ask.
+
+`translations.rs` needs no stream to compare. It runs both models on the trial's inputs, and sets what would be carried beside what the new model holds itself.
+
+- A flag is asked about if its values meet their opposites in over three quarters of the samples, as a mean over the old values that were seen. So a lock that random inputs never set is caught by its resting value.
+- Another value is asked about if old and new are one to one, and either have only changed places, or meet other operands or tables.
+
+What failed, mostly on paper:
+
+- Counting all of a flag's disagreements refuses a lock that has become harder to set, as the two then differ for long. Taking each old value by itself does not.
+- Taking each old number's most frequent partner refuses a longer timer, whose old limit mostly meets the new one.
+- One to one is not enough: a new setting is that too, and so are any two checksums that never repeat.
+- The first version refused a new `SECTION_METRES` again, in `each_limit_and_length_changes_unaided`. Numbers that accumulate are left to `codes.rs`.
+
+An edit that only inverts a remembered flag now takes a row, where 0.4.0 carried it unasked. One test of the listing had used that edit, and has another.
+Before this net, none of 117 outside models was refused with one number changed, and the slowest took 0.6 s. That was not measured again.
+
+Still open: a recoding beside an edit of when the value is set, and a measured number in a new unit beside an edit of its stream. Old and new are then no function of each other, or never repeat.
+Only asking about every redefined variable closes that, which is the first failed idea above.
+
+Tests, in `crates/plan/carry/tests/carry`: `a_code_that_is_renumbered_beside_another_edit_of_its_stream_is_refused`, and `translations.rs`, whose last test is the open case and is expected to fail.

@@ -84,9 +84,8 @@ impl Constants {
     }
 
     fn of(graph: &Graph, atoms: &Atoms, loose: &Numbered<Class>, memory: u32) -> Self {
-        let (mut all, start) = (Self::default(), graph.leaf_of(memory));
-        let origins = nearest([start], NEAREST, |leaf| passed_on(graph, leaf).iter().copied());
-        for &leaf in &origins {
+        let mut all = Self::default();
+        for leaf in origins(graph, memory) {
             let constants = passed_on(graph, leaf).iter().filter_map(|&it| graph.constant(it));
             match graph.rules[leaf] {
                 Rule::Const(_) | Rule::Copy(_) | Rule::Memory(_) => {}
@@ -98,10 +97,7 @@ impl Constants {
             }
         }
         let readers = |leaf: Leaf| graph.readers(leaf).iter().copied();
-        let holders = nearest([graph.memories[memory].of], NEAREST, |leaf| {
-            readers(leaf).filter(move |&it| passed_on(graph, it).contains(&leaf))
-        });
-        for test in holders.into_iter().flat_map(readers) {
+        for test in holders(graph, memory).into_iter().flat_map(readers) {
             if let Rule::Binary(Eq(_) | Ne(_) | Lt(_) | Le(_) | Gt(_) | Ge(_), sides) =
                 graph.rules[test]
                 && let Some(constant) = sides.into_iter().find_map(|it| graph.constant(it))
@@ -113,6 +109,28 @@ impl Constants {
         }
         all
     }
+}
+
+/// Whether a memory's number is added to one that was remembered, as a count or a distance is.
+pub fn accumulates(graph: &Graph, memory: u32) -> bool {
+    let origins = origins(graph, memory);
+    let sums = origins
+        .into_iter()
+        .filter(|&it| matches!(graph.rules[it], Rule::Binary(Add(_) | Sub(_), _)));
+    let summed = nearest(sums, NEAREST, |leaf| passed_on(graph, leaf).iter().copied());
+    summed.into_iter().any(|it| matches!(graph.rules[it], Rule::Memory(_)))
+}
+
+/// The leaves from which a memory may have its number.
+fn origins(graph: &Graph, memory: u32) -> Vec<Leaf> {
+    nearest([graph.leaf_of(memory)], NEAREST, |leaf| passed_on(graph, leaf).iter().copied())
+}
+
+/// The leaves that may hold the number that a memory keeps.
+pub fn holders(graph: &Graph, memory: u32) -> Vec<Leaf> {
+    nearest([graph.memories[memory].of], NEAREST, |leaf| {
+        graph.readers(leaf).iter().copied().filter(move |&it| passed_on(graph, it).contains(&leaf))
+    })
 }
 
 /// The leaves whose numbers a leaf passes on in the same code or unit.

@@ -15,6 +15,8 @@
 //! losses       refuses lost state, and new state that may stand in for it
 //! delays       refuses a new `pre` of old variables that cannot be worked out
 //! codes        refuses a number whose constants have changed with its meaning
+//! bench        both models on the same random inputs
+//! translations refuses state that the new model keeps in other values
 //! trial        refuses state whose old value would alter a stream that the edit has not
 //! values       the new state from the old
 //! rehearsal    the new model beside the old, on past inputs
@@ -24,6 +26,7 @@
 
 mod answers;
 mod arrows;
+mod bench;
 mod classes;
 mod codes;
 mod comparison;
@@ -40,6 +43,7 @@ mod pairs;
 mod refusal;
 mod rehearsal;
 mod rivals;
+mod translations;
 mod trial;
 mod values;
 
@@ -111,7 +115,8 @@ impl Carry {
         let unfit = mapping.apply(now).err().unwrap_or_default();
         let (losses, delays) = (mapping.losses(&dropped), mapping.unknown_delays());
         Refusal::check([disputed.concat(), losses, exposed, delays, unfit].concat())?;
-        Refusal::check([mapping.trial(), mapping.recodings()].concat())?;
+        let (tried, translated) = rayon::join(|| mapping.trial(), || mapping.translations());
+        Refusal::check([tried, mapping.recodings(), translated].concat())?;
         Ok(Self { mapping, dropped })
     }
 

@@ -68,6 +68,17 @@ impl Mapping {
         self.both.is_live.new[self.both.graphs.new.leaf_of(memory)]
     }
 
+    /// Whether a stream depends on a memory whose value is neither certain nor the user's word.
+    pub fn is_doubted(&self, memory: u32) -> bool {
+        let is_certain = match self.sources[memory] {
+            Source::Running => true,
+            Source::Old(_) => self.matches.is_certain(&self.both, memory),
+            _ => false,
+        };
+        let is_answered = self.is_ordered[memory] || self.both.is_named(memory);
+        self.is_live(memory) && !is_certain && !is_answered
+    }
+
     /// Whether the user has said what a memory's past is, whatever the old model held.
     pub fn is_given(&self, memory: u32) -> bool {
         let is_paired =

@@ -53,6 +53,8 @@ pub enum Reason {
         "may have another meaning: the numbers that it holds and is compared with have changed"
     )]
     Renumbered,
+    #[error("may have another meaning: where the old model holds {0}, the new one holds {1}")]
+    Translated(String, String),
     #[error(
         "is new, and its `->` would hide a last value that is known, so it may see a false edge"
     )]

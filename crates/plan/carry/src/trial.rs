@@ -8,53 +8,22 @@
 //!
 //! The trial can only refuse. It misses what its inputs do not reach.
 
+use crate::bench::{Bench, interpreter};
 use crate::graph::Graph;
-use crate::mapping::{Mapping, Source};
-use crate::numbered::{Both, Numbered};
+use crate::mapping::Mapping;
+use crate::numbered::Numbered;
 use crate::{Question, Reason};
-use reference::{Interpreter, Stimulus, Value};
+use reference::{Interpreter, Value};
 use rustc_hash::{FxHashSet, FxHasher};
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
-use std::ops::RangeInclusive;
 use trace::Kind;
-
-/// About how many leaves a model evaluates in all its runs, within these numbers of ticks.
-const WORK: usize = 200_000_000;
-const TICKS: RangeInclusive<usize> = 100..=24_000;
-/// Long runs let timers expire. There are as many as have this many ticks each, within these limits.
-const LONG_TICKS: usize = 300;
-const LONG_RUNS: RangeInclusive<usize> = 1..=10;
-/// Short runs catch state before it has reached a value that it never leaves.
-const SHORT: Run = Run { ticks: 24, changes: 4 };
-
-/// One run from the start. Each change is followed until the next.
-#[derive(Clone, Copy)]
-struct Run {
-    ticks: usize,
-    changes: usize,
-}
-
-/// Both models, on the same inputs.
-struct Bench<'a> {
-    mapping: &'a Mapping,
-    interpreters: Both<Interpreter>,
-    initial: Both<Vec<Value>>,
-    runs: Vec<Run>,
-}
 
 impl Mapping {
     pub fn trial(&self) -> Vec<Question> {
-        let (both, graph) = (&self.both, &self.both.graphs.new);
-        let mut doubted = Vec::from_iter((0..graph.memories.len() as u32).filter(|&memory| {
-            let is_certain = match self.sources[memory] {
-                Source::Running => true,
-                Source::Old(_) => self.matches.is_certain(both, memory),
-                _ => false,
-            };
-            let is_answered = self.is_ordered[memory] || both.is_named(memory);
-            both.is_live.new[graph.leaf_of(memory)] && !is_certain && !is_answered
-        }));
+        let graph = &self.both.graphs.new;
+        let mut doubted =
+            Vec::from_iter((0..graph.memories.len() as u32).filter(|&it| self.is_doubted(it)));
         if doubted.is_empty() {
             return Vec::new();
         }
@@ -86,50 +55,9 @@ impl Mapping {
             .map(|it| Question { name: graph.name_of_memory(it), reason: reason(it) })
             .collect()
     }
-
-    /// The inputs of one run, for each model.
-    fn inputs(&self, stimulus: &mut Stimulus) -> impl Iterator<Item = Both<Vec<Option<u64>>>> {
-        let inputs =
-            self.both.graphs.each_ref().map(|it| it.variables.iter().take(it.input_count as usize));
-        let count = inputs.old.len();
-        let kinds = inputs.old.chain(inputs.new).map(|input| input.kind.clone()).collect();
-        stimulus.rows(kinds).map(move |mut old| {
-            let own = (0..).zip(old.split_off(count));
-            Both {
-                new: own.map(|(input, bits)| self.input(input, &old).flatten().or(bits)).collect(),
-                old,
-            }
-        })
-    }
 }
 
-impl<'a> Bench<'a> {
-    fn new(mapping: &'a Mapping) -> Self {
-        let graphs = &mapping.both.graphs;
-        let (old, new) = rayon::join(|| interpreter(&graphs.old), || interpreter(&graphs.new));
-        let ticks = (WORK / graphs.new.rules.len()).clamp(*TICKS.start(), *TICKS.end());
-        let count = (ticks / LONG_TICKS).clamp(*LONG_RUNS.start(), *LONG_RUNS.end());
-        let runs = [Run { ticks: ticks / count, changes: 8 }, SHORT, SHORT].repeat(count);
-        let interpreters = Both { old, new };
-        Self {
-            mapping,
-            initial: interpreters.each_ref().map(Interpreter::state),
-            interpreters,
-            runs,
-        }
-    }
-
-    /// It gives the same inputs each time.
-    fn stimulus(&self) -> Stimulus {
-        let graphs = &self.mapping.both.graphs;
-        Stimulus::new([&graphs.old.model, &graphs.new.model])
-    }
-
-    fn rewind(&mut self) {
-        self.interpreters.old.set_state(&self.initial.old);
-        self.interpreters.new.set_state(&self.initial.new);
-    }
-
+impl Bench<'_> {
     /// Gives the new outputs that equal an old one in every run, whatever its name. Keeps the `doubted`
     /// memories that feed such a stream, and none that the edit has altered.
     fn compare_streams(&mut self, doubted: &mut Vec<u32>) -> Vec<usize> {
@@ -199,8 +127,7 @@ impl<'a> Bench<'a> {
 
     /// Gives `changed` the new model's own state, but for the `doubted` memories. Says which that alters.
     fn change(&self, changed: &mut Interpreter, doubted: &[u32]) -> Vec<u32> {
-        let old = self.interpreters.old.checkpoint(&self.mapping.both.graphs.old.model, Vec::new());
-        let carried = self.mapping.values(&old.expect("all inputs are known")).memories;
+        let carried = self.carried();
         let (mut state, mut altered) = (Numbered(self.interpreters.new.state()), Vec::new());
         for &memory in doubted {
             if let Ok(value) = carried[memory]
@@ -212,10 +139,6 @@ impl<'a> Bench<'a> {
         changed.set_state(&state);
         altered
     }
-}
-
-fn interpreter(graph: &Graph) -> Interpreter {
-    Interpreter::new(&graph.model).expect("a graph has no same-tick cycle")
 }
 
 /// Adds one tick's values to the hash of each stream.

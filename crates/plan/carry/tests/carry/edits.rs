@@ -376,7 +376,7 @@ fn the_listing_names_each_memory_and_each_remembered_variable_that_is_redefined(
     let old = main_of("x, y, z, gone: bool", "var t, p: bool; let
         t = a; x = false -> pre t; p = Latch(a, b); y = p; z = Timer(b, 3); gone = false -> pre rel; tel");
     let new = main_of("x, y, z: bool; n: int", "var t, q: bool; let
-        t = not a; x = false -> pre t and pre (v > 1); q = Latch(a, b); y = q; z = Timer(b, 4); n = Count(1); tel");
+        t = a and b; x = false -> pre t and pre (v > 1); q = Latch(a, b); y = q; z = Timer(b, 4); n = Count(1); tel");
     let listing = after(&old, "").listing(&new);
     assert!(listing.carried.contains(&"q/q:pre q, from p/q:pre q".to_owned()), "{listing:?}");
     assert_eq!(listing.worked_out, ["x:pre (v > 1)"]);

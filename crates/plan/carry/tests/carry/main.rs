@@ -9,3 +9,4 @@ mod random;
 mod refusals;
 mod rehearsal;
 mod run;
+mod translations;

@@ -251,19 +251,6 @@ fn a_limit_that_is_both_stored_and_compared_is_no_code() {
     }
 }
 
-/// Nothing tells this from two edits of the logic, after which the flag must keep its value.
-#[test]
-#[should_panic(expected = "no question was asked")]
-fn known_issue_a_flag_that_is_inverted_beside_another_edit_of_its_stream_is_refused() {
-    let text = |not, shown| {
-        main_of(
-            "x: bool",
-            &format!("var s: bool; let s = {not} a; x = false -> {not} pre s {shown}; tel"),
-        )
-    };
-    assert_eq!(after(&text("", ""), "a=true").questions(&text("not", "and not b"), ""), "s");
-}
-
 #[test]
 fn codes_that_change_places_are_refused_where_one_variable_decodes_both() {
     let text = |slow, fast, more| {

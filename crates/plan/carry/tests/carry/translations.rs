@@ -1,0 +1,108 @@
+//! State that is kept in other values, while another edit alters the only stream that shows it.
+
+use crate::run::{after, main_of};
+
+/// `s` is asked about, and `row` gives the stream that the new model has from the start.
+#[track_caller]
+fn assert_asked(kind: &str, [old, new]: [&str; 2], script: &str, row: &str) {
+    let text = |body| {
+        let tables = "const FIRST = [3, 5, 7]; const SECOND = [5, 8, 9];
+            const LOW = [false, true, false, false]; const HIGH = [false, false, false, true];";
+        format!("{tables} {}", main_of("x: bool", &format!("var s: {kind}; let {body} tel")))
+    };
+    let (run, new) = (after(&text(old), script), text(new));
+    assert_eq!(run.questions(&new, ""), "s", "{new}");
+    assert_eq!(run.changed(&new, row).ticks(""), after(&new, script).ticks(""), "{new}");
+}
+
+#[test]
+fn an_inverted_flag_is_refused() {
+    let old = "s = a; x = false -> pre s;";
+    for new in
+        ["s = not a; x = false -> not pre s and b;", "s = not a; x = false -> pre (not s) and b;"]
+    {
+        let text = |body| main_of("x: bool", &format!("var s: bool; let {body} tel"));
+        let run = after(&text(old), "a=true b=true");
+        assert!(!run.questions(&text(new), "").is_empty());
+        assert_eq!(run.changed(&text(new), "s,false").ticks(""), "x=true");
+    }
+}
+
+#[test]
+fn so_is_a_lock_whose_own_logic_is_edited_too() {
+    let old = "s = a or not rel and (false -> pre s); x = s;";
+    let new = "s = not (a and cmd <> Siding) and (rel or (true -> pre s)); x = not s and not b;";
+    assert_asked("bool", [old, new], "a=true; a=false", "s,false");
+}
+
+#[test]
+fn so_is_one_that_random_inputs_never_set() {
+    let old = "s = v * v = 1522756 or not rel and (false -> pre s); x = s or b;";
+    let new = "s = v * v <> 1522756 and (true -> pre s or rel); x = not s or b and a;";
+    assert_asked("bool", [old, new], "v=1234; v=0", "s,false");
+}
+
+#[test]
+fn a_code_that_is_looked_up_or_computed_is_refused() {
+    let pick = "(if a then 1 else if b then 2 else 0)";
+    for (old, new, row) in [
+        (
+            format!("s = FIRST[{pick}]; x = false -> pre s = 5;"),
+            format!("s = SECOND[{pick}]; x = false -> pre s = 8 and not rel;"),
+            "s,8",
+        ),
+        (
+            format!("s = 10 * {pick}; x = false -> pre s div 10 = 1;"),
+            format!("s = 16 * {pick}; x = false -> pre s div 16 = 1 and not rel;"),
+            "s,16",
+        ),
+        (
+            format!("s = {pick} + 1; x = false -> pre s = 2;"),
+            format!("s = {pick} + 2; x = false -> pre s = 3 and not rel;"),
+            "s,3",
+        ),
+        (
+            "s = if a then 1 else (0 -> pre s); x = LOW[s];".into(),
+            "s = if a then 3 else (0 -> pre s); x = HIGH[s] and not rel;".into(),
+            "s,3",
+        ),
+    ] {
+        assert_asked("int", [&old, &new], "a=true", row);
+    }
+}
+
+#[test]
+fn constructors_that_change_places_are_refused() {
+    let body = |first, second, more| {
+        format!(
+            "s = if a then {first} else if b then {second} else (Nothing -> pre s);
+            x = s = {first} {more};"
+        )
+    };
+    let (old, new) = (body("Main", "Branch", ""), body("Branch", "Main", "and not rel"));
+    assert_asked("Route", [&old, &new], "a=true; a=false", "s,Branch");
+}
+
+#[test]
+fn a_new_setting_a_stricter_lock_and_a_slower_flasher_keep_their_state() {
+    let text = |body: &str, edit| main_of("x: bool", &body.replace('#', edit));
+    for (body, [old, new]) in [
+        ("var s: int; let s = if a then # else (40 -> pre s); x = s > v; tel", ["80", "90"]),
+        ("let x = a # or (false -> pre x); tel", ["", "and b and rel"]),
+        (
+            "var n: int; let n = (0 -> pre n + 1) mod #; x = true -> pre x xor n = 0; tel",
+            ["5", "10"],
+        ),
+    ] {
+        let run = after(&text(body, old), "a=true; a=false");
+        assert_eq!(run.changed(&text(body, new), "").ticks(""), "x=true", "{body}");
+    }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/m4-what-cannot-be-known.md"]
+fn a_computed_code_is_refused_if_its_conditions_change_too() {
+    let old = "s = 10 * (if a then 1 else 2); x = false -> pre s div 10 = 1;";
+    let new = "s = 16 * (if a and not b then 1 else 2); x = false -> pre s div 16 = 1;";
+    assert_asked("int", [old, new], "a=true", "s,16");
+}
