@@ -10,4 +10,6 @@ value equalled the reference. Each cell has all three runs.
 | Slowest stream, `FIELD=1` (Hz) | 50.02, 49.91, 49.89 | 49.88, 49.91, 49.82 |
 | CPU | 81.3, 76.7, 80.1 | 81.5, 84.0, 90.7 |
 
+A later commit, `41bda84`, gave 49.87, 49.81 and 49.84 Hz with `FIELD=1` over 12 s, and 75.8, 73.5 and 75.7 us. In turn with it, 0.4.0 gave 49.92, 49.79 and 49.79 Hz, and 71.6, 75.2 and 68.9 us.
+
 So the rate holds, for 4 to 5% more CPU at the median. Standbys, a change's gap, separate machines and the bytes written were not timed. Each bug's account has its own cost.

@@ -43,7 +43,7 @@ What failed, mostly on paper:
 - The first version refused a new `SECTION_METRES` again, in `each_limit_and_length_changes_unaided`. Numbers that accumulate are left to `codes.rs`.
 
 An edit that only inverts a remembered flag now takes a row, where 0.4.0 carried it unasked. One test of the listing had used that edit, and has another.
-Before this net, none of 117 outside models was refused with one number changed, and the slowest took 0.6 s. That was not measured again.
+On one core, comparing 3,200 blocks after a new limit took 3.0, 3.1 and 3.9 s, in turn with 0.4.0's 1.0, 1.0 and 1.0. That includes the other new nets, and is over before the railway is touched.
 
 Still open: a recoding beside an edit of when the value is set, and a measured number in a new unit beside an edit of its stream. Old and new are then no function of each other, or never repeat.
 Only asking about every redefined variable closes that, which is the first failed idea above.
