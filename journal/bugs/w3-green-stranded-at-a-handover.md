@@ -19,7 +19,6 @@ Otherwise it writes the safe value once, as if it had not heard. The cells that 
 | Wait for every device within one gateway | It misses a second gateway, a listener, and a map that lacks the head. |
 | Tell a listener by its stdin | A lamp program with no sensors has `/dev/null` there too, and a listener may print into a pipe. |
 | A bit for each lamp | A status has a fixed size, which stored plans keep. The digest's 42 bits are what the epoch's number could spare. |
-| One digest for all drivers | A listener on one host would make every Modbus lamp blink at each handover. Gateways and other programs have half of it each. |
 
 ## With no leader
 
@@ -30,19 +29,25 @@ within the age limit, it writes the safe value once.
 At first it was content with a write of the *stream*, to spare a blink when a host's drivers start one by one. Model-run outside testing of that fix showed a repeater, which
 only the killed gateway had, staying Green.
 
-## Not fixed
+## Programs
 
-Two programs that follow one stream through pipes, one on each host, cannot be told apart. If only one of them drives the lamp, its own time-out is all that is left.
-That deployment is in every respect that we can see the one in which both do, whose lamp must not blink. We weighed an option that names the lamps, with a blink for all who do not give it, and
-looking in `/proc` for the reader of the pipe, which a `tee` or a shell that is still starting defeats. `a_green_is_not_left_to_a_program_that_only_reads_its_pipe` is expected to fail.
-Unlike wirings have the same digest once in two million.
+The first fix took any two programs that followed one stream through pipes, one on each host, for drivers of one lamp. If one only listened, the other's Green stayed on. We had held that this could
+not be fixed, since nothing tells that deployment from the one whose lamp must not blink. But that only means that it must be said, and that the default must be the blink.
+
+So a program has no part in a handover unless it names its lamps, with `--lamps` or `Driver::wire`, and both hosts must give the same name. A listener adds nothing to the digest, which no longer
+needs a half for programs. Unlike wirings have the same one once in 2^42.
+
+Reading found one more of the kind: a line counted as written once it was in the pipe, so a lamp was left to a program that hung. It now counts once the pipe is empty. A program that reads its
+lines and does not write them is like a driver that has died, and leaves the lamp to its own time-out.
+
+Looking in `/proc` for the reader of the pipe is defeated by a `tee`, or a shell that is still starting. An acknowledgement on stdin would have to come from the program at the pipeline's other end.
 
 ## Cost
 
-Lamps blink once at a handover if the hosts' drivers differ, if they reach a device by different names, or if a controller has over 16 devices. A lamp blinks once when a
+A program of 0.4.0 blinks its lamps at each handover, and when it starts beside a standby, until it is given `--lamps`. Lamps also blink once at a handover if the hosts' drivers differ, if they reach a device by different names, or if a controller has over 16 devices. A lamp blinks once when a
 driver starts over 0.7 s before its host's controllers, or its other drivers. The note's format has changed, but not its largest size.
 
 ## Tests
 
-`crates/lockstep/tests/field/modbus/handovers.rs`, and in the simulator `nor_to_one_whose_driver_has_another_lamp_for_the_stream` and
+`crates/lockstep/tests/field/modbus/handovers.rs`; `a_green_is_not_left_to_a_program_that_only_reads_its_pipe` and the next two in `field/standby.rs`; and in the simulator `nor_to_one_whose_driver_has_another_lamp_for_the_stream` and
 `a_new_driver_that_knows_of_no_leader_writes_red_once`.

@@ -51,6 +51,8 @@ pub(crate) struct Listener {
     tie: Option<usize>,
     /// Where its lamp is, if the program has said so.
     wiring: Option<Wiring>,
+    /// The epoch for which it has been written, until the other host may count on that.
+    unreported: Option<u64>,
     /// Whether what it last wrote was live.
     is_lit: bool,
     /// When it fell, unless it has been lit since.
@@ -124,7 +126,7 @@ impl Driver {
     }
 
     /// Names one of the places that show the stream. Only drivers that name the same places take
-    /// its lamp over.
+    /// its lamp over. With none, it gets the safe value once at each handover.
     pub fn wire(&mut self, Stream(number): Stream, place: impl Hash) -> Result<(), Error> {
         let (listener, signal) = parts(&mut self.streams.entries[number]);
         let new = Wiring::of_place(hash((&signal.column.name, place)));
@@ -175,10 +177,16 @@ impl Driver {
 
     /// Says that the lamp shows what was [due](Self::due). Until then that stays due, and the other
     /// host's driver does not count on this one.
-    pub fn acknowledge(&mut self, Stream(number): Stream, output: Output) -> Result<(), Error> {
+    pub fn acknowledge(&mut self, stream: Stream, output: Output) -> Result<(), Error> {
+        self.note_shown(stream, output);
+        self.report(stream);
+        Ok(())
+    }
+
+    fn note_shown(&mut self, Stream(number): Stream, output: Output) {
         let Entry { state, places, .. } = &mut self.streams.entries[number];
         let listener = state.as_mut().expect(GIVEN_OUT);
-        let epoch = listener.lamp.acknowledge(output.bits());
+        listener.unreported = listener.lamp.acknowledge(output.bits());
         let was_lit =
             std::mem::replace(&mut listener.is_lit, matches!(output, Output::Live { .. }));
         if listener.is_lit {
@@ -188,10 +196,20 @@ impl Driver {
             unrung.falls += 1;
             unrung.latest.push((place, *listener.fell.insert(since_boot())));
         }
+    }
+
+    fn report(&mut self, Stream(number): Stream) {
+        let Entry { state, places, .. } = &mut self.streams.entries[number];
+        let epoch = state.as_mut().expect(GIVEN_OUT).unreported.take();
         if let (Some(epoch), &[(port, place)]) = (epoch, &places[..]) {
             self.links[port].pulse.iter_mut().for_each(|pulse| pulse.note_written(place, epoch));
         }
-        Ok(())
+    }
+
+    /// Lets the other host count on all that the program has been [told](Self::tell).
+    pub(crate) fn report_told(&mut self) {
+        (0..self.followed.streams.len())
+            .for_each(|it| self.report(Stream(self.followed.streams[it])));
     }
 
     /// For a driver that ends: the safe value is [due](Self::due) on each lamp that is its own.
@@ -212,7 +230,9 @@ impl Driver {
             if let News { stream, output: Some(output), stands_by: false } = news {
                 hear(stream, output);
             }
-        })
+        })?;
+        self.report_told();
+        Ok(())
     }
 
     /// What a lamp may show at this moment, of the values that have been taken in.
@@ -258,7 +278,7 @@ impl Driver {
                 });
                 now = since_boot();
             }
-            due.map_or(Ok(()), |output| self.acknowledge(stream, output))?;
+            due.into_iter().for_each(|output| self.note_shown(stream, output));
         }
         Ok(())
     }
@@ -283,7 +303,9 @@ impl Driver {
             let entry = &mut streams.entries[number];
             let (role, place) = match entry.places[..] {
                 [] => (Role::default(), 0),
-                [(port, place)] if host.port(port).is_paired => (self.links[port].role(), place),
+                [(port, place)] if host.port(port).is_paired => {
+                    (self.links[port].role(place), place)
+                }
                 _ => (Role::SOLE, 0),
             };
             let Listener { lamp, contest, .. } = parts(entry).0;
@@ -328,6 +350,7 @@ impl Driver {
                 told,
                 tie: None,
                 wiring: None,
+                unreported: None,
                 is_lit: false,
                 fell,
                 contest,
@@ -339,10 +362,8 @@ impl Driver {
 
     fn join(&mut self, number: usize) -> Result<(), Error> {
         let Entry { signal, places, state, .. } = &self.streams.entries[number];
-        let wiring = state.as_ref().expect(GIVEN_OUT).wiring;
         // One that serves both instances hands nothing over.
-        let wiring = (places.len() == 1)
-            .then(|| wiring.unwrap_or_else(|| Wiring::of_program(hash(&signal.column.name))));
+        let wiring = state.as_ref().expect(GIVEN_OUT).wiring.filter(|_| places.len() == 1);
         for &(port, place) in places {
             self.followed.ports.insert(port);
             self.links[port].listen(&self.host, port)?;
@@ -360,7 +381,7 @@ impl Driver {
         for &number in &self.followed.streams {
             let (listener, _) = parts(&mut self.streams.entries[number]);
             listener.lamp.restart(max_age, is_same_run);
-            listener.contest.epoch = 0;
+            (listener.contest.epoch, listener.unreported) = (0, None);
             // The last start may have ended before it heard of the fall.
             let fall = listener.fell.zip(self.streams.entries[number].places.first());
             if let Some((time, &(port, place))) = fall {

@@ -111,8 +111,9 @@ impl Link {
         self.role = sample_role(cells).unwrap_or(self.role);
     }
 
-    pub fn role(&self) -> Role {
-        self.pulse.as_ref().map_or(Role { alike: 0, ..self.role }, |pulse| pulse.view(self.role))
+    pub fn role(&self, place: usize) -> Role {
+        let unseated = Role { alike: 0, ..self.role };
+        self.pulse.as_ref().map_or(unseated, |pulse| pulse.view(self.role, place))
     }
 
     /// It stays unheard if another driver is ringing just now, so call it again until it is.

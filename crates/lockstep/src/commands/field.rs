@@ -1,7 +1,7 @@
 use crate::exit::{Refusal, refuse};
 use crate::notice;
 use anyhow::Result;
-use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueParser};
 use deploy::DirLock;
 use field::lines::{self, Program};
 use field::{Driver, Instance};
@@ -35,6 +35,10 @@ pub struct Args {
     /// The streams to print, by name or by a prefix and `*` [default: none].
     #[arg(value_name = "STREAM")]
     streams: Vec<String>,
+    /// With standbys: names the lamps that the reader of stdout drives. They keep their values when the
+    /// lead moves to a host whose program has the same name, and otherwise get the safe value once.
+    #[arg(long, value_name = "NAME", requires = "streams", value_parser = NonEmptyStringValueParser::new())]
+    lamps: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -89,7 +93,9 @@ pub fn run(args: Args) -> Result<()> {
     let (stdin, stdout) = (io::stdin(), io::stdout());
     let mut driver = args.host.open()?;
     let output = file_type(stdout.as_fd())?;
-    if !output.is_fifo() && !output.is_socket() {
+    if args.lamps.is_some() && !output.is_fifo() {
+        refuse!("--lamps needs stdout to be a pipe to the program that drives them");
+    } else if !output.is_fifo() && !output.is_socket() {
         driver.only_watch();
     }
     let mut streams = Vec::new();
@@ -98,6 +104,9 @@ pub fn run(args: Args) -> Result<()> {
     }
     streams.sort_unstable();
     streams.dedup();
+    if let Some(name) = &args.lamps {
+        streams.iter().try_for_each(|&stream| driver.wire(stream, name)).map_err(blame)?;
+    }
 
     // A program with no sensors gives /dev/null, which would otherwise end it at once.
     let kind = file_type(stdin.as_fd())?;

@@ -1,9 +1,10 @@
 //! Inputs and outputs follow the instance that leads.
 
-use crate::support::{eventually, signal};
+use crate::support::{Sandbox, eventually, signal};
 use crate::{CLEAR, DECLARED, Field, RUN, is_live, is_safe, sandbox};
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
+use std::process::Stdio;
 use std::time::Duration;
 
 #[test]
@@ -48,7 +49,8 @@ fn each_host_has_its_driver_and_only_the_leaders_gets_values() {
         ["main", "spare", "third"].map(|name| site.spawn(&format!("host b/hosts/{name}")));
     site.ok("begin --bundles b");
     // The standbys would take over if their driver came first.
-    let start = |host| Field::start_in(&site, &format!("b/hosts/{host}/data"), "aspect");
+    let start =
+        |host| Field::start_in(&site, &format!("b/hosts/{host}/data"), "aspect --lamps west");
     let home = start("main");
     home.scan(CLEAR);
     eventually("the homes lead", || {
@@ -134,20 +136,48 @@ fn a_controller_that_has_only_lamps_gives_way_too_when_their_driver_dies() {
     spare.until(is_live("Green"));
 }
 
-#[test]
-#[ignore = "expected to fail: journal/bugs/w3-green-stranded-at-a-handover.md"]
-fn a_green_is_not_left_to_a_program_that_only_reads_its_pipe() {
+/// Moves the lead from the home's program, with these `options`, to whatever `spare` starts. Gives the
+/// line with which the home's leaves its lamp.
+fn parting<T>(options: &str, spare: impl FnOnce(&Sandbox) -> T) -> Value {
     let site = sandbox("");
-    let _run = site.spawn(&format!("{RUN} {DECLARED} --standby --max-age-ms 2000"));
-    let (sensors, lamp) = (Field::start(&site, ""), Field::start(&site, "--instance home aspect"));
+    let _run = site.spawn(&format!("{RUN} {DECLARED} --standby --max-age-ms 4000"));
+    let sensors = Field::start(&site, "");
+    let lamp = Field::start(&site, &format!("--instance home aspect {options}"));
     sensors.scan(CLEAR);
     lamp.until(is_live("Green"));
-    let _listener = Field::start(&site, "--instance standby aspect");
+    let _spare = spare(&site);
     eventually("it switches", || {
         site.output("switch --dir run post").status.success().then_some(())
     });
-    let parting = lamp.until(|line| line["standby"] == true).pop().unwrap();
-    assert!(is_safe(&parting), "the lamp is left green");
+    lamp.until(|line| line["standby"] == true).pop().unwrap()
+}
+
+fn spare(options: &str) -> impl FnOnce(&Sandbox) -> Field {
+    move |site| Field::start(site, &format!("--instance standby aspect {options}"))
+}
+
+#[test]
+fn a_green_is_not_left_to_a_program_that_only_reads_its_pipe() {
+    for (home, other) in [("", ""), ("--lamps west", ""), ("--lamps west", "--lamps panel")] {
+        assert!(is_safe(&parting(home, spare(other))), "the lamp is left green");
+    }
+}
+
+#[test]
+fn nor_to_one_of_the_same_lamps_that_does_not_read_it() {
+    let unread = |site: &Sandbox| {
+        let (reader, writer) = std::io::pipe().unwrap();
+        let mut field = site.command("field --dir run --instance standby aspect --lamps west");
+        // It ends with its stdin.
+        (field.stdin(Stdio::piped()).stdout(writer).spawn().unwrap(), reader)
+    };
+    assert!(is_safe(&parting("--lamps west", unread)), "the lamp is left green");
+}
+
+#[test]
+fn a_program_of_the_same_lamps_takes_them_over_as_they_are() {
+    let line = parting("--lamps west", spare("--lamps west"));
+    assert_eq!(line, json!({"event": "stale", "stream": "aspect", "standby": true}));
 }
 
 #[test]

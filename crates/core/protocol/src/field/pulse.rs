@@ -20,35 +20,22 @@ use quorum::Lamps;
 
 pub(super) const PULSE_BYTES: usize = 6 * MAX_VARINT;
 
-/// A digest of some lamps, in any order. Programs, which do not say where their lamps are, have one
-/// half of it, so that they make no difference to a gateway.
+/// A digest of some lamps, in any order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Wiring(u64);
 
 impl Wiring {
-    const HALF: u32 = Lamps::WIRING_BITS / 2;
-    const MASKS: [u64; 2] = [(1 << Self::HALF) - 1, ((1 << Self::HALF) - 1) << Self::HALF];
-
-    /// For a hash of a stream.
-    pub fn of_program(hash: u64) -> Self {
-        Self((hash & Self::MASKS[0]).max(1))
-    }
+    const MASK: u64 = (1 << Lamps::WIRING_BITS) - 1;
 
     /// For a hash of a stream and of a place that shows it.
     pub fn of_place(hash: u64) -> Self {
-        Self(Self::of_program(hash).0 << Self::HALF)
-    }
-
-    /// The halves that it uses.
-    fn mask(self) -> u64 {
-        Self::MASKS.into_iter().filter(|mask| self.0 & mask != 0).sum()
+        Self((hash & Self::MASK).max(1))
     }
 }
 
 impl Sum for Wiring {
     fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
-        let add = |a: Self, b: Self| Self::MASKS.map(|it| ((a.0 & it) + (b.0 & it)) & it);
-        parts.fold(Self(0), |a, b| Self(add(a, b).into_iter().sum()))
+        parts.fold(Self(0), |a, b| Self((a.0 + b.0) & Self::MASK))
     }
 }
 
@@ -148,9 +135,11 @@ impl Pulse {
         port.show(self.cell, &payload);
     }
 
-    /// What of its instance's role holds for this driver.
-    pub fn view(&self, role: Role) -> Role {
-        Role { alike: role.alike & 1 << self.seat, ..role }
+    /// What of its instance's role holds for this driver's lamp of that stream. Nobody can be known
+    /// to have written a lamp that has no wiring.
+    pub fn view(&self, role: Role, place: usize) -> Role {
+        let is_wired = self.streams.get(&place).is_some_and(|it| it.wiring.is_some());
+        Role { alike: role.alike & u16::from(is_wired) << self.seat, ..role }
     }
 }
 
@@ -215,10 +204,7 @@ impl Pulses {
             let seats = self.seats[..self.used].iter().enumerate();
             let seats = seats.filter(|(_, seat)| seat.is_alive || has_silent);
             let Wiring(own) = seats.clone().map(|(_, seat)| seat.shown.wiring).sum();
-            for (number, seat) in seats {
-                let mask = seat.shown.wiring.mask();
-                alike |= u16::from(mask != 0 && (own ^ other.wiring) & mask == 0) << number;
-            }
+            seats.for_each(|(number, _)| alike |= u16::from(own == other.wiring) << number);
         }
         alike
     }

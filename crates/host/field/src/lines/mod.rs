@@ -74,6 +74,10 @@ fn exchange(
             }
         }
         if outbox.send(driver)? {
+            // A line that still lies in the pipe has reached no lamp.
+            if !is_deaf && rustix::io::ioctl_fionread(program.outputs) == Ok(0) {
+                driver.report_told();
+            }
             driver.tell(|news| outbox.push(news))?;
             outbox.send(driver)?;
         }
