@@ -33,12 +33,20 @@ the lone end's inputs, and now has none. A reader's stand-ins, on a full disk, a
 
 The cost is that refusal. It is likely after any stop, for a model of many controllers.
 
-## What no reader can tell
+## With one copy old
 
 If one of three copies is an old one, and the hosts lost power, the last tick or two may have been saved although only one disk has them and
-no note says so. Those disks are byte for byte what a host leaves that went down earlier, as in any stop of one host after another. The ticks are
-left out with a note on stderr, and come back when the hosts start.
+no note says so. We first left them out with a note and exit 0, arguing that those disks are byte for byte what any stop of one host after
+another leaves. That was a short answer that passed for a whole one, and the two cases need not be alike.
+
+A host that ends in order now copies each recorder's footprint into its store, as `left`. A copy with that mark was taken between two boots, and it is
+the last unless a peer knows of a later start. Lone ends count as not saved only if all three stores are such. Otherwise they are in doubt, as with a
+host missing. The mark's room is taken at the start, so a full disk gets it too.
+
+The cost is that refusal after a power cut, after a kill on a full disk, and for disks that 0.4.0 left. `backup` has no `--to`, so it then needs the run started first.
+To show the lone ends instead is the first bug again. To trust a copy that lacks only the last moments before the cut would spare most refusals, but it is a guess:
+the disks of the case above, where two hosts went half a second early, are also those of a copy that was taken in a stall.
 
 ## Tests
 
-`copies_show_no_tick_that_only_one_disk_has` and `nor_do_those_of_only_two_hosts`, in `lockstep/tests/cluster/copies.rs`.
+`lockstep/tests/cluster/copies.rs`, and `a_run_that_was_killed_is_read_on_a_disk_with_no_room`.

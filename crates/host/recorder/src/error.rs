@@ -31,7 +31,7 @@ pub enum Error {
     )]
     NotOwner { path: PathBuf, owner: u32 },
     #[error(
-        "one is missing, and only one of the others has {name} from tick {tick} on, so that may or may not have been saved. Earlier ticks are certain, and `export`, `replay` and `watch` show them with --to {tick}. For the rest, or for a backup, copy every host's data again, or start the run"
+        "only one has {name} from tick {tick} on, and another is missing, old or not from an orderly stop, so that may or may not have been saved. Earlier ticks are certain, and `export`, `replay` and `watch` show them with --to {tick}. For the rest, or for a backup, start the run, or copy every host's data after an orderly stop"
     )]
     InDoubt { name: String, tick: u64 },
     #[error("{} {what}; it was left as it is", path.display())]

@@ -21,6 +21,7 @@ pub use peers::END;
 pub use process::{run, successor};
 pub use prune::prune;
 pub use stopped::{LoneEnd, Stopped};
+pub use store::note_stop;
 
 use api::Column;
 use serde::{Deserialize, Serialize};

@@ -17,8 +17,6 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 const LOCK_POLL: Duration = Duration::from_millis(2);
 /// Longer than the gap between two commits of a zone that is moving.
 const IDLE: Duration = Duration::from_millis(30);
-/// Of a file beside its port.
-const FOOTPRINT: &str = "footprint";
 
 /// Has what follows the plan of the present store, if that has seen it end.
 pub(crate) const SUCCESSOR: &str = "successor";
@@ -41,7 +39,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let mut core = Recorder::new(&config.image.wiring, config.tuning, rand::random(), &mut store)?
         .auditing(config.image.audit(), crate::unix_ms())
         .expecting(&config.committed);
-    if store.follow_footprint(&config.port.with_extension(FOOTPRINT))? {
+    if store.follow_footprint(&config.port)? {
         core = core.continuing();
     }
     let is_founder = is_ahead && store.is_furnished();

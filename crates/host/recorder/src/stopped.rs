@@ -30,7 +30,7 @@ pub struct Stopped {
 pub struct LoneEnd {
     pub column: Column,
     pub from: u64,
-    /// Whether a disk is missing, with which they may have been saved.
+    /// Whether a disk is missing or may be old, with which they may have been saved.
     pub is_in_doubt: bool,
 }
 

@@ -284,7 +284,10 @@ impl Drop for Supervisor {
         }
         self.host.processes().end_all();
         self.host.processes().relief = Relief::default();
-        self.host.memory().take();
+        if let Some(memory) = self.host.memory().take().filter(|_| !self.host.prospect.has_ended())
+        {
+            self.host.bundle.note_stop(memory.path());
+        }
     }
 }
 

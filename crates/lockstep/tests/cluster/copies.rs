@@ -1,10 +1,11 @@
 //! Reading copies of a deployment's disks, which the hosts themselves may yet lose.
 
 use crate::fixture::{copy, sandbox};
-use crate::support::{Sandbox, eventually, is_alive, signal};
+use crate::support::{Background, Sandbox, eventually, is_alive, signal};
 use recorder::api::Span;
 use rustix::process::Signal;
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::Output;
 use volumes::Column;
 
@@ -20,7 +21,39 @@ fn nor_do_those_of_only_two_hosts() {
     outlast_the_loss_of_the_longest_disk(&HOSTS[1..]);
 }
 
-fn outlast_the_loss_of_the_longest_disk(gathered: &[&str]) {
+#[test]
+fn after_an_orderly_stop_such_ticks_are_left_out_unless_a_copy_is_from_the_stop_before() {
+    let site = bundled();
+    let machines = start(&site);
+    site.ok("begin --bundles bundles");
+    site.await_more("bundles/client", 20);
+    stop(machines);
+    copy(&data(&site, "bundles", "north"), &site.path("earlier"));
+
+    let machines = start(&site);
+    site.await_more("bundles/client", 20);
+    leave_the_third_alone(&site);
+    stop(machines);
+    let gather = |north: &Path| {
+        for name in HOSTS {
+            let (from, to) = (data(&site, "bundles", name), data(&site, "gathered", name));
+            let _ = fs::remove_dir_all(&to);
+            copy(if name == "north" { north } else { &from }, &to);
+        }
+    };
+    gather(&data(&site, "bundles", "north"));
+    let shown = site.ok("export --dir gathered --inputs");
+    site.ok("backup --dir gathered --out copy");
+    assert_eq!(site.ok("export --dir copy --inputs"), shown);
+    // A controller that was starved may have latched nothing more.
+    if whole(&site, "gathered")[0].len() + 1 > shown.lines().count() {
+        site.expect(0, "left out as not saved", "export --dir gathered --inputs");
+        gather(&site.path("earlier"));
+        site.expect(1, IN_DOUBT, "export --dir gathered --inputs");
+    }
+}
+
+fn bundled() -> Sandbox {
     let site = sandbox();
     site.write("echo.lus", "node Echo(x: int) returns (y: int); let y = x; tel");
     let host = |(name, number)| {
@@ -29,42 +62,63 @@ fn outlast_the_loss_of_the_longest_disk(gathered: &[&str]) {
     site.write("hosts.toml", &HOSTS.iter().zip(1..).map(host).collect::<String>());
     site.ok("bundle echo.lus --controllers 1 --hosts hosts.toml --out bundles --random-inputs");
     copy(&site.path("bundles"), &site.path("gathered"));
-    let machines = HOSTS.map(|name| site.spawn(&format!("host bundles/hosts/{name}")));
-    site.ok("begin --bundles bundles");
-    site.await_more("bundles/client", 20);
-    let seen = site.ok("export --dir bundles/client --inputs");
+    site
+}
 
-    // The third recorder alone stores what the controller latches from here on.
-    for name in ["rec-0a", "rec-0b"] {
-        signal(site.pid("bundles/client", name).unwrap(), Signal::STOP);
-    }
-    let third = site.path("bundles/hosts/west/data/recorders/rec-0c/store/journal-0");
+fn data(site: &Sandbox, root: &str, name: &str) -> PathBuf {
+    site.path(&format!("{root}/hosts/{name}/data"))
+}
+
+fn start(site: &Sandbox) -> [Background; 3] {
+    HOSTS.map(|name| site.spawn(&format!("host bundles/hosts/{name}")))
+}
+
+fn stop(mut machines: [Background; 3]) {
+    machines.iter().for_each(|it| signal(it.pid(), Signal::TERM));
+    machines.iter_mut().for_each(|it| assert_eq!(it.exit_code(), Some(0)));
+}
+
+/// The third recorder alone stores what the controller latches from here on.
+fn leave_the_third_alone(site: &Sandbox) {
+    let serves = |name| {
+        site.node("bundles/client", name)
+            .filter(|it| it["disk"].is_object() && it["starting"].is_null())
+    };
+    let [first, second, _] =
+        ["rec-0a", "rec-0b", "rec-0c"].map(|name| eventually("it serves", || serves(name)));
+    [first, second].iter().for_each(|it| signal(it["pid"].as_u64().unwrap() as u32, Signal::STOP));
+    let third = data(site, "bundles", "west").join("recorders/rec-0c/store/journal-0");
     for _ in 0..3 {
         let before = fs::read(&third).unwrap();
         eventually("it stores more", || (fs::read(&third).unwrap() != before).then_some(()));
     }
+}
+
+fn outlast_the_loss_of_the_longest_disk(gathered: &[&str]) {
+    let site = bundled();
+    let machines = start(&site);
+    site.ok("begin --bundles bundles");
+    site.await_more("bundles/client", 20);
+    let seen = site.ok("export --dir bundles/client --inputs");
+    leave_the_third_alone(&site);
     let nodes = Vec::from_iter(machines.iter().flat_map(|it| it.children()));
     drop(machines);
     eventually("all are dead", || (!nodes.iter().any(|&pid| is_alive(pid))).then_some(()));
 
-    let data = |root: &str, name: &str| site.path(&format!("{root}/hosts/{name}/data"));
+    let data = |root, name| data(&site, root, name);
     gathered.iter().for_each(|name| copy(&data("bundles", name), &data("gathered", name)));
     fs::remove_dir_all(data("bundles", "west")).unwrap();
-    let ([inputs, outputs], has_all) = (whole(&site, "bundles"), gathered.len() == HOSTS.len());
+    let [inputs, outputs] = whole(&site, "bundles");
     let rows = inputs.iter().enumerate().map(|(tick, &x)| format!("{tick},{}\n", x as i64));
     let left = format!("tick,x\n{}", String::from_iter(rows));
     let is_left = |shown: &str| shown.starts_with(&seen) && left.starts_with(shown);
     (0..2).for_each(|_| assert!(is_left(&certain(&site, "gathered"))));
     site.ok("verify --dir gathered");
-    if has_all {
-        site.ok("backup --dir gathered --out copy");
-        assert!(is_left(&site.ok("export --dir copy --inputs")));
-    }
     // A controller that was starved may have latched nothing more.
     if whole(&site, "gathered")[1].len() > outputs.len() {
-        let (code, said) = if has_all { (0, "left out as not saved") } else { (1, IN_DOUBT) };
+        // After a power cut, any of three copies may be from before its disk had them too.
         for command in ["export", "replay", "watch", "backup --out other"] {
-            site.expect(code, said, &format!("{command} --dir gathered"));
+            site.expect(1, IN_DOUBT, &format!("{command} --dir gathered"));
         }
     }
 }

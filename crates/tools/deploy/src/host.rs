@@ -337,7 +337,13 @@ impl HostBundle {
         self.share.has_recorders() && self.recorders().all(|(_, it)| it.has_whole_store())
     }
 
-    /// Their ports are not to be used.
+    /// Marks the disks of its recorders, which it has ended for good. Their ports were in `memory`.
+    pub fn note_stop(&self, memory: &Path) {
+        self.recorders()
+            .for_each(|(_, it)| recorder::note_stop(&memory.join(it.port), &it.data_dir));
+    }
+
+    /// Their ports are in no directory.
     pub fn recorders(&self) -> impl Iterator<Item = (&Node, recorder::Config)> {
         let members = self.share.members.iter().filter(|it| matches!(it.job, Job::Recorder { .. }));
         members.filter_map(|member| match self.config(member, Path::new(""), &BTreeMap::new()) {

@@ -59,7 +59,7 @@ impl DiskMeta {
     }
 
     /// Whether it has written off this very start of `seat`, and knew of no later one.
-    pub(super) fn has_written_off(&self, seat: u8, start: u64) -> bool {
+    pub fn has_written_off(&self, seat: u8, start: u64) -> bool {
         let is_next = self.starts[usize::from(seat)].checked_sub(GAP) == Some(start);
         self.written_off == Some(seat) && (is_next || without!(NoStartSince))
     }

@@ -2,11 +2,52 @@
 //!
 //! The store's digest is kept beside the ports, in a directory that ends with the supervisor. So no
 //! backup of a disk has it, and after a power cut there is none.
+//!
+//! A supervisor that ends in order leaves a copy of it in the store. That tells a reader only that the store
+//! is as some boot left it, and no recorder goes by it.
 
+use super::directory::STORE;
 use crate::error::{At, Result};
-use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+
+/// Of a file beside the port.
+const EXTENSION: &str = "footprint";
+/// In the store.
+const LEFT: &str = "left";
+
+pub fn beside(port: &Path) -> PathBuf {
+    port.with_extension(EXTENSION)
+}
+
+/// For the host of a recorder that it has ended, and will not start again. If this fails, a reader only
+/// knows less.
+pub fn note_stop(port: &Path, disk: &Path) {
+    if let Ok(digests) = fs::read(beside(port)) {
+        leave(&disk.join(STORE), &digests);
+    }
+}
+
+/// Takes back that note, and keeps the room for the next, since the disk may be full by then.
+pub fn note_start(store: &Path) {
+    leave(store, &[0; 16]);
+}
+
+fn leave(store: &Path, digests: &[u8]) {
+    let mut options = File::options();
+    let file = options.write(true).create(true).mode(0o600).open(store.join(LEFT));
+    let _ = file.and_then(|file| file.write_all_at(digests, 0));
+}
+
+/// Whether the store with this digest is as an orderly stop left it.
+pub fn was_left(store: &Path, digest: u64) -> bool {
+    fs::read(store.join(LEFT)).is_ok_and(|found| names(&found, digest))
+}
+
+fn names(digests: &[u8], digest: u64) -> bool {
+    digest != 0 && digests.as_chunks().0.contains(&digest.to_le_bytes())
+}
 
 pub struct Footprint {
     file: File,
@@ -20,9 +61,9 @@ impl Footprint {
     pub fn open(path: &Path, digest: u64) -> Result<Self> {
         let mut options = File::options();
         let file = options.read(true).write(true).create(true).open(path).at(path)?;
-        let mut found = [[0; 8]; 2];
-        file.read_at(found.as_flattened_mut(), 0).at(path)?;
-        let is_kept = digest != 0 && found.contains(&digest.to_le_bytes());
+        let mut found = [0; 16];
+        file.read_at(&mut found, 0).at(path)?;
+        let is_kept = names(&found, digest);
         let footprint = Self { file, path: path.into(), is_kept };
         footprint.write([digest; 2]).map(|()| footprint)
     }

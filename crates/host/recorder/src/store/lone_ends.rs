@@ -4,11 +4,12 @@
 //! still lose them with that one disk. So a reader of what may be copies leaves them out. Recovery wipes
 //! out the difference, so it is noted in each store beforehand.
 //!
-//! If a disk is missing, it may have had those ends too. They are then *in doubt*: neither to be shown,
-//! nor to be passed over.
+//! A disk that is missing may have had those ends too, and so may one of which this is an old copy. They
+//! are then *in doubt*: neither to be shown, nor to be passed over. Only a store that its host has marked
+//! at an orderly stop, and whose peers know of no later start, is known to be no old copy.
 
 use super::state::Log;
-use super::{Reader, Store, checked};
+use super::{Reader, Store, checked, footprint};
 use crate::api::Progress;
 use crate::error::{At, Result};
 use quorum::{Claim, Prefix, SEATS};
@@ -28,10 +29,10 @@ impl SureLengths {
     /// Before the stores are recovered. None if all is sure.
     pub fn note(stores: &mut [Store; SEATS], committed: &[Claim]) -> Result<Option<Self>> {
         stores.iter_mut().for_each(|store| store.state.catch_up());
-        let mut is_in_doubt = stores.iter().any(|it| !it.state.disk.whole);
-        let of_log = |log: usize| {
-            survey(stores.each_ref().map(|store| &store.state.logs[log]), !is_in_doubt)
-        };
+        let has_all = stores.iter().all(|it| it.state.disk.whole);
+        let mut is_in_doubt = !has_all || !(0..SEATS).all(|seat| is_last(stores, seat));
+        let of_log =
+            |log: usize| survey(stores.each_ref().map(|store| &store.state.logs[log]), has_all);
         let (ends, mut sure): (Vec<_>, Vec<_>) = (0..committed.len()).map(of_log).unzip();
         let noted = |store: &Store| {
             let (bytes, seed) = (fs::read(store.lone_ends()).ok()?, store.settings.identity.seed());
@@ -76,6 +77,16 @@ impl SureLengths {
             };
         }
     }
+}
+
+/// Whether this store has all that its recorder ever stored.
+fn is_last(stores: &[Store; SEATS], seat: usize) -> bool {
+    let Store { state, directory, .. } = &stores[seat];
+    let own = state.disk.starts[seat];
+    let knows_no_later = |Store { state, .. }: &Store| {
+        state.disk.starts[seat] <= own || state.disk.has_written_off(seat as u8, own)
+    };
+    footprint::was_left(&directory.store(), state.digest) && stores.iter().all(knows_no_later)
 }
 
 /// The end of the best copy of a log, and how much of it any two of the disks would go on with.

@@ -32,6 +32,7 @@ mod usage;
 
 pub(crate) use directory::LOCK;
 pub use directory::{Identity, Stamp};
+pub use footprint::note_stop;
 pub use journal::Journal;
 pub use lone_ends::SureLengths;
 pub use mirror::{Reach, Readiness};
@@ -221,9 +222,11 @@ impl Store {
         self.is_furnished
     }
 
-    /// Returns whether the footprint at `path` shows it to be as a recorder left it that knew it not to be old.
-    pub fn follow_footprint(&mut self, path: &Path) -> Result<bool> {
-        Ok(self.footprint.insert(Footprint::open(path, self.state.digest)?).is_kept())
+    /// Returns whether the footprint beside `port` shows it to be as a recorder left it that knew it not to be old.
+    pub fn follow_footprint(&mut self, port: &Path) -> Result<bool> {
+        footprint::note_start(&self.directory.store());
+        let footprint = Footprint::open(&footprint::beside(port), self.state.digest)?;
+        Ok(self.footprint.insert(footprint).is_kept())
     }
 
     /// Tells the next start, through the footprint, whether the store is known not to be old.
