@@ -17,9 +17,20 @@ Cost: a disk of an abandoned history opens an era in place of a quiet repair, if
 
 Tests, in `quorum`: `rule_16_and_keeps_a_disk_that_one_peer_bears_out` and `rule_16_a_start_copies_no_branch_that_a_peer_has_ruled_out`. Each runs with its rule and without.
 
-## Still open
+## If the disk is lost
 
-If A's disk is *lost* in that moment, and B has not yet heard that its entries were committed, the longer branch wins. B and C then hold just what they would if A had committed C's branch, or neither. The last of these needs
-no lost disk and must go on, so to refuse would stop a sound run. Recorders hear of a commit within a step, and of a fork within 40 ms, unless they are cut off.
+If A's disk was *lost* or put back in that moment, and B had not yet heard that its entries were committed, the longer branch still won. We had argued that to refuse would stop a sound
+run, and left it. That was the wrong choice, since a stall is only a cost. There were three ways to the loss:
 
-Test, expected to fail: `a_controller_that_goes_back_just_as_a_disk_is_lost_loses_nothing`.
+| Way | Now |
+|---|---|
+| A copied C's branch in its start, and so made it a majority. | The peer that is asked first checks its log against the other peer's end, and supplies nothing if they have forked. A check after the copy would be too late, as the audit would count that. |
+| The audit took the longer of two branches that one disk each held. | It asks of each whether it may have had a second receipt (`era/branches.rs`). A settled length or a claim decides. So does a third recorder that is sure of its disk. Otherwise the zone is refused by name. |
+| A came back from before a wipe, with C's branch on it. | Its peers then know of a later start than it does. It notes that on its disk until it serves, and counts for either branch. |
+
+Cost: a zone can be refused although neither branch was committed, if the third recorder was down or restarts, and no claim decides. No rule can tell that from an old disk, since the three disks are the same.
+It takes a controller that goes back by less than its uncommitted entries, of which the two recorders have got different ones. One of 8,000 storms of controllers' images ended so (seed 11,293). An
+operator must then give up one branch. The logs downstream could often tell which, but the audit does not try both. A survey's reply grows by 8 bytes a log, and a start's request for entries by about 25.
+
+Tests, in `quorum`: `a_controller_that_goes_back_just_as_a_disk_is_lost_loses_nothing`, `rule_16_a_disk_from_before_its_last_start_makes_no_majority` and `rule_16_no_branch_wins_by_its_length`, each also without its
+rule, and a new kind of storm. The model check used to lose no disk beside an image, and now does. It and the storms of images allow the refusal only where `tests/forks.rs`, which reads the entries themselves, finds such a fork.

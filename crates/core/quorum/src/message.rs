@@ -1,7 +1,7 @@
 //! What recorders ask each other. The process carries these unread, and need not retry: a message
 //! may be lost, late or repeated.
 
-use crate::chain::Prefix;
+use crate::chain::{Digest, Prefix};
 use crate::entry::Entry;
 use crate::epoch::Epoch;
 use crate::era::audit::Opening;
@@ -150,12 +150,15 @@ pub(crate) struct OpenPeer {
     pub lacks: Vec<bool>,
     /// By log, what it has settled itself.
     pub settled: Vec<Prefix>,
+    /// By log, the digest of what its rank counts.
+    pub ends: Vec<Digest>,
 }
 
 /// The zones that keep an era from opening.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Hindrance {
     pub old: Vec<u32>,
+    pub undecided: Vec<u32>,
     pub silent: Vec<u32>,
 }
 
@@ -202,6 +205,8 @@ pub(crate) struct Want {
     pub settled: u64,
     /// [`crate::Store::archived`].
     pub archived: u64,
+    /// For a start: the other peer's log, from which one of that epoch must not have forked.
+    pub rival: Option<(Epoch, Prefix)>,
 }
 
 /// Entries of the log that `meta` describes.
@@ -222,4 +227,6 @@ pub(crate) enum Source {
     AfterArchive(Prefix),
     /// There are none that the asker could take yet.
     None,
+    /// It gets none, since the log has forked from its rival.
+    Fork,
 }

@@ -31,6 +31,10 @@ pub enum RecoverError<E> {
     Contradiction,
     #[error("the disks of zones {zones:?} are older than what was saved")]
     Outdated { zones: Vec<u32> },
+    #[error(
+        "the disks of zones {zones:?} hold two versions of the last ticks, and either may have been saved"
+    )]
+    Undecided { zones: Vec<u32> },
     #[error("a change was being decided, which takes the disks of all zones")]
     Ending,
     #[error(transparent)]
@@ -114,6 +118,9 @@ pub fn recover_linked<S: Store>(
                     return Err(RecoverError::TooFewDisks { zone: linked[asker / SEATS], whole });
                 }
                 RecorderPhase::Outdated { zones } => return Err(RecoverError::Outdated { zones }),
+                RecorderPhase::Undecided { zones } => {
+                    return Err(RecoverError::Undecided { zones });
+                }
                 _ if idle > IDLE_ROUNDS => return Err(RecoverError::Contradiction),
                 _ => {}
             }

@@ -97,6 +97,8 @@ pub struct DiskMeta {
     pub doubts: bool,
     /// The seat whose number in `starts` is one that no start of it has had (rule 19).
     pub written_off: Option<u8>,
+    /// Its peers knew of a later start than it did, and it has not served since (rule 16).
+    pub was_put_back: bool,
 }
 
 /// Earlier releases stored only `doubts` in the last byte.
@@ -104,14 +106,17 @@ type PackedDisk = (bool, [u64; SEATS], bool, u8);
 
 impl From<PackedDisk> for DiskMeta {
     fn from((whole, starts, has_served, last): PackedDisk) -> Self {
-        let written_off = (last >> 1).checked_sub(1);
-        Self { whole, starts, has_served, doubts: last & 1 == 1, written_off }
+        let (doubts, was_put_back) = (last & 1 != 0, last & 8 != 0);
+        let written_off = (last >> 1 & 3).checked_sub(1);
+        Self { whole, starts, has_served, doubts, written_off, was_put_back }
     }
 }
 
 impl From<DiskMeta> for PackedDisk {
-    fn from(DiskMeta { whole, starts, has_served, doubts, written_off }: DiskMeta) -> Self {
-        (whole, starts, has_served, written_off.map_or(0, |it| it + 1) << 1 | u8::from(doubts))
+    fn from(disk: DiskMeta) -> Self {
+        let DiskMeta { whole, starts, has_served, doubts, written_off, was_put_back } = disk;
+        let seat = written_off.map_or(0, |it| it + 1);
+        (whole, starts, has_served, u8::from(was_put_back) << 3 | seat << 1 | u8::from(doubts))
     }
 }
 

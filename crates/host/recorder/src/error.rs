@@ -48,6 +48,8 @@ pub enum Error {
         "the disks of {names} are older than what was saved, or are of another history; put back the true ones"
     )]
     Outdated { zones: Vec<u32>, names: String },
+    #[error("the disks of {0} hold two versions of the last ticks, and either may have been saved")]
+    Undecided(String),
     #[error("it was stopped while a change was being decided; start it once, so that it knows")]
     Ending,
     #[error("it starts again on an empty disk, which its peers will fill")]

@@ -257,13 +257,14 @@ fn try_recover(linked: &[Zone]) -> Result<Vec<Stopped>> {
     });
     let outcome =
         quorum::recover_linked(&mut Vec::from_iter(zones), rand::random(), crate::unix_ms());
+    let names = |zones: &[u32]| {
+        let named = linked.iter().filter(|it| zones.contains(&it.number()));
+        Vec::from_iter(named.map(|it| &*it.name)).join(" and ")
+    };
     outcome.map_err(|error| match error {
         RecoverError::Contradiction => Error::Contradiction,
-        RecoverError::Outdated { zones } => {
-            let old = linked.iter().filter(|it| zones.contains(&it.number()));
-            let names = Vec::from_iter(old.map(|it| &*it.name)).join(" and ");
-            Error::Outdated { zones, names }
-        }
+        RecoverError::Outdated { zones } => Error::Outdated { names: names(&zones), zones },
+        RecoverError::Undecided { zones } => Error::Undecided(names(&zones)),
         RecoverError::Ending => Error::Ending,
         RecoverError::Store(error) => error,
         RecoverError::TooFewDisks { zone, whole } => {

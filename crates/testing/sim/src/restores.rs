@@ -61,11 +61,11 @@ impl Cluster {
         seats(zone).into_iter().filter_map(|node| self.recorder(node)?.recorder.era()).max()
     }
 
-    /// The zones that any recorder says are old.
+    /// The zones that any recorder says are old, or have two histories.
     pub fn old_zones(&mut self) -> BTreeSet<u32> {
         let recorders = Vec::from_iter((0..self.zones()).flat_map(seats));
         let old = |node| match self.phase(node) {
-            Some(RecorderPhase::Outdated { zones }) => zones,
+            Some(RecorderPhase::Outdated { zones } | RecorderPhase::Undecided { zones }) => zones,
             _ => Vec::new(),
         };
         recorders.into_iter().flat_map(old).collect()

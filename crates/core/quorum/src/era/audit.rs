@@ -42,6 +42,8 @@ pub(crate) enum Objection {
     Asks(BTreeMap<(usize, u8), Inquiry>),
     /// These zones have a fork, which their third disks must settle.
     Awaits(Vec<usize>),
+    /// These have one that all three cannot settle.
+    Undecided(Vec<usize>),
     Old(Vec<usize>),
 }
 
@@ -123,6 +125,10 @@ fn judge(
         let mut by_calendar = sides.to_vec();
         by_calendar.sort_by_key(|side| Reverse((side.used_at_ms(), side.last_used)));
         by_calendar.into_iter().try_for_each(|side| none_old(strangers(side.last_used)))?;
+    }
+    let undecided = Vec::from_iter((0..sides.len()).filter(|&zone| sides[zone].is_undecided));
+    if !undecided.is_empty() {
+        return Err(Objection::Undecided(undecided));
     }
     let mut is_replayed = is_doubted;
     if let Some(auditor) = motion.by.0.as_ref().filter(|_| !without!(Inputs)) {

@@ -6,6 +6,7 @@
 
 pub(crate) mod audit;
 pub(crate) mod auditor;
+mod branches;
 pub(crate) mod ending;
 pub(crate) mod report;
 mod side;

@@ -1,5 +1,6 @@
 //! Which of a zone's disks are of one history, and the best of their logs (rules 12 and 16).
 
+use super::branches::Branches;
 use super::report::{LogReport, Testimony};
 use crate::SEATS;
 use crate::chain::Prefix;
@@ -25,7 +26,7 @@ pub(super) fn open_comparisons(disk: &Testimony, zone: &[&Testimony]) -> Vec<(us
     open
 }
 
-fn holds(disk: &Testimony, log: usize, prefix: Prefix) -> bool {
+pub(super) fn holds(disk: &Testimony, log: usize, prefix: Prefix) -> bool {
     disk.holds(log, prefix).expect("every comparison has been made")
 }
 
@@ -78,6 +79,8 @@ pub(super) struct Side<'a> {
     /// By log, the disk that has the best.
     pub holders: Vec<&'a Testimony>,
     pub last_used: Epoch,
+    /// Whether some log has two branches, either of which may have been committed.
+    pub is_undecided: bool,
 }
 
 impl<'a> Side<'a> {
@@ -91,8 +94,8 @@ impl<'a> Side<'a> {
         let sets = Vec::from_iter((1..1 << zone.len()).filter(is_side));
         let largest =
             sets.iter().filter(|&&set| !sets.iter().any(|&it| it != set && it & set == set));
-        let mut sides =
-            Vec::from_iter(largest.map(|&set| Self::of(members(set).map(|it| zone[it]).collect())));
+        let side = |&set: &usize| Self::of(members(set).map(|it| zone[it]).collect(), zone);
+        let mut sides = Vec::from_iter(largest.map(side));
         sides.sort_by_key(|side| {
             // A disk that was away when the other two went back is on the sides of both their histories.
             let is_shared = side.disks.len() > 1 && !without!(BegunLast);
@@ -109,27 +112,32 @@ impl<'a> Side<'a> {
         sides
     }
 
-    fn of(disks: Vec<&'a Testimony>) -> Self {
+    fn of(disks: Vec<&'a Testimony>, zone: &[&Testimony]) -> Self {
         let latest = disks.iter().max_by_key(|it| it.report.lineage.opened);
         let latest = &latest.expect("a side has a disk").report;
         let mut lineage = latest.lineage.clone();
         disks.iter().for_each(|disk| lineage.add_unopened(&disk.report.lineage));
+        let is_safe = |log: usize, disk: &Testimony| {
+            let is_unjudged =
+                [without!(Branches), without!(EitherBranch), without!(ForkNeedsThree)];
+            is_unjudged.contains(&true) || Branches { log, disks: &disks, zone }.is_safe(disk)
+        };
         let holder = |log: usize| {
-            // Of two branches of one epoch, only one that two disks hold can have been committed.
             let merit = |disk: &&&'a Testimony| {
                 let Rank { epoch, length } = disk.report.logs[log].meta.rank();
                 let logs = || disks.iter().map(|it| &it.report.logs[log]);
                 let settled = logs().filter(|it| holds(disk, log, it.settled())).count();
                 let ends = logs().filter(|it| it.meta.epoch == epoch && holds(disk, log, it.end()));
                 let support = (!without!(Branches)).then(|| (settled, ends.count()));
-                (epoch, support, length)
+                (epoch, is_safe(log, disk), support, length)
             };
             let whole = disks.iter().filter(|it| !it.report.logs[log].meta.partial);
             *whole.max_by_key(merit).unwrap_or(&disks[0])
         };
         let holders = Vec::from_iter((0..latest.logs.len()).map(holder));
         let ranks = holders.iter().enumerate().map(|(log, it)| it.report.logs[log].meta.rank());
-        Self { last_used: lineage.last_used(ranks), disks, lineage, holders }
+        let is_undecided = holders.iter().enumerate().any(|(log, it)| !is_safe(log, it));
+        Self { last_used: lineage.last_used(ranks), disks, lineage, holders, is_undecided }
     }
 
     /// Each log with which the side would begin an era.

@@ -7,7 +7,7 @@ use super::replica::{Offer, Replica};
 use super::{Ledger, Tuning};
 use crate::chain::Prefix;
 use crate::entry::{Break, Entry};
-use crate::epoch::Rank;
+use crate::epoch::{Epoch, Rank};
 use crate::message::{Question, Source, Suffix, Want};
 use crate::store::Store;
 use alloc::vec;
@@ -171,6 +171,7 @@ impl CatchUp {
                     replica.accept_after_archive(offer, before, entries)
                 }
                 Source::None => Err(Break::Gap),
+                Source::Fork => Err(Break::Fork),
             };
             if joined == Err(Break::Fork) {
                 return None;
@@ -182,8 +183,10 @@ impl CatchUp {
         Some(logs)
     }
 
+    /// `rival` gives that of a [`Want`], by the peer that is asked and the log.
     pub fn questions<S: Store>(
         &mut self,
+        rival: impl Fn(usize, usize) -> Option<(Epoch, Prefix)>,
         ledger: &Ledger,
         store: &mut S,
         tuning: &Tuning,
@@ -209,7 +212,7 @@ impl CatchUp {
                 let replica = &ledger.replicas[log];
                 let Rank { epoch, length: gathered } = replica.gathered();
                 let (settled, archived) = (replica.meta().settled, store.archived(log)?);
-                Ok(Want { log, epoch, gathered, settled, archived })
+                Ok(Want { log, epoch, gathered, settled, archived, rival: rival(peer, log) })
             };
             let wants = logs.iter().map(want).collect::<Result<_, _>>()?;
             questions.push((peer, Question::Fetch(wants)));
@@ -257,7 +260,11 @@ pub(super) fn supply<S: Store>(
         let meta = *replica.meta();
         let first = if meta.epoch == want.epoch { want.gathered } else { want.settled };
         let (archive, mut entries) = (store.first(want.log)?, Vec::new());
+        let rival =
+            want.rival.filter(|&(epoch, it)| epoch == meta.epoch && it.length <= meta.length);
+        let has_forked = rival.map_or(Ok(false), |(_, it)| replica.lacks(store, want.log, it))?;
         let source = match first {
+            _ if has_forked => Source::Fork,
             _ if meta.epoch < want.epoch || first > meta.rank().length => Source::None,
             _ if first < archive.length && want.archived < archive.length => Source::None,
             length => match replica.stored_digest(store, want.log, length)? {

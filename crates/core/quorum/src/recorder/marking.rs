@@ -176,7 +176,9 @@ impl Recorder {
             id == self.membership.promised || (without!(EraStart) && id >= self.highest());
         let is_answered = *is_replayed || !self.ledger.disk.doubts || without!(DoubtIsAnswered);
         let is_due = self.membership.stage == Stage::Closed && is_promised && bases.len() == logs;
-        if !(is_due && is_answered) {
+        // Once it has closed again, its logs are beyond the bases.
+        let is_new = id > self.ledger.lineage().opened || without!(MarkedOnce);
+        if !(is_due && is_new && is_answered) {
             return Ok(());
         }
         self.ledger.disk.doubts = false;

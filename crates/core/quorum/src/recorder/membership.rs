@@ -117,6 +117,9 @@ impl Membership {
     pub fn phase(&self) -> RecorderPhase {
         match self.stage {
             Stage::Marking { missing: entries @ 1.., .. } => RecorderPhase::Merging { entries },
+            _ if !self.hindrance.undecided.is_empty() => {
+                RecorderPhase::Undecided { zones: self.hindrance.undecided.clone() }
+            }
             _ if self.hindrance.old.is_empty() => {
                 RecorderPhase::Opening { silent: self.hindrance.silent.clone() }
             }

@@ -123,6 +123,10 @@ pub enum RecorderPhase {
     Outdated {
         zones: Vec<u32>,
     },
+    /// In each of these zones a log has two branches, and either may have been committed (rule 16).
+    Undecided {
+        zones: Vec<u32>,
+    },
     /// Another plan has taken over (rule 18).
     Ended,
 }
@@ -148,6 +152,10 @@ impl RecorderPhase {
             }
             Self::Outdated { zones } => format!(
                 "refusing to start: the disks of {} are older than what was saved, or are of another history",
+                names(zones)
+            ),
+            Self::Undecided { zones } => format!(
+                "refusing to start: the disks of {} hold two versions of the last ticks, and either may have been saved",
                 names(zones)
             ),
             Self::Merging { entries } => format!("copying {entries} entries from its peers"),
@@ -567,7 +575,8 @@ impl Recorder {
 
     fn open(&mut self) {
         (self.start, self.has_read_cells, self.caretaker, self.summaries) = Default::default();
-        (self.ledger.disk.has_served, self.heard) = (true, Heard::since(self.now));
+        (self.ledger.disk.has_served, self.ledger.disk.was_put_back) = (true, false);
+        self.heard = Heard::since(self.now);
         self.membership.open(self.ledger.lineage().opened);
         self.catch_up = CatchUp::new(self.ledger.replicas.len());
         self.cells.revisit_all();
@@ -607,7 +616,8 @@ impl Recorder {
         let Self { ledger, tuning, now, .. } = self;
         let mut to_peers = Vec::new();
         if self.membership.stage != Stage::Closed {
-            to_peers = self.catch_up.questions(ledger, store, tuning, *now)?;
+            let rival = |peer: usize, log| self.start.as_ref()?.end(1 - peer, log);
+            to_peers = self.catch_up.questions(rival, ledger, store, tuning, *now)?;
         }
         to_peers.extend(to_both.iter().flat_map(|it| [0, 1].map(|peer| (peer, it.clone()))));
         if let Some(start) = &mut self.start {
@@ -632,7 +642,8 @@ fn open_peer<S: Store>(
     let lacks = logs
         .map(|(log, &prefix)| ledger.replicas[log].lacks(store, log, prefix))
         .collect::<Result<_, _>>()?;
-    Ok(OpenPeer { lineage: ledger.lineage().clone(), lacks, settled: ledger.settled() })
+    let ends = ledger.replicas.iter().map(|it| it.ranked().digest).collect();
+    Ok(OpenPeer { lineage: ledger.lineage().clone(), lacks, settled: ledger.settled(), ends })
 }
 
 #[cfg(test)]
@@ -640,6 +651,10 @@ impl Recorder {
     /// This boot's nonce, and how often it has had to begin its start again.
     pub(crate) fn attempt(&self) -> Epoch {
         self.attempt
+    }
+
+    pub(crate) fn surveyed_end(&self, peer: usize, log: usize) -> Option<(Epoch, Prefix)> {
+        self.start.as_ref()?.end(peer, log)
     }
 
     pub(crate) fn forget_heard_claims(&mut self) {

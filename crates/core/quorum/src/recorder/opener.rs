@@ -361,12 +361,13 @@ impl Opener {
         let zones = zones.map(|zone| zone.iter().filter_map(|it| it.testimony.as_ref()).collect());
         let motion = Motion { id: self.era, unix_ms, by, is_doubted: self.is_doubted };
         let numbers = |places: Vec<usize>| places.into_iter().map(|it| self.zones[it]).collect();
+        let none = Hindrance::default();
         self.objected = match audit(&Vec::from_iter(zones), &motion, memo) {
             Ok(openings) => {
                 invariant!(openings.len() == self.zones.len(), "an era spans every linked zone");
                 let is_last = |opening: &Opening| opening.lineage.last() == self.era;
                 invariant!(openings.iter().all(is_last), "every zone begins the same era");
-                self.objected = Hindrance::default();
+                self.objected = none;
                 return self.enter(Round::Mark(openings), now);
             }
             Err(Objection::Asks(inquiries)) => {
@@ -376,8 +377,9 @@ impl Opener {
                 }
                 return;
             }
-            Err(Objection::Awaits(zones)) => Hindrance { old: Vec::new(), silent: numbers(zones) },
-            Err(Objection::Old(zones)) => Hindrance { old: numbers(zones), silent: Vec::new() },
+            Err(Objection::Awaits(zones)) => Hindrance { silent: numbers(zones), ..none },
+            Err(Objection::Undecided(zones)) => Hindrance { undecided: numbers(zones), ..none },
+            Err(Objection::Old(zones)) => Hindrance { old: numbers(zones), ..none },
         };
         // A third disk that has yet to report may have what the others lack.
         if self.members.iter().all(|it| it.testimony.is_some() || it.era_status.is_none()) {

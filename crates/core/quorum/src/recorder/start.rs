@@ -8,7 +8,8 @@
 
 use super::catch_up::CatchUp;
 use super::{Ledger, RecorderPhase, Tuning};
-use crate::epoch::Rank;
+use crate::chain::Prefix;
+use crate::epoch::{Epoch, Rank};
 use crate::lineage::Lineage;
 use crate::message::{Answer, OpenPeer, Question};
 use crate::standing::Standing;
@@ -81,7 +82,9 @@ impl Start {
             (Round::Survey, Answer::Survey(standing, logs, open))
                 if logs.len() == ledger.replicas.len() && self.skipped != Some(peer) =>
             {
-                self.open[peer] = open.clone().filter(|it| it.lacks.len() == logs.len());
+                self.open[peer] = open.clone().filter(|it| {
+                    [it.lacks.len(), it.settled.len(), it.ends.len()] == [logs.len(); 3]
+                });
                 Some((*standing, logs.clone()))
             }
             _ => return,
@@ -125,6 +128,7 @@ impl Start {
                     None => self.was_only_written_off(ledger),
                 };
                 ledger.remember_receipts();
+                ledger.disk.was_put_back |= known_start > ledger.disk.starts[seat] && !*is_current;
                 let own = &mut ledger.disk.starts[seat];
                 (*own, ledger.disk.has_served) = (known_start.max(*own).saturating_add(1), false);
                 *self = Self {
@@ -168,7 +172,7 @@ impl Start {
         {
             return Progress::Going;
         }
-        if self.has_copied_a_fork(ledger) {
+        if self.has_forked(ledger) {
             return Progress::Doubt;
         }
         for ((_, logs), peer) in self.heard.iter().flatten().zip(self.open.iter().flatten()) {
@@ -257,13 +261,26 @@ impl Start {
         }
     }
 
-    /// Whether a peer has settled other entries than it has copied. The longer of two branches need not
-    /// be the one that was committed (rule 16).
-    fn has_copied_a_fork(&self, ledger: &Ledger) -> bool {
-        let mut settled =
-            self.open.iter().flatten().flat_map(|it| it.settled.iter().zip(&ledger.replicas));
-        settled.any(|(theirs, own)| own.digest(theirs.length).is_some_and(|it| it != theirs.digest))
-            && !without!(CopiesNoFork)
+    /// A peer's log as surveyed. This recorder may have committed it, and lost that. So it must not
+    /// make a majority of another branch, however long (rule 16).
+    pub fn end(&self, peer: usize, log: usize) -> Option<(Epoch, Prefix)> {
+        let Rank { epoch, length } = self.heard[peer].as_ref()?.1.get(log)?.rank();
+        let digest = self.open[peer].as_ref().filter(|_| !without!(CopiesNoFork))?.ends[log];
+        Some((epoch, Prefix { length, digest }))
+    }
+
+    /// Whether a peer has settled other entries than it now has, or holds others under the same epoch.
+    fn has_forked(&self, ledger: &Ledger) -> bool {
+        let differs = |log: usize, theirs: Prefix| {
+            ledger.replicas[log].digest(theirs.length).is_some_and(|it| it != theirs.digest)
+        };
+        let mut settled = self.open.iter().flatten().flat_map(|it| it.settled.iter().enumerate());
+        let mut ends = ledger.replicas.iter().enumerate().flat_map(|(log, own)| {
+            let ends = (0..2).filter_map(move |peer| self.end(peer, log));
+            ends.filter(|it| it.0 == own.meta().epoch).map(move |it| (log, it.1))
+        });
+        settled.any(|(log, &it)| differs(log, it)) && !without!(CopiesNoFork)
+            || ends.any(|(log, it)| differs(log, it))
     }
 
     fn take_promises(&self, ledger: &mut Ledger, own: Standing) {

@@ -88,6 +88,9 @@ pub enum Rule {
     TakeoverIsKept,
     OnePeerJudgesNobody,
     CopiesNoFork,
+    EitherBranch,
+    WasPutBack,
+    MarkedOnce,
     CaretakerHasAll,
 }
 
@@ -254,6 +257,11 @@ fn rule_16_a_writer_adopts_neither_branch_of_a_fork() {
 #[test]
 fn rule_16_an_audit_compares_disks_by_their_digests() {
     shows(Harm::Lost, AuditDigest, Scenario::of(&[2, 1]).with_image());
+}
+
+#[test]
+fn rule_16_no_branch_wins_by_its_length() {
+    shows(Harm::Lost, EitherBranch, Scenario::of(&[1, 1]).with_image());
 }
 
 #[test]

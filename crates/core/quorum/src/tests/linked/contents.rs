@@ -5,7 +5,7 @@ use super::world::{Harm, REPLAYS, ROUND, World, ZONES};
 use crate::message::Question;
 use crate::tests::wires::End;
 use crate::tests::zone::Message;
-use crate::{MemoryStore, SEATS};
+use crate::{Claim, MemoryStore, SEATS};
 
 const SENSOR: End = End::Writer(0);
 
@@ -43,6 +43,16 @@ impl World {
     fn latch_on(&mut self, seats: &[usize]) -> Outcome {
         self.trigger(0, &[], true)?;
         self.store_on(seats)
+    }
+
+    /// The sensor hears their receipts, and they do not hear each other's.
+    pub(super) fn commit_on(&mut self, seats: &[usize]) -> Outcome {
+        self.trigger(0, &[], true)?;
+        let is_meant = |to| matches!(to, End::Recorder(seat) if seats.contains(&seat));
+        self.zones[0].refresh(|from, to| from == SENSOR && is_meant(to));
+        seats.iter().try_for_each(|&seat| self.step(0, seat))?;
+        self.zones[0].refresh(|_, to| to == SENSOR);
+        self.trigger(0, &[], false)
     }
 
     /// A new boot of the sensor latches one input with these recorders, and every log saves it.
@@ -256,21 +266,90 @@ pub fn a_recorder_restarts_beside_a_fork(is_emptied: bool) -> Result<bool, Harm>
     world.heal().map(|()| has_kept_it)
 }
 
-/// The same with one input, of whose commit only the sensor has heard, and seat 0 loses its disk.
-pub fn a_disk_is_lost_beside_a_fork_that_nobody_has_settled() -> Outcome {
+/// Seats 0 and 1 commit an input, of which only the sensor hears. It goes back with its memory, and gives seat 2
+/// so many others. Returns seat 0's disk from before.
+fn fork_unsettled(world: &mut World, others: usize) -> Result<MemoryStore, Harm> {
+    world.is_sound = true;
+    let (image, [[before, ..], ..]) = (world.image(), world.disks());
+    world.commit_on(&[0, 1])?;
+    world.roll_back_controller(0, &image);
+    world.zones[0].wipe_cells();
+    (0..others).try_for_each(|_| world.latch_on(&[2]))?;
+    (world.controllers[0], world.rows) = (None, Vec::new());
+    Ok(before)
+}
+
+/// Seat 0 starts beside two that serve, and have yet to compare their logs, or else all three start.
+fn start_beside_a_fork(world: &mut World, disk: MemoryStore, is_cold: bool) -> Outcome {
+    world.zones[0].disks[0] = disk;
+    if is_cold {
+        world.cut_power(0);
+    }
+    (world.zones[0].recorders[0], world.carries_receipts) = (None, false);
+    world.run_without(&[0], 100)?;
+    world.carries_receipts = true;
+    world.heal_unless_undecided()
+}
+
+pub fn a_disk_is_lost_beside_a_fork_that_nobody_has_settled(is_cold: bool) -> Outcome {
+    for (others, is_emptied) in [(2, true), (2, false), (1, true), (1, false)] {
+        let mut world = World::at_rest()?;
+        let old = fork_unsettled(&mut world, others)?;
+        start_beside_a_fork(
+            &mut world,
+            if is_emptied { Default::default() } else { old },
+            is_cold,
+        )?;
+    }
+    Ok(())
+}
+
+/// It once had seat 2's branch, and was wiped before it took the other.
+pub fn a_disk_comes_back_with_the_other_branch() -> Outcome {
     let mut world = World::at_rest()?;
     world.is_sound = true;
     let image = world.image();
-    world.trigger(0, &[], true)?;
-    world.zones[0].refresh(|from, to| from == SENSOR && to != End::Recorder(2));
-    (0..2).try_for_each(|seat| world.step(0, seat))?;
-    world.zones[0].refresh(|_, to| to == SENSOR);
-    world.trigger(0, &[], false)?;
-    world.roll_back_controller(0, &image);
-    world.zones[0].wipe_cells();
-    world.trigger(0, &[], true)?;
-    world.latch_on(&[2])?;
+    world.latch_on(&[0])?;
+    let ([[backup, ..], ..], first_run) = (world.disks(), world.controllers[0].take());
     world.zones[0].disks[0] = MemoryStore::default();
+    world.boot_recorder(0, 0);
+    world.run(60)?;
+    world.roll_back_controller(0, &image);
+    world.commit_on(&[0, 1])?;
+    world.zones[0].wipe_cells();
+    (world.controllers[0], world.rows) = (first_run, Vec::new());
+    world.latch_on(&[2])?;
+    world.controllers[0] = None;
+    start_beside_a_fork(&mut world, backup, false)
+}
+
+/// Seat 0 is sure of its disk, or a host's note has the input that was saved, or an operator wipes seat 2.
+pub fn an_even_fork_is_decided() -> Outcome {
+    let mut world = World::at_rest()?;
+    world.is_sound = true;
+    let image = world.image();
+    world.latch_on(&[1])?;
+    world.roll_back_controller(0, &image);
+    world.latch_on(&[2])?;
+    world.zones[0].recorders[0].as_mut().unwrap().doubt();
+    world.heal()?;
+
+    let mut world = World::at_rest()?;
+    let old = fork_unsettled(&mut world, 2)?;
+    let mut noted = world.clone();
+    start_beside_a_fork(&mut world, old, true)?;
+    assert!(world.refuses());
     world.cut_power(0);
-    world.heal()
+    world.zones[0].disks[2] = MemoryStore::default();
+    world.heal()?;
+
+    let saved = noted.zones[0].disks[1].entries(0);
+    let digest = saved.last().map(|it| it.digest);
+    let claim = Claim { digest, ..Claim::of_length(saved.len() as u64) };
+    noted.cut_power(0);
+    noted.zones[0].disks[0] = MemoryStore::default();
+    noted.boot_the_stopped();
+    let third = &mut noted.zones[0].recorders[2];
+    *third = third.take().map(|it| it.expecting(&[claim]));
+    noted.heal()
 }

@@ -54,6 +54,12 @@ fn a_controller_that_is_put_back_with_its_memory_loses_nothing() {
 }
 
 #[test]
+fn nor_if_disks_are_lost_meanwhile() {
+    holds(WriterImagesAndDisks, 0..200);
+    storms_show(Harm::Lost, EitherBranch, WriterImagesAndDisks);
+}
+
+#[test]
 fn after_any_images_of_memory_the_run_ends_as_one_history_or_is_refused() {
     holds(Images, 0..100);
 }
@@ -74,6 +80,7 @@ fn the_same_holds_for_many_more_seeds() {
         for (faults, part) in
             [Sound, Strangers, Outages, OutagesAndStrangers, Wild, WriterImages, Images]
                 .into_iter()
+                .chain([WriterImagesAndDisks])
                 .flat_map(|it| (1..3).map(move |part| (it, part)))
         {
             scope.spawn(move || holds(faults, part * 10_000..(part + 1) * 10_000));
@@ -187,6 +194,11 @@ fn rule_13_only_the_start_that_reported_is_marked_and_goes() {
 }
 
 #[test]
+fn rule_13_no_mark_is_taken_for_an_era_that_has_been_open() {
+    script_shows(Harm::Lost, MarkedOnce, marks_arrive_again_as_the_era_closes);
+}
+
+#[test]
 fn rule_13_no_report_is_taken_once_the_era_has_opened() {
     script_shows(
         Harm::TwoHistories,
@@ -241,11 +253,22 @@ fn rule_16_and_keeps_a_disk_that_one_peer_bears_out() {
     assert_eq!([is_kept(), removing(Some(OnePeerJudgesNobody), is_kept)], [Ok(true), Ok(false)]);
 }
 
-/// The two disks that are left are just as if the other branch had been committed.
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-restart-copies-the-wrong-branch.md"]
 fn a_controller_that_goes_back_just_as_a_disk_is_lost_loses_nothing() {
-    assert_eq!(a_disk_is_lost_beside_a_fork_that_nobody_has_settled(), Ok(()));
+    let script = a_disk_is_lost_beside_a_fork_that_nobody_has_settled;
+    assert_eq!([false, true].map(script), [Ok(()); 2]);
+    assert_eq!(removing(Some(CopiesNoFork), || script(false)), Err(Harm::Lost));
+    assert_eq!(removing(Some(EitherBranch), || script(true)), Err(Harm::Lost));
+}
+
+#[test]
+fn rule_16_a_disk_from_before_its_last_start_makes_no_majority() {
+    script_shows(Harm::Lost, WasPutBack, a_disk_comes_back_with_the_other_branch);
+}
+
+#[test]
+fn rule_16_any_evidence_decides_between_two_branches() {
+    assert_eq!(an_even_fork_is_decided(), Ok(()));
 }
 
 #[test]

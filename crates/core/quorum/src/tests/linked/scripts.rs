@@ -289,3 +289,23 @@ pub fn a_recorder_sleeps_through_an_opening_and_then_hears_one_peer() -> Outcome
     assert_eq!([0, 2].map(|seat| world.zones[2].era(seat)), [Some(era), None]);
     world.heal().map(|()| assert_eq!(world.zones[2].era(2), Some(era)))
 }
+
+/// The era has opened with a replay, so its marks would pass for the answer to a new doubt.
+pub fn marks_arrive_again_as_the_era_closes() -> Outcome {
+    let mut world = World::running()?;
+    (0..ZONES).for_each(|zone| world.cut_power(zone));
+    let mut marks = Vec::new();
+    world.boot_the_stopped();
+    world.zones[0].recorders[0].as_mut().unwrap().doubt();
+    for _ in 0..100 {
+        let is_mark = |it: &&Message| asks(it, |it| matches!(it, Question::Mark { .. }));
+        marks.extend(world.messages.iter().filter(is_mark).cloned());
+        world.run(1)?;
+    }
+    world.is_sound = true;
+    world.heal()?;
+    world.zones[0].recorders.iter_mut().flatten().for_each(|it| it.doubt());
+    marks.into_iter().for_each(|mark| world.deliver(mark));
+    let is_emptied = world.zones[0].disks.iter().any(|it| it.entries(0).is_empty());
+    if is_emptied { Err(Harm::Lost) } else { world.heal() }
+}

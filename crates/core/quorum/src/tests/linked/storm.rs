@@ -19,6 +19,8 @@ pub enum Faults {
     Wild,
     /// Any crashes, and controllers that are put back with their memory.
     WriterImages,
+    /// The same, and in each zone one old or empty disk at a time, also just as one is put back.
+    WriterImagesAndDisks,
     /// Any nodes are put back with their memory and disks, and any one disk from any time.
     Images,
 }
@@ -48,6 +50,8 @@ enum Action {
     Overwrite,
     TakeImage,
     RollBack,
+    /// Two recorders take a controller's entries, it goes back, and the third takes others.
+    Fork,
     /// A host dies, and any other dead one of its zone may start again.
     KillHost,
     MendHost,
@@ -95,6 +99,7 @@ impl Storm {
                 Thaw,
                 Overwrite,
             ]),
+            Faults::WriterImagesAndDisks => bag.extend([TakeImage, RollBack, Fork, RestoreOne]),
             Faults::WriterImages | Faults::Images => {
                 rare.truncate(rare.len() - usize::from(faults == Faults::WriterImages));
                 bag.extend([TakeImage, TakeImage, RollBack]);
@@ -137,6 +142,9 @@ impl Storm {
         match faults {
             Faults::Wild => {}
             Faults::Images => storm.world.end_as_one_history()?,
+            Faults::WriterImages | Faults::WriterImagesAndDisks => {
+                storm.world.heal_unless_undecided()?
+            }
             _ => storm.world.heal()?,
         }
         Ok(storm.world.committed[CONTROLLERS.len() - 1])
@@ -347,6 +355,23 @@ impl Storm {
                     self.world.samples.retain(|sample| sample.0 != 0);
                     (0..SEATS).for_each(|it| self.restore(0, it, self.backups.len() - 1));
                     self.isolated = None;
+                }
+            }
+            Action::Fork => {
+                let image = self.world.image();
+                self.backups.push(self.disks());
+                for seats in [Vec::from_iter(others), vec![seat]] {
+                    self.world.roll_back_controller(0, &image);
+                    for _ in 0..self.rng.random_range(1..4) {
+                        self.world.commit_on(&seats)?;
+                    }
+                    self.world.zones[0].wipe_cells();
+                }
+                self.world.rows.clear();
+                if self.rng.random() {
+                    let seat = self.rng.random_range(0..SEATS);
+                    self.restore(0, seat, self.backups.len() - 1);
+                    self.world.boot_the_stopped();
                 }
             }
             Action::TakeImage => self.images.push(self.world.image()),

@@ -7,6 +7,7 @@
 //! Entry k of every log is the sensor's value at tick k, and no two latches give the same. The sensor
 //! passes on what is committed, and the others whatever they have heard, logged or not.
 
+use crate::tests::forks::is_even_fork;
 use crate::tests::wires::{End, Wires};
 use crate::tests::zone::Message;
 use crate::{
@@ -377,9 +378,22 @@ impl World {
         }
     }
 
+    /// Whether the run moves on, or names just zones in which either of two branches may have been saved.
+    pub fn heal_unless_undecided(&mut self) -> Result<(), Harm> {
+        let outcome = self.heal();
+        let Some(RecorderPhase::Undecided { zones }) = self.zones[0].phase(0) else {
+            return outcome;
+        };
+        let is_even = |&zone: &u32| {
+            let Zone { disks, wires, .. } = &self.zones[zone as usize];
+            (0..wires.writers.len()).any(|log| is_even_fork(disks, log))
+        };
+        if outcome == Err(Harm::Refused) && zones.iter().all(is_even) { Ok(()) } else { outcome }
+    }
+
     pub fn refuses(&self) -> bool {
-        let refuses =
-            |it| matches!(it, RecorderPhase::Outdated { .. } | RecorderPhase::Refused { .. });
+        use RecorderPhase::{Outdated, Refused, Undecided};
+        let refuses = |it| matches!(it, Outdated { .. } | Refused { .. } | Undecided { .. });
         recorders().filter_map(|(zone, seat)| self.zones[zone].phase(seat)).any(refuses)
     }
 

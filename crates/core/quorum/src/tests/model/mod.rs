@@ -5,8 +5,8 @@
 //! boot that takes no more steps. Two things are checked in every state:
 //!
 //! - No two nodes have ever called different entries committed at one index.
-//! - Stopping everything and recovering finds every such entry, also with one more disk lost, unless
-//!   a boot has been put back with its memory.
+//! - Stopping everything and recovering finds every such entry, also with one more disk lost. It may
+//!   refuse only two branches of a boot that was put back with its memory, each on one disk.
 //!
 //! The messages that open an era are taken in step here. `linked` takes them in any order.
 

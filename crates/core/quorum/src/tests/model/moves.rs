@@ -359,7 +359,7 @@ impl Rules {
     /// Requests for the log from every index. They stand for whichever the recorder would send.
     fn every_fetch(&self, seat: usize, recorder: &Recorder) -> Vec<Message> {
         let mut requests = Vec::new();
-        for peer in &self.wires.recorders[seat].peers {
+        for (place, peer) in self.wires.recorders[seat].peers.iter().enumerate() {
             let [from, to] = [seat as u8, peer.seat].map(|seat| Address { zone: 0, seat });
             let route = Route { from, to, attempt: recorder.attempt(), sent: Duration::ZERO };
             for first in 0..=self.scenario.entries() as u64 {
@@ -369,6 +369,7 @@ impl Rules {
                     gathered: first,
                     settled: first,
                     archived: 0,
+                    rival: recorder.surveyed_end(1 - place, 0),
                 };
                 requests.push(Message::Request(Request {
                     route,

@@ -59,6 +59,12 @@ fn nor_does_a_recorder_that_restarts_beside_it() {
 }
 
 #[test]
+#[ignore = "deep"]
+fn nor_does_one_that_loses_its_disk_beside_it() {
+    holds(Scenario::of(&[1, 1]).with_image().with(&[Empty]));
+}
+
+#[test]
 fn an_old_disk_loses_nothing() {
     holds(Scenario::of(&[1]).with(&[Old]));
 }

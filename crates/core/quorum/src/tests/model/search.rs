@@ -7,7 +7,8 @@
 use super::moves::{Message, Move, Node, Rules, Said, claims_of};
 use super::restore::Evidence;
 use super::{Fault, Scenario, Witness};
-use crate::tests::rules::{Rule, is_removed, removing};
+use crate::tests::forks::is_even_fork;
+use crate::tests::rules::{Rule::*, is_any_removed, is_removed, removing};
 use crate::tests::wires::End;
 use crate::{Claim, MemoryStore, RecoverError, SEATS, Store, recover};
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -370,17 +371,20 @@ impl Search {
         );
         if !self.recovered.contains_key(&key) {
             let has_image = self.rules.scenario.image;
-            let also_lost = (0..SEATS).filter(|_| lost == 0 && !has_image).map(Some).chain([None]);
+            let also_lost = (0..SEATS).filter(|_| lost == 0).map(Some).chain([None]);
             let logs = also_lost.filter_map(|also_lost| {
                 let mut stores = self.stores(core);
                 also_lost.into_iter().for_each(|seat| stores[seat] = MemoryStore::default());
                 let claim = self.known[usize::from(core.claim)];
                 let is_short = stores.iter().all(|store| falls_short(store, claim));
-                let removed = [Rule::ClaimEpoch, Rule::Claims, Rule::AuditDigest, Rule::Branches]
+                let is_even = has_image && is_even_fork(&stores, 0);
+                let removed = [ClaimEpoch, Claims, AuditDigest, Branches, EitherBranch]
                     .into_iter()
-                    .find(|&it| is_removed(it));
+                    .find(|&it| is_removed(it))
+                    .or((is_any_removed() && !has_image).then_some(EitherBranch));
                 match removing(removed, || recover(stores.each_mut(), &[claim], 200)) {
                     Err(RecoverError::Outdated { .. }) if is_short || core.may_refuse => None,
+                    Err(RecoverError::Undecided { .. }) if is_even => None,
                     Err(RecoverError::TooFewDisks { .. }) if lost > 1 => None,
                     outcome => Some(outcome.ok().map(|_| claims_of(stores[0].entries(0)))),
                 }
