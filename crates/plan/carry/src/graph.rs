@@ -333,15 +333,32 @@ impl Graph {
     }
 
     /// Unlike [`Self::upstream`], it takes no more time than what it reaches.
-    pub fn reach(&self, mut waiting: Vec<Leaf>, atom: impl Fn(Leaf) -> Option<Leaf>) -> Reach {
+    pub fn reach(&self, roots: Vec<Leaf>, atom: impl Fn(Leaf) -> Option<Leaf>) -> Reach {
+        self.walk(roots, atom, |leaf| self.rules[leaf].operands())
+    }
+
+    /// As [`Self::reach`], but it goes on through each memory.
+    pub fn reach_back(&self, root: Leaf, atom: impl Fn(Leaf) -> Option<Leaf>) -> Reach {
+        self.walk(vec![root], atom, |leaf| self.reads(leaf))
+    }
+
+    fn walk<'a>(
+        &self,
+        mut waiting: Vec<Leaf>,
+        atom: impl Fn(Leaf) -> Option<Leaf>,
+        next: impl Fn(Leaf) -> &'a [Leaf],
+    ) -> Reach {
         let (mut reach, mut seen) = (Reach::default(), FxHashSet::default());
         while let Some(leaf) = waiting.pop() {
-            match (atom(leaf), &self.rules[leaf]) {
-                _ if !seen.insert(leaf) => {}
-                (Some(atom), _) => _ = reach.atoms.insert(atom),
-                (_, &Rule::Memory(memory)) => reach.memories.push(memory),
-                (_, rule) => waiting.extend(rule.operands()),
+            if !seen.insert(leaf) {
+                continue;
+            } else if let Some(atom) = atom(leaf) {
+                reach.atoms.insert(atom);
+                continue;
+            } else if let Rule::Memory(memory) = self.rules[leaf] {
+                reach.memories.push(memory);
             }
+            waiting.extend(next(leaf));
         }
         reach
     }

@@ -45,7 +45,42 @@ impl Mapping {
             }
         }
         questions.extend(self.stand_ins(&Vec::from_iter(lost)));
+        questions.extend(self.bypasses());
         questions
+    }
+
+    /// New state in an equation that has ceased to read an old variable with state. That state is not lost
+    /// while anything else reads it, but what it held for this equation is.
+    fn bypasses(&self) -> Vec<Question> {
+        let (graphs, atoms) = (self.both.graphs.each_ref(), self.both.pairs.atoms.each_ref());
+        if !self.pres().any(|it| self.is_unexplained(it)) {
+            return Vec::new();
+        }
+        let pres = (0..graphs.old.memories.len() as u32).filter(|&it| !graphs.old.is_arrow(it));
+        let has_state = graphs.old.downstream(pres.map(|it| graphs.old.leaf_of(it)));
+        let mut questions = Vec::new();
+        for variable in graphs.new.variables.iter().filter(|it| self.both.is_live.new[it.leaf]) {
+            let Some(old) = self.both.pairs.variables[variable.leaf] else { continue };
+            let sides = graphs.zip(atoms).zip(Both { old, new: variable.leaf });
+            let read = sides.map(|((graph, atoms), leaf)| {
+                graph.reach_back(leaf, |it| atoms[it].filter(|&atom| Some(atom) != atoms[leaf]))
+            });
+            let unread = read.old.atoms.difference(&read.new.atoms).filter(|&&it| has_state[it]);
+            let Some(unread) = unread.min().and_then(|&it| graphs.old.variable(it)) else {
+                continue;
+            };
+            let is_open = |&it: &u32| !graphs.new.is_arrow(it) && self.is_unexplained(it);
+            questions.extend(read.new.memories.into_iter().filter(is_open).map(|it| Question {
+                name: graphs.new.name_of_memory(it),
+                reason: Reason::MayReplace(format!("`{}`", unread.path)),
+            }));
+        }
+        questions
+    }
+
+    /// Whether a stream depends on a memory that starts afresh without the user's word.
+    fn is_unexplained(&self, memory: u32) -> bool {
+        self.is_new(memory) && !self.is_accepted_as_new(memory) && self.is_live(memory)
     }
 
     /// The first of some old memories that a new variable does not read within a tick, in any equation.
@@ -115,11 +150,7 @@ impl Mapping {
     /// reads any.
     fn stand_ins(&self, lost: &[u32]) -> Vec<Question> {
         let (both, graphs) = (&self.both, &self.both.graphs);
-        let open = Vec::from_iter(self.pres().filter(|&it| {
-            self.is_new(it)
-                && !self.is_accepted_as_new(it)
-                && both.is_live.new[graphs.new.leaf_of(it)]
-        }));
+        let open = Vec::from_iter(self.pres().filter(|&it| self.is_unexplained(it)));
         if open.is_empty() || lost.is_empty() {
             return Vec::new();
         }

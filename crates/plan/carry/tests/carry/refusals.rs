@@ -1,6 +1,6 @@
 //! What would be a guess is refused, and a row for each name that is listed lets it through.
 
-use crate::run::{after, load, main_of};
+use crate::run::{after, assert_unnoticed, load, main_of};
 
 #[test]
 fn names_that_change_places_are_refused() {
@@ -262,4 +262,23 @@ fn codes_that_change_places_are_refused_where_one_variable_decodes_both() {
     let (run, new) = (after(&text(1, 2, ""), "a=true; a=false"), text(2, 1, "and not rel"));
     assert_eq!(run.questions(&new, ""), "s");
     assert_eq!(run.changed(&new, "s,2").ticks(""), "x=Branch");
+}
+
+#[test]
+fn a_new_lock_is_refused_in_an_equation_that_no_longer_reads_the_old_one() {
+    let was = "y = false -> pre x;";
+    let hold = "y = (false -> pre x) and not rel;";
+    for (kept, old, new) in [
+        (was, "a or y and not rel", "Latch(a, rel or b)"),
+        (hold, "a or y", "Latch(a, rel or b)"),
+        (was, "a or y and not rel", "Latch(a, rel or b) and v = 0"),
+        ("y = Timer(a, 0) or not rel and (false -> pre y);", "y", "Latch(a, rel or b)"),
+    ] {
+        let text = |x| main_of("x, y: bool", &format!("let {kept} x = {x}; tel"));
+        let run = after(&text(old), "a=true; a=false");
+        assert_eq!(run.questions(&text(new), ""), "x/q", "{kept} {new}");
+        assert_eq!(run.changed(&text(new), "x/q,true").ticks(""), "x=true y=true");
+    }
+    let text = |x| main_of("x, y: bool", &format!("let {was} x = {x}; tel"));
+    assert_unnoticed(&text("a or not rel and y"), &text("Latch(a, rel)"), "");
 }
