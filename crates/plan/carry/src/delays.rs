@@ -4,10 +4,13 @@
 //! an edge that never was.
 
 use crate::answers::Answer;
+use crate::classes::Atoms;
+use crate::graph::{Graph, Variable};
 use crate::mapping::Mapping;
 use crate::numbered::Numbered;
 use crate::{Question, Reason};
 use reference::rule::{Leaf, Rule};
+use rustc_hash::FxHashSet;
 
 /// What a leaf is computed from, through any number of new delays.
 #[derive(Clone, Copy, Default)]
@@ -45,6 +48,29 @@ impl Mapping {
         questions
     }
 
+    /// Holds of new clocked calls, where the old equation called that node at every tick. Calls with no state
+    /// are not paired, so this may be the old one, whose last output would give way to its default.
+    pub fn unknown_holds(&self) -> Vec<Question> {
+        let (graphs, atoms) = (&self.both.graphs, &self.both.pairs.atoms);
+        let held = |memory| graphs.new.variable(graphs.new.held_output(memory)?);
+        let holds =
+            Vec::from_iter(self.pres().filter(|&it| self.is_unexplained(it)).filter_map(held));
+        if holds.is_empty() {
+            return Vec::new();
+        }
+        let paired = FxHashSet::from_iter(self.both.pairs.instances.iter().flatten().copied());
+        let calls = (1..graphs.old.instances.len() as u32).filter(|it| !paired.contains(it));
+        let called =
+            FxHashSet::from_iter(calls.filter_map(|it| place(&graphs.old, &atoms.old, it)));
+        let was_called = |call| {
+            self.both.pairs.instances[call].is_none()
+                && place(&graphs.new, &atoms.new, call).is_some_and(|it| called.contains(&it))
+        };
+        let ask =
+            |output: &Variable| Question { name: output.path.clone(), reason: Reason::UnknownHold };
+        holds.into_iter().filter(|it| was_called(it.instance)).map(ask).collect()
+    }
+
     fn origins(&self, delays: &Numbered<Option<Origins>>) -> Numbered<Origins> {
         let (both, graph, none) = (&self.both, &self.both.graphs.new, Origins::default());
         let mut all = Numbered::new(graph.rules.len(), none);
@@ -69,4 +95,10 @@ impl Mapping {
         }
         all
     }
+}
+
+/// A call's node, and the nearest old variable whose equation it is in.
+fn place<'a>(graph: &'a Graph, atoms: &Atoms, call: u32) -> Option<(&'a str, Leaf)> {
+    let mut targets = graph.outwards(graph.home_of_call(call)?).flat_map(|it| graph.targets(it));
+    Some((&graph.node(call).name, targets.find_map(|it| atoms[it.leaf])?))
 }

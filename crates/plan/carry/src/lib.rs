@@ -113,7 +113,8 @@ impl Carry {
             both.disputed_calls(|memory| matches.is_certain(both, memory)).into_iter().unzip();
         let disputed = [of_calls, matches.disputed(both), mapping.moves(&calls)];
         let unfit = mapping.apply(now).err().unwrap_or_default();
-        let (losses, delays) = (mapping.losses(&dropped), mapping.unknown_delays());
+        let losses = mapping.losses(&dropped);
+        let delays = [mapping.unknown_delays(), mapping.unknown_holds()].concat();
         Refusal::check([disputed.concat(), losses, exposed, delays, unfit].concat())?;
         let (tried, translated) = rayon::join(|| mapping.trial(), || mapping.translations());
         Refusal::check([tried, mapping.recodings(), translated].concat())?;

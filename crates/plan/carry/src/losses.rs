@@ -26,8 +26,11 @@ impl Mapping {
         for (atom, memories) in self.memories_by_owner() {
             // Another equation may have a `pre` like one of these, but that does not keep this one's state.
             let kept = self.matches.classes_taken(both, memories.new.iter().copied());
-            let has_left = |&it: &u32| at_risk.contains(&it) && !kept.contains(&both.old_class(it));
-            let left = Vec::from_iter(memories.old.iter().copied().filter(has_left));
+            let mut left = memories.old.clone();
+            left.retain(|it| is_live(it) && !kept.contains(&both.old_class(*it)));
+            let variable = successors[&atom];
+            let unread = self.unread_twins(Both { old: atom, new: variable.leaf }, &left);
+            left.retain(|it| at_risk.contains(it) || unread.contains(it));
             if left.is_empty() {
                 continue;
             } else if self.has_other_delays((atom, &memories), &left, dropped) {
@@ -35,7 +38,6 @@ impl Mapping {
                 continue;
             }
             lost.extend(&left);
-            let variable = successors[&atom];
             if both.answers.answer(variable.leaf).is_none()
                 && both.is_live.new[variable.leaf]
                 && let Some(memory) = self.first_unread(variable.leaf, &left)
@@ -79,8 +81,30 @@ impl Mapping {
     }
 
     /// Whether a stream depends on a memory that starts afresh without the user's word.
-    fn is_unexplained(&self, memory: u32) -> bool {
+    pub fn is_unexplained(&self, memory: u32) -> bool {
         self.is_new(memory) && !self.is_accepted_as_new(memory) && self.is_live(memory)
+    }
+
+    /// Those of some old memories that a variable read within a tick, and that go on only in other equations.
+    /// It lacks nothing if all that it reads now is certain.
+    fn unread_twins(&self, variable: Both<Leaf>, memories: &[u32]) -> Vec<u32> {
+        let (both, graphs) = (&self.both, self.both.graphs.each_ref());
+        let mut twins = memories.to_vec();
+        twins.retain(|&it| !graphs.old.is_constant(graphs.old.memories[it].of));
+        if twins.is_empty() {
+            return twins;
+        }
+        let read =
+            graphs.zip(variable).map(|(graph, leaf)| graph.reach(vec![leaf], |_| None).memories);
+        let is_doubted = |&it: &u32| !graphs.new.is_arrow(it) && !self.matches.is_certain(both, it);
+        let kept = read.new.iter().map(|&it| both.behaviours.new[graphs.new.leaf_of(it)]);
+        let (kept, has_doubt) = (FxHashSet::from_iter(kept), read.new.iter().any(is_doubted));
+        twins.retain(|it| {
+            has_doubt
+                && read.old.contains(it)
+                && !kept.contains(&both.behaviours.old[graphs.old.leaf_of(*it)])
+        });
+        twins
     }
 
     /// The first of some old memories that a new variable does not read within a tick, in any equation.

@@ -37,6 +37,8 @@ pub enum Reason {
     Exposed,
     #[error("has a new `pre` of old variables, whose values at that tick are not known")]
     UnknownPast,
+    #[error("is held by a call that has gained a clock, and its last value is not known")]
+    UnknownHold,
     #[error("would begin with an undefined value of the old model")]
     Undefined,
     #[error("has a new `->`, and nothing shows whether its clocked call has run")]

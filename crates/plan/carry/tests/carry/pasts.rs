@@ -159,3 +159,16 @@ fn a_new_lock_that_would_see_a_false_edge_at_its_first_tick_is_asked_about() {
     assert_eq!(run.changed(&text("a"), "y,afresh").ticks(""), "x=false y=true");
     assert_eq!(run.changed(&text("false"), "").ticks(""), "x=false y=false");
 }
+
+#[test]
+fn a_call_with_no_state_that_gains_a_clock_in_an_expression_is_asked_about() {
+    let text = |call| {
+        let node = "node Either(l, r: bool) returns (any: bool); let any = l or r; tel";
+        format!("{node} {}", main_of("x: bool", &format!("let x = not {call}; tel")))
+    };
+    let (run, new) =
+        (after(&text("Either(a, b)"), "a=true"), text("condact(rel, Either(a, b), false)"));
+    assert_eq!(run.questions(&new, ""), "x/any");
+    assert_eq!(run.changed(&new, "x/any,true").ticks(""), "x=false");
+    assert_eq!(run.changed(&new, "x,afresh").ticks(""), "x=true");
+}

@@ -282,3 +282,17 @@ fn a_new_lock_is_refused_in_an_equation_that_no_longer_reads_the_old_one() {
     let text = |x| main_of("x, y: bool", &format!("let {was} x = {x}; tel"));
     assert_unnoticed(&text("a or not rel and y"), &text("Latch(a, rel)"), "");
 }
+
+#[test]
+fn an_equation_loses_its_lock_although_another_has_the_same() {
+    let text = |x| {
+        let lock = "node Lock(on, off, cancel: bool) returns (held: bool);
+            let held = on or not (off or cancel) and (false -> pre held); tel";
+        format!("{lock} {}", main_of("x, y: bool", &format!("let x = {x}; y = Latch(a, rel); tel")))
+    };
+    let run = after(&text("not Latch(a, rel)"), "a=true; a=false");
+    let new = text("not Lock(a, rel, b)");
+    assert_eq!(run.questions(&new, ""), "x x/held");
+    assert_eq!(run.changed(&new, "x,x x/held,true").ticks(""), "x=false y=true");
+    assert_eq!(run.changed(&text("not y and not b"), "").ticks(""), "x=false y=true");
+}
