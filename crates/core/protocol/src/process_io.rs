@@ -275,9 +275,9 @@ impl ProcessIo {
 
     /// For the recorders and the other instance.
     pub fn note(&self) -> Note {
-        let (inputs, question) = self.inputs.note();
+        let (inputs, word) = self.inputs.note();
         let lacks = Lacks { inputs, lamps: self.outputs.lacks() };
-        Note { lacks, question, lamps: self.outputs.written(), ..Note::default() }
+        Note { lacks, lamps: self.outputs.written(), ..word }
     }
 
     pub fn holds_gap(&self) -> bool {

@@ -15,6 +15,8 @@ pub struct Note {
     pub timing: Timing,
     /// It means nothing to the log: a standby's latest question, or a leader's answer, in 63 bits.
     pub question: u64,
+    /// More of a question. It has the room of the lamps, of which a standby has written none.
+    pub details: u128,
     /// Nor does this: the lamps that a leader's drivers have written.
     pub lamps: Lamps,
 }

@@ -570,16 +570,21 @@ fn a_train_outlives_a_host_that_could_tell_nobody_of_it() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-late-train-taken-for-an-earlier.md"]
 fn a_standby_with_many_trains_to_tell_of_keeps_two_apart_that_are_close() {
-    let mut track = Track::of(YARD, 1, true, 0.0);
-    track.cluster.pause(STANDBY, true);
-    report(&mut track, &[0, 1], |input| input < 60);
-    track.run(600);
-    report(&mut track, &[1], |input| input == 0);
-    track.run(1_000);
-    track.cluster.wake_all();
-    assert_eq!(track.trains()[0], 2);
+    let cases = [(60, 600), (60, 180), (10, 180), (30, 300), (200, 180)];
+    for (seed, (trains, later)) in (1..).zip(cases.repeat(2)) {
+        // They are all in one group, or in many.
+        let apart = if seed > 5 { 2 } else { 1 };
+        let mut track = Track::of(YARD, seed, true, 0.0);
+        track.cluster.pause(STANDBY, true);
+        report(&mut track, &[0, 1], |input| input % apart == 0 && input < trains * apart);
+        track.run(later);
+        report(&mut track, &[1], |input| input == 0);
+        track.run(1_000);
+        track.cluster.wake_all();
+        assert_eq!(track.trains()[0], 2, "seed {seed}");
+        assert!((1..trains).all(|it| track.arrivals((it * apart) as _) == 1), "seed {seed}");
+    }
 }
 
 #[test]

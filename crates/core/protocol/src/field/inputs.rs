@@ -67,7 +67,7 @@ impl Inputs {
             unheard: 0,
             unanswered: None,
             steady: Default::default(),
-            questions: Questions::new(nonce),
+            questions: Questions::new(nonce, image.inputs.len()),
             answers: Answers::new(image.feeder_lease),
             word: Word::default(),
             lacks: 0,
@@ -179,8 +179,8 @@ impl Inputs {
     }
 
     /// How many inputs it cannot read, and its word for the other instance.
-    pub fn note(&self) -> (u16, u64) {
-        (self.lacks, self.word.bits())
+    pub fn note(&self) -> (u16, Note) {
+        (self.lacks, self.word.note())
     }
 
     /// Whether an input that it reads has a gap with no receipt.

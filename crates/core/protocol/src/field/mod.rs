@@ -20,6 +20,7 @@ mod pulse;
 mod question;
 mod role;
 mod silence;
+mod trains;
 mod watch;
 
 pub use crate::engine::Saved;

@@ -5,9 +5,8 @@
 //! missed. Later it says that all which it held at that point is committed, and that its driver was
 //! reading. That is the standby's receipt, for gaps too. While no train comes, nothing is sent.
 //!
-//! A note has room for one group of inputs. So a standby with trains in several first gives only a digest
-//! of their set, which the leader takes if it has had the same. A question also has only one age, so its
-//! trains are all of about one time.
+//! A question [lists](Trains) the oldest trains, as many as a note has room for. Each has its own time, so
+//! none is taken for an earlier one on its input.
 //!
 //! A train that the leader cannot latch at once would be lost with its host, unless the standby has seen it
 //! too. So the leader names those that no question has, and the standby holds and asks of them like its own.
@@ -17,20 +16,12 @@
 //! counts the age from its own request. A question that follows any answer at once needs no such repeat.
 
 use super::line::{LONG_AGO, Line};
+use super::trains::{Train, Trains, cut};
 use super::{LEASE, MAX_INPUTS};
-use core::ops::Range;
+use alloc::vec::Vec;
 use core::time::Duration;
-use quorum::{Epoch, Writer};
-use xxhash_rust::xxh3::xxh3_64;
+use quorum::{Epoch, Note, Writer};
 
-/// A question's inputs are all of one group of so many.
-const GROUP: usize = 25;
-/// In place of a group, for a question that has a digest in place of its inputs.
-const DIGEST: u64 = MAX_INPUTS.div_ceil(GROUP) as u64;
-/// The leader looks for that set among its trains as they were after each of so many scans with one.
-const LOOK_BACK: usize = 128;
-const GROUP_BITS: u32 = DIGEST.ilog2() + 1;
-const DIGEST_BITS: u32 = GROUP_BITS + GROUP as u32;
 const NUMBER_BITS: u32 = 13;
 const AGE_BITS: u32 = 14;
 /// So many of those divide each doubling of an age.
@@ -42,22 +33,17 @@ const HELD_GROUP_BITS: u32 = (MAX_INPUTS / HELD_GROUP).ilog2();
 const EPOCH_BITS: u32 = 10;
 /// Two drivers that read the safe value this close together have seen one train.
 const SAME_TRAIN: Duration = LEASE;
-/// The trains of one question are this close together, for each that waits, so that a standby catches up.
-/// Of a train that only the standby has seen, the leader cannot tell that it came so much later than the first.
-const SPREAD: Duration = Duration::from_millis(20);
-const WIDEST_SPREAD: Duration = Duration::from_secs(1);
-/// A digest may differ only in where it ends. So another is tried after this many questions that name inputs.
-const BETWEEN_DIGESTS: u64 = 4;
 /// A question that is asked again counts if it comes within so many of the feeder's leases.
 const ROUND_TRIP_LEASES: u32 = 4;
 
-/// An instance's part of its note. It takes 63 bits, for which the log's cells have room.
+/// An instance's part of its note. Its body takes 61 bits, for which the log's cells have room.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Word {
     /// Whether it stands by, and holds no gap on any input that it reads.
     pub is_whole: bool,
     is_question: bool,
     body: u64,
+    list: u128,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,10 +51,9 @@ pub(super) struct Question {
     number: u64,
     /// Whether it was asked on hearing the answer to the one before.
     is_prompt: bool,
-    group: u64,
-    /// The code of a time. Each input had its safe value no longer ago, or with a digest its alarm.
+    /// The code of a time. The oldest train was last seen no longer ago.
     age: u64,
-    inputs: u64,
+    trains: Trains,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,18 +73,8 @@ struct Held {
     inputs: u64,
 }
 
-/// Takes a number off the low end.
-fn cut(bits: &mut u64, width: u32) -> u64 {
-    core::mem::replace(bits, *bits >> width) & ((1 << width) - 1)
-}
-
 fn wrapped(mut number: u64) -> u64 {
     cut(&mut number, NUMBER_BITS)
-}
-
-fn digest(lines: &[Line], is_in: impl Fn(&Line) -> bool) -> u64 {
-    let inputs = (0u32..).zip(lines).filter(|(_, line)| is_in(line));
-    inputs.fold(0, |all, (at, _)| all ^ xxh3_64(&at.to_le_bytes())) >> (u64::BITS - DIGEST_BITS)
 }
 
 /// From 8 ms to a year.
@@ -118,20 +93,26 @@ fn code_of(age: Duration) -> u64 {
 
 impl Word {
     pub fn of_other(log: &Writer) -> Self {
-        let mut body = log.other_note().map_or(0, |note| note.question);
-        Self { is_whole: cut(&mut body, 1) == 1, is_question: cut(&mut body, 1) == 1, body }
+        let Note { question: mut body, details: list, .. } = log.other_note().unwrap_or_default();
+        let [is_whole, is_question] = [(); 2].map(|()| cut(&mut body, 1) == 1);
+        Self { is_whole, is_question, body, list }
     }
 
-    pub fn bits(self) -> u64 {
-        self.body << 2 | u64::from(self.is_question) << 1 | u64::from(self.is_whole)
+    pub fn note(self) -> Note {
+        let question = self.body << 2 | u64::from(self.is_question) << 1 | u64::from(self.is_whole);
+        Note { question, details: self.list, ..Note::default() }
+    }
+
+    fn of_standby(question: Option<Question>, is_whole: bool) -> Self {
+        let (body, list) = question.map(|it| (it.body(), it.trains.list)).unwrap_or_default();
+        Self { is_whole, is_question: question.is_some(), body, list }
     }
 
     pub fn question(self) -> Option<Question> {
         let mut body = Some(self.body).filter(|_| self.is_question)?;
-        let [number, is_prompt, age, is_digest] =
-            [NUMBER_BITS, 1, AGE_BITS, 1].map(|it| cut(&mut body, it));
-        let group = if is_digest == 1 { DIGEST } else { cut(&mut body, GROUP_BITS) };
-        Some(Question { number, is_prompt: is_prompt == 1, group, age, inputs: body })
+        let [number, is_prompt, age] = [NUMBER_BITS, 1, AGE_BITS].map(|it| cut(&mut body, it));
+        let trains = Trains { head: body, list: self.list };
+        Some(Question { number, is_prompt: is_prompt == 1, age, trains })
     }
 
     fn of_leader(answer: Option<Answer>, held: Option<Held>) -> Self {
@@ -160,16 +141,8 @@ impl Question {
     }
 
     fn body(self) -> u64 {
-        let subject = match self.group {
-            DIGEST => self.inputs << 1 | 1,
-            group => (self.inputs << GROUP_BITS | group) << 1,
-        };
-        ((subject << AGE_BITS | self.age) << 1 | u64::from(self.is_prompt)) << NUMBER_BITS
+        ((self.trains.head << AGE_BITS | self.age) << 1 | u64::from(self.is_prompt)) << NUMBER_BITS
             | self.number
-    }
-
-    fn names(self, input: usize) -> bool {
-        (input / GROUP) as u64 == self.group && self.inputs >> (input % GROUP) & 1 == 1
     }
 }
 
@@ -207,7 +180,7 @@ impl Held {
 }
 
 /// The standby's end.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Questions {
     /// That of its latest question. The first is random, so that no old answer fits a new one.
     number: u64,
@@ -216,26 +189,23 @@ pub(super) struct Questions {
     must_repeat: bool,
     /// Whether its question has been answered at this trigger.
     is_just_answered: bool,
-    /// After a digest that the leader has not taken, the number of the last question that may not be one.
-    names_until: u64,
+    /// Room for all the trains that may wait.
+    waiting: Vec<Train>,
 }
 
 impl Questions {
-    pub fn new(nonce: u64) -> Self {
-        Self { number: nonce >> 32, ..Self::default() }
+    pub fn new(nonce: u64, inputs: usize) -> Self {
+        Self { number: nonce >> 32, waiting: Vec::with_capacity(inputs), ..Self::default() }
     }
 
     /// For an instance that has led since it last asked.
     pub fn withdraw(&mut self) {
-        *self = Self { number: self.number, ..Self::default() };
+        let waiting = core::mem::take(&mut self.waiting);
+        *self = Self { number: self.number, waiting, ..Self::default() };
     }
 
     pub fn word(&self, is_whole: bool) -> Word {
-        Word {
-            is_whole,
-            is_question: self.shown.is_some(),
-            body: self.shown.map_or(0, Question::body),
-        }
+        Word::of_standby(self.shown, is_whole)
     }
 
     /// Returns whether there is a new receipt.
@@ -245,9 +215,6 @@ impl Questions {
         }
         self.is_just_answered = core::mem::take(&mut self.is_open);
         self.must_repeat = !answer.is_taken;
-        if self.must_repeat && self.shown.is_some_and(|own| own.group == DIGEST) {
-            self.names_until = self.number + BETWEEN_DIGESTS;
-        }
         let (logged, mut is_news) =
             (answer.unlogged.map(|it| self.number.saturating_sub(it)), false);
         for line in lines.iter_mut().filter(|line| line.is_pending()) {
@@ -278,7 +245,7 @@ impl Questions {
         has_raised
     }
 
-    /// Tells of the oldest train that the leader has not taken, and of those that are near it.
+    /// Tells of the oldest trains that the leader has not taken, and of each gap that has none.
     pub fn ask(&mut self, lines: &mut [Line], now: Duration) {
         let is_prompt = core::mem::take(&mut self.is_just_answered);
         // A gap has no end while the input has no reading.
@@ -288,30 +255,19 @@ impl Questions {
         }
         let has_train = |line: &Line| line.watch.train > line.pending;
         let trains = lines.iter().enumerate().filter(|(_, line)| has_train(line));
-        let spread = (SPREAD * trains.clone().count() as u32).clamp(SAME_TRAIN / 2, WIDEST_SPREAD);
-        let oldest = trains.clone().map(|(at, it)| (it.watch.train, at / GROUP)).min();
-        let (began, group) = oldest.unwrap_or((now, 0));
-        let is_early = |line: &Line| has_train(line) && line.watch.train <= began + spread;
-        let is_digest = self.number >= self.names_until
-            && trains.clone().any(|(at, line)| is_early(line) && at / GROUP != group);
-        let (group, since, mut inputs) = if is_digest {
-            (DIGEST, began, digest(lines, is_early))
-        } else {
-            let seen = trains.filter(|(at, _)| at / GROUP == group).map(|(_, it)| it.watch.seen);
-            (group as u64, seen.min().unwrap_or(now), 0)
-        };
+        self.waiting.clear();
+        self.waiting.extend(trains.map(|(input, line)| Train { time: line.watch.seen, input }));
+        let since = self.waiting.iter().map(|it| it.time).min().unwrap_or(now);
+        let trains = Trains::oldest_of(&mut self.waiting);
         self.number += 1;
+        let mut told = trains.iter().map(|it| it.input).peekable();
         for (at, line) in lines.iter_mut().enumerate().filter(|(_, it)| due(it) > it.pending) {
-            let is_named = has_train(line)
-                && (at / GROUP) as u64 == group
-                && line.watch.seen <= since + spread;
-            inputs |= u64::from(is_named) << (at % GROUP);
-            if is_named || is_digest && is_early(line) || !has_train(line) {
+            if told.next_if_eq(&at).is_some() || !has_train(line) {
                 (line.pending, line.carrier) = (due(line), self.number);
             }
         }
         let (number, age) = (wrapped(self.number), code_of(now.saturating_sub(since)));
-        self.shown = Some(Question { number, is_prompt, group, age, inputs });
+        self.shown = Some(Question { number, is_prompt, age, trains });
         (self.is_open, self.must_repeat) = (true, false);
     }
 }
@@ -387,61 +343,38 @@ impl Answers {
         let requested =
             self.answered.filter(|&it| question.is_prompt && heard <= it + self.longest_round_trip);
         let passed = requested.unwrap_or(heard).saturating_sub(question.age());
-        if question.group == DIGEST {
-            let latest = heard.saturating_sub(question.age()) + WIDEST_SPREAD;
-            let is_taken = take_digest(question.inputs, passed..latest, lines);
-            if is_taken || lines.iter().all(|it| it.safe.is_none() || it.is_read_since(heard)) {
-                (self.is_taken, self.answered) = (Some(is_taken), Some(clock()));
-            }
-            return false;
-        }
-        let is_missed = |at: usize, line: &Line| {
-            question.names(at)
-                && line.safe.is_some()
-                && line.watch.last_safe() + SAME_TRAIN < passed
+        let count = lines.len();
+        let trains = || question.trains.iter().filter(move |it| it.input < count);
+        let is_missed = |train: Train, line: &Line| {
+            line.safe.is_some() && line.watch.last_safe() + SAME_TRAIN < passed + train.time
         };
-        let mut missed = lines.iter().enumerate().filter(|&(at, line)| is_missed(at, line));
-        let has_missed = missed.clone().next().is_some();
+        let missed = || trains().filter(|&it| is_missed(it, &lines[it.input]));
         // Its own driver may be about to report them.
-        if missed.any(|(_, line)| !line.is_read_since(heard)) {
+        if missed().any(|it| !lines[it.input].is_read_since(heard)) {
             return false;
         }
+        let has_missed = missed().next().is_some();
         let (now, is_taken) = (clock(), !has_missed || requested.is_some());
         (self.is_taken, self.answered) = (Some(is_taken), Some(now));
         // A standby that holds an old train which is logged here has been away. It would repeat that if it led.
-        let is_logged = |(at, line): (usize, &Line)| {
-            question.names(at) && !is_missed(at, line) && line.watch.train.is_zero()
+        let is_logged = |it: Train| {
+            let line = &lines[it.input];
+            question.age() >= LONG_AGO + it.time
+                && !is_missed(it, line)
+                && line.watch.train.is_zero()
         };
-        if question.age() >= LONG_AGO && lines.iter().enumerate().any(is_logged) {
+        if trains().any(is_logged) {
             lines.iter_mut().for_each(|line| line.doubted = None);
         }
-        for (at, line) in lines.iter_mut().enumerate() {
-            if is_taken && is_missed(at, line) {
+        for train in trains().filter(|_| is_taken) {
+            let line = &mut lines[train.input];
+            if is_missed(train, line) {
                 line.watch.train = now;
             }
-            if is_taken && question.names(at) {
-                line.set_told();
-            }
+            line.set_told();
         }
         is_taken && has_missed
     }
-}
-
-/// Whether the leader has had trains on just the inputs of a digest, which then count as told.
-fn take_digest(wanted: u64, times: Range<Duration>, lines: &mut [Line]) -> bool {
-    let (earliest, mut later) = (times.start.saturating_sub(SAME_TRAIN), times.end + SAME_TRAIN);
-    for _ in 0..LOOK_BACK {
-        let is_in = move |line: &Line| earliest < line.untold && line.untold < later;
-        if digest(lines, is_in) == wanted {
-            lines.iter_mut().filter(|it| is_in(it)).for_each(Line::set_told);
-            return true;
-        }
-        let Some(last) = lines.iter().filter(|it| is_in(it)).map(|it| it.untold).max() else {
-            break;
-        };
-        later = last;
-    }
-    false
 }
 
 #[cfg(test)]
@@ -450,21 +383,20 @@ mod tests {
 
     #[test]
     fn the_largest_words_come_back_and_fit_a_note() {
-        let [number, age, named, digest] =
-            [NUMBER_BITS, AGE_BITS, GROUP as u32, DIGEST_BITS].map(|bits| (1 << bits) - 1);
-        for (group, inputs) in [(DIGEST - 1, named), (DIGEST, digest)] {
-            let question = Question { number, is_prompt: true, group, age, inputs };
-            let word = Word { is_whole: true, is_question: true, body: question.body() };
-            assert_eq!((word.question(), word.answer()), (Some(question), None));
-            assert_eq!(word.bits().ilog2(), 62);
-        }
+        let [number, age, head] =
+            [NUMBER_BITS, AGE_BITS, Trains::HEAD_BITS].map(|bits| (1 << bits) - 1);
+        let trains = Trains { head, list: u128::MAX };
+        let question = Question { number, is_prompt: true, age, trains };
+        let word = Word::of_standby(Some(question), true);
+        assert_eq!((word.question(), word.answer()), (Some(question), None));
+        assert!(word.note().question.ilog2() <= 62);
         let answer = Answer { number, is_taken: true, unlogged: Some(number) };
         let [epoch, group, inputs] =
             [EPOCH_BITS, HELD_GROUP_BITS, HELD_GROUP as u32].map(|bits| (1 << bits) - 1);
         let held = Held { epoch, group, inputs };
         let word = Word::of_leader(Some(answer), Some(held));
         assert_eq!((word.question(), word.answer(), word.held()), (None, Some(answer), Some(held)));
-        assert_eq!(word.bits().ilog2(), 62);
+        assert_eq!(word.note().question.ilog2(), 62);
     }
 
     #[test]

@@ -22,7 +22,9 @@ fn size(value: &impl serde::Serialize) -> usize {
 fn the_largest_of_everything_fits() {
     let most = u64::MAX;
     let epoch = Epoch { counter: most, nonce: most };
-    let (rank, starts) = (Rank { epoch, length: most }, [most; SEATS]);
+    // A million entries a second would take 17 years.
+    let length = (1 << 49) - 1;
+    let (rank, starts) = (Rank { epoch, length }, [most; SEATS]);
     let era = epoch.tag();
     let digest = Digest(most);
     let before = Prefix { length: most, digest };
@@ -33,20 +35,24 @@ fn the_largest_of_everything_fits() {
         streams: most,
         wiring: (1 << crate::Lamps::WIRING_BITS) - 1,
     };
-    let note = crate::Note {
+    let leaders = crate::Note {
         lacks: crate::Lacks { inputs: crate::Lacks::MOST_INPUTS, lamps: u8::MAX },
         unheard: crate::Unheard::new(Some(usize::MAX)),
         question: most >> 1,
+        details: 0,
         lamps,
         timing: crate::Timing::Late,
     };
+    let standbys = crate::Note { details: u128::MAX, lamps: Default::default(), ..leaders };
+    let note = std::cmp::max_by_key(leaders, standbys, size);
     for demand in [read, Demand::Write { adopted: rank, digest, settled: most, era }] {
         assert!(
             size(&Control { epoch, demand, note, alert: u8::MAX, latest: epoch })
                 <= crate::CONTROL_BYTES
         );
     }
-    let promise = Some(Promise { epoch, era, replay_from: most, settled: most, gathered: most });
+    let promise =
+        Some(Promise { epoch, era, replay_from: length, settled: length, gathered: length });
     assert!(
         size(&Status {
             call: crate::frames::Call::Alert(u8::MAX, epoch.tag()),
