@@ -17,14 +17,14 @@
 //! | 5 | Latch and fire until nothing can, and log inputs and outputs. | A replay samples again between rounds. |
 //! | 6 | Note a committed snapshot, then show rows and acknowledgements. | The acknowledgements release what that snapshot covers. A neighbour's standby that has invited it is shown all since then. Neighbours wait for these cells, so they are published at once. |
 //! | 7 | Log the exported rows, close the entry, and go on with a snapshot. | A snapshot follows every record that it covers. |
-//! | 8 | Note the safe readings that are logged, and show the feeder what is needed next. | Both depend on what was latched. A starting controller shows its challenge alone. One that has met a sign of two histories then asks for an audit, and drops the engine. |
+//! | 8 | Note the safe readings that are logged, log the times of their trains, and show the feeder what is needed next. | Both depend on what was latched. A starting controller shows its challenge alone. One that has met a sign of two histories then asks for an audit, and drops the engine. |
 //! | 9 | Show the drivers its receipts and role, the recorders its entries and note, and observers its health, and publish. | Nothing more is appended. The next boot finds a receipt for each entry with an alarm. The note says which lamps the drivers have written, and what a [probe](crate::probe) has found. |
 //! | 10 | Show the drivers committed outputs. | No medium carries these, so nobody else waits for them. |
 
 use crate::age::{Dial, Lead};
 use crate::appender::Appender;
 use crate::engine::{Engine, RowLog};
-use crate::field::FieldImage;
+use crate::field::{Clocks, FieldImage};
 use crate::health::{self, HEALTH_INTERVAL, Health, Item, Lapses, Speedometer, Summary};
 use crate::image::ControllerImage;
 use crate::link::ages::LinkAges;
@@ -195,8 +195,9 @@ impl Controller {
     }
 
     /// Before the first trigger. Without it, the feeder supplies every input and none has a safe value.
-    pub fn connect(&mut self, field: FieldImage) {
-        self.io.connect(&self.image.feed, field, self.nonce);
+    /// `machine` is random, and the same for all boots that share a clock.
+    pub fn connect(&mut self, field: FieldImage, machine: u64) {
+        self.io.connect(&self.image.feed, field, self.nonce, Clocks::new(machine));
     }
 
     /// Its end of the log, for observers.
@@ -241,7 +242,7 @@ impl Controller {
             self.summary.stood_still_ms = Some(stall);
         }
         self.sample_log(port, now, &clock);
-        self.io.judge_drivers(&self.log.writer, now);
+        self.io.judge_drivers(&self.log.writer, now, &clock);
         let feed = &self.image.feed;
         if let Some((running, routes)) = &mut self.running {
             self.io.sample(feed, port, &mut running.engine, now);
@@ -251,7 +252,7 @@ impl Controller {
                 (count, now),
                 &clock,
             );
-            self.io.follow_log(&mut running.engine, &self.log, &clock);
+            self.io.follow_log(&mut running.engine, &mut self.log, now, &clock);
             self.io.show(feed, port, Some(&mut running.engine), now);
             // An audit has passed since a fork that it meets again, so that is a node's fault.
             if let Some((buffer, tick)) = running.engine.take_fork()
@@ -291,12 +292,20 @@ impl Controller {
     fn sample_log(&mut self, port: &mut impl Port, now: Duration, clock: impl Fn() -> Duration) {
         let committed = self.log.committed();
         let others = self.summary.is_paired.then(|| self.log.writer.other_note()).flatten();
-        match self.log.writer.sample(port) {
+        let event = self.log.writer.sample(port);
+        let mut has_thawed = false;
+        for (lead, code) in self.leads.iter_mut().zip(self.log.writer.clocks()) {
+            has_thawed |= code.is_some_and(|code| lead.has_leapt(code, now, &clock));
+        }
+        if has_thawed {
+            self.io.thaw(self.nonce);
+        }
+        match event {
             Some(Event::Started) => {
                 port.enter_era(self.log.writer.era());
                 let routes = Routes::start(&self.image.routes, self.log.writer.epoch(), port);
                 let mut running = self.recover();
-                self.io.start(&mut running.engine, &self.log.writer);
+                self.io.start(&mut running.engine, &self.log.writer, now);
                 self.running = Some((running, routes));
                 if self.log.writer.has_taken_over() {
                     self.summary.took_over_ms = Some(now.as_millis() as u64);
@@ -311,10 +320,8 @@ impl Controller {
         let is_writer = self.log.writer.phase() == WriterPhase::Running;
         assert_eq!(self.running.is_some(), is_writer, "only the log's writer has an engine");
         self.log.ages.hear(self.log.writer.clocks(), now, &clock);
-        for (lead, code) in self.leads.iter_mut().zip(self.log.writer.clocks()) {
-            if code.is_some_and(|code| lead.has_leapt(code, now, &clock)) {
-                self.running.iter_mut().for_each(|(running, _)| running.thaw(clock()));
-            }
+        if has_thawed {
+            self.running.iter_mut().for_each(|(running, _)| running.thaw(clock()));
         }
         let settled = self.running.is_some() && self.log.committed() == self.log.next_index();
         let answered = settled || self.log.committed() > committed;

@@ -2,7 +2,7 @@
 //!
 //! An entry is a list of records. Through one log, the ticks of a column's `Input` or `Output`
 //! records rise by one from 0. A `Piece` has an entry to itself, and the empty entry is valid, so a
-//! store reclaims an old snapshot by emptying its entries. It drops `Born` and `Echo` then too.
+//! store reclaims an old snapshot by emptying its entries. It drops `Born`, `Echo` and `Train` then too.
 
 mod ages;
 
@@ -46,6 +46,13 @@ pub enum Record<'a> {
     Echo {
         seat: u8,
         echo: Echo,
+    },
+    /// An input's safe value has been latched for a train, which was reported no earlier than `at`. That is on
+    /// the [clock](crate::field::Clocks) of the writer's machine, or else of the other instance's.
+    Train {
+        input: u32,
+        is_own: bool,
+        at: Code,
     },
     /// Part of a snapshot. A snapshot that has no last piece was cut short by a crash.
     Piece {
@@ -93,6 +100,8 @@ const SUBSTITUTE: i64 = 5;
 const BORN: i64 = 6;
 /// In a record of kind `BORN`, the two bits after the kind. The lower ones are seats, for an `Echo`.
 const TIME: i64 = 3;
+/// A `Train` has the form of an `Echo` for this seat or the next, so every reader of the format passes over it.
+const TRAIN: i64 = 4;
 /// Beside a piece's `first` and `last`, it makes the record one of rows.
 const OF_ROWS: i64 = 4;
 const KIND_BITS: u32 = 3;
@@ -105,6 +114,7 @@ struct Previous {
     tick: u64,
     /// Zero while it is unknown.
     born: Code,
+    trains: [Code; 2],
 }
 
 /// Builds one entry.
@@ -168,6 +178,12 @@ impl Encoder {
                 self.bytes.put(echo.reader);
                 self.bytes.put(echo.writer);
             }
+            Record::Train { input, is_own, at } => {
+                let last = core::mem::replace(&mut self.previous.trains[usize::from(is_own)], at);
+                self.bytes.put((TRAIN | i64::from(is_own)) << KIND_BITS | BORN);
+                self.bytes.put(i64::from(input));
+                self.bytes.put(at.wrapping_sub(last));
+            }
             Record::Piece { first, last, bytes } | Record::Rows { first, last, bytes } => {
                 let of_rows = if matches!(record, Record::Rows { .. }) { OF_ROWS } else { 0 };
                 let flags = i64::from(first) | i64::from(last) << 1 | of_rows;
@@ -225,6 +241,12 @@ fn take_record<'a>(bytes: &mut &'a [u8], previous: &mut Previous) -> Option<Reco
         previous.born = previous.born.wrapping_add(rest >> 2);
         return Some(Record::Born((previous.born != 0).then_some(previous.born)));
     }
+    if kind == BORN && rest & !1 == TRAIN {
+        let (input, is_own) = (bytes.number::<i64>()?.try_into().ok()?, rest & 1 == 1);
+        let at = &mut previous.trains[usize::from(is_own)];
+        *at = at.wrapping_add(bytes.number()?);
+        return Some(Record::Train { input, is_own, at: *at });
+    }
     if kind == BORN {
         let echo = Echo { reader: bytes.number()?, writer: bytes.number()? };
         return Some(Record::Echo { seat: rest.try_into().ok()?, echo });
@@ -262,7 +284,7 @@ mod tests {
 
     fn record() -> impl Strategy<Value = Record<'static>> {
         any::<(u8, u32, u64, u64, u64)>().prop_map(|(kind, column, tick, bits, id)| {
-            match kind % 6 {
+            match kind % 7 {
                 0 => Record::Input {
                     input: column,
                     tick,
@@ -282,6 +304,7 @@ mod tests {
                     seat: (column % 3) as u8,
                     echo: Echo { reader: bits as Code, writer: id as Code },
                 },
+                6 => Record::Train { input: column, is_own: id % 2 == 0, at: bits as Code },
                 2 => Record::Output { output: column, tick, bits },
                 _ => Record::Stop { output: column, tick, cause: StopCause::Undefined(column | 1) },
             }

@@ -6,7 +6,7 @@
 
 use crate::appender::Appender;
 use crate::engine::Engine;
-use crate::field::{FieldImage, Inputs, LEASE, Outputs};
+use crate::field::{Clocks, FieldImage, Inputs, LEASE, Outputs};
 use crate::image::ControllerImage;
 use crate::offer::{Echo, FeedCells, Offer, PROBING, TIMELESS, Term};
 use crate::probe::ROUND_LEASES;
@@ -80,14 +80,14 @@ impl ProcessIo {
                 Term::Endless
             },
             scratch: Vec::with_capacity(MAX_PAYLOAD),
-            inputs: Inputs::new(&field, 0, nonce),
+            inputs: Inputs::new(&field, 0, nonce, Clocks::default()),
             outputs: Outputs::new(field.shape()),
             field,
         }
     }
 
     /// Before the first trigger.
-    pub fn connect(&mut self, pairs: &[FeedCells], field: FieldImage, nonce: u64) {
+    pub fn connect(&mut self, pairs: &[FeedCells], field: FieldImage, nonce: u64, clocks: Clocks) {
         for (cells, lease) in pairs.iter().zip(&mut self.leases) {
             let is_field = |&buffer: &u32| field.inputs.iter().any(|it| it.buffer == buffer);
             if cells.sensors.iter().all(is_field) {
@@ -95,7 +95,7 @@ impl ProcessIo {
             }
         }
         let patience = crate::field::patience(field.lease_triggers, self.term != Term::Endless);
-        self.inputs = Inputs::new(&field, patience, nonce);
+        self.inputs = Inputs::new(&field, patience, nonce, clocks);
         self.outputs = Outputs::new(field.shape());
         self.unoffered = alloc::vec![0; field.fed_safe.len()];
         self.field = field;
@@ -106,8 +106,8 @@ impl ProcessIo {
     }
 
     /// Call it for each new engine, before [`Self::sample`].
-    pub fn start(&mut self, engine: &mut Engine, log: &Writer) {
-        self.inputs.connect(engine, &self.field, log, self.term != Term::Endless);
+    pub fn start(&mut self, engine: &mut Engine, log: &Writer, now: Duration) {
+        self.inputs.connect(engine, &self.field, log, (self.term != Term::Endless, now));
         (self.sampled, self.unleased) = (false, 0);
         self.unoffered.fill(0);
         self.enter(Term::Epoch(log.epoch().counter));
@@ -251,25 +251,32 @@ impl ProcessIo {
     }
 
     /// Once a trigger, when the recorders have been sampled, whichever instance leads.
-    pub fn judge_drivers(&mut self, log: &Writer, now: Duration) {
+    pub fn judge_drivers(&mut self, log: &Writer, now: Duration, clock: impl Fn() -> Duration) {
         if self.field.inputs.is_empty() {
             return;
         }
+        self.inputs.hear_clock(log, clock);
         self.inputs.count_lapses(log, now);
         if log.stands_by() {
             self.inputs.follow_leader(log, now);
         }
     }
 
+    /// Its clock has stood still. `nonce` is random.
+    pub fn thaw(&mut self, nonce: u64) {
+        self.inputs.thaw(nonce);
+    }
+
     /// After the engine has latched.
     pub fn follow_log(
         &mut self,
         engine: &mut Engine,
-        log: &Appender,
+        log: &mut Appender,
+        now: Duration,
         clock: impl Fn() -> Duration,
     ) {
         if !self.field.inputs.is_empty() {
-            self.inputs.follow_log(engine, log, clock);
+            self.inputs.follow_log(engine, log, (now, clock));
         }
     }
 

@@ -17,6 +17,8 @@ pub struct Note {
     pub question: u64,
     /// More of a question. It has the room of the lamps, of which a standby has written none.
     pub details: u128,
+    /// What the instance's machine's clock has read, in 56 bits, or 0.
+    pub clock: u64,
     /// Nor does this: the lamps that a leader's drivers have written.
     pub lamps: Lamps,
 }

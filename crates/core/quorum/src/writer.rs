@@ -73,6 +73,7 @@ pub struct Writer {
     entry_cells: [EntryCells; SEATS],
     beats: Beats,
     note: Note,
+    other_note: Option<Note>,
     encoder: FrameEncoder,
 }
 
@@ -97,6 +98,7 @@ impl Writer {
             entry_cells: wiring.links.each_ref().map(|link| EntryCells::new(&link.entries)),
             beats: Beats::default(),
             note: Note::default(),
+            other_note: None,
             encoder: FrameEncoder::new(),
         }
     }
@@ -169,9 +171,14 @@ impl Writer {
         self.note = note;
     }
 
-    /// The other instance's note, if two recorders agree on it.
+    /// The other instance's last note on which two recorders have agreed.
     #[inline]
     pub fn other_note(&self) -> Option<Note> {
+        self.other_note
+    }
+
+    #[inline]
+    fn agreed_note(&self) -> Option<Note> {
         let [a, b, c] = self.statuses.each_ref().map(|it| it.as_ref().map(|status| status.note));
         if a.is_some() && (a == b || a == c) { a } else { b.filter(|_| b == c) }
     }
@@ -258,6 +265,9 @@ impl Writer {
             if status.is_none() || port.changed(link.status) {
                 *status = port.sample(link.status).and_then(decode).or(*status);
             }
+        }
+        if self.wiring.instance.is_some() {
+            self.other_note = self.agreed_note().or(self.other_note);
         }
         let was_running = self.phase == WriterPhase::Running;
         let promised = self.statuses.iter().flatten().map(Status::promised);
@@ -502,6 +512,6 @@ impl Writer {
 
     /// Drops what the next trigger can sample afresh, so that the model check meets fewer states.
     pub(crate) fn forget_samples(&mut self) {
-        (self.statuses, self.entry_cells) = Default::default();
+        (self.statuses, self.other_note, self.entry_cells) = Default::default();
     }
 }

@@ -3,7 +3,7 @@
 //! Trigger k is due at `phase + k * period + displacement(k)`, so neither jitter nor a late
 //! wake-up adds up. [`Schedule`] is that sequence with time as an argument; [`Timer`] sleeps on it.
 
-pub use field::since_boot;
+pub use field::{clock_identity, since_boot};
 
 use rustix::thread::clock_nanosleep_absolute;
 use rustix::time::{ClockId, Timespec, clock_gettime};

@@ -2,7 +2,7 @@
 //! and its loop allocates nothing and makes one system call, to sleep.
 
 use crate::Error;
-use crate::clock::{Clock, Timer, since_boot};
+use crate::clock::{Clock, Timer, clock_identity, since_boot};
 use crate::hold::{self, Hold};
 use cells::{NodeSide, Observer};
 use port::Sealed;
@@ -49,7 +49,7 @@ pub fn run(config: Config) -> Result<(), Error> {
     drop(image);
     let layout = field.shape().layout();
     let mut field_port = Sealed::new(NodeSide::open(&field_port, &layout)?, &layout, run);
-    controller.connect(field);
+    controller.connect(field, clock_identity().unwrap_or_else(rand::random));
     let resigns = Arc::new(AtomicBool::new(false));
     signal_hook::flag::register(RESIGN.as_raw(), resigns.clone()).expect("it may be handled");
     let must_look = Arc::new(AtomicBool::new(true));

@@ -13,6 +13,7 @@ use protocol::field::{
 };
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -134,6 +135,11 @@ impl Driver {
     }
 }
 
+/// Tells the clock of an instance's machine from all others.
+pub(crate) fn machine_of(instance: NodeId) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(instance)
+}
+
 impl Cluster {
     /// Declares the field. Call it before any time has passed.
     pub fn declare(&mut self, declared: impl Fn(u32) -> Declared) {
@@ -146,7 +152,7 @@ impl Cluster {
             else {
                 continue;
             };
-            controller.connect(image.clone());
+            controller.connect(image.clone(), machine_of(node));
             let (scans, outputs) = Default::default();
             let cells = FieldCells { image, clock: schedule.clone(), scans, outputs };
             *field = Some(cells.controller_side());

@@ -2,6 +2,7 @@
 
 mod track;
 
+use port::NodeId;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use sim::MILLISECOND;
@@ -25,6 +26,12 @@ fn train_for_one(track: &mut Track, instance: usize, is_other_silent: bool) {
         track.run(10);
     }
     (track.is_occupied, track.drivers[1 - instance]) = (false, other);
+}
+
+/// The leader can then date no train for the other instance, which is down.
+fn forget_absent_clock(track: &mut Track, leader: NodeId) {
+    (0..3).map(recorder).chain([leader]).for_each(|node| track.restart(node));
+    track.run(2_000);
 }
 
 #[test]
@@ -299,11 +306,14 @@ fn nor_does_one_whose_home_has_lost_power_and_it_keeps_the_standbys_train() {
 
 #[test]
 fn a_resume_repeats_no_train_from_an_instances_absence_and_loses_none() {
-    for seed in 0..48 {
+    for (seed, knows_clock) in (0..48).flat_map(|seed| [(seed, true), (seed, false)]) {
         let mut track = Track::new(seed, true, [0.0, 15.0][seed as usize % 2]);
         let (absent, other) = if seed < 36 { (HOME, STANDBY) } else { (STANDBY, HOME) };
         track.cluster.kill(absent);
         track.run(1_000);
+        if !knows_clock {
+            forget_absent_clock(&mut track, other);
+        }
         track.train(100);
         track.run(1_000);
         let recorders = (0..3).map(recorder);
@@ -319,7 +329,7 @@ fn a_resume_repeats_no_train_from_an_instances_absence_and_loses_none() {
         track.cluster.start(STANDBY);
         track.run(1_000);
         assert_eq!(track.trains(), [1, witnesses.len().min(1)], "seed {seed}");
-        assert!(track.leads(other), "seed {seed}");
+        assert!(track.leads(other) || knows_clock, "seed {seed}");
     }
 }
 
@@ -329,6 +339,7 @@ fn a_standby_that_is_busy_or_has_a_gap_does_not_hold_up_a_home_with_an_old_train
         let mut track = Track::new(1, true, 0.0);
         track.cluster.kill(HOME);
         track.run(1_000);
+        forget_absent_clock(&mut track, STANDBY);
         track.train(100);
         track.run(3_000);
         let recorders = (0..3).map(recorder);
@@ -547,15 +558,129 @@ fn through_any_faults_a_train_is_latched_whichever_drivers_report_it() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/w12-trains-latched-twice.md"]
 fn a_standby_that_was_away_does_not_repeat_a_train_that_is_logged() {
+    for (seed, (before, after)) in (1..).zip([(0, 500), (15_000, 500), (0, 30_000)].repeat(4)) {
+        let mut track = Track::new(seed, true, 0.0);
+        track.cluster.pause(STANDBY, true);
+        track.run(before);
+        track.train(100);
+        track.run(after);
+        track.cluster.kill(HOME);
+        if seed > 6 {
+            track.restart(STANDBY);
+        }
+        track.cluster.wake_all();
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/w12-trains-latched-twice.md"]
+fn nor_does_one_that_was_away_for_minutes_before_it() {
     let mut track = Track::new(1, true, 0.0);
     track.cluster.pause(STANDBY, true);
+    track.run(120_000);
     track.train(100);
     track.run(500);
     track.cluster.kill(HOME);
     track.cluster.wake_all();
     assert!(track.trains()[0] < 2, "it is latched twice");
+}
+
+#[test]
+fn a_takeover_at_any_moment_of_a_trains_commit_latches_it_once() {
+    for seed in 0..60 {
+        let mut track = Track::new(seed, true, [0.0, 15.0][seed as usize % 2]);
+        track.train(30);
+        track.run(2 * seed);
+        track.cluster.kill(HOME);
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn so_does_a_stop_that_ends_the_ports() {
+    for seed in 0..60 {
+        let mut track = Track::new(seed, false, 20.0);
+        track.train(30);
+        track.run(2 * seed);
+        // The driver runs on, and shows its alarms in the new ones.
+        track.cluster.cut_power(HOME);
+        track.run(20);
+        track.cluster.start(HOME);
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_logged_train_does_not_stand_for_the_next_one_that_the_leader_never_latched() {
+    for seed in 0..48 {
+        let mut track = Track::new(seed, true, 0.0);
+        track.cluster.pause(STANDBY, true);
+        track.train(20);
+        track.run(50 + 10 * (seed % 12));
+        track.cluster.kill(HOME);
+        track.train(20);
+        track.cluster.wake_all();
+        assert_eq!(track.trains(), [2, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn nor_does_it_for_a_standby_whose_clock_has_stood_still_meanwhile() {
+    for seed in 0..8 {
+        let mut track = Track::new(seed, true, 0.0);
+        track.run(6_000);
+        let (mut driver, frozen) = (track.drivers[1].take().unwrap(), 2_000 * MILLISECOND);
+        track.cluster.pause(STANDBY, true);
+        track.run(50);
+        track.train(30);
+        track.run(1_920);
+        track.cluster.kill(HOME);
+        // The driver is first to wake, and a second train passes.
+        for scan in 0..300 {
+            driver.scan(track.cluster.now_ns() - frozen, |input| {
+                Some((input == 0 && scan == 3).into())
+            });
+            if scan == 20 {
+                track.cluster.thaw(STANDBY, frozen);
+            }
+            track.run(10);
+        }
+        assert_eq!([0, 1].map(|input| track.arrivals(input)), [2, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_train_outlives_a_standby_that_could_tell_of_it_only_once() {
+    for seed in 0..24 {
+        let mut track = Track::new(seed, true, [0.0, 15.0, 40.0][seed as usize % 3]);
+        track.run(2_000);
+        let is_alone = seed % 2 == 0;
+        (0..3).for_each(|seat| track.cluster.cut(recorder(seat), STANDBY));
+        report(&mut track, &[1, 0][..2 - usize::from(is_alone)], |input| input == 0);
+        track.run(100);
+        track.cluster.cut_power(STANDBY);
+        track.drivers[1] = None;
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_leader_waits_for_the_takeover_although_its_two_recorders_hand_on_notes_at_different_times() {
+    for seed in 0..16 {
+        let mut track = Track::new(seed, true, 0.0);
+        track.cluster.kill(recorder(2));
+        track.cluster.set_fsync(30 * MILLISECOND);
+        track.run(2_000);
+        track.drivers[0] = None;
+        track.run(150);
+        track.cluster.cut(STANDBY, recorder(1));
+        report(&mut track, &[1], |input| input == 0);
+        track.run(400);
+        track.cluster.mend_cuts();
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
 }
 
 #[test]
@@ -588,11 +713,24 @@ fn a_standby_with_many_trains_to_tell_of_keeps_two_apart_that_are_close() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-resume-replays-trains.md"]
 fn an_instance_that_was_away_does_not_repeat_a_train_at_a_quick_resume() {
     let mut track = Track::new(1, true, 0.0);
     track.cluster.kill(HOME);
     track.run(1_000);
+    track.train(1_000);
+    track.run(500);
+    (0..3).map(recorder).chain([STANDBY]).for_each(|node| track.restart(node));
+    track.cluster.start(HOME);
+    assert_eq!(track.trains(), [1, 0]);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-resume-replays-trains.md"]
+fn nor_does_one_whose_clock_the_leader_has_not_heard() {
+    let mut track = Track::new(1, true, 0.0);
+    track.cluster.kill(HOME);
+    track.run(1_000);
+    forget_absent_clock(&mut track, STANDBY);
     track.train(1_000);
     track.run(500);
     (0..3).map(recorder).chain([STANDBY]).for_each(|node| track.restart(node));

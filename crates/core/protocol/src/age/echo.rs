@@ -16,7 +16,7 @@ pub type Code = i64;
 /// No clock may run fast or slow by more than this.
 pub const MAX_DRIFT_PPM: i64 = 1_000;
 /// Two such clocks part by at most a millisecond in this many.
-pub(super) const PARTING_MS: i64 = (1_000_000 - MAX_DRIFT_PPM) / (2 * MAX_DRIFT_PPM);
+pub(crate) const PARTING_MS: i64 = (1_000_000 - MAX_DRIFT_PPM) / (2 * MAX_DRIFT_PPM);
 
 /// An echo says nothing of how far the reader's clock has gone on after this long.
 pub const RECENT_MS: i64 = 1_000;

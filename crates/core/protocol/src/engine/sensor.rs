@@ -1,6 +1,7 @@
 //! Latching one input. A sensor read twice gives two answers, so each tick is latched once, and a
 //! restart takes it from the log.
 
+use crate::age::Code;
 use crate::appender::Appender;
 use crate::entry::{Record, SetId};
 use crate::health::Wait;
@@ -46,6 +47,8 @@ pub struct Sensor {
     pub(super) waits_for: Option<usize>,
     /// The first tick that it has latched since this was last taken, and not in a replay.
     pub first_read: Option<u64>,
+    /// What the last [`Record::Train`] of each kind says, or zero.
+    pub trains: [Code; 2],
 }
 
 /// The value for a new row, and where it comes from.
@@ -75,6 +78,7 @@ impl Sensor {
             seat: None,
             waits_for: None,
             first_read: None,
+            trains: [0; 2],
         }
     }
 
@@ -175,6 +179,14 @@ impl Sensor {
             bits
         });
         Value::defined(bits)
+    }
+
+    /// After the tick that a train has taken. It only spares a repeat, so it leaves other records their room.
+    pub fn log_train(&mut self, is_own: bool, at: Code, log: &mut Appender) {
+        if log.has_room_for(quorum::MAX_ENTRY) {
+            self.trains[usize::from(is_own)] = at;
+            log.record(Record::Train { input: self.input, is_own, at });
+        }
     }
 
     /// How many of its values the log holds.

@@ -66,6 +66,14 @@ impl Engine {
                 Some(StopCause::Undefined(fault)) => i64::from(fault),
             });
         }
+        for (buffer, source) in self.sources.iter().enumerate() {
+            if let Source::Sensor(sensor) = source
+                && sensor.trains != [0; 2]
+            {
+                out.put(buffer);
+                sensor.trains.into_iter().for_each(|at| out.put(at));
+            }
+        }
     }
 
     /// Lets producers forget what the last snapshot taken no longer needs.
@@ -77,9 +85,8 @@ impl Engine {
         }
     }
 
-    /// Loads a committed snapshot into a new engine, and returns what follows the engine's part.
-    /// `None` if it is not one of this program.
-    pub fn restore<'a>(&mut self, mut snapshot: &'a [u8], mut base: Base) -> Option<&'a [u8]> {
+    /// Loads a committed snapshot into a new engine. `None` if it is not one of this program.
+    pub fn restore(&mut self, mut snapshot: &[u8], mut base: Base) -> Option<()> {
         let bytes = &mut snapshot;
         for (buffer, source) in self.sources.iter_mut().enumerate() {
             let ring = &mut self.rings[buffer];
@@ -111,11 +118,17 @@ impl Engine {
                 fault => Some(StopCause::Undefined(fault.try_into().ok()?)),
             };
         }
+        while !bytes.is_empty() {
+            let Source::Sensor(sensor) = self.sources.get_mut(bytes.number::<usize>()?)? else {
+                return None;
+            };
+            sensor.trains = [bytes.number()?, bytes.number()?];
+        }
         for (flow, ring) in self.flows.iter_mut().zip(self.rings.iter()) {
             flow.resume_at(ring.head(), &self.pacing);
         }
         self.snapshot_committed();
-        Some(snapshot)
+        Some(())
     }
 
     /// Takes the committed records that follow the restored snapshot, in order. `None` if one is
@@ -147,6 +160,9 @@ impl Engine {
                 }
                 Record::Stop { output, cause, .. } => {
                     streams.get_mut(&output)?.stopped = Some(cause)
+                }
+                Record::Train { input, is_own, at } => {
+                    sensors.get_mut(&input)?.0.trains[usize::from(is_own)] = at;
                 }
                 Record::Born(_)
                 | Record::Echo { .. }

@@ -27,7 +27,7 @@ pub(super) const BEAT: usize = 1;
 /// An attempt fails only if a driver was writing during it.
 pub(super) const READ_ATTEMPTS: usize = 3;
 /// For a point or a receipt.
-const INPUT_BYTES: usize = 6 * MAX_VARINT;
+const INPUT_BYTES: usize = 7 * MAX_VARINT;
 pub(super) const INPUTS_PER_CELL: usize = (MAX_PAYLOAD - MAX_VARINT) / INPUT_BYTES;
 /// A driver that looks at least once in this many ticks misses no value.
 pub(super) const VALUES_SHOWN: usize = 8;

@@ -100,7 +100,7 @@ impl Scanner {
                 // The first scan of a watch that is resumed is the last one from the other cells.
                 let is_repeat = line.watched_until == Duration::MAX && watch.seen >= taken;
                 if !point.bits.map_or(is_repeat, |last| last == safe) {
-                    watch.train = now;
+                    watch.raise_read(now);
                 }
                 watch.seen = watch.seen.max(self.taken);
             }

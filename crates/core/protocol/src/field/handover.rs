@@ -64,7 +64,7 @@ impl Watch {
 
     /// For a train of unknown age, which a leader latches and a standby holds until it has.
     pub fn owing(now: Duration) -> Self {
-        Self { train: now, ..Self::default() }
+        Self { train: now, same_from: now, ..Self::default() }
     }
 }
 

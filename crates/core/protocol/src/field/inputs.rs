@@ -11,7 +11,7 @@ use super::cells::{INPUTS_PER_CELL, Point, READ_ATTEMPTS, Receipt, Shape, take_t
 use super::line::{LONG_AGO, Line};
 use super::question::{Answers, Questions, Word};
 use super::silence::show_beat;
-use super::{FieldImage, PROBATION};
+use super::{Clocks, FieldImage, PROBATION};
 use crate::appender::Appender;
 use crate::engine::{Engine, Scanned};
 use crate::offer::Offer;
@@ -46,6 +46,7 @@ pub struct Inputs {
     unanswered: Option<Note>,
     /// The standby's last word, and the triggers for which it has held back a tick since that changed.
     steady: (Word, u32),
+    clocks: Clocks,
     questions: Questions,
     answers: Answers,
     word: Word,
@@ -55,7 +56,7 @@ pub struct Inputs {
 
 impl Inputs {
     /// `nonce` is random.
-    pub fn new(image: &FieldImage, patience: u32, nonce: u64) -> Self {
+    pub fn new(image: &FieldImage, patience: u32, nonce: u64, clocks: Clocks) -> Self {
         Self {
             shape: image.shape(),
             lines: image.inputs.iter().map(Line::new).collect(),
@@ -67,6 +68,7 @@ impl Inputs {
             unheard: 0,
             unanswered: None,
             steady: Default::default(),
+            clocks,
             questions: Questions::new(nonce, image.inputs.len()),
             answers: Answers::new(image.feeder_lease),
             word: Word::default(),
@@ -180,7 +182,20 @@ impl Inputs {
 
     /// How many inputs it cannot read, and its word for the other instance.
     pub fn note(&self) -> (u16, Note) {
-        (self.lacks, self.word.note())
+        (self.lacks, Note { clock: self.clocks.shown(), ..self.word.note() })
+    }
+
+    pub fn hear_clock(&mut self, log: &Writer, clock: impl Fn() -> Duration) {
+        self.clocks.hear(log.other_note().map_or(0, |it| it.clock), clock);
+    }
+
+    pub fn thaw(&mut self, nonce: u64) {
+        self.clocks.thaw(nonce);
+    }
+
+    fn say(&mut self, word: Word, now: Duration) {
+        let has_changed = core::mem::replace(&mut self.word, word) != word;
+        self.clocks.show(now, has_changed);
     }
 
     /// Whether an input that it reads has a gap with no receipt.
@@ -194,7 +209,7 @@ impl Inputs {
         engine: &mut Engine,
         image: &FieldImage,
         log: &Writer,
-        is_paired: bool,
+        (is_paired, now): (bool, Duration),
     ) {
         self.unheard = if is_paired { self.patience / FIRST_NOTE } else { 0 };
         self.steady = Default::default();
@@ -208,6 +223,11 @@ impl Inputs {
                 line.settle();
             }
             line.take_back();
+            let covering = self.clocks.own(line.watch.same_from.max(line.watch.gap));
+            let covers = |at| (covering..=self.clocks.own(now)).contains(at);
+            if !line.watch.train.is_zero() && sensor.trains.iter().any(covers) {
+                line.watch.settle(line.watch.alarm());
+            }
             line.doubted.take_if(|_| !is_paired);
             (line.deferred, line.untold, sensor.seat) = (0, line.watch.train, Some(line.seat));
         }
@@ -249,24 +269,36 @@ impl Inputs {
     pub fn follow_log(
         &mut self,
         engine: &mut Engine,
-        log: &Appender,
-        clock: impl Fn() -> Duration,
+        log: &mut Appender,
+        (now, clock): (Duration, impl Fn() -> Duration),
     ) {
+        let carrier = log.next_index();
         for line in &mut self.lines {
-            let tick = engine.sensor(line.buffer).0.first_read.take();
+            let sensor = engine.sensor(line.buffer).0;
+            let tick = sensor.first_read.take();
             if line.is_pending() && line.carrier <= log.committed() {
                 line.settle();
                 self.has_new_receipt = true;
             }
             if tick.is_some() && line.pending < line.watch.alarm() {
-                (line.pending, line.carrier) = (line.watch.alarm(), log.next_index());
+                let train = line.watch.train;
+                if train > line.pending {
+                    sensor.log_train(true, self.clocks.own(train), log);
+                    self.clocks
+                        .others(train)
+                        .into_iter()
+                        .for_each(|at| sensor.log_train(false, at, log));
+                }
+                (line.pending, line.carrier) = (line.watch.alarm(), carrier);
                 (line.tick, self.has_new_receipt) = (tick, true);
             }
         }
+        log.flush();
         if let Some(question) = Word::of_other(&log.writer).question() {
-            self.has_new_receipt |= self.answers.hear(question, &mut self.lines, clock);
+            self.has_new_receipt |=
+                self.answers.hear(question, &mut self.lines, &self.clocks, clock);
         }
-        self.word = self.answers.word(&self.lines, log.writer.epoch());
+        self.say(self.answers.word(&self.lines, log.writer.epoch()), now);
     }
 
     /// For an instance that stands by. It holds its alarms until the leader has logged them.
@@ -282,7 +314,7 @@ impl Inputs {
         self.has_new_receipt |= self.questions.share(log, &mut self.lines, now);
         self.questions.ask(&mut self.lines, now);
         let is_whole = |it: &Line| it.blind > 0 || it.watch.gap.is_zero();
-        self.word = self.questions.word(self.lines.iter().all(is_whole));
+        self.say(self.questions.word(self.lines.iter().all(is_whole)), now);
     }
 
     /// Before the recorders are shown what the receipts speak of, since the next boot goes by them.

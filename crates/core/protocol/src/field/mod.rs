@@ -10,6 +10,7 @@
 //! machine, so every time in them is a reading of that machine's one clock.
 
 mod cells;
+mod clocks;
 mod driver;
 mod handover;
 mod inputs;
@@ -25,6 +26,7 @@ mod watch;
 
 pub use crate::engine::Saved;
 pub use cells::Shape;
+pub use clocks::Clocks;
 pub use driver::{Bell, Fall, Scanner, sample_outputs};
 pub use handover::{Survey, show_watches};
 pub(crate) use inputs::Inputs;
@@ -42,6 +44,8 @@ use serde::{Deserialize, Serialize};
 
 /// A reading may be latched for this long after it was taken.
 pub const LEASE: Duration = Duration::from_millis(100);
+/// Two drivers that read the safe value this close together have seen one train.
+const SAME_TRAIN: Duration = LEASE;
 /// A standby counts on a driver only this long after it was silent. So a driver that falters, or
 /// that the leader shares, never wins it the lead.
 const PROBATION: Duration = LEASE.saturating_mul(2);

@@ -14,10 +14,11 @@
 //! No clocks are compared. A question may be slow to arrive, which makes its train seem later than one
 //! that the leader has logged. So the leader has it asked *again* before it raises an alarm, and
 //! counts the age from its own request. A question that follows any answer at once needs no such repeat.
+//! If the standby has died meanwhile, the leader goes by the [clock](Clocks) that came with the question.
 
 use super::line::{LONG_AGO, Line};
 use super::trains::{Train, Trains, cut};
-use super::{LEASE, MAX_INPUTS};
+use super::{Clocks, LEASE, MAX_INPUTS, SAME_TRAIN};
 use alloc::vec::Vec;
 use core::time::Duration;
 use quorum::{Epoch, Note, Writer};
@@ -31,8 +32,6 @@ const ANSWER_BITS: u32 = 2 * NUMBER_BITS + 2;
 const HELD_GROUP: usize = 16;
 const HELD_GROUP_BITS: u32 = (MAX_INPUTS / HELD_GROUP).ilog2();
 const EPOCH_BITS: u32 = 10;
-/// Two drivers that read the safe value this close together have seen one train.
-const SAME_TRAIN: Duration = LEASE;
 /// A question that is asked again counts if it comes within so many of the feeder's leases.
 const ROUND_TRIP_LEASES: u32 = 4;
 
@@ -239,7 +238,8 @@ impl Questions {
         for (_, line) in lines.iter_mut().enumerate().filter(|&(at, _)| held.names(at)) {
             let is_asked = self.is_open && line.is_pending() && line.carrier == self.number;
             if !is_asked && line.watch.train <= line.pending {
-                (line.watch.train, has_raised) = (now, true);
+                line.watch.raise_told(now);
+                has_raised = true;
             }
         }
         has_raised
@@ -275,9 +275,11 @@ impl Questions {
 /// The leader's end.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Answers {
-    longest_round_trip: Duration,
+    feeder_lease: Duration,
     /// The latest question, and a time at which it had been asked.
     heard: Option<(Question, Duration)>,
+    /// A closer bound, for want of a repeat.
+    asked: Option<Duration>,
     /// None until that is decided.
     is_taken: Option<bool>,
     /// When it last gave an answer. A prompt question is no older.
@@ -289,7 +291,7 @@ pub(super) struct Answers {
 
 impl Answers {
     pub fn new(feeder_lease: Duration) -> Self {
-        Self { longest_round_trip: feeder_lease * ROUND_TRIP_LEASES, ..Self::default() }
+        Self { feeder_lease, ..Self::default() }
     }
 
     pub fn word(&self, lines: &[Line], epoch: Epoch) -> Word {
@@ -307,6 +309,7 @@ impl Answers {
         &mut self,
         question: Question,
         lines: &mut [Line],
+        clocks: &Clocks,
         clock: impl Fn() -> Duration,
     ) -> bool {
         let heard = match self.heard {
@@ -315,11 +318,24 @@ impl Answers {
                 if last.is_none_or(|(last, _)| wrapped(last.number + 1) != question.number) {
                     (self.answered, self.awaited, self.logged) = (None, None, None);
                 }
+                // No echo shows the two hops that the quickest note takes, which the lease allows for.
+                let (now, hops) = (clock(), self.feeder_lease.saturating_sub(LEASE));
+                self.asked = clocks.delay(now).map(|delay| now.saturating_sub(delay + hops));
                 self.is_taken = None;
-                self.heard.insert((question, clock())).1
+                self.heard.insert((question, now)).1
             }
         };
-        let has_raised = self.is_taken.is_none() && self.decide(question, heard, lines, clock);
+        let overdue = self.answered.map(|it| it + self.feeder_lease * ROUND_TRIP_LEASES);
+        let has_raised = match self.is_taken {
+            None => {
+                let is_prompt = question.is_prompt && Some(heard) <= overdue;
+                self.decide(question, (heard, self.answered.filter(|_| is_prompt)), lines, clock)
+            }
+            Some(false) if self.asked.is_some() && Some(clock()) > overdue => {
+                self.decide(question, (heard, self.asked), lines, clock)
+            }
+            Some(_) => false,
+        };
         // A driver that begins within a lease of another's last scan leaves no gap.
         let is_watched = |it: &Line| it.safe.is_none() || it.has_failed || it.is_good(heard);
         let is_due = self.is_taken == Some(true) && self.logged != Some(question.number);
@@ -333,16 +349,15 @@ impl Answers {
         has_raised
     }
 
+    /// It raises an alarm only by a time near which the question is known to have been `asked`.
     fn decide(
         &mut self,
         question: Question,
-        heard: Duration,
+        (heard, asked): (Duration, Option<Duration>),
         lines: &mut [Line],
         clock: impl Fn() -> Duration,
     ) -> bool {
-        let requested =
-            self.answered.filter(|&it| question.is_prompt && heard <= it + self.longest_round_trip);
-        let passed = requested.unwrap_or(heard).saturating_sub(question.age());
+        let passed = asked.unwrap_or(heard).saturating_sub(question.age());
         let count = lines.len();
         let trains = || question.trains.iter().filter(move |it| it.input < count);
         let is_missed = |train: Train, line: &Line| {
@@ -354,7 +369,7 @@ impl Answers {
             return false;
         }
         let has_missed = missed().next().is_some();
-        let (now, is_taken) = (clock(), !has_missed || requested.is_some());
+        let (now, is_taken) = (clock(), !has_missed || asked.is_some());
         (self.is_taken, self.answered) = (Some(is_taken), Some(now));
         // A standby that holds an old train which is logged here has been away. It would repeat that if it led.
         let is_logged = |it: Train| {
@@ -369,7 +384,7 @@ impl Answers {
         for train in trains().filter(|_| is_taken) {
             let line = &mut lines[train.input];
             if is_missed(train, line) {
-                line.watch.train = now;
+                line.watch.raise_told(now);
             }
             line.set_told();
         }

@@ -5,6 +5,7 @@
 //! a driver reads that value, and for a *gap*, when one may have passed unread. It is dated when it is
 //! raised, so no earlier receipt covers it.
 
+use super::SAME_TRAIN;
 use super::cells::{put_time, take_time};
 use alloc::vec::Vec;
 use core::time::Duration;
@@ -15,6 +16,8 @@ pub struct Watch {
     /// The latest alarm of each kind, unless it has a receipt.
     pub(super) train: Duration,
     pub(super) gap: Duration,
+    /// A train that is logged with this time or a later one stands for the latest.
+    pub(super) same_from: Duration,
     /// When the last scan with the safe value was taken.
     pub(super) seen: Duration,
     /// Alarms up to this time are committed.
@@ -28,7 +31,20 @@ impl Watch {
         let receipt = self.receipt.max(other.receipt);
         let held = |alarm: Duration| if alarm > receipt { alarm } else { Duration::ZERO };
         let (train, gap) = (held(self.train.max(other.train)), held(self.gap.max(other.gap)));
-        Self { train, gap, seen: self.seen.max(other.seen), receipt }
+        let same_from = if train.is_zero() { train } else { self.same_from.max(other.same_from) };
+        Self { train, gap, same_from, seen: self.seen.max(other.seen), receipt }
+    }
+
+    /// For a train that has just been read. Another driver may have reported it a little earlier, but not
+    /// nearer to the alarm before.
+    pub(super) fn raise_read(&mut self, now: Duration) {
+        let since = now.saturating_sub(self.alarm().max(self.receipt));
+        (self.train, self.same_from) = (now, now - SAME_TRAIN.min(since / 2));
+    }
+
+    /// For one that the other instance has told of.
+    pub(super) fn raise_told(&mut self, now: Duration) {
+        (self.train, self.same_from) = (now, now);
     }
 
     pub(super) fn settle(&mut self, receipt: Duration) {
@@ -46,7 +62,7 @@ impl Watch {
     }
 
     pub(super) fn put(self, out: &mut Vec<u8>) {
-        [self.train, self.gap, self.seen, self.receipt]
+        [self.train, self.gap, self.same_from, self.seen, self.receipt]
             .into_iter()
             .for_each(|it| put_time(out, it));
     }
@@ -54,6 +70,12 @@ impl Watch {
     #[inline]
     pub(super) fn take(bytes: &mut &[u8]) -> Option<Self> {
         let mut time = || take_time(bytes);
-        Some(Self { train: time()?, gap: time()?, seen: time()?, receipt: time()? })
+        Some(Self {
+            train: time()?,
+            gap: time()?,
+            same_from: time()?,
+            seen: time()?,
+            receipt: time()?,
+        })
     }
 }

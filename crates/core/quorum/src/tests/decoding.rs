@@ -40,6 +40,7 @@ fn the_largest_of_everything_fits() {
         unheard: crate::Unheard::new(Some(usize::MAX)),
         question: most >> 1,
         details: 0,
+        clock: most >> 8,
         lamps,
         timing: crate::Timing::Late,
     };
