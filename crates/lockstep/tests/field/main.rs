@@ -14,6 +14,8 @@ mod owners;
 mod rejoining;
 mod sensors;
 mod standby;
+mod switches;
+mod tracks;
 mod trains;
 mod watches;
 
