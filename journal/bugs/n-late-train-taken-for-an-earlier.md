@@ -27,18 +27,25 @@ One controller with 500 inputs and about 2,080 trains in 30 s, one run of each, 
 | One question for each train | 64 trains at once would wait for seconds. |
 | A digest of any span, but for inputs that have had two trains | A train that only the leader saw would hide a later one that only the standby saw. |
 
+## A time for each train
+
+That left a train that only the standby had seen to be taken for one up to 1.1 s before it, while 50 others waited. We had taken the note's 63 bits for fixed, since stored plans fix the size of its cell. But a standby has written no
+lamps, and their room is free. So a question now lists its trains in 128 more bits, each with its own time. Groups, digests and the leader's search for a digest are gone.
+
+We first kept the digests, and only added the times. At 70 trains a second the standby then fell behind in the fourth seed, since two drivers still order the trains at a digest's end differently. A list is never refused for that.
+
 ## What is left
 
-A train that only the standby's driver saw is still taken for one up to 1.1 s before it on the same input, while 50 others wait to be told. 0.2% of its age is the crystals' difference, which nothing can take out.
-
-Drivers that disagree 20 times a second still leave the standby seconds behind on a busy machine. In the simulator, with 70 trains a second and 15 ms on each hop, one seed of about a hundred had not caught up a second after the last train. A note has 63 bits, and stored plans fix the size of its cell.
+Two drivers' reports count as one train within 100 ms, the network's delay, 25 ms of rounding and 0.4% of the age. Two drivers differ by that much on a single train, so only counting each such train twice could close it.
 
 ## Cost
 
-The finer age took the bits of seven inputs, so a group has 25. A standby that was away needs a round trip for each such span in which trains came. A move repeats a train that is logged if its standby has no receipt, as a takeover does.
+A question holds about ten scattered trains, where a digest held any number. A standby that was away needs a round trip for each ten. A move repeats a train that is logged if its standby has no receipt.
+
+The log's cells now count on fewer than 2^49 entries.
 
 ## Tests
 
 `a_train_that_the_standby_tells_of_late_is_not_taken_for_an_earlier_one`, `a_standby_catches_up_with_seventy_trains_a_second` and `drivers_that_disagree_all_over_a_large_controller_cost_one_round_trip_a_group` in `crates/testing/sim/tests/watches.rs`, and
 `so_does_one_that_a_standby_has_not_told_its_leader_of` in `crates/lockstep/tests/field/moves.rs`.
-`a_standby_with_many_trains_to_tell_of_keeps_two_apart_that_are_close` is expected to fail.
+`a_standby_with_many_trains_to_tell_of_keeps_two_apart_that_are_close` failed before each train had its time.

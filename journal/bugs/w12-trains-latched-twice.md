@@ -13,27 +13,43 @@ Known before, as K3 and K4. The takeover's part is narrowed, and not closed.
 We had taken the last for trains that passed during the gap. But the driver's trains last 2 s, and the gap was 1 s. With 640 such tracks on one machine, six changes of 0.4.0 latched 17
 substitutes, and each one only lengthened a train that was logged already. 80 trains leave each second, so 34 to 60 fit a start of 0.4 to 0.75 s. We did not run the small hosts again.
 
-## What is left
+## The log dates its trains
 
-A standby that takes over latches any train for which it has no receipt. That repeats one that has been logged and has left within a question's round trip, or while the standby was down or cut off. The outside test pauses the leader 80 to 190 ms
-after a train. It found no repeat in two runs of 12 faults, and one in a third, on a machine with a load of over 100.
+A standby that took over still latched any train for which it had no receipt. That repeated one that had been logged within a question's round trip, or while the standby was away. The outside test found that in 1 of 12 faults on a loaded machine. A `stop` within
+one commit of a train did the same, since the receipt cell ends with the ports.
 
-The log shows a train, and the standby holds one, and only time could say whether they are the same. Each way to decide that we found may miss a train, which is worse:
+Only time can say whether the log's train is the one that an instance holds. So each instance shows its machine's clock in its note, and the leader logs each train's time on both clocks. We had put that aside as only as exact as the same round trip. That was wrong: it
+is as exact as the quickest note of the last seconds, and errs only towards a repeat.
+
+| Trap | What we did |
+|---|---|
+| A logged train stands in for the next one, 70 ms later | A time counts only if it is nearer to this alarm than to the one before. |
+| After a reboot, old times lie in the future | A clock's zero comes from the boot id. |
+| The standby's clock stands still, and the leader's estimate runs on | A thaw changes that zero, and a time after the present never counts. |
+| With one recorder down, the other two disagree for a moment at each new note. A leader then ended its wait for a takeover, and substituted. A question could cause that before, and the clock would each second. | An instance keeps the last note on which two have agreed. |
+| A new kind of record would change the stored format | It has the form of an echo for a seat that there is not. |
+
+These other ways to decide may miss a train, which is worse:
 
 | Way | What goes wrong |
 |---|---|
 | Count the trains in the log since the last receipt | One that only the leader saw stands in for a later one that it never logged. |
 | The leader announces each train, and the standby dates that on arrival | After a pause, an old announcement covers a new train. |
 | The leader stays at the safe value until the standby has its receipt | Short trains get longer, and two may merge. |
-| The log has the time of each safe reading | It is safe, but needs a new stored record, and is only as exact as the same round trip. It would help with a standby that was away. |
+| Take the two crystals to be alike while the standby is away | After an hour, a logged train might stand in for one that came 7 s later. |
 
-A `stop` within one commit of a short train can also repeat it, since the receipt cell ends with the ports.
+## What is left
+
+A train is still repeated if the new leader has no receipt, and its driver reported it over 100 ms after the old one's. It then looks just like a second train. The allowance for drift uses those 100 ms up in about 35 s of a standby's absence. A change begins a new log, and a leader
+that has restarted knows no clock of an instance that is down.
 
 ## Cost
 
-A standby whose input keeps going to its safe value now asks once a round trip, and not four times a second.
+A standby whose input keeps going to its safe value asks once a round trip, and not four times a second. Each instance with field inputs changes its note once a second. A train takes up to 24 bytes and another entry in the log, and 20 bytes in each later snapshot. A scan cell
+holds 15 inputs, where it held 18.
 
 ## Tests
 
 `a_restart_at_any_moment_of_a_trains_commit_latches_it_once` and `a_takeover_soon_after_two_trains_repeats_neither` in `crates/testing/sim/tests/watches.rs`, and the test in
-`crates/core/protocol/src/field/driver.rs`. `a_standby_that_was_away_does_not_repeat_a_train_that_is_logged` is expected to fail, and shows what is left.
+`crates/core/protocol/src/field/driver.rs`. `a_standby_that_was_away_does_not_repeat_a_train_that_is_logged`, `a_takeover_at_any_moment_of_a_trains_commit_latches_it_once` and the three after it each failed without their part of the dating.
+`nor_does_one_that_was_away_for_minutes_before_it` is expected to fail, and shows what is left.

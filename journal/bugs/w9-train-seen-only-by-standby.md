@@ -18,8 +18,6 @@ The hard part is not to invent one. A question that waited in a cut or a pause, 
 one in the log. So the leader first has it asked again, and counts the age from its own request. It answers in two steps, *taken* and *logged*, so that a stall
 does not hold up later questions.
 
-Stored plans fix the size of the log's cells, which left 63 bits. So a question covers one group of inputs, and has one age.
-
 | Also thought of | Why not |
 |---|---|
 | The leader gives way, and the standby latches what it holds | It repeats every other train that the standby holds. |
@@ -34,10 +32,23 @@ own, and so asks of them. That question is the acknowledgement on which the lead
 A train that is latched at once is not named, since its entry travels with the note. The note has ten bits of the leader's epoch, since the recorders keep a dead leader's last one, and a
 standby would otherwise take it up again at each new era.
 
+## A standby that asks only once
+
+Found by reading. If the standby lost power after its question had left, the leader waited for the repeat for ever, although it knew of the train. A question now comes with [the standby's clock](w12-trains-latched-twice.md), which
+shows for how long it has been on its way. After 400 ms with no repeat the leader goes by that. A leader that has heard that clock only once cannot, since the recorders keep a dead standby's last question for good.
+
 ## What is left
 
-A train is still lost if the only host that saw it loses power before any word has left it: within a trigger, or while its instance is paused, down or cut off. The other host is then in
-the very state of one beside a clear track, and its watch is unbroken. So only a false train on every input at every takeover would cover this.
+A train is still lost if the only host that saw it loses power before any word has left it: within a trigger, or while its instance is paused, down or cut off. Take that run, and the same one with no train. All that outlives
+the host is alike in both, so the other instance latches the same in both. To cover the first, it must latch a train on every input whenever it takes over from a leader that has fallen silent.
+
+We tried that at each takeover. The test for this case then passed, and 22 others of the 38 in `watches.rs` failed, by trains on a clear track. The choice is not between one missed train and one false one. It is between a train that one of two
+running drivers has denied, in the moment in which the other host dies, and every track of every controller of that host going occupied and clear again at each pause. That releases routes. And here a watch was unbroken, so the rule is to latch what it reported.
+
+| Also thought of | Why not |
+|---|---|
+| Substitute only if the standby's own scans were late | That is the one way in which sound sensors disagree. But takeovers come with stalls of machines, so it would invent trains where nothing has died. To wait for the old leader first costs 2.4 s each time. |
+| The host writes what it holds to its disk | The train would be latched when the host is back, minutes later, and so would all that the standby has logged meanwhile. |
 
 ## Cost
 
@@ -48,4 +59,4 @@ if the standby tells of it late. Trains in many groups at once [needed more](n-f
 
 `a_train_that_only_one_driver_reports_is_latched_once` and the next in `crates/testing/sim/tests/watches.rs` failed before. The one after them guards against inventing.
 `through_any_faults_a_train_is_latched_whichever_drivers_report_it` passed on 600 seeds of six trains, and keeps 24. `a_train_that_only_the_leaders_driver_reports_outlives_that_hosts_power` and
-`trains_all_over_a_large_controller_outlive_the_only_host_that_has_seen_them` failed before the second fix. `a_train_outlives_a_host_that_could_tell_nobody_of_it` is expected to fail.
+`trains_all_over_a_large_controller_outlive_the_only_host_that_has_seen_them` failed before the second fix. So did `a_train_outlives_a_standby_that_could_tell_of_it_only_once` before the third. `a_train_outlives_a_host_that_could_tell_nobody_of_it` is expected to fail.

@@ -671,15 +671,15 @@ fn a_leader_waits_for_the_takeover_although_its_two_recorders_hand_on_notes_at_d
     for seed in 0..16 {
         let mut track = Track::new(seed, true, 0.0);
         track.cluster.kill(recorder(2));
-        track.cluster.set_fsync(30 * MILLISECOND);
-        track.run(2_000);
+        track.cluster.set_fsync(95 * MILLISECOND);
+        track.run(3_000);
         track.drivers[0] = None;
-        track.run(150);
-        track.cluster.cut(STANDBY, recorder(1));
-        report(&mut track, &[1], |input| input == 0);
-        track.run(400);
-        track.cluster.mend_cuts();
-        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+        // Each of these changes the standby's note.
+        for _ in 0..20 {
+            report(&mut track, &[1], |input| input == 0);
+            track.run(40);
+        }
+        assert_eq!(track.trains()[1], 0, "seed {seed}");
     }
 }
 
