@@ -14,12 +14,12 @@ A signature shows that a change was decided, and not in which history. And a hos
 ## Fix
 
 The two cases differ in one thing. After an undo the host has started again, and its data from the undone change lacks that start. A host that merely knows better has every start that the others
-know of. So each start draws a number, and neighbours note the last (`deploy::starts`).
+know of. So each start draws a number, and neighbours note the last 32 (`deploy::starts`).
 
 - A host does not take a succession from one that lacks a noted start. That one sets its plan and disks aside once two hosts of a zone, whose data are no copies, dispute it.
-- A host that was wiped or restored and has rejoined takes its lost starts for its own. Otherwise images of its peers from before that would overrule it.
+- A host that was wiped or restored gets its lost starts back from its neighbours. Otherwise images of its peers from before that would overrule it. One that gives up its plan drops its own.
 - A host gives clients a succession only once its neighbours have had their say.
-- Each recorder's disk is stamped with its host's starts. One of an unknown plan is set aside only if it lacks the start at which the host last ran, so the one true disk in a host that was put back stays.
+- Each recorder's disk is stamped with its host's starts. One of an unknown plan is set aside only if it lacks the start at which the host last ran, so the one true disk in a host that was put back stays. [The zone's other disks](n-run-sets-true-disks-aside.md) must agree.
 - One host's 410 for a retirement is ignored while two of a zone agree with the host, and is never stored. Two are.
 
 ## What failed
@@ -30,23 +30,29 @@ know of. So each start draws a number, and neighbours note the last (`deploy::st
 | Believe no copy | A true host that was moved would be overruled by those images, and data that is renamed back is no copy. |
 | Compare ticks with the change's | After an undo from an old backup, the true history is shorter for a long time. |
 | Keeping a host's notes when it gives up its plan | They were of the undone history. It believed the next such host, and passed that on. The test found it. |
+| A repaired host takes every lower count for its own | That covers the undo's start too. So a host that was repaired before the undo was believed, and stopped the others. And one from an undone change believed a repaired neighbour, followed a later plan, and was never overruled. |
 
 ## Cost and limits
 
-Each start writes `disk.json`, and each host writes it once more within two seconds of a neighbour's start. A greeting is up to 1.5 kB longer. A retired host that reaches one neighbour ends 4 s later.
+Each start writes `disk.json`, and each host writes it once more within two seconds of a neighbour's start. A greeting is up to 1.5 kB longer, and `disk.json` up to 1 kB for each neighbour. A retired host that reaches one neighbour ends 4 s later.
 
-## Still open
+## What no node can tell
 
-Each of these only stalls, and has a test that is expected to fail.
+Both of these only stall, and each has a test that is expected to fail. Each also has a mirror, which leaves the same files and in which going on would lose saved ticks. Those are tests that pass.
 
-- **Two disks from before a change count as lost.** A fix made a whole store of an earlier plan an old disk of the new one, and let a host whose data is a copy follow one peer. Model-run outside testing
-  showed that it lost saved ticks: two true hosts believed one from an undone change, the one that had been moved followed it, and the other then had two peers to follow. Both set their
-  stores aside and counted as whole. It was taken back. A store of the earlier plan may be the true one, and only its log's end against the change's tally could tell.
-- **A host that was repaired before the undo is believed.** Taking its lost starts for its own covers every lower count, and so the undo's start too. The others stop, and keep their data. A neighbour
-  would have to hand back the lost starts themselves, where it has only the last.
-- **A host that believes a repaired neighbour in that way** follows the later plan and is never overruled, so its recorder goes on refusing its disk.
+**Two disks from before a change count as lost.** One fix made a whole store of an earlier plan an old disk of the new one, and let a host whose data is a copy follow one peer. Model-run outside testing
+showed that it lost saved ticks: two true hosts believed one from an undone change, the one that had been moved followed it, and the other then had two peers to follow. Both set their
+stores aside and counted as whole. It was taken back. That case is `hosts_that_believe_one_from_an_undone_change_keep_their_data_even_if_one_is_a_copy`.
 
-The others also stop, and keep their data, for a host that the undone change added and that was left running, or if no host has started under this version since the undo. Neither can be told from
-a host that knows better. A disk that 0.4.0 wrote last has no stamp, and is refused by name, as before.
+The ended plan's lineage could show that the two stores are from before the change, and close that hole. It cannot close this one. Let the third host die, let the two save more, and put them back. All three
+disks are then as after a power cut at the moment of that death. If the first case goes on, so does this, and makes saved ticks anew (`a_third_that_died_before_the_other_two_never_makes_their_ticks_anew`).
+Within one plan the log runs that risk, since it cannot tell an old disk from a true one. Here it knows that two disks have lost all that they had of the plan, which is no covered fault.
 
-Tests: `crates/lockstep/tests/service/files/undone.rs`, and for a run on one machine the last two of `change.rs` beside it.
+After a `stop`, the three could tell each other that they have ended alike, and a third with such a note could be believed. That would be a new exchange, for only a part of an uncovered fault, and has not been tried.
+
+**A host that the undone change had added stops the others.** Putting back all hosts but that one is the very thing that H14 guards against, and only the operator's wish differs. They keep their data, and one now
+names the host. They go on once it is gone and they have been restarted. If it keeps the new plan's files, a host with no recorder follows it, and has to be wiped.
+
+The others also stop if no host has started under this version since the undo. A disk that 0.4.0 wrote last has no stamp, and is refused by name, as before.
+
+Tests: `crates/lockstep/tests/service/files/undone.rs`, and for a run on one machine the last three of `change.rs` beside it.

@@ -20,9 +20,23 @@ tool copies. So `disk.json` and `authority.json` now hold their own (`deploy::Bi
 The record is made anew for each plan. So a copy that is written over the file in place, or a tool that skips unchanged files, brings a birth that is not the file's either.
 
 Renaming a directory keeps its files' births, and so does `cp -al`. But both change the directory's inode and none of its names, so its two times differ. A host takes that for a copy too, in
-its data and in a bundle around that. A new owner or mode looks the same, and costs one wait: with a host of the zone dead, until that is replaced. That is open, and has a test in `service/files/undone.rs`. Renaming a directory further up is not noticed.
+its data and in a bundle around that. A new owner or mode looks the same. Renaming a directory further up is not noticed.
 
 The time of the last change of the record's own inode was tried first, on paper. A file cannot hold its own, and a second file leaves a moment at which a power cut looks like a restore.
+
+## One copy beside a dead host
+
+That rule stalled a zone when one host's data was moved, or got a new mode, while another host was dead. The copy may be from before a change that it and the dead host decided. But a recorder that is written off
+decides nothing. So the copy's recorder now starts if the third serves and has written the dead one off (`supervisor/partners.rs`). The log still asks for the same write-off on both disks. The host counts
+as a copy until its recorder serves, so it vouches for nobody meanwhile. With no write-off the zone [could not start](d9-second-recorder-cannot-restart.md) anyway.
+
+| Idea | Why not |
+|---|---|
+| Store the directory's mode and owner, and excuse a new one | A restore that also sets the owner would pass for none. |
+| Take any one host's word while the other is silent | Two copies would each take the word of a third that slept through the change. |
+| Take the write-off from a disk whose recorder does not serve | That disk may be old too, with a write-off that has ended. |
+
+So the wait stays if the third recorder has been stopped as well. The last two rows are tests in `service/files/dead_host.rs`, beside the fix's.
 
 ## What no node can tell
 

@@ -1,8 +1,24 @@
-# New, and open: `run` sets all three true disks aside
+# New: `run` set all three true disks aside
 
 Found by model-run outside testing of [D3's fix](d3-data-from-an-undone-change.md), which caused it.
 
 A run's own files were put back from a copy that was older than a change and had been started once, while the recorders' disks were the true ones. That is no covered fault. `run` took all three disks for those of an undone
-change, moved them to `abandoned-1`, and refused to start. Nothing was deleted, but its message said that they may be. It now says to keep them until all is healthy.
+change, moved them to `abandoned-1`, and refused to start. Nothing was deleted. A deployment's hosts did the same, each with its own disk.
 
-`sift` in `deploy/src/abandoned.rs` trusts the list of starts against any number of disks. It should set none aside unless two of the zone remain. That has not been tried, and there is no test yet.
+## Cause
+
+A disk that lacks the last start shows that it and the other files are of two histories, and not which is the true one. The list of starts was trusted against any number of disks.
+
+## Fix
+
+The zone's other disks must bear the files out.
+
+- `run` sets disks aside only if each zone keeps two that have a store of its plan and are not from before its last start. Otherwise it exits 2, and names them.
+- A host does so once the hosts of its zone's other recorders have its plan, are no copies, and have no disk of an unknown plan. Until then its recorders wait, and `status` says why.
+- Such a disk now stays in place for a while, so a host no longer takes a succession from it.
+
+## Cost
+
+None that was seen: an empty disk needs both peers anyway.
+
+Tests: `the_true_disks_stay_when_a_runs_other_files_are_put_back_from_before_a_change` in `service/change.rs`, and `nor_are_the_true_disks_of_hosts_whose_other_files_are_put_back` in `service/files/undone.rs`. Both failed before.

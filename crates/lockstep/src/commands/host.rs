@@ -1,7 +1,7 @@
 use crate::arguments::tell_if_outdated;
 use crate::exit::refuse;
 use crate::notice;
-use crate::supervisor::neighbours::{NeighbourHosts, Overruled};
+use crate::supervisor::neighbours::{NeighbourHosts, Overruled, tell_of};
 use crate::supervisor::{End, Policy, Relief, Successor, Supervisor};
 use deploy::{Disk, HostBundle};
 use std::net::IpAddr;
@@ -52,15 +52,6 @@ fn open(args: &Args) -> anyhow::Result<HostBundle> {
 /// One that has come by a change says whether `change` has announced it.
 type Plan = (HostBundle, Option<bool>, Relief);
 
-pub(super) fn tell_of(set_aside: &[PathBuf]) {
-    for place in set_aside {
-        tracing::warn!(
-            "{} is from a change that was undone; keep it until all is healthy",
-            place.display()
-        );
-    }
-}
-
 /// Returns any plan that is to run next.
 fn run_plan(args: &Args, (bundle, is_announced, relief): Plan) -> anyhow::Result<Option<Plan>> {
     let (needed, allowed) = (FILES_PER_NEIGHBOUR * bundle.neighbours().len(), net::open_files());
@@ -77,7 +68,6 @@ fn run_plan(args: &Args, (bundle, is_announced, relief): Plan) -> anyhow::Result
         deploy::Error::InUse(_) => anyhow::anyhow!("{error}"),
         error => error.into(),
     })?;
-    tell_of(&disk.set_aside);
     let neighbours = NeighbourHosts::new(disk, &bundle);
     let net::Host { name, generation, .. } = bundle.host();
     tracing::info!(
@@ -109,6 +99,7 @@ fn run_plan(args: &Args, (bundle, is_announced, relief): Plan) -> anyhow::Result
         }
         Ok(None)
     });
+    neighbours.disk().save();
     // A name look-up that hangs must not hold up the end.
     runtime.shutdown_background();
     notice::flush();

@@ -94,7 +94,7 @@ fn run_plan(
     is_resumed: bool,
     console: &mut Option<Attached>,
 ) -> Result<ControlFlow<Summary, (Successor, Relief)>> {
-    super::host::tell_of(&deploy::abandoned::sift_run(&bundle));
+    crate::supervisor::neighbours::tell_of(&deploy::abandoned::sift_run(&bundle)?);
     net::runtime()?.block_on(async {
         let policy = Policy { restart: !args.no_restart, fail_fast: true };
         let mut supervisor = Supervisor::new(bundle, (policy, relief), |_| axum::Router::new())?;

@@ -4,6 +4,9 @@ use deploy::api::Standpoint;
 use deploy::change::Succession;
 use std::collections::BTreeMap;
 
+/// The hosts of each zone in which a host has a recorder.
+pub type Seats = BTreeMap<u32, [u32; quorum::SEATS]>;
+
 #[derive(Default)]
 pub struct Accord(BTreeMap<u32, Answer>);
 
@@ -48,10 +51,18 @@ impl Accord {
         })
     }
 
-    /// The neighbours that know of this succession and of no later one, and whose data are no copies.
-    pub fn vouching(&self, succession: &Option<Succession>) -> Vec<u32> {
-        let vouches = |it: &Standpoint| !it.is_put_back && it.succession == *succession;
-        self.agreeing().filter(|it| vouches(it.1)).map(|it| it.0).collect()
+    /// Whether both peers of each of a host's `seats`, and somebody at least, know of this succession and
+    /// of no later one, have data that are no copies, and are `fit`.
+    pub fn vouches(
+        &self,
+        succession: &Option<Succession>,
+        seats: &Seats,
+        fit: impl Fn(&Standpoint) -> bool,
+    ) -> bool {
+        let vouches = |it: &Standpoint| !it.is_put_back && it.succession == *succession && fit(it);
+        let all = Vec::from_iter(self.agreeing().filter(|it| vouches(it.1)).map(|it| it.0));
+        let has_two = |hosts: &[u32; 3]| hosts.iter().filter(|it| all.contains(it)).count() > 1;
+        !all.is_empty() && seats.values().all(has_two)
     }
 
     /// The history that the railway goes on in, if that is not this host's.

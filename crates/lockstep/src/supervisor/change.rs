@@ -289,12 +289,15 @@ impl Host {
         is_news
     }
 
-    /// If a later plan has been decided on, this one saves nothing more, and that one is fetched.
-    pub fn hear(&self, succession: &Succession) {
-        if self.note_decision(succession) {
+    /// If a later plan has been decided on, this one saves nothing more, and that one is fetched. Returns
+    /// whether it is news.
+    pub fn hear(&self, succession: &Succession) -> bool {
+        let is_news = self.note_decision(succession);
+        if is_news {
             self.processes().end_recorders();
             self.prospect.news.notify_one();
         }
+        is_news
     }
 
     /// Takes the leases for the change that brings the plan `next` after `turn` others. It waits while another
@@ -421,7 +424,7 @@ pub async fn keep_up(host: Arc<Host>) -> Result<()> {
     let mut warned_of = None;
     loop {
         let _ = timeout(LOOK, host.prospect.news.notified()).await;
-        host.bundle.decided().iter().for_each(|succession| host.hear(succession));
+        host.bundle.decided().iter().for_each(|succession| _ = host.hear(succession));
         host.end_leases(None)?;
         let Some(succession) = lock(&host.prospect.decided).clone() else { continue };
         if succession.retired.contains(&host.bundle.number()) {

@@ -9,7 +9,8 @@
 //! A host does not take the word of one whose data is from an abandoned history, which it knows by
 //! [`deploy::starts`]. That one gives up its plan once two hosts of a zone have said so.
 
-use super::accord::{Accord, Answer};
+use super::accord::{Accord, Answer, Seats};
+use super::partners::Partners;
 use super::{Footing, Host};
 use anyhow::ensure;
 use axum::{Extension, Json, Router, http::StatusCode, routing::post};
@@ -18,6 +19,7 @@ use deploy::change::Succession;
 use deploy::{Disk, DiskStanding, HostBundle, Role};
 use net::Sender;
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::{Notify, mpsc};
@@ -84,10 +86,12 @@ impl NeighbourHosts {
     fn standpoint(&self, host: &Host, neighbour: u32) -> Standpoint {
         let (succession, disk) = (host.succession(), self.disk());
         Standpoint {
+            name: host.bundle.host().name.clone(),
             succession,
             plans: host.bundle.plans(),
             zones: host.bundle.seats().into_keys().collect(),
             is_put_back: disk.is_put_back(),
+            has_foreign_disk: disk.has_foreign_disk(),
             starts: disk.starts().clone(),
             met: disk.met(neighbour),
         }
@@ -97,16 +101,16 @@ impl NeighbourHosts {
     /// dispute.
     fn weigh(&self, host: &Host, neighbour: u32, other: &Standpoint) -> bool {
         let own = self.standpoint(host, neighbour);
-        let is_stranger = own.met.is_some_and(|it| other.starts.lack(it));
+        let is_stranger = other.starts.are_behind(&own.met);
         // With no note of it, its own neighbours are to judge a copy first.
-        let is_unjudged = own.met.is_none() && other.is_put_back && !own.is_put_back;
+        let is_unjudged = own.met.last().is_none() && other.is_put_back && !own.is_put_back;
         if !is_stranger && !is_unjudged {
-            other.succession.iter().for_each(|succession| host.hear(succession));
+            hear_from(host, other);
         }
         if host.succession() != other.succession {
-            return is_stranger || other.met.is_some_and(|it| own.starts.lack(it));
+            return is_stranger || own.starts.are_behind(&other.met);
         }
-        if self.disk().meet(neighbour, &other.starts, other.met) {
+        if self.disk().meet(neighbour, &other.starts, &other.met) {
             self.greet_all();
         }
         false
@@ -157,12 +161,31 @@ impl NeighbourHosts {
             |silence: &Option<u64>| silence.is_some_and(|ms| ms < ROUND.as_millis() as u64);
         let silent = links.filter(|(_, silence)| !is_live(silence));
         let silent = BTreeSet::from_iter(silent.filter_map(|(segment, _)| hosts.get(segment)));
+        // Those that were copies when they answered may since have been vouched for.
+        let is_in_doubt = !self.disk().abandoned().is_empty();
         for (neighbour, prompt) in self.prompts.iter() {
             let is_silent = silent.contains(neighbour) || hosts.is_empty();
-            if is_silent || unheard.contains(neighbour) {
+            if is_silent || is_in_doubt || unheard.contains(neighbour) {
                 prompt.notify_waiters();
             }
         }
+    }
+
+    /// Sets aside the disks from a change that was undone, once the zone's other disks bear that out. Until
+    /// then, says why a recorder waits for that.
+    fn sift(&self, host: &Host, accord: &Accord, seats: &Seats) -> Option<String> {
+        let (bundle, mut disk) = (&host.bundle, self.disk());
+        if !disk.abandoned().is_empty()
+            && accord.vouches(&bundle.opening.succession, seats, |it| !it.has_foreign_disk)
+        {
+            tell_of(&disk.set_aside(bundle));
+        }
+        let members = &bundle.share.members;
+        let is_in_use = |it: &&PathBuf| members.iter().any(|own| it.ends_with(&own.node.name));
+        Some(format!(
+            "this host's other files have not had the change that {} is from, so its recorders wait to hear that their zone's two other disks have not had it either",
+            disk.abandoned().iter().find(is_in_use)?.display()
+        ))
     }
 
     /// Releases the host's nodes when they may start, and ends only with an error. After a change, it is
@@ -193,7 +216,8 @@ impl NeighbourHosts {
         host.release(|role| role != Role::Recorder);
         let mut reminders = time::interval_at(time::Instant::now() + REMINDER, REMINDER);
         let (mut denied, seats, mut accord) = (false, bundle.seats(), Accord::default());
-        let mut was_dismissed = false;
+        let (mut was_dismissed, mut partners) = (false, Partners::Lacking);
+        let mut next_partners = Box::pin(partners.advance(host, &client));
         loop {
             let first = unheard.is_empty() && self.disk().is_invited();
             if self.disk().standing() == DiskStanding::Unknown && (denied || first) {
@@ -201,15 +225,13 @@ impl NeighbourHosts {
             }
             if let Some(other) = accord.overruling() {
                 ensure!(other.plans.contains(&bundle.plan()), Overruled);
-                other.succession.iter().for_each(|succession| host.hear(succession));
+                hear_from(host, other);
             }
             // Two of a zone's recorders decide each change, so one of any two knows of it.
-            let vouching = accord.vouching(&bundle.opening.succession);
-            let is_vouched_for =
-                |hosts: &[u32; 3]| hosts.iter().filter(|it| vouching.contains(it)).count() > 1;
-            let is_vouched_for = !vouching.is_empty() && seats.values().all(is_vouched_for);
+            let is_vouched_for = accord.vouches(&bundle.opening.succession, &seats, |_| true);
             let is_current = host.succession() == bundle.opening.succession;
-            let has_asked_enough = unheard.is_empty() || is_vouched_for;
+            let has_asked_enough =
+                unheard.is_empty() || is_vouched_for || partners == Partners::Joined;
             if is_current && (has_asked_enough || is_announced == Some(true)) {
                 self.disk().confirm();
             }
@@ -221,12 +243,15 @@ impl NeighbourHosts {
                 () if awaited.is_empty() => Footing::Firm,
                 () => Footing::Asking,
             });
-            let waiting = is_put_back || self.disk().standing() == DiskStanding::Unknown;
-            if !waiting && awaited.is_empty() {
+            let doubted = self.sift(host, &accord, &seats);
+            let is_alone = is_put_back && partners == Partners::Lacking;
+            let waiting = is_alone || self.disk().standing() == DiskStanding::Unknown;
+            if !waiting && doubted.is_none() && awaited.is_empty() {
                 host.release(|_| true);
             }
             let why = (waiting && is_current && !seats.is_empty())
-                .then(|| why_waiting(host, &unheard, &accord, is_put_back));
+                .then(|| why_waiting(host, &unheard, &accord, is_put_back))
+                .or(doubted);
             host.processes().explain(why.as_deref());
             let mut replaced = false;
             tokio::select! {
@@ -254,6 +279,10 @@ impl NeighbourHosts {
                     };
                     accord.note(neighbour, answer);
                     replaced |= accord.dismissals() >= self.prompts.len().min(2);
+                }
+                next = &mut next_partners, if is_put_back && is_current && !seats.is_empty() => {
+                    partners = next;
+                    next_partners.set(partners.advance(host, &client));
                 }
                 () = self.invitation.notified() => self.prompt(host, &unheard),
                 _ = rounds.tick() => {
@@ -311,6 +340,21 @@ impl NeighbourHosts {
         };
         let answers = futures_util::future::join_all(succession.keepers.keys().map(tell)).await;
         answers.iter().any(is_gone)
+    }
+}
+
+fn hear_from(host: &Host, other: &Standpoint) {
+    if other.succession.as_ref().is_some_and(|succession| host.hear(succession)) {
+        tracing::info!("host {} knows of a later change of plan", other.name);
+    }
+}
+
+pub fn tell_of(set_aside: &[PathBuf]) {
+    for place in set_aside {
+        tracing::warn!(
+            "{} is from a change that was undone; keep it until all is healthy",
+            place.display()
+        );
     }
 }
 

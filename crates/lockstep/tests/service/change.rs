@@ -302,11 +302,7 @@ fn a_crash_at_any_step_leaves_the_old_plan_or_the_new() {
 #[test]
 fn a_disk_from_a_change_that_was_abandoned_is_set_aside_and_brings_no_plan_with_it() {
     let site = site_with_new_model();
-    let copy = |from: &str, to: &str| {
-        let _ = fs::remove_dir_all(site.path(to));
-        let mut copy = std::process::Command::new("cp");
-        assert!(copy.arg("-r").args([site.path(from), site.path(to)]).status().unwrap().success());
-    };
+    let copy = |from, to| crate::files::copy(&site, from, to);
     let resume = format!("run {OLD} --random-inputs --dir run");
     site.output(&format!("{resume} --ticks 30"));
     copy("run", "abandoned");
@@ -329,6 +325,37 @@ fn a_disk_from_a_change_that_was_abandoned_is_set_aside_and_brings_no_plan_with_
     await_more(&site, "run", "sum", 5);
     assert_eq!(changed_at(&site, "run"), None);
     assert!(assert_sums(&site, "run", None).starts_with(&saved));
+}
+
+#[test]
+fn the_true_disks_stay_when_a_runs_other_files_are_put_back_from_before_a_change() {
+    let site = site_with_new_model();
+    let copy = |from: &str, to: &str| crate::files::copy(&site, from, to);
+    let resume = |dir: &str| format!("run {OLD} --random-inputs --dir {dir}");
+    site.output(&format!("{} --ticks 10", resume("run")));
+    copy("run", "before");
+    copy("run", "tried");
+    site.output(&format!("{} --ticks 20", resume("tried")));
+    let mut run = site.spawn(&resume("run"));
+    await_more(&site, "run", "sum", 10);
+    site.ok(&format!("change --dir run {NEW} --yes"));
+    await_more(&site, "run", "sum", 10);
+    site.ok("stop --dir run");
+    run.exit_code();
+    // The other disks are of the copy that was started, or older than that.
+    let disks = ["rec-0a", "rec-0b", "rec-0c"];
+    for (true_ones, others) in [(3, "tried"), (2, "tried"), (1, "before")] {
+        copy("tried", "mixed");
+        for (place, disk) in disks.iter().enumerate() {
+            let from = if place < true_ones { "run" } else { others };
+            copy(&format!("{from}/recorders/{disk}"), &format!("mixed/recorders/{disk}"));
+        }
+        let words =
+            if true_ones == 1 { "mixed/recorders/rec-0a" } else { "mixed/recorders/rec-0b" };
+        site.spawn(&resume("mixed")).expect(2, words);
+        let is_moved = |disk| site.path(&format!("mixed/recorders/{disk}/abandoned-1")).exists();
+        assert!(!disks.iter().any(is_moved));
+    }
 }
 
 #[test]

@@ -2,12 +2,14 @@
 //!
 //! A recorder's disk of a plan that its host has never had is either from an abandoned history, or the one
 //! true disk in a host that was put back. So the host stamps each disk with its [`Starts`]. A disk of the
-//! second kind has been through the start at which the host last ran on its own disks.
+//! second kind has been through the start at which the host last ran on its own disks. But the host's
+//! other files may be the ones from an abandoned history, so the zone's two other disks must bear them out.
 
 use crate::error::{At, Error};
 use crate::starts::{Start, Starts};
 use crate::{HostBundle, names, stored};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -27,24 +29,52 @@ fn disks(bundle: &HostBundle) -> impl Iterator<Item = PathBuf> + use<> {
     entries.map(|entry| entry.path()).filter(|it| it.is_dir())
 }
 
-fn foreign_stamp(bundle: &HostBundle, disk: &Path) -> Option<Stamp> {
-    let stamp: Stamp = stored::read_checked_json(&disk.join(STAMP)).ok()?;
-    (!bundle.plans().contains(&stamp.plan)).then_some(stamp)
+fn read_stamp(disk: &Path) -> Option<Stamp> {
+    stored::read_checked_json(&disk.join(STAMP)).ok()
 }
 
-/// Sets aside the disks that lack the `last` start. Returns where they are now, unless one of another
-/// plan is left.
-pub(crate) fn sift(
-    bundle: &HostBundle,
-    first_plan: u64,
-    last: Option<Start>,
-) -> Option<Vec<PathBuf>> {
-    let foreign = disks(bundle).filter_map(|disk| Some((foreign_stamp(bundle, &disk)?, disk)));
-    let set_aside = |(stamp, disk): (Stamp, PathBuf)| {
-        let is_abandoned = stamp.first_plan == first_plan && stamp.starts.lack(last?);
-        is_abandoned.then(|| empty(&disk).ok())?
-    };
-    foreign.map(set_aside).collect()
+fn foreign_stamp(bundle: &HostBundle, disk: &Path) -> Option<Stamp> {
+    let has_store = || bundle.recorders().any(|(_, it)| it.data_dir == disk && it.has_store());
+    read_stamp(disk).filter(|it| !bundle.plans().contains(&it.plan) && !has_store())
+}
+
+/// Whether a disk is of a plan that its host has never had.
+pub(crate) fn is_foreign(bundle: &HostBundle, disk: &Path) -> bool {
+    foreign_stamp(bundle, disk).is_some()
+}
+
+/// A host's disks of plans that it has never had.
+#[derive(Default)]
+pub(crate) struct Foreign {
+    /// Of its own deployment, and without the start at which it last ran.
+    pub abandoned: Vec<PathBuf>,
+    others: Vec<PathBuf>,
+}
+
+impl Foreign {
+    pub fn find(bundle: &HostBundle, first_plan: u64, last: Option<Start>) -> Self {
+        let mut found = Self::default();
+        for disk in disks(bundle) {
+            let Some(stamp) = foreign_stamp(bundle, &disk) else { continue };
+            if stamp.first_plan == first_plan && last.is_some_and(|it| stamp.starts.lack(it)) {
+                found.abandoned.push(disk);
+            } else {
+                found.others.push(disk);
+            }
+        }
+        found.abandoned.sort();
+        found
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.abandoned.is_empty() && self.others.is_empty()
+    }
+
+    /// Returns where the abandoned ones are now. One that cannot be moved is left to be refused.
+    pub fn set_aside(&mut self) -> Vec<PathBuf> {
+        let set_aside = |disk: PathBuf| empty(&disk).map_err(|_| self.others.push(disk)).ok();
+        self.abandoned.drain(..).filter_map(set_aside).collect()
+    }
 }
 
 /// A stamp that is lost only leaves its disk to be refused, so none is synced.
@@ -58,7 +88,7 @@ pub(crate) fn stamp(bundle: &HostBundle, first_plan: u64, starts: &Starts) {
 
 /// For each start of a plan on one machine, which has no [`crate::Disk`] to keep its starts. Returns where it
 /// has put any disks.
-pub fn sift_run(bundle: &HostBundle) -> Vec<PathBuf> {
+pub fn sift_run(bundle: &HostBundle) -> Result<Vec<PathBuf>, Error> {
     #[derive(Default, Serialize, Deserialize)]
     struct Record {
         starts: Starts,
@@ -66,12 +96,34 @@ pub fn sift_run(bundle: &HostBundle) -> Vec<PathBuf> {
     let path = bundle.data.join(names::STARTS);
     let mut record: Record = stored::read_checked_json(&path).unwrap_or_default();
     let first_plan = bundle.opening.earlier_plans.first().copied().unwrap_or(bundle.plan());
-    let Some(set_aside) = sift(bundle, first_plan, record.starts.last()) else { return Vec::new() };
+    let mut foreign = Foreign::find(bundle, first_plan, record.starts.last());
+    if !foreign.abandoned.is_empty() && !is_borne_out(bundle, &record.starts) {
+        let disks = Vec::from_iter(foreign.abandoned.iter().map(|it| it.display().to_string()));
+        return Err(Error::Refused(format!(
+            "the other files of {} have not had the change that these disks are from: {}; take all files from one whole copy",
+            bundle.data.display(),
+            disks.join(", ")
+        )));
+    }
+    let set_aside = foreign.set_aside();
     record.starts.add();
-    if net::files::write_private(&path, &stored::checked_json(&record)).is_ok() {
+    if foreign.is_empty()
+        && net::files::write_private(&path, &stored::checked_json(&record)).is_ok()
+    {
         stamp(bundle, first_plan, &record.starts);
     }
-    set_aside
+    Ok(set_aside)
+}
+
+/// Whether two disks of each zone of a run are of its plan, and not from before the last of these starts.
+fn is_borne_out(bundle: &HostBundle, starts: &Starts) -> bool {
+    let mut counts = BTreeMap::<u32, usize>::new();
+    for (_, recorder) in bundle.recorders() {
+        let is_old = read_stamp(&recorder.data_dir).is_some_and(|it| it.starts.are_behind(starts));
+        *counts.entry(recorder.image.zone).or_default() +=
+            usize::from(recorder.has_store() && !is_old);
+    }
+    counts.values().all(|&count| count > 1)
 }
 
 /// Leaves a host with its bundle's plan and empty disks. Returns where the rest is now.

@@ -1,7 +1,7 @@
 //! What a host's supervisor answers. Bodies are JSON, unless a route says otherwise.
 
 use crate::change::Succession;
-use crate::starts::{Start, Starts};
+use crate::starts::Starts;
 use crate::{DiskStanding, Node, Role};
 use net::Endpoint;
 use protocol::health::Health;
@@ -191,6 +191,8 @@ pub struct Hello {
 /// Which history a host has, as it tells one neighbour.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Standpoint {
+    /// The neighbour may not know it, if a change has added it.
+    pub name: String,
     /// The last that it knows of.
     pub succession: Option<Succession>,
     /// The one that it runs, and all before it.
@@ -199,9 +201,11 @@ pub struct Standpoint {
     pub zones: BTreeSet<u32>,
     /// Whether its data is a copy, so that it may have forgotten a change, or have one that was undone.
     pub is_put_back: bool,
+    /// Whether one of its recorders has a disk of a plan that it has never had.
+    pub has_foreign_disk: bool,
     pub starts: Starts,
-    /// The neighbour's last start that it knows of.
-    pub met: Option<Start>,
+    /// Those of the neighbour's that it has noted.
+    pub met: Starts,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,6 +9,7 @@
 //! The record also holds its own [`Birth`], by which a host knows that its data has been put back, and
 //! the [`Starts`] by which its neighbours know its history.
 
+use crate::abandoned::Foreign;
 use crate::change::Succession;
 use crate::error::{At, Error};
 use crate::share::Share;
@@ -61,9 +62,9 @@ struct Record {
     /// The last of those at which no recorder had a disk of an unknown plan.
     #[serde(default)]
     stamped: Option<Start>,
-    /// By neighbour, the last start at which it had this host's plan.
+    /// By neighbour, its starts when it last had this host's plan.
     #[serde(default)]
-    met: BTreeMap<u32, Start>,
+    met: BTreeMap<u32, Starts>,
 }
 
 impl Record {
@@ -79,8 +80,7 @@ pub struct Disk {
     invited: bool,
     /// Whether the record has notes of starts that its file lacks.
     has_met_more: bool,
-    /// Where it has put disks from a change that was undone.
-    pub set_aside: Vec<PathBuf>,
+    foreign: Foreign,
     _lock: DirLock,
 }
 
@@ -160,18 +160,18 @@ impl Disk {
             Record { latest: record.latest, is_put_back: record.is_put_back, ..it.clone() }
                 == record
         });
-        let set_aside = abandoned::sift(bundle, record.run, record.stamped);
+        let foreign = Foreign::find(bundle, record.run, record.stamped);
         let mut started = record.clone();
         started.starts.add();
         started.succession = bundle.opening.succession.clone().or(started.succession);
-        started.stamped = if set_aside.is_some() { started.starts.last() } else { record.stamped };
+        started.stamped = if foreign.is_empty() { started.starts.last() } else { record.stamped };
         match started.write(&path) {
             Ok(()) => record = started,
             // The last write may lack its sync.
             Err(_) if is_known => net::files::sync(&bundle.data).at(&bundle.data)?,
             Err(error) => return Err(error),
         }
-        if set_aside.is_some() {
+        if foreign.is_empty() {
             abandoned::stamp(bundle, record.run, &record.starts);
         }
         if bundle.is_unlisted
@@ -180,8 +180,7 @@ impl Disk {
         {
             inventory::adopt(&bundle.dir);
         }
-        let set_aside = set_aside.unwrap_or_default();
-        Ok(Self { path, record, invited: false, has_met_more: false, set_aside, _lock: lock })
+        Ok(Self { path, record, invited: false, has_met_more: false, foreign, _lock: lock })
     }
 
     pub fn number(&self) -> u64 {
@@ -214,20 +213,40 @@ impl Disk {
         &self.record.starts
     }
 
-    /// The last start at which a neighbour had this host's plan.
-    pub fn met(&self, neighbour: u32) -> Option<Start> {
-        self.record.met.get(&neighbour).copied()
+    /// A neighbour's starts when it last had this host's plan.
+    pub fn met(&self, neighbour: u32) -> Starts {
+        self.record.met.get(&neighbour).cloned().unwrap_or_default()
     }
 
-    /// For a neighbour with the same plan, which has `met` this host at some start. Whichever of the two
-    /// has lost starts takes them for its own from now on. Returns whether this one has.
-    pub fn meet(&mut self, neighbour: u32, starts: &Starts, met: Option<Start>) -> bool {
-        let is_same_host = self.met(neighbour).is_none_or(|it| !starts.lack(it));
-        if let Some(last) = starts.last().filter(|_| is_same_host) {
-            self.has_met_more |= self.record.met.insert(neighbour, last) != Some(last);
+    /// For a neighbour with the same plan, which has `met` this host after some starts. Whichever of the two
+    /// has lost starts takes them back. Returns whether this one has.
+    pub fn meet(&mut self, neighbour: u32, starts: &Starts, met: &Starts) -> bool {
+        let noted = self.record.met.entry(neighbour).or_default();
+        if noted != starts && !starts.are_behind(noted) {
+            noted.clone_from(starts);
+            self.has_met_more = true;
         }
-        let lost = met.filter(|&it| self.record.starts.lack(it));
-        lost.is_some_and(|it| self.update(|record| record.starts.follow(it)).is_ok())
+        self.record.starts.are_behind(met)
+            && self.update(|record| record.starts.take_back(met)).is_ok()
+    }
+
+    /// Whether a recorder's disk is of a plan that this host has never had.
+    pub fn has_foreign_disk(&self) -> bool {
+        !self.foreign.is_empty()
+    }
+
+    /// Those of such disks that are from a change that was undone, unless the host's other files are.
+    pub fn abandoned(&self) -> &[PathBuf] {
+        &self.foreign.abandoned
+    }
+
+    /// For when other hosts have borne this one out. Returns where those disks are now.
+    pub fn set_aside(&mut self, bundle: &HostBundle) -> Vec<PathBuf> {
+        let places = self.foreign.set_aside();
+        if self.foreign.is_empty() && self.update(|it| it.stamped = it.starts.last()).is_ok() {
+            abandoned::stamp(bundle, self.record.run, &self.record.starts);
+        }
+        places
     }
 
     /// Stores whom it has met. A note that is lost only notices less.
@@ -244,7 +263,8 @@ impl Disk {
                 bundle.dir.display()
             )));
         }
-        self.update(|record| (record.met, record.succession) = Default::default())?;
+        // All these are of the abandoned history.
+        self.update(|it| (it.starts, it.met, it.succession) = Default::default())?;
         abandoned::give_up_plan(bundle)
     }
 

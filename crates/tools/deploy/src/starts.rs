@@ -1,22 +1,27 @@
 //! Tells a host whose data is of this history from one whose data is of an abandoned one.
 //!
-//! A host draws a number at each start, and its neighbours note the last that they have heard. If a change
+//! A host draws a number at each start, and its neighbours note those that they have heard of. If a change
 //! is undone by putting the hosts back, they start again. Data from after that change lacks those starts.
 
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// A start that is further back passes for one of the host's own.
-const REMEMBERED: usize = 32;
+const REMEMBERED: u64 = 32;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Start {
-    count: u64,
-    number: u64,
+/// Its upper half counts the starts before it, and its lower half is drawn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Start(u64);
+
+impl Start {
+    fn count(self) -> u64 {
+        self.0 >> u32::BITS
+    }
 }
 
-/// A host's last starts, in order.
+/// A host's last starts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Starts(Vec<Start>);
+pub struct Starts(BTreeSet<Start>);
 
 impl Starts {
     pub fn last(&self) -> Option<Start> {
@@ -25,20 +30,25 @@ impl Starts {
 
     /// Whether they are certainly not those that have followed this one.
     pub fn lack(&self, start: Start) -> bool {
-        self.0.first().is_none_or(|first| first.count <= start.count) && !self.0.contains(&start)
+        let is_recent = |last: Start| last.count() < start.count() + REMEMBERED;
+        self.last().is_none_or(is_recent) && !self.0.contains(&start)
+    }
+
+    /// The same for the last of those that a neighbour has noted.
+    pub fn are_behind(&self, noted: &Self) -> bool {
+        noted.last().is_some_and(|it| self.lack(it))
     }
 
     pub(crate) fn add(&mut self) {
-        let count = self.last().map_or(0, |last| last.count.saturating_add(1));
-        self.0.push(Start { count, number: rand::random() });
-        self.0.drain(..self.0.len().saturating_sub(REMEMBERED));
+        let count = self.last().map_or(0, |last| last.count() + 1).min(u32::MAX.into());
+        self.0.insert(Start(count << u32::BITS | u64::from(rand::random::<u32>())));
+        self.0.retain(|it| count < it.count() + REMEMBERED);
     }
 
-    /// For a host that was wiped or put back, and goes on in the history that has had this start.
-    pub(crate) fn follow(&mut self, start: Start) {
-        self.0 = vec![self.last().filter(|last| last.count > start.count).unwrap_or(start)];
+    /// For a host that was wiped or put back, and goes on in the history that has had these starts.
+    pub(crate) fn take_back(&mut self, lost: &Self) {
+        self.0.extend(&lost.0);
         self.add();
-        self.0.remove(0);
     }
 }
 
@@ -62,9 +72,23 @@ mod tests {
 
     #[test]
     fn a_wiped_host_that_has_rejoined_lacks_no_start_of_its_lost_disk() {
-        let (lost, mut wiped) = (after(Starts::default(), 9), after(Starts::default(), 1));
-        wiped.follow(lost.last().unwrap());
-        assert!(lost.0.iter().all(|&start| !wiped.lack(start)));
-        assert!(lost.lack(wiped.last().unwrap()));
+        let all = Vec::from_iter((0..100).scan(Starts::default(), |starts, _| {
+            starts.add();
+            Some(starts.clone())
+        }));
+        for (count, lost) in all.iter().enumerate() {
+            let mut wiped = after(Starts::default(), 1);
+            wiped.take_back(lost);
+            assert!(all[..=count].iter().all(|noted| !wiped.are_behind(noted)));
+            assert!(lost.are_behind(&wiped));
+        }
+    }
+
+    #[test]
+    fn it_still_lacks_a_start_of_another_history() {
+        let backup = after(Starts::default(), 3);
+        let mut wiped = after(Starts::default(), 1);
+        wiped.take_back(&after(backup.clone(), 5));
+        assert!(wiped.are_behind(&after(backup, 1)));
     }
 }

@@ -1,9 +1,11 @@
 //! Recorders start again while the host of the third is dead.
 
-use super::{await_word, copy, cut_power, deployment};
+use super::{await_word, change, copy, cut_power, deployment};
 use crate::hosts::Deployment;
+use crate::interruptions::signal_host;
 use crate::support::{eventually, signal};
 use rustix::process::Signal;
+use std::fs;
 
 /// The recorder on host 1.
 fn recorder(it: &Deployment) -> String {
@@ -79,4 +81,81 @@ fn a_store_from_before_the_write_off_waits_for_the_third_recorder() {
     it.start(3);
     it.await_health();
     assert_equals_reference(&it);
+}
+
+#[test]
+fn a_hosts_data_gets_a_new_mode_or_is_moved_while_another_host_is_dead() {
+    let mut it = deployment();
+    cut_power(&mut it, [3]);
+    await_write_off(&it);
+    let is_confirmed = |it: &Deployment| {
+        let record = fs::read_to_string(it.path("data-h2/disk.json")).unwrap();
+        record.contains("\"is_put_back\": false").then_some(())
+    };
+    for is_moved in [false, true] {
+        let saved = eventually("it counts", || it.saved("client"));
+        cut_power(&mut it, [2]);
+        if is_moved {
+            copy(&it, "data-h2", "moved");
+            copy(&it, "moved", "data-h2");
+        } else {
+            let mode = std::os::unix::fs::PermissionsExt::from_mode(0o750);
+            fs::set_permissions(it.path("data-h2"), mode).unwrap();
+        }
+        it.start(2);
+        eventually("it goes on", || it.saved("client").filter(|&it| it > saved + 25));
+        it.await_more(5);
+        eventually("it no longer doubts", || is_confirmed(&it));
+    }
+    cut_power(&mut it, 1..=4);
+    [1, 2, 4].into_iter().for_each(|host| it.start(host));
+    it.await_more(5);
+    assert_equals_reference(&it);
+}
+
+/// Its reminders come five seconds apart.
+fn assert_holds_its_recorder(it: &Deployment, host: usize) {
+    let said = || it.hosts[host - 1].as_ref().unwrap().stderr();
+    let waits = || said().matches("may be from before a change").count() > 1;
+    eventually("it waits for its neighbours", || waits().then_some(()));
+    let store = |data| {
+        let disk = fs::read_dir(it.path(&format!("{data}-h{host}/recorders"))).unwrap().next();
+        fs::read(disk.unwrap().unwrap().path().join("store/journal-0")).unwrap()
+    };
+    assert!(store("old") == store("data"));
+}
+
+#[test]
+fn a_host_that_is_put_back_waits_beside_one_that_has_slept_through_a_change() {
+    let mut it = deployment();
+    cut_power(&mut it, [2]);
+    copy(&it, "data-h2", "old-h2");
+    it.start(2);
+    it.await_health();
+    signal_host(&it, 1, Signal::STOP);
+    change(&it);
+    cut_power(&mut it, 2..=4);
+    copy(&it, "old-h2", "data-h2");
+    signal_host(&it, 1, Signal::CONT);
+    it.start(2);
+    assert_holds_its_recorder(&it, 2);
+}
+
+#[test]
+fn so_it_does_beside_an_old_disk_whose_write_off_had_ended_before_the_change() {
+    let mut it = deployment();
+    cut_power(&mut it, [3]);
+    await_write_off(&it);
+    cut_power(&mut it, 1..=4);
+    copy(&it, "data-h1/recorders", "old-recorders");
+    copy(&it, "data-h2", "old-h2");
+    (1..=4).for_each(|host| it.start(host));
+    it.await_health();
+    cut_power(&mut it, [1]);
+    change(&it);
+    cut_power(&mut it, 2..=4);
+    copy(&it, "old-recorders", "data-h1/recorders");
+    copy(&it, "old-h2", "data-h2");
+    [1, 2].into_iter().for_each(|host| it.start(host));
+    assert_holds_its_recorder(&it, 2);
 }

@@ -32,7 +32,7 @@ fn site() -> Sandbox {
 }
 
 /// Of a file or a directory, in place of any directory that is there.
-fn copy(site: &Sandbox, from: &str, to: &str) {
+pub fn copy(site: &Sandbox, from: &str, to: &str) {
     let _ = fs::remove_dir_all(site.path(to));
     let copied = Command::new("cp").arg("-a").args([site.path(from), site.path(to)]).status();
     assert!(copied.unwrap().success());

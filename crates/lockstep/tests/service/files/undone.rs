@@ -21,6 +21,19 @@ fn start_all(it: &mut Deployment) {
     it.await_health();
 }
 
+fn await_notes(it: &Deployment) {
+    let notes = |host| {
+        let record = fs::read(it.path(&format!("data-h{host}/disk.json"))).unwrap();
+        let record: serde_json::Value = serde_json::from_slice(&record).unwrap();
+        (record["met"].clone(), record["starts"].clone())
+    };
+    eventually("each has noted the others' starts", || {
+        let all = [1, 2, 3, 4].map(notes);
+        let knows = |a: usize, b: usize| all[a].0.get(b.to_string()) == Some(&all[b].1);
+        (0..4).all(|a| (0..4).all(|b| a == b || knows(a, b))).then_some(())
+    });
+}
+
 /// It runs its first plan. `after-data-hN` is the very directory that a host had after `change`, and the
 /// string has what has been saved since that was undone.
 fn undone(change: impl FnOnce(&mut Deployment)) -> (Deployment, String) {
@@ -36,16 +49,7 @@ fn undone(change: impl FnOnce(&mut Deployment)) -> (Deployment, String) {
     }
     start_all(&mut it);
     it.await_more(5);
-    let has_met_all = |host| {
-        let record = fs::read(it.path(&format!("data-h{host}/disk.json"))).unwrap();
-        let record: serde_json::Value = serde_json::from_slice(&record).unwrap();
-        (record["met"].clone(), record["starts"].as_array().unwrap().last().cloned())
-    };
-    eventually("each has noted the others' starts", || {
-        let all = [1, 2, 3, 4].map(has_met_all);
-        let knows = |a: usize, b: usize| all[a].0.get(b.to_string()) == all[b].1.as_ref();
-        (0..4).all(|a| (0..4).all(|b| a == b || knows(a, b))).then_some(())
-    });
+    await_notes(&it);
     let saved = it.ok("export --dir client");
     (it, saved)
 }
@@ -112,7 +116,6 @@ fn a_bundle_from_a_change_that_was_undone_is_refused_and_stops_nobody() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-undone-host-waits-for-good.md"]
 fn a_host_that_an_undone_change_had_retired_outlives_one_from_that_change() {
     let (mut it, saved) = undone(|it| {
         let hosts = fs::read_to_string(it.path("hosts.toml")).unwrap();
@@ -152,6 +155,30 @@ fn two_hosts_or_disks_from_before_a_change_are_repaired_by_the_third() {
     }
 }
 
+/// The mirror of that. Its disks are those of a power cut at the moment that the third host died.
+#[test]
+fn a_third_that_died_before_the_other_two_never_makes_their_ticks_anew() {
+    let mut it = deployment();
+    cut_power(&mut it, 1..=4);
+    back_up(&it, "before");
+    start_all(&mut it);
+    plain_change(&mut it);
+    cut_power(&mut it, [1]);
+    it.await_more(100);
+    cut_power(&mut it, 2..=4);
+    put_back(&it, "before", &["data-h2", "data-h3", "data-h4"]);
+    (1..=4).for_each(|host| it.start(host));
+    let waits =
+        |host: usize| it.hosts[host - 1].as_ref().unwrap().stderr().contains("does not run");
+    let has_followed = |host| it.path(&format!("data-h{host}/opening.bin")).exists();
+    eventually("they wait, or follow", || {
+        [2, 3].into_iter().all(|host| waits(host) || has_followed(host)).then_some(())
+    });
+    // Long enough for several more tries to follow, and for the recorders to start.
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    assert_eq!(it.saved("client"), None);
+}
+
 #[test]
 fn the_one_true_disk_in_hosts_that_are_put_back_is_never_set_aside() {
     let mut it = deployment();
@@ -169,6 +196,45 @@ fn the_one_true_disk_in_hosts_that_are_put_back_is_never_set_aside() {
         cut_power(&mut it, 1..=4);
     }
     assert!(!it.path("data-h1/recorders/rec-0a/abandoned-1").exists());
+}
+
+#[test]
+fn nor_are_the_true_disks_of_hosts_whose_other_files_are_put_back() {
+    let mut it = deployment();
+    cut_power(&mut it, 1..=4);
+    back_up(&it, "before");
+    start_all(&mut it);
+    plain_change(&mut it);
+    let saved = it.ok("export --dir client");
+    cut_power(&mut it, 1..=4);
+    back_up(&it, "true");
+    let all = ["data-h1", "data-h2", "data-h3", "data-h4", "client"];
+    put_back(&it, "before", &all);
+    start_all(&mut it);
+    for hosts in [1..=3, 1..=2] {
+        cut_power(&mut it, 1..=4);
+        if !it.path("tried-client").exists() {
+            back_up(&it, "tried");
+        }
+        put_back(&it, "tried", &all);
+        hosts.clone().for_each(|host| put_back(&it, "true", &[&format!("data-h{host}/recorders")]));
+        (1..=4).for_each(|host| it.start(host));
+        for host in hosts {
+            let is_moved = || {
+                let disks = fs::read_dir(it.path(&format!("data-h{host}/recorders"))).unwrap();
+                disks.flatten().any(|it| it.path().join("abandoned-1").exists())
+            };
+            let said = || it.hosts[host - 1].as_ref().unwrap().stderr();
+            // The first may come before any answer.
+            let waits = || said().matches("other files have not had the change").count() > 1;
+            eventually("it waits, or moves its disk", || (waits() || is_moved()).then_some(()));
+            assert!(!is_moved());
+        }
+    }
+    cut_power(&mut it, 1..=4);
+    put_back(&it, "true", &all);
+    start_all(&mut it);
+    assert_goes_on(&it, &saved, 1);
 }
 
 fn repair(it: &mut Deployment, host: usize) {
@@ -190,18 +256,28 @@ fn with_a_repaired_stranger() -> (Deployment, String) {
     (it, saved)
 }
 
+/// As if no host had started under this version since the undo.
+fn drop_notes(it: &Deployment, host: usize) {
+    let path = it.path(&format!("data-h{host}/disk.json"));
+    let mut record: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    ["checksum", "met"].iter().for_each(|&key| _ = record.as_object_mut().unwrap().remove(key));
+    fs::write(path, record.to_string()).unwrap();
+}
+
 #[test]
 fn hosts_that_believe_one_from_an_undone_change_keep_their_data_even_if_one_is_a_copy() {
     let (mut it, saved) = with_a_repaired_stranger();
     put_back(&it, "true", &["data-h2"]);
+    (2..=4).for_each(|host| drop_notes(&it, host));
+    // An image of its disk. They would leave a copy for others to judge.
+    fs::rename(it.path("after-data-h1/disk.json"), it.path("data-h1/disk.json")).unwrap();
     (1..=4).for_each(|host| it.start(host));
     let says = |host: usize, words| it.hosts[host - 1].as_ref().unwrap().stderr().contains(words);
     let is_settled = || {
-        [(2, "host h3 does not run"), (3, "host h2 does not run")].iter().all(|it| says(it.0, it.1))
-            || says(1, "is from a change that was undone")
-            || says(1, "has another history")
+        says(2, "host h3 does not run") && says(3, "host h2 does not run")
+            || it.path("data-h2/opening.bin").exists()
     };
-    eventually("they wait, or do not believe it", || is_settled().then_some(()));
+    eventually("they wait, or follow", || is_settled().then_some(()));
     // Long enough for several more tries to follow.
     std::thread::sleep(std::time::Duration::from_secs(3));
     cut_power(&mut it, 1..=4);
@@ -214,7 +290,6 @@ fn hosts_that_believe_one_from_an_undone_change_keep_their_data_even_if_one_is_a
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/d3-data-from-an-undone-change.md"]
 fn a_host_that_was_repaired_before_the_undo_stops_nobody_either() {
     let (mut it, saved) = with_a_repaired_stranger();
     start_all(&mut it);
@@ -222,7 +297,6 @@ fn a_host_that_was_repaired_before_the_undo_stops_nobody_either() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/d3-data-from-an-undone-change.md"]
 fn one_is_repaired_although_a_neighbour_was_between_two_later_changes() {
     let (mut it, saved) = undone(plain_change);
     plain_change(&mut it);
@@ -234,13 +308,73 @@ fn one_is_repaired_although_a_neighbour_was_between_two_later_changes() {
     assert_goes_on(&it, &saved, 2);
 }
 
+/// The mirror of those two: the host that was repaired is the only true one.
 #[test]
-#[ignore = "expected to fail: journal/bugs/h14-put-back-hosts-and-a-second-begin.md"]
-fn a_new_mode_of_one_hosts_data_keeps_no_recorder_down_while_another_host_is_dead() {
+fn images_from_before_a_change_never_overrule_a_host_that_was_repaired_after_it() {
     let mut it = deployment();
-    cut_power(&mut it, [1, 2]);
-    let mode = std::os::unix::fs::PermissionsExt::from_mode(0o750);
-    fs::set_permissions(it.path("data-h2"), mode).unwrap();
-    it.start(2);
-    eventually("its recorder runs", || it.pid("client", "rec-0b"));
+    for _ in 0..2 {
+        cut_power(&mut it, 1..=4);
+        start_all(&mut it);
+    }
+    await_notes(&it);
+    cut_power(&mut it, 1..=4);
+    back_up(&it, "before");
+    let record = |host: usize| format!("data-h{host}/disk.json");
+    let kept = |host: usize| format!("record-h{host}");
+    (2..=4).for_each(|host| fs::hard_link(it.path(&record(host)), it.path(&kept(host))).unwrap());
+    start_all(&mut it);
+    plain_change(&mut it);
+    (0..2).for_each(|_| repair(&mut it, 1));
+    await_notes(&it);
+    cut_power(&mut it, 1..=4);
+    for host in 2..=4 {
+        put_back(&it, "before", &[&format!("data-h{host}")]);
+        fs::rename(it.path(&kept(host)), it.path(&record(host))).unwrap();
+    }
+    (1..=4).for_each(|host| it.start(host));
+    [2, 3].into_iter().for_each(|host| await_word(&it, host, "cannot follow yet"));
+    assert!(it.path("data-h1/opening.bin").exists() && !it.path("data-h1/abandoned-1").exists());
+}
+
+/// The four have been put back and started. h5, which the change had added, has been left running.
+fn with_an_added_host_left_running() -> (Deployment, String) {
+    let mut it = deployment();
+    let saved = it.ok("export --dir client");
+    cut_power(&mut it, 1..=4);
+    back_up(&it, "before");
+    start_all(&mut it);
+    let hosts = fs::read_to_string(it.path("hosts.toml")).unwrap();
+    let fifth = format!("[[host]]\nname = 'h5'\naddress = '{}.5'\n", it.subnet());
+    it.write("five.toml", &format!("{hosts}{fifth}controllers = []\nrecorders = false\n"));
+    let change = it.spawn(&format!("change --bundles bundles {PLAN} --hosts five.toml --yes"));
+    eventually("it waits", || change.stderr().contains("waiting for host h5").then_some(()));
+    it.install(5);
+    change.expect(0, "");
+    it.await_health();
+    cut_power(&mut it, 1..=4);
+    put_back(&it, "before", &["data-h1", "data-h2", "data-h3", "data-h4", "bundles", "client"]);
+    (1..=4).for_each(|host| it.start(host));
+    (it, saved)
+}
+
+/// Nothing but the operator's wish tells this from four hosts that were put back by mistake.
+#[test]
+fn hosts_stop_for_one_that_an_undone_change_had_added_and_go_on_once_that_is_gone() {
+    let (mut it, saved) = with_an_added_host_left_running();
+    (1..=3).for_each(|host| await_word(&it, host, "cannot follow yet"));
+    let names_it = |host: &crate::support::Background| host.stderr().contains("host h5 knows");
+    eventually("one names it", || it.hosts.iter().flatten().any(names_it).then_some(()));
+    cut_power(&mut it, 1..=5);
+    start_all(&mut it);
+    assert_goes_on(&it, &saved, 0);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/d3-data-from-an-undone-change.md"]
+fn a_host_that_an_undone_change_had_added_stops_nobody() {
+    let (it, saved) = with_an_added_host_left_running();
+    eventually("it has ended", || {
+        (!crate::support::is_alive(it.hosts[4].as_ref().unwrap().pid())).then_some(())
+    });
+    assert_goes_on(&it, &saved, 0);
 }

@@ -4,11 +4,11 @@ use super::{Arrival, Succession, Takeover, sources, unpack};
 use crate::error::{At, Error};
 use crate::past::Past;
 use crate::share::Share;
-use crate::{DirLock, HostBundle, api, handover, inventory, names, stored};
+use crate::{DirLock, HostBundle, abandoned, api, handover, inventory, names, stored};
 use net::{Directory, Network};
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Component, Path};
+use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 use volumes::Shelf;
 
@@ -134,7 +134,10 @@ impl HostBundle {
         let nodes = self.share.members.iter().map(|member| &member.node);
         let disks =
             nodes.filter(|it| it.role == crate::Role::Recorder).map(|it| self.disk_of(&it.name));
-        let mut all = disks.filter_map(|disk| Succession::of(&recorder::successor(&disk)?));
+        let successor = |disk: PathBuf| {
+            recorder::successor(&disk).filter(|_| !abandoned::is_foreign(self, &disk))
+        };
+        let mut all = disks.filter_map(|disk| Succession::of(&successor(disk)?));
         all.find(|it| it.turn == self.turn() + 1 && it.is_news(&self.network, self.turn()))
             .or_else(|| self.to_fetch.clone())
     }
