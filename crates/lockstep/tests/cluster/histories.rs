@@ -261,7 +261,10 @@ fn so_is_one_that_comes_back_with_inputs_which_were_never_committed() {
     order(&railway, Action::Hold, &["s", "rec-0a"]);
     let _set = railway.site.spawn("set --dir client occupied true");
     order(&railway, Action::Restart, &["s"]);
-    settle();
+    // The sensor has room for only a few ticks, so the train must be there before the first.
+    eventually("the train is queued", || {
+        railway.site.ok("events --dir client").contains("not confirmed so far").then_some(())
+    });
     order(&railway, Action::Resume, &["rec-0b", "rec-0c"]);
     eventually("the train is committed", || {
         let inputs = railway.site.output("export --dir client --inputs").stdout;
