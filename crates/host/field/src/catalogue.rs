@@ -65,6 +65,9 @@ pub struct Port {
     /// Positions in the catalogue's lists, in the order of the cells.
     pub inputs: Vec<usize>,
     pub streams: Vec<usize>,
+    /// For each of those streams, a number that it shares with all that keep step with it. A constant
+    /// has none, since it is the same at every tick.
+    pub steps: Vec<Option<u32>>,
 }
 
 impl Catalogue {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 /// An output stream, for the driver that gave it out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub struct Stream(usize);
+pub struct Stream(pub(crate) usize);
 
 /// What a lamp may show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,13 +42,13 @@ pub(crate) struct Followed {
     streams: Vec<usize>,
     pub ports: BTreeSet<usize>,
     has_no_lamps: bool,
-    ties: Vec<Tie>,
+    pub ties: Vec<Tie>,
 }
 
 pub(crate) struct Listener {
-    lamp: Lamp,
+    pub lamp: Lamp,
     told: Told,
-    tie: Option<usize>,
+    pub tie: Option<usize>,
     /// Where its lamp is, if the program has said so.
     wiring: Option<Wiring>,
     /// The epoch for which it has been written, until the other host may count on that.
@@ -134,23 +134,14 @@ impl Driver {
         self.join(number)
     }
 
-    /// For the parts of one lamp. A tick of any of these streams is then taken in only with that tick of
-    /// all the others, and is as old as the oldest.
-    pub fn tie(&mut self, streams: &[Stream]) {
-        for &Stream(number) in streams {
-            parts(&mut self.streams.entries[number]).0.tie = Some(self.followed.ties.len());
+    /// Whether no driver but this one takes turns at the stream's lamp, as far as this host can tell.
+    /// One that a change has dropped may have moved to another host.
+    pub fn is_sole(&self, Stream(number): Stream) -> bool {
+        match self.streams.entries[number].places[..] {
+            [] => false,
+            [(port, _)] => !self.host.port(port).is_paired,
+            _ => true,
         }
-        self.followed.ties.push(Tie::new(streams.iter().map(|it| it.0)));
-    }
-
-    /// Whether it is not live although a stream of its tie has a young value.
-    pub fn is_held_by_tie(&self, Stream(number): Stream) -> bool {
-        let Listener { lamp, tie, .. } =
-            self.streams.entries[number].state.as_ref().expect(GIVEN_OUT);
-        let now = since_boot();
-        let is_young = |it: Saved| it.born.is_some_and(|born| now < born + lamp.max_age());
-        lamp.value(now).is_none()
-            && tie.is_some_and(|it| self.followed.ties[it].latest().any(is_young))
     }
 
     pub fn stream_signal(&self, Stream(number): Stream) -> &Signal {
@@ -168,6 +159,17 @@ impl Driver {
     pub fn due(&mut self, Stream(number): Stream, margin: Duration) -> Option<Output> {
         let (listener, signal) = parts(&mut self.streams.entries[number]);
         due(&mut listener.lamp, signal, since_boot(), margin)
+    }
+
+    /// The same for the [parts](Self::tie) of one lamp, all of which are due if any is.
+    pub fn due_together(&mut self, streams: &[Stream], margin: Duration) -> Option<Vec<Output>> {
+        let (now, mut is_due) = (since_boot(), false);
+        let outputs = Vec::from_iter(streams.iter().map(|&Stream(number)| {
+            let (Listener { lamp, .. }, signal) = parts(&mut self.streams.entries[number]);
+            is_due |= due(lamp, signal, now, margin).is_some();
+            judge(lamp, signal, now + margin)
+        }));
+        is_due.then_some(outputs)
     }
 
     /// For a lamp of several parts, of which one may fail while the others have what is [due](Self::due).
@@ -323,6 +325,7 @@ impl Driver {
                 let entry = &mut streams.entries[number];
                 let saved = Saved { bits: entry.to_driver(saved.bits), ..saved };
                 let Some(Listener { tie, .. }) = entry.state else { return };
+                let is_constant = host.port(port).steps[place].is_none();
                 let mut take = |(number, saved): (usize, Saved)| {
                     let (Listener { lamp, told, .. }, _) = parts(&mut streams.entries[number]);
                     if lamp.accept(saved, now) && matches!(told, Told::Live | Told::NotLive) {
@@ -330,7 +333,7 @@ impl Driver {
                         hear(Stream(number), live(lamp, saved));
                     }
                 };
-                match tie.map(|it| self.followed.ties[it].add(number, saved)) {
+                match tie.map(|it| self.followed.ties[it].add(number, saved, is_constant)) {
                     Some(whole) => whole.into_iter().flatten().for_each(take),
                     None => take((number, saved)),
                 }
@@ -392,14 +395,14 @@ impl Driver {
     }
 }
 
-const GIVEN_OUT: &str = "this driver gave the stream out";
+pub(crate) const GIVEN_OUT: &str = "this driver gave the stream out";
 
 /// The same on every host that runs this build. Any other at worst makes a lamp blink.
 fn hash(value: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
 }
 
-fn parts(entry: &mut Entry<Listener>) -> (&mut Listener, &Signal) {
+pub(crate) fn parts(entry: &mut Entry<Listener>) -> (&mut Listener, &Signal) {
     (entry.state.as_mut().expect(GIVEN_OUT), &entry.signal)
 }
 

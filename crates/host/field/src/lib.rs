@@ -71,6 +71,8 @@ pub enum Error {
     Owned(String),
     #[error("controller `{0}` has no room for another driver of its inputs")]
     Crowded(String),
+    #[error("`{}` and `{}` do not keep step, so after a stall they might never have a young tick in common", .0[0], .0[1])]
+    Adrift([String; 2]),
     /// Only among a driver's [notices](Driver::take_notices).
     #[error("the controllers on this machine no longer have `{0}`, or it has another kind of type")]
     Changed(String),

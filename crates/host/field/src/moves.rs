@@ -101,7 +101,8 @@ impl Prospect {
         for port in next.ports {
             let inputs = port.inputs.iter().filter(|&&at| is_new[at]).map(|at| first_input + at);
             let (inputs, path) = (Vec::from_iter(inputs), port.path.with_extension("ahead"));
-            let port = Port { inputs, path, streams: Vec::new(), is_paired: false, ..port };
+            let (streams, steps) = Default::default();
+            let port = Port { inputs, path, streams, steps, is_paired: false, ..port };
             if !port.inputs.is_empty() {
                 cells::Observer::open(&port.path, &port.shape().layout())
                     .map_err(io::Error::other)?;

@@ -1,5 +1,7 @@
 //! Streams that are shown together, and so must be of one tick. Each is saved when it is ready.
 
+use crate::lamps::{GIVEN_OUT, parts};
+use crate::{Driver, Error, Stream, since_boot};
 use protocol::field::Saved;
 use std::collections::VecDeque;
 
@@ -19,8 +21,42 @@ struct Part {
     runs: VecDeque<(u64, Saved)>,
 }
 
+impl Driver {
+    /// For the parts of one lamp. A tick of any of these streams is then taken in only with that tick of
+    /// all the others, and is as old as the oldest. Streams
+    /// that could drift apart for good are refused.
+    pub fn tie(&mut self, streams: &[Stream]) -> Result<(), Error> {
+        let paces = streams.iter().filter_map(|&Stream(number)| {
+            let &(port, place) = self.streams.entries[number].places.first()?;
+            let port = self.host.port(port);
+            Some((self.streams.name(number), &port.controller, port.steps[place]))
+        });
+        let paces = Vec::from_iter(paces);
+        if let Some((one, controller, step)) = paces.iter().max_by_key(|it| it.2.is_some())
+            && let Some((other, ..)) =
+                paces.iter().find(|it| it.1 != *controller || it.2.is_some() && it.2 != *step)
+        {
+            return Err(Error::Adrift([other, one].map(|it| it.to_string())));
+        }
+        for &Stream(number) in streams {
+            parts(&mut self.streams.entries[number]).0.tie = Some(self.followed.ties.len());
+        }
+        self.followed.ties.push(Tie::new(streams.iter().map(|it| it.0)));
+        Ok(())
+    }
+
+    /// Whether it is not live although a stream of its tie has a young value.
+    pub fn is_held_by_tie(&self, Stream(number): Stream) -> bool {
+        let listener = self.streams.entries[number].state.as_ref().expect(GIVEN_OUT);
+        let (lamp, now) = (&listener.lamp, since_boot());
+        let is_young = |it: Saved| it.born.is_some_and(|born| now < born + lamp.max_age());
+        lamp.value(now).is_none()
+            && listener.tie.is_some_and(|it| self.followed.ties[it].latest().any(is_young))
+    }
+}
+
 impl Tie {
-    pub fn new(streams: impl Iterator<Item = usize>) -> Self {
+    fn new(streams: impl Iterator<Item = usize>) -> Self {
         let parts = streams.map(|stream| Part { stream, runs: VecDeque::new() }).collect();
         Self { parts, given: None }
     }
@@ -30,15 +66,22 @@ impl Tie {
     }
 
     /// The latest of each stream that has any.
-    pub fn latest(&self) -> impl Iterator<Item = Saved> {
+    fn latest(&self) -> impl Iterator<Item = Saved> {
         self.parts.iter().filter_map(|it| Some(it.runs.back()?.1))
     }
 
     /// Takes one stream's value. If that completes a tick, gives them all, as old as the oldest. A value
-    /// is as young as the last tick that still had it, so a constant may be any way ahead.
-    pub fn add(&mut self, stream: usize, saved: Saved) -> Option<Vec<(usize, Saved)>> {
+    /// is as young as the last tick that still had it. A constant's stands for all earlier ticks, so it
+    /// may be any way ahead.
+    pub fn add(
+        &mut self,
+        stream: usize,
+        saved: Saved,
+        is_constant: bool,
+    ) -> Option<Vec<(usize, Saved)>> {
         let runs = &mut self.parts.iter_mut().find(|it| it.stream == stream)?.runs;
         match runs.back_mut() {
+            _ if is_constant => *runs = [(0, saved)].into(),
             Some((_, last)) if saved.tick + REPEATED < last.tick => {
                 *runs = [(saved.tick, saved)].into()
             }
@@ -73,16 +116,24 @@ mod tests {
     }
 
     #[test]
+    fn a_constant_stands_for_the_ticks_from_before_it_was_first_seen() {
+        let mut tie = Tie::new(0..2);
+        assert_eq!(tie.add(0, saved(9_000, 1, 500), true), None);
+        let whole = vec![(0, saved(4, 1, 480)), (1, saved(4, 7, 480))];
+        assert_eq!(tie.add(1, saved(4, 7, 480), false), Some(whole));
+    }
+
+    #[test]
     fn a_stream_that_is_ahead_gives_the_value_of_the_common_tick_and_ages_only_once_it_has_changed()
     {
         let mut tie = Tie::new(0..2);
         for tick in 0..1_000 {
-            assert_eq!(tie.add(0, saved(tick, u64::from(tick >= 5), 20 * tick)), None);
+            assert_eq!(tie.add(0, saved(tick, u64::from(tick >= 5), 20 * tick), false), None);
         }
         let whole =
             |tick, bits, born| Some(vec![(0, saved(tick, bits, born)), (1, saved(tick, 7, born))]);
-        assert_eq!(tie.add(1, saved(4, 7, 19_000)), whole(4, 0, 80));
-        assert_eq!(tie.add(1, saved(5, 7, 19_020)), whole(5, 1, 19_020));
-        assert_eq!(tie.add(1, saved(4, 7, 19_000)), None);
+        assert_eq!(tie.add(1, saved(4, 7, 19_000), false), whole(4, 0, 80));
+        assert_eq!(tie.add(1, saved(5, 7, 19_020), false), whole(5, 1, 19_020));
+        assert_eq!(tie.add(1, saved(4, 7, 19_000), false), None);
     }
 }

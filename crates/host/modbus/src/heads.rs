@@ -33,6 +33,8 @@ impl Setting {
 #[derive(Default)]
 pub struct Head {
     pub points: Vec<At>,
+    /// Whether they may take several writes.
+    pub is_split: bool,
     /// The value that it is to show, and the epoch for which.
     pub aim: Option<(u64, u64)>,
     /// When that value is too old, unless it is the safe one.

@@ -7,7 +7,7 @@ use crate::map::{Limits, Row};
 use crate::requests::{self, Point, Span, record};
 use crate::troubles::Troubles;
 use field::{Driver, Output, Stream, since_boot};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ use std::time::Duration;
 const HYSTERESIS: Duration = Duration::from_millis(40);
 /// A stream that is live for this long, and never has the time in hand, is reported.
 const UNSHOWN: Duration = Duration::from_secs(1);
+/// A margin that no value has.
+const FOR_EVER: Duration = Duration::from_secs(1 << 40);
 
 pub struct Lamps {
     pub driver: Driver,
@@ -70,7 +72,7 @@ impl Lamps {
         let mut streams = BTreeMap::<_, Vec<_>>::new();
         for (request, points) in self.requests.iter().enumerate() {
             let fields = points.chunk_by(|a, b| record(&a.name) == record(&b.name));
-            fields.for_each(|fields| layout.add_request(fields));
+            fields.for_each(|fields| layout.add_write(fields));
             for (at, point) in points.iter().enumerate() {
                 let stream = self.driver.listen(&point.name).expect("it is followed already");
                 streams.entry(stream).or_default().push(((request, at), point));
@@ -83,13 +85,17 @@ impl Lamps {
             let first = self.groups.last().map_or(0, |it| it.end);
             self.groups.push(first..first + group.len());
             if group.len() > 1 {
-                self.driver.tie(&Vec::from_iter(group.iter().map(|it| it.0)));
+                let fields = Vec::from_iter(group.iter().map(|it| it.0));
+                let remedy = "compute them on one controller from a signal that they share, or make \
+                              them variables of their own";
+                let refuse = |cause| (group[0].1[0].1.line, format!("{cause}: {remedy}"));
+                self.driver.tie(&fields).map_err(refuse)?;
             }
         }
         for (stream, points) in streams {
             let (signal, first) = (self.driver.stream_signal(stream), self.heads.len());
-            let heads = layout.add_output(signal, &points)?;
-            self.heads.extend(heads.into_iter().map(|points| Head { points, ..Head::default() }));
+            let is_sole = self.driver.is_sole(stream);
+            self.heads.extend(layout.add_output(signal, &points, &self.requests, is_sole)?);
             let (heads, safe) = (first..self.heads.len(), signal.safe.expect("`add` has seen it"));
             self.lamps.push(Lamp { stream, heads, safe, due: None, kept_up: since_boot() });
         }
@@ -131,9 +137,8 @@ impl Lamps {
     /// For a time without writes, in which a watchdog may have turned a coil on. That matters only
     /// to heads whose coils take several requests. Returns whether there are any.
     pub fn doubt(&mut self, is_meant: impl Fn(u8) -> bool) -> bool {
-        let is_split = |head: &&Head| head.points.iter().any(|it| it.0 != head.points[0].0);
         let mut has_any = false;
-        for &(request, at) in self.heads.iter().filter(is_split).flat_map(|it| &it.points) {
+        for &(request, at) in self.heads.iter().filter(|it| it.is_split).flat_map(|it| &it.points) {
             let point = &mut self.requests[request][at];
             has_any |= point.state.shown.take_if(|_| is_meant(point.place.unit)).is_some();
         }
@@ -157,80 +162,115 @@ impl Lamps {
         margin: Duration,
         troubles: &mut Troubles,
     ) -> bool {
-        let (now, mut is_too_slow) = (since_boot(), false);
-        let heads =
-            &self.heads[self.lamps[group.start].heads.start..self.lamps[group.end - 1].heads.end];
-        let is_lit = heads.iter().any(|head| head.lit_until.is_some() && !head.has_failed);
+        let heads = self.lamps[group.start].heads.start..self.lamps[group.end - 1].heads.end;
+        let is_lit = self.heads[heads].iter().any(|it| it.lit_until.is_some() && !it.has_failed);
         let margin = if is_lit { margin } else { margin + HYSTERESIS };
-        let live = Vec::from_iter(group.clone().map(|lamp| self.live_bits(lamp, margin, troubles)));
-        let lamps = &mut self.lamps[group];
-        let values = live.into_iter().collect::<Option<Vec<_>>>();
+        let streams = Vec::from_iter(self.lamps[group.clone()].iter().map(|it| it.stream));
+        let is_contested = self.is_contested(&self.lamps[group.start]);
+        let due = self.driver.due_together(&streams, if is_contested { FOR_EVER } else { margin });
+        for (field, lamp) in self.lamps[group.clone()].iter_mut().enumerate() {
+            lamp.due = due.as_ref().map(|it| it[field]);
+        }
+        let live = Vec::from_iter(group.clone().map(|lamp| self.live_bits(lamp, troubles)));
+        let lamps = &self.lamps[group.clone()];
         let is_unsafe =
             |values: &Vec<u64>| lamps.iter().zip(values).any(|(it, &bits)| it.safe != bits);
-        let values = values.filter(is_unsafe);
-        for (field, lamp) in lamps.iter_mut().enumerate() {
-            let (signal, latest) =
-                (self.driver.stream_signal(lamp.stream), self.driver.output(lamp.stream));
-            let trace::Column { name, kind } = &signal.column;
-            let heads = &mut self.heads[lamp.heads.clone()];
-            let Some(due) = lamp.due else {
-                for head in heads {
-                    set(&mut self.requests, head, None, kind, true);
-                    (head.aim, head.lit_until) = (None, head.lit_until.and(until(latest)));
+        let values = live.into_iter().collect::<Option<Vec<_>>>().filter(is_unsafe);
+        let written = self.aim(group.clone(), values, since_boot() + margin);
+        let mut is_too_slow = false;
+        for lamp in group {
+            let Lamp { stream, ref heads, .. } = self.lamps[lamp];
+            let kind = &self.driver.stream_signal(stream).column.kind;
+            for head in &self.heads[heads.clone()] {
+                // A record's fields are written together, also those that the device has already.
+                let is_written = head.points.iter().any(|it| written.contains(&it.0));
+                let bits = head.aim.filter(|_| is_written).map(|(bits, _)| bits);
+                for &(request, at) in &head.points {
+                    let Point { coding, state, .. } = &mut self.requests[request][at];
+                    state.wanted = bits.and_then(|bits| coding.encode(bits, kind));
+                    state.shown = state.shown.filter(|_| bits.is_some());
                 }
-                lamp.kept_up = now;
-                continue;
-            };
-            let tenure = self.driver.tenure(lamp.stream);
-            for head in heads {
-                let lit = values.as_ref().filter(|_| !head.has_run_out(now + margin));
-                let bits = lit.map_or(lamp.safe, |values| values[field]);
-                let last = head.aim.replace((bits, tenure.epoch));
-                head.aim_until = lit.and(until(due));
-                head.is_done &= last == head.aim;
-                // The other host may be writing it now, or may have done so between two epochs.
-                let is_left = head.is_done && (!tenure.repeats || self.is_ending);
-                let is_new = last.is_none_or(|(_, epoch)| epoch != tenure.epoch);
-                set(
-                    &mut self.requests,
-                    head,
-                    Some(bits).filter(|_| !is_left),
-                    kind,
-                    is_left || is_new,
-                );
             }
-            let is_held = self.driver.is_held_by_tie(lamp.stream);
-            if due.bits() == latest.bits() && !is_held {
-                lamp.kept_up = now;
-            } else if now > lamp.kept_up + UNSHOWN && is_held {
-                let what = format!("`{}` is held at its safe value", record(name).unwrap_or(name));
-                let detail = "its fields have no young tick in common; one that does not keep step with the \
-                              others must be a variable of its own";
-                troubles.note(None, &what, detail);
-            } else if now > lamp.kept_up + UNSHOWN {
-                let detail = format!(
-                    "`{name}` is held at its safe value, since it takes {} ms to be sure of \
-                     replacing one, which --max-age-ms does not leave",
-                    margin.as_millis()
-                );
-                troubles.note(None, "too slow for its outputs", &detail);
-                is_too_slow = true;
-            }
+            is_too_slow |= self.tell_if_held(lamp, margin, troubles);
         }
         is_too_slow
     }
 
-    /// Asks what is due on a lamp, and gives that if it is a live value that the map can express.
-    fn live_bits(&mut self, lamp: usize, margin: Duration, troubles: &mut Troubles) -> Option<u64> {
+    /// Gives each of a group's heads its aim, which must last until `time`. Returns the requests
+    /// in which any is to be written.
+    fn aim(
+        &mut self,
+        group: Range<usize>,
+        values: Option<Vec<u64>>,
+        time: Duration,
+    ) -> BTreeSet<usize> {
+        let mut written = BTreeSet::new();
+        for (field, lamp) in self.lamps[group].iter().enumerate() {
+            let (latest, tenure) =
+                (self.driver.output(lamp.stream), self.driver.tenure(lamp.stream));
+            for head in &mut self.heads[lamp.heads.clone()] {
+                let Some(due) = lamp.due else {
+                    (head.aim, head.lit_until) = (None, head.lit_until.and(until(latest)));
+                    continue;
+                };
+                let lit = values.as_ref().filter(|_| !head.has_run_out(time));
+                let last = head.aim.replace((lit.map_or(lamp.safe, |it| it[field]), tenure.epoch));
+                head.aim_until = lit.and(until(due));
+                head.is_done &= last == head.aim;
+                // The other host may have written it between two epochs, or may be doing so now.
+                if last.is_none_or(|(_, epoch)| epoch != tenure.epoch) {
+                    head.points
+                        .iter()
+                        .for_each(|&(it, at)| self.requests[it][at].state.shown = None);
+                }
+                if !head.is_done || tenure.repeats && !self.is_ending {
+                    written.extend(head.points.iter().map(|it| it.0));
+                }
+            }
+        }
+        written
+    }
+
+    /// Returns whether it has long been held at its safe value for lack of time.
+    fn tell_if_held(&mut self, lamp: usize, margin: Duration, troubles: &mut Troubles) -> bool {
+        let is_contested = self.is_contested(&self.lamps[lamp]);
+        let (now, lamp) = (since_boot(), &mut self.lamps[lamp]);
+        let name = &self.driver.stream_signal(lamp.stream).column.name;
+        let (latest, is_tied) =
+            (self.driver.output(lamp.stream), self.driver.is_held_by_tie(lamp.stream));
+        if lamp.due.is_none_or(|due| due.bits() == latest.bits() && !is_tied) {
+            lamp.kept_up = now;
+        }
+        if now <= lamp.kept_up + UNSHOWN {
+            return false;
+        }
+        let what = format!("`{}` is held at its safe value", record(name).unwrap_or(name));
+        if is_tied {
+            troubles.note(None, &what, "its fields have no young tick in common");
+        } else if is_contested {
+            troubles.note(None, &what, "its coils take several writes, and it now has a standby");
+        } else {
+            let detail = format!(
+                "{what}, since it takes {} ms to be sure of replacing one, which --max-age-ms does not leave",
+                margin.as_millis()
+            );
+            troubles.note(None, "too slow for its outputs", &detail);
+        }
+        !is_tied && !is_contested
+    }
+
+    /// Whether it has a split head that another host's gateway may write too. Only a change leads to that.
+    fn is_contested(&self, lamp: &Lamp) -> bool {
+        !self.driver.is_sole(lamp.stream)
+            && self.heads[lamp.heads.clone()].iter().any(|it| it.is_split)
+    }
+
+    /// What is due on a lamp, if that is a live value that the map can express.
+    fn live_bits(&mut self, lamp: usize, troubles: &mut Troubles) -> Option<u64> {
         let lamp = &mut self.lamps[lamp];
-        lamp.due = self.driver.due(lamp.stream, margin);
         let signal = self.driver.stream_signal(lamp.stream);
         let trace::Column { name, kind } = &signal.column;
-        let Some(due) = lamp.due else {
-            // The device has it already, or it is the other host's.
-            let latest = self.driver.output(lamp.stream);
-            return until(latest).and(latest.bits());
-        };
+        let due = lamp.due?;
         let fits = |bits: &u64| {
             let mut points = self.heads[lamp.heads.clone()].iter().flat_map(|it| &it.points);
             points.all(|&(it, at)| self.requests[it][at].coding.encode(*bits, kind).is_some())
@@ -270,20 +310,6 @@ impl Lamps {
             }
         }
         Ok(())
-    }
-}
-
-fn set(
-    requests: &mut [Vec<Point<Setting>>],
-    head: &Head,
-    bits: Option<u64>,
-    kind: &trace::Kind,
-    forgets: bool,
-) {
-    for &(request, at) in &head.points {
-        let Point { coding, state, .. } = &mut requests[request][at];
-        state.wanted = bits.and_then(|bits| coding.encode(bits, kind));
-        state.shown = state.shown.filter(|_| !forgets);
     }
 }
 

@@ -2,9 +2,10 @@
 //!
 //! A head whose coils take several writes goes through the states between: the old value's coils go
 //! off one by one, and then the new one's go on. None of those states may be another unsafe value.
+//! Only its own gateway keeps to that order, and no field of a record may wait for it.
 
 use crate::coding::Coding;
-use crate::heads::At;
+use crate::heads::{At, Head};
 use crate::map::Table;
 use crate::requests::{Point, record};
 use field::catalogue::Signal;
@@ -25,6 +26,8 @@ const NEIGHBOURS: &str =
 pub struct Layout {
     outputs: BTreeMap<String, Parts<Vec<u64>>>,
     records: BTreeMap<String, Parts<String>>,
+    /// The same for its coils, each of which has only a part of a field.
+    record_coils: BTreeMap<String, Parts<(String, Vec<u64>)>>,
 }
 
 /// Each part has a line of the map.
@@ -59,16 +62,30 @@ impl Layout {
         }
     }
 
+    /// For points that are always written by one request, and are of one record if of any.
+    pub fn add_write<T>(&mut self, points: &[Point<T>]) {
+        self.add_request(points);
+        let Point { name, line, place, .. } = &points[0];
+        if let Some(record) = record(name).filter(|_| place.table == Table::Coil) {
+            let coils = points.iter().map(|it| (it.name.clone(), it.coding.on_values())).collect();
+            self.record_coils.entry(record.into()).or_default().0.push((*line, coils));
+        }
+    }
+
     /// Parts an output's points on one device into heads. Its coils are one head, unless one unit
-    /// has a coil of each kind, and the other units only repeat those.
+    /// has a coil of each kind, and the other units only repeat those. Coils that are all alike
+    /// repeat each other. `is_sole` says that no other gateway takes turns with this one.
     pub fn add_output<T>(
         &mut self,
         signal: &Signal,
         points: &[(At, &Point<T>)],
-    ) -> Result<Vec<Vec<At>>, Fault> {
+        requests: &[Vec<Point<T>>],
+        is_sole: bool,
+    ) -> Result<Vec<Head>, Fault> {
+        let alone = |&(at, _): &(At, _)| Head { points: vec![at], ..Head::default() };
         let (coils, registers): (Vec<_>, Vec<_>) =
             points.iter().copied().partition(|(_, point)| point.place.table == Table::Coil);
-        let mut heads = Vec::from_iter(registers.iter().map(|&(at, _)| vec![at]));
+        let mut heads = Vec::from_iter(registers.iter().map(alone));
         if coils.is_empty() {
             return Ok(heads);
         }
@@ -80,11 +97,19 @@ impl Layout {
         let units = Vec::from_iter(coils.chunk_by(|a, b| a.1.place.unit == b.1.place.unit));
         let is_one = Parts(units.iter().map(|unit| part(unit)).collect()).split().is_some();
         for head in if is_one { vec![&coils[..]] } else { units } {
-            // A request leaves out any lamp that is the other host's, even between two of these.
-            if !head.is_sorted_by(|((request, at), _), (next, _)| *next == (*request, at + 1)) {
-                check_steps(signal, head)?;
+            if part(head).1.len() == 1 {
+                heads.extend(head.iter().map(alone));
+                continue;
             }
-            heads.push(head.iter().map(|&(at, _)| at).collect());
+            let is_split = !share_each_write(requests, head[0].0, head[head.len() - 1].0);
+            if is_split {
+                check_steps(signal, head, is_sole)?;
+            }
+            heads.push(Head {
+                points: head.iter().map(|it| it.0).collect(),
+                is_split,
+                ..Head::default()
+            });
         }
         Ok(heads)
     }
@@ -101,8 +126,10 @@ impl Layout {
                 return Err((line, cause));
             }
         }
-        for (name, parts) in &self.records {
-            if let Some([line, other]) = parts.split() {
+        let fields = self.records.iter().map(|(name, parts)| (name, parts.split()));
+        let coils = self.record_coils.iter().map(|(name, parts)| (name, parts.split()));
+        for (name, lines) in fields.chain(coils) {
+            if let Some([line, other]) = lines {
                 let cause = format!(
                     "the record `{name}` takes another request for line {other}, so it could be \
                      torn: put its fields {NEIGHBOURS}, or make them variables of their own"
@@ -112,6 +139,19 @@ impl Layout {
         }
         Ok(())
     }
+}
+
+/// A request leaves out any lamp that is the other host's, even between two coils of a head.
+fn share_each_write<T>(
+    requests: &[Vec<Point<T>>],
+    (request, first): At,
+    (other, last): At,
+) -> bool {
+    let lamp = |at: usize| {
+        let name = &requests[request][at].name;
+        record(name).unwrap_or(name)
+    };
+    request == other && (first..=last).all(|at| lamp(at) == lamp(first))
 }
 
 /// Refuses coils that are all off for several constructors, none of which is the safe one. With a
@@ -138,8 +178,19 @@ fn check_unnamed<T>(signal: &Signal, points: &[(At, &Point<T>)]) -> Result<(), F
 }
 
 /// For a head whose coils take several writes.
-fn check_steps<T>(signal: &Signal, coils: &[(At, &Point<T>)]) -> Result<(), Fault> {
-    let trace::Column { name, kind } = &signal.column;
+fn check_steps<T>(signal: &Signal, coils: &[(At, &Point<T>)], is_sole: bool) -> Result<(), Fault> {
+    let (trace::Column { name, kind }, line) = (&signal.column, coils[coils.len() - 1].1.line);
+    let risk = match record(name) {
+        Some(record) => Some(format!("so the record `{record}` could be torn")),
+        None if is_sole => None,
+        None => Some("and the other host's gateway could light a second coil between two".into()),
+    };
+    if let Some(risk) = risk {
+        return Err((
+            line,
+            format!("`{name}` takes several writes, {risk}: put its coils {NEIGHBOURS}"),
+        ));
+    }
     let on_values = Vec::from_iter(coils.iter().map(|(_, coil)| coil.coding.on_values()));
     let lit = |value: Option<u64>| {
         let is_on = |&coil: &usize| value.is_some_and(|bits| on_values[coil].contains(&bits));
@@ -162,7 +213,7 @@ fn check_steps<T>(signal: &Signal, coils: &[(At, &Point<T>)]) -> Result<(), Faul
                 "`{name}` takes several writes, and could show {value} between two: put its coils \
                  {NEIGHBOURS}, or give each value a coil of its own"
             );
-            Err((coils[coils.len() - 1].1.line, cause))
+            Err((line, cause))
         }
         _ => Ok(()),
     }

@@ -4,7 +4,7 @@
 
 use crate::error::{At, Error};
 use crate::share::Job;
-use crate::{HostBundle, InputMode};
+use crate::{HostBundle, InputMode, steps};
 use field::catalogue::{self, Catalogue, Signal};
 use field::owners;
 use protocol::field::{Declared, FieldImage, Shape, feeder_lease};
@@ -168,6 +168,7 @@ impl HostBundle {
                 streams: saved
                     .map(|(it, column)| streams.position(it.output, column, field))
                     .collect(),
+                steps: steps::of_streams(&image.program, |input| &columns[&input].name),
             };
             cells::Observer::open(&port.path, &port.shape().layout())
                 .map_err(std::io::Error::other)

@@ -32,6 +32,7 @@ pub mod released;
 mod settings;
 pub mod share;
 pub mod starts;
+mod steps;
 pub mod stopped;
 pub mod stored;
 mod witness;

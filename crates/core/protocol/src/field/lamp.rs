@@ -100,8 +100,13 @@ impl Lamp {
     }
 
     /// For a new start of the controllers. Another run counts its ticks afresh, and the present
-    /// value lasts its time, so that a quick change of model puts out no lamp.
+    /// value lasts its time, so that a quick change of model puts out no lamp. A higher limit gives it
+    /// no more, since it may have fallen already.
     pub fn restart(&mut self, max_age: Duration, is_same_run: bool) {
+        if let Some(good) = &mut self.good {
+            good.born =
+                good.born.and_then(|it| it.checked_sub(max_age.saturating_sub(self.max_age)));
+        }
         self.max_age = max_age;
         if !is_same_run {
             (self.next_tick, self.epoch) = (0, 0);
@@ -246,6 +251,13 @@ mod tests {
         assert_eq!(lamp.value(ms(1_499)).map(|it| it.tick), Some(7));
         assert_eq!(lamp.value(ms(1_500)), None);
         assert!(lamp.accept(saved(0, Some(1_490)), ms(1_510)));
+    }
+
+    #[test]
+    fn a_higher_limit_gives_no_more_time_to_the_value_that_it_has() {
+        let mut lamp = green_lamp();
+        lamp.restart(ms(1_200), true);
+        assert!(lamp.value(ms(1_499)).is_some() && lamp.value(ms(1_500)).is_none());
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Lamps and records that take several addresses are never seen in parts.
 
+use super::pairs::Pair;
 use super::*;
 use crate::Field;
 
@@ -89,46 +90,35 @@ fn a_coil_goes_on_only_once_the_device_has_said_that_the_others_are_off() {
     }
 }
 
+const APART: &str = "signal,table,address,on\naspect,coil,0,Red\naspect,coil,8,Green";
+
 #[test]
-fn a_record_shows_one_tick_although_one_field_waits_for_a_neighbour() {
-    let site = Sandbox::new();
-    site.write(
-        "model.lus",
-        "type Head = struct { red: bool; green: bool };
-         node main(track, next: bool) returns (head: Head); var is_free: bool;
-         let is_free = not next; head = Head { red = track; green = not track and is_free }; tel",
-    );
-    site.write("placement.csv", "signal,controller\ntrack,hut\nhead,hut\nnext,far\nis_free,far\n");
-    site.write("safe.csv", "signal,value\nhead.red,true\nhead.green,false\n");
-    let _run = site.spawn(&format!("{RUN} --safe safe.csv --field track --max-age-ms 2000"));
-    let (device, address) = device(Limits::default());
-    let map = "signal,table,address\ntrack,discrete,0\nhead.red,coil,0\nhead.green,coil,1";
-    let _gateway = gateway(&site, address, map);
-    for is_stalled in [false, false, true] {
-        device.set(Table::Discrete.at(0), &[0]);
-        await_words(&device, RED, &[0, 1]);
-        device.set(Table::Discrete.at(0), &[1]);
-        if is_stalled {
-            site.signal("far", Signal::STOP);
-        }
-        await_words(&device, RED, &[1, 0]);
+fn two_gateways_may_not_take_turns_at_a_head_that_takes_several_writes() {
+    let pair = Pair::new(Limits::default());
+    let single = APART.replace(",8,Green", ",1,Green,single").replace(",on", ",on,writes");
+    for (side, map) in [(0, APART), (1, APART), (0, &single)] {
+        pair.gateway_of(side, map)
+            .expect(2, ".csv:3: `aspect` takes several writes, and the other");
     }
-    for write in take_writes(&device) {
-        assert!(matches!(write.words[..], [0, 1] | [1, 0]), "{write:?}");
-    }
+    let repeated = pair.gateway_of(0, &APART.replace("Red", "Green"));
+    await_words(&pair.device, Table::Coil.at(8), &[1]);
+    drop(repeated);
+    let _for_both = gateway(&pair.site, pair.ports[0], APART);
+    await_words(&pair.device, RED, &[0]);
 }
 
 #[test]
-fn a_record_whose_fields_have_no_young_tick_in_common_is_safe_and_named() {
-    let model = "type Head = struct { green: bool; flash: bool };
-        node main(clear: bool) returns (head: Head); var flash: bool;
-        let flash = false -> not pre flash; head = Head { green = clear; flash = flash }; tel";
-    let (site, _run) = hut(model, "clear flash head", "head,false", "--field clear");
+fn such_a_head_is_held_safe_once_a_change_has_given_it_a_standby() {
+    let model = "type Aspect = enum { Red, Green };
+        node main() returns (aspect: Aspect); let aspect = Green; tel";
+    let (site, _run) = hut(model, "aspect", "aspect,Red", "--max-age-ms 2000");
     let (device, address) = device(Limits::default());
-    let gateway =
-        gateway(&site, address, "signal,table,address\nhead.green,coil,0\nhead.flash,coil,1");
-    await_told(&gateway, "`head` is held at its safe value");
-    assert!(take_writes(&device).iter().all(|it| it.words == [0, 0]));
+    let map = write_map(&site, address, APART);
+    let gateway = site.spawn(&format!("modbus --dir run --map {map} --instance home"));
+    await_words(&device, Table::Coil.at(8), &[1]);
+    site.ok("change model.lus --placement placement.csv --dir run --standby --yes");
+    await_told(&gateway, "`aspect` is held at its safe value: its coils take several writes");
+    await_words(&device, RED, &[1, 0, 0, 0, 0, 0, 0, 0, 0]);
 }
 
 #[test]

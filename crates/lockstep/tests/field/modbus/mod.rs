@@ -8,6 +8,7 @@ mod known_issues;
 mod maps;
 mod pairs;
 mod random;
+mod records;
 mod timing;
 mod units;
 

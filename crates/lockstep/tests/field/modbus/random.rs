@@ -37,12 +37,13 @@ struct Station {
     tracks: [Unit; LAMPS],
     /// The one unit that misbehaves, and with what share of its requests.
     ailing: Arc<Mutex<Option<(Unit, f64)>>>,
-    gateways: [Option<Background>; 2],
+    /// One for each instance, or else one for both. Only that one may have heads that take several writes.
+    gateways: Vec<Option<Background>>,
     _run: Background,
 }
 
 impl Station {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, sides: usize) -> Self {
         let lamps = (0..LAMPS).map(|n| format!("if track[{n}] then Red else wanted[{n}]"));
         let model = format!(
             "type Aspect = enum {{ Red, Yellow, Green }};
@@ -54,9 +55,10 @@ impl Station {
         let (site, run) = hut(&model, "track wanted aspect", "track,true\naspect,Red", &options);
         let (mut random, ailing) = (SmallRng::seed_from_u64(seed), Arc::default());
         let devices = [0, 1].map(|number| misbehaving(number, random.random(), &ailing));
-        let (tracks, heads) = draw_heads(&mut random);
+        let (tracks, heads) = draw_heads(&mut random, sides == 1);
         let writes = [0, 1].map(|_| *["single", "multiple"].choose(&mut random).unwrap());
-        for side in 0..2 {
+        let writes = writes.map(|it| if sides == 1 { it } else { "multiple" });
+        for side in 0..sides {
             let at = devices.each_ref().map(|device| device.listen(0).unwrap());
             let row = |signal: String, (device, unit): Unit, place: String| {
                 format!("\n{signal},{},{unit},{},{place}", at[device], writes[device])
@@ -76,12 +78,15 @@ impl Station {
             }
             site.write(&format!("{side}.csv"), &map);
         }
-        Self { site, random, devices, heads, tracks, ailing, gateways: [None, None], _run: run }
+        let gateways = (0..sides).map(|_| None).collect();
+        Self { site, random, devices, heads, tracks, ailing, gateways, _run: run }
     }
 
     fn start_gateways(&mut self) {
-        for (side, instance) in ["home", "standby"].into_iter().enumerate() {
-            let command = format!("modbus --dir run --map {side}.csv --instance {instance}");
+        let scopes =
+            [&[""][..], &["--instance home", "--instance standby"]][self.gateways.len() - 1];
+        for (side, scope) in scopes.iter().enumerate() {
+            let command = format!("modbus --dir run --map {side}.csv {scope}");
             self.gateways[side].get_or_insert_with(|| self.site.spawn(&command));
         }
     }
@@ -105,8 +110,7 @@ impl Station {
                         *written =
                             write.word(*coil).map_or(*written, |word| (word, write.connection));
                     }
-                    // Two connections may overlap, at a handover or after a reset.
-                    let lit = written.iter().filter(|it| **it == (1, write.connection));
+                    let lit = written.iter().filter(|it| it.0 == 1);
                     assert!(lit.count() <= 1, "lamp {lamp} shows two aspects after {write:?}");
                     let is_safe = written[1].0 + written[2].0 == 0;
                     assert!(
@@ -156,20 +160,23 @@ impl Station {
     }
 
     fn end_gateways(&mut self) {
-        let mut gateways = self.gateways.each_mut().map(|it| it.take().unwrap());
+        let mut gateways = Vec::from_iter(self.gateways.iter_mut().map(|it| it.take().unwrap()));
         gateways.iter().for_each(|gateway| signal(gateway.pid(), Signal::TERM));
         gateways.iter_mut().for_each(|gateway| assert!(matches!(gateway.exit_code(), Some(0 | 1))));
         self.await_shown(Duration::MAX, |_, _| Some(0));
     }
 }
 
-/// Every lamp has a head, and some a repeater. Their coils are together, or mixed with others.
-fn draw_heads(random: &mut SmallRng) -> ([Unit; LAMPS], Vec<Head>) {
+/// Every lamp has a head, and some a repeater. Their coils are together, or if they `may_mix`, mixed with others.
+fn draw_heads(random: &mut SmallRng, may_mix: bool) -> ([Unit; LAMPS], Vec<Head>) {
     let mut heads = Vec::new();
     let mut free = UNITS.map(|_| Vec::from_iter(0..3 * LAMPS as u16));
     free.iter_mut().for_each(|free| {
         if random.random() {
             free.shuffle(random)
+        }
+        if !may_mix {
+            free.sort_by_key(|address| address / 3);
         }
     });
     let tracks = std::array::from_fn(|lamp| {
@@ -203,8 +210,8 @@ fn misbehaving(number: usize, seed: u64, ailing: &Arc<Mutex<Option<(Unit, f64)>>
     device
 }
 
-fn trial(seed: u64) {
-    let mut station = Station::new(seed);
+fn trial(seed: u64, sides: usize) {
+    let mut station = Station::new(seed, sides);
     let sensors = Field::start(&station.site, "");
     station.start_gateways();
     for step in 0..8 {
@@ -224,12 +231,21 @@ fn trial(seed: u64) {
     }
 }
 
-#[test]
-fn no_head_shows_two_aspects_or_stays_lit_and_no_sound_unit_suffers_for_another() {
+fn trials(sides: usize) {
     std::thread::scope(|scope| {
         for seed in 0..3 {
             let thread = std::thread::Builder::new().name(format!("seed {seed}"));
-            thread.spawn_scoped(scope, move || trial(seed)).unwrap();
+            thread.spawn_scoped(scope, move || trial(seed, sides)).unwrap();
         }
     });
+}
+
+#[test]
+fn no_head_shows_two_aspects_or_stays_lit_and_no_sound_unit_suffers_for_another() {
+    trials(1);
+}
+
+#[test]
+fn nor_with_a_gateway_on_each_host() {
+    trials(2);
 }
