@@ -10,12 +10,17 @@ The time runs from when the last write would usually have ended, since a pause m
 Forgetting at each silent reconnection was the tester's other lead. But some devices close after every answer, and no coil would ever go on. The time covers a watchdog that closes the connection.
 Turning the others off before every write of an "on" needs no clock, but doubles the round of writes that every margin rests on.
 
-Outside testing of the fix saw the fault twice in 580 pauses. The clock was read once for the check and again for the write, and a pause between the two went unseen. One reading now serves both; no test can aim at that spot.
+Outside testing of the fix saw the fault twice in 580 pauses. The clock was read once for the check and again for the write, and a pause between the two went unseen. One reading now serves both.
+
+That left a pause between the reading and the system call, and one during the silent reconnection, after which the same request was sent again. Either also let out a Green that was too old, on any head. No look at the
+clock can be the last step, so `cells::punctual` sets a timer that signals the sending thread at the deadline. Its handler empties the buffer that the call is about to read, and a thread that wakes runs it first.
+Closing the socket there would have cost a connection for each pause just *after* a send.
 
 ## Cost
 
-One more round of such heads' writes after a pause. A pause between the decision and the sending still lets one write through, and a watchdog of under 100 ms is not allowed for.
+One more round of such heads' writes after a pause. Two more system calls for each write of an unsafe value, and some `unsafe` code. A watchdog of under 100 ms is not allowed for, nor a pause of the whole machine inside the kernel's send.
 
 ## Test
 
-`no_coil_goes_on_beside_one_that_the_watchdog_has_lit`, in `crates/lockstep/tests/field/modbus/heads.rs`.
+`no_coil_goes_on_beside_one_that_the_watchdog_has_lit`, in `crates/lockstep/tests/field/modbus/heads.rs`, which no longer excuses the first write. The test in
+`crates/host/cells/src/punctual.rs` puts a pause at the very spot.

@@ -21,13 +21,18 @@ Showing the safe values whenever the ticks differ would need no memory, but the 
 Arrays are not tied. Their elements are usually the lamps of different blocks, and one stall would put out all of them.
 
 Outside testing of this fix found a record that stayed safe for good, in silence. A field that needs no input runs on through a stall and stays ahead, so its value of the common tick is always too old.
-A value now counts as young as the last tick that still had it, which mends constants. A flasher, a dropped field, or fields that lead on two hosts still hold the record at its safe value, and the
-gateway says so. Falling back to each field's latest value would tear the records whose fields do depend on each other.
+A value now counts as young as the last tick that still had it. That mended constants, but not a flasher, or fields that lead on two hosts.
+
+Those cannot be shown. The flasher's value of the common tick has left the cells before a new gateway starts, and a field with a sensor of its own is truly old there. Falling back to each field's latest value would
+tear the record, and making the planner hold fields together would stall streams that the model does not. So they are refused at the start. The catalogue says which of a controller's streams a chain of reads joins, since
+those give any lead back. It also marks constants, whose value stands for the ticks from before a gateway started.
+
+A change can still part a running gateway's fields, and two drivers can part an input record that an output copies. The record then has its safe values, and the gateway says so.
 
 ## Cost
 
-A record is as late as its slowest field. In the example, a stall of the neighbour now keeps the head green until that value is too old, as it would keep an enum.
+Some records that would have worked are refused: those whose fields come from separate inputs of one driver, or are joined only on other controllers. A record is as late as its slowest field. In the example, a stall of the neighbour now keeps the head green until that value is too old, as it would keep an enum.
 
 ## Test
 
-`a_record_shows_one_tick_although_one_field_waits_for_a_neighbour`, in `crates/lockstep/tests/field/modbus/heads.rs`.
+`crates/lockstep/tests/field/modbus/records.rs`.

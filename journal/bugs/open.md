@@ -4,7 +4,7 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 
 | Bug | What happens | Script |
 |---|---|---|
-| Q1, Q3 | Some tests on real processes can fail on a starved machine. Two Modbus tests pass on any of several tries. | no |
+| Q1, Q3 | Some tests on real processes can fail on a starved machine. | no |
 | Q4 | An hour with no standbys is untested. `chaos` injects no power cut, failed fsync or memory image, and may run out of memory on an hour's record. | no |
 
 ## Leads, each seen once or only read

@@ -16,9 +16,17 @@ The same testing found that one lost answer could now invent a train, which it h
 its first answer was not believed. Now a unit that has missed only once gets the turn in that very cycle, and a doubted read is repeated on the spot. Next come units whose lamps
 still have time, and only then the dead ones.
 
-Several units that fall silent in the same moment still cost 30 ms each, once, since nothing tells them from the sound ones before they are asked. Seven or more can invent a train, as
-`crates/lockstep/tests/field/modbus/known_issues.rs` shows. We weighed two more ways, and built neither. Reading the sound units again after each new silence helps only those that come early in
-the order. A shorter wait after several silences helps only where answers take 2 ms, and takes a sound unit for silent at any hiccup. Asking several at once would do, but many serial gateways take one request.
+## Many at once
+
+Units that fell silent in the same moment still cost 30 ms each, since nothing tells them from the sound ones before they are asked. Seven or more invented a train.
+
+Each new silence now halves the wait for the rest of that cycle, down to one and a half times that unit's own recent answers. We had turned a shorter wait down, since it takes a sound unit for silent at a hiccup. But such a
+unit's answer is still recognised when it comes, and raises its time. One time for the whole device would starve a slow unit beside one that often misses.
+
+A blip now silences all units in place of three or four, so turns go on within a cycle for as long as they are answered. The timer counts in milliseconds, so a device with over 32 units is refused.
+
+Reading the sound units again after each new silence helps only those that come early in the order. No wait helps if a serial gateway keeps its line for a dead unit: the sound one then cannot be read, and its substitute is a true break
+in the watch.
 
 ## A dropped input
 
@@ -30,9 +38,10 @@ its reading from before is not used.
 
 ## Cost
 
-A dropped input in the middle of a request parts that into two, until it is taken out of the map.
+A device that drops requests while it is busy may lose more scans to a hiccup of 30 to 80 ms. A dropped input in the middle of a request parts that into two, until it is taken out of the map.
 
 ## Tests
 
 `a_unit_that_is_off_from_the_start_costs_the_others_no_connection` and `an_input_that_a_change_has_dropped_may_read_anything_or_nothing` in
-`crates/lockstep/tests/field/modbus/units.rs`.
+`crates/lockstep/tests/field/modbus/units.rs`, and `silences.rs` beside it. There, the test of one lost answer passed on any of ten tries. It now loses only answers that are provably
+a unit's first miss, and judges ten, each of which must hold.

@@ -32,16 +32,27 @@ more way to part a head: two lamps with interleaved coils share a request, which
 
 The first test refused six of every seven writes, which fell in step with the seven writes of a cycle, and starved one request for ever.
 
+## Writes out of order
+
+The order holds only within one connection. Three things broke it, and each left two coils on until the next repeat.
+
+| Writer | Fix |
+|---|---|
+| The other host's gateway, at a handover that blinks | No order of one gateway's writes helps: each can see the other's coil go off, and then light its own. So such a head is refused on a gateway that serves one instance of a pair. One that a change drops or pairs gets its safe value. |
+| A connection that was reset with a write unanswered | Such a head gets only its safe value for the 250 ms in which that write is doubted, and its coils are then turned off anew. |
+| [The watchdog](n-coil-lit-beside-the-watchdogs.md), in a pause of the gateway | The write is not sent. |
+
+We weighed refusing every head that takes several requests. That would shut out all devices with only function 5, and for a gateway that is alone it gains nothing, as the next section shows.
+
 ## Not fixed
 
-The order holds within one connection. While two gateways overlap at a handover that blinks, or a device carries out a write from a connection that was reset, one can
-turn on a coil that the other has seen go off. That lasts until the leader's next repeat, and cannot happen to coils that share a request. Preventing it would take a
-protocol between the hosts, or an old driver that leaves the head dark in place of Red.
+A write that has left the machine cannot be called back. If the device or the network holds it until the watchdog has tripped, or the safe value has come by a new connection, it lights its coil beside the safe
+value's. On a head that takes one request, the same write would show its aspect alone, which is no safer. `known_issues.rs` shows it.
 
 ## Cost
 
-Some maps that started are refused, with the remedy. A device that refuses to turn a coil off keeps the head at its old value, or dark.
+Some maps that started are refused, with the remedy. With standbys, that includes every head of several aspects on a device that has `writes=single`. A device that refuses to turn a coil off keeps the head at its old value, or dark.
 
 ## Tests
 
-`crates/lockstep/tests/field/modbus/heads.rs`. `random.rs` beside it judges random maps on misbehaving units. `known_issues.rs` has the overlap.
+`crates/lockstep/tests/field/modbus/heads.rs`. `random.rs` beside it judges random maps on misbehaving units.

@@ -37,16 +37,27 @@ Behind them all, a lamp stopped counting as lit when its safe value was *planned
   decision by the time of the write before it, which no stall can move. Writing it showed that the rewrites after two new connections passed for quick changes.
 - A change that was once slow would hold its lamps at Red for ever, since a Red lamp is never timed again. Such times are forgotten once they have held a lamp for a second.
 
+## A device that is suddenly slow
+
+Nothing can pass a request on a serial line, so one that was slower than any in the last second or two delayed the safe value by the difference. We had turned down an allowance for it, since lamps
+would then fall at each takeover. That bought progress with safety. Every value must now outlast one answer of `answer_ms`, which is the whole time-out of 250 ms unless the map says otherwise.
+
+The allowance is kept only for heads whose writes succeed. For a dead unit's lamp it would hold back the others' repeats, and slow their scans, for a quarter of a second.
+
+Holding reads back in that time, in place of dropping the lamp, would invent trains, and the safe write itself may be the slow one.
+
 ## Not fixed
 
-A device with one serial line that is *suddenly* slower than in the last second or two, just as a lamp's time runs out, delays the safe value by the difference. Nothing can
-pass that request. Allowing 250 ms for it in every value would drop lamps at each takeover, and cover no slower answer. `known_issues.rs` beside the tests shows it. A serial gateway that keeps old answers for ever,
-and so stays one behind, is not noticed if all answers have one shape.
+A device may fall behind by more than `answer_ms` in all, as when every request is suddenly slow. No default can cover that: one read and one write of 250 ms each already take the whole default age limit, and each
+further write adds as much. A map can give a larger figure. `known_issues.rs` beside the tests shows it. A serial gateway that keeps old answers for ever, and so stays one behind, is not noticed if all
+answers have one shape.
 
 ## Cost
 
-Lamps on a device with several units fall 30 ms earlier. After each time-out, one more request. A dead unit with a lamp takes up to a fifth of its connection's time.
+Every Modbus lamp falls `answer_ms` earlier, so with the defaults a takeover may drop it, and one whose values are over about 190 ms old is not lit. Lamps on a device with several units fall 30 ms earlier still. After each time-out, one more request. A dead unit with a lamp takes up to a fifth of its connection's time.
 
 ## Tests
 
-`crates/lockstep/tests/field/modbus/units.rs`.
+`crates/lockstep/tests/field/modbus/units.rs`, and `timing.rs` beside it. Those that judge how the gateway times a device give an `answer_ms` of 1, or the allowance would hide their faults.
+
+`a_safe_value_that_is_slow_at_the_last_moment_is_waited_for` passed if any of six tries kept its connection. It now judges four waits, each of which must hold.

@@ -11,6 +11,7 @@ mod claim;
 mod driver;
 mod file;
 pub mod lock;
+pub mod punctual;
 mod sides;
 
 pub use bank::Place;

@@ -144,6 +144,11 @@ impl Driver {
         }
     }
 
+    /// The run's `--max-age-ms`.
+    pub fn max_age(&self) -> Duration {
+        Duration::from_millis(self.host.catalogue().max_age_ms)
+    }
+
     pub fn stream_signal(&self, Stream(number): Stream) -> &Signal {
         &self.streams.entries[number].signal
     }
@@ -295,8 +300,7 @@ impl Driver {
     /// its latest value.
     fn sample_each(&mut self, mut hear: impl FnMut(Stream, Output)) -> Result<(), Error> {
         self.review()?;
-        let (host, streams) = (&self.host, &mut self.streams);
-        let max_age = Duration::from_millis(host.catalogue().max_age_ms);
+        let (max_age, host, streams) = (self.max_age(), &self.host, &mut self.streams);
         for &port in &self.followed.ports {
             self.links[port].exchange_pulse(since_boot(), max_age);
         }
@@ -343,7 +347,7 @@ impl Driver {
     }
 
     fn follow(&mut self, number: usize) -> Result<Stream, Error> {
-        let max_age = Duration::from_millis(self.host.catalogue().max_age_ms);
+        let max_age = self.max_age();
         let entry = &mut self.streams.entries[number];
         if entry.state.is_none() {
             let lamp = Lamp::new(max_age, since_boot());
@@ -379,7 +383,7 @@ impl Driver {
 
     /// For a new start of the host.
     pub(crate) fn restart_lamps(&mut self, is_same_run: bool) -> Result<(), Error> {
-        let max_age = Duration::from_millis(self.host.catalogue().max_age_ms);
+        let max_age = self.max_age();
         self.followed.ties.iter_mut().for_each(Tie::clear);
         for &number in &self.followed.streams {
             let (listener, _) = parts(&mut self.streams.entries[number]);

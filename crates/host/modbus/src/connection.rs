@@ -1,6 +1,7 @@
 //! A TCP connection, as frames of Modbus.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
@@ -27,8 +28,16 @@ impl Connection {
         Ok(Self { socket, inbox: Vec::new(), has_answered: false })
     }
 
-    pub async fn send(&mut self, frame: &[u8]) -> io::Result<()> {
-        self.socket.write_all(frame).await
+    /// Returns false if it has sent nothing, since the `deadline` has passed.
+    pub async fn send(&mut self, frame: &[u8], deadline: Option<Duration>) -> io::Result<bool> {
+        let Some(deadline) = deadline else {
+            return self.socket.write_all(frame).await.map(|()| true);
+        };
+        let left = || deadline.saturating_sub(field::since_boot());
+        match cells::punctual::send(self.socket.as_fd(), frame, left)? {
+            sent if sent == 0 || sent == frame.len() => Ok(sent != 0),
+            _ => Err(io::Error::other("it takes no more requests")),
+        }
     }
 
     /// The next frame, which has at least a unit and a function. If it is cancelled, no byte is lost.

@@ -1,8 +1,8 @@
 //! One device's cycle: it writes the outputs, reads each unit's inputs, and gives a silent unit a turn.
 //!
 //! A lamp must be safe again by the time that its value is too old, and the device serves one
-//! request at a time. So a value is written only if it will outlast a read and two rounds of writes,
-//! and no other request is begun, or waited for, into the time that those writes need.
+//! request at a time. So a value is written only if it will outlast the longest answer and two rounds
+//! of writes, and no other request is begun, or waited for, into the time that those writes need.
 
 use crate::Error;
 use crate::coding::Coding;
@@ -114,6 +114,9 @@ impl Device {
             }
         }
         let (link, outputs) = (Link::new(&mapped, tell), Outputs::new(lamps, period));
+        if let Some(row) = mapped.rows.iter().find(|row| is_output(row)) {
+            outputs.check_age(&link).map_err(|cause| fault(map, row.line, cause))?;
+        }
         Ok(Self { link, outputs, units, period })
     }
 
@@ -173,9 +176,14 @@ impl Device {
         }
         self.link.begin_cycle();
         self.visit(None).await?;
-        if let Some(silent) = self.link.give_turn(|unit| self.outputs.lamps.owed(unit)) {
+        // After a blip, many may be back at once.
+        let end = since_boot() + LEASE / 4;
+        while let Some(silent) = self.link.give_turn(|unit| self.outputs.lamps.owed(unit)) {
             self.outputs.lamps.doubt(|unit| unit == silent);
             self.visit(Some(silent)).await?;
+            if self.link.is_silent(silent) || since_boot() >= end {
+                break;
+            }
         }
         if !self.is_needed() {
             self.link.close();
@@ -233,7 +241,7 @@ impl Device {
                 match inputs.read(request, &mut reading, &mut self.link, limit).await {
                     Ok(()) => request += 1,
                     Err(Failed::Doubted) => is_doubted = true,
-                    Err(Failed::Noted) => continue 'units,
+                    Err(Failed::Noted | Failed::Late) => continue 'units,
                 }
             }
             inputs.finish(reading, &mut self.link)?;

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 /// A lamp that is at its safe value needs this much more time in hand to leave it, since ages rise
 /// and fall by a tick or two.
-const HYSTERESIS: Duration = Duration::from_millis(40);
+pub const HYSTERESIS: Duration = Duration::from_millis(40);
 /// A stream that is live for this long, and never has the time in hand, is reported.
 const UNSHOWN: Duration = Duration::from_secs(1);
 /// A margin that no value has.
@@ -28,6 +28,10 @@ pub struct Lamps {
     pub requests: Vec<Vec<Point<Setting>>>,
     /// The first time that is still to come at which some head is too old.
     pub deadline: Option<Duration>,
+    /// The same, of the heads whose writes have not failed.
+    pub sound_deadline: Option<Duration>,
+    /// Whether the device may yet carry out a write from a connection that was reset.
+    pub is_in_doubt: bool,
     pub is_ending: bool,
 }
 
@@ -44,8 +48,19 @@ struct Lamp {
 
 impl Lamps {
     pub fn new(driver: Driver) -> Self {
-        let (lamps, groups, heads, requests) = Default::default();
-        Self { driver, lamps, groups, heads, requests, deadline: None, is_ending: false }
+        let (lamps, groups, heads, requests, deadline, sound_deadline) = Default::default();
+        let (is_in_doubt, is_ending) = (false, false);
+        Self {
+            driver,
+            lamps,
+            groups,
+            heads,
+            requests,
+            deadline,
+            sound_deadline,
+            is_in_doubt,
+            is_ending,
+        }
     }
 
     /// Rows come in the order of their places.
@@ -248,7 +263,11 @@ impl Lamps {
         if is_tied {
             troubles.note(None, &what, "its fields have no young tick in common");
         } else if is_contested {
-            troubles.note(None, &what, "its coils take several writes, and it now has a standby");
+            troubles.note(
+                None,
+                &what,
+                "its coils take several writes, and another host or connection may write them",
+            );
         } else {
             let detail = format!(
                 "{what}, since it takes {} ms to be sure of replacing one, which --max-age-ms does not leave",
@@ -259,9 +278,10 @@ impl Lamps {
         !is_tied && !is_contested
     }
 
-    /// Whether it has a split head that another host's gateway may write too. Only a change leads to that.
+    /// Whether it has a split head that may get writes out of our order: from a connection that was
+    /// reset, or since a change, from another host.
     fn is_contested(&self, lamp: &Lamp) -> bool {
-        !self.driver.is_sole(lamp.stream)
+        (self.is_in_doubt || !self.driver.is_sole(lamp.stream))
             && self.heads[lamp.heads.clone()].iter().any(|it| it.is_split)
     }
 
@@ -295,8 +315,10 @@ impl Lamps {
                 head.lit_until = head.aim_until;
             }
         }
-        let (now, lit) = (since_boot(), self.heads.iter().filter_map(|head| head.lit_until));
-        self.deadline = lit.filter(|&until| now < until).min();
+        let now = since_boot();
+        let ahead = |head: &Head| head.lit_until.filter(|&until| now < until);
+        self.deadline = self.heads.iter().filter_map(ahead).min();
+        self.sound_deadline = self.heads.iter().filter(|it| !it.has_failed).filter_map(ahead).min();
     }
 
     /// Tells the driver of each lamp whose heads have all been written.

@@ -7,7 +7,7 @@ use crate::connection::{CONNECT, Connection, HEAD};
 use crate::map::{Mapped, Table};
 use crate::requests::Span;
 use crate::troubles::Troubles;
-use crate::units::{Request, Units};
+use crate::units::{MOST_UNITS, Request, TURN, Units};
 use field::{LEASE, since_boot};
 use rmodbus::client::ModbusRequest;
 use std::collections::VecDeque;
@@ -17,12 +17,10 @@ use tokio::time::{sleep, timeout};
 
 /// The longest wait for an answer. A connection that is silent for as long is given up.
 const ANSWER: Duration = Duration::from_millis(250);
-/// The least that a unit gets while others wait. Their leases outlast that.
-const TURN: Duration = Duration::from_millis(30);
 /// A slow answer is remembered for one or two of these.
 const WINDOW: Duration = Duration::from_secs(1);
 /// How many requests that were given up are known by their late answers.
-const ABANDONED: usize = 32;
+const ABANDONED: usize = 2 * MOST_UNITS;
 
 const EXCEPTION: u8 = 0x80;
 /// The exceptions by which a gateway says that a unit is not there.
@@ -31,6 +29,8 @@ const ABSENT: [u8; 2] = [0x0a, 0x0b];
 pub struct Link {
     server: String,
     connect_wait: Duration,
+    /// How long one answer may take, however quick the last ones were.
+    sudden: Duration,
     has_single_writes: bool,
     has_several_units: bool,
     connection: Option<Connection>,
@@ -72,6 +72,16 @@ pub enum Failed {
     Noted,
     /// The answer may be an old one, and the true one may follow.
     Doubted,
+    /// A write was not sent, since its time had passed.
+    Late,
+}
+
+/// The times of a write that has another value than the safe one.
+#[derive(Clone, Copy)]
+pub struct Perishable {
+    pub send_by: Duration,
+    /// It must not reach the device from then on.
+    pub expires: Duration,
 }
 
 impl Link {
@@ -79,6 +89,7 @@ impl Link {
         Self {
             server: server.clone(),
             connect_wait: Duration::from_millis(limits.connect_wait_ms.unwrap_or(0) as u64),
+            sudden: limits.answer_ms.map_or(ANSWER, |it| Duration::from_millis(it as u64)),
             has_single_writes: limits.has_single_writes == Some(true),
             has_several_units: rows.iter().any(|row| row.place.unit != rows[0].place.unit),
             connection: None,
@@ -130,6 +141,11 @@ impl Link {
         self.slowest.windows[0].max(self.slowest.windows[1])
     }
 
+    /// The longest that the next answer must be allowed. On a serial line, nothing can pass it.
+    pub fn longest(&self) -> Duration {
+        self.slowest().max(self.sudden)
+    }
+
     /// For a unit that falls silent just ahead of another's write.
     pub fn hold_up(&self) -> Duration {
         if self.has_several_units { TURN } else { Duration::ZERO }
@@ -170,6 +186,10 @@ impl Link {
         self.is_open() && self.units.may_ask(unit)
     }
 
+    pub fn is_silent(&self, unit: u8) -> bool {
+        self.units.is_silent(unit)
+    }
+
     /// See [`Units::give_turn`].
     pub fn give_turn(&mut self, owed: impl Fn(u8) -> Option<Duration>) -> Option<u8> {
         self.connection.as_ref()?;
@@ -190,7 +210,7 @@ impl Link {
         let has_bits = span.first.table.has_bits();
         let bytes = if has_bits { span.count.div_ceil(8) } else { 2 * span.count };
         let fits = |data: &[u8]| data.len() == 1 + bytes && usize::from(data[0]) == bytes;
-        let answer = self.call((span, false), &request, limit, fits).await?;
+        let answer = self.call((span, false), &request, limit, None, fits).await?;
         let (mut bits, mut words) = (Vec::new(), Vec::new());
         let parsed = match has_bits {
             true => call.parse_bool(&answer, &mut bits),
@@ -201,15 +221,13 @@ impl Link {
         Ok(words)
     }
 
-    /// The words must not reach the device once it `expires`.
     pub async fn write(
         &mut self,
         span: Span,
         words: &[u16],
         limit: Duration,
-        expires: Option<Duration>,
+        times: Option<Perishable>,
     ) -> Result<(), Failed> {
-        self.expires = self.expires.into_iter().chain(expires).min();
         let ((mut call, mut request), first) = (self.begin(span), span.first.address);
         let bits = || Vec::from_iter(words.iter().map(|&word| word != 0));
         let made = match (span.first.table.has_bits(), self.has_single_writes) {
@@ -221,7 +239,7 @@ impl Link {
         made.expect("a span is within the protocol's limits");
         // The answer repeats the address, and the count or the one value.
         let fits = |data: &[u8]| data == &request[HEAD + 2..HEAD + 6];
-        self.call((span, true), &request, limit, fits).await.map(drop)
+        self.call((span, true), &request, limit, times, fits).await.map(drop)
     }
 
     fn begin(&mut self, span: Span) -> (ModbusRequest, Vec<u8>) {
@@ -235,6 +253,7 @@ impl Link {
         (span, is_write): (Span, bool),
         frame: &[u8],
         limit: Duration,
+        times: Option<Perishable>,
         fits: impl Fn(&[u8]) -> bool,
     ) -> Result<Vec<u8>, Failed> {
         let (unit, function, sent) = (span.first.unit, frame[HEAD + 1], since_boot());
@@ -242,11 +261,17 @@ impl Link {
         if !self.may_ask(unit) {
             return Err(Failed::Noted);
         }
-        let patience = self.patience(unit);
+        let (patience, before) = (self.patience(unit), (self.asked, self.expires));
+        self.expires = self.expires.into_iter().chain(times.map(|it| it.expires)).min();
         let limit = self.expires.map_or(limit, |expires| limit.min(expires.saturating_sub(sent)));
         self.asked.get_or_insert(sent);
-        let mut answer = match timeout(patience.min(limit), self.exchange(frame)).await {
-            Ok(Ok(answer)) => answer,
+        let exchange = self.exchange(frame, times.map(|it| it.send_by));
+        let mut answer = match timeout(patience.min(limit), exchange).await {
+            Ok(Ok(Some(answer))) => answer,
+            Ok(Ok(None)) => {
+                (self.asked, self.expires) = before;
+                return Err(Failed::Late);
+            }
             Ok(Err(cause)) => {
                 self.close();
                 self.units.note_stray(request);
@@ -277,8 +302,9 @@ impl Link {
             self.units.note_silence(unit, sent);
             return Err(self.fail(Some(unit), "no answer", "the gateway cannot reach it"));
         }
-        self.slowest.add(since_boot() - sent);
-        let is_believed = self.units.note_answer(request);
+        let took = since_boot() - sent;
+        self.slowest.add(took);
+        let is_believed = self.units.note_answer(request, took);
         self.abandoned.retain(|it| it.1 != request);
         match exception {
             Some(it) => {
@@ -296,7 +322,7 @@ impl Link {
         } else if self.units.is_in_the_way(unit) {
             self.share().min(LEASE / 2)
         } else {
-            self.share()
+            self.share().min(self.units.haste(unit, self.slowest()))
         }
     }
 
@@ -305,9 +331,14 @@ impl Link {
         (2 * self.slowest()).clamp(TURN, ANSWER)
     }
 
-    async fn exchange(&mut self, request: &[u8]) -> io::Result<Vec<u8>> {
+    /// None if it is too late to send the request.
+    async fn exchange(
+        &mut self,
+        request: &[u8],
+        send_by: Option<Duration>,
+    ) -> io::Result<Option<Vec<u8>>> {
         loop {
-            let answer = self.ask(request).await;
+            let answer = self.ask(request, send_by).await;
             // A device may close a connection at any time, and some do after each answer.
             if answer.is_ok() || !self.has_answered() || !self.connect_wait.is_zero() {
                 return answer;
@@ -317,13 +348,19 @@ impl Link {
         }
     }
 
-    async fn ask(&mut self, request: &[u8]) -> io::Result<Vec<u8>> {
+    async fn ask(
+        &mut self,
+        request: &[u8],
+        send_by: Option<Duration>,
+    ) -> io::Result<Option<Vec<u8>>> {
         let connection = self.connection.as_mut().expect("the link is open");
-        connection.send(request).await?;
+        if !connection.send(request, send_by).await? {
+            return Ok(None);
+        }
         loop {
             let frame = connection.receive().await?;
             if frame.starts_with(&request[..2]) {
-                return Ok(frame);
+                return Ok(Some(frame));
             }
             let is_its = |(number, ..): &(u16, _, _)| frame.starts_with(&number.to_be_bytes());
             let late =
@@ -333,7 +370,8 @@ impl Link {
                 self.slowest.add(now - sent);
                 self.asked = Some(now);
                 if now < sent + ANSWER {
-                    self.units.note_late_answer(late, self.abandoned.iter().all(|it| it.1 != late));
+                    let is_last = self.abandoned.iter().all(|it| it.1 != late);
+                    self.units.note_late_answer(late, now - sent, is_last);
                 }
             }
         }

@@ -2,14 +2,15 @@
 //! says in a way that has two readings, is refused.
 
 use crate::Error;
-use std::collections::{BTreeMap, HashMap};
+use crate::units::MOST_UNITS;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::ops::RangeInclusive;
 use std::path::Path;
 use trace::{Hint, Kind, excerpt};
 
-const HEADER: [&str; 13] = [
+const HEADER: [&str; 14] = [
     "signal",
     "device",
     "table",
@@ -23,6 +24,7 @@ const HEADER: [&str; 13] = [
     "max_registers",
     "max_bits",
     "connect_wait_ms",
+    "answer_ms",
 ];
 const REQUIRED: usize = 4;
 /// Columns that are not read, besides those whose names begin with `#`.
@@ -48,6 +50,7 @@ pub struct Limits {
     pub registers: Option<usize>,
     pub bits: Option<usize>,
     pub connect_wait_ms: Option<usize>,
+    pub answer_ms: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -176,7 +179,7 @@ fn unknown_column(column: &str) -> String {
 }
 
 /// A row with only a device and its limits has no signal.
-fn parse(row: trace::Row<13>) -> Result<(String, Limits, Option<Row>), String> {
+fn parse(row: trace::Row<14>) -> Result<(String, Limits, Option<Row>), String> {
     let [signal, device, table, address, unit, format, order, on, codes, limits @ ..] = row.cells;
     let (server, limits) = (server(&device)?, Limits::parse(limits)?);
     let cells = [&signal, &table, &address, &unit, &format, &order, &on, &codes];
@@ -265,7 +268,7 @@ fn aliases<'a>(servers: impl Iterator<Item = &'a String>) -> Option<[&'a String;
 }
 
 impl Limits {
-    fn parse([writes, registers, bits, wait]: [String; 4]) -> Result<Self, String> {
+    fn parse([writes, registers, bits, wait, answer]: [String; 5]) -> Result<Self, String> {
         Ok(Self {
             has_single_writes: match writes.to_ascii_lowercase().as_str() {
                 "" => None,
@@ -276,6 +279,7 @@ impl Limits {
             registers: optional("max_registers", &registers, 1..=MAX_REGISTERS)?,
             bits: optional("max_bits", &bits, 1..=MAX_BITS)?,
             connect_wait_ms: optional("connect_wait_ms", &wait, 0..=10_000)?,
+            answer_ms: optional("answer_ms", &answer, 1..=10_000)?,
         })
     }
 
@@ -295,7 +299,8 @@ impl Limits {
         add("writes", &mut self.has_single_writes, row.has_single_writes)?;
         add("max_registers", &mut self.registers, row.registers)?;
         add("max_bits", &mut self.bits, row.bits)?;
-        add("connect_wait_ms", &mut self.connect_wait_ms, row.connect_wait_ms)
+        add("connect_wait_ms", &mut self.connect_wait_ms, row.connect_wait_ms)?;
+        add("answer_ms", &mut self.answer_ms, row.answer_ms)
     }
 
     pub fn most_read(self, table: Table) -> usize {
@@ -318,6 +323,17 @@ impl Limits {
 impl Mapped {
     /// A spreadsheet's empty cell often means "as above". Behind a gateway, unit 0 is every unit.
     fn check_units(&self) -> Result<(), (u64, String)> {
+        let mut units = BTreeSet::new();
+        if let Some(row) =
+            self.rows.iter().find(|it| units.insert(it.place.unit) && units.len() > MOST_UNITS)
+        {
+            let cause = format!(
+                "{} has over {MOST_UNITS} units, so a sound one could wait too long for those that \
+                 fall silent: reach some of them by another address or port",
+                self.server
+            );
+            return Err((row.line, cause));
+        }
         let vague = self.rows.iter().find(|row| !row.has_unit || row.place.unit == 0);
         let Some(row) = vague else { return Ok(()) };
         let other = self.rows.iter().find(|other| other.place.unit != row.place.unit);

@@ -2,8 +2,8 @@
 
 use crate::coding::Words;
 use crate::heads::{At, Setting};
-use crate::lamps::Lamps;
-use crate::link::Link;
+use crate::lamps::{HYSTERESIS, Lamps};
+use crate::link::{Failed, Link, Perishable};
 use crate::requests::Span;
 use field::since_boot;
 use std::ops::Range;
@@ -76,6 +76,7 @@ impl Outputs {
     /// Whether the lamps must be planned and written before anything else is asked.
     pub fn is_pressed(&self, link: &Link) -> bool {
         self.time_before(self.lamps.deadline, link) < link.slowest() + self.period
+            || self.time_before(self.lamps.sound_deadline, link) < link.longest() + self.period
     }
 
     /// How long a request may keep the connection. A lamp that the device has failed to put out
@@ -90,13 +91,35 @@ impl Outputs {
         deadline.map_or(Duration::MAX, |deadline| deadline.saturating_sub(needed))
     }
 
+    /// How long a value must have left, to be written.
+    fn margin(&self, link: &Link) -> Duration {
+        link.longest() + self.round[0] + self.round[1] + link.hold_up() + self.period + SLACK
+    }
+
+    /// Refuses a device on which no value could ever be young enough.
+    pub fn check_age(&self, link: &Link) -> Result<(), String> {
+        let [margin, longest, max_age] =
+            [self.margin(link) + HYSTERESIS, link.longest(), self.lamps.driver.max_age()]
+                .map(|it| it.as_millis());
+        if margin < max_age {
+            return Ok(());
+        }
+        Err(format!(
+            "a value needs {margin} ms in hand, since an answer may take {longest} ms, and \
+             --max-age-ms is {max_age}: raise that, or give `answer_ms` if the device is never so slow"
+        ))
+    }
+
     pub fn plan(&mut self, link: &mut Link) -> Result<(), field::Error> {
         if !self.lamps.is_ending {
             self.lamps.driver.sample()?;
         }
-        let writes = self.round[0] + self.round[1] + link.hold_up();
-        let margin = link.slowest() + writes + self.period + SLACK;
-        if self.lamps.plan(margin, &mut link.troubles) {
+        if std::mem::replace(&mut self.lamps.is_in_doubt, link.is_in_doubt())
+            && !self.lamps.is_in_doubt
+        {
+            self.lamps.doubt(|_| true);
+        }
+        if self.lamps.plan(self.margin(link), &mut link.troubles) {
             // What stays at its safe value would never be timed again. It is when it is next lit.
             for request in 0..self.paces.len() {
                 let mut points = self.lamps.requests[request].iter();
@@ -193,9 +216,17 @@ impl Outputs {
             let points = &requests[request][run.clone()];
             let expires = points.iter().filter_map(|it| heads[it.state.head].aim_until).min();
             let others = deadline.filter(|_| sweep != Sweep::Fall);
-            if self.time_before(earlier(expires, others), link) <= link.slowest() {
+            if self.time_before(expires, link) <= link.longest()
+                || self.time_before(others, link) <= link.slowest()
+            {
                 return Err(Outdated);
             }
+            let is_split = points.iter().any(|it| heads[it.state.head].is_split);
+            let watched = is_split.then_some(self.written + UNWATCHED);
+            let times = expires.map(|expires| Perishable {
+                expires,
+                send_by: watched.map_or(expires, |it| it.min(expires)),
+            });
             let words =
                 points.iter().zip(&values).flat_map(|(it, words)| &words[..it.coding.words()]);
             let (words, began) = (Vec::from_iter(words.copied()), since_boot());
@@ -203,8 +234,8 @@ impl Outputs {
             // The time in hand is kept for these very writes, so they are not cut short.
             let puts_out = sweep == Sweep::Fall && expires.is_none();
             let limit = if puts_out { Duration::MAX } else { self.limit(link) };
-            let is_acknowledged = link.write(span, &words, limit, expires).await.is_ok();
-            let took = since_boot() - began;
+            let outcome = link.write(span, &words, limit, times).await;
+            let (is_acknowledged, took) = (outcome.is_ok(), since_boot() - began);
             for (point, value) in self.lamps.requests[request][run].iter_mut().zip(values) {
                 point.state.shown = is_acknowledged.then_some(value);
                 let head = &mut self.lamps.heads[point.state.head];
@@ -212,7 +243,9 @@ impl Outputs {
                 head.has_failed |= !is_acknowledged;
             }
             self.paces[request].has_failed = !is_acknowledged;
-            if is_acknowledged {
+            if let Err(Failed::Late) = outcome {
+                return Err(Outdated);
+            } else if is_acknowledged {
                 self.retime(request, |pace| {
                     pace.writes = [took, pace.writes[0]];
                     if moves {

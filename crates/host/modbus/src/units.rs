@@ -1,7 +1,9 @@
 //! Which of a device's units may be asked, and which of their answers believed.
 //!
 //! A unit that leaves a request unanswered is *silent* until it answers. It is asked only when it is
-//! given a turn, after all the others, so that the silent ones cost them one wait in a cycle.
+//! given a turn, after all the others, so that the silent ones cost them one wait in a cycle. Several
+//! may fall silent at once, so each new silence shortens the wait for the rest of that cycle. A unit
+//! that was only late is known by its answer, when that comes.
 //!
 //! A serial line has no transaction numbers, so a gateway may pass an old answer off as that to a
 //! later request. Each request that is unaccounted for is a *stray*, and the unit's next answer to
@@ -11,6 +13,10 @@ use field::since_boot;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// The least that a unit gets, until another has fallen silent. The others' leases outlast that.
+pub const TURN: Duration = Duration::from_millis(30);
+/// So many can all be asked, with the shortest wait, before a sound one's inputs fail.
+pub const MOST_UNITS: usize = 32;
 /// How seldom a silent unit with no lamp to put out is asked, while others answer.
 const PROBE: Duration = Duration::from_secs(1);
 /// Until a unit has missed so many requests in a row, it has a turn in each cycle.
@@ -24,7 +30,10 @@ pub struct Units {
     /// The silent unit that may be asked once.
     turn: Option<u8>,
     strays: BTreeSet<Request>,
+    /// How long each has lately taken to answer.
+    times: BTreeMap<u8, Duration>,
     /// In this cycle.
+    new_silences: u32,
     has_answer: bool,
     has_silence: bool,
 }
@@ -38,13 +47,22 @@ struct Silence {
 impl Units {
     /// An earlier gateway may have left a read with any of them.
     pub fn new(units: impl Iterator<Item = u8>) -> Self {
-        let silences = BTreeMap::new();
+        let (silences, times) = Default::default();
         let strays = units.map(|unit| (unit, false)).collect();
-        Self { silences, turn: None, strays, has_answer: false, has_silence: false }
+        Self {
+            silences,
+            turn: None,
+            strays,
+            times,
+            new_silences: 0,
+            has_answer: false,
+            has_silence: false,
+        }
     }
 
     pub fn begin_cycle(&mut self) {
         (self.turn, self.has_answer, self.has_silence) = (None, false, false);
+        self.new_silences = 0;
     }
 
     pub fn may_ask(&self, unit: u8) -> bool {
@@ -62,6 +80,16 @@ impl Units {
     /// Whether to wait for this unit keeps one that answers from its next cycle.
     pub fn is_in_the_way(&self, unit: u8) -> bool {
         self.has_answer && self.is_silent(unit)
+    }
+
+    /// The most that a unit gets, for the silences that have begun in this cycle. One that has never
+    /// answered is taken to be as slow as the `slowest`.
+    pub fn haste(&self, unit: u8, slowest: Duration) -> Duration {
+        if self.new_silences == 0 || self.is_silent(unit) {
+            return Duration::MAX;
+        }
+        let usual = self.times.get(&unit).copied().unwrap_or(slowest);
+        (TURN / 2u32.saturating_pow(self.new_silences)).max(usual * 3 / 2)
     }
 
     /// Lets one silent unit be asked. A turn takes up to `wait`. `owed` gives the time by which a
@@ -95,29 +123,53 @@ impl Units {
 
     pub fn note_silence(&mut self, unit: u8, asked: Duration) {
         let silence = self.silences.entry(unit).or_insert(Silence { misses: 0, asked });
+        self.new_silences += u32::from(silence.misses == 0);
         silence.misses = MISSES.min(silence.misses + 1);
         (self.turn, self.has_silence) = (None, true);
     }
 
     /// Returns whether to believe it.
-    pub fn note_answer(&mut self, request: Request) -> bool {
-        self.silences.remove(&request.0);
+    pub fn note_answer(&mut self, request: Request, took: Duration) -> bool {
+        self.hear(request.0, took);
         self.has_answer = true;
         !self.strays.remove(&request)
     }
 
     /// For an answer to a request that was given up, with that request's own number.
-    pub fn note_late_answer(&mut self, request: Request, is_last: bool) {
-        self.silences.remove(&request.0);
+    pub fn note_late_answer(&mut self, request: Request, took: Duration, is_last: bool) {
+        self.hear(request.0, took);
         if is_last {
             self.strays.remove(&request);
         }
+    }
+
+    fn hear(&mut self, unit: u8, took: Duration) {
+        self.silences.remove(&unit);
+        let time = self.times.entry(unit).or_default();
+        *time = took.max(*time * 3 / 4);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn units_that_fall_silent_together_share_less_than_a_lease_and_a_slow_one_keeps_its_time() {
+        let (ms, last) = (Duration::from_millis, MOST_UNITS as u8);
+        let mut units = Units::new(1..=last);
+        (1..=last)
+            .for_each(|it| _ = units.note_answer((it, false), ms(if it == last { 20 } else { 1 })));
+        let waits = (1..last).map(|unit| {
+            let wait = units.haste(unit, ms(20)).min(TURN);
+            units.note_silence(unit, Duration::ZERO);
+            wait
+        });
+        assert!(waits.sum::<Duration>() < field::LEASE);
+        assert_eq!(units.haste(last, ms(20)), ms(30));
+        units.begin_cycle();
+        assert_eq!(units.haste(last, ms(20)), Duration::MAX);
+    }
 
     #[test]
     fn a_unit_that_has_missed_once_has_its_turn_in_that_cycle_and_ahead_of_lit_ones() {

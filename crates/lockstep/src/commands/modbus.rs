@@ -20,7 +20,8 @@ pub struct Args {
     #[command(flatten)]
     host: HostArgs,
     /// A CSV file with the header `signal,device,table,address`, and if need be `unit`, `on`, `type`,
-    /// `order`, `codes`, and a device's `writes`, `max_registers`, `max_bits` and `connect_wait_ms`.
+    /// `order`, `codes`, and a device's `writes`, `max_registers`, `max_bits`, `connect_wait_ms`
+    /// and `answer_ms`.
     #[arg(long, value_name = "CSV")]
     map: PathBuf,
     /// How often each device is written and read.

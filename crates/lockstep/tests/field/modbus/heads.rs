@@ -108,17 +108,48 @@ fn two_gateways_may_not_take_turns_at_a_head_that_takes_several_writes() {
 }
 
 #[test]
-fn such_a_head_is_held_safe_once_a_change_has_given_it_a_standby() {
-    let model = "type Aspect = enum { Red, Green };
-        node main() returns (aspect: Aspect); let aspect = Green; tel";
-    let (site, _run) = hut(model, "aspect", "aspect,Red", "--max-age-ms 2000");
+fn such_a_head_is_put_out_at_once_when_a_change_may_have_given_it_to_another_host() {
+    let model = |name| {
+        format!(
+            "type Aspect = enum {{ Red, Green }};
+            node main() returns (kept, {name}: Aspect); let kept = Red; {name} = Green; tel"
+        )
+    };
+    let (site, _run) = hut(&model("aspect"), "kept aspect", "aspect,Red", "--max-age-ms 600000");
     let (device, address) = device(Limits::default());
-    let map = write_map(&site, address, APART);
-    let gateway = site.spawn(&format!("modbus --dir run --map {map} --instance home"));
+    let _gateway = gateway(&site, address, APART);
     await_words(&device, Table::Coil.at(8), &[1]);
-    site.ok("change model.lus --placement placement.csv --dir run --standby --yes");
-    await_told(&gateway, "`aspect` is held at its safe value: its coils take several writes");
+    site.write("next.lus", &model("other"));
+    site.write("placement.csv", "signal,controller\nkept,hut\nother,hut\n");
+    site.write("safe.csv", "signal,value\nother,Red\n");
+    site.ok("change next.lus --placement placement.csv --safe safe.csv --dir run --yes");
     await_words(&device, RED, &[1, 0, 0, 0, 0, 0, 0, 0, 0]);
+}
+
+#[test]
+fn and_shows_no_other_value_while_a_connection_that_was_reset_may_still_light_a_coil() {
+    let ((site, _run), (device, address)) = (station(), device(Limits::default()));
+    let (sensors, coil) = (Field::start(&site, "aspect"), |address| Table::Coil.at(address));
+    sensors.scan(r#"{"wanted": ["Green", "Red"], "gauge": 0, "train": {"head": 0, "tail": 0}}"#);
+    let map = "signal,table,address,on
+aspect[0],coil,0,Green\naspect[0],coil,8,Yellow\naspect[0],coil,16,Red";
+    let _gateway = gateway(&site, address, map);
+    await_words(&device, coil(0), &[1]);
+    // The gateway gives up after 250 ms, and the device may take as long again.
+    let ((sender, held), mut is_first) = (std::sync::mpsc::channel(), true);
+    device.misbehave(move |it| {
+        let is_held = it.word(coil(0)) == Some(1) && std::mem::take(&mut is_first);
+        is_held.then(|| sender.send(it.connection)).map(|_| Fault::Slow(ms(400)))
+    });
+    let reset = eventually("a write is held", || held.try_recv().ok());
+    sensors.scan(r#"{"wanted": ["Yellow", "Red"]}"#);
+    await_words(&device, coil(8), &[1]);
+    let writes = take_writes(&device);
+    let yellow = writes.iter().find(|it| it.word(coil(8)) == Some(1)).unwrap();
+    let answered = writes.iter().filter(|it| it.connection == reset).rev().nth(1).unwrap();
+    // On a busy machine the gateway may sleep through its time-out, and keep the connection.
+    let has_waited = yellow.connection == reset || yellow.at >= answered.at + ms(500);
+    assert!(has_waited, "{yellow:?}, after {answered:?}");
 }
 
 #[test]
@@ -141,13 +172,8 @@ aspect[0],coil,0,Green\naspect[0],coil,8,Yellow\naspect[0],coil,16,Red";
         signal(gateway.pid(), Signal::CONT);
         await_words(&device, coil(at), &[1]);
         await_words(&device, coil(16), &[0]);
-        // The first may have been decided before the pause.
-        for (number, write) in take_writes(&device).into_iter().enumerate() {
+        for write in take_writes(&device) {
             lit[usize::from(write.first.address / 8)] = write.words[0];
-            let is_decided_early = number == 0 && write.first == coil(now);
-            if is_decided_early {
-                lit[usize::from(now / 8)] = 0;
-            }
             assert!(lit.iter().sum::<u16>() <= 1, "{lit:?} after {write:?}");
         }
     }

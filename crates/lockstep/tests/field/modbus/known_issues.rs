@@ -5,7 +5,7 @@ use field::{Driver, Output};
 
 #[test]
 #[ignore = "expected to fail: journal/bugs/w5-green-outlasts-its-limit.md"]
-fn a_green_does_not_outlast_its_time_behind_a_read_that_is_suddenly_slow_on_a_serial_line() {
+fn a_green_does_not_outlast_its_time_if_every_request_is_suddenly_slow() {
     let model = "node main(a: bool) returns (x: bool); let x = a; tel";
     let (site, _run) = hut(model, "a x", "x,false", "--field a --max-age-ms 1000");
     let (device, address) = device(Limits::default());
@@ -19,24 +19,29 @@ fn a_green_does_not_outlast_its_time_behind_a_read_that_is_suddenly_slow_on_a_se
     std::thread::sleep(ms(50));
     observer.sample().unwrap();
     let Output::Live { until, .. } = observer.output(lamp) else { panic!("it was live") };
-    device.misbehave(move |it| {
-        (!it.is_write && it.at + ms(80) > until).then_some(Fault::Slow(ms(240)))
-    });
+    device.misbehave(move |it| (it.at + ms(350) > until).then_some(Fault::Slow(ms(240))));
     await_words(&device, RED, &[0]);
     assert!(field::since_boot() < until + ms(50));
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/w11-trains-invented-on-a-sound-unit.md"]
-fn many_units_that_fall_silent_at_once_invent_no_train_on_another() {
-    let model = "node main(a: bool^16) returns (x: bool); let x = a[0]; tel";
-    let (site, _run) = hut(model, "a x", "a,true", "--field a");
-    let (device, address) = device(Limits { units: (1..=16).collect(), ..Limits::default() });
-    let rows = String::from_iter((0..16).map(|n| format!("\na[{n}],discrete,0,{}", n + 1)));
-    let _gateway = gateway(&site, address, &format!("signal,table,address,unit{rows}"));
-    site.await_more("run", 100);
-    let first = site.saved("run").unwrap();
-    device.misbehave(|it| (it.first.unit > 1).then_some(Fault::Ignored));
-    site.await_more("run", 100);
-    assert!(!site.ok(&format!("export --dir run x --from {first}")).contains("true"));
+#[ignore = "expected to fail: journal/bugs/w4-heads-between-two-writes.md"]
+fn a_write_that_the_device_has_held_back_lights_no_coil_beside_its_watchdogs() {
+    let model = "type Aspect = enum { Red, Green };
+        node main() returns (x: Aspect); let x = Green; tel";
+    let (site, _run) = hut(model, "x", "x,Red", "--max-age-ms 5000");
+    let ((device, address), green) = (device(Limits::default()), Table::Coil.at(8));
+    let _gateway = gateway(&site, address, "signal,table,address,on\nx,coil,0,Red\nx,coil,8,Green");
+    await_words(&device, green, &[1]);
+    let (sender, held) = std::sync::mpsc::channel();
+    device.misbehave(move |it| {
+        it.word(green).and_then(|_| sender.send(()).ok()).map(|()| Fault::Slow(ms(200)))
+    });
+    held.recv().unwrap();
+    // As its watchdog would.
+    device.set(green, &[0]);
+    device.set(RED, &[1]);
+    device.take_record();
+    let next = eventually("it writes", || take_writes(&device).into_iter().next());
+    assert_ne!(next.word(green), Some(1));
 }

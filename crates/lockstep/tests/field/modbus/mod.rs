@@ -9,6 +9,7 @@ mod maps;
 mod pairs;
 mod random;
 mod records;
+mod silences;
 mod timing;
 mod units;
 

@@ -124,5 +124,5 @@ fn a_lamp_follows_the_lead_on_a_device_that_takes_one_connection() {
     pair.switch();
     // A switch that is slow leaves enough of the old gateway's writes to pass for settled.
     pair.device.take_record();
-    assert_ne!(pair.settle().last().unwrap().port, old);
+    assert_ne!(pair.settle().last().unwrap().port, old, "{}", pair.site.ok("events --dir run"));
 }

@@ -98,8 +98,7 @@ fn so_is_a_record_with_a_field_that_could_run_ahead_for_good() {
     let address = "127.0.0.1:1".parse().unwrap();
     for lit in ["flash", "key"] {
         let (site, _run) = station(lit, "");
-        let told = gateway(&site, address, HEAD).expect(2, "do not keep step");
-        assert!(told.contains("`head.lit`") && told.contains("variables of their own"), "{told}");
+        gateway(&site, address, HEAD).expect(2, "`head.lit` and `head.green` do not keep step");
     }
     let site = Sandbox::new();
     site.write("model.lus", &model("clear"));

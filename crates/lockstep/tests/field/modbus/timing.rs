@@ -5,8 +5,8 @@ use crate::Field;
 use field::{Driver, Output};
 
 /// Four reads, of inputs on which the lamp does not depend.
-const BUSY: &str = "signal,table,address,on
-a[0],discrete,0,
+const BUSY: &str = "signal,table,address,on,answer_ms
+a[0],discrete,0,,1
 a[1],discrete,2,
 a[2],discrete,4,
 a[3],discrete,6,
@@ -49,6 +49,54 @@ fn a_green_never_outlives_its_time_behind_slow_reads() {
         assert!(late < ms(100), "round {round}: {late:?} late");
         site.signal("post", Signal::CONT);
     }
+}
+
+#[test]
+fn nor_behind_one_request_that_is_suddenly_slow_on_a_serial_line() {
+    let model = "node main(a: bool) returns (x: bool); let x = a; tel";
+    let (site, _run) = hut(model, "a x", "x,false", "--field a --max-age-ms 2000");
+    let mut observer = Driver::open(&site.path("run")).unwrap();
+    let lamp = observer.listen("x").unwrap();
+    for (column, longest) in [("", ms(250)), ("900", ms(900))] {
+        let (device, address) = device(Limits::default());
+        device.delay(Delays { is_shared: true, ..Delays::default() });
+        device.set(CLEAR, &[1]);
+        let map = format!("signal,table,address,answer_ms\na,discrete,3,{column}\nx,coil,0");
+        let _gateway = gateway(&site, address, &map);
+        site.await_more("run", 20);
+        await_words(&device, RED, &[1]);
+        site.signal("hut", Signal::STOP);
+        device.take_record();
+        let mut limit = None;
+        eventually("it is too old", || {
+            observer.sample().unwrap();
+            let Output::Live { until, .. } = observer.output(lamp) else { return limit };
+            limit = Some(until);
+            None
+        });
+        await_words(&device, RED, &[0]);
+        let record = device.take_record();
+        // Any request could have been the slow one. Each was decided on after the one before it was
+        // served, so no stall of this machine makes that look later.
+        let lit = record.iter().rposition(|it| it.is_write && it.words == [1]).unwrap_or(0);
+        let fall =
+            lit + record[lit..].iter().take_while(|it| !it.is_write || it.words == [1]).count();
+        for [before, request] in record[..fall].array_windows() {
+            assert!(before.at + longest < limit.unwrap(), "{request:?} before {limit:?}");
+        }
+        site.signal("hut", Signal::CONT);
+    }
+}
+
+#[test]
+fn an_age_limit_that_leaves_no_time_for_such_a_request_is_refused() {
+    let model = "node main() returns (x: bool); let x = true; tel";
+    let (site, _run) = hut(model, "x", "x,false", "--max-age-ms 300");
+    let (device, address) = device(Limits::default());
+    let map = "signal,table,address,answer_ms\nx,coil,0,";
+    gateway(&site, address, map).expect(2, ".csv:2: a value needs 310 ms in hand");
+    let _gateway = gateway(&site, address, &format!("{map}20"));
+    await_words(&device, RED, &[1]);
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use super::*;
 use crate::Field;
-use crate::support::PATIENCE;
 use field::{Driver, Output};
 use std::sync::mpsc::{Receiver, channel};
 
@@ -85,11 +84,12 @@ fn a_value_that_is_refused_leaves_neither_the_last_one_nor_its_neighbours_lit() 
 fn a_new_gateway_lights_no_more_lamps_than_it_can_put_out_in_time() {
     let model = "node main() returns (lit: bool^40); let lit = true^40; tel";
     let (site, _run) = hut(model, "lit", "lit,false", "--max-age-ms 1200");
-    let rows = String::from_iter((0..40).map(|at| format!("\nlit[{at}],coil,{at},single")));
+    let rows = String::from_iter((0..40).map(|at| format!("\nlit[{at}],coil,{at},single,1")));
     eventually("it is paused while it lights them", || {
         let (device, address) = device(Limits::default());
         device.delay(Delays { write: RELAY, ..Delays::default() });
-        let _gateway = gateway(&site, address, &format!("signal,table,address,writes{rows}"));
+        let _gateway =
+            gateway(&site, address, &format!("signal,table,address,writes,answer_ms{rows}"));
         eventually("one is lit", || device.get(RED, 40).contains(&1).then_some(()));
         assert_falls_in_time(&site, &device, &mut [0; 40])
     });
@@ -165,56 +165,36 @@ fn a_gateway_that_ends_tries_until_its_lamps_are_safe_or_else_fails() {
 fn a_safe_value_that_is_slow_at_the_last_moment_is_waited_for() {
     let (site, _run) = hut("node main() returns (x: bool); let x = true; tel", "x", "x,false", "");
     let (device, address) = device(Limits::default());
-    device.misbehave(|write| (write.words == [0]).then_some(Fault::Slow(ms(80))));
-    // Each new gateway knows only quick answers. A stall of this machine may outlast any wait.
-    let is_waited_for = |_| {
+    let (sender, requests) = channel();
+    device.misbehave(move |write| {
+        let _ = sender.send(write.clone());
+        (write.words == [0]).then_some(Fault::Slow(ms(80)))
+    });
+    // Each new gateway knows only quick answers. None if the safe value began a connection, since
+    // nothing then shows when it was sent.
+    let wait_is_judged = || {
         site.await_more("run", 20);
         device.set(RED, &[0]);
-        let _gateway = gateway(&site, address, "signal,table,address\nx,coil,0");
+        let _gateway = gateway(&site, address, "signal,table,address,answer_ms\nx,coil,0,1");
         await_words(&device, RED, &[1]);
-        device.take_record();
+        requests.try_iter().for_each(drop);
+        let mut before = next(&requests, |it| it.words == [1]);
         site.signal("hut", Signal::STOP);
-        let mut writes = Vec::new();
-        eventually("it is repeated", || {
-            writes.extend(take_writes(&device));
-            writes.iter().filter(|it| it.words == [0]).nth(2).map(drop)
-        });
+        let safe = loop {
+            match next(&requests, |_| true) {
+                safe if safe.words == [0] => break safe,
+                lit => before = lit,
+            }
+        };
+        let after = next(&requests, |it| it.connection >= safe.connection);
         site.signal("hut", Signal::CONT);
         // A write is sent after the one before was answered, so no stall makes its wait look shorter.
-        for [before, safe, next] in writes.array_windows() {
-            let is_given_up =
-                before.connection == safe.connection && next.connection > safe.connection;
-            assert!(safe.words != [0] || !is_given_up || next.at >= before.at + ms(200));
-        }
-        writes.retain(|it| it.words == [0]);
-        writes[0].connection == writes[2].connection
+        (before.connection == safe.connection).then(|| {
+            let is_given_up = after.connection > safe.connection;
+            assert!(!is_given_up || after.at >= before.at + ms(200), "{after:?} after {before:?}");
+        })
     };
-    assert!((0..6).any(is_waited_for));
-}
-
-#[test]
-fn a_unit_that_loses_one_answer_is_read_again_at_once_and_ahead_of_dead_ones() {
-    let model = "node main(a: bool) returns (x: bool^9); let x = true^9; tel";
-    let (site, _run) = hut(model, "a x", "a,true\nx,false", "--field a");
-    let (device, address) = device(Limits { units: (1..=10).collect(), ..Limits::default() });
-    let rows = String::from_iter((0..9).map(|n| format!("\nx[{n}],coil,0,{}", n + 2)));
-    let map = format!("signal,table,address,unit\na,discrete,0,1{rows}");
-    let ((sender, requests), mut reads) = (channel(), 0);
-    device.misbehave(move |it| {
-        reads += u32::from(it.first.unit == 1);
-        let is_lost = it.first.unit == 1 && reads % 30 == 0;
-        let _ = sender.send((it.first.unit, is_lost));
-        (is_lost || it.first.unit > 2).then_some(Fault::Ignored)
-    });
-    let _gateway = gateway(&site, address, &map);
-    let mut requests = std::iter::repeat_with(|| requests.recv_timeout(PATIENCE).unwrap());
-    // Its first answer is not believed. On a busy machine any answer may be late, so the order of
-    // turns has a strict test beside its code.
-    let is_first = |_| {
-        requests.find(|&(_, is_lost)| is_lost);
-        requests.by_ref().filter(|it| it.0 != 2).take(2).all(|(unit, _)| unit == 1)
-    };
-    assert!((0..10).any(is_first));
+    (0..4).for_each(|_| eventually("a wait is judged", wait_is_judged));
 }
 
 #[test]
@@ -277,8 +257,8 @@ fn relays_that_are_slow_only_when_they_move_all_fall_in_time() {
         let last = std::mem::replace(&mut relays[usize::from(write.first.address)], write.words[0]);
         (last != write.words[0]).then_some(Fault::Slow(RELAY))
     });
-    let rows = String::from_iter((0..16).map(|at| format!("\nlit[{at}],coil,{at},single")));
-    let _gateway = gateway(&site, address, &format!("signal,table,address,writes{rows}"));
+    let rows = String::from_iter((0..16).map(|at| format!("\nlit[{at}],coil,{at},single,1")));
+    let _gateway = gateway(&site, address, &format!("signal,table,address,writes,answer_ms{rows}"));
     let mut coils = [0; 16];
     eventually("it is paused with all of them lit", || {
         await_words(&device, RED, &[1; 16]);
