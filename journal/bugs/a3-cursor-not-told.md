@@ -13,19 +13,21 @@ exact again until more ticks go.
 Between the floor and the start of the longest whole tail, ticks are kept and cannot be compared. That is at most two thirds of what is kept. No digest of a bounded size can
 do for every floor, since `prune` takes any tick, and none can show that a tick which is gone was made again.
 
-So a bookmark also has the time at which its last tick was seen. If one tick is made anew, so are all later ones. Once any covered tick is gone, a resumed watch reads when a tick
-in the middle of the compared tail was saved, and fails if that is over a second later. The stream's last tick shows how far the recorders' calendar is ahead, which is allowed for.
+So the recorders keep what the client cannot. Each volume's index has, for each stream, the same kind of sum over all of the plan's ticks so far. The sum before any kept tick follows by
+subtraction, and outlasts `prune` and `--keep`. With the plan's identity it is the stream's *pedigree*. A watch gets it with its first values, and adds each value that it delivers.
+Once any covered tick is gone, a resumed watch compares pedigrees, also if no tick that it saw is left.
 
-That is evidence and no proof, so an `uncompared` event still names the ticks. It used to be a warning on stderr, which `/v1/values` lacked.
+Our first fix compared the client's time of seeing a tick with the recorders' time of saving it. Clocks that were skewed or put back hid another history, or refused a sound cursor. It is deleted.
 
 | Also looked at | Why not |
 |---|---|
 | Refusing whenever a tick cannot be compared | With `--keep` under two hours, every cursor would be refused. |
 | Refusing if the zone's era has changed | So has it after each plain restart, and no disk knows at which tick an era began. |
 | A bookmark of each stream in the base, to compare from | It does nothing for `prune`, nor for a client that began between two tails' starts. |
+| The recorders' own date of a tick, as a token | Each of the three has its own, and a volume keeps any one of them. |
 
-What is left: another history that differs only before the compared tail is missed if the recorders' clocks were put back too, or are behind the client's by more than the restore and
-half that tail took. So it is with a bookmark of 0.4.0, or if the zone cannot answer just then. `rereading.rs` has a test that is expected to fail.
+What is left: a bookmark of 0.4.0 has one chained digest, which nothing can check once its first tick is gone, and the volumes of 0.4.0 have no sums, so those begin after them. An `uncompared` event
+names the ticks. To refuse would end every such cursor of a run with a short `--keep` at the upgrade. `rereading.rs` has a test that is expected to fail.
 
 Bookmarks of 0.4.0 are still read, compared as before, and replaced.
 
@@ -36,9 +38,9 @@ malformed id used to start at the latest tick, and now gets 400.
 
 ## Cost
 
-A bookmark has 128 hexadecimal digits where it had 32, and a time, in each line of a cursor and each id. A cursor that cannot be compared whole is refused if its ticks were made anew with the very same
-values. It may be refused wrongly if its own clock was set back, if the recorders' clocks differ, or if they are ahead while the stream stands.
+A bookmark has 128 hexadecimal digits where it had 32, and about 30 characters of pedigree, in each line of a cursor and each id. A volume's index and a store's checkpoint get up to 5 bytes for each stream, and its first
+tick. They are appended, so the format's number stays. A recorder's answers have one more field. Once covered ticks are gone, a cursor is also refused if history differs only before its first tick, or if another plan has made the same values.
 
 ## Tests
 
-`tests/cluster/cursors.rs`, and `client/src/watch/rereading.rs` for every floor of many lengths. `tests/upgrade` resumes a cursor of 0.4.0.
+`tests/cluster/cursors.rs`, and `client/src/watch/rereading.rs` for every floor of many lengths. `tests/upgrade` resumes a cursor of 0.4.0, and a new one on its volumes.

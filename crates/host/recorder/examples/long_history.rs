@@ -125,7 +125,13 @@ fn main() -> Result<()> {
     let ticks = timed("first status", || Ok(reader.status()?))?.columns[0].next.unwrap_or(0);
     let read = |name: &str, columns: &[Column], length: u64, times| {
         let span = |&column| Span { column, from: ticks / 2, to: Some(ticks / 2 + length) };
-        timed(name, || Ok(reader.read(&Read { spans: columns.iter().map(span).collect(), times })?))
+        timed(name, || {
+            Ok(reader.read(&Read {
+                spans: columns.iter().map(span).collect(),
+                times,
+                pedigrees: false,
+            })?)
+        })
     };
     println!("{ticks} ticks; from the middle:");
     let all = settings.columns.concat();

@@ -7,8 +7,8 @@
 use quorum::Epoch;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use volumes::Name;
 pub use volumes::{Column, Stop};
+use volumes::{Name, Sum};
 
 /// `GET`: answers with a [`Status`], in every phase.
 pub const STATUS: &str = "/v1/status";
@@ -73,6 +73,9 @@ pub struct Read {
     /// Whether to fill [`Series::times_ms`].
     #[serde(default)]
     pub times: bool,
+    /// Whether to fill [`Series::pedigree`].
+    #[serde(default)]
+    pub pedigrees: bool,
 }
 
 /// A read has one series for each span, in their order. A follow frame has only those with news.
@@ -101,12 +104,30 @@ pub struct Series {
     /// For the last of an output's values, the most time since their readings were taken. That of
     /// the others is unknown.
     pub ages_ms: Vec<Option<u32>>,
+    /// Of an output's ticks before `first`, if it has values. A follow stream leaves it out once it follows from
+    /// an earlier frame.
+    pub pedigree: Option<Pedigree>,
+}
+
+/// Names the history of a stream up to some tick, whether or not that is still kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pedigree {
+    /// A plan begins in one history only, so this stands for all earlier plans' ticks.
+    pub plan: u64,
+    pub sum: Sum,
+}
+
+impl Pedigree {
+    /// With the values that follow it, from tick `first` on.
+    pub fn with(self, first: u64, values: &[u64]) -> Self {
+        Self { sum: self.sum.with(first, values), ..self }
+    }
 }
 
 impl Series {
     pub fn empty(column: Column, first: u64) -> Self {
-        let (values, times_ms, substitutes, ages_ms) = Default::default();
-        Self { column, first, values, times_ms, substitutes, next: None, stop: None, ages_ms }
+        let (values, times_ms, substitutes, next, stop, ages_ms, pedigree) = Default::default();
+        Self { column, first, values, times_ms, substitutes, next, stop, ages_ms, pedigree }
     }
 
     /// The tick after its last value.

@@ -183,6 +183,7 @@ async fn send_frames(
     let send = async |batch: &Batch| frames.send(Ok(api::frame(batch))).await.is_ok();
     // What the client has been told of each span, besides its values.
     let mut told = vec![None; request.spans.len()];
+    let mut lacks_pedigree = vec![request.pedigrees; request.spans.len()];
     let mut sent = Instant::now();
     let poll = (POLL_PER_SPAN * request.spans.len() as u32).clamp(SHORTEST_POLL, LONGEST_POLL);
     loop {
@@ -204,6 +205,26 @@ async fn send_frames(
         } else {
             shared.reader.finish(draft)?
         };
+        if batch
+            .series
+            .iter()
+            .zip(&lacks_pedigree)
+            .any(|(it, &lacks)| lacks && !it.values.is_empty())
+        {
+            // It takes no turn, since live values wait for it.
+            let reader = shared.reader.clone();
+            let traced = tokio::task::spawn_blocking(move || {
+                let all = batch.series.iter_mut().zip(&lacks_pedigree);
+                reader.trace(all.filter_map(|(it, lacks)| lacks.then_some(it)))?;
+                Ok::<_, Error>((batch, lacks_pedigree))
+            });
+            (batch, lacks_pedigree) = traced.await.expect("a read does not panic")?;
+            for (it, lacks) in batch.series.iter().zip(&mut lacks_pedigree) {
+                // One of no ticks may be from a volume that has no sums, and so not be the one to go on with.
+                *lacks &= !it.column.is_input()
+                    && it.pedigree.is_none_or(|found| found.sum.since == it.first);
+            }
+        }
         let mut spans = request.spans.iter_mut().zip(&mut told);
         batch.series.retain(|Series { first, values, next, stop, .. }| {
             let (span, told) = spans.next().expect("a series answers a span");

@@ -3,8 +3,10 @@
 //! Volume n links to n - 1, and to each number that is left when low bits of n - 1 are cleared. So
 //! the links of the next volume follow from the last alone, and any volume is log n steps away.
 
-use crate::columns::{Extent, Run, Steps};
+use crate::Sum;
+use crate::columns::{Column, Extent, Run, Steps};
 use crate::file::{Index, Label, Name, Volume, compress, pack};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 /// The columns that share a part. Those of one controller have the same times, which then pack well.
@@ -31,6 +33,10 @@ pub struct Contents {
     pub checkpoint: Option<u64>,
     /// The [base](Volume::base) of the chain's floor. It is no link: only a head's is needed.
     pub base: Option<Name>,
+    /// For each output, in the order of `columns`: all that the chain has had of it. Release 0.4.0 wrote none,
+    /// so they are stored after whatever holds the rest.
+    #[serde(skip)]
+    pub sums: Vec<Sum>,
 }
 
 /// What a volume may add to its chain besides values. Each is left out unless it is later than the
@@ -53,6 +59,11 @@ impl Contents {
         let place =
             place.checked_sub(inputs).map_or(place, |it| it + inputs.next_multiple_of(BLOCK));
         (1 + 2 * (place / BLOCK), place % BLOCK)
+    }
+
+    /// That of the column in this place, if it has one.
+    pub(crate) fn sum(&self, place: usize) -> Option<Sum> {
+        self.sums.get(place.checked_sub(self.columns.len() - self.sums.len())?).copied()
     }
 
     /// The numbers of the volumes that volume `number` links to, oldest first.
@@ -84,6 +95,14 @@ impl Head {
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
         self.contents.columns.iter().map(|it| it.0)
     }
+
+    /// For each column, its next tick and the sum that goes on from there.
+    pub fn sums(&self) -> FxHashMap<Column, (u64, Sum)> {
+        let sum = |(place, Extent { column, next, .. })| {
+            (column, (next, self.contents.sum(place).unwrap_or(Sum::at(next))))
+        };
+        self.extents().enumerate().map(sum).collect()
+    }
 }
 
 impl Volume {
@@ -103,7 +122,13 @@ impl Volume {
         let checkpoint = checkpoint.filter(|it| Some(it.0) > latest);
         let mut parts = vec![compress(checkpoint.map_or(&[], |it| it.1))];
 
+        let (earlier, mut sums) = (last.map(Head::sums).unwrap_or_default(), Vec::new());
         let steps = |(extent, run): (Extent, Run)| {
+            if !extent.column.is_input() {
+                let first = extent.next - run.values.len() as u64;
+                let before = earlier.get(&extent.column).filter(|it| it.0 == first);
+                sums.push(before.map_or(Sum::at(first), |it| it.1).with(first, &run.values));
+            }
             let steps = [&run.values, &run.times_ms, &run.substitutes].map(|it| Steps::of(it));
             ((extent, run.values.len() as u64), steps)
         };
@@ -119,6 +144,7 @@ impl Volume {
             cuts,
             checkpoint: checkpoint.map(|it| it.0).or(latest),
             base: base.max(last.and_then(|it| it.contents.base)),
+            sums,
         };
         let ends = contents.columns.iter().map(|it| it.0.next).chain(contents.checkpoint);
         let reach = ends.chain(links.iter().chain(&contents.base).map(|it| it.reach)).max();

@@ -93,7 +93,19 @@ impl Index {
     fn with_digest(expected: Digest, file: &[u8]) -> Option<Self> {
         let front = file.get(..Self::end(file)?).filter(|front| digest(front) == expected)?;
         front.starts_with(&FORMAT.to_le_bytes()).then_some(())?;
-        Some(Self { start: front.len() as u64, ..unpack(&front[HEADER..])? })
+        let bytes = zstd::decode_all(&front[HEADER..]).ok()?;
+        let (mut index, rest) = postcard::take_from_bytes::<Self>(&bytes).ok()?;
+        if let (Label::Ticks(contents), [_, ..]) = (&mut index.label, rest) {
+            contents.sums = postcard::from_bytes(rest).ok()?;
+        }
+        Some(Self { start: front.len() as u64, ..index })
+    }
+
+    fn packed(&self) -> Vec<u8> {
+        match &self.label {
+            Label::Ticks(contents) => pack(&(self, &contents.sums)),
+            Label::Files(_) => pack(self),
+        }
     }
 
     /// Where these parts lie in the file.
@@ -133,7 +145,7 @@ impl Volume {
             Some((*end, digest(part)))
         });
         let mut index = Index { reach, links, parts: ends.collect(), kept, label, start: 0 };
-        let packed = pack(&index);
+        let packed = index.packed();
         let header = [FORMAT, packed.len() as u32].map(u32::to_le_bytes);
         let mut file = [header.as_flattened(), &packed].concat();
         index.start = file.len() as u64;

@@ -22,6 +22,7 @@ mod inventory;
 mod library;
 mod shelf;
 mod sources;
+mod sum;
 
 pub use chain::{Contents, Cut, Head, Marks};
 pub use columns::{Column, Extent, Run, Stop};
@@ -30,11 +31,12 @@ pub use inventory::Inventory;
 pub use library::Library;
 pub use shelf::{Shelf, walk};
 pub use sources::{PEER_ROUTE, ROUTE, Sources, serve};
+pub use sum::Sum;
 
 use std::path::{Path, PathBuf};
 
 /// The version of all that a recorder stores. Raise it with any change to volumes, to the journal
-/// or to log entries.
+/// or to log entries, unless that only appends what an earlier reader passes over.
 pub const FORMAT: u32 = 5;
 
 #[derive(Debug, thiserror::Error)]

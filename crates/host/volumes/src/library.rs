@@ -3,7 +3,7 @@
 use crate::chain::{CHECKPOINT_PART, Contents, Head};
 use crate::columns::{Column, Run, Steps};
 use crate::file::{Digest, Index, Label, Name, unpack};
-use crate::{Error, Sources};
+use crate::{Error, Sources, Sum};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -150,6 +150,20 @@ impl Library {
                 }
             }
         }
+    }
+
+    /// Of a stream's values before a tick that the chain has. Those may be gone. In a volume that has no sums,
+    /// it begins at that tick.
+    pub fn sum_before(&self, head: Name, column: Column, tick: u64) -> Result<Sum, Error> {
+        let reaches = |volume: &Opened| volume.ticks(column).is_some_and(|it| tick < it.1.end);
+        let (volume, failure) = self.seek((head, tick + 1), reaches)?;
+        let here = volume.ticks(column).filter(|it| it.1.contains(&tick));
+        let (place, here) = here.ok_or(failure.unwrap_or(Error::NoTick { head, column, tick }))?;
+        let Some(sum) = volume.contents().sum(place) else { return Ok(Sum::at(tick)) };
+        let ((part, place), mut later) = (volume.contents().locate(place), Vec::new());
+        let block = &self.blocks(&volume, [part].into_iter())?[&part];
+        block[place].unpack(tick - here.start..here.end - here.start, &mut later);
+        Ok(sum.without(tick, &later))
     }
 
     /// It reads all that are not in the cache in one piece.

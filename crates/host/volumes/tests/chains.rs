@@ -3,7 +3,9 @@
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::fs;
 use tempfile::TempDir;
-use volumes::{Column, Error, Extent, Head, Library, Marks, Name, Run, Shelf, Sources, Volume};
+use volumes::{
+    Column, Error, Extent, Head, Library, Marks, Name, Run, Shelf, Sources, Sum, Volume,
+};
 
 /// More than a block of each side.
 const SIDE: u32 = 130;
@@ -89,6 +91,18 @@ fn any_ticks_of_any_columns_come_back() {
     for ticks in [0..ORIGIN + 1, ORIGIN..1 << 20] {
         let read = library.read(chain.head(), &[(Column::Input(4), ticks)], false);
         assert!(matches!(read, Err(Error::NoTick { .. })));
+    }
+}
+
+#[test]
+fn the_sum_before_any_tick_is_of_all_the_streams_earlier_values() {
+    let chain = chain(12);
+    let library = Library::new(Sources::new([chain.shelf.clone()]), 1 << 20);
+    for (column, all) in chain.columns.iter().filter(|it| !it.0.is_input()) {
+        for (count, tick) in (0..all.values.len()).zip(ORIGIN..) {
+            let sum = library.sum_before(chain.head(), *column, tick).unwrap();
+            assert_eq!(sum, Sum::at(ORIGIN).with(ORIGIN, &all.values[..count]));
+        }
     }
 }
 

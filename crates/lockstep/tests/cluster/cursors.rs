@@ -3,7 +3,7 @@
 use crate::console::Console;
 use crate::fixture::{RUN, copy, sandbox, steps};
 use crate::hosts::Deployment;
-use crate::support::{Sandbox, eventually, signal};
+use crate::support::{Background, Sandbox, eventually, signal};
 use rustix::process::Signal;
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -36,7 +36,7 @@ fn a_cursor_is_told_of_another_history_although_its_oldest_ticks_are_pruned() {
 
 #[test]
 fn so_is_one_whose_history_differs_only_in_the_oldest_tick_that_is_kept_or_in_one_that_is_not() {
-    for differing in [10, 7] {
+    for (differing, before) in [(10, 10), (7, 10), (100, 150)] {
         let site = Sandbox::new();
         site.write("model.lus", "node main(x: bool) returns (y: bool); let y = x; tel");
         let run = |odd: u64, ticks| {
@@ -50,14 +50,65 @@ fn so_is_one_whose_history_differs_only_in_the_oldest_tick_that_is_kept_or_in_on
         copy(&site.path("run"), &site.path("earlier"));
         run(999, 150);
         site.ok("watch --dir run --cursor cursor");
+        fs::copy(site.path("cursor"), site.path("same")).unwrap();
+        run(999, 160);
+        site.ok(&format!("prune --dir run --before {before}"));
+        let rest = site.ok("watch --dir run --cursor same");
+        assert!(rest.starts_with("y 150 ") && rest.lines().count() == 10, "{rest}");
 
         fs::remove_dir_all(site.path("run")).unwrap();
         fs::rename(site.path("earlier"), site.path("run")).unwrap();
         run(differing, 160);
-        site.ok("prune --dir run --before 10");
+        site.ok(&format!("prune --dir run --before {before}"));
         let printed = site.spawn("watch --dir run --cursor cursor").expect(1, "it was made anew");
         assert_eq!(printed, "");
     }
+}
+
+#[test]
+fn so_is_one_that_watched_a_live_run_from_its_latest_tick_and_through_a_change() {
+    let site = Sandbox::new();
+    site.write("model.lus", "node main(x: bool) returns (y: bool); let y = x; tel");
+    let run = || site.spawn("run model.lus --controllers 1 --dir run");
+    let stop = |run: Background| (site.ok("stop --dir run"), run.expect(0, ""));
+    let change = || site.ok("change --dir run model.lus --controllers 1 --yes");
+    let first = run();
+    site.await_saved(5);
+    let watch = site.spawn("watch --dir run --latest --cursor cursor --stall-ms 600000");
+    watch.line().unwrap();
+    change();
+    stop(first);
+    watch.expect(0, "");
+    copy(&site.path("run"), &site.path("earlier"));
+
+    // One history has a train, and the other none.
+    let second = run();
+    site.await_more("run", 1);
+    let watch = site.spawn("watch --dir run --cursor cursor --stall-ms 600000");
+    site.ok("set --dir run x true");
+    let end = site.ok("set --dir run x false").trim().parse::<u64>().unwrap() + 1;
+    site.await_saved(end + 20);
+    stop(second);
+    let seen = tick(watch.expect(0, "").lines().last().unwrap());
+    let resume = |cursor: &str| {
+        let run = run();
+        site.await_saved(seen + 10);
+        change();
+        stop(run);
+        site.ok(&format!("prune --dir run --before {end}"));
+        site.spawn(&format!("watch --dir run --cursor {cursor}"))
+    };
+    fs::copy(site.path("cursor"), site.path("same")).unwrap();
+    assert!(resume("same").expect(0, "").starts_with(&format!("y {} ", seen + 1)));
+    fs::remove_dir_all(site.path("run")).unwrap();
+    fs::rename(site.path("earlier"), site.path("run")).unwrap();
+    assert_eq!(resume("cursor").expect(1, "has another history"), "");
+}
+
+/// As if the recorders had had no sums for its ticks, as in the volumes of release 0.4.0.
+fn without_pedigree(text: &str) -> String {
+    let (front, last) = text.rsplit_once('-').unwrap();
+    format!("{}-{last}", front.rsplitn(4, '.').last().unwrap())
 }
 
 #[test]
@@ -70,15 +121,21 @@ fn a_cursor_and_an_id_are_each_told_of_the_kept_ticks_that_they_cannot_be_compar
     let id = lines.filter_map(|line| Some(line.strip_prefix("id: ")?.to_owned())).last().unwrap();
     site.ok("watch --dir run c --cursor cursor --to 59");
     site.ok("prune --dir run --before 10");
+    site.write("bare", &without_pedigree(&fs::read_to_string(site.path("cursor")).unwrap()));
 
-    let watched = site.ok("watch --dir run c --cursor cursor --json");
-    let lines = Vec::from_iter(watched.lines());
-    assert_eq!(lines[0], r#"{"event":"uncompared","stream":"c","tick":10,"to":22}"#);
-    assert!(lines.len() == 2 && lines[1].contains(r#""tick": 59"#), "{watched}");
-    let (_, sent) =
-        console.send("GET /v1/values?streams=c", &format!("last-event-id: {id}\r\n"), "");
-    let sent = sent.filter_map(|line| Some(format!("{{{}", line.strip_prefix("data: {")?)));
-    assert_eq!(Vec::from_iter(sent), lines);
+    let uncompared = [r#"{"event":"uncompared","stream":"c","tick":10,"to":22}"#];
+    for (cursor, id, told) in
+        [("bare", without_pedigree(&id), &uncompared[..]), ("cursor", id, &[])]
+    {
+        let watched = site.ok(&format!("watch --dir run c --cursor {cursor} --json"));
+        let lines = Vec::from_iter(watched.lines());
+        let (last, before) = lines.split_last().unwrap();
+        assert!(before == told && last.contains(r#""tick": 59"#), "{watched}");
+        let (_, sent) =
+            console.send("GET /v1/values?streams=c", &format!("last-event-id: {id}\r\n"), "");
+        let sent = sent.filter_map(|line| Some(format!("{{{}", line.strip_prefix("data: {")?)));
+        assert_eq!(Vec::from_iter(sent), lines);
+    }
 }
 
 #[test]

@@ -44,6 +44,21 @@ fn a_run_or_backup_with_a_past_goes_on_through_a_change_and_so_does_its_cursor()
 }
 
 #[test]
+fn a_new_cursor_goes_on_from_ticks_that_have_no_sums_and_is_compared_whole_after_them() {
+    let site = unpack();
+    let prune = |before| site.ok(&format!("prune --dir run-plain --before {before}"));
+    let watch = |to| site.ok(&format!("watch --dir run-plain occupied_4 --cursor new --json --to {to}"));
+    prune(0);
+    watch(50);
+    prune(40);
+    site.ok(&format!("{RUN} --no-shadows --inputs inputs.csv --ticks 220 --dir run-plain"));
+    assert!(watch(215).contains("uncompared"));
+    prune(212);
+    let rest = watch(220);
+    assert!(rest.lines().count() == 5 && !rest.contains("uncompared"), "{rest}");
+}
+
+#[test]
 fn a_backup_is_brought_up_to_date() {
     let site = unpack();
     site.ok("backup --dir run-changed --out backup-changed");

@@ -44,6 +44,8 @@ pub struct Archive<'a> {
     zones: BTreeMap<u32, Zone<'a>>,
     /// Whether the progress of a stopped zone includes the ends that only one of its disks has.
     pub counts_lone_ends: bool,
+    /// Whether what it reads of streams has its pedigree.
+    pub traces: bool,
     /// Whether a zone that it has yet to ask may take minutes over an answer.
     pub waits_for_slow_zones: bool,
 }
@@ -62,6 +64,7 @@ impl<'a> Archive<'a> {
             configs: Arc::default(),
             zones: BTreeMap::new(),
             counts_lone_ends: false,
+            traces: false,
             waits_for_slow_zones: false,
         }
     }
@@ -144,8 +147,12 @@ impl<'a> Archive<'a> {
 
     /// Every value of each span. Each span must lie within [`Self::progress`], or be empty.
     pub fn read(&mut self, spans: &[Span], times: bool) -> Result<Vec<Series>, Error> {
-        let manifest = &self.cluster.manifest;
-        self.by_zone(spans, |it| look_up(manifest, it.column).1, |zone, it| zone.read(it, times))
+        let (manifest, traces) = (&self.cluster.manifest, self.traces);
+        self.by_zone(
+            spans,
+            |it| look_up(manifest, it.column).1,
+            |zone, it| zone.read(it, times, traces),
+        )
     }
 
     /// Whether any recorder says that it is starting.
@@ -294,7 +301,7 @@ impl<'a> Zone<'a> {
         Ok(progress)
     }
 
-    fn read(&mut self, spans: &[Span], times: bool) -> Result<Vec<Series>, Error> {
+    fn read(&mut self, spans: &[Span], times: bool, pedigrees: bool) -> Result<Vec<Series>, Error> {
         let mut whole: Vec<_> =
             spans.iter().map(|span| Series::empty(span.column, span.from)).collect();
         loop {
@@ -310,7 +317,7 @@ impl<'a> Zone<'a> {
             if spans.is_empty() {
                 return Ok(whole);
             }
-            let request = Read { spans, times };
+            let request = Read { spans, times, pedigrees };
             let batch = self.ask(
                 |recorders| recorders.read(&request),
                 |disks| Ok(useful(&request, disks.read(&request)?)),

@@ -36,7 +36,7 @@ pub enum Error {
     )]
     Rewritten { name: String, from: u64, to: u64 },
     #[error(
-        "saved ticks have been lost: tick {tick} of {name} is dated later than this cursor saw it, so it was made anew, unless the clocks are wrong; too few ticks are kept to compare all values"
+        "saved ticks have been lost: {name} has another history up to tick {tick} than this cursor saw, so it was made anew"
     )]
     Remade { name: String, tick: u64 },
     #[error("the recorders of zone {zone} cannot answer: {cause}")]

@@ -37,7 +37,7 @@ pub fn gaps(cluster: &Cluster, from: u64) -> Result<Gaps, Error> {
                 to: None,
             }));
             for spans in spans.chunks(api::MAX_VALUES / 2_000) {
-                let read = Read { spans: spans.to_vec(), times: true };
+                let read = Read { spans: spans.to_vec(), times: true, pedigrees: false };
                 let body =
                     net::Bytes::from(serde_json::to_vec(&read).expect("a request serializes"));
                 for endpoint in seats.iter().map(|seat| seat.endpoint) {

@@ -4,14 +4,14 @@
 use crate::columns::{look_up, merge};
 use crate::{Archive, Error, Libraries, at_once, rows};
 use deploy::Cluster;
-use deploy::past::{Base, Ended, Kept, Past};
+use deploy::past::{Base, Chapter, Ended, Kept, Past};
 use protocol::entry::StopCause;
-use recorder::api::{Column, Progress, Series, Span, Stop};
+use recorder::api::{Column, Pedigree, Progress, Series, Span, Stop};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use trace::Kind;
-use volumes::{Name, Run, Shelf};
+use volumes::{Library, Name, Run, Shelf};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
@@ -412,8 +412,11 @@ impl<'a> Timeline<'a> {
             }
         }
         let (chapters, libraries) = (&self.cluster.past.chapters, &self.libraries);
+        let traces = self.archive.traces;
         let runs = at_once(&wanted, |(&(chapter, zone), (_, spans))| {
-            libraries.of(zone).read(chapters[chapter].heads[zone as usize], spans, times)
+            let Chapter { plan, heads, .. } = &chapters[chapter];
+            let plan = traces.then_some(*plan);
+            read_chain(&libraries.of(zone), heads[zone as usize], spans, times, plan)
         });
         let runs = match runs.into_iter().collect::<Result<Vec<_>, _>>() {
             Ok(runs) => runs,
@@ -432,12 +435,8 @@ impl<'a> Timeline<'a> {
             }
             all[number].push(series);
         };
-        for ((takers, spans), runs) in wanted.into_values().zip(runs) {
-            for ((taker, (column, ticks)), run) in takers.into_iter().zip(spans).zip(runs) {
-                let Run { values, times_ms, substitutes } = run;
-                let empty = Series::empty(column, ticks.start);
-                give(taker, Series { values, times_ms, substitutes, ..empty });
-            }
+        for ((takers, _), series) in wanted.into_values().zip(runs) {
+            takers.into_iter().zip(series).for_each(|(taker, series)| give(taker, series));
         }
         let (takers, spans): (Vec<_>, Vec<_>) = spans.into_iter().unzip();
         for (taker, series) in takers.into_iter().zip(self.read_logged(&spans, times)?) {
@@ -467,11 +466,9 @@ impl<'a> Timeline<'a> {
         }
         let mut all = Vec::from_iter(spans.iter().map(|it| Series::empty(it.column, it.from)));
         for (zone, (places, spans)) in zones {
-            let runs = libraries.of(zone).read(heads[zone as usize], &spans, times)?;
-            for (place, run) in places.into_iter().zip(runs) {
-                let Series { values, times_ms, substitutes, .. } = &mut all[place];
-                (*values, *times_ms, *substitutes) = (run.values, run.times_ms, run.substitutes);
-            }
+            let plan = self.archive.traces.then_some(cluster.manifest.run);
+            let read = read_chain(&libraries.of(zone), heads[zone as usize], &spans, times, plan)?;
+            places.into_iter().zip(read).for_each(|(place, series)| all[place] = series);
         }
         Ok(all)
     }
@@ -481,6 +478,31 @@ impl<'a> Timeline<'a> {
         let undefined = |site| StopCause::Undefined(own_sites as u32 + site + 1);
         Stop { tick, cause: site.map_or(StopCause::Differs, undefined) }
     }
+}
+
+/// With the chain's `plan`, streams have their pedigrees.
+fn read_chain(
+    library: &Library,
+    head: Name,
+    spans: &[(Column, Range<u64>)],
+    times: bool,
+    plan: Option<u64>,
+) -> Result<Vec<Series>, volumes::Error> {
+    let series = |((column, ticks), run): (&(Column, Range<u64>), Run)| {
+        let Run { values, times_ms, substitutes } = run;
+        let trace =
+            |plan| Ok(Pedigree { plan, sum: library.sum_before(head, *column, ticks.start)? });
+        let pedigree =
+            plan.filter(|_| !column.is_input() && !ticks.is_empty()).map(trace).transpose()?;
+        Ok(Series {
+            values,
+            times_ms,
+            substitutes,
+            pedigree,
+            ..Series::empty(*column, ticks.start)
+        })
+    };
+    spans.iter().zip(library.read(head, spans, times)?).map(series).collect()
 }
 
 impl Side {

@@ -201,7 +201,8 @@ async fn ask_any(
 }
 
 async fn read(site: &Site, recorder: Endpoint, spans: &[Span]) -> Option<Vec<Series>> {
-    let body = serde_json::to_vec(&Read { spans: spans.into(), times: true }).ok()?;
+    let body =
+        serde_json::to_vec(&Read { spans: spans.into(), times: true, pedigrees: false }).ok()?;
     let reply = site.client.post(recorder, api::READ, body, LIMIT).await.ok()?;
     Some(postcard::from_bytes::<Batch>(&reply).ok()?.series)
 }

@@ -9,7 +9,7 @@ use std::fs;
 use std::io::{ErrorKind::NotFound, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use volumes::Head;
+use volumes::{Head, Sum};
 
 pub const NAME: &str = "checkpoint";
 const DRAFT: &str = "checkpoint.new";
@@ -19,6 +19,24 @@ pub struct Checkpoint {
     pub state: State,
     /// Its volume and all before it are on the shelf.
     pub head: Option<Head>,
+}
+
+impl Checkpoint {
+    /// The head's sums come last, since release 0.4.0 wrote none.
+    pub fn encode(&self) -> Vec<u8> {
+        checked::encode(&(self, self.head.as_ref().map_or(&[][..], |it| &it.contents.sums)))
+    }
+
+    fn decode(bytes: &[u8], seed: u64) -> Result<Self> {
+        let what = "its checkpoint";
+        let Ok((mut whole, sums)) = checked::decode::<(Self, Vec<Sum>)>(bytes, seed, what) else {
+            return checked::decode(bytes, seed, what);
+        };
+        if let Some(head) = &mut whole.head {
+            head.contents.sums = sums;
+        }
+        Ok(whole)
+    }
 }
 
 /// One thread replaces it, while another checks that nothing else has.
@@ -39,7 +57,7 @@ impl CheckpointFile {
             Err(error) if error.kind() == NotFound => Vec::new(),
             read => read.reading(&self.path)?,
         };
-        checked::decode(&bytes, self.seed, "its checkpoint")
+        Checkpoint::decode(&bytes, self.seed)
     }
 
     /// In one durable step.
@@ -47,7 +65,7 @@ impl CheckpointFile {
         let draft = self.path.with_file_name(DRAFT);
         let written = || {
             let mut file = net::files::create_private(&draft)?;
-            file.write_all(&checked::wrap(&checked::encode(checkpoint), self.seed))?;
+            file.write_all(&checked::wrap(&checkpoint.encode(), self.seed))?;
             file.sync_all().and_then(|()| file.metadata())
         };
         let written = written().at(&draft)?;

@@ -35,12 +35,12 @@ fn samples() -> Vec<u8> {
     let mut journal = std::fs::read(dir.path().join("journal-0")).unwrap();
     // Beyond the two records there is only a spare, which a journal need not have.
     journal[2 * 4096..].fill(0);
-    checked::encode(&(journal, Checkpoint { state, head: volume.head() }, volume.bytes()))
+    checked::encode(&(journal, Checkpoint { state, head: volume.head() }.encode(), volume.bytes()))
 }
 
 #[test]
 fn the_stored_bytes_change_only_with_the_version() {
-    assert_eq!((FORMAT, xxhash_rust::xxh3::xxh3_64(&samples())), (5, 0xd5af3820e6df2c0a));
+    assert_eq!((FORMAT, xxhash_rust::xxh3::xxh3_64(&samples())), (5, 0x26b4a4ac3950f8e3));
 }
 
 #[test]

@@ -12,7 +12,9 @@ use super::stopwatch::Stopwatch;
 use super::times::Witnesses;
 use super::usage::Usage;
 use super::{Identity, Settings};
-use crate::api::{self, Batch, Column, Disk, Phase, Progress, Read, Seal, Series, Status};
+use crate::api::{
+    self, Batch, Column, Disk, Pedigree, Phase, Progress, Read, Seal, Series, Status,
+};
 use crate::error::{At, Error, Result};
 use protocol::age::{Code, Dial};
 use std::collections::BTreeMap;
@@ -21,7 +23,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Mutex, MutexGuard};
-use volumes::{Library, Marks, Name, Shelf, Sources, Volume};
+use volumes::{Library, Marks, Name, Shelf, Sources, Sum, Volume};
 
 const CACHE_BYTES: usize = 16 << 20;
 
@@ -235,11 +237,7 @@ impl Reader {
     pub fn finish(&self, Draft { mut batch, times, head, old }: Draft) -> Result<Batch> {
         let Some(head) = head.filter(|_| !old.is_empty()) else { return Ok(batch) };
         let (numbers, spans): (Vec<_>, Vec<_>) = old.into_iter().unzip();
-        let runs = self.library.read(head, &spans, times).inspect_err(|error| {
-            if let volumes::Error::Lost(name) = error {
-                self.repair.note_damage(*name);
-            }
-        })?;
+        let runs = self.noting_damage(self.library.read(head, &spans, times))?;
         for (number, run) in numbers.into_iter().zip(runs) {
             let series = &mut batch.series[number];
             series.values.splice(..0, run.values);
@@ -247,6 +245,42 @@ impl Reader {
             series.substitutes.splice(..0, run.substitutes);
         }
         Ok(batch)
+    }
+
+    fn noting_damage<T>(&self, read: Result<T, volumes::Error>) -> Result<T> {
+        if let Err(volumes::Error::Lost(name)) = read {
+            self.repair.note_damage(name);
+        }
+        Ok(read?)
+    }
+
+    /// Gives a pedigree to each of its own answers that has an output's values. It may touch the disk.
+    pub fn trace<'a>(&self, all: impl Iterator<Item = &'a mut Series>) -> Result<()> {
+        let (plan, mirror) = (self.identity.run, self.serving()?);
+        let (sealed, mut old) = (mirror.sealed.clone(), Vec::new());
+        let sums = sealed.head.as_ref().map(|head| head.sums()).unwrap_or_default();
+        for series in all.filter(|it| !it.column.is_input() && !it.values.is_empty()) {
+            let (log, slot) = self.layout.homes[&series.column];
+            let (from, view) = (sealed.tallies[log].extents[slot].next, &mirror.views[log]);
+            let (next, recent) = (view.tally.extents[slot].next, &view.recent[slot]);
+            if series.first < from {
+                old.push(series);
+            } else if series.first > next {
+                return Err(copying());
+            } else {
+                let place = |tick: u64| recent.len() - (next - tick) as usize;
+                let sum = sums.get(&series.column).map_or(Sum::at(from), |it| it.1);
+                let sum = sum.with(from, recent.range(place(from)..place(series.first)));
+                series.pedigree = Some(Pedigree { plan, sum });
+            }
+        }
+        drop(mirror);
+        for series in old {
+            let head = sealed.head.as_ref().ok_or_else(copying)?.name;
+            let sum = self.library.sum_before(head, series.column, series.first);
+            series.pedigree = Some(Pedigree { plan, sum: self.noting_damage(sum)? });
+        }
+        Ok(())
     }
 
     /// A volume with all that is settled and in no other. It is not stored.
@@ -302,6 +336,10 @@ impl api::History for Reader {
         if request.times {
             self.check_times()?;
         }
-        self.finish(self.draft(request, api::MAX_VALUES)?)
+        let mut batch = self.finish(self.draft(request, api::MAX_VALUES)?)?;
+        if request.pedigrees {
+            self.trace(batch.series.iter_mut())?;
+        }
+        Ok(batch)
     }
 }

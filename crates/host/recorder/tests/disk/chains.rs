@@ -174,7 +174,8 @@ fn a_gap_in_one_log_is_not_closed_by_a_chain_that_has_another_history_of_a_secon
         trade(&mut stores[..2], &seats);
         assert_eq!(stores[0].is_complete().unwrap(), offered == 1);
         let spans = vec![Span { column: Column::Input(20), from: 0, to: None }];
-        let batch = stores[0].reader().read(&Read { spans, times: false }).unwrap();
+        let batch =
+            stores[0].reader().read(&Read { spans, times: false, pedigrees: false }).unwrap();
         assert_eq!(batch.series[0].values, [1; 6]);
     }
 }

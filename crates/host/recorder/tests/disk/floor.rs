@@ -27,7 +27,8 @@ fn volumes(seat: &Settings) -> usize {
 #[track_caller]
 fn assert_serves(store: &Store, traffic: &Traffic, from: u64, first: u64) {
     for (column, Expected { values, .. }) in traffic.committed() {
-        let request = Read { spans: vec![Span { column, from, to: None }], times: false };
+        let request =
+            Read { spans: vec![Span { column, from, to: None }], times: false, pedigrees: false };
         let series = store.reader().read(&request).unwrap().series.remove(0);
         let first = first.min(values.len() as u64).max(from);
         assert_eq!(series.first, first);

@@ -68,6 +68,7 @@ fn a_follow_stream_ends_with_its_spans_and_reads_and_status_match_the_store() {
     let (client, endpoint) = serve(&store);
     net::runtime().unwrap().block_on(async {
         let request = Read {
+            pedigrees: false,
             spans: vec![Span { column: Column::Output(10), from: 3, to: Some(9) }],
             times: true,
         };
@@ -110,7 +111,11 @@ fn bad_requests_and_a_starting_recorder_are_refused_with_the_cause() {
     let (ready, starting) =
         (created(&settings(root.path(), 0)), Store::open(&settings(root.path(), 1)).unwrap());
     let many = |column, count| {
-        json(&Read { spans: vec![Span { column, from: 0, to: None }; count], times: false })
+        json(&Read {
+            spans: vec![Span { column, from: 0, to: None }; count],
+            times: false,
+            pedigrees: false,
+        })
     };
     let cases = [
         (&ready, b"{\"spans\": 3}".to_vec(), 400, "malformed request"),

@@ -111,7 +111,12 @@ fn a_skipped_tick_stalls_its_log_and_is_never_served_as_the_next() {
     }
     store.checkpoint().unwrap();
     let spans = vec![Span { column: Column::Output(10), from: 0, to: None }];
-    let series = store.reader().read(&Read { spans, times: false }).unwrap().series.remove(0);
+    let series = store
+        .reader()
+        .read(&Read { spans, times: false, pedigrees: false })
+        .unwrap()
+        .series
+        .remove(0);
     assert_eq!((series.first, series.values, series.next), (0, vec![100, 101], Some(2)));
 }
 

@@ -21,7 +21,12 @@ fn save(store: &mut Store, bits: u64) {
 
 fn saved(store: &Store) -> Result<Vec<u64>, Error> {
     let spans = vec![Span { column: Column::Output(OUTPUT), from: 0, to: None }];
-    Ok(store.reader().read(&Read { spans, times: false })?.series.remove(0).values)
+    Ok(store
+        .reader()
+        .read(&Read { spans, times: false, pedigrees: false })?
+        .series
+        .remove(0)
+        .values)
 }
 
 /// Runs a store on with values of `bits`. Returns copies taken on the way, and what it saved.

@@ -46,7 +46,7 @@ pub fn serving(settings: &Settings) -> Store {
 
 pub fn everything() -> Read {
     let spans = (0..LOGS).flat_map(columns).map(|column| Span { column, from: 0, to: None });
-    Read { spans: spans.collect(), times: true }
+    Read { spans: spans.collect(), times: true, pedigrees: false }
 }
 
 /// The files of a store by name, and those of its shelf by their paths from the store.

@@ -22,7 +22,9 @@ fn the_times_of_all_columns_cost_one_pass_over_the_log() {
         append(&mut store, 0, &[entry.bytes()]);
     }
     let (reader, (sender, answer)) = (store.reader().clone(), std::sync::mpsc::channel());
-    std::thread::spawn(move || sender.send(reader.read(&Read { spans, times: true })));
+    std::thread::spawn(move || {
+        sender.send(reader.read(&Read { spans, times: true, pedigrees: false }))
+    });
     let all = answer.recv_timeout(Duration::from_secs(60)).unwrap().unwrap().series;
     assert!(all[0].times_ms.len() == TICKS as usize && !all[0].times_ms.contains(&0));
     assert!(all.iter().all(|series| series.times_ms == all[0].times_ms));

@@ -3,10 +3,14 @@
 //! If every copy of some ticks is gone, the run makes them again and no node can tell. A watch that
 //! resumes from a bookmark reads the ticks that it covers once more, and compares. The oldest may have
 //! been pruned or dropped by then, so there is a digest for each of many *tails*, of doubling lengths.
-//! They are of the bits as they were saved, which no later change of a type alters.
+//! They are of the bits as they were saved, which no later change of a type alters. For the ticks that no
+//! whole tail covers, it has the stream's [`Pedigree`], which the recorders keep after the values are gone.
 
+use recorder::api::Pedigree;
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
+use volumes::Sum;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The shortest tail begins at a multiple of this. Each other is one to two *steps* long, and the steps
@@ -20,8 +24,16 @@ pub struct Bookmark {
     since: u64,
     next: u64,
     digests: Digests,
-    /// When it saw the last of them, in Unix milliseconds on its own machine. Release 0.4.0 did not note that.
-    pub(super) seen_ms: Option<u64>,
+    /// Up to `next`. Release 0.4.0 did not note that.
+    pedigree: Option<Pedigree>,
+}
+
+/// Where a stream is no longer as a client saw it.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Difference {
+    Within(Range<u64>),
+    /// At this tick or before.
+    By(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +48,7 @@ enum Digests {
 impl Bookmark {
     /// Of a client that has seen nothing yet.
     pub fn before(tick: u64) -> Self {
-        Self { since: tick, next: tick, digests: Digests::Tails([0; TAILS]), seen_ms: None }
+        Self { since: tick, next: tick, digests: Digests::Tails([0; TAILS]), pedigree: None }
     }
 
     /// The first tick that it has not seen.
@@ -58,15 +70,24 @@ impl Bookmark {
         (self.next - self.next % step).saturating_sub(back).max(self.since)
     }
 
-    /// Takes in the next value. After ticks at which the model lacked the stream, it begins afresh.
+    /// Makes ready for an event's values. After ticks at which the model lacked the stream, it begins afresh.
+    pub fn turn_to(&mut self, first: u64, pedigree: Option<Pedigree>) {
+        if self.is_chain() || first != self.next {
+            *self = Self::before(first);
+        }
+        self.pedigree = pedigree;
+    }
+
+    /// Takes in the next value.
     pub fn push(&mut self, tick: u64, bits: u64) {
         let (Digests::Tails(sums), true) = (&mut self.digests, tick == self.next) else {
-            *self = Self::before(tick);
+            self.turn_to(tick, None);
             return self.push(tick, bits);
         };
-        let hash = xxh3_64_with_seed(&bits.to_le_bytes(), tick) as u32;
-        sums.iter_mut().for_each(|sum| *sum = sum.wrapping_add(hash));
-        (self.next, self.seen_ms) = (tick + 1, Some(deploy::events::unix_ms()));
+        let hash = Sum::term(tick, bits);
+        let all = sums.iter_mut().chain(self.pedigree.as_mut().map(|it| &mut it.sum.total));
+        all.for_each(|sum| *sum = sum.wrapping_add(hash));
+        self.next += 1;
         if self.next.is_multiple_of(STEP) {
             // Each tail whose step has ended now begins where the next shorter one did.
             let ended = (self.next / STEP).trailing_zeros() as usize + 1;
@@ -76,8 +97,13 @@ impl Bookmark {
     }
 
     /// Compares it with one that was made `again` of the ticks from `kept` on, and with the `chains` of
-    /// those ticks in each type. Gives the first tick that it could compare, or fails with it.
-    pub(super) fn compare(&self, kept: u64, again: &Self, chains: &[u64]) -> Result<u64, u64> {
+    /// those ticks in each type. Gives the first tick that it could compare.
+    pub(super) fn compare(
+        &self,
+        kept: u64,
+        again: &Self,
+        chains: &[u64],
+    ) -> Result<u64, Difference> {
         let (from, is_same) = match (self.digests, again.digests) {
             (Digests::Tails(ours), Digests::Tails(theirs)) => {
                 let tails = (0..TAILS).take_while(|&tail| self.start(tail) >= kept).count();
@@ -89,7 +115,27 @@ impl Bookmark {
             }
             _ => (self.next, true),
         };
-        if is_same && again.next == self.next { Ok(from) } else { Err(from.min(self.next - 1)) }
+        if !is_same || again.next != self.next {
+            return Err(Difference::Within(from.min(self.next - 1)..self.next));
+        }
+        // If it has compared all that it covers, what came before is no concern of its client's.
+        let is_short = self.first() < from;
+        let Some((ours, theirs)) = self.pedigree.zip(again.pedigree).filter(|_| is_short) else {
+            return Ok(from);
+        };
+        let is_other = match ours.plan == theirs.plan {
+            true => ours.sum.since == theirs.sum.since && ours.sum != theirs.sum,
+            // Unless that plan has only just begun, it has saved the last tick anew.
+            false => theirs.sum.since < self.next,
+        };
+        if is_other {
+            return Err(Difference::By(self.next - 1));
+        }
+        Ok(if ours == theirs { from.min(ours.sum.since) } else { from })
+    }
+
+    pub(super) fn pedigree(&self) -> Option<Pedigree> {
+        self.pedigree
     }
 
     pub(super) fn is_chain(&self) -> bool {
@@ -111,7 +157,9 @@ impl fmt::Display for Bookmark {
             Digests::Tails(sums) => sums.iter().try_for_each(|sum| write!(f, "{sum:08x}"))?,
             Digests::Chain(all, recent) => write!(f, "{all:016x}.{recent:016x}")?,
         }
-        self.seen_ms.iter().try_for_each(|ms| write!(f, ".{ms}"))?;
+        if let Some(Pedigree { plan, sum: Sum { since, total } }) = self.pedigree {
+            write!(f, ".{plan:x}.{since}.{total:x}")?;
+        }
         write!(f, "-{}", self.next - 1)
     }
 }
@@ -125,17 +173,25 @@ impl FromStr for Bookmark {
 
     fn from_str(text: &str) -> Result<Self, Malformed> {
         let parse = || {
-            let (since, digests, seen_ms, last) = match Vec::from_iter(text.split(['.', '-']))[..] {
+            let (since, digests, pedigree, last) = match Vec::from_iter(text.split(['.', '-']))[..]
+            {
                 [since, "unseen"] => return since.parse().ok().map(Self::before),
-                [since, sums, seen_ms, last] if sums.len() == 8 * TAILS => {
+                [since, sums, ref pedigree @ .., last] if sums.len() == 8 * TAILS => {
                     let sum = |at| u32::from_str_radix(sums.get(8 * at..8 * at + 8)?, 16).ok();
                     let sums = (0..TAILS).map(sum).collect::<Option<Vec<_>>>()?;
-                    (
-                        since,
-                        Digests::Tails(sums.try_into().ok()?),
-                        Some(seen_ms.parse().ok()?),
-                        last,
-                    )
+                    let pedigree = match pedigree {
+                        [] => None,
+                        [plan, since, total] => {
+                            let (since, total) =
+                                (since.parse().ok()?, u32::from_str_radix(total, 16).ok()?);
+                            Some(Pedigree {
+                                plan: u64::from_str_radix(plan, 16).ok()?,
+                                sum: Sum { since, total },
+                            })
+                        }
+                        _ => return None,
+                    };
+                    (since, Digests::Tails(sums.try_into().ok()?), pedigree, last)
                 }
                 [since, all, recent, last] => {
                     let [all, recent] = [all, recent].map(|it| u64::from_str_radix(it, 16).ok());
@@ -144,7 +200,7 @@ impl FromStr for Bookmark {
                 _ => return None,
             };
             let (since, next) = (since.parse().ok()?, last.parse::<u64>().ok()?.checked_add(1)?);
-            (since < next).then_some(Self { since, next, digests, seen_ms })
+            (since < next).then_some(Self { since, next, digests, pedigree })
         };
         parse().ok_or(Malformed)
     }

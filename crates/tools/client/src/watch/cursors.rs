@@ -4,7 +4,7 @@
 //! is no gap or repeat, whichever recorder is first. Time is an argument.
 
 use super::{Ages, Event};
-use recorder::api::{Column, Series};
+use recorder::api::{Column, Pedigree, Series};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use trace::Kind;
@@ -22,6 +22,8 @@ struct Cursor {
     floating: bool,
     /// The tick after the last value that it has delivered, or 0.
     delivered: u64,
+    /// Up to there.
+    pedigree: Option<Pedigree>,
     moved_at: Instant,
     stalled: bool,
     stopped: bool,
@@ -47,6 +49,7 @@ impl Cursors {
             next: from.unwrap_or(0),
             floating: from.is_none(),
             delivered: 0,
+            pedigree: None,
             moved_at: now,
             stalled: false,
             stopped: false,
@@ -129,19 +132,22 @@ impl Cursors {
             if cursor.stalled {
                 events.push(Event::Resumed { stream, tick: first, after: now - cursor.moved_at });
             }
+            series.values.truncate((next - series.first) as usize);
+            let values = series.values.split_off((first - series.first) as usize);
+            let pedigree = series.pedigree.map(|it| it.with(series.first, &series.values));
+            let pedigree = pedigree.or(cursor.pedigree.filter(|_| cursor.delivered == first));
             *cursor = Cursor {
                 next,
                 floating: false,
                 delivered: next,
+                pedigree: pedigree.map(|it| it.with(first, &values)),
                 moved_at: now,
                 stalled: false,
                 stopped: false,
             };
-            series.values.truncate((next - series.first) as usize);
-            series.values.drain(..(first - series.first) as usize);
             let behind = series.next.map_or(0, |saved| saved.saturating_sub(next));
-            let (values, kind) = (series.values, kind.clone());
-            events.push(Event::Values { stream, first, values, kind, behind, ages });
+            let kind = kind.clone();
+            events.push(Event::Values { stream, first, values, kind, behind, ages, pedigree });
         }
         if let Some(stop) =
             series.stop.filter(|stop| stop.tick <= cursor.next && stop.tick < self.to)
@@ -194,6 +200,7 @@ mod tests {
             ages_ms: vec![],
             next: Some(ticks.end),
             stop: None,
+            pedigree: None,
         }
     }
 
@@ -209,6 +216,7 @@ mod tests {
             behind: 0,
             kind: Kind::INT,
             ages: Default::default(),
+            pedigree: None,
         }
     }
 

@@ -87,6 +87,7 @@ impl Earlier {
         let ticks = least..least.saturating_add(rows::page_ticks(wanted.len()));
         let (streams, tracks): (Vec<_>, Vec<_>) = wanted.into_iter().unzip();
         let mut timeline = Timeline::with(cluster, self.libraries.clone());
+        timeline.archive.traces = true;
         let all = match timeline.read(&tracks, ticks.clone(), false) {
             Err(Error::Dropped { floor, .. }) => {
                 self.drop_below(floor);

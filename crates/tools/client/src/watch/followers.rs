@@ -133,8 +133,8 @@ impl Follower {
             .map(|(stream, from)| Span { column: Column::Output(stream), from, to: self.to })
             .collect();
         spans.first()?;
-        let request =
-            serde_json::to_vec(&Read { spans, times: false }).expect("a request serializes");
+        let request = serde_json::to_vec(&Read { spans, times: false, pedigrees: true })
+            .expect("a request serializes");
         // The first question may have to open the connection, and then tells little.
         let first = self.ask_clock(None).await?;
         let (mut echo, mut asked) = (self.ask_clock(Some(first)).await?, Instant::now());

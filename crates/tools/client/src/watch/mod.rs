@@ -13,7 +13,6 @@ mod endings;
 mod followers;
 mod legend;
 mod lines;
-mod remaking;
 mod rereading;
 mod rest;
 mod successor;
@@ -26,12 +25,13 @@ pub use lines::{print, print_all};
 use crate::Error;
 use crate::columns::{DROPPED, look_up};
 use crate::timeline::{Side, Timeline};
+use bookmark::Difference;
 use cursors::{Cursors, Gap};
 use deploy::Cluster;
 use earlier::Earlier;
 use endings::Endings;
 use followers::Followers;
-use recorder::api::{Column, Series, Stop};
+use recorder::api::{Column, Pedigree, Series, Stop};
 use rereading::Rereading;
 use rest::Rest;
 use std::collections::BTreeMap;
@@ -85,8 +85,16 @@ impl Default for Options {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// Saved values from tick `first` on, in the `kind` that the stream had at those ticks. The recorder
-    /// that sent them had `behind` more.
-    Values { stream: u32, first: u64, values: Vec<u64>, kind: Kind, behind: u64, ages: Ages },
+    /// that sent them had `behind` more. `pedigree` is that of the ticks before, for a [`Bookmark`].
+    Values {
+        stream: u32,
+        first: u64,
+        values: Vec<u64>,
+        kind: Kind,
+        behind: u64,
+        ages: Ages,
+        pedigree: Option<Pedigree>,
+    },
     /// `tick` has not come in time.
     Stalled { stream: u32, tick: u64 },
     /// `tick` comes next, `after` the value before it.
@@ -102,10 +110,13 @@ impl Event {
     /// The same as events of at most so many values.
     pub fn split(self, most: usize) -> Vec<Self> {
         match self {
-            Self::Values { stream, first, values, kind, behind, ages } if values.len() > most => {
+            Self::Values { stream, first, values, kind, behind, ages, mut pedigree }
+                if values.len() > most =>
+            {
                 let end = first + values.len() as u64;
                 let piece = |(first, values): (u64, &[u64])| {
                     let (behind, ages) = (behind + end - first - values.len() as u64, ages.clone());
+                    let after = pedigree.map(|it| it.with(first, values));
                     Self::Values {
                         stream,
                         first,
@@ -113,6 +124,7 @@ impl Event {
                         kind: kind.clone(),
                         behind,
                         ages,
+                        pedigree: std::mem::replace(&mut pedigree, after),
                     }
                 };
                 (first..).step_by(most).zip(values.chunks(most)).map(piece).collect()
@@ -232,21 +244,16 @@ impl<'a> Watch<'a> {
             self.count_again(false)?;
         }
         let Some(mut events) = self.poll_all()? else { return Ok(None) };
-        self.rereading.compare(&mut events).map_err(|(stream, ticks)| Error::Rewritten {
-            name: self.name(stream),
-            from: ticks.start,
-            to: ticks.end - 1,
-        })?;
-        self.check_sightings().map(|()| Some(events))
-    }
-
-    /// If the times cannot be read just now, the client has only the word of [`Event::Uncompared`].
-    fn check_sightings(&mut self) -> Result<(), Error> {
-        let all = std::mem::take(&mut self.rereading.sightings);
-        let columns = Vec::from_iter(all.iter().map(|it| self.legend().column(it.stream).clone()));
-        match (!all.is_empty()).then(|| remaking::find(self.cluster(), &columns, &all)) {
-            Some(Ok(Some(it))) => Err(Error::Remade { name: self.name(it.stream), tick: it.tick }),
-            _ => Ok(()),
+        match self.rereading.compare(&mut events) {
+            Ok(()) => Ok(Some(events)),
+            Err((stream, Difference::Within(ticks))) => Err(Error::Rewritten {
+                name: self.name(stream),
+                from: ticks.start,
+                to: ticks.end - 1,
+            }),
+            Err((stream, Difference::By(tick))) => {
+                Err(Error::Remade { name: self.name(stream), tick })
+            }
         }
     }
 

@@ -1,10 +1,8 @@
 //! The ticks that a resuming client has seen: they are read again, compared, and not delivered.
 
 use super::Event;
-use super::bookmark::{Bookmark, chain};
-use super::remaking::Sighting;
+use super::bookmark::{Bookmark, Difference, chain};
 use std::collections::BTreeMap;
-use std::ops::Range;
 use trace::Kind;
 
 #[derive(Default)]
@@ -12,9 +10,8 @@ pub struct Rereading {
     open: BTreeMap<u32, Reread>,
     /// For each stream that has been compared, the bookmark to go on with.
     places: BTreeMap<u32, Bookmark>,
-    /// For each stream of which only a part could be compared: a tick in the middle of that part, so that
-    /// the time which the part took is room for clocks that differ, either way.
-    pub sightings: Vec<Sighting>,
+    /// The streams of which no tick that was seen is left. Their next value has a pedigree to compare.
+    gone: BTreeMap<u32, Bookmark>,
 }
 
 struct Reread {
@@ -53,15 +50,15 @@ impl Rereading {
         // With nothing left to compare, a stream that has ended would stay open for good.
         if first == reread.seen.next() {
             self.places.insert(stream, reread.again);
+            self.gone.insert(stream, reread.seen);
             self.open.remove(&stream);
         }
         true
     }
 
-    /// Takes out of `events` what the client has seen. Fails with a stream that now has other values
-    /// within some ticks.
-    pub fn compare(&mut self, events: &mut Vec<Event>) -> Result<(), (u32, Range<u64>)> {
-        if self.open.is_empty() {
+    /// Takes out of `events` what the client has seen. Fails with a stream that now has other values.
+    pub fn compare(&mut self, events: &mut Vec<Event>) -> Result<(), (u32, Difference)> {
+        if self.open.is_empty() && self.gone.is_empty() {
             return Ok(());
         }
         let mut uncompared = Vec::new();
@@ -70,32 +67,39 @@ impl Rereading {
             if let Event::Stalled { stream, tick } | Event::Resumed { stream, tick, .. } = event {
                 *tick = self.open.get(stream).map_or(*tick, |it| it.seen.next().max(*tick));
             }
-            let Event::Values { stream, first, values, kind, .. } = event else { continue };
+            let Event::Values { stream, first, values, kind, pedigree, .. } = event else {
+                continue;
+            };
+            if let Some(seen) = self.gone.remove(stream).filter(|it| it.next() == *first) {
+                let mut again = Bookmark::before(*first);
+                again.turn_to(*first, *pedigree);
+                seen.compare(*first, &again, &[]).map_err(|it| (*stream, it))?;
+            }
             let Some(Reread { seen, kept, again, chains }) = self.open.get_mut(stream) else {
                 continue;
             };
             let known = values.len().min(seen.next().saturating_sub(*first) as usize);
+            if known > 0 {
+                again.turn_to(*first, *pedigree);
+            }
             for (tick, bits) in (*first..).zip(values.drain(..known)) {
                 again.push(tick, bits);
                 for (then, digest) in chains.iter_mut() {
                     *digest = chain(*digest, kind.convert(bits, then).unwrap_or(bits));
                 }
             }
-            *first += known as u64;
+            if known > 0 {
+                (*first, *pedigree) = (again.next(), again.pedigree());
+            }
             if *first >= seen.next() {
                 let chains = Vec::from_iter(chains.iter().map(|it| it.1));
-                let from = seen.compare(*kept, again, &chains);
-                let from = from.map_err(|from| (*stream, from..seen.next()))?;
+                let from = seen.compare(*kept, again, &chains).map_err(|it| (*stream, it))?;
                 let (stream, tick) = (*stream, *kept);
                 uncompared.extend((tick < from).then_some(Event::Uncompared {
                     stream,
                     tick,
                     to: from,
                 }));
-                if let Some(by_ms) = seen.seen_ms.filter(|_| seen.first() < from) {
-                    let tick = from.midpoint(seen.next()).min(seen.next() - 1);
-                    self.sightings.push(Sighting { stream, tick, by_ms });
-                }
                 self.places.insert(stream, *again);
                 self.open.remove(&stream);
             }
@@ -109,19 +113,35 @@ impl Rereading {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use recorder::api::Pedigree;
+    use std::ops::Range;
+    use volumes::Sum;
 
     const HOUR: u64 = 180_000;
 
+    fn history(ticks: Range<u64>, changed: u64) -> Vec<u64> {
+        ticks.map(|tick| tick % 3 + u64::from(tick == changed)).collect()
+    }
+
+    fn pedigree(before: u64, changed: u64) -> Option<Pedigree> {
+        Some(Pedigree { plan: 1, sum: Sum::at(0) }.with(0, &history(0..before, changed)))
+    }
+
     fn seen(ticks: Range<u64>) -> Bookmark {
+        seen_with(None, ticks)
+    }
+
+    fn seen_with(pedigree: Option<Pedigree>, ticks: Range<u64>) -> Bookmark {
         let mut bookmark = Bookmark::before(ticks.start);
+        bookmark.turn_to(ticks.start, pedigree);
         ticks.for_each(|tick| bookmark.push(tick, tick % 3));
         bookmark.to_string().parse().unwrap()
     }
 
     fn values(ticks: Range<u64>, changed: u64) -> Event {
-        let values = ticks.clone().map(|tick| tick % 3 + u64::from(tick == changed)).collect();
-        let (first, kind) = (ticks.start, Kind::INT);
-        Event::Values { stream: 7, first, values, kind, behind: 0, ages: Default::default() }
+        let (first, kind, ages) = (ticks.start, Kind::INT, Default::default());
+        let (values, pedigree) = (history(ticks, changed), pedigree(first, changed));
+        Event::Values { stream: 7, first, values, kind, behind: 0, ages, pedigree }
     }
 
     fn rereading(bookmark: Bookmark) -> Rereading {
@@ -162,7 +182,7 @@ mod tests {
     }
 
     #[test]
-    fn if_its_oldest_ticks_are_gone_a_third_of_the_rest_is_compared_and_any_others_are_named() {
+    fn with_no_pedigree_a_third_of_what_is_left_is_compared_and_any_other_ticks_are_named() {
         for next in (100..400).step_by(7) {
             let bookmark = seen(3..next);
             for kept in 4..=next {
@@ -174,9 +194,32 @@ mod tests {
     }
 
     #[test]
+    fn however_many_of_its_ticks_are_gone_every_one_is_compared() {
+        let bookmark = seen_with(pedigree(3, 400), 3..400);
+        for kept in 4..=400 {
+            assert!(resumes(bookmark, kept, 400));
+            assert!(
+                [3, kept - 1, kept.min(399), 399].iter().all(|&it| !resumes(bookmark, kept, it))
+            );
+        }
+    }
+
+    #[test]
+    fn ticks_that_another_plan_has_saved_are_of_another_history() {
+        let in_plan = |plan, since| Some(Pedigree { plan, sum: Sum::at(since) });
+        let bookmark = seen_with(in_plan(2, 0), 0..400);
+        assert!(!resumes(bookmark, 390, 400));
+        // The next plan may begin just where its ticks end, and are gone.
+        let mut next = Bookmark::before(400);
+        next.turn_to(400, in_plan(3, 400));
+        assert_eq!(bookmark.compare(400, &next, &[]), Ok(400));
+    }
+
+    #[test]
     #[ignore = "expected to fail: journal/bugs/a3-cursor-not-told.md"]
-    fn if_its_oldest_ticks_are_gone_the_very_next_is_compared() {
-        assert!(!resumes(seen(0..400), 10, 10));
+    fn so_it_is_for_a_bookmark_of_the_last_release() {
+        let digest = history(0..400, 400).into_iter().fold(0, chain);
+        assert!(!resumes(format!("0.{digest:016x}.0-399").parse().unwrap(), 10, 10));
     }
 
     #[test]
@@ -189,7 +232,15 @@ mod tests {
             let (mut rereading, kind) = (Rereading::default(), saved.clone());
             rereading.add(7, bookmark, || vec![saved.clone(), watched.clone()]);
             let ages = Default::default();
-            let event = Event::Values { stream: 7, first: 5, values, kind, behind: 0, ages };
+            let event = Event::Values {
+                stream: 7,
+                first: 5,
+                values,
+                kind,
+                behind: 0,
+                ages,
+                pedigree: None,
+            };
             assert_eq!(rereading.compare(&mut vec![event]).is_ok(), is_same);
         }
     }

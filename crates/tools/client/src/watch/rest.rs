@@ -35,7 +35,8 @@ impl Rest {
         let ((asks, asked), (answers, pages)) = (channel(), channel());
         let (cluster, cursors) = (cluster.clone(), cursors.clone());
         thread::Builder::new().name("rest".into()).spawn(move || {
-            let archive = Archive::new(&cluster);
+            let mut archive = Archive::new(&cluster);
+            archive.traces = true;
             let mut reader = Reader { cluster: &cluster, cursors, endings, archive, ends: None };
             asked.into_iter().try_for_each(|()| answers.send(reader.read_page()).ok())
         })?;

@@ -160,17 +160,26 @@ impl Relay {
         if let (Event::Stopped { stream, .. }, Some(last)) = (&event, &mut self.last) {
             last.remove(stream);
         }
-        let Event::Values { stream, first, values, kind, behind, ages } = event else {
+        let Event::Values { stream, first, values, kind, behind, ages, pedigree } = event else {
             return self.send(event, None);
         };
         self.bookmark = watch.take_bookmark(stream).or(self.bookmark);
+        self.bookmark.iter_mut().for_each(|it| it.turn_to(first, pedigree));
         for (tick, bits) in (first..).zip(values) {
             self.bookmark.iter_mut().for_each(|it| it.push(tick, bits));
             let last =
                 self.last.as_mut().and_then(|last| last.insert(stream, (kind.clone(), bits)));
             if last.and_then(|(then, last)| then.convert(last, &kind)) != Some(bits) {
                 let (values, kind, ages) = (vec![bits], kind.clone(), ages.only(tick));
-                let value = Event::Values { stream, first: tick, values, kind, behind, ages };
+                let value = Event::Values {
+                    stream,
+                    first: tick,
+                    values,
+                    kind,
+                    behind,
+                    ages,
+                    pedigree: None,
+                };
                 self.send(value, self.bookmark);
             }
         }
