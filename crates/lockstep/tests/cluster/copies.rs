@@ -23,6 +23,20 @@ fn nor_do_those_of_only_two_hosts() {
 
 #[test]
 fn after_an_orderly_stop_such_ticks_are_left_out_unless_a_copy_is_from_the_stop_before() {
+    tell_an_old_copy(|_| {});
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/h13-copies-show-unsaved-ticks.md"]
+fn so_it_is_for_disks_that_the_last_release_has_left() {
+    tell_an_old_copy(|data| {
+        let mut disks = fs::read_dir(data.join("recorders")).unwrap().flatten();
+        disks.try_for_each(|disk| fs::remove_file(disk.path().join("store/left"))).unwrap()
+    });
+}
+
+/// `alter` gets each copy of a host's data.
+fn tell_an_old_copy(alter: impl Fn(&Path)) {
     let site = bundled();
     let machines = start(&site);
     site.ok("begin --bundles bundles");
@@ -39,6 +53,7 @@ fn after_an_orderly_stop_such_ticks_are_left_out_unless_a_copy_is_from_the_stop_
             let (from, to) = (data(&site, "bundles", name), data(&site, "gathered", name));
             let _ = fs::remove_dir_all(&to);
             copy(if name == "north" { north } else { &from }, &to);
+            alter(&to);
         }
     };
     gather(&data(&site, "bundles", "north"));

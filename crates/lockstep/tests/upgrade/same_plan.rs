@@ -47,7 +47,8 @@ fn a_run_or_backup_with_a_past_goes_on_through_a_change_and_so_does_its_cursor()
 fn a_new_cursor_goes_on_from_ticks_that_have_no_sums_and_is_compared_whole_after_them() {
     let site = unpack();
     let prune = |before| site.ok(&format!("prune --dir run-plain --before {before}"));
-    let watch = |to| site.ok(&format!("watch --dir run-plain occupied_4 --cursor new --json --to {to}"));
+    let watch =
+        |to| site.ok(&format!("watch --dir run-plain occupied_4 --cursor new --json --to {to}"));
     prune(0);
     watch(50);
     prune(40);

@@ -34,6 +34,11 @@ pub fn note_start(store: &Path) {
     leave(store, &[0; 16]);
 }
 
+/// Whether a recorder has done that.
+pub fn has_room(store: &Path) -> bool {
+    store.join(LEFT).exists()
+}
+
 fn leave(store: &Path, digests: &[u8]) {
     let mut options = File::options();
     let file = options.write(true).create(true).mode(0o600).open(store.join(LEFT));
