@@ -112,8 +112,8 @@ fn traced(trace: &str) -> History {
     history
 }
 
-/// Each stream that `lines` has must have its values in order, from `from` to `to`. It may lack ticks only
-/// after saying that it has stopped, and only if it `may_stop` although it was saved. Gives their names.
+/// Each stream that `lines` has must have its values in order, from `from` to `to`. It may end early only
+/// after saying that it has stopped, and only if it `may_stop` although more was saved. Gives their names.
 #[track_caller]
 fn assert_watched(
     lines: &str,
@@ -133,7 +133,6 @@ fn assert_watched(
             let (Some(value), Some(tick)) = (line.get("value"), line["tick"].as_u64()) else {
                 continue;
             };
-            while rest.next_if(|it| *it.0 < tick && has_stopped && may_stop).is_some() {}
             assert_eq!(rest.next(), Some((&tick, &value.to_string().replace('"', ""))), "{name}");
             assert!(last.replace(tick).is_none_or(|it| it + 1 == tick) || has_stopped, "{line}");
             has_stopped = false;
@@ -218,6 +217,29 @@ fn check(seed: u64, cut: impl Fn(&Sandbox, u64) -> u64) {
     for command in ["export", "watch", "watch --cursor earlier"] {
         site.expect(2, "is gone", &format!("{command} --dir run --from {}", first - 1));
     }
+}
+
+#[test]
+fn a_cursor_gets_the_ticks_between_a_change_of_type_and_its_undoing() {
+    let site = Sandbox::new();
+    let streams = |constructors: &[char]| Streams::from([('a', Type::Enum(constructors.into()))]);
+    let mut editions = vec![(0, streams(&['R', 'G']))];
+    site.write("model.lus", &text(&editions[0].1));
+    let run = site.start("model.lus --controllers 1");
+    let watch = "watch --dir run --json --cursor cursor";
+    let live = site.spawn(watch);
+    let first = live.line().unwrap() + "\n";
+    for streams in [streams(&['R', 'Y', 'G']), streams(&['R', 'G'])] {
+        site.write("model.lus", &text(&streams));
+        let tick =
+            site.ok("change --dir run model.lus --controllers 1 --yes").trim().parse().unwrap();
+        editions.push((tick, streams));
+        site.await_saved(tick + 5);
+    }
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    let (lines, end) = (first + &live.expect(0, "") + &site.ok(watch), editions[2].0 + 5);
+    assert_eq!(assert_watched(&lines, &expected(&editions, 0..end), (0, end), false).len(), 2);
 }
 
 #[test]

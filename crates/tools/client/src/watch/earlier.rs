@@ -17,12 +17,12 @@ pub struct Earlier {
 }
 
 impl Earlier {
-    /// It leaves out a chapter's values unless a stream `is_shown` with that chapter's number and type.
+    /// It leaves out a chapter's values unless a stream `is_shown` with that chapter's number.
     pub fn new(
         cluster: &Cluster,
         cursors: &Cursors,
         dropped: &[trace::Column],
-        is_shown: impl Fn(u32, usize, &Kind) -> bool,
+        is_shown: impl Fn(u32, usize) -> bool,
     ) -> Self {
         let legend = Legend { manifest: &cluster.manifest, former: dropped };
         let numbers = Vec::from_iter(cursors.all().filter(|_| !cluster.past.chapters.is_empty()));
@@ -35,7 +35,7 @@ impl Earlier {
         // Without the recorders' word, it reads the volumes that are left, and fails at any that is pruned.
         let _ = timeline.leave_out_pruned(wanted.map(|it| &mut it.1));
         for (stream, track) in &mut tracks {
-            track.pieces.retain(|it| it.chapter().is_none_or(|at| is_shown(*stream, at, &it.kind)));
+            track.pieces.retain(|it| it.chapter().is_none_or(|at| is_shown(*stream, at)));
             let is_present = (*stream as usize) < cluster.manifest.streams.len();
             end_before_gaps(&mut track.pieces, is_present.then_some(cluster.edition().1));
             // Volumes below the floor are there for a while yet, but what follows them may not be.

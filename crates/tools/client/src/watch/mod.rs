@@ -201,7 +201,7 @@ impl<'a> Watch<'a> {
             cluster,
             successor: None,
             endings: was_live.then(|| Endings::start(cluster, &cursors)).transpose()?,
-            earlier: Some(Earlier::new(cluster, &cursors, &former, |_, _, _| true)),
+            earlier: Some(Earlier::new(cluster, &cursors, &former, |_, _| true)),
             former,
             cursors: Arc::new(Mutex::new(cursors)),
             to: options.to,
@@ -311,12 +311,13 @@ impl<'a> Watch<'a> {
     fn follow_change(&mut self) -> Result<(), Error> {
         (self.followers, self.rest) = (None, None);
         let (first, last) = (self.legend(), self.successor.as_ref());
-        let (successor, cursors) =
-            Successor::new((self.cluster(), first), last, &mut lock(&self.cursors))?;
-        let is_shown = |stream, chapter, kind: &Kind| {
-            chapter <= self.cluster.past.chapters.len()
-                || successor::goes_on(&first.column(successor.first_number(stream)).kind, kind)
-        };
+        let (successor, cursors) = Successor::new(
+            (self.cluster(), first),
+            self.cluster.past.chapters.len(),
+            last,
+            &mut lock(&self.cursors),
+        )?;
+        let is_shown = |stream, chapter| successor.shows(stream, chapter);
         self.earlier =
             Some(Earlier::new(&successor.cluster, &cursors, &successor.dropped, is_shown));
         self.endings.iter_mut().try_for_each(|it| it.turn_to(&successor.cluster, &cursors))?;
