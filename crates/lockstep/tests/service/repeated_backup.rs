@@ -2,7 +2,7 @@
 
 use crate::change::{OLD, site_with_new_model};
 use crate::column;
-use crate::support::Sandbox;
+use crate::support::{Sandbox, eventually};
 use std::fs;
 
 fn run_to(site: &Sandbox, ticks: u64) {
@@ -42,6 +42,28 @@ fn a_backup_keeps_the_outputs_that_the_run_has_pruned_since() {
         site.expect(2, "has pruned", "backup --dir run --out copy");
         assert_eq!(site.ok("export --dir copy sum"), kept);
     }
+}
+
+#[test]
+fn a_run_that_was_restored_from_a_live_backup_is_backed_up_after_a_prune() {
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(x: int) returns (y: int); let y = x; tel");
+    let first = site.spawn("run m.lus --controllers 1 --dir first");
+    site.await_more("first", 5);
+    let end = eventually("a backup's volume has a tick beyond its chapter", || {
+        let _ = fs::remove_dir_all(site.path("run"));
+        site.ok("backup --dir first --out run");
+        let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
+        let chapter = &cluster.past.chapters[0];
+        let head = client::Libraries::new(&cluster).of(0).head(chapter.heads[0]).unwrap();
+        head.extents().last().map(|it| it.next).filter(|&it| it > chapter.streams[0].ticks.end)
+    });
+    drop(first);
+    site.ok(&format!("run m.lus --controllers 1 --dir run --ticks {}", end + 30));
+    site.ok(&format!("prune --dir run --before {}", end + 20));
+    site.ok("backup --dir run --out copy");
+    assert_eq!(site.ok("export --dir copy"), site.ok("export --dir run"));
+    site.ok("verify --dir copy");
 }
 
 #[test]

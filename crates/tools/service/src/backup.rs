@@ -112,7 +112,11 @@ fn copy_chain(
             return None;
         }
         let volume = shelf.secure(name, &sources, &mut |_| {}).map_err(Error::from);
-        let is_spare = |it: Extent| it.next <= kept(chapter, it.column).start.max(floor);
+        let is_spare = |it: Extent| {
+            // The last volume of a running zone may have ticks beyond its chapter's.
+            let ticks = kept(chapter, it.column);
+            it.next.min(ticks.end) <= ticks.start.max(floor)
+        };
         let whole = |it: Volume| {
             let is_whole = it.pruned_outputs().all(is_spare);
             is_whole.then_some(it).ok_or_else(|| pruned(out))
