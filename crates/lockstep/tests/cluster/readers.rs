@@ -2,9 +2,12 @@
 
 use crate::console::Console;
 use crate::fixture::{assert_watched_all, sandbox};
+use crate::support::Sandbox;
 use rustix::process::Signal;
 use serde_json::Value;
 use std::collections::BTreeSet;
+use std::io::Read;
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
@@ -34,6 +37,34 @@ fn no_reader_fails_because_the_plan_is_changed() {
         is_done.store(true, Relaxed);
         assert_eq!(made, 4);
     });
+}
+
+#[test]
+fn nor_does_a_replay_that_is_still_printing_an_earlier_models_ticks() {
+    let site = Sandbox::new();
+    let write = |step: u8| {
+        let body = format!("y = x; wide = (1000000000 + {step})^2000;");
+        site.write(
+            "m.lus",
+            &format!("node m(x: int) returns (y: int); var wide: int^2000; let {body} tel"),
+        );
+    };
+    let change = |step| {
+        write(step);
+        site.ok("change --dir run m.lus --controllers 1 --yes").trim().parse::<u64>().unwrap()
+    };
+    write(0);
+    let _run = site.start("m.lus --controllers 1");
+    site.await_saved(100);
+    let end = change(1) + 5;
+    site.await_saved(end);
+    let command = format!("replay --dir run --to {end}");
+    let mut replay = site.command(&command).stdout(Stdio::piped()).spawn().unwrap();
+    let mut start = vec![0; 1];
+    replay.stdout.as_mut().unwrap().read_exact(&mut start).unwrap();
+    change(2);
+    let rest = replay.wait_with_output().unwrap();
+    assert!(rest.status.success() && [start, rest.stdout].concat() == site.ok(&command).as_bytes());
 }
 
 #[test]

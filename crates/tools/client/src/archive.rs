@@ -42,6 +42,7 @@ pub struct Archive<'a> {
     cluster: &'a Cluster,
     configs: Arc<Configs>,
     zones: BTreeMap<u32, Zone<'a>>,
+    frozen: Option<(HashMap<Column, Progress>, Vec<Standing>)>,
     /// Whether the progress of a stopped zone includes the ends that only one of its disks has.
     pub counts_lone_ends: bool,
     /// Whether what it reads of streams has its pedigree.
@@ -50,6 +51,7 @@ pub struct Archive<'a> {
     pub waits_for_slow_zones: bool,
 }
 
+#[derive(Clone)]
 pub struct Standing {
     /// The era in which a zone serves, unless it has stopped.
     pub era: Option<Epoch>,
@@ -63,14 +65,29 @@ impl<'a> Archive<'a> {
             cluster,
             configs: Arc::default(),
             zones: BTreeMap::new(),
+            frozen: None,
             counts_lone_ends: false,
             traces: false,
             waits_for_slow_zones: false,
         }
     }
 
+    /// From now on it gives the progress and the standings of this moment, which a change cannot take away.
+    pub fn freeze(&mut self) -> Result<(), Error> {
+        let manifest = &self.cluster.manifest;
+        let inputs = (0..manifest.inputs.len() as u32).map(Column::Input);
+        let all =
+            Vec::from_iter(inputs.chain((0..manifest.streams.len() as u32).map(Column::Output)));
+        let progress = self.progress(&all)?.into_iter().map(|it| (it.column, it)).collect();
+        self.frozen = Some((progress, self.standings()?));
+        Ok(())
+    }
+
     /// How far each column is committed. No `next` in the answer is `None`.
     pub fn progress(&mut self, columns: &[Column]) -> Result<Vec<Progress>, Error> {
+        if let Some((progress, _)) = &self.frozen {
+            return Ok(columns.iter().map(|column| progress[column]).collect());
+        }
         let (manifest, counts_lone_ends) = (&self.cluster.manifest, self.counts_lone_ends);
         self.by_zone(
             columns,
@@ -162,7 +179,10 @@ impl<'a> Archive<'a> {
 
     /// By zone.
     pub fn standings(&mut self) -> Result<Vec<Standing>, Error> {
-        self.standings_of(0..)
+        match &self.frozen {
+            Some((_, standings)) => Ok(standings.clone()),
+            None => self.standings_of(0..),
+        }
     }
 
     pub fn standings_of(

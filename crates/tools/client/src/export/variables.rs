@@ -36,6 +36,10 @@ pub fn replay(cluster: &Cluster, options: &Options, out: impl Write) -> Result<(
         select_merged("variable", &all, &options.columns)?.into_iter().unzip();
     let titles = names.into_iter().zip(&heads).map(|(name, it)| Column { name, ..it.clone() });
 
+    // Once rows are out, it cannot begin again on the next plan.
+    if cluster.has_logs() {
+        timeline.archive.freeze()?;
+    }
     let mut sheet = Sheet::new(out, &Vec::from_iter(titles), from, options.format == Format::Vcd)?;
     for ((number, model), variables) in numbers.zip(models).zip(&variables) {
         let places: HashMap<_, _> = variables.iter().map(|it| &it.name).zip(0..).collect();
