@@ -104,8 +104,7 @@ pub struct Series {
     /// For the last of an output's values, the most time since their readings were taken. That of
     /// the others is unknown.
     pub ages_ms: Vec<Option<u32>>,
-    /// Of an output's ticks before `first`, if it has values. A follow stream leaves it out once it follows from
-    /// an earlier frame.
+    /// Of an output's ticks before `first`, if it has values. A follow stream has it only with the first.
     pub pedigree: Option<Pedigree>,
 }
 

@@ -205,25 +205,19 @@ async fn send_frames(
         } else {
             shared.reader.finish(draft)?
         };
-        if batch
-            .series
-            .iter()
-            .zip(&lacks_pedigree)
-            .any(|(it, &lacks)| lacks && !it.values.is_empty())
-        {
+        let firsts = batch.series.iter().zip(&mut lacks_pedigree);
+        let firsts = Vec::from_iter(
+            firsts.map(|(it, lacks)| !it.values.is_empty() && std::mem::take(lacks)),
+        );
+        if firsts.contains(&true) {
             // It takes no turn, since live values wait for it.
             let reader = shared.reader.clone();
             let traced = tokio::task::spawn_blocking(move || {
-                let all = batch.series.iter_mut().zip(&lacks_pedigree);
-                reader.trace(all.filter_map(|(it, lacks)| lacks.then_some(it)))?;
-                Ok::<_, Error>((batch, lacks_pedigree))
+                let all = batch.series.iter_mut().zip(firsts);
+                reader.trace(all.filter_map(|(it, is_first)| is_first.then_some(it)))?;
+                Ok::<_, Error>(batch)
             });
-            (batch, lacks_pedigree) = traced.await.expect("a read does not panic")?;
-            for (it, lacks) in batch.series.iter().zip(&mut lacks_pedigree) {
-                // One of no ticks may be from a volume that has no sums, and so not be the one to go on with.
-                *lacks &= !it.column.is_input()
-                    && it.pedigree.is_none_or(|found| found.sum.since == it.first);
-            }
+            batch = traced.await.expect("a read does not panic")?;
         }
         let mut spans = request.spans.iter_mut().zip(&mut told);
         batch.series.retain(|Series { first, values, next, stop, .. }| {

@@ -152,14 +152,19 @@ impl Library {
         }
     }
 
-    /// Of a stream's values before a tick that the chain has. Those may be gone. In a volume that has no sums,
-    /// it begins at that tick.
+    /// Of a stream's values before a tick that the chain has. Those may be gone.
     pub fn sum_before(&self, head: Name, column: Column, tick: u64) -> Result<Sum, Error> {
+        let last = self.open(head)?;
+        let (place, here) = last.ticks(column).ok_or(Error::NoTick { head, column, tick })?;
+        let since = last.contents().sum(place).map_or(here.end, |it| it.since);
+        if tick <= since {
+            return Ok(Sum::at(since));
+        }
         let reaches = |volume: &Opened| volume.ticks(column).is_some_and(|it| tick < it.1.end);
         let (volume, failure) = self.seek((head, tick + 1), reaches)?;
         let here = volume.ticks(column).filter(|it| it.1.contains(&tick));
         let (place, here) = here.ok_or(failure.unwrap_or(Error::NoTick { head, column, tick }))?;
-        let Some(sum) = volume.contents().sum(place) else { return Ok(Sum::at(tick)) };
+        let sum = volume.contents().sum(place).ok_or(Error::Lost(volume.name))?;
         let ((part, place), mut later) = (volume.contents().locate(place), Vec::new());
         let block = &self.blocks(&volume, [part].into_iter())?[&part];
         block[place].unpack(tick - here.start..here.end - here.start, &mut later);

@@ -6,7 +6,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// The sum of a hash of each tick and value of one stream, up to some tick.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sum {
-    /// The first tick in it: the plan's, or the first after the volumes that release 0.4.0 wrote.
+    /// The first tick in it: the plan's, or the first after the volumes that release 0.4.0 wrote. Earlier
+    /// ticks add nothing.
     pub since: u64,
     pub total: u32,
 }
@@ -24,7 +25,10 @@ impl Sum {
 
     /// With the values that follow it, from tick `first` on.
     pub fn with<'a>(self, first: u64, values: impl IntoIterator<Item = &'a u64>) -> Self {
-        let terms = (first..).zip(values).map(|(tick, &bits)| Self::term(tick, bits));
+        let terms = (first..)
+            .zip(values)
+            .filter(|it| it.0 >= self.since)
+            .map(|(tick, &bits)| Self::term(tick, bits));
         Self { total: terms.fold(self.total, u32::wrapping_add), ..self }
     }
 

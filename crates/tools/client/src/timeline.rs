@@ -416,7 +416,7 @@ impl<'a> Timeline<'a> {
         let runs = at_once(&wanted, |(&(chapter, zone), (_, spans))| {
             let Chapter { plan, heads, .. } = &chapters[chapter];
             let plan = traces.then_some(*plan);
-            read_chain(&libraries.of(zone), heads[zone as usize], spans, times, plan)
+            read_chain(libraries.of(zone), heads[zone as usize], spans, times, plan)
         });
         let runs = match runs.into_iter().collect::<Result<Vec<_>, _>>() {
             Ok(runs) => runs,
@@ -467,7 +467,7 @@ impl<'a> Timeline<'a> {
         let mut all = Vec::from_iter(spans.iter().map(|it| Series::empty(it.column, it.from)));
         for (zone, (places, spans)) in zones {
             let plan = self.archive.traces.then_some(cluster.manifest.run);
-            let read = read_chain(&libraries.of(zone), heads[zone as usize], &spans, times, plan)?;
+            let read = read_chain(libraries.of(zone), heads[zone as usize], &spans, times, plan)?;
             places.into_iter().zip(read).for_each(|(place, series)| all[place] = series);
         }
         Ok(all)

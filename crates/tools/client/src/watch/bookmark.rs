@@ -85,9 +85,8 @@ impl Bookmark {
             return self.push(tick, bits);
         };
         let hash = Sum::term(tick, bits);
-        let all = sums.iter_mut().chain(self.pedigree.as_mut().map(|it| &mut it.sum.total));
-        all.for_each(|sum| *sum = sum.wrapping_add(hash));
-        self.next += 1;
+        sums.iter_mut().for_each(|sum| *sum = sum.wrapping_add(hash));
+        (self.next, self.pedigree) = (tick + 1, self.pedigree.map(|it| it.with(tick, &[bits])));
         if self.next.is_multiple_of(STEP) {
             // Each tail whose step has ended now begins where the next shorter one did.
             let ended = (self.next / STEP).trailing_zeros() as usize + 1;
