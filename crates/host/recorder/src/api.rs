@@ -117,6 +117,15 @@ pub struct Pedigree {
 }
 
 impl Pedigree {
+    /// Whether a later one, of the same ticks below `next`, is of another history.
+    pub fn contradicts(self, later: Self, next: u64) -> bool {
+        match self.plan == later.plan {
+            true => self.sum.since == later.sum.since && self.sum != later.sum,
+            // Unless that plan has only just begun, it has saved the last tick anew.
+            false => later.sum.since < next,
+        }
+    }
+
     /// With the values that follow it, from tick `first` on.
     pub fn with(self, first: u64, values: &[u64]) -> Self {
         Self { sum: self.sum.with(first, values), ..self }

@@ -36,7 +36,7 @@ pub enum Error {
     )]
     Rewritten { name: String, from: u64, to: u64 },
     #[error(
-        "saved ticks have been lost: {name} has another history up to tick {tick} than this cursor saw, so it was made anew"
+        "saved ticks have been lost: {name} has another history up to tick {tick} than this client saw, so it was made anew"
     )]
     Remade { name: String, tick: u64 },
     #[error("the recorders of zone {zone} cannot answer: {cause}")]

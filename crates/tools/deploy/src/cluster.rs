@@ -235,6 +235,12 @@ impl Cluster {
         Past::stamp(&self.dir) != self.past.stamp
     }
 
+    /// Each start of a run on one machine gives another. It costs a look at one file.
+    pub fn start_stamp(&self) -> Option<std::time::SystemTime> {
+        let file = self.manifest.local.then(|| self.dir.join(names::NETWORK))?;
+        file.metadata().and_then(|it| it.modified()).ok()
+    }
+
     pub fn has_logs(&self) -> bool {
         self.form == Form::Planned
     }

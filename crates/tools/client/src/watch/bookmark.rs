@@ -122,12 +122,7 @@ impl Bookmark {
         let Some((ours, theirs)) = self.pedigree.zip(again.pedigree).filter(|_| is_short) else {
             return Ok(from);
         };
-        let is_other = match ours.plan == theirs.plan {
-            true => ours.sum.since == theirs.sum.since && ours.sum != theirs.sum,
-            // Unless that plan has only just begun, it has saved the last tick anew.
-            false => theirs.sum.since < self.next,
-        };
-        if is_other {
+        if ours.contradicts(theirs, self.next) {
             return Err(Difference::By(self.next - 1));
         }
         Ok(if ours == theirs { from.min(ours.sum.since) } else { from })

@@ -113,6 +113,18 @@ impl Cursors {
         (first > wanted).then_some(Gap { stream, wanted, first })
     }
 
+    /// A stream and its last delivered tick, if a series shows that those have been made anew.
+    pub fn contradiction(&self, series: &Series) -> Option<(u32, u64)> {
+        let (Column::Output(stream), theirs) = (series.column, series.pedigree?) else {
+            return None;
+        };
+        let Cursor { delivered, pedigree, .. } = self.streams.get(&stream)?;
+        let known = series.values.get(..delivered.checked_sub(series.first)? as usize)?;
+        (*pedigree)?
+            .contradicts(theirs.with(series.first, known), *delivered)
+            .then(|| (stream, delivered - 1))
+    }
+
     pub fn accept(
         &mut self,
         mut series: Series,

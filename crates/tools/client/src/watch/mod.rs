@@ -13,6 +13,7 @@ mod endings;
 mod followers;
 mod legend;
 mod lines;
+mod recount;
 mod rereading;
 mod rest;
 mod successor;
@@ -32,20 +33,18 @@ use earlier::Earlier;
 use endings::Endings;
 use followers::Followers;
 use recorder::api::{Column, Pedigree, Series, Stop};
+use recount::{Claim, Recount};
 use rereading::Rereading;
 use rest::Rest;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use successor::Successor;
 use trace::Kind;
 
 /// How long [`Watch::poll`] waits for news, and so how late a stall may be reported.
 const POLL: Duration = Duration::from_millis(10);
 
-/// A count of saved ticks that rises may be this far behind what one recorder has shown.
-const LAGGING_TICKS: u64 = 2;
-const RECOUNT: Duration = Duration::from_millis(500);
 /// Before it asks again for volumes that were out of reach.
 const RETRY: Duration = Duration::from_millis(100);
 
@@ -155,10 +154,9 @@ pub struct Watch<'a> {
     /// When the streams were last searched for stalls, which costs more than most batches do.
     searched: Instant,
     rereading: Rereading,
-    /// When to look again whether the ticks that a resuming client has seen are still there.
-    count_at: Instant,
-    /// What each of those streams had then.
-    counts: BTreeMap<u32, u64>,
+    recount: Recount,
+    /// Of the start that it follows.
+    start_stamp: Option<SystemTime>,
 }
 
 impl<'a> Watch<'a> {
@@ -210,8 +208,8 @@ impl<'a> Watch<'a> {
             was_live,
             searched: Instant::now(),
             rereading,
-            count_at: Instant::now(),
-            counts: BTreeMap::new(),
+            recount: Recount::new(),
+            start_stamp: cluster.start_stamp(),
         })
     }
 
@@ -240,8 +238,10 @@ impl<'a> Watch<'a> {
     /// The next events, which may be none; it waits about 10 ms for them. `None` is the end: the run
     /// is over or the streams are, and every saved value has been delivered.
     pub fn poll(&mut self) -> Result<Option<Vec<Event>>, Error> {
-        if Instant::now() >= self.count_at {
-            self.count_again(false)?;
+        if self.recount.is_due()? {
+            let (cluster, claims) =
+                (self.successor.as_ref().map_or(self.cluster, |it| &it.cluster), self.claims());
+            self.recount.begin(cluster, claims)?;
         }
         let Some(mut events) = self.poll_all()? else { return Ok(None) };
         match self.rereading.compare(&mut events) {
@@ -257,48 +257,26 @@ impl<'a> Watch<'a> {
         }
     }
 
-    /// Fails if a stream has fewer ticks than its client has seen. Until the last count, no answer is no
-    /// news. Nor is a count that stands, or that lacks a recorder's word: that one may have known of more.
-    fn count_again(&mut self, is_last: bool) -> Result<(), Error> {
-        let open = Vec::from_iter(self.rereading.open());
-        if open.is_empty() {
-            return Ok(());
-        }
-        let columns = Vec::from_iter(open.iter().map(|it| self.legend().column(it.0).clone()));
-        let cluster = self.successor.as_ref().map_or(self.cluster, |it| &it.cluster);
-        let mut timeline = Timeline::new(cluster);
-        let tracks = match timeline.tracks(Side::Streams, &columns) {
-            Err(_) if !is_last => Vec::new(),
-            tracks => tracks?,
-        };
-        let mut has_asked_all = false;
-        for ((stream, from), track) in open.into_iter().zip(tracks) {
-            let (name, to) = (track.column.name.clone(), track.end());
-            let has_risen = self.counts.insert(stream, to).is_some_and(|last| last < to);
-            let is_short = |count: u64| count + LAGGING_TICKS < from;
-            let is_lost = if is_last || !track.goes_on() {
-                to < from
-            } else if has_risen && is_short(to) && !std::mem::replace(&mut has_asked_all, true) {
-                let column = Column::Output(crate::find_stream(&cluster.manifest, &name)?);
-                timeline.archive.count_by_all(column)?.is_some_and(is_short)
-            } else {
-                false
-            };
-            if is_lost {
-                return Err(Error::Lost { name, from, to });
-            }
-        }
-        self.count_at = Instant::now() + RECOUNT;
-        Ok(())
+    /// The streams that have yet to be compared.
+    fn claims(&self) -> Vec<Claim> {
+        let claim = |(stream, seen)| Claim { column: self.legend().column(stream).clone(), seen };
+        self.rereading.open().map(claim).collect()
+    }
+
+    /// Whether the plan has been changed, or the run resumed, which may be on other ports.
+    fn is_outdated(&self) -> bool {
+        self.cluster().has_changed() || self.cluster().start_stamp() != self.start_stamp
     }
 
     fn poll_all(&mut self) -> Result<Option<Vec<Event>>, Error> {
         let events = match self.events() {
-            Ok(None) if !self.cluster().has_changed() => self.count_again(true).map(|()| None),
+            Ok(None) if !self.is_outdated() => {
+                recount::last(self.cluster(), self.claims()).map(|()| None)
+            }
             events => events,
         };
-        // Whatever has ended or failed, the next plan goes on.
-        if !matches!(events, Ok(Some(_))) && self.cluster().has_changed() {
+        // Whatever has ended or failed, the next plan or start goes on.
+        if !matches!(events, Ok(Some(_))) && self.is_outdated() {
             return self.follow_change().map(|()| Some(Vec::new()));
         }
         let mut events = events?;
@@ -310,6 +288,13 @@ impl<'a> Watch<'a> {
 
     fn follow_change(&mut self) -> Result<(), Error> {
         (self.followers, self.rest) = (None, None);
+        let start_stamp = self.cluster().start_stamp();
+        if std::mem::replace(&mut self.start_stamp, start_stamp) != start_stamp
+            && !self.cluster().is_stopped()
+        {
+            // Any farewell was an earlier start's.
+            self.endings = None;
+        }
         let (first, last) = (self.legend(), self.successor.as_ref());
         let (successor, cursors) = Successor::new(
             (self.cluster(), first),
@@ -402,7 +387,7 @@ impl<'a> Watch<'a> {
         if self.was_live && self.searched.elapsed() >= POLL {
             self.searched = Instant::now();
             lock(&self.cursors).find_stalls(self.searched, &mut events);
-            if events.is_empty() && self.cluster().has_changed() {
+            if events.is_empty() && self.is_outdated() {
                 return Ok(None);
             }
         }
@@ -420,6 +405,9 @@ impl<'a> Watch<'a> {
             let kind = kind.as_ref().unwrap_or_else(|| &look_up(manifest, series.column).0.kind);
             let number =
                 |stream| self.successor.as_ref().map_or(stream, |it| it.first_number(stream));
+            if let Some((stream, tick)) = cursors.contradiction(&series) {
+                return Err(Error::Remade { name: self.name(number(stream)), tick });
+            }
             if let Some(Gap { stream, first, .. }) = cursors.gap(&series)
                 && self.rereading.excuse(number(stream), first)
             {

@@ -34,7 +34,7 @@ fn goes_on(first: &Kind, now: &Kind) -> bool {
 }
 
 impl Successor {
-    /// Opens the plan that has followed `old`, and moves the cursors to it from `last`, or from the
+    /// Opens the plan or the start that has followed `old`, and moves the cursors to it from `last`, or from the
     /// `first`. It fails if that plan does not go on from all that they have delivered, as after a restore.
     /// The first plan has become `first_chapter`.
     pub fn new(
@@ -62,7 +62,7 @@ impl Successor {
             let number = last.map_or(stream, |last| last.first_number(stream));
             let column = first.column(number);
             let (from, to) = (cursors.delivered(stream), *ends.get(&column.name).unwrap_or(&0));
-            if to < from {
+            if to < from && cluster.manifest.run != old.manifest.run {
                 return Err(Error::Lost { name: column.name.clone(), from, to });
             }
             let mut kinds = later.get(&column.name).into_iter().flatten();
