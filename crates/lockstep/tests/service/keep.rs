@@ -38,14 +38,8 @@ fn stop(site: &Sandbox, mut run: Background) -> u64 {
     floor(site, "run").unwrap()
 }
 
-/// Makes a change, and gives its tick. On a busy machine, a floor that is a second behind may overtake its replay.
-fn outrun_floor(site: &Sandbox, change: &str) -> u64 {
-    eventually("a change gets ahead of the floor", || {
-        let output = site.output(change);
-        let said = String::from_utf8_lossy(&output.stderr);
-        assert!(output.status.success() || said.contains(" is gone"), "{said}");
-        String::from_utf8_lossy(&output.stdout).trim().parse().ok()
-    })
+fn tick_of(site: &Sandbox, change: &str) -> u64 {
+    site.ok(change).trim().parse().unwrap()
 }
 
 /// As the checker would.
@@ -172,7 +166,7 @@ fn plans_below_the_floor_leave_only_their_names_and_a_backup_keeps_them() {
     let model = fs::read_to_string(site.path("new.lus")).unwrap();
     let change = |number: u32, keep: &str| {
         site.write("new.lus", &format!("-- {number} {}\n{model}", "padding ".repeat(2_000)));
-        let tick = outrun_floor(&site, &format!("change --dir run {NEW} {keep} --yes"));
+        let tick = tick_of(&site, &format!("change --dir run {NEW} {keep} --yes"));
         await_more(&site, "run", "sum", 5);
         tick
     };
@@ -221,7 +215,7 @@ fn a_host_that_is_late_by_plans_which_have_been_dropped_follows_the_last() {
     let [_, _, late] = it.seats();
     it.kill(late);
     for _ in 0..3 {
-        let tick = outrun_floor(&it, &format!("{CHANGE} --keep 1s"));
+        let tick = tick_of(&it, &format!("{CHANGE} --keep 1s"));
         await_floor(&it, "client", tick + 200);
     }
     it.start(late);
@@ -240,4 +234,25 @@ fn old_ticks_go_from_the_disk_of_a_recorder_that_its_host_no_longer_has() {
     [10, 1 << 40].iter().for_each(|&tick| shelf.put(&volumes::Volume::base(tick, b"")).unwrap());
     it.ok(&format!("{CHANGE} --keep 1s"));
     eventually("they go", || oldest(&it, &former).filter(|&tick| tick == 1 << 40));
+}
+
+#[test]
+fn a_change_whose_replay_the_floor_overtakes_begins_at_a_later_checkpoint() {
+    let site = site_with_new_model();
+    let _run = site.spawn(&format!("run {OLD} --random-inputs --keep 1s --dir run"));
+    await_floor(&site, "run", 0);
+    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
+    let (text, overtaken) = (cluster.model().unwrap(), std::sync::Once::new());
+    let dawdle = |what: &str, tick, _| {
+        if what == "replaying" {
+            // Recorders go on serving for one step of the floor.
+            overtaken
+                .call_once(|| _ = await_floor(&site, "run", await_floor(&site, "run", tick) + 100));
+        }
+    };
+    // One that begins just at a checkpoint replays nothing.
+    while !overtaken.is_completed() {
+        let model = (&text, text.load().unwrap());
+        service::Change::new(&cluster, model, &Default::default(), &dawdle).unwrap();
+    }
 }

@@ -90,7 +90,25 @@ fn may_pass(error: &Error) -> bool {
             | NotEnded { .. }
             | Unfounded { .. }
             | Client(client::Error::Unavailable { .. })
-    )
+    ) || is_gone(error)
+}
+
+fn is_gone(error: &Error) -> bool {
+    matches!(error, Error::Client(client::Error::Pruned { .. } | client::Error::Dropped { .. }))
+}
+
+/// Does `work`, which begins at the last checkpoint, again whenever the floor has overtaken it.
+fn outrun_floor<T>(
+    timeline: &mut Timeline,
+    mut work: impl FnMut(&mut Timeline) -> Result<T, Error>,
+) -> Result<T, Error> {
+    loop {
+        let floor = timeline.ask_floor()?;
+        match work(timeline) {
+            Err(error) if is_gone(&error) && timeline.ask_floor()? > floor => {}
+            outcome => return outcome,
+        }
+    }
 }
 
 fn ask_eras(timeline: &mut Timeline) -> Result<Vec<Epoch>, Error> {
@@ -119,6 +137,11 @@ fn read(
     Ok((eras, ends, old))
 }
 
+fn catch_up(timeline: &mut Timeline, ends: &mut Ends, old: &mut Replay) -> Result<(), Error> {
+    ends.refresh(timeline)?;
+    ends.follow(timeline, old, ends.least())
+}
+
 impl<'a> Change<'a> {
     /// Works out the present state, and what becomes of it. It changes nothing.
     pub fn new(
@@ -128,7 +151,13 @@ impl<'a> Change<'a> {
         tell: Tell,
     ) -> Result<Self, Error> {
         let mut timeline = Timeline::new(cluster);
-        let (eras, ends, mut old) = read(&mut timeline, true, tell)?;
+        let (eras, ends, old, now) = outrun_floor(&mut timeline, |timeline| {
+            let (eras, ends, mut old) = read(timeline, true, tell)?;
+            match old.checkpoint(timeline).map_err(Error::from) {
+                Err(error) if is_gone(&error) => Err(error),
+                now => Ok((eras, ends, old, now)),
+            }
+        })?;
         // It goes on over wrong values only if it can tell of one beforehand.
         let wrong_value = ends.wrong_value().cloned();
         let mut ends = ends.passing_wrong_values(wrong_value.is_some());
@@ -138,7 +167,7 @@ impl<'a> Change<'a> {
         let course = match movement.transpose() {
             Err(Error::Stalled { name, tick }) => Course::Uneven { name, tick },
             outcome => {
-                let now = outcome.and_then(|_| Ok(old.checkpoint(&mut timeline)?))?;
+                let now = outcome.and(now)?;
                 let carry = Carry::new(&old.model, &new.model, answers, &now)?;
                 undefined = first_undefined(&mut new, &carry.apply(&now)?);
                 Course::Even(carry.into())
@@ -203,6 +232,10 @@ impl<'a> Change<'a> {
                 Err(Error::Abandoned(cause))
                     if attempts > 0 && may_pass(&cause) && is_same_start() =>
                 {
+                    if is_gone(&cause) {
+                        // It then begins at a later checkpoint.
+                        self.eras.clear();
+                    }
                     tell(&format!("trying again, since {cause}"), 0, 0)
                 }
                 outcome => return outcome,
@@ -262,21 +295,20 @@ impl<'a> Change<'a> {
         Ok(Ending { tick, tally, floor, rests, takeover, turn })
     }
 
-    /// Replays to the present, and afresh if a new era may have another history.
+    /// Replays to the present, and afresh if a new era may have another history, or the floor has overtaken it.
     fn keep_up(&mut self, tell: Tell) -> Result<(), Error> {
-        if ask_eras(&mut self.timeline)? != self.eras
-            || self.timeline.ask_floor()? > self.old.tick()
-        {
-            (self.eras, self.ends, self.old) =
-                read(&mut self.timeline, self.wrong_value.is_some(), tell)?;
-        }
-        // The first pass may take long, and the second then replays what was saved meanwhile.
-        (0..2).try_for_each(|_| self.catch_up())
+        let Self { timeline, eras, ends, old, wrong_value, .. } = self;
+        outrun_floor(timeline, |timeline| {
+            if ask_eras(timeline)? != *eras || timeline.floor() > old.tick() {
+                (*eras, *ends, *old) = read(timeline, wrong_value.is_some(), tell)?;
+            }
+            // The first pass may take long, and the second then replays what was saved meanwhile.
+            (0..2).try_for_each(|_| catch_up(timeline, ends, old))
+        })
     }
 
     fn catch_up(&mut self) -> Result<(), Error> {
-        self.ends.refresh(&mut self.timeline)?;
-        self.ends.follow(&mut self.timeline, &mut self.old, self.ends.least())
+        catch_up(&mut self.timeline, &mut self.ends, &mut self.old)
     }
 
     /// Waits until nothing more is committed, under a hold that lets nothing fire.
