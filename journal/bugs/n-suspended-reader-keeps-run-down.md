@@ -11,6 +11,7 @@ At first it looked at the files before each page. Opening a store writes to it, 
 looks only when it asks for counts, or a read has failed, and a journal whose last record is only written again keeps its time. That was not all: each reader took some
 of a zone's three locks, and read those stores before it gave up on the others. They now take all three first, in order.
 
-A reader that is suspended while it opens the disks still holds them, since two processes must not write there at once. Each recorder's error then names its process.
+A reader that is suspended while it opens the disks still holds them, and may be in the midst of a write, so its lock cannot be broken. A run or a recorder that finds such a holder now wakes it
+until it has let go, and then suspends it again. One that cannot be woken, since it is another user's or a debugger has it, is named in each recorder's error.
 
-Tests: `a_run_resumes_beside_a_reader_that_is_suspended` and the two after it, in `lockstep/tests/service/readers.rs`.
+Tests: `a_run_resumes_beside_a_reader_that_is_suspended` and the three after it, in `lockstep/tests/service/readers.rs`.

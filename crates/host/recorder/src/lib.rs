@@ -16,7 +16,7 @@ pub mod store;
 
 pub use error::Error;
 pub use http::routes;
-pub use owner::require_owner;
+pub use owner::{require_owner, wake_holder};
 pub use peers::END;
 pub use process::{run, successor};
 pub use prune::prune;

@@ -154,7 +154,8 @@ fn open_when_free(config: &Config) -> Result<Store> {
     let (settings, start) = (config.settings(), Instant::now());
     loop {
         match Store::open(&settings) {
-            Err(Error::InUse(_)) if start.elapsed() < LOCK_PATIENCE => {
+            Err(Error::InUse(disk)) if start.elapsed() < LOCK_PATIENCE => {
+                crate::wake_holder(&disk);
                 std::thread::sleep(LOCK_POLL)
             }
             opened => return opened,

@@ -1,6 +1,6 @@
 //! Readers beside recorders that are slow, or that are yet to resume.
 
-use crate::support::{Sandbox, signal};
+use crate::support::{Sandbox, eventually, signal};
 use rustix::process::Signal;
 use std::io::Read;
 use std::os::unix::fs::MetadataExt;
@@ -29,6 +29,34 @@ fn a_run_resumes_beside_a_reader_that_is_suspended() {
     let rest = export.wait_with_output().unwrap();
     assert_eq!(outcome.ok(), Some(Some(0)));
     assert!(rest.status.success() && [start, rest.stdout].concat() == whole.as_bytes());
+}
+
+#[test]
+fn and_beside_one_that_is_suspended_while_it_opens_the_disks() {
+    let site = stopped_run();
+    let whole = site.ok("export --dir run");
+    let lock = site.path("run/recorders/rec-0c/lock").metadata().unwrap().ino();
+    let holds = |pid: u32| {
+        let is_its =
+            |line: &str| line.contains(&format!(" {pid} ")) && line.contains(&format!(":{lock} "));
+        std::fs::read_to_string("/proc/locks").unwrap().lines().any(is_its)
+    };
+    let is_suspended =
+        |pid: u32| std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(") T ");
+    let export = eventually("a reader is caught with a disk", || {
+        let mut export = site.spawn("export --dir run --to 50");
+        while !holds(export.pid()) {
+            export.child.try_wait().unwrap().is_none().then_some(())?;
+        }
+        signal(export.pid(), Signal::STOP);
+        while !is_suspended(export.pid()) {
+            export.child.try_wait().unwrap().is_none().then_some(())?;
+        }
+        holds(export.pid()).then_some(export)
+    });
+    site.expect(0, "", &format!("{RUN} --ticks 60"));
+    signal(export.pid(), Signal::CONT);
+    assert!(export.expect(0, "") == whole);
 }
 
 #[test]

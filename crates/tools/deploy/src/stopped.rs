@@ -93,7 +93,10 @@ impl Cluster {
         let began = Instant::now();
         loop {
             match open() {
-                Err(InUse(_)) if began.elapsed() < DISK_PATIENCE && self.is_stopped() => {
+                Err(InUse(disk)) if began.elapsed() < DISK_PATIENCE && self.is_stopped() => {
+                    if self.is_held {
+                        recorder::wake_holder(&disk);
+                    }
                     // Two that each take some of the disks must not meet again and again.
                     std::thread::sleep(Duration::from_millis(rand::random_range(5..50)))
                 }
