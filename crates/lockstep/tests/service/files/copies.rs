@@ -212,8 +212,13 @@ fn begin_refuses_a_copy_of_the_bundles_unless_it_is_told_that_they_have_moved() 
 fn a_host_that_starts_again_needs_no_room_on_its_disk() {
     let mut it = deployment();
     cut_power(&mut it, [4]);
-    let script = r#""$0" host h4 --data small/data-h4 2> said &
-        until grep -q starting said || ! kill -0 $!; do sleep 0.05; done; kill $! || true; cat said"#;
-    let Some(output) = it.on_a_full_disk("data-h4", script) else { return };
-    assert!(String::from_utf8_lossy(&output.stdout).contains("starting 1 controllers"));
+    let later = crate::await_more(&it, "client", "sum", 0) + 50;
+    let watch =
+        format!("watch --dir client sum --from {later} --to {} --stall-ms 600000", later + 1);
+    let script = format!(
+        r#""$0" host h4 --data small/data-h4 >&2 & timeout 60 "$0" {watch} || true; kill $!; wait"#
+    );
+    let Some(output) = it.on_a_full_disk("data-h4", &script) else { return };
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.stdout, format!("sum {later} {later}\n").as_bytes(), "{said}");
 }
