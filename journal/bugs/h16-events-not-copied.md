@@ -16,4 +16,7 @@ Cost: a deployment's hosts end up to 1 s later at a `stop`, or up to 5 s if one 
 A host that does not take the `stop`, which names it, still has the only copy of what it sees from then on, until it and a keeper next run. No fix is possible, since nobody is left to copy to.
 The test that was expected to fail asked for just that, and the present one has a host that is 2 s late.
 
+Nor can a host that dies pass on its last moment. `events` warned of that only while the host was silent. A start now says whether its disk had a logbook, and one with none that follows no stop
+leaves a `gap` event. Among a stopped deployment's bundles, a host is named whose data and stop are both missing. A disk that is put back shows only as a start after a crash, and a backup does not know who was silent.
+
 Tests: `crates/lockstep/tests/service/outposts.rs`.

@@ -42,7 +42,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let cluster = Cluster::open(&args.run.dir)?;
     let (Events(events), silent) = Events::read(&cluster, from..to)?;
-    if silent.len() == cluster.network.directory.all().len() {
+    if !cluster.is_stopped() && silent.len() == cluster.network.directory.all().len() {
         bail!(
             "no host answers; for a stopped deployment, give its bundles with each host's data in hosts/NAME/data, or a backup"
         );

@@ -101,6 +101,36 @@ fn so_do_those_of_a_host_that_takes_the_stop_two_seconds_late() {
     });
 }
 
+#[test]
+fn a_host_that_has_lost_its_disk_leaves_a_gap_and_one_that_has_only_crashed_none() {
+    let mut it = deployment();
+    eventually("their starts are kept", || {
+        ["h4", "h5"].iter().all(|host| keeps(&it, 1, host) > 0).then_some(())
+    });
+    [4, 5].into_iter().for_each(|host| it.kill(host));
+    eventually("it is deleted", || std::fs::remove_dir_all(it.path("data-h4")).ok());
+    [4, 5].into_iter().for_each(|host| it.start(host));
+    it.await_health();
+    let gap = it.await_event("client", "gap", &["host h4", "may be missing"]);
+    assert!(it.events("client").iter().filter(|it| it["kind"] == "gap").eq([&gap]));
+}
+
+#[test]
+fn a_host_that_has_missed_a_stop_is_named_unless_its_data_is_gathered_too() {
+    let mut it = deployment();
+    it.kill(4);
+    it.expect(1, "did not confirm", "stop --dir client");
+    it.hosts.iter_mut().flatten().for_each(|host| assert_eq!(host.exit_code(), Some(0)));
+    let said = |hosts: &[u8]| {
+        let gather =
+            |n| crate::files::copy(&it, &format!("data-h{n}"), &format!("bundles/hosts/h{n}/data"));
+        hosts.iter().for_each(gather);
+        it.stderr(0, "events --dir bundles")
+    };
+    assert!(said(&[1, 2, 3, 5]).contains("what host h4 saw last may be missing"));
+    assert_eq!(said(&[4]), "");
+}
+
 /// Those of h4, once all hosts have ended.
 fn assert_last_events_are_kept(it: &mut Deployment) {
     it.hosts.iter_mut().flatten().for_each(|host| assert_eq!(host.exit_code(), Some(0)));

@@ -98,6 +98,7 @@ impl EventLog {
             lookout: Mutex::default(),
             copies: Copies::default(),
         });
+        let is_blank = log.logbook.pages().is_empty();
         let inherited = bundle.inherited_logbook();
         let work = move || {
             let pages = inherited.iter().flat_map(|it| it.since(0, u64::MAX));
@@ -108,7 +109,7 @@ impl EventLog {
         };
         std::thread::Builder::new().name("events".into()).spawn(work)?;
         let (version, generation) = (env!("CARGO_PKG_VERSION").into(), bundle.host().generation);
-        log.note(Fact::Started { version, generation });
+        log.note(Fact::Started { version, generation, is_blank });
         Ok(log)
     }
 

@@ -1,7 +1,8 @@
 //! Reading the logbooks of all hosts.
 
 use super::{Excerpts, Logbook, Observation};
-use crate::{Cluster, Error, api};
+use crate::stopped::host_dirs;
+use crate::{Cluster, Error, api, names};
 use futures_util::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -17,6 +18,8 @@ pub struct Gathered {
     pub excerpts: Excerpts,
     /// The hosts that did not answer, with the cause. Others have copies of most that they saw.
     pub silent: BTreeMap<String, net::Error>,
+    /// The hosts of a stopped deployment whose own logbooks are not among its bundles.
+    pub absent: Vec<String>,
 }
 
 impl Gathered {
@@ -39,7 +42,10 @@ impl Cluster {
         Ok(asked.filter(|it| it.silent.is_empty() || !self.manifest.local).unwrap_or_else(|| {
             let logbooks = self.logbooks();
             let excerpts = logbooks.iter().flat_map(|it| it.since(day, u64::MAX)).collect();
-            Gathered { excerpts, silent: BTreeMap::new() }
+            let hosts = self.bundles.iter().flat_map(|out| host_dirs(out));
+            let absent =
+                hosts.filter(|(_, dir)| Logbook::within(&dir.join(names::DATA)).pages().is_empty());
+            Gathered { excerpts, silent: BTreeMap::new(), absent: absent.map(|it| it.0).collect() }
         }))
     }
 

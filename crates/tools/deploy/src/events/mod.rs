@@ -99,6 +99,9 @@ pub enum Fact {
     Started {
         version: String,
         generation: u32,
+        /// Whether its disk had no logbook.
+        #[serde(default)]
+        is_blank: bool,
     },
     /// It has ended all nodes of its last plan.
     Replanned,

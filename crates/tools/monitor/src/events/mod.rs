@@ -4,6 +4,7 @@
 //! get their lists from [`Events::of`], and differ only in how many observations they give it.
 
 mod faults;
+mod gaps;
 mod models;
 mod spells;
 mod takeovers;
@@ -95,11 +96,11 @@ pub(crate) struct Context<'a> {
 pub struct Events(pub Vec<Event>);
 
 impl Events {
-    /// Those that began within a span of Unix milliseconds, and the hosts that could not be asked.
+    /// Those that began within a span of Unix milliseconds, and the hosts whose last may be missing, with the cause.
     pub fn read(
         cluster: &Cluster,
         span: Range<u64>,
-    ) -> Result<(Self, BTreeMap<String, net::Error>), deploy::Error> {
+    ) -> Result<(Self, BTreeMap<String, String>), deploy::Error> {
         let gathered =
             cluster.gather_events(Page::day_of(span.start.saturating_sub(LEAD_IN_MS)))?;
         let hosts = cluster.network.directory.all().into_iter().map(|(at, it)| (at, it.name));
@@ -112,9 +113,14 @@ impl Events {
             running: hosts.values().map(String::as_str).filter(runs).collect(),
             deposed: BTreeSet::new(),
         };
-        let Self(mut all) = Self::of(&gathered.observations(), &context);
-        all.retain(|event| span.contains(&event.time_ms));
-        Ok((Self(all), gathered.silent))
+        let observations = gathered.observations();
+        let Self(mut all) = Self::of(&observations, &context);
+        all.retain(|event| span.contains(&event.time_ms) || gaps::is_open_at(event, span.start));
+        let silent = gathered.silent.into_iter().map(|(host, error)| (host, error.to_string()));
+        let absent = gathered.absent.into_iter().filter(|it| !gaps::has_stopped(&observations, it));
+        let absent =
+            absent.map(|host| (host, "its data is not here, and no other host saw it stop".into()));
+        Ok((Self(all), silent.chain(absent).collect()))
     }
 
     pub(crate) fn of(observations: &BTreeSet<Observation>, context: &Context) -> Self {
@@ -122,6 +128,7 @@ impl Events {
         let mut all = Vec::from_iter(context.models.changes(observations));
         all.extend(commands(observations));
         all.extend(starts_and_stops(observations, context));
+        all.extend(gaps::events(observations));
         all.extend(faults.events());
         all.extend(takeovers::events(observations, &mut faults, context));
         all.extend(spells::events(observations, &faults, context));
@@ -165,7 +172,7 @@ fn starts_and_stops(observations: &BTreeSet<Observation>, context: &Context) -> 
     let (local, mut is_up) = (&net::Network::loopback().directory.hosts[&0].name, HashMap::new());
     let things = observations.iter().filter_map(|Observation { time_ms, host, fact }| {
         let key = match fact {
-            Fact::Started { version, generation } => {
+            Fact::Started { version, generation, .. } => {
                 let mut how = format!("started on lockstep {version}");
                 if let Some(hash) = context.models.at(*time_ms) {
                     how += &format!(", with {}", short(hash));

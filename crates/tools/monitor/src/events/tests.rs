@@ -30,7 +30,7 @@ fn moved(node: &str) -> Fact {
 }
 
 fn started() -> Fact {
-    Fact::Started { version: "1".into(), generation: 0 }
+    Fact::Started { version: "1".into(), generation: 0, is_blank: false }
 }
 
 /// The texts of one kind of event.
