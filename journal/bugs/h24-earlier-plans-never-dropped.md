@@ -12,6 +12,7 @@ and a copy of that `past.bin`, on the shelves of the first zone. Nothing took ei
 No format changes, but 0.4.0 cannot list the events of a past that has been thinned. A backup that has the dropped ticks keeps its own chapters and editions.
 
 `past.bin` cannot shrink between changes, since its checksum is what tells every client of a new plan. So the plans since the floor as it stood at the last change stay whole until
-the next one. That is bounded by `--keep`.
+the next one: in ten quick changes at 16 controllers, the file grew from 61 to 216 kB. That is still open, and `so_they_do_with_no_further_change` is expected to fail. The file is also tied to
+its plan by the checksum in `settings.json`, in every bundle. To thin it in between, each host would have to switch both files under its readers, as a change does. We have not tried that.
 
 Tests: `plans_below_the_floor_leave_only_their_names_and_a_backup_keeps_them` and `a_host_that_is_late_by_plans_which_have_been_dropped_follows_the_last`, in `lockstep/tests/service/keep.rs`.

@@ -210,6 +210,19 @@ fn plans_below_the_floor_leave_only_their_names_and_a_backup_keeps_them() {
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/h24-earlier-plans-never-dropped.md"]
+fn so_they_do_with_no_further_change() {
+    let site = site_with_new_model();
+    let model = fs::read_to_string(site.path("model.lus")).unwrap();
+    site.write("model.lus", &format!("-- {}\n{model}", "padding ".repeat(2_000)));
+    let _run = site.spawn(&format!("run {OLD} --random-inputs --dir run"));
+    await_more(&site, "run", "sum", 5);
+    let tick = tick_of(&site, &format!("change --dir run {NEW} --keep 1s --yes"));
+    await_floor(&site, "run", await_floor(&site, "run", tick));
+    assert!(site.path("run/past.bin").metadata().unwrap().len() < 16_000);
+}
+
+#[test]
 fn a_host_that_is_late_by_plans_which_have_been_dropped_follows_the_last() {
     let mut it = Deployment::new(3, true);
     let [_, _, late] = it.seats();

@@ -38,7 +38,7 @@ pub enum Error {
     )]
     Unfounded { stream: String, tick: u64 },
     #[error(
-        "{name} stands still at tick {tick}, and `lockstep why` says what for. Until it moves, a change must keep the model and have no --carry"
+        "{name} stands still at tick {tick}, and `lockstep status` says what for. Until it moves, a change must keep the model and have no --carry"
     )]
     Stalled { name: String, tick: u64 },
     #[error(

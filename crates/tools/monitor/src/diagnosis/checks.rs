@@ -41,11 +41,13 @@ fn unchecked(survey: &Survey) -> Option<String> {
     ))
 }
 
-/// There is one floor for all streams, which the slowest holds back.
+/// There is one floor for all streams and inputs, which the slowest holds back.
 fn keep_exceeded(survey: &Survey) -> Option<String> {
-    let streams = survey.saved.streams.iter().zip(&survey.manifest.streams);
-    let counts = streams.filter_map(|(progress, stream)| {
-        Some((progress.filter(|it| it.stop.is_none())?.next?, &stream.column.name))
+    let (saved, manifest) = (&survey.saved, &survey.manifest);
+    let streams = saved.streams.iter().zip(manifest.streams.iter().map(|it| &it.column));
+    let inputs = saved.inputs.iter().zip(manifest.inputs.iter().map(|it| &it.column));
+    let counts = streams.chain(inputs).filter_map(|(progress, column)| {
+        Some((progress.filter(|it| it.stop.is_none())?.next?, &column.name))
     });
     let ((least, last), (most, first)) = (counts.clone().min()?, counts.max()?);
     (!survey.stopped && most - least > survey.keep_ticks? + SPARE_TICKS).then(|| {
@@ -96,6 +98,13 @@ mod tests {
         assert_eq!(
             raised(&survey),
             ["--keep cannot drop the 20000 ticks by which s1 is ahead of s0"]
+        );
+        let column = Column::Input(0);
+        survey.saved.inputs[0] =
+            Some(Progress { column, first: 0, next: Some(0), last_ms: None, stop: None });
+        assert_eq!(
+            raised(&survey),
+            ["--keep cannot drop the 20100 ticks by which s1 is ahead of track"]
         );
     }
 }

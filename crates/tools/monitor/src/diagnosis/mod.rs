@@ -163,6 +163,10 @@ impl<'a> Diagnosis<'a> {
         for fault in self.chains.faults.all().filter(|fault| !told.contains(fault)) {
             counts.entry(fault).or_default();
         }
+        let unread = self.unread_input();
+        if !counts.keys().any(|cause| matches!(cause, Cause::NoReading(_))) {
+            counts.extend(unread.iter().map(|cause| (cause, [0, 0])));
+        }
         if !self.survey.substituted().is_empty() {
             counts.entry(&Cause::Substituted).or_default();
         }
@@ -188,6 +192,18 @@ impl<'a> Diagnosis<'a> {
         let mut findings: Vec<Finding> = counts.into_iter().map(finding).collect();
         findings.sort_by_key(|finding| Reverse((finding.streams(), finding.streams_slowed)));
         findings
+    }
+
+    /// One that no stream needs still holds up a change, and the floor.
+    fn unread_input(&self) -> Option<Cause> {
+        let leaders = self.survey.health.iter().take(self.survey.plan_info.controllers.len());
+        leaders.zip(0..).find_map(|(health, controller)| {
+            health.as_ref()?.buffers.iter().find_map(|it| {
+                let Wait::Driver(input) = it.wait else { return None };
+                let is_stale = self.chains.is_blocked(BufferRef { controller, buffer: it.buffer });
+                (it.idle >= LONG_WAIT && !is_stale).then_some(Cause::NoReading(input))
+            })
+        })
     }
 
     fn alarms(&self) -> Vec<Alarm> {
