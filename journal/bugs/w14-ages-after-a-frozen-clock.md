@@ -22,18 +22,20 @@ We first watched only the recorders. With an fsync of 40 ms a neighbour is heard
 Simulated, 300 freezes of 0.3 or 3 s for each fsync, 8 s after the start: no age was too low with 1 ms, and none by more than 1, 32 and 6 ms with 15, 40 and 90 ms. We take those for samples from just inside the freeze,
 whose gain is under the limit. No real clock was frozen for this fix.
 
+A frozen recorder told its clients ages that were too low for as long as it held those values. It now follows the clocks in the other recorders' requests, which come five times a second even while every stream stalls, and changes its
+zero at a leap. We first meant to use the times in the log's entries. But those are read only when a client asks, and a controller's backlog after each restart would have passed for a freeze.
+
 ## What is left
 
 - A driver on the frozen machine goes on showing its last value, for the rest of the age limit. Before its first message, a thawed machine is in the very state of one that never stopped. Only a round trip before each write would
   show it, so the lamp's own time-out must cover the freeze. A reading may likewise be latched after its lease.
 - A freeze of under 100 ms, or in the first seconds of a boot, is not noticed. With an fsync of 90 ms, one at 3 s left an age 676 ms too low.
-- A frozen recorder still tells its clients ages that are too low, for the values that it held. No lamp depends on those. As with a driver, it is at first in the very state of one that never
-  stopped, and the values of a stalled stream bring it no other clock. So it would need a round trip to a peer for each answer, which we did not build.
+- A thawed recorder tells ages that are too low until a peer's next request, within 200 ms. No lamp depends on those. Only a round trip to a peer for each answer would close that, and we did not build it: a recorder could then give no age alone.
 
 ## Cost
 
-If a delay of over 100 ms that has lasted for a minute ends, or one that all of a boot's first samples had, a few ticks have no known age.
+If a delay of over 100 ms that has lasted for a minute ends, or one that all of a boot's first samples had, a few ticks have no known age. At a recorder, that lasts until its clients have asked for its clock again, within 750 ms.
 
 ## Tests
 
-`crates/testing/sim/tests/thaws.rs`. Its second test is expected to fail, and shows the lamp.
+`crates/testing/sim/tests/thaws.rs`. Its second test is expected to fail, and shows the lamp. The recorder's is in `crates/host/recorder/src/store/ages.rs`.

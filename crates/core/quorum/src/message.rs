@@ -44,6 +44,11 @@ impl Request {
         self.route.from
     }
 
+    /// A number for the asker's boot, and what that one's clock read.
+    pub fn sent(&self) -> (u64, Duration) {
+        (self.route.attempt.nonce, self.route.sent)
+    }
+
     /// Whether its reply may be long.
     pub fn is_bulky(&self) -> bool {
         matches!(self.question, Question::Fetch(_) | Question::Examine { .. })

@@ -75,6 +75,9 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     loop {
         let mut questions = Vec::new();
         for message in peers.inbox.try_iter() {
+            if let Message::Request(request, _) = &message {
+                store.reader().hear_clock(request);
+            }
             match message {
                 Message::Reply(reply) => core.receive(reply),
                 Message::Request(request, asker) => questions.push((request, asker)),

@@ -8,7 +8,7 @@ mod thaw;
 
 pub use echo::{Code, Dial, Echo, MAX_DRIFT_PPM, RECENT_MS, elapsed_ms};
 pub(crate) use echo::{HORIZON_MS, PARTING_MS};
-pub(crate) use thaw::Lead;
+pub use thaw::Lead;
 
 use core::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Tells that a controller's own clock has stood still, as in a frozen virtual machine.
+//! Tells that a node's own clock has stood still, as in a frozen virtual machine.
 //!
 //! Another node's clock is then suddenly further ahead than any sample has shown. A delay cannot look like
 //! that, unless all earlier samples had it. A false alarm only makes a few ages unknown.

@@ -1,12 +1,42 @@
 //! When the readings behind a log's latest outputs were taken. It is kept in memory alone, since a
 //! time on this boot's clock means nothing to another.
 
-use protocol::age::{Code, elapsed_ms};
+use protocol::age::{Code, Dial, Lead, elapsed_ms};
 use protocol::entry::{Births, Record};
+use quorum::Address;
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 /// Older values of a stream have no known age.
 const TICKS: u64 = 128;
+
+/// The clock that it shows to controllers and clients. That gets another zero once it is seen to have stood
+/// still, so no time from before gives an age.
+pub struct Clock {
+    nonce: AtomicU64,
+    leads: Mutex<BTreeMap<Address, Lead>>,
+}
+
+impl Clock {
+    pub fn new() -> Self {
+        Self { nonce: rand::random::<u64>().into(), leads: Mutex::default() }
+    }
+
+    pub fn at(&self, now: Duration) -> Code {
+        Dial::new(self.nonce.load(Relaxed)).at(now)
+    }
+
+    /// That boot of another recorder had read `theirs` before this clock read `now`.
+    pub fn hear(&self, other: Address, (boot, theirs): (u64, Duration), now: Duration) {
+        let mut leads = self.leads.lock().expect("a panic ends the process");
+        if leads.entry(other).or_default().has_leapt(Dial::new(boot).at(theirs), now, || now) {
+            self.nonce.store(rand::random(), Relaxed);
+        }
+    }
+}
 
 pub struct Ages {
     births: Births,
@@ -42,5 +72,34 @@ impl Ages {
         let kept = ticks.start.max(next.saturating_sub(TICKS))..ticks.end;
         let ages = kept.map(|tick| elapsed_ms(self.born[self.place(slot, tick)], now));
         ages.skip_while(Option::is_none).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::age::Echo;
+
+    #[test]
+    fn a_value_that_was_held_through_a_freeze_has_no_age_once_a_peer_is_heard() {
+        let (clock, mut ages, ms) = (Clock::new(), Ages::new(0, 1), Duration::from_millis);
+        let hear = |theirs, now| clock.hear(Address { zone: 0, seat: 1 }, (7, ms(theirs)), ms(now));
+        let save = |ages: &mut Ages, tick, now| {
+            let echo = Echo { reader: clock.at(ms(now)), writer: 1 };
+            ages.note(Record::Echo { seat: 0, echo }, None);
+            ages.note(Record::Born(Some(1)), None);
+            ages.note(Record::Output { output: 0, tick, bits: 0 }, Some(0));
+        };
+        let known = |ages: &Ages, next, now| ages.of(0, 0..next, next, clock.at(ms(now))).len();
+        (0..=2_000).step_by(200).for_each(|now| hear(now, now));
+        save(&mut ages, 0, 2_000);
+        // Its clock runs on through a pause, in which requests wait.
+        (2_200..=5_000).step_by(200).for_each(|theirs| hear(theirs, 5_000));
+        assert_eq!(known(&ages, 1, 5_000), 1);
+        hear(8_000, 5_020);
+        assert_eq!(known(&ages, 1, 5_020), 0);
+        save(&mut ages, 1, 5_040);
+        hear(8_200, 5_220);
+        assert_eq!(known(&ages, 2, 5_220), 1);
     }
 }

@@ -3,6 +3,7 @@
 //! The mirror forgets a tick only once a chain with it is durable, and a read takes that chain's name
 //! together with its recent part. The mirror is never held while the disk is read.
 
+use super::ages::Clock;
 use super::floor::Floor;
 use super::mirror::{Mirror, Reach};
 use super::repair::Repair;
@@ -16,7 +17,7 @@ use crate::api::{
     self, Batch, Column, Disk, Pedigree, Phase, Progress, Read, Seal, Series, Status,
 };
 use crate::error::{At, Error, Result};
-use protocol::age::{Code, Dial};
+use protocol::age::Code;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -44,7 +45,7 @@ pub struct Reader {
     pub(super) witnesses: Witnesses,
     pub(super) jobs: Sender<Job>,
     mirror: Mutex<Mirror>,
-    dial: Dial,
+    clock: Clock,
 }
 
 /// An answer that lacks only what is in volumes.
@@ -98,7 +99,7 @@ impl Reader {
             witnesses: Witnesses::default(),
             jobs,
             mirror: Mutex::new(mirror),
-            dial: Dial::new(rand::random()),
+            clock: Clock::new(),
         }
     }
 
@@ -108,7 +109,12 @@ impl Reader {
 
     /// The clock by which ages are told.
     pub fn clock(&self) -> Code {
-        self.dial.at(node::clock::since_boot())
+        self.clock.at(node::clock::since_boot())
+    }
+
+    /// Each request of another recorder may show that this clock has stood still.
+    pub(crate) fn hear_clock(&self, request: &quorum::Request) {
+        self.clock.hear(request.from(), request.sent(), node::clock::since_boot());
     }
 
     /// The seat that the recorder has written off, if it serves.
