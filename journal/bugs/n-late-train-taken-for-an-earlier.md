@@ -34,6 +34,11 @@ lamps, and their room is free. So a question now lists its trains in 128 more bi
 
 We first kept the digests, and only added the times. At 70 trains a second the standby then fell behind in the fourth seed, since two drivers still order the trains at a digest's end differently. A list is never refused for that.
 
+## A slow round trip
+
+Found by the simulator's random faults, in 3 of about 1,150 seeds, once each round began with a train that both drivers saw. The leader counted a repeated question's age from its own request, which could be 400 ms before the standby asked. So a
+train that only the standby had seen passed for one up to half a second before it. The leader now takes the later of that and what [the standby's clock](w12-trains-latched-twice.md) says. Two slow notes in a row may then repeat a train.
+
 ## What is left
 
 Two drivers' reports count as one train within 100 ms, the network's delay, 25 ms of rounding and 0.4% of the age. Two drivers differ by that much on a single train, so only counting each such train twice could close it.
@@ -48,4 +53,4 @@ The log's cells now count on fewer than 2^49 entries.
 
 `a_train_that_the_standby_tells_of_late_is_not_taken_for_an_earlier_one`, `a_standby_catches_up_with_seventy_trains_a_second` and `drivers_that_disagree_all_over_a_large_controller_cost_one_round_trip_a_group` in `crates/testing/sim/tests/watches.rs`, and
 `so_does_one_that_a_standby_has_not_told_its_leader_of` in `crates/lockstep/tests/field/moves.rs`.
-`a_standby_with_many_trains_to_tell_of_keeps_two_apart_that_are_close` failed before each train had its time.
+`a_standby_with_many_trains_to_tell_of_keeps_two_apart_that_are_close` failed before each train had its time, and `a_slow_round_trip_does_not_make_a_train_pass_for_the_one_before` before the last fix.

@@ -652,6 +652,21 @@ fn nor_does_it_for_a_standby_whose_clock_has_stood_still_meanwhile() {
 }
 
 #[test]
+fn a_slow_round_trip_does_not_make_a_train_pass_for_the_one_before() {
+    for seed in 0..40 {
+        let mut track = Track::new(seed, true, [0.0, 15.0][seed as usize % 2]);
+        track.train(30);
+        track.run(190);
+        // The standby is slow to hear that it should ask again.
+        (0..3).for_each(|seat| track.cluster.cut(recorder(seat), STANDBY));
+        report(&mut track, &[1], |input| input == 0);
+        track.run(100 + 10 * seed);
+        track.cluster.mend_cuts();
+        assert_eq!(track.trains(), [2, 0], "seed {seed}");
+    }
+}
+
+#[test]
 fn a_train_outlives_a_standby_that_could_tell_of_it_only_once() {
     for seed in 0..24 {
         let mut track = Track::new(seed, true, [0.0, 15.0, 40.0][seed as usize % 3]);

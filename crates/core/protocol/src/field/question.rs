@@ -13,8 +13,8 @@
 //!
 //! No clocks are compared. A question may be slow to arrive, which makes its train seem later than one
 //! that the leader has logged. So the leader has it asked *again* before it raises an alarm, and
-//! counts the age from its own request. A question that follows any answer at once needs no such repeat.
-//! If the standby has died meanwhile, the leader goes by the [clock](Clocks) that came with the question.
+//! counts the age from its own request, or from later if the [clock](Clocks) that comes with the question says so. A
+//! question that follows any answer at once needs no such repeat. If none comes, it goes by that clock alone.
 
 use super::line::{LONG_AGO, Line};
 use super::trains::{Train, Trains, cut};
@@ -278,7 +278,7 @@ pub(super) struct Answers {
     feeder_lease: Duration,
     /// The latest question, and a time at which it had been asked.
     heard: Option<(Question, Duration)>,
-    /// A closer bound, for want of a repeat.
+    /// About when that was, by the standby's clock.
     asked: Option<Duration>,
     /// None until that is decided.
     is_taken: Option<bool>,
@@ -329,7 +329,9 @@ impl Answers {
         let has_raised = match self.is_taken {
             None => {
                 let is_prompt = question.is_prompt && Some(heard) <= overdue;
-                self.decide(question, (heard, self.answered.filter(|_| is_prompt)), lines, clock)
+                // Most of a slow round trip may have passed before it was asked.
+                let asked = self.answered.max(self.asked).filter(|_| is_prompt);
+                self.decide(question, (heard, asked), lines, clock)
             }
             Some(false) if self.asked.is_some() && Some(clock()) > overdue => {
                 self.decide(question, (heard, self.asked), lines, clock)
