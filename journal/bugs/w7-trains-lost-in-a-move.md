@@ -35,6 +35,11 @@ changes have one more round trip, before the hold.
 A Modbus gateway refuses a map with an input that its host lacks, so it usually starts after the switch, and the safe values are latched. A train that only the old leader's driver has seen is
 lost if its host is dead or does not answer, and the standby's watch is unbroken.
 
+## The outside script
+
+The first script for this waits until the tracks have stood still for 0.3 s. Since [a change slows a region that is ahead](d6-change-holds-a-region.md), they no longer do, and it gives up after a change that has succeeded. Its replacement
+suspends `change` at that tick for the length of the train, and counts only the new plan's ticks. It held in five runs with a move and five without.
+
 ## Test
 
 `crates/lockstep/tests/field/moves.rs` moves a paused controller off a host that retires. A second case moves it to its standby's host. One track has a held train, and the other must stay clear.
