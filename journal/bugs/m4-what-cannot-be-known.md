@@ -43,6 +43,7 @@ What failed, mostly on paper:
 - The first version refused a new `SECTION_METRES` again, in `each_limit_and_length_changes_unaided`. Numbers that accumulate are left to `codes.rs`.
 
 An edit that only inverts a remembered flag now takes a row, where 0.4.0 carried it unasked. One test of the listing had used that edit, and has another.
+Of 20,000 random edits of meaning, 5.4% are now refused, where 1.5% were; among three other edits, 8.8% for 5.6%. Nearly all of the latter rise is this net's. Edits that only rename or reorder gained no refusal.
 On one core, comparing 3,200 blocks after a new limit took 3.0, 3.1 and 3.9 s, in turn with 0.4.0's 1.0, 1.0 and 1.0. That includes the other new nets, and is over before the railway is touched.
 
 Still open: a recoding beside an edit of when the value is set, and a measured number in a new unit beside an edit of its stream. Old and new are then no function of each other, or never repeat.

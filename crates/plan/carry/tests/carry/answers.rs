@@ -74,3 +74,21 @@ fn a_wrong_row_is_refused_with_its_line() {
         assert!(refusal.contains(message), "{refusal}");
     }
 }
+
+#[test]
+fn a_value_holds_for_every_name_of_a_lock() {
+    let text = main_of(
+        "shown, rises: bool",
+        "var lock: bool; let lock = Latch(a, rel); shown = lock;
+        rises = false -> shown and not pre shown; tel",
+    );
+    for row in ["lock/q,true", "lock,true", "shown,true"] {
+        assert_eq!(
+            after(&text, "").changed(&text, row).ticks(""),
+            "rises=false shown=true",
+            "{row}"
+        );
+    }
+    let apart = after(&text, "").changed(&text, "lock,true shown,false").ticks("");
+    assert_eq!(apart, "rises=true shown=true");
+}
