@@ -162,7 +162,7 @@ impl NeighbourHosts {
         let silent = links.filter(|(_, silence)| !is_live(silence));
         let silent = BTreeSet::from_iter(silent.filter_map(|(segment, _)| hosts.get(segment)));
         // Those that were copies when they answered may since have been vouched for.
-        let is_in_doubt = !self.disk().abandoned().is_empty();
+        let is_in_doubt = self.disk().awaits_peers();
         for (neighbour, prompt) in self.prompts.iter() {
             let is_silent = silent.contains(neighbour) || hosts.is_empty();
             if is_silent || is_in_doubt || unheard.contains(neighbour) {
@@ -215,6 +215,7 @@ impl NeighbourHosts {
 
         host.release(|role| role != Role::Recorder);
         let mut reminders = time::interval_at(time::Instant::now() + REMINDER, REMINDER);
+        let mut has_had_another_disk = false;
         let (mut denied, seats, mut accord) = (false, bundle.seats(), Accord::default());
         let (mut was_dismissed, mut partners) = (false, Partners::Lacking);
         let mut next_partners = Box::pin(partners.advance(host, &client));
@@ -243,7 +244,13 @@ impl NeighbourHosts {
                 () if awaited.is_empty() => Footing::Firm,
                 () => Footing::Asking,
             });
-            let doubted = self.sift(host, &accord, &seats);
+            if is_vouched_for {
+                self.disk().found_stores(bundle, !has_had_another_disk);
+            }
+            let doubted = self.sift(host, &accord, &seats).or_else(|| {
+                let why = "this host has missed the change that gave it recorders, so they wait to hear from the two other hosts of their zone";
+                self.disk().awaits_stores().then(|| why.into())
+            });
             let is_alone = is_put_back && partners == Partners::Lacking;
             let waiting = is_alone || self.disk().standing() == DiskStanding::Unknown;
             if !waiting && doubted.is_none() && awaited.is_empty() {
@@ -265,6 +272,7 @@ impl NeighbourHosts {
                             // A full disk must not end the host, and the next greeting tries again.
                             let witnessed = disk.map(|number| self.disk().witness(neighbour, number));
                             // A first disk that has not begun, in a zone that has, is from before `begin`.
+                            has_had_another_disk |= !first_disk;
                             denied |= !first_disk || begun.iter().any(|zone| seats.contains_key(zone));
                             if self.learn(host, moves).is_ok() && witnessed.transpose().is_ok() && !is_disputed {
                                 unheard.remove(&neighbour);
@@ -320,8 +328,16 @@ impl NeighbourHosts {
     ) {
         loop {
             let hello = self.hello(&host, neighbour);
-            let answer =
-                client.post_json(api::supervisor(neighbour), api::HELLO, &hello, LIMIT).await;
+            let to = api::supervisor(neighbour);
+            let mut answer = client.post_json(to, api::HELLO, &hello, LIMIT).await;
+            // A later machine that answers has started, and says so itself.
+            if answer.is_err()
+                && !is_gone(&answer)
+                && let Some(Ok(client)) =
+                    host.bundle.hinted(neighbour).map(|it| net::Client::new(&it))
+            {
+                answer = client.post_json(to, api::HELLO, &hello, LIMIT).await;
+            }
             let _ = answers.send((neighbour, answer)).await;
             self.prompts[&neighbour].notified().await;
         }

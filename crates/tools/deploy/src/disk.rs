@@ -65,6 +65,9 @@ struct Record {
     /// By neighbour, its starts when it last had this host's plan.
     #[serde(default)]
     met: BTreeMap<u32, Starts>,
+    /// Whether it has run a plan with no recorder here, and no recorder has had a store since.
+    #[serde(default)]
+    is_unused: bool,
 }
 
 impl Record {
@@ -81,6 +84,7 @@ pub struct Disk {
     /// Whether the record has notes of starts that its file lacks.
     has_met_more: bool,
     foreign: Foreign,
+    awaits_stores: bool,
     _lock: DirLock,
 }
 
@@ -130,6 +134,7 @@ impl Disk {
                 succession: None,
                 stamped: None,
                 met: BTreeMap::new(),
+                is_unused: false,
             }
         };
         let has_gone_back =
@@ -155,6 +160,13 @@ impl Disk {
         if last > tenure || record.standing == DiskStanding::Replaced {
             return Err(replaced(bundle));
         }
+        let has_recorders = bundle.share.has_recorders();
+        if record.is_unused && has_recorders {
+            // A copy may be from before its recorders ran.
+            record.is_unused = bundle.opening.was_absent
+                && !record.is_put_back
+                && !bundle.recorders().any(|(_, it)| it.has_store());
+        }
         // A full disk must not keep the controllers down, and the next start works these two out again.
         let is_known = found.as_ref().is_some_and(|it| {
             Record { latest: record.latest, is_put_back: record.is_put_back, ..it.clone() }
@@ -163,6 +175,7 @@ impl Disk {
         let foreign = Foreign::find(bundle, record.run, record.stamped);
         let mut started = record.clone();
         started.starts.add();
+        started.is_unused |= !has_recorders;
         started.succession = bundle.opening.succession.clone().or(started.succession);
         started.stamped = if foreign.is_empty() { started.starts.last() } else { record.stamped };
         match started.write(&path) {
@@ -180,7 +193,16 @@ impl Disk {
         {
             inventory::adopt(&bundle.dir);
         }
-        Ok(Self { path, record, invited: false, has_met_more: false, foreign, _lock: lock })
+        let awaits_stores = record.is_unused && has_recorders;
+        Ok(Self {
+            path,
+            record,
+            invited: false,
+            has_met_more: false,
+            foreign,
+            awaits_stores,
+            _lock: lock,
+        })
     }
 
     pub fn number(&self) -> u64 {
@@ -247,6 +269,24 @@ impl Disk {
             abandoned::stamp(bundle, self.record.run, &self.record.starts);
         }
         places
+    }
+
+    /// Whether it has missed the change that gave it its recorders, which must wait for [`Self::found_stores`].
+    pub fn awaits_stores(&self) -> bool {
+        self.awaits_stores
+    }
+
+    /// Whether that, or any abandoned disk, waits for the word of its zone's other hosts.
+    pub fn awaits_peers(&self) -> bool {
+        self.awaits_stores || !self.abandoned().is_empty()
+    }
+
+    /// For when those have answered. If they know it by no other disk, its recorders have never run and have
+    /// lost nothing, so their empty stores count as whole. On a full disk, they go on waiting.
+    pub fn found_stores(&mut self, bundle: &HostBundle, is_first_disk: bool) {
+        self.awaits_stores = self.awaits_stores
+            && ((is_first_disk && bundle.create_disks().is_err())
+                || self.update(|record| record.is_unused = false).is_err());
     }
 
     /// Stores whom it has met. A note that is lost only notices less.

@@ -6,7 +6,7 @@
 
 use crate::api::{self, Moves};
 use crate::change::{Succession, install_client, reaching};
-use crate::{Cluster, Error, names, stored};
+use crate::{Cluster, Error, HostBundle, names, stored};
 use futures_util::future::select_ok;
 use net::{Client, Network};
 use rand::seq::SliceRandom;
@@ -95,16 +95,25 @@ pub fn follow(cluster: &mut Cluster, whom: Whom) -> Result<(), Error> {
     Ok(())
 }
 
-/// Tells the client bundle in `dir`, if there is one, of hosts that may come to run.
+/// Tells the bundle in `dir`, if there is one, of hosts that may come to run.
 pub fn leave_hints(dir: &Path, hosts: &Moves) -> Result<(), Error> {
     let mut all = hints(dir);
     merge(&mut all, hosts.clone());
     if dir.exists() { stored::write_json(&dir.join(names::HINTS), &all) } else { Ok(()) }
 }
 
-/// All that have been left in a client bundle.
+/// All that have been left in a bundle.
 pub fn hints(dir: &Path) -> Moves {
     stored::read_json(&dir.join(names::HINTS)).unwrap_or_default()
+}
+
+impl HostBundle {
+    /// Its network with a later machine for this host, if one had been signed for when its bundle was written.
+    pub fn hinted(&self, host: u32) -> Option<Network> {
+        let (hint, known) =
+            (hints(&self.original).remove(&host)?, self.network.directory.find(host)?);
+        (known.tenure() < hint.tenure()).then(|| reaching(&self.network, &[(host, hint)].into()))
+    }
 }
 
 /// Keeps the later machine of each host.

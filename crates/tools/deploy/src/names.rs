@@ -19,7 +19,7 @@ pub const NETWORK: &str = "network.json";
 pub const SETTINGS: &str = "settings.json";
 /// The hosts that have been replaced.
 pub const MOVES: &str = "moves.json";
-/// In a client bundle: where to ask if no host that it knows answers.
+/// In a bundle: where to ask if the hosts that it knows do not answer.
 pub const HINTS: &str = "hints.json";
 pub const SHARE: &str = "share.bin";
 /// Holds the input file in the form that feeders read.

@@ -16,6 +16,7 @@ use deploy::{inventory, names, stored};
 use net::{Authority, Credentials, Directory, Host, Network};
 use rayon::prelude::*;
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -201,11 +202,12 @@ pub fn replace(
     check_ports(others.chain([(&host, first.share.ports)]))?;
     let keys = authority.admit(number, &mut host)?;
     hosts.insert(number, host.clone());
-    // Other machines that have yet to start may be its only neighbours by then.
-    let is_known =
-        |it: &(u32, Host, _)| hosts.get(&it.0).is_some_and(|known| known.name == it.1.name);
-    let others = Vec::from_iter(crate::roster::issued(&cluster).into_iter().filter(is_known));
-    moves::merge(&mut hosts, others.into_iter().map(|it| (it.0, it.1)));
+    // Other machines that have yet to start may be its only neighbours by then, or may never start.
+    let is_later = |(number, other, _): &(u32, Host, _)| {
+        hosts.get(number).is_some_and(|it| it.name == other.name && it.tenure() < other.tenure())
+    };
+    let (issued, mut hints) = (crate::roster::issued(&cluster), BTreeMap::new());
+    moves::merge(&mut hints, issued.into_iter().filter(is_later).map(|it| (it.0, it.1)));
     let retired = cluster.network.directory.retired.clone();
     let directory = Directory { retired, ..Directory::of(hosts) };
 
@@ -213,6 +215,9 @@ pub fn replace(
     write_whole(&dir, |draft| {
         write_host(draft, &first.share, &first.settings, keys, &directory)?;
         first.opening.write(draft)?;
+        if !hints.is_empty() {
+            moves::leave_hints(draft, &hints)?;
+        }
         if first.dir.join(names::CLIENT).exists() {
             link_all(&first.dir.join(names::CLIENT), &draft.join(names::CLIENT))?;
         }

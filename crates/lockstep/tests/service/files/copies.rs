@@ -36,6 +36,61 @@ fn a_wiped_host_that_had_missed_the_last_change_counts_as_a_lost_disk() {
     assert_eq!(it.saved("client"), None, "{status}");
 }
 
+/// h1, h2 and h4 have the recorders, by a change that h4 has missed, and h4 is still down.
+fn with_a_first_recorder_for_an_absent_host() -> Deployment {
+    let site = site();
+    let host = |n, part: &str| {
+        format!("[[host]]\nname = 'h{n}'\naddress = '{}.{n}'\n{part}\n", site.subnet())
+    };
+    let [one, two, three] = [host(1, ""), host(2, "controllers = []"), host(3, "controllers = []")];
+    let [without, with] =
+        ["recorders = false", ""].map(|it| host(4, &format!("controllers = []\n{it}")));
+    site.write("hosts.toml", &format!("{one}{two}{three}{without}"));
+    site.write("moved.toml", &format!("{one}{two}{with}"));
+    let mut it = Deployment::begin(site, 4, PLAN);
+    cut_power(&mut it, [4]);
+    it.ok(&format!("change --bundles bundles {PLAN} --hosts moved.toml --yes"));
+    it.await_more(25);
+    it
+}
+
+#[test]
+fn a_host_that_misses_the_change_which_gives_it_a_recorder_is_no_lost_disk() {
+    let mut it = with_a_first_recorder_for_an_absent_host();
+    let saved = eventually("it counts", || it.saved("client"));
+    cut_power(&mut it, [2]);
+    it.wipe(2);
+    it.start(4);
+    await_word(&it, 4, "has missed the change");
+    it.start(2);
+    it.await_health();
+    assert!(eventually("it counts", || it.saved("client")) >= saved);
+    it.await_more(5);
+    it.ok("verify --dir client");
+}
+
+#[test]
+fn but_it_is_once_it_has_served_and_been_wiped_or_put_back() {
+    for is_wiped in [true, false] {
+        let mut it = with_a_first_recorder_for_an_absent_host();
+        copy(&it, "data-h4", "old");
+        it.start(4);
+        it.await_health();
+        cut_power(&mut it, [1, 2, 4]);
+        [2, 4].into_iter().for_each(|host| it.wipe(host));
+        if !is_wiped {
+            copy(&it, "old", "data-h4");
+        }
+        [1, 2, 4].into_iter().for_each(|host| it.start(host));
+        let status = eventually("it refuses or saves", || {
+            let status = it.status_of("client")?;
+            let is_refused = status.to_string().contains("3 disks are lost");
+            (is_refused || it.saved("client").is_some()).then_some(status)
+        });
+        assert_eq!(it.saved("client"), None, "{status}");
+    }
+}
+
 /// All hosts are down. `old-hN` has the recorders' hosts' data from before a change, and `record-hN`
 /// is the very file that was their `disk.json`.
 fn changed() -> Deployment {

@@ -136,3 +136,45 @@ fn a_spare_host_that_a_change_has_added_finds_the_plan_after_a_wipe() {
     it.await_more(50);
     it.await_health();
 }
+
+/// h1 to h3 have a planned replacement each, at another address, and still run.
+fn with_three_replacements_written() -> Deployment {
+    let it = deployment();
+    for host in 1..=3 {
+        let replace =
+            format!("replace h{host} --bundles bundles --address {}.1{host}", it.subnet());
+        it.expect(0, "still answers", &replace);
+    }
+    it
+}
+
+#[test]
+fn a_replacement_that_starts_ends_no_machine_whose_own_has_not() {
+    let it = with_three_replacements_written();
+    let new = it.spawn("host bundles/hosts/h3@1");
+    let is_alive =
+        |host: usize| crate::support::is_alive(it.hosts[host - 1].as_ref().unwrap().pid());
+    eventually("the old one ends", || (!is_alive(3)).then_some(()));
+    eventually("the new one serves, or another has ended", || {
+        let serves =
+            |it: serde_json::Value| it.get("disk").is_some() && it.get("starting").is_none();
+        let is_new = it.pid("client", "rec-0c").is_some_and(|it| new.children().contains(&it));
+        (is_new && it.node("client", "rec-0c").is_some_and(serves) || !is_alive(1)).then_some(())
+    });
+    assert!(is_alive(1) && is_alive(2));
+    it.await_health();
+}
+
+#[test]
+fn replacements_that_were_written_together_find_each_other() {
+    let mut it = with_three_replacements_written();
+    cut_power(&mut it, 1..=4);
+    let start = |host| it.spawn(&format!("host bundles/hosts/h{host}@1 --data data-h{host}"));
+    let new = [1, 2, 3].map(start);
+    for (host, other) in [(0, 2), (0, 3), (1, 3)] {
+        let words = format!("host h{other} has been replaced");
+        eventually(&words, || new[host].stderr().contains(&words).then_some(()));
+    }
+    it.start(4);
+    crate::await_more(&it, "bundles/client", "sum", 5);
+}

@@ -1,0 +1,26 @@
+# New: a host that missed the change which gave it its first recorder counted as a lost disk
+
+Found by model-run outside testing during the fixes. Release 0.4.0 has it too.
+
+A host with no recorder was off while a change gave it one. The zone ran on the other two, and one of those then lost its disk. The zone refused for good, although only one disk had ever been lost and
+the other had every tick.
+
+## Cause
+
+A host that was down at a change founds an empty store that counts as whole, unless it has been wiped since. [That was judged](h11-wiped-host-counts-as-whole.md) by its stores of the old plan, and this one had none.
+
+## Fix
+
+`disk.json` notes that no recorder has run on this data. Such a host's new recorders wait until both other hosts of their zone have answered, as they must anyway. Those keep the first disk number that they hear from
+a host with recorders, before they answer. If the host's recorder had ever run on other data, they know another number, and it counts as lost. So does data that is a copy.
+
+| Idea | Why not |
+|---|---|
+| Its own record says that it ran the old plan | So does a wiped host's, two seconds after it starts on its old bundle. |
+| `change` refuses to seat a recorder on a host that is down | With three hosts left, a dead one could then not be retired. |
+
+## Cost
+
+None for other hosts. One that had a recorder under an earlier plan, and has been wiped at any time since, still counts as lost in this case.
+
+Tests, in `service/files/copies.rs`: `a_host_that_misses_the_change_which_gives_it_a_recorder_is_no_lost_disk`, and its mirror, which follows it.
