@@ -3,7 +3,7 @@
 
 use crate::fixture::copy;
 use crate::support::{Background, Sandbox, eventually, is_alive, signal};
-use deploy::api::Action;
+use deploy::api::{self, Action};
 use rustix::process::Signal;
 use std::collections::BTreeMap;
 use std::fs;
@@ -242,6 +242,15 @@ fn so_is_one_that_comes_back_with_inputs_which_were_never_committed() {
         nodes.iter().for_each(|node| it.site.order("client", action, node));
     };
     let settle = || std::thread::sleep(Duration::from_secs(1));
+    let await_sensor = |it: &Railway, is_running: bool| {
+        let cluster = deploy::Cluster::read(&it.site.path("client")).unwrap();
+        let (client, runtime) = (cluster.client().unwrap(), net::runtime().unwrap());
+        eventually("the sensor's start has come that far", || {
+            let all = client.get_json(api::supervisor(0), api::HEALTH, Duration::from_secs(5));
+            let all: Vec<api::ControllerHealth> = runtime.block_on(all).ok()?;
+            (all.first()?.health.as_ref()?.summary.running == is_running).then_some(())
+        });
+    };
     order(&railway, Action::Hold, &["s"]);
     settle();
     let count = |it: &Railway| eventually("the recorders vouch", || it.site.saved("client"));
@@ -251,6 +260,7 @@ fn so_is_one_that_comes_back_with_inputs_which_were_never_committed() {
     order(&railway, Action::Pause, &["feed-0"]);
     order(&railway, Action::Restart, &["s"]);
     settle();
+    await_sensor(&railway, true);
     order(&railway, Action::Pause, &["rec-0b", "rec-0c"]);
     order(&railway, Action::Resume, &["feed-0"]);
     settle();
@@ -261,6 +271,9 @@ fn so_is_one_that_comes_back_with_inputs_which_were_never_committed() {
     order(&railway, Action::Hold, &["s", "rec-0a"]);
     let _set = railway.site.spawn("set --dir client occupied true");
     order(&railway, Action::Restart, &["s"]);
+    // Until then the paused recorders' cells have the old boot's readings.
+    await_sensor(&railway, false);
+    settle();
     // The sensor has room for only a few ticks, so the train must be there before the first.
     eventually("the train is queued", || {
         railway.site.ok("events --dir client").contains("not confirmed so far").then_some(())

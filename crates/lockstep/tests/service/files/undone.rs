@@ -131,6 +131,7 @@ fn a_host_that_an_undone_change_had_retired_outlives_one_from_that_change() {
     peers.iter().for_each(|&it| crate::support::signal(it, rustix::process::Signal::STOP));
     [1, 4].into_iter().for_each(|host| it.start(host));
     assert_eq!(it.hosts[3].as_mut().unwrap().exit_code(), Some(2));
+    assert!(peers.into_iter().all(crate::support::is_alive), "something has ended a paused host");
     peers.iter().for_each(|&it| crate::support::signal(it, rustix::process::Signal::CONT));
     await_word(&it, 1, "is from a change that was undone");
     it.start(4);
