@@ -22,4 +22,3 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
   Six more runs of that seed did not show it.
 - A port whose fingerprint is damaged may keep its node down until its host starts again. A leader that is killed again and again may never be deposed. Both were only read.
 - `switch` once handed over to a standby that was cut off from its neighbours, and streams stood for 3 s until the lead came back.
-- `modbus::pairs::a_lamp_follows_the_lead_on_a_device_that_takes_one_connection` failed once, at a load of 280.

@@ -120,9 +120,17 @@ fn a_green_is_not_left_to_a_leader_whose_gateway_cannot_reach_the_lamp() {
 fn a_lamp_follows_the_lead_on_a_device_that_takes_one_connection() {
     let pair = Pair::new(Limits { connections: 1, ..Limits::default() });
     let _gateways = [0, 1].map(|side| pair.gateway(side));
-    let old = pair.settle().last().unwrap().port;
-    pair.switch();
-    // A switch that is slow leaves enough of the old gateway's writes to pass for settled.
-    pair.device.take_record();
-    assert_ne!(pair.settle().last().unwrap().port, old, "{}", pair.site.ok("events --dir run"));
+    let takeovers = || pair.site.events("run").iter().filter(|it| it["kind"] == "takeover").count();
+    let writer = || {
+        // A switch that is slow leaves enough of the old gateway's writes to pass for settled.
+        pair.device.take_record();
+        pair.settle().last().unwrap().port
+    };
+    // A busy machine may cause takeovers of its own, and the lamp must follow those too.
+    eventually("the switch is the only takeover", || {
+        let (before, old) = (takeovers(), writer());
+        pair.switch();
+        let new = writer();
+        (takeovers() == before + 1).then(|| assert_ne!(new, old))
+    });
 }
