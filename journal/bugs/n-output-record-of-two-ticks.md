@@ -23,7 +23,9 @@ Arrays are not tied. Their elements are usually the lamps of different blocks, a
 Outside testing of this fix found a record that stayed safe for good, in silence. A field that needs no input runs on through a stall and stays ahead, so its value of the common tick is always too old.
 A value now counts as young as the last tick that still had it. That mended constants, but not a flasher, or fields that lead on two hosts.
 
-Those cannot be shown. The flasher's value of the common tick has left the cells before a new gateway starts, and a field with a sensor of its own is truly old there. Falling back to each field's latest value would
+More outside testing found that a record on two controllers was also torn for up to 47 ms when only one of them changed hands, since each gateway wrote its own field.
+
+Such records cannot be shown. The flasher's value of the common tick has left the cells before a new gateway starts, and a field with a sensor of its own is truly old there. Falling back to each field's latest value would
 tear the record, and making the planner hold fields together would stall streams that the model does not. So they are refused at the start. The catalogue says which of a controller's streams a chain of reads joins, since
 those give any lead back. It also marks constants, whose value stands for the ticks from before a gateway started.
 

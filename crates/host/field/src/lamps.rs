@@ -82,7 +82,8 @@ impl Contest {
 enum Told {
     Nothing,
     Live,
-    NotLive,
+    /// With the safe value, which a start may alter.
+    NotLive(Option<u64>),
     /// The same, by an instance that is not known to lead. The next call hands the lamp over.
     Parting,
     Parted,
@@ -266,16 +267,16 @@ impl Driver {
             let due = due(lamp, signal, now, Duration::ZERO);
             let (next, output) = match (due, lamp.turn(), *told) {
                 (Some(Output::Live { .. }), ..) => (Told::Live, due),
-                (Some(_), ..) if lamp.leads(now) => (Told::NotLive, due),
+                (Some(safe), ..) if lamp.leads(now) => (Told::NotLive(safe.bits()), due),
                 (Some(_), ..) => (Told::Parting, due),
                 (None, Turn::Other, _) => (Told::Other, None),
                 (None, Turn::Own, Told::Parting) => (Told::Parted, Some(fallback(signal))),
                 (None, Turn::Own, Told::Live) if lamp.value(now).is_some() => continue,
                 // The device has the safe value already.
-                (None, Turn::Own, Told::Live | Told::NotLive) => (Told::Other, None),
+                (None, Turn::Own, Told::Live | Told::NotLive(_)) => (Told::Other, None),
                 (None, ..) => continue,
             };
-            let is_repeated = next == Told::NotLive && contest.is_due(now);
+            let is_repeated = matches!(next, Told::NotLive(_)) && contest.is_due(now);
             if std::mem::replace(told, next) != next || is_repeated {
                 contest.told = now;
                 hear(News {
@@ -332,7 +333,7 @@ impl Driver {
                 let is_constant = host.port(port).steps[place].is_none();
                 let mut take = |(number, saved): (usize, Saved)| {
                     let (Listener { lamp, told, .. }, _) = parts(&mut streams.entries[number]);
-                    if lamp.accept(saved, now) && matches!(told, Told::Live | Told::NotLive) {
+                    if lamp.accept(saved, now) && matches!(told, Told::Live | Told::NotLive(_)) {
                         *told = Told::Live;
                         hear(Stream(number), live(lamp, saved));
                     }

@@ -222,3 +222,22 @@ fn no_input_leaves_the_field_by_a_rename_or_at_a_resume() {
     rewrite(&site, &[("circuit", "track")]);
     site.expect(2, "with `change --no-field track`", &format!("{RUN} --no-field track"));
 }
+
+#[test]
+fn a_lamp_that_is_at_its_safe_value_is_told_of_a_new_one() {
+    let site = Sandbox::new();
+    site.write(
+        "model.lus",
+        "type Aspect = enum { Red, Dark, Green };
+        node main(track: bool) returns (aspect: Aspect); let aspect = if track then Red else Green; tel",
+    );
+    site.write("placement.csv", "signal,controller\ntrack,hut\naspect,hut\n");
+    let mut lamp = None;
+    for safe in ["Dark", "Red"] {
+        site.write("safe.csv", &format!("signal,value\naspect,{safe}\n"));
+        let run = site.spawn(&format!("{} --field track --safe safe.csv", crate::RUN));
+        let lamp = lamp.get_or_insert_with(|| Field::start(&site, "aspect"));
+        lamp.until(|line| crate::is_safe(line) && line["value"] == safe);
+        drop(run);
+    }
+}
