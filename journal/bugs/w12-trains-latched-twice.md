@@ -27,6 +27,7 @@ is as exact as the quickest note of the last seconds, and errs only towards a re
 | After a reboot, old times lie in the future | A clock's zero comes from the boot id. |
 | The standby's clock stands still, and the leader's estimate runs on | A thaw changes that zero, and a time after the present never counts. |
 | With one recorder down, the other two disagree for a moment at each new note. A leader then ended its wait for a takeover, and substituted. A question could cause that before, and the clock would each second. | An instance keeps the last note on which two have agreed. |
+| On real hosts, 1 of 350 trains was still repeated. It came during a stop, and the instances led in turn within 80 ms of the resume. We take it that the first knew too little of the other's clock. | An instance shows its clock from its first trigger, and a train that has waited is dated by its tick, which leaves seconds to spare. The simulator shows that part, and we did not get the case again. |
 | A new kind of record would change the stored format | It has the form of an echo for a seat that there is not. |
 
 These other ways to decide may miss a train, which is worse:

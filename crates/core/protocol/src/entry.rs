@@ -47,7 +47,7 @@ pub enum Record<'a> {
         seat: u8,
         echo: Echo,
     },
-    /// An input's safe value has been latched for a train, which was reported no earlier than `at`. That is on
+    /// An input's safe value has been latched for a train, no earlier than `at`. That is on
     /// the [clock](crate::field::Clocks) of the writer's machine, or else of the other instance's.
     Train {
         input: u32,

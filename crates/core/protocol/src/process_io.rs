@@ -255,7 +255,7 @@ impl ProcessIo {
         if self.field.inputs.is_empty() {
             return;
         }
-        self.inputs.hear_clock(log, clock);
+        self.inputs.exchange_clocks(log, now, clock);
         self.inputs.count_lapses(log, now);
         if log.stands_by() {
             self.inputs.follow_leader(log, now);

@@ -588,6 +588,20 @@ fn nor_does_one_that_was_away_for_minutes_before_it() {
 }
 
 #[test]
+fn a_train_that_has_waited_for_its_tick_needs_no_exact_clock_to_be_found_in_the_log() {
+    let mut track = stalled(1, true);
+    track.cluster.pause(STANDBY, true);
+    track.run(90_000);
+    track.train(100);
+    track.run(1_000);
+    READERS.iter().for_each(|&it| track.cluster.pause(it, false));
+    assert_eq!(track.trains(), [1, 0]);
+    track.cluster.kill(HOME);
+    track.cluster.wake_all();
+    assert_eq!(track.trains(), [1, 0]);
+}
+
+#[test]
 fn a_takeover_at_any_moment_of_a_trains_commit_latches_it_once() {
     for seed in 0..60 {
         let mut track = Track::new(seed, true, [0.0, 15.0][seed as usize % 2]);

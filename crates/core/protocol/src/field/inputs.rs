@@ -11,7 +11,7 @@ use super::cells::{INPUTS_PER_CELL, Point, READ_ATTEMPTS, Receipt, Shape, take_t
 use super::line::{LONG_AGO, Line};
 use super::question::{Answers, Questions, Word};
 use super::silence::show_beat;
-use super::{Clocks, FieldImage, PROBATION};
+use super::{Clocks, FieldImage, PROBATION, SAME_TRAIN};
 use crate::appender::Appender;
 use crate::engine::{Engine, Scanned};
 use crate::offer::Offer;
@@ -185,7 +185,9 @@ impl Inputs {
         (self.lacks, Note { clock: self.clocks.shown(), ..self.word.note() })
     }
 
-    pub fn hear_clock(&mut self, log: &Writer, clock: impl Fn() -> Duration) {
+    /// Also while it neither leads nor stands by, since the other may lead first.
+    pub fn exchange_clocks(&mut self, log: &Writer, now: Duration, clock: impl Fn() -> Duration) {
+        self.clocks.show(now, false);
         self.clocks.hear(log.other_note().map_or(0, |it| it.clock), clock);
     }
 
@@ -281,8 +283,9 @@ impl Inputs {
                 self.has_new_receipt = true;
             }
             if tick.is_some() && line.pending < line.watch.alarm() {
-                let train = line.watch.train;
-                if train > line.pending {
+                if line.watch.train > line.pending {
+                    // A tick stands for all trains before it.
+                    let train = line.watch.train.max(now.saturating_sub(SAME_TRAIN));
                     sensor.log_train(true, self.clocks.own(train), log);
                     self.clocks
                         .others(train)
