@@ -1,0 +1,106 @@
+//! What a recorder says to other recorders' questions.
+
+use super::{Ledger, Recorder, catch_up};
+use crate::chain::Prefix;
+use crate::lineage::Fate;
+use crate::message::{Answer, OpenPeer, Question, Reply, Request};
+use crate::standing::Standing;
+use crate::store::Store;
+use alloc::boxed::Box;
+
+impl Recorder {
+    /// Answers another recorder, in any phase. None if the request is not one for this recorder.
+    pub fn answer<S: Store>(
+        &mut self,
+        store: &mut S,
+        Request { route, question }: &Request,
+    ) -> Result<Option<Reply>, S::Error> {
+        let (route, peer) = (*route, self.ledger.peer(route.from));
+        if route.to != self.membership.address || self.membership.member(route.from).is_none() {
+            return Ok(None);
+        }
+        if let Some(ending) = self.ending() {
+            return Ok(Some(Reply { route, answer: Answer::Ended(ending.clone()) }));
+        }
+        self.unless_stopped(|this| {
+            let clock = this.membership.note(route, question, &this.ledger, &this.tuning, this.now);
+            peer.into_iter().for_each(|peer| this.heard.note(peer, this.now));
+            let standing = this.standing();
+            let Self { ledger, .. } = this;
+            let answer = match *question {
+                Question::Starts
+                | Question::Survey { .. }
+                | Question::Fetch(_)
+                | Question::Pledge { .. }
+                    if peer.is_none() =>
+                {
+                    return Ok(None);
+                }
+                Question::Starts => Some(Answer::Starts(standing)),
+                Question::Survey { start, ref settled } => {
+                    ledger.disk.note_start(route.from.seat, start);
+                    let standing = Standing { disk: ledger.disk, ..standing };
+                    let open = this.membership.is_open().then(|| open_peer(ledger, store, settled));
+                    Some(Answer::Survey(standing, ledger.metas(), open.transpose()?))
+                }
+                Question::Fetch(ref wants) => {
+                    let suffixes = catch_up::supply(ledger, store, wants, this.tuning.reply_bytes)?;
+                    let era = ledger.lineage().last();
+                    let has_opened = ledger.lineage().opened == era;
+                    let answer = Answer::Fetch { era, has_opened, suffixes };
+                    return Ok(Some(Reply { route, answer }));
+                }
+                Question::Pledge { log, era, epoch } => this.pledge(log, era, epoch),
+                Question::Poll | Question::Canvass { .. } => {
+                    return Ok(Some(Reply {
+                        route,
+                        answer: Answer::EraStatus(this.era_status(clock)),
+                    }));
+                }
+                Question::Promise { era } if this.promise(era) => {
+                    Some(Answer::Report(Box::new(this.report(store)?)))
+                }
+                Question::Examine { attempt, era, ref inquiry }
+                    if this.stands_by_report(attempt, era) =>
+                {
+                    Some(Answer::Evidence { attempt, era, evidence: this.examine(store, inquiry)? })
+                }
+                Question::Mark { attempt, ref opening } if this.is_meant(attempt) => {
+                    this.mark(store, opening).map(|()| None)?
+                }
+                Question::Go { attempt, era } if this.is_meant(attempt) => {
+                    this.go(era);
+                    None
+                }
+                Question::Accept { attempt, era, ref ending }
+                    if this.stands_by_report(attempt, era) || without!(AcceptPromised) =>
+                {
+                    this.ledger.set_fate(Fate::Accepted { era, ending: ending.clone() });
+                    None
+                }
+                Question::Promise { .. }
+                | Question::Accept { .. }
+                | Question::Examine { .. }
+                | Question::Mark { .. }
+                | Question::Go { .. } => None,
+            };
+            this.ledger.commit(store)?;
+            let answer = answer.unwrap_or_else(|| Answer::EraStatus(this.era_status(clock)));
+            Ok(Some(Reply { route, answer }))
+        })
+    }
+}
+
+/// For a peer that has settled `theirs`.
+fn open_peer<S: Store>(
+    ledger: &Ledger,
+    store: &mut S,
+    theirs: &[Prefix],
+) -> Result<OpenPeer, S::Error> {
+    let logs = (0..ledger.replicas.len()).zip(theirs);
+    let lacks = logs
+        .map(|(log, &prefix)| ledger.replicas[log].lacks(store, log, prefix))
+        .collect::<Result<_, _>>()?;
+    let ends = ledger.replicas.iter().map(|it| it.ranked().digest).collect();
+    Ok(OpenPeer { lineage: ledger.lineage().clone(), lacks, settled: ledger.settled(), ends })
+}

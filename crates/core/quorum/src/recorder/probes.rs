@@ -1,0 +1,44 @@
+//! What only this crate's tests may do to a recorder.
+
+use super::{Caretaker, CatchUp, Cells, HeardClaims, Recorder, replica};
+use crate::chain::Prefix;
+use crate::epoch::Epoch;
+use crate::wiring::RecorderWiring;
+
+impl Recorder {
+    /// This boot's nonce, and how often it has had to begin its start again.
+    pub(crate) fn attempt(&self) -> Epoch {
+        self.attempt
+    }
+
+    pub(crate) fn surveyed_end(&self, peer: usize, log: usize) -> Option<(Epoch, Prefix)> {
+        self.start.as_ref()?.end(peer, log)
+    }
+
+    pub(crate) fn forget_heard_claims(&mut self) {
+        self.heard_claims = HeardClaims::new(self.ledger.replicas.len());
+    }
+
+    /// As if it had just heard that its partner misses that seat too.
+    pub(crate) fn write_off(&mut self, seat: u8, partner: &crate::DiskMeta) {
+        self.ledger.disk.write_off(seat, partner);
+    }
+
+    pub(crate) fn forget_polls(&mut self) {
+        self.membership.forget_polls();
+        self.replies.clear();
+    }
+
+    /// Drops what the next step can sample or ask afresh, so that the model check meets fewer
+    /// states.
+    pub(crate) fn forget_samples(&mut self, wiring: &RecorderWiring) {
+        self.cells = Cells::new(wiring, self.tuning.beat_gap);
+        self.cells.revisit_all();
+        self.caretaker = Caretaker::default();
+        self.ledger.replicas.iter_mut().for_each(replica::Replica::forget_comparison);
+        match self.membership.is_open() {
+            false => self.catch_up.forget_requests(),
+            true => self.catch_up = CatchUp::new(wiring.logs.len()),
+        }
+    }
+}
