@@ -1,6 +1,6 @@
 # D9: with one recorder's host dead, a second recorder could not restart
 
-Known before as K24, and shown by model-run outside testing of 0.4.0. It is fixed but for a host that dies in the power cut itself, for which there is no safe fix.
+Known before as K24, and shown by model-run outside testing of 0.4.0. It is fixed but for a host that dies in the power cut itself, and for a long sleeper in a zone with no witness. Three hosts allow no safe fix for either.
 
 With standbys, every stream went on without a dead host. A restart of a second recorder, on its own sound disk, then stopped the zone until the dead host was back
 or replaced. So did a power cut, however long after. Every start asked both peers, since a recorder cannot tell that its disk is old.
@@ -34,7 +34,9 @@ The flag shares a byte with `doubts`, so stores of 0.4.0 read as they did.
 - Two disks can now be put back and start while C is away, so C may later agree with two histories that do not agree with each other. The one with the higher era won, which a script showed to be the
   abandoned one. It is now the one that was begun last.
 - A start did without a peer only in its first round. Model-run outside testing had the third answer that, and then die or fail on a full disk, and the start waited for good. The survey now times out too.
-  A recorder on a full disk still answers, so it is not written off, and a power cut then waits for it.
+- A recorder on a full disk still said which starts it knew, at each of its restarts, so it was never written off, and a power cut then waited for it. Those words no longer count as a sign of life.
+- A C that woke, heard both peers, and then lost B before B had ended the write-off went on with A by rule 20. An old disk of A could then pair with B, and saved ticks were made anew. Found by reading, and shown by
+  `rule_22_a_write_off_that_one_peer_has_ended_still_holds`. C now notes on its disk that it is *recalled*, until both have answered.
 
 ## What no node can tell
 
@@ -48,10 +50,26 @@ A fourth host could tell the two apart, if A and C had to get its word before th
 is promised to be under 100 ms, and would not help a deployment of three hosts. Trusting times of birth would start the railway in both cases, and lose ticks only for an image. We kept the stall: it ends
 with `replace`, by which someone says that the dead host's disk is given up.
 
+## A sleeper that wakes after B has died
+
+The first fix left A and C waiting for B if C had been paused or cut off for 5 s. 0.4.0 went on. Three hosts cannot have both. Let C be cut off, A and B write it off, and all lose power: A and B must start. Now let only B
+lose power at that moment, take an image of A, mend the cut, and let A and C go on. Cut their power, and put A back. Again A and B have the same disks and hear nothing. So it takes evidence from elsewhere, of which there are two kinds.
+
+| Evidence | Use |
+|---|---|
+| That C's process lives | A write-off costs nothing against 0.4.0 if C has restarted, since such a C always needed both peers. So C is not written off while its receipts arrive, or while its machine accepts connections that it does not answer. |
+| The linked zones' lineages | They are a fourth party that every start after a power cut asks anyway. A and C go on through an era, which another zone must have stored as open first. A pair that may be old waits if it lacks that era. This is rule 22. |
+
+Three things nearly went wrong. We first held back only C's "go", but A alone settles the era's bases, with the ends that were never committed, and a script lost those. A B that is marked for the recall's era would know it and
+keep its write-off, so a mark now ends any write-off that two disks do not share. And a storm had an old pair named as outdated, for a claim that it lacked, where it should wait for the third.
+
+What is left is a whole machine that is frozen or cut off, in a zone that is linked to none, or only to zones with the same trouble. `status` then says which peer wrote the recorder off, and to start or replace its host. In a zone of four
+hosts or more, the fourth could be the witness. That needs a protocol between supervisors, and was not tried.
+
 ## Cost
 
-- The same argument forces a choice. If C was only paused or cut off for 5 s, and B dies before C has started again, A and C now wait for B. Before, they went on. A shorter time would cover more power cuts, and meet
-  this more often.
+- A recorder that is paused, or whose disk hangs, is not written off until its machine's queue of connections is full. If its host then dies in a power cut, the zone waits, as in 0.4.0.
+- In a linked zone, a host that restarts beside a dead one opens an era, for which all linked zones must answer. So does a recall, and they stand still while C copies.
 - Such a C needs two round trips to both peers before it counts again. At first it also copied their logs, as any start does. A sweep of the simulator (`seeds 213 --standby --networks`) then had the peer
   with the longer log die 50 ms after C woke, and C waited for good. It now copies first only if it is not sure of its disk, or the numbers show that a copy of it has run.
 - A start without one peer takes 2 s longer. That wait lets a living third recorder repair two old disks.
@@ -63,4 +81,5 @@ with `replace`, by which someone says that the dead host's disk is given up.
 `service/files/dead_host.rs` has the power cut, the restart and an old store on real processes, and `sim/tests/eras.rs` the power cut with standbys. In `quorum`, the `rule_19` scripts lose a
 value with a rule taken out. The model check has write-offs and starts beside one peer, and two new kinds of storm have hosts that stay down.
 
-`a_zone_starts_after_a_power_cut_that_has_killed_a_host` is the open case, and `a_zone_goes_on_when_a_long_sleeper_wakes_after_another_has_died` the first cost. Both are expected to fail.
+`a_zone_starts_after_a_power_cut_that_has_killed_a_host` is the open case, and `so_does_a_zone_that_has_no_witness` the sleeper's. Both are expected to fail. Each part of rule 22 has a script in
+`linked/recalls.rs` that loses a value without it, and a kind of storm has sleepers. The model check has one zone, and so no recall.

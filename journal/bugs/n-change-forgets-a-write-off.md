@@ -1,9 +1,10 @@
-# New: a change forgets that a recorder was written off
+# New: a change forgot that a recorder was written off
 
-Found by model-run outside testing of [the fix for a dead host](d9-second-recorder-cannot-restart.md), in 3 runs of 3. It is open, and no fix was tried. It is a stall.
+Found by model-run outside testing of [the fix for a dead host](d9-second-recorder-cannot-restart.md), in 3 runs of 3. It was a stall.
 
-A new plan's stores are made with no write-off. So for 6 s after each `change`, a power cut or the restart of a supervisor keeps the zone down until the dead host is back or replaced, however long that has been dead.
+A new plan's stores were made with no write-off. So for 6 s after each `change`, a power cut or the restart of a supervisor kept the zone down until the dead host was back or replaced, however long that had been dead.
 
-Both new stores could begin with the write-off. They are made when the change is staged, so a third that comes back before the switch would then have to start again.
+`change` now tells each host which ones it goes on without, and the new stores are made with those written off. That costs nothing: a recorder that has missed the staging needed both peers for its first start anyway.
+A host that dies later in the change is written off after 5 s, like any other.
 
-Test, expected to fail: `a_zone_starts_after_a_power_cut_just_after_a_change`, in `quorum`.
+Tests: `a_zone_starts_after_a_power_cut_just_after_a_change` in `quorum`, and `a_zone_starts_after_a_power_cut_that_follows_a_change_at_once` on real processes.

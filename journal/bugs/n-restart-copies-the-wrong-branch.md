@@ -25,11 +25,12 @@ run, and left it. That was the wrong choice, since a stall is only a cost. There
 | Way | Now |
 |---|---|
 | A copied C's branch in its start, and so made it a majority. | The peer that is asked first checks its log against the other peer's end, and supplies nothing if they have forked. A check after the copy would be too late, as the audit would count that. |
-| The audit took the longer of two branches that one disk each held. | It asks of each whether it may have had a second receipt (`era/branches.rs`). A settled length or a claim decides. So does a third recorder that is sure of its disk. Otherwise the zone is refused by name. |
+| The audit took the longer of two branches that one disk each held. | It asks of each whether it may have had a second receipt (`era/branches.rs`). A settled length or a claim decides. So does a third recorder that is sure of its disk, also across a restart. Otherwise the zone is refused by name. |
 | A came back from before a wipe, with C's branch on it. | Its peers then know of a later start than it does. It notes that on its disk until it serves, and counts for either branch. |
 
-Cost: a zone can be refused although neither branch was committed, if the third recorder was down or restarts, and no claim decides. No rule can tell that from an old disk, since the three disks are the same.
-It takes a controller that goes back by less than its uncommitted entries, of which the two recorders have got different ones. One of 8,000 storms of controllers' images ended so (seed 11,293). An
+Cost: a zone can be refused although neither branch was committed, if the third recorder's host was down, or the recorder was killed in a start, and no claim decides. No rule can tell that from an old disk, since the three disks are the same.
+It takes a controller that goes back by less than its uncommitted entries, of which the two recorders have got different ones. One of 8,000 storms of controllers' images ended so (seed 11,293).
+At first any restart of the third did too, in 3 of 600 seeds of the simulator, so its footprint now counts, and the simulator keeps one for this purpose. An
 operator must then give up one branch. The logs downstream could often tell which, but the audit does not try both. A survey's reply grows by 8 bytes a log, and a start's request for entries by about 25.
 
 Tests, in `quorum`: `a_controller_that_goes_back_just_as_a_disk_is_lost_loses_nothing`, `rule_16_a_disk_from_before_its_last_start_makes_no_majority` and `rule_16_no_branch_wins_by_its_length`, each also without its

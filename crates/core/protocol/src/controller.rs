@@ -338,7 +338,7 @@ impl Controller {
             (Some(writer.epoch().counter), io.is_unfed() || engine.longest_idle() >= io.round())
         } else if let Some(era) = writer.stands_by_in() {
             // One that has been cut off goes on, so that it is not elected for being punctual.
-            let is_asked = writer.other_note().is_some_and(|it| it.unheard.count().is_some());
+            let is_asked = writer.other_notes().any(|it| it.unheard.count().is_some());
             let is_wanted = is_asked || probe.is_on() && probe.unheard().count() != Some(0);
             if is_wanted {
                 port.enter_era(era);

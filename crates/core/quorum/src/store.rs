@@ -99,6 +99,8 @@ pub struct DiskMeta {
     pub written_off: Option<u8>,
     /// Its peers knew of a later start than it did, and it has not served since (rule 16).
     pub was_put_back: bool,
+    /// It has been written off, and a peer may not yet have ended that (rule 22).
+    pub is_recalled: bool,
 }
 
 /// Earlier releases stored only `doubts` in the last byte.
@@ -106,17 +108,17 @@ type PackedDisk = (bool, [u64; SEATS], bool, u8);
 
 impl From<PackedDisk> for DiskMeta {
     fn from((whole, starts, has_served, last): PackedDisk) -> Self {
-        let (doubts, was_put_back) = (last & 1 != 0, last & 8 != 0);
+        let [doubts, was_put_back, is_recalled] = [0, 3, 4].map(|bit| last >> bit & 1 == 1);
         let written_off = (last >> 1 & 3).checked_sub(1);
-        Self { whole, starts, has_served, doubts, written_off, was_put_back }
+        Self { whole, starts, has_served, doubts, written_off, was_put_back, is_recalled }
     }
 }
 
 impl From<DiskMeta> for PackedDisk {
     fn from(disk: DiskMeta) -> Self {
-        let DiskMeta { whole, starts, has_served, doubts, written_off, was_put_back } = disk;
-        let seat = written_off.map_or(0, |it| it + 1);
-        (whole, starts, has_served, u8::from(was_put_back) << 3 | seat << 1 | u8::from(doubts))
+        let seat = disk.written_off.map_or(0, |it| it + 1);
+        let flags = u8::from(disk.is_recalled) << 4 | u8::from(disk.was_put_back) << 3;
+        (disk.whole, disk.starts, disk.has_served, flags | seat << 1 | u8::from(disk.doubts))
     }
 }
 
@@ -178,11 +180,15 @@ pub fn create<S: Store>(store: &mut S) -> Result<(), S::Error> {
 }
 
 /// What makes an empty disk that of a new plan, as if its first era had just opened. `plan` must be new.
-pub fn founding(logs: usize, plan: u64) -> Batch {
+/// A seat that is `absent` from the change is written off from the beginning.
+pub fn founding(logs: usize, plan: u64, absent: Option<u8>) -> Batch {
     let epoch = Epoch { counter: 1, nonce: Instance::Home.mark(plan) };
     let meta = LogMeta { promised: epoch, epoch, ..LogMeta::default() };
     let change = |log| Change { log, keep: 0, skip: None, entries: Entries::new(), meta };
-    let disk = DiskMeta { whole: true, starts: [1; SEATS], has_served: true, ..Default::default() };
+    let first =
+        DiskMeta { whole: true, starts: [1; SEATS], has_served: true, ..Default::default() };
+    let mut disk = first;
+    absent.into_iter().for_each(|seat| disk.write_off(seat, &first));
     Batch {
         disk: Some(disk),
         lineage: Some(Lineage::founded(epoch)),

@@ -177,6 +177,12 @@ impl Writer {
         self.other_note
     }
 
+    /// Each recorder's word on that, of any age. In a cut between the two instances, only one may hear both.
+    #[inline]
+    pub fn other_notes(&self) -> impl Iterator<Item = Note> {
+        self.statuses.iter().flatten().map(|status| status.note)
+    }
+
     #[inline]
     fn agreed_note(&self) -> Option<Note> {
         let [a, b, c] = self.statuses.each_ref().map(|it| it.as_ref().map(|status| status.note));

@@ -121,6 +121,13 @@ impl Client {
         serde_json::from_slice(&within(limit, reply).await?).map_err(malformed)
     }
 
+    /// Whether some process listens there. Its machine accepts for one that is paused, until its queue is full.
+    pub async fn is_listening(&self, to: Endpoint, limit: Duration) -> bool {
+        let Some(host) = self.network.directory.find(to.host) else { return false };
+        let connect = tokio::net::TcpStream::connect(host.authority(to.port));
+        matches!(tokio::time::timeout(limit, connect).await, Ok(Ok(_)))
+    }
+
     async fn send(
         &self,
         method: Method,

@@ -132,7 +132,9 @@ fn unix_ms() -> u64 {
 }
 
 /// Makes a recorder's disk for a plan that has never run. It counts as whole, so this is never for a
-/// disk that replaces a lost one.
-pub fn create(config: &Config) -> Result<(), Error> {
-    store::Store::furnish(&config.settings())
+/// disk that replaces a lost one. A peer on a host that is `absent` from the change is written off.
+pub fn create(config: &Config, absent: &BTreeSet<u32>) -> Result<(), Error> {
+    let mut seats = (0..).zip(&config.zones[&config.image.zone]);
+    let absent = seats.find_map(|(seat, it)| absent.contains(&it.host).then_some(seat));
+    store::Store::furnish(&config.settings(), absent)
 }

@@ -34,6 +34,8 @@ const OPEN_REQUESTS: usize = 8;
 pub enum Message {
     Request(Request, oneshot::Sender<Reply>),
     Reply(Reply),
+    /// That peer gives no answer, but its process is there.
+    Paused(Address),
     Proposal(Ending, Vec<Epoch>, oneshot::Sender<Result<(), Setback>>),
 }
 
@@ -142,7 +144,14 @@ impl Peers {
         let (client, zones, post) = (self.client.clone(), self.zones.clone(), self.post.clone());
         self.runtime.spawn(async move {
             let body = zones.pack(&request)?;
-            let reply = client.post_stream(zones.endpoint(to)?, PATH, body, PATIENCE).await.ok()?;
+            let endpoint = zones.endpoint(to)?;
+            let reply = client.post_stream(endpoint, PATH, body, PATIENCE).await;
+            let is_late =
+                matches!(reply, Err(net::Error::TimedOut)) && to.zone == request.from().zone;
+            if is_late && client.is_listening(endpoint, PATIENCE).await {
+                return post.try_send(Message::Paused(to)).ok();
+            }
+            let reply = reply.ok()?;
             let turn = bulk.map(Semaphore::try_acquire_owned);
             let reply = reply.bytes_unless_silent(PATIENCE).await.ok()?;
             drop((place, turn));

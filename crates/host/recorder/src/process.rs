@@ -80,6 +80,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
             }
             match message {
                 Message::Reply(reply) => core.receive(reply),
+                Message::Paused(peer) => core.note_life(peer),
                 Message::Request(request, asker) => questions.push((request, asker)),
                 Message::Proposal(ending, eras, asker) => {
                     core.propose(ending.clone(), eras);

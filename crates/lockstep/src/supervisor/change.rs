@@ -13,6 +13,7 @@ use deploy::change::{
 use deploy::{HostBundle, api};
 use node::hold::Lease;
 use quorum::{Epoch, Setback};
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
@@ -198,10 +199,10 @@ async fn take(host: &Arc<Host>, step: Step) -> Result<()> {
             };
             spawn_blocking(keep).await?
         }
-        Step::Stage { turn, next, files, hosts } => {
+        Step::Stage { turn, next, files, hosts, absent } => {
             host.make_way(turn, next).await?;
             lock(&host.prospect.leases).hosts = hosts;
-            spawn_blocking(move || own.stage(files, next)).await??;
+            spawn_blocking(move || own.stage(files, next, &absent)).await??;
             while !host.processes().relief.is_ready() {
                 sleep(POLL).await;
             }
@@ -317,13 +318,13 @@ impl Host {
         }
     }
 
-    fn stage(&self, files: Files, plan: u64) -> Result<()> {
+    fn stage(&self, files: Files, plan: u64, absent: &BTreeSet<u32>) -> Result<()> {
         let mut next = lock(&self.prospect.next);
         ensure!(!self.processes().is_halted(), "it is stopping");
         ensure!(lock(&self.prospect.leases).owner == plan, Displaced);
         *next = Next::Unknown;
         let bundle = self.bundle.stage(files)?;
-        bundle.create_disks()?;
+        bundle.create_disks_without(absent)?;
         let relief = Relief::new(&bundle)?;
         relief.catalogue().map_or(Ok(()), |it| self.watch_ahead(it))?;
         let mut leases = lock(&self.prospect.leases);

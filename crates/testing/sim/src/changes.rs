@@ -105,7 +105,7 @@ impl Cluster {
     pub(crate) fn founded_disk(&self, zone: u32, plan: usize) -> Disk {
         let logs = self.wiring.recorders[quorum::SEATS * zone as usize].logs.len();
         let mut disk = Disk::default();
-        disk.commit(&quorum::founding(logs, plan as u64)).expect("it is new");
+        disk.commit(&quorum::founding(logs, plan as u64, None)).expect("it is new");
         disk
     }
 

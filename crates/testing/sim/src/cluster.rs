@@ -85,6 +85,8 @@ pub struct Cluster {
     pub(crate) disks: BTreeMap<NodeId, MemoryStore>,
     /// What each controller had committed, as its host had noted it when it started.
     pub(crate) noted: Vec<Claim>,
+    /// The disks that recorders have left while they were sure of them, for as long as their hosts are up.
+    pub(crate) footprints: BTreeMap<NodeId, MemoryStore>,
     seed: u64,
     pub(crate) plans: Plans,
     controllers_per_zone: u32,
@@ -145,6 +147,7 @@ impl Cluster {
             newest: BTreeMap::new(),
             disks: BTreeMap::new(),
             follows_saved: true,
+            footprints: BTreeMap::new(),
             noted: vec![Claim::default(); controllers],
             seed: setup.seed,
             plans: Plans::default(),
@@ -269,6 +272,8 @@ impl Cluster {
                         image.clone().beginning_at(|it| self.plans.start(node, it)).audit(),
                         0,
                     );
+                let is_intact = self.footprints.remove(&node).is_some_and(|it| it == store);
+                let recorder = if is_intact { recorder.intact() } else { recorder };
                 let saved_before = image
                     .logs
                     .iter()

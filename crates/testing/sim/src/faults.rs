@@ -31,6 +31,9 @@ impl Cluster {
         if let Some(Boot { machine: Machine::Recorder(boot), .. }) =
             self.boots[self.newest[&node]].take()
         {
+            if boot.recorder.is_current() {
+                self.footprints.insert(node, boot.store.clone());
+            }
             self.disks.insert(node, boot.store);
         }
     }
@@ -63,6 +66,7 @@ impl Cluster {
     /// Empties a node's port, as the restart of its whole host does. The host has noted a
     /// controller's count.
     pub fn wipe_port(&mut self, node: NodeId) {
+        self.footprints.remove(&node);
         if let NodeId::Controller(index) | NodeId::Standby(index) = node {
             if self.plans.of(node) == self.plans.latest {
                 self.noted[index as usize] =

@@ -146,3 +146,19 @@ fn an_instance_that_is_cut_off_is_not_elected_for_being_punctual() {
     }
     assert_eq!(line.epochs(), before);
 }
+
+/// Only the third recorder then hears both instances of a controller.
+#[test]
+fn a_cut_between_two_hosts_that_have_recorders_and_each_others_standbys_ends_in_a_takeover() {
+    for seed in 0..6 {
+        let mut line = Line::new(seed, [true; 3]);
+        let host = |it: u32| {
+            [Controller(it), Standby(1 - it), NodeId::Recorder { zone: 0, seat: it as u8 }]
+        };
+        for one in host(0) {
+            host(1).into_iter().for_each(|other| line.part(one, other));
+        }
+        line.cluster.run_on(200, 5 * PATIENCE).unwrap();
+        line.assert_goes_on();
+    }
+}

@@ -25,6 +25,8 @@ pub(crate) struct Opening {
     pub bases: Vec<Base>,
     /// Whether the audit has replayed the logs, which answers any doubt.
     pub is_replayed: bool,
+    /// Whether two disks have one write-off. Otherwise a disk that knows of the era has none (rule 22).
+    pub keeps_write_off: bool,
 }
 
 /// The log with which an era begins.
@@ -40,7 +42,7 @@ pub(crate) struct Base {
 pub(crate) enum Objection {
     /// It needs answers, by zone and seat.
     Asks(BTreeMap<(usize, u8), Inquiry>),
-    /// These zones have a fork, which their third disks must settle.
+    /// These zones have a fork, or two disks that may lack an era. Their third disks must settle that.
     Awaits(Vec<usize>),
     /// These have one that all three cannot settle.
     Undecided(Vec<usize>),
@@ -95,12 +97,17 @@ pub(crate) fn audit(
         return Err(Objection::Awaits(awaited));
     }
     let mut candidates = Vec::from_iter(zones.iter().map(|zone| Side::candidates(zone)));
-    none_old((0..zones.len()).filter(|&zone| candidates[zone].is_empty()).collect())?;
+    let short = (0..zones.len()).filter(|&zone| candidates[zone].is_empty());
+    let lineages = Vec::from_iter(zones.iter().flatten().map(|it| &it.report.lineage));
+    none_missed(zones, short.clone(), &lineages)?;
+    none_old(short.collect())?;
 
     let is_doubted = motion.is_doubted || !forked.is_empty();
     let mut first_named = None;
     loop {
         let sides = Vec::from_iter(candidates.iter().map(|sides| &sides[0]));
+        let lineages = Vec::from_iter(sides.iter().map(|side| &side.lineage));
+        none_missed(zones, 0..zones.len(), &lineages)?;
         let old = match judge(&sides, motion, is_doubted, memo) {
             Err(Objection::Old(old)) => old,
             outcome => return outcome,
@@ -109,6 +116,24 @@ pub(crate) fn audit(
         let named = first_named.get_or_insert(old);
         candidates[spare.ok_or_else(|| Objection::Old(named.clone()))?].remove(0);
     }
+}
+
+/// Awaits the third disk of each of these zones whose two may be from before it was recalled, since they lack
+/// an era that `others` have seen open (rule 22).
+fn none_missed(
+    zones: &[Vec<&Testimony>],
+    judged: impl Iterator<Item = usize>,
+    others: &[&Lineage],
+) -> Result<(), Objection> {
+    let has_missed = |&zone: &usize| {
+        let reports = || zones[zone].iter().map(|it| &it.report);
+        zones[zone].len() < SEATS
+            && !reports().all(|it| it.standing.is_current)
+            && others.iter().any(|other| !reports().any(|it| it.lineage.follows(other)))
+            && ![without!(PairKnowsEras), without!(PairAgrees)].contains(&true)
+    };
+    let awaited = Vec::from_iter(judged.filter(has_missed));
+    if awaited.is_empty() { Ok(()) } else { Err(Objection::Awaits(awaited)) }
 }
 
 /// Whether one side of each zone make one history.
@@ -146,7 +171,7 @@ fn judge(
         lineage.push(era, last_used);
         let bases =
             side.bases().map(|(log, it)| Base { log: it.end(), settled: side.settled(log) });
-        Opening { lineage, bases: bases.collect(), is_replayed }
+        Opening { lineage, bases: bases.collect(), is_replayed, keeps_write_off: side.is_paired() }
     };
     Ok(sides.iter().map(opening).collect())
 }

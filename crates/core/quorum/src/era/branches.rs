@@ -42,7 +42,7 @@ impl Branches<'_> {
             || third.is_none_or(|third| match [branch, rival].map(|it| self.part(third, it)) {
                 [_, true] => true,
                 [true, false] => has_gone_back(third),
-                [false, false] => !third.report.standing.is_current,
+                [false, false] => !(third.report.standing.is_current || third.report.is_intact),
             })
     }
 

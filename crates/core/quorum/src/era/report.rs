@@ -17,6 +17,8 @@ pub(crate) struct Report {
     pub attempt: Epoch,
     pub seat: u8,
     pub standing: Standing,
+    /// Whether it knows that its disk has lost nothing, even if it has started since.
+    pub is_intact: bool,
     pub lineage: Lineage,
     pub logs: Vec<LogReport>,
 }

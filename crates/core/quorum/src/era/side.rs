@@ -181,6 +181,13 @@ impl<'a> Side<'a> {
             && lineages().all(|it| it.last() < era || it.knows(era))
     }
 
+    /// Whether two of its disks have one write-off.
+    pub fn is_paired(&self) -> bool {
+        let standings = Vec::from_iter(self.disks.iter().map(|it| it.report.standing));
+        (0..standings.len())
+            .any(|one| standings[..one].iter().any(|it| it.is_paired_with(&standings[one])))
+    }
+
     pub fn used_at_ms(&self) -> u64 {
         self.lineage.era(self.last_used).map_or(0, |era| era.unix_ms)
     }

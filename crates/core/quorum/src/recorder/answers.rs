@@ -24,7 +24,9 @@ impl Recorder {
         }
         self.unless_stopped(|this| {
             let clock = this.membership.note(route, question, &this.ledger, &this.tuning, this.now);
-            peer.into_iter().for_each(|peer| this.heard.note(peer, this.now));
+            if *question != Question::Starts || without!(StartsAreNoLife) {
+                this.note_life(route.from);
+            }
             let standing = this.standing();
             let Self { ledger, .. } = this;
             let answer = match *question {

@@ -223,6 +223,7 @@ impl Cells {
         port: &mut impl Port,
         ledger: &mut Ledger,
         catch_up: &mut CatchUp,
+        mut note_life: impl FnMut(usize),
     ) -> bool {
         let none = FixedBitSet::with_capacity(self.logs.len());
         let mut changed = core::mem::replace(&mut ledger.touched, none);
@@ -237,6 +238,7 @@ impl Cells {
                     let heard = &mut self.logs[log].heard[peer];
                     if heard.1 != holding || !heard.0.iter().eq(&starts) {
                         *heard = (starts, holding);
+                        note_life(peer);
                         catch_up.note(peer, log, holding.rank);
                         changed.insert(log);
                         if starts[ledger.seat] == ledger.disk.starts[ledger.seat] {

@@ -18,6 +18,8 @@ pub(super) struct Ledger {
     pub seat: usize,
     /// The peers' seats. Elsewhere a peer is its position here.
     pub peers: [usize; 2],
+    /// Whether other zones take part in its eras.
+    pub is_linked: bool,
     pub disk: DiskMeta,
     stored_disk: DiskMeta,
     lineage: Lineage,
@@ -57,6 +59,7 @@ impl Ledger {
             zone: wiring.zone,
             seat: wiring.seat.into(),
             peers: wiring.peers.each_ref().map(|peer| peer.seat.into()),
+            is_linked: wiring.linked.len() > 1,
             disk: store.disk()?,
             stored_disk: DiskMeta::default(),
             lineage: Lineage::default(),

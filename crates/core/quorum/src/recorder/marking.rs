@@ -120,6 +120,7 @@ impl Recorder {
             attempt: self.attempt,
             seat: self.membership.address.seat,
             standing: self.standing(),
+            is_intact: self.is_intact && !self.ledger.disk.was_put_back && !without!(Intact),
             lineage: self.ledger.lineage().clone(),
             logs: self.ledger.replicas.iter().enumerate().map(log).collect(),
         })
@@ -169,7 +170,7 @@ impl Recorder {
     pub(super) fn mark<S: Store>(
         &mut self,
         store: &mut S,
-        Opening { lineage, bases, is_replayed }: &Opening,
+        Opening { lineage, bases, is_replayed, keeps_write_off }: &Opening,
     ) -> Result<(), S::Error> {
         let (logs, id) = (self.ledger.replicas.len(), lineage.last());
         let is_promised =
@@ -182,6 +183,7 @@ impl Recorder {
             return Ok(());
         }
         self.ledger.disk.doubts = false;
+        self.ledger.disk.written_off.take_if(|_| !keeps_write_off && !without!(MarkEndsWriteOff));
         // Any other difference shows when a base is fetched.
         let mut settled = self.ledger.settled().into_iter().zip(bases);
         if settled.any(|(own, base)| own.length >= base.log.length && own != base.log) {

@@ -77,6 +77,8 @@ pub struct Recorder {
     bases: Vec<u64>,
     cells: Cells,
     replies: Vec<Reply>,
+    /// Whether its disk has all for which it has ever given a receipt. Unlike being current, that outlasts a start.
+    is_intact: bool,
     stopped: bool,
 }
 
@@ -111,6 +113,7 @@ impl Recorder {
             bases: Vec::new(),
             cells: Cells::new(wiring, tuning.beat_gap),
             replies: Vec::new(),
+            is_intact: false,
             stopped: false,
         })
     }
@@ -140,7 +143,12 @@ impl Recorder {
     /// Only memory that has outlasted that boot can know (rule 20).
     pub fn continuing(mut self) -> Self {
         self.membership.is_current = self.ledger.disk.has_served;
-        self
+        self.intact()
+    }
+
+    /// The same, but only for an audit to weigh a fork by (rule 16). Its start still asks both peers.
+    pub fn intact(self) -> Self {
+        Self { is_intact: true, ..self }
     }
 
     /// Before each step, for statuses to show, so that writers can tell it the ages of their values.
@@ -217,8 +225,13 @@ impl Recorder {
             if this.membership.takes_entries(now) {
                 this.cells.show(port, store, &this.ledger)?;
             }
+            let note = |peer| {
+                if !without!(SignsOfLife) {
+                    this.heard.note(peer, now)
+                }
+            };
             if this.membership.is_open()
-                && !this.cells.sample_peers(port, &mut this.ledger, &mut this.catch_up)
+                && !this.cells.sample_peers(port, &mut this.ledger, &mut this.catch_up, note)
             {
                 this.ask_to_rejoin();
             }
@@ -271,8 +284,9 @@ impl Recorder {
 
     fn open(&mut self) {
         (self.start, self.has_read_cells, self.caretaker, self.summaries) = Default::default();
-        (self.ledger.disk.has_served, self.ledger.disk.was_put_back) = (true, false);
-        self.heard = Heard::since(self.now);
+        let disk = &mut self.ledger.disk;
+        (disk.has_served, disk.was_put_back, disk.is_recalled) = (true, false, false);
+        (self.heard, self.is_intact) = (Heard::since(self.now), true);
         self.membership.open(self.ledger.lineage().opened);
         self.catch_up = CatchUp::new(self.ledger.replicas.len());
         self.cells.revisit_all();
@@ -285,6 +299,7 @@ impl Recorder {
 
     fn set_aside<S: Store>(&mut self, store: &mut S) -> Result<(), S::Error> {
         self.start_again();
+        self.is_intact = false;
         self.ledger.set_aside(store)
     }
 

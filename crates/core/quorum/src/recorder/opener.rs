@@ -113,6 +113,10 @@ impl Member {
         }
     }
 
+    fn is_recalled(&self) -> bool {
+        self.report().is_some_and(|it| it.standing.disk.is_recalled)
+    }
+
     fn is_open(&self, era: Epoch) -> bool {
         self.era_status.as_ref().is_some_and(|(it, _)| it.stage == Stage::Open { era })
     }
@@ -399,24 +403,55 @@ impl Opener {
         self.moved_at = until;
     }
 
+    /// Whether this member may go. A zone that needs a recalled recorder waits until two recorders of another
+    /// have stored that the era is open, and so does that recorder unless all three are marked (rule 22).
+    fn may_go(&self, index: usize, openings: &[Opening]) -> bool {
+        let (place, era) = (index / SEATS, self.era);
+        let has_pair = |zone: &[Member], counts: &dyn Fn(&Member) -> bool| {
+            let standing = |it: &Member| Some(it.report()?.standing).filter(|_| counts(it));
+            pairs(standings(zone, standing)).next().is_some()
+        };
+        let zone = &self.members[SEATS * place..][..SEATS];
+        let is_needless = || {
+            !self.members[index].is_recalled()
+                && has_pair(zone, &|it| it.missing(era) == Some(0) && !it.is_recalled())
+        };
+        let is_witnessed = || {
+            zone.iter().all(|it| it.missing(era).is_some())
+                || self
+                    .members
+                    .chunks(SEATS)
+                    .enumerate()
+                    .any(|(at, it)| at != place && has_pair(it, &|it| it.is_open(era)))
+        };
+        !zone.iter().any(Member::is_recalled)
+            || is_needless()
+            || is_witnessed() && !openings[place].keeps_write_off
+            || without!(RecallIsWitnessed)
+    }
+
     /// The zones in which too few recorders have lately been ready to report.
     fn silent(&self, tuning: &Tuning, now: Duration) -> Vec<u32> {
-        let is_silent = |number: u32, zone: &[Member]| {
+        let ready = |number: u32, zone: &[Member]| {
             let is_ready = |status: &EraStatus| match &self.proposal {
                 None => status.stage != Stage::Starting,
                 Some(_) if without!(EndingEra) => status.standing.is_current,
                 Some(it) => status.stage == Stage::Open { era: it.eras[number as usize] },
             };
-            !is_quorum(standings(zone, |member| {
+            standings(zone, |member| {
                 let (status, at) = member.era_status.as_ref()?;
                 (is_ready(status) && now < *at + tuning.patience).then_some(status.standing)
-            }))
+            })
         };
         let zones = self.zones.iter().zip(self.members.chunks(SEATS));
-        zones
-            .filter(|&(&number, members)| is_silent(number, members))
-            .map(|(&zone, _)| zone)
-            .collect()
+        let zones =
+            Vec::from_iter(zones.map(|(&number, members)| (number, ready(number, members))));
+        let needs_witness = |zone: &[Option<Standing>; SEATS]| {
+            zone.contains(&None) && zone.iter().flatten().any(|it| it.disk.is_recalled)
+        };
+        let has_witness = !zones.iter().all(|(_, zone)| needs_witness(zone));
+        let silent = zones.into_iter().filter(|&(_, zone)| !(has_witness && is_quorum(zone)));
+        silent.map(|(number, _)| number).collect()
     }
 
     /// What to ask each member whose turn it is.
@@ -442,6 +477,8 @@ impl Opener {
             hindrance.silent.dedup();
         }
         let canvass = || Question::Canvass { hindrance: hindrance.clone(), rested };
+        let must_wait = |index| matches!(&self.round, Round::Go(it) if !self.may_go(index, it));
+        let waits = Vec::from_iter((0..asked).map(must_wait));
         let mut questions = Vec::new();
         let members = self.members[..asked].iter_mut().enumerate();
         for (index, member) in members.filter(|(_, it)| now >= it.ask_at) {
@@ -465,6 +502,7 @@ impl Opener {
                 (Round::Mark(openings) | Round::Go(openings), Some(attempt), None) => {
                     Question::Mark { attempt, opening: openings[index / SEATS].clone() }
                 }
+                (Round::Go(_), _, Some(0)) if waits[index] => canvass(),
                 (Round::Go(_), Some(attempt), Some(0)) if !member.is_open(era) => {
                     Question::Go { attempt, era }
                 }

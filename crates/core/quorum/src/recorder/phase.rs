@@ -12,6 +12,10 @@ pub enum RecorderPhase {
     Waiting {
         seats: Vec<u8>,
     },
+    /// The same, since the peer in this seat has written it off (rule 19).
+    WrittenOff {
+        seat: u8,
+    },
     /// Only the disks in these seats are whole, and it takes two (rule 9).
     Refused {
         whole: Vec<u8>,
@@ -51,6 +55,9 @@ impl RecorderPhase {
                 };
                 format!("waiting for {who} of its zone, on an empty disk if need be")
             }
+            Self::WrittenOff { seat } => format!(
+                "waiting for the recorder in seat {seat} of its zone, which wrote it off while it was away: start that one's host, or `replace` it"
+            ),
             Self::Refused { whole } => {
                 format!("refusing to start: {} of its zone's 3 disks are lost", 3 - whole.len())
             }

@@ -60,7 +60,12 @@ impl Recorder {
         answer: Answer,
     ) -> Result<(), S::Error> {
         let peer = self.ledger.peer(route.to);
-        peer.into_iter().for_each(|peer| self.heard.note(peer, self.now));
+        // One whose disk takes nothing can still say which starts it knows, or that it is starting.
+        match &answer {
+            Answer::Starts(_) => {}
+            Answer::EraStatus(status) if status.stage == Stage::Starting => {}
+            _ => self.note_life(route.to),
+        }
         match (answer, peer) {
             (Answer::Fetch { era, has_opened, suffixes }, Some(peer)) => {
                 // Ranks compare only within one history, and a closed recorder's logs stand still.
@@ -106,7 +111,7 @@ impl Recorder {
             Verdict::Stay => {}
             Verdict::StartAgain => self.ask_to_rejoin(),
             Verdict::Doubt => {
-                self.ledger.disk.doubts = true;
+                (self.ledger.disk.doubts, self.is_intact) = (true, false);
                 self.start_again();
             }
             Verdict::End(ending) => self.end(ending),

@@ -4,7 +4,7 @@
 //! what they hold. If both are open in one era, it copies until each of its logs is as good as
 //! theirs. Otherwise it copies nothing, and is closed (rules 7, 8, 9 and 11).
 //!
-//! If one peer stays silent, the other is enough where the two are sure to have all (rules 19 and 20).
+//! If one peer stays silent, the other is enough where the two are sure to have all (rules 19, 20 and 22).
 
 use super::catch_up::CatchUp;
 use super::{Ledger, RecorderPhase, Tuning};
@@ -62,8 +62,13 @@ impl Start {
             return RecorderPhase::Refused { whole: whole.clone() };
         }
         if self.round != Round::Copy {
-            let seats = self.unheard().map(|peer| ledger.peers[peer] as u8);
-            return RecorderPhase::Waiting { seats: seats.collect() };
+            let seats = Vec::from_iter(self.unheard().map(|peer| ledger.peers[peer] as u8));
+            return match seats[..] {
+                [seat] if self.skipped.is_none() && self.is_written_off(ledger) => {
+                    RecorderPhase::WrittenOff { seat }
+                }
+                _ => RecorderPhase::Waiting { seats },
+            };
         }
         let missing =
             ledger.replicas.iter().enumerate().map(|(log, replica)| {
@@ -123,10 +128,9 @@ impl Start {
             Round::Starts => {
                 let known_start = if without!(AskForStartNumber) { 0 } else { known_start };
                 let was_current = *is_current && known_start == ledger.disk.starts[seat];
-                *is_current &= match self.skipped {
-                    Some(_) => was_current,
-                    None => self.was_only_written_off(ledger),
-                };
+                *is_current &=
+                    self.was_only_written_off(ledger) || self.skipped.is_some() && was_current;
+                ledger.disk.is_recalled = self.is_written_off(ledger) && !without!(Recalled);
                 ledger.remember_receipts();
                 ledger.disk.was_put_back |= known_start > ledger.disk.starts[seat] && !*is_current;
                 let own = &mut ledger.disk.starts[seat];
@@ -148,7 +152,9 @@ impl Start {
             }
             Round::Survey => {
                 self.take_promises(ledger, own);
-                let Some(lineage) = self.peers_era(ledger).filter(|_| !ledger.disk.doubts) else {
+                ledger.disk.is_recalled &= self.skipped.is_some();
+                let may_rejoin = !ledger.disk.doubts && !self.needs_witness(ledger, own);
+                let Some(lineage) = self.peers_era(ledger).filter(|_| may_rejoin) else {
                     return Progress::Closed;
                 };
                 if let Some(objection) = self.objection(ledger, &lineage) {
@@ -189,6 +195,20 @@ impl Start {
         Progress::Rejoined
     }
 
+    /// Whether a peer may hold a write-off of it.
+    fn is_written_off(&self, ledger: &Ledger) -> bool {
+        let mut disks = self.heard.iter().flatten().map(|(it, _)| it.disk);
+        ledger.disk.is_recalled || disks.any(|it| it.written_off == Some(ledger.seat as u8))
+    }
+
+    /// Whether it goes on beside one peer only through an era, so that other zones note its recall, or
+    /// can tell of one that its disk has forgotten (rule 22).
+    fn needs_witness(&self, ledger: &Ledger, own: Standing) -> bool {
+        let is_sure = own.is_current && self.heard.iter().flatten().all(|it| it.0.is_current);
+        let may_have_forgotten = !is_sure && ledger.is_linked && !without!(PairAsksOthers);
+        self.skipped.is_some() && (ledger.disk.is_recalled || may_have_forgotten)
+    }
+
     /// Whether a peer has written it off, and neither knows of any start since its own.
     fn was_only_written_off(&self, ledger: &Ledger) -> bool {
         let (seat, own) = (ledger.seat, ledger.disk.starts[ledger.seat]);
@@ -203,9 +223,15 @@ impl Start {
     fn suffices(&self, peer: usize, ledger: &Ledger, own: Standing) -> bool {
         let Some((theirs, _)) = &self.heard[peer] else { return false };
         let seat = ledger.seat;
-        let are_in_step = theirs.disk.starts[seat] == own.disk.starts[seat]
-            && own.disk.written_off != Some(ledger.peers[peer] as u8);
-        own.is_paired_with(theirs) || (own.suffices_with(theirs) && are_in_step)
+        let start = own.disk.starts[seat];
+        let is_known = theirs.disk.starts[seat] == start
+            || self.round == Round::Starts && theirs.disk.has_written_off(seat as u8, start);
+        let are_in_step = is_known && own.disk.written_off != Some(ledger.peers[peer] as u8);
+        let may_be_recalled = ledger.is_linked && !without!(Recall);
+        own.is_paired_with(theirs)
+            || own.suffices_with(theirs)
+                && are_in_step
+                && (may_be_recalled || !self.is_written_off(ledger))
     }
 
     /// Whether a peer has started again since it answered. It may have lost that answer, and need not have

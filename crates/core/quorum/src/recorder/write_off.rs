@@ -2,9 +2,10 @@
 //!
 //! Each stores a start number for it that it has never had. By rule 8 none of its words then counts with
 //! theirs, until it has started again. That takes an answer from both, in which each ends the write-off.
+//! One answer does if other zones bear witness (rule 22).
 
 use super::{Ledger, Recorder, Tuning};
-use crate::message::EraStatus;
+use crate::message::{Address, EraStatus};
 use crate::store::DiskMeta;
 use core::time::Duration;
 
@@ -32,6 +33,12 @@ impl Heard {
 }
 
 impl Recorder {
+    /// Puts off the write-off of a peer that may go on from where it was. Its peers could need it then, and
+    /// it would need both.
+    pub fn note_life(&mut self, of: Address) {
+        self.ledger.peer(of).into_iter().for_each(|peer| self.heard.note(peer, self.now));
+    }
+
     /// Writes off the other peer, if that is silent to both while they serve together.
     pub(super) fn write_off_with(&mut self, peer: usize, theirs: &EraStatus) {
         let (seat, partner) = (self.ledger.peers[peer], &theirs.standing.disk);

@@ -91,6 +91,15 @@ pub enum Rule {
     EitherBranch,
     WasPutBack,
     MarkedOnce,
+    Intact,
+    Recall,
+    SignsOfLife,
+    StartsAreNoLife,
+    Recalled,
+    RecallIsWitnessed,
+    PairKnowsEras,
+    PairAsksOthers,
+    MarkEndsWriteOff,
     CaretakerHasAll,
 }
 

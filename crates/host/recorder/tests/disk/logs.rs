@@ -140,7 +140,7 @@ fn the_next_plans_store_waits_beside_the_one_in_use_and_any_earlier_one_is_set_a
         ..old.clone()
     };
     let (mut store, mut traffic) = (created(&old), Traffic::new(3));
-    [8, 9].into_iter().for_each(|run| Store::furnish(&plan(run)).unwrap());
+    [8, 9].into_iter().for_each(|run| Store::furnish(&plan(run), None).unwrap());
     traffic.feed(&mut [&mut store], 5);
     drop(store);
     traffic.check(&mut serving(&old));

@@ -50,7 +50,7 @@ fn assert_no_mix_passes(settings: &Settings, backup: Option<&Files>) {
             Some(backup) => restore(settings, backup),
             None => {
                 let _ = fs::remove_dir_all(&settings.dir);
-                Store::furnish(settings).unwrap();
+                Store::furnish(settings, None).unwrap();
             }
         }
         run_on(settings, bits)
@@ -83,7 +83,7 @@ fn assert_no_mix_passes(settings: &Settings, backup: Option<&Files>) {
 
 /// A store with volumes and a journal.
 fn backup(settings: &Settings) -> Files {
-    Store::furnish(settings).unwrap();
+    Store::furnish(settings, None).unwrap();
     run_on(settings, 3).0.pop().unwrap()
 }
 

@@ -34,7 +34,7 @@ pub fn settings(root: &Path, seat: u8) -> Settings {
 }
 
 pub fn created(settings: &Settings) -> Store {
-    Store::furnish(settings).unwrap();
+    Store::furnish(settings, None).unwrap();
     serving(settings)
 }
 
@@ -131,7 +131,8 @@ fn columns_of(entries: &[Entry]) -> BTreeMap<Column, Expected> {
 
 impl Traffic {
     pub fn new(seed: u64) -> Self {
-        let logs = quorum::founding(LOGS, RUN).changes.into_iter().map(|it| (it.meta, Vec::new()));
+        let logs =
+            quorum::founding(LOGS, RUN, None).changes.into_iter().map(|it| (it.meta, Vec::new()));
         Self { random: StdRng::seed_from_u64(seed), logs: logs.collect() }
     }
 

@@ -1,6 +1,6 @@
 //! Recorders start again while the host of the third is dead.
 
-use super::{await_word, change, copy, cut_power, deployment};
+use super::{PLAN, await_word, change, copy, cut_power, deployment};
 use crate::hosts::Deployment;
 use crate::interruptions::signal_host;
 use crate::support::{eventually, signal};
@@ -158,4 +158,30 @@ fn so_it_does_beside_an_old_disk_whose_write_off_had_ended_before_the_change() {
     copy(&it, "old-h2", "data-h2");
     [1, 2].into_iter().for_each(|host| it.start(host));
     assert_holds_its_recorder(&it, 2);
+}
+
+#[test]
+fn a_zone_starts_after_a_power_cut_that_follows_a_change_at_once() {
+    let mut it = deployment();
+    cut_power(&mut it, [3]);
+    it.ok(&format!("change --bundles bundles {PLAN} --hosts hosts.toml --yes"));
+    cut_power(&mut it, 1..=4);
+    [1, 2, 4].into_iter().for_each(|host| it.start(host));
+    it.await_more(5);
+    it.start(3);
+    it.await_health();
+    assert_equals_reference(&it);
+}
+
+#[test]
+fn a_recorder_that_was_long_paused_takes_the_place_of_one_that_has_died() {
+    let mut it = deployment();
+    let pid = eventually("it runs", || it.pid("client", &recorder(&it)));
+    signal(pid, Signal::STOP);
+    // A slow machine can only hide a fault here.
+    std::thread::sleep(2 * quorum::Tuning::default().write_off);
+    cut_power(&mut it, [3]);
+    signal(pid, Signal::CONT);
+    it.await_more(20);
+    assert_equals_reference(&it);
 }

@@ -58,6 +58,8 @@ pub enum Step {
         files: Files,
         /// Of that plan, for a `stop` that comes meanwhile: all for a keeper, and otherwise the keepers.
         hosts: BTreeMap<u32, Host>,
+        /// Those that the change goes on without.
+        absent: BTreeSet<u32>,
     },
     /// Instead of that, for a host that is left out: give its events to these, while they still let it.
     Bequeath {

@@ -237,10 +237,15 @@ impl<'a> Hosts<'a> {
         let (turn, plan) = (self.cluster.past.chapters.len(), next.manifest.run);
         let hosts =
             |host| if heirs.contains_key(&host) { &next.network.directory.hosts } else { &heirs };
+        let absent = BTreeSet::from_iter(self.down.keys().copied());
         let step = |host| match next.hosts.get(&host) {
-            Some(files) => {
-                Step::Stage { turn, next: plan, files: files.clone(), hosts: hosts(host).clone() }
-            }
+            Some(files) => Step::Stage {
+                turn,
+                next: plan,
+                files: files.clone(),
+                hosts: hosts(host).clone(),
+                absent: absent.clone(),
+            },
             None => Step::Bequeath { turn, next: plan, heirs: heirs.clone() },
         };
         self.tell_each(step, SOON);

@@ -138,7 +138,7 @@ pub struct World {
 
 fn founded() -> MemoryStore {
     let mut disk = MemoryStore::default();
-    disk.commit(&founding(1, 7)).unwrap();
+    disk.commit(&founding(1, 7, None)).unwrap();
     disk
 }
 

@@ -323,6 +323,20 @@ pub fn a_disk_comes_back_with_the_other_branch() -> Outcome {
     start_beside_a_fork(&mut world, backup, false)
 }
 
+/// Neither branch was committed, and seat 0 restarts on a disk that its host remembers.
+pub fn a_recorder_continues_beside_an_even_fork() -> Outcome {
+    let mut world = World::at_rest()?;
+    world.is_sound = true;
+    let image = world.image();
+    world.latch_on(&[1])?;
+    world.roll_back_controller(0, &image);
+    world.latch_on(&[2])?;
+    world.controllers[0] = None;
+    world.continue_recorder(0, 0);
+    world.run(20)?;
+    world.heal()
+}
+
 /// Seat 0 is sure of its disk, or a host's note has the input that was saved, or an operator wipes seat 2.
 pub fn an_even_fork_is_decided() -> Outcome {
     let mut world = World::at_rest()?;

@@ -5,6 +5,7 @@ mod absences;
 mod contents;
 mod openings;
 mod outages;
+mod recalls;
 mod scripts;
 mod storm;
 mod world;
@@ -13,6 +14,7 @@ use super::rules::{Rule, Rule::*, removing};
 use absences::*;
 use contents::*;
 use outages::*;
+use recalls::*;
 use scripts::*;
 use std::ops::Range;
 use storm::{Faults, Faults::*, Storm};
@@ -41,6 +43,11 @@ fn two_true_disks_repair_a_third_from_any_history() {
 fn two_recorders_that_start_without_the_third_lose_nothing() {
     holds(Outages, 0..200);
     holds(OutagesAndStrangers, 0..100);
+}
+
+#[test]
+fn nor_do_two_that_go_on_after_one_was_written_off() {
+    holds(Sleepers, 0..200);
 }
 
 #[test]
@@ -80,7 +87,7 @@ fn the_same_holds_for_many_more_seeds() {
         for (faults, part) in
             [Sound, Strangers, Outages, OutagesAndStrangers, Wild, WriterImages, Images]
                 .into_iter()
-                .chain([WriterImagesAndDisks])
+                .chain([WriterImagesAndDisks, Sleepers])
                 .flat_map(|it| (1..3).map(move |part| (it, part)))
         {
             scope.spawn(move || holds(faults, part * 10_000..(part + 1) * 10_000));
@@ -267,6 +274,11 @@ fn rule_16_a_disk_from_before_its_last_start_makes_no_majority() {
 }
 
 #[test]
+fn rule_16_a_recorder_that_restarts_on_a_disk_that_it_knows_has_forgotten_no_branch() {
+    script_shows(Harm::Refused, Intact, a_recorder_continues_beside_an_even_fork);
+}
+
+#[test]
 fn rule_16_any_evidence_decides_between_two_branches() {
     assert_eq!(an_even_fork_is_decided(), Ok(()));
 }
@@ -364,16 +376,60 @@ fn a_start_does_without_a_peer_that_has_answered_only_once() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-change-forgets-a-write-off.md"]
 fn a_zone_starts_after_a_power_cut_just_after_a_change() {
     assert_eq!(the_power_is_cut_as_a_plan_begins(), Ok(()));
+}
+
+#[test]
+fn rule_19_a_recorder_whose_disk_takes_nothing_is_written_off() {
+    script_shows(Harm::Stuck, StartsAreNoLife, the_power_is_cut_while_a_disk_is_full);
+}
+
+#[test]
+fn rule_19_one_that_gives_receipts_is_not() {
+    script_shows(Harm::Stuck, SignsOfLife, a_recorder_that_gives_receipts_is_not_asked);
+}
+
+#[test]
+fn a_zone_goes_on_when_a_long_sleeper_wakes_after_another_has_died() {
+    script_shows(Harm::Stuck, Recall, a_sleeper_wakes_after_another_host_has_died);
 }
 
 /// It is the price of a start after a power cut.
 #[test]
 #[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]
-fn a_zone_goes_on_when_a_long_sleeper_wakes_after_another_has_died() {
-    assert_eq!(a_sleeper_wakes_after_another_host_has_died(), Ok(()));
+fn so_does_a_zone_that_has_no_witness() {
+    assert_eq!(it_does_in_a_zone_that_is_linked_to_none(), Ok(()));
+}
+
+#[test]
+fn rule_22_a_sleeper_with_no_witness_names_the_peer_that_it_needs() {
+    assert_eq!(it_does_in_a_zone_that_is_linked_to_none(), Err(Harm::Stuck));
+}
+
+#[test]
+fn rule_22_a_write_off_that_one_peer_has_ended_still_holds() {
+    script_shows(Harm::Lost, Recalled, a_peer_dies_in_the_sleepers_start);
+}
+
+#[test]
+fn rule_22_two_disks_that_lack_an_era_of_other_zones_wait_for_the_third() {
+    script_shows(Harm::Lost, PairKnowsEras, || the_write_off_comes_back_after_a_recall(true));
+}
+
+#[test]
+fn rule_22_a_recalled_recorder_goes_only_once_another_zone_has() {
+    script_shows(Harm::Lost, RecallIsWitnessed, || the_write_off_comes_back_after_a_recall(false));
+}
+
+#[test]
+fn rule_22_a_disk_that_may_be_old_asks_the_other_zones_first() {
+    script_shows(Harm::Lost, PairAsksOthers, it_comes_back_beside_a_peer_that_has_heard_of_nothing);
+}
+
+#[test]
+fn rule_22_a_disk_that_knows_of_a_recall_has_no_write_off() {
+    script_shows(Harm::Lost, MarkEndsWriteOff, a_peer_is_marked_after_a_recall);
 }
 
 #[test]

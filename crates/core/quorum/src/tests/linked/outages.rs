@@ -13,12 +13,12 @@ impl World {
     }
 
     /// The host in seat 2 of zone 0 dies, and stays dead for long enough.
-    fn write_off(&mut self) -> Outcome {
+    pub(super) fn write_off(&mut self) -> Outcome {
         self.kill_host(0, 2);
         self.run(self.tuning.write_off.div_duration_f32(ROUND) as usize + 60)
     }
 
-    fn mend_host(&mut self) -> Outcome {
+    pub(super) fn mend_host(&mut self) -> Outcome {
         self.zones[0].dead = None;
         self.heal()?;
         self.run(100)
@@ -43,7 +43,7 @@ impl World {
     }
 
     /// The power is cut, and seat 0 gets this disk. Seat 2 is slow to come back.
-    fn start_on(&mut self, disk: MemoryStore) -> Outcome {
+    pub(super) fn start_on(&mut self, disk: MemoryStore) -> Outcome {
         self.zones[0].disks[0] = disk;
         self.kill_host(0, 2);
         (0..ZONES).for_each(|zone| self.cut_power(zone));
@@ -179,7 +179,7 @@ impl World {
         self.run(1)
     }
 
-    fn sleeper(&self) -> (Option<Recorder>, MemoryStore) {
+    pub(super) fn sleeper(&self) -> (Option<Recorder>, MemoryStore) {
         (self.zones[0].recorders[2].clone(), self.zones[0].disks[2].clone())
     }
 }
@@ -239,19 +239,32 @@ pub fn the_third_answers_once(was_dead: bool) -> Outcome {
 /// The third has long been dead, and the other two get the disks of a new plan.
 pub fn the_power_is_cut_as_a_plan_begins() -> Outcome {
     let mut world = World::new();
-    for zone in &mut world.zones {
-        let founding = crate::founding(zone.wires.writers.len(), 1);
-        zone.disks.iter_mut().for_each(|disk| disk.commit(&founding).unwrap());
+    for (number, seat) in recorders() {
+        let (zone, absent) = (&mut world.zones[number], (number == 0 && seat < 2).then_some(2));
+        zone.disks[seat].commit(&crate::founding(zone.wires.writers.len(), 1, absent)).unwrap();
+    }
+    world.kill_host(0, 2);
+    world.restart()?;
+    world.mend_host()
+}
+
+/// It starts again and again, and asks and answers until it has something to store.
+pub fn the_power_is_cut_while_a_disk_is_full() -> Outcome {
+    let mut world = World::sound()?;
+    for _ in 0..30 {
+        world.zones[0].recorders[2] = None;
+        world.boot_recorder(0, 2);
+        let is_told = |it: &Message| matches!(it, Message::Reply(_)) && it.seats()[1] == 2;
+        (0..10).try_for_each(|_| world.round_with(|it| !is_told(it)))?;
     }
     world.kill_host(0, 2);
     world.restart()
 }
 
-pub fn a_sleeper_wakes_after_another_host_has_died() -> Outcome {
+/// Only the third's cells get through.
+pub fn a_recorder_that_gives_receipts_is_not_asked() -> Outcome {
     let mut world = World::sound()?;
-    let (sleeper, _) = world.sleeper();
-    world.write_off()?;
-    world.kill_host(0, 1);
-    world.zones[0].recorders[2] = sleeper;
-    world.heal()
+    (0..300).try_for_each(|_| world.round_with(|it| !it.seats().contains(&2)))?;
+    let is_written_off = world.zones[0].disks[0].disk().unwrap().written_off.is_some();
+    if is_written_off { Err(Harm::Stuck) } else { Ok(()) }
 }

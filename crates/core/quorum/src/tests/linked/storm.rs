@@ -5,6 +5,7 @@ use crate::message::Question;
 use crate::tests::zone::Message;
 use crate::{MemoryStore, SEATS};
 use rand::prelude::*;
+use std::ops::Range;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Faults {
@@ -15,6 +16,8 @@ pub enum Faults {
     /// As `Sound` and as `Strangers`, with hosts that stay down until they are written off.
     Outages,
     OutagesAndStrangers,
+    /// As `Outages`, with recorders that are written off in their sleep, and wake when another has died.
+    Sleepers,
     /// Any disks from any time, and hosts that thaw after copies of them have run.
     Wild,
     /// Any crashes, and controllers that are put back with their memory.
@@ -55,6 +58,7 @@ enum Action {
     /// A host dies, and any other dead one of its zone may start again.
     KillHost,
     MendHost,
+    Oversleep,
     Continue,
     /// A controller dies in its start, and one recorder alone may have its last entries.
     Orphan,
@@ -90,6 +94,9 @@ impl Storm {
             Faults::Outages | Faults::OutagesAndStrangers => {
                 bag.extend([Run, KillHost, MendHost, Continue, RestoreOne, Orphan]);
             }
+            Faults::Sleepers => {
+                bag.extend([Run, KillHost, MendHost, Continue, RestoreOne, Oversleep, Oversleep]);
+            }
             Faults::Wild => rare.extend([
                 RestoreTwo,
                 RestoreZone,
@@ -120,7 +127,8 @@ impl Storm {
             images,
             loss,
         };
-        let has_outages = matches!(faults, Faults::Outages | Faults::OutagesAndStrangers);
+        let has_outages =
+            matches!(faults, Faults::Outages | Faults::OutagesAndStrangers | Faults::Sleepers);
         if has_outages {
             let tuning = &mut storm.world.tuning;
             (tuning.write_off, tuning.third_peer, tuning.poll) = (16 * ROUND, 6 * ROUND, 2 * ROUND);
@@ -311,6 +319,40 @@ impl Storm {
                 self.world.controllers[at] = None;
                 if self.world.zones[CONTROLLERS[at].0].recorders[seat].is_some() {
                     self.world.boot_recorder(CONTROLLERS[at].0, seat);
+                }
+            }
+            Action::Oversleep => {
+                let (one, other) = ((seat + 1) % SEATS, (seat + 2) % SEATS);
+                let run = |storm: &mut Self, rounds: Range<usize>| {
+                    let rounds = storm.rng.random_range(rounds);
+                    (0..rounds).try_for_each(|_| storm.round(storm.loss / 3.0, |_| false).map(drop))
+                };
+                (self.world.zones[zone].dead, self.isolated) = (None, None);
+                self.world.boot_the_stopped();
+                run(self, 20..40)?;
+                let sleeper = self.world.zones[zone].recorders[seat].take();
+                run(self, 20..30)?;
+                self.backups.push(self.disks());
+                // The other logs then show nothing of what the zone saves.
+                let is_quiet = zone == 0 && self.rng.random();
+                self.world
+                    .controllers
+                    .iter_mut()
+                    .skip(1)
+                    .filter(|_| is_quiet)
+                    .for_each(|it| *it = None);
+                self.world.zones[zone].recorders[seat] = sleeper;
+                run(self, 0..8)?;
+                let mut second = self.world.zones[zone].recorders[other].take();
+                run(self, 0..40)?;
+                self.world.zones[zone].recorders[other] = second.take_if(|_| self.rng.random());
+                run(self, 0..10)?;
+                if self.rng.random() {
+                    self.world.kill_host(zone, seat);
+                    self.restore(zone, one, self.backups.len() - 1);
+                    self.world.zones[zone].wipe_cells();
+                    self.world.controllers.fill(None);
+                    self.world.boot_the_stopped();
                 }
             }
             Action::MendHost => self.world.zones[zone].dead = None,

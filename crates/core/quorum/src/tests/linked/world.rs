@@ -254,6 +254,14 @@ impl World {
         self.fresh.wrapping_mul(0x9e37_79b9_7f4a_7c15)
     }
 
+    /// For the recorders that boot from now on, zone 0 is linked to no other.
+    pub fn unlink(&mut self) {
+        for (number, zone) in self.zones.iter_mut().enumerate() {
+            let linked = if number == 0 { 0..1 } else { 1..ZONES as u32 };
+            zone.wires.recorders.iter_mut().for_each(|it| it.linked = linked.clone().collect());
+        }
+    }
+
     pub fn boot_recorder(&mut self, zone: usize, seat: usize) {
         let (nonce, zone) = (self.fresh(), &mut self.zones[zone]);
         let tuning = self.tuning;
