@@ -92,6 +92,8 @@ pub enum Rule {
     WasPutBack,
     MarkedOnce,
     Intact,
+    StartStaysSure,
+    RestartKeepsSilence,
     Recall,
     SignsOfLife,
     StartsAreNoLife,

@@ -437,6 +437,16 @@ fn rule_20_recorders_that_know_their_disks_restart_beside_a_host_that_has_just_d
     assert_eq!([&[0][..], &[0, 1]].map(recorders_restart_as_a_host_dies), [Ok(()); 2]);
 }
 
+#[test]
+fn rule_20_and_again_if_they_are_killed_in_that_start() {
+    script_shows(Harm::Stuck, StartStaysSure, a_recorder_is_killed_in_its_start);
+}
+
+#[test]
+fn rule_19_a_restart_does_not_delay_the_write_off() {
+    script_shows(Harm::Stuck, RestartKeepsSilence, a_recorder_restarts_before_the_write_off);
+}
+
 /// To the other two, it is just as if one of them had been put back.
 #[test]
 #[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]

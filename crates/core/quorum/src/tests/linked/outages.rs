@@ -268,3 +268,29 @@ pub fn a_recorder_that_gives_receipts_is_not_asked() -> Outcome {
     let is_written_off = world.zones[0].disks[0].disk().unwrap().written_off.is_some();
     if is_written_off { Err(Harm::Stuck) } else { Ok(()) }
 }
+
+/// Seat 0 is killed again at each moment from its new number on. The third's host has only just died.
+pub fn a_recorder_is_killed_in_its_start() -> Outcome {
+    (0..6).try_for_each(|rounds| {
+        let mut world = World::sound()?;
+        world.kill_host(0, 2);
+        (0..2).for_each(|seat| world.continue_recorder(0, seat));
+        while world.zones[0].disks[0].disk().unwrap().has_served {
+            world.run(1)?;
+        }
+        world.run(rounds)?;
+        world.messages.retain(|it| it.seats()[0] != 0);
+        world.continue_recorder(0, 0);
+        world.heal()
+    })
+}
+
+/// The power is cut 6.5 s after the third's death, and seat 0 has restarted in between.
+pub fn a_recorder_restarts_before_the_write_off() -> Outcome {
+    let mut world = World::sound()?;
+    world.kill_host(0, 2);
+    world.run(120)?;
+    world.continue_recorder(0, 0);
+    world.run(140)?;
+    world.restart()
+}
