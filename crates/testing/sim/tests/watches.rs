@@ -558,6 +558,39 @@ fn through_any_faults_a_train_is_latched_whichever_drivers_report_it() {
 }
 
 #[test]
+fn through_any_faults_of_the_standby_and_the_recorders_a_train_that_both_report_is_latched_once() {
+    for seed in 0..16 {
+        let mut track = Track::new(seed, true, [0.0, 15.0][seed as usize % 2]);
+        let mut random = SmallRng::seed_from_u64(seed);
+        for round in 1..=4 {
+            let moment = random.random_range(0..8);
+            for step in 0..8 {
+                let [one, other] = [(); 2].map(|()| recorder(random.random_range(0..3)));
+                match random.random_range(0..8) {
+                    _ if step == moment => track.train(30),
+                    0 => track.restart(STANDBY),
+                    1 => track.cluster.pause(STANDBY, true),
+                    2 => [one, other].into_iter().for_each(|it| track.restart(it)),
+                    3 => [one, other].into_iter().for_each(|it| track.cluster.pause(it, true)),
+                    4 => [one, other].into_iter().for_each(|it| track.cluster.cut(STANDBY, it)),
+                    5 => [one, other].into_iter().for_each(|it| track.cluster.cut(it, STANDBY)),
+                    6 => track.cluster.mend_cuts(),
+                    _ => track.cluster.wake_all(),
+                }
+                track.run(10 << random.random_range(0..9));
+            }
+            // The standby may be the last to come back.
+            (0..3).for_each(|seat| track.cluster.pause(recorder(seat), false));
+            track.run(1_500);
+            track.cluster.wake_all();
+            track.cluster.mend_cuts();
+            track.run(1_500);
+            assert_eq!(track.trains(), [round, 0], "seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn a_standby_that_was_away_does_not_repeat_a_train_that_is_logged() {
     for (seed, (before, after)) in (1..).zip([(0, 500), (15_000, 500), (0, 30_000)].repeat(4)) {
         let mut track = Track::new(seed, true, 0.0);
@@ -691,6 +724,38 @@ fn a_train_outlives_a_standby_that_could_tell_of_it_only_once() {
         track.run(100);
         track.cluster.cut_power(STANDBY);
         track.drivers[1] = None;
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_question_that_is_held_up_invents_none_although_the_standby_never_repeats_it() {
+    // For how long the standby runs on after the train, and for how long the stall lasts after that.
+    let cases = [(200, 1_500), (200, 4_500), (2_500, 2_000), (200, 70_000)];
+    for (seed, (lives, stall)) in (0..).zip(cases.repeat(3)) {
+        let mut track = Track::new(seed, true, 0.0);
+        track.run(3_000);
+        (0..2).for_each(|seat| track.cluster.pause(recorder(seat), true));
+        track.run(50);
+        track.train(100);
+        track.run(lives);
+        track.cluster.kill(STANDBY);
+        track.run(stall);
+        track.cluster.wake_all();
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn nor_does_a_dead_standbys_last_one_in_a_new_era() {
+    for seed in 0..8 {
+        let mut track = Track::new(seed, true, 0.0);
+        track.train(100);
+        track.run([300, 2_200][seed as usize % 2]);
+        track.cluster.kill(STANDBY);
+        track.run(500);
+        (0..2).for_each(|seat| track.restart(recorder(seat)));
+        track.run(2_500);
         assert_eq!(track.trains(), [1, 0], "seed {seed}");
     }
 }

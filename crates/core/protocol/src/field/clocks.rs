@@ -4,30 +4,54 @@
 //! can tell the earliest that this clock has read at any time. A delay only makes a logged train seem older, and so
 //! at worst has it repeated.
 
+use super::SAME_TRAIN;
 use crate::age::{Code, HORIZON_MS, PARTING_MS};
 use core::time::Duration;
 
-/// A note shows a new reading at least this often.
+/// A note shows a new reading this often.
 const RENEWAL: Duration = Duration::from_secs(1);
-/// A worse echo replaces one of this age, since the other clock may have stood still.
+/// Trains are not dated by an echo of this age while there is a newer, since the other clock may have stood still.
 const KEPT: Duration = RENEWAL.saturating_mul(4);
-const ZERO_BITS: u32 = 55;
+const ZERO_BITS: u32 = 54;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Clocks {
     /// What it adds to its milliseconds, so that no other clock's time passes for one of its own.
     zero: Code,
-    shown: Option<Duration>,
-    /// The other's last reading.
-    heard: Code,
-    /// The other's clock had reached this reading before its own had passed this time.
-    echo: Option<(Code, Duration)>,
-    /// Whether it has chosen that among several. The first may have waited with the recorders for any time.
+    /// With whether the note's question was asked then.
+    shown: Option<(Duration, bool)>,
+    /// The same from the other's note.
+    heard: (Code, bool),
+    /// The best of the last seconds, and of all.
+    recent: Option<Echo>,
+    quickest: Option<Echo>,
+    /// Whether two readings have been about as quick. One alone may have waited for any time.
     is_tried: bool,
+}
+
+/// The other's clock had reached a reading before this one had passed a time.
+#[derive(Clone, Copy, Debug)]
+struct Echo {
+    reading: Code,
+    at: Duration,
 }
 
 fn ms(time: Duration) -> i64 {
     time.as_millis() as i64
+}
+
+impl Echo {
+    /// What the other clock has read at a time, less the echo's own delay: at the slowest rate, and at the fastest.
+    fn translate(self, time: Duration) -> [Code; 2] {
+        let since = ms(time) - ms(self.at);
+        let drift = since.abs() / PARTING_MS + 2;
+        [-drift, drift].map(|it| self.reading + since + it)
+    }
+
+    /// By how much it is quicker than an `earlier` one. None if they are not of one clock.
+    fn gain(self, earlier: Option<Self>) -> Option<i64> {
+        Some(self.reading - earlier?.translate(self.at)[0]).filter(|it| it.abs() < HORIZON_MS)
+    }
 }
 
 impl Clocks {
@@ -45,41 +69,49 @@ impl Clocks {
         self.zero + ms(time)
     }
 
-    /// A note that `has_changed` carries a new reading at no cost.
-    pub fn show(&mut self, now: Duration, has_changed: bool) {
-        if has_changed || self.shown.is_none_or(|last| now >= last + RENEWAL) {
-            self.shown = Some(now);
+    pub fn renew(&mut self, now: Duration) {
+        if self.shown.is_none_or(|(last, _)| now >= last + RENEWAL) {
+            self.shown = Some((now, false));
         }
+    }
+
+    /// For the note that has a new question.
+    pub fn date_question(&mut self, now: Duration) {
+        self.shown = Some((now, true));
     }
 
     pub fn shown(&self) -> u64 {
-        self.shown.map_or(0, |time| self.own(time) as u64)
+        self.shown.map_or(0, |(time, dates)| (self.own(time) as u64) << 1 | u64::from(dates))
     }
 
     /// The process may have been paused since its trigger began, so it asks its `clock`.
-    pub fn hear(&mut self, reading: u64, clock: impl Fn() -> Duration) {
-        let reading = reading as Code;
-        if reading == 0 || core::mem::replace(&mut self.heard, reading) == reading {
+    pub fn hear(&mut self, shown: u64, clock: impl Fn() -> Duration) {
+        let reading = (shown >> 1) as Code;
+        let (last, _) = core::mem::replace(&mut self.heard, (reading, shown & 1 == 1));
+        if reading == 0 || reading == last {
             return;
         }
-        let now = clock();
-        let gain = self.others(now).map(|known| reading - known).filter(|it| it.abs() < HORIZON_MS);
-        self.is_tried = gain.is_some();
-        if gain.zip(self.echo).is_none_or(|(gain, (_, at))| gain > 0 || now > at + KEPT) {
-            self.echo = Some((reading, now));
+        let echo = Echo { reading, at: clock() };
+        let gain = echo.gain(self.quickest);
+        self.is_tried = gain.is_some_and(|it| self.is_tried || it.abs() < ms(SAME_TRAIN) / 2);
+        if gain.is_none_or(|it| it > 0) {
+            self.quickest = Some(echo);
+        }
+        let recent = self.recent.filter(|it| echo.at <= it.at + KEPT);
+        if echo.gain(recent).is_none_or(|it| it > 0) {
+            self.recent = Some(echo);
         }
     }
 
     /// The earliest that the other clock can have read at a time on this one.
     pub fn others(&self, time: Duration) -> Option<Code> {
-        let (reading, at) = self.echo?;
-        let since = ms(time) - ms(at) - 1;
-        Some(reading + since - since.abs() / PARTING_MS - 1)
+        Some(self.recent?.translate(time)[0])
     }
 
-    /// The least time for which the other's last reading has been on its way.
+    /// For how much longer than the quickest note the other's question may have been on its way, if its note says.
     pub fn delay(&self, now: Duration) -> Option<Duration> {
-        let late = self.others(now).filter(|_| self.is_tried)? - self.heard;
+        let (asked, is_dated) = self.heard;
+        let late = self.quickest.filter(|_| is_dated && self.is_tried)?.translate(now)[1] - asked;
         Some(Duration::from_millis(late.max(0) as u64))
     }
 }

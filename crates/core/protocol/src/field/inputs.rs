@@ -187,17 +187,15 @@ impl Inputs {
 
     /// Also while it neither leads nor stands by, since the other may lead first.
     pub fn exchange_clocks(&mut self, log: &Writer, now: Duration, clock: impl Fn() -> Duration) {
-        self.clocks.show(now, false);
+        // A question that the leader has yet to hear keeps its date.
+        if !(self.asks && self.questions.is_open()) {
+            self.clocks.renew(now);
+        }
         self.clocks.hear(log.other_note().map_or(0, |it| it.clock), clock);
     }
 
     pub fn thaw(&mut self, nonce: u64) {
         self.clocks.thaw(nonce);
-    }
-
-    fn say(&mut self, word: Word, now: Duration) {
-        let has_changed = core::mem::replace(&mut self.word, word) != word;
-        self.clocks.show(now, has_changed);
     }
 
     /// Whether an input that it reads has a gap with no receipt.
@@ -301,7 +299,7 @@ impl Inputs {
             self.has_new_receipt |=
                 self.answers.hear(question, &mut self.lines, &self.clocks, clock);
         }
-        self.say(self.answers.word(&self.lines, log.writer.epoch()), now);
+        self.word = self.answers.word(&self.lines, log.writer.epoch());
     }
 
     /// For an instance that stands by. It holds its alarms until the leader has logged them.
@@ -315,9 +313,11 @@ impl Inputs {
             self.has_new_receipt |= self.questions.hear(answer, &mut self.lines);
         }
         self.has_new_receipt |= self.questions.share(log, &mut self.lines, now);
-        self.questions.ask(&mut self.lines, now);
+        if self.questions.ask(&mut self.lines, now) {
+            self.clocks.date_question(now);
+        }
         let is_whole = |it: &Line| it.blind > 0 || it.watch.gap.is_zero();
-        self.say(self.questions.word(self.lines.iter().all(is_whole)), now);
+        self.word = self.questions.word(self.lines.iter().all(is_whole));
     }
 
     /// Before the recorders are shown what the receipts speak of, since the next boot goes by them.

@@ -203,6 +203,10 @@ impl Questions {
         *self = Self { number: self.number, waiting, ..Self::default() };
     }
 
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
     pub fn word(&self, is_whole: bool) -> Word {
         Word::of_standby(self.shown, is_whole)
     }
@@ -245,13 +249,14 @@ impl Questions {
         has_raised
     }
 
-    /// Tells of the oldest trains that the leader has not taken, and of each gap that has none.
-    pub fn ask(&mut self, lines: &mut [Line], now: Duration) {
+    /// Tells of the oldest trains that the leader has not taken, and of each gap that has none. Returns
+    /// whether it has asked.
+    pub fn ask(&mut self, lines: &mut [Line], now: Duration) -> bool {
         let is_prompt = core::mem::take(&mut self.is_just_answered);
         // A gap has no end while the input has no reading.
         let due = |it: &Line| if it.blind == 0 { it.watch.alarm() } else { it.watch.train };
         if self.is_open || !(self.must_repeat || lines.iter().any(|it| due(it) > it.pending)) {
-            return;
+            return false;
         }
         let has_train = |line: &Line| line.watch.train > line.pending;
         let trains = lines.iter().enumerate().filter(|(_, line)| has_train(line));
@@ -269,6 +274,7 @@ impl Questions {
         let (number, age) = (wrapped(self.number), code_of(now.saturating_sub(since)));
         self.shown = Some(Question { number, is_prompt, age, trains });
         (self.is_open, self.must_repeat) = (true, false);
+        true
     }
 }
 
