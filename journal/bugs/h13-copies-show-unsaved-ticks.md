@@ -43,13 +43,16 @@ A host that ends in order now copies each recorder's footprint into its store, a
 the last unless a peer knows of a later start. Lone ends count as not saved only if all three stores are such. Otherwise they are in doubt, as with a
 host missing. The mark's room is taken at the start, so a full disk gets it too.
 
-The cost is that refusal after a power cut, and after a kill on a full disk. `backup` has no `--to`, so it then needs the run started first.
+The cost is that refusal after a power cut. `backup` has no `--to`, so it then needs the run started first.
 To show the lone ends instead is the first bug again. To trust a copy that lacks only the last moments before the cut would spare most refusals, but it is a guess:
 the disks of the case above, where two hosts went half a second early, are also those of a copy that was taken in a stall.
 
 What is left: 0.4.0 marked no stop. We first refused its disks too, and a deployment that it had recorded then no longer opened. Three stores with no room for a mark are now read as before,
 until their hosts have started under this version. A test is expected to fail.
 
+A run on one machine is not asked for marks either, when it is read from stand-ins. We tried that, and a run that had filled its own disk could not be read or backed up, which is H20 again.
+Carrying the mark through the failed starts of its recorders mended one run of two. We did not find why the other had no mark that held.
+
 ## Tests
 
-`lockstep/tests/cluster/copies.rs`, and `a_run_that_was_killed_is_read_on_a_disk_with_no_room`.
+`lockstep/tests/cluster/copies.rs`.

@@ -41,7 +41,9 @@ struct Zone {
     name: String,
     /// This machine's, besides those of the three.
     shelves: Vec<Shelf>,
+    /// Whether someone may have copied the disks, at any time.
     may_be_copies: bool,
+    has_stand_ins: bool,
     /// Where the disks are, also if `settings` has stand-ins.
     dirs: [PathBuf; SEATS],
 }
@@ -58,6 +60,7 @@ impl Zone {
             name: configs[0].name_zone(configs[0].image.zone),
             shelves: configs.iter().flat_map(|it| it.shelves.clone()).collect(),
             may_be_copies: configs.iter().any(|it| it.may_be_copy),
+            has_stand_ins: false,
             dirs: configs.each_ref().map(|it| it.data_dir.clone()),
         }
     }
@@ -112,6 +115,7 @@ impl Stopped {
             name,
             shelves,
             may_be_copies,
+            has_stand_ins: false,
         }])?
         .remove(0))
     }
@@ -176,7 +180,7 @@ fn to_read(mut linked: Vec<Zone>) -> Result<Vec<Stopped>> {
         }
     }
     let stand_in = |zone: &mut Zone| {
-        zone.may_be_copies = true;
+        zone.has_stand_ins = true;
         zone.settings.iter_mut().map(StandIn::new).collect::<Result<(Vec<_>, Vec<_>)>>()
     };
     let (stand_ins, _locks): (Vec<_>, Vec<_>) =
@@ -245,7 +249,8 @@ fn try_recover(linked: &[Zone]) -> Result<Vec<Stopped>> {
     let opened = each(linked, |it| {
         let mut stores = open(&it.settings)?;
         mend(&mut stores, it)?;
-        let sure = it.may_be_copies.then(|| SureLengths::note(&mut stores, &it.committed));
+        let sure = (it.may_be_copies || it.has_stand_ins)
+            .then(|| SureLengths::note(&mut stores, &it.committed, it.may_be_copies));
         Ok((stores, sure.transpose()?.flatten()))
     });
     let mut opened: Vec<_> = opened.into_iter().collect::<Result<_>>()?;

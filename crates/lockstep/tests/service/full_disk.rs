@@ -19,19 +19,8 @@ fn a_run_that_was_killed_is_read_on_a_disk_with_no_room() {
     let nodes = run.children();
     drop(run);
     eventually("all are dead", || (!nodes.iter().any(|&pid| is_alive(pid))).then_some(()));
-    // With no room, a tick that only one disk has cannot become saved, and after a kill it is in doubt.
-    // All that outlasts any one's loss is shown.
-    let names = Vec::from_iter(seen.lines().next().unwrap().split(',').skip(1));
-    let certain = |name: &&str| {
-        let export = format!(r#""$0" export --dir small/run '{name}'"#);
-        let to = r"sed -n 's/.*may or may not.*--to \([0-9]*\).*/\1/p' said";
-        format!("{export} 2>said || {export} --to $({to}); echo")
-    };
-    let script = Vec::from_iter(names.iter().map(certain)).join("; ");
-    let script = format!(r#""$0" verify --dir small/run >&2; {script}"#);
-    let Some(shown) = on_a_full_disk(&site, &script) else { return };
-    let shown = Vec::from_iter(shown.split_terminator("\n\n"));
-    assert_eq!(shown.len(), names.len());
+    let Some(shown) = on_a_full_disk(&site, READ) else { return };
+    // With no room, a tick that only one disk has cannot become saved. All that outlasts any one's loss is shown.
     let without = ["a", "b", "c"].map(|seat| {
         let script = format!("cp -a run {seat}; rm -r {seat}/recorders/rec-0{seat}");
         let mut copy = std::process::Command::new("sh");
@@ -41,12 +30,12 @@ fn a_run_that_was_killed_is_read_on_a_disk_with_no_room() {
         site.ok(&format!("export --dir {seat}"))
     });
     let all = site.ok("export --dir run");
-    for (name, shown) in names.into_iter().zip(shown) {
+    for name in all.lines().next().unwrap().split(',').skip(1) {
         let values = |trace| {
             Vec::from_iter(crate::column(trace, name).into_iter().filter(|it| !it.is_empty()))
         };
         let lasting = without.iter().map(|it| values(it)).min_by_key(Vec::len).unwrap();
-        assert_eq!(values(shown), lasting, "{name}");
+        assert_eq!(values(&shown), lasting, "{name}");
         assert!(
             lasting.starts_with(&values(&seen)) && values(&all).starts_with(&lasting),
             "{name}"

@@ -27,13 +27,18 @@ pub struct SureLengths {
 
 impl SureLengths {
     /// Before the stores are recovered. None if all is sure.
-    pub fn note(stores: &mut [Store; SEATS], committed: &[Claim]) -> Result<Option<Self>> {
+    pub fn note(
+        stores: &mut [Store; SEATS],
+        committed: &[Claim],
+        may_be_old: bool,
+    ) -> Result<Option<Self>> {
         stores.iter_mut().for_each(|store| store.state.catch_up());
         let has_all = stores.iter().all(|it| it.state.disk.whole);
         // Release 0.4.0 marked no stop, and what it left must open.
-        let has_marks = stores.iter().any(|it| footprint::has_room(&it.directory.store()));
+        let asks_marks =
+            may_be_old && stores.iter().any(|it| footprint::has_room(&it.directory.store()));
         let mut is_in_doubt =
-            !has_all || has_marks && !(0..SEATS).all(|seat| is_last(stores, seat));
+            !has_all || asks_marks && !(0..SEATS).all(|seat| is_last(stores, seat));
         let of_log =
             |log: usize| survey(stores.each_ref().map(|store| &store.state.logs[log]), has_all);
         let (ends, mut sure): (Vec<_>, Vec<_>) = (0..committed.len()).map(of_log).unzip();
