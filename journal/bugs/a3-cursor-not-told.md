@@ -17,6 +17,8 @@ So the recorders keep what the client cannot. Each volume's index has, for each 
 subtraction, and outlasts `prune` and `--keep`. With the plan's identity it is the stream's *pedigree*. A watch gets it with its first values, and adds each value that it delivers.
 Once any covered tick is gone, a resumed watch compares pedigrees, also if no tick that it saw is left.
 
+An equal plan also vouches for all earlier plans' ticks. At first those were still named `uncompared`, as model-run outside testing showed.
+
 Our first fix compared the client's time of seeing a tick with the recorders' time of saving it. Clocks that were skewed or put back hid another history, or refused a sound cursor. It is deleted.
 
 | Also looked at | Why not |

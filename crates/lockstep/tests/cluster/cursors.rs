@@ -105,6 +105,22 @@ fn so_is_one_that_watched_a_live_run_from_its_latest_tick_and_through_a_change()
     assert_eq!(resume("cursor").expect(1, "has another history"), "");
 }
 
+#[test]
+fn the_ticks_of_an_earlier_plan_need_no_sum() {
+    let site = sandbox();
+    let run = site.start("model.lus --placement placement.csv");
+    site.await_saved(60);
+    let tick: u64 =
+        site.ok("change --dir run model.lus --controllers 1 --yes").trim().parse().unwrap();
+    site.await_saved(tick + 10);
+    site.ok(&format!("watch --dir run c --cursor cursor --to {}", tick + 5));
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    site.ok("prune --dir run --before 1");
+    let rest = site.ok("watch --dir run c --cursor cursor");
+    assert!(rest.starts_with(&format!("c {} ", tick + 5)), "{rest}");
+}
+
 /// As if the recorders had had no sums for its ticks, as in the volumes of release 0.4.0.
 fn without_pedigree(text: &str) -> String {
     let (front, last) = text.rsplit_once('-').unwrap();

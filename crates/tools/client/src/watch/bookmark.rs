@@ -96,10 +96,11 @@ impl Bookmark {
     }
 
     /// Compares it with one that was made `again` of the ticks from `kept` on, and with the `chains` of
-    /// those ticks in each type. Gives the first tick that it could compare.
+    /// those ticks in each type. Those before `plan_from` are of earlier plans than the last. Gives the first
+    /// tick that it could compare.
     pub(super) fn compare(
         &self,
-        kept: u64,
+        (kept, plan_from): (u64, u64),
         again: &Self,
         chains: &[u64],
     ) -> Result<u64, Difference> {
@@ -125,7 +126,8 @@ impl Bookmark {
         if ours.contradicts(theirs, self.next) {
             return Err(Difference::By(self.next - 1));
         }
-        Ok(if ours == theirs { from.min(ours.sum.since) } else { from })
+        let named = if plan_from < ours.sum.since { ours.sum.since } else { kept };
+        Ok(if ours == theirs { from.min(named) } else { from })
     }
 
     pub(super) fn pedigree(&self) -> Option<Pedigree> {

@@ -19,6 +19,8 @@ struct Reread {
     /// The first of its ticks that is still there.
     kept: u64,
     again: Bookmark,
+    /// The first tick that it has read of the latest plan.
+    plan_from: u64,
     /// For a bookmark that may be in any of these types.
     chains: Vec<(Kind, u64)>,
 }
@@ -29,7 +31,10 @@ impl Rereading {
         let (kept, kinds) = (seen.first(), if seen.is_chain() { kinds() } else { Vec::new() });
         let chains = kinds.into_iter().map(|kind| (kind, 0)).collect();
         if kept < seen.next() {
-            self.open.insert(stream, Reread { seen, kept, again: Bookmark::before(kept), chains });
+            self.open.insert(
+                stream,
+                Reread { seen, kept, again: Bookmark::before(kept), plan_from: kept, chains },
+            );
         }
     }
 
@@ -73,13 +78,17 @@ impl Rereading {
             if let Some(seen) = self.gone.remove(stream).filter(|it| it.next() == *first) {
                 let mut again = Bookmark::before(*first);
                 again.turn_to(*first, *pedigree);
-                seen.compare(*first, &again, &[]).map_err(|it| (*stream, it))?;
+                seen.compare((*first, *first), &again, &[]).map_err(|it| (*stream, it))?;
             }
-            let Some(Reread { seen, kept, again, chains }) = self.open.get_mut(stream) else {
+            let Some(Reread { seen, kept, again, plan_from, chains }) = self.open.get_mut(stream)
+            else {
                 continue;
             };
             let known = values.len().min(seen.next().saturating_sub(*first) as usize);
             if known > 0 {
+                if pedigree.map(|it| it.plan) != again.pedigree().map(|it| it.plan) {
+                    *plan_from = *first;
+                }
                 again.turn_to(*first, *pedigree);
             }
             for (tick, bits) in (*first..).zip(values.drain(..known)) {
@@ -93,7 +102,9 @@ impl Rereading {
             }
             if *first >= seen.next() {
                 let chains = Vec::from_iter(chains.iter().map(|it| it.1));
-                let from = seen.compare(*kept, again, &chains).map_err(|it| (*stream, it))?;
+                let from = seen
+                    .compare((*kept, *plan_from), again, &chains)
+                    .map_err(|it| (*stream, it))?;
                 let (stream, tick) = (*stream, *kept);
                 uncompared.extend((tick < from).then_some(Event::Uncompared {
                     stream,
@@ -212,7 +223,7 @@ mod tests {
         // The next plan may begin just where its ticks end, and are gone.
         let mut next = Bookmark::before(400);
         next.turn_to(400, in_plan(3, 400));
-        assert_eq!(bookmark.compare(400, &next, &[]), Ok(400));
+        assert_eq!(bookmark.compare((400, 400), &next, &[]), Ok(400));
     }
 
     #[test]
