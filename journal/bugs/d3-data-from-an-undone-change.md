@@ -45,7 +45,7 @@ showed that it lost saved ticks: two true hosts believed one from an undone chan
 stores aside and counted as whole. It was taken back. That case is `hosts_that_believe_one_from_an_undone_change_keep_their_data_even_if_one_is_a_copy`.
 
 The ended plan's lineage could show that the two stores are from before the change, and close that hole. It cannot close this one. Let the third host die, let the two save more, and put them back. All three
-disks are then as after a power cut at the moment of that death. If the first case goes on, so does this, and makes saved ticks anew (`a_third_that_died_before_the_other_two_never_makes_their_ticks_anew`).
+disks are then as after a power cut at the moment of that death. If the first case goes on, so does this, and makes saved ticks anew (`a_third_that_died_before_the_other_two_never_makes_their_ticks_anew`). With the old fix put in again, both tests fail.
 Within one plan the log runs that risk, since it cannot tell an old disk from a true one. Here it knows that two disks have lost all that they had of the plan, which is no covered fault.
 
 After a `stop`, the three could tell each other that they have ended alike, and a third with such a note could be believed. That would be a new exchange, for only a part of an uncovered fault, and has not been tried.

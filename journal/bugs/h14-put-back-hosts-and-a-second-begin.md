@@ -24,19 +24,20 @@ its data and in a bundle around that. A new owner or mode looks the same. Renami
 
 The time of the last change of the record's own inode was tried first, on paper. A file cannot hold its own, and a second file leaves a moment at which a power cut looks like a restore.
 
-## One copy beside a dead host
+## Still open: one copy beside a dead host
 
-That rule stalled a zone when one host's data was moved, or got a new mode, while another host was dead. The copy may be from before a change that it and the dead host decided. But a recorder that is written off
-decides nothing. So the copy's recorder now starts if the third serves and has written the dead one off (`supervisor/partners.rs`). The log still asks for the same write-off on both disks. The host counts
-as a copy until its recorder serves, so it vouches for nobody meanwhile. With no write-off the zone [could not start](d9-second-recorder-cannot-restart.md) anyway.
+That rule stalls a zone when one host's data is moved, or gets a new mode, while another host is dead, until that is replaced. The copy may be from before a change that it and the dead host decided.
 
 | Idea | Why not |
 |---|---|
 | Store the directory's mode and owner, and excuse a new one | A restore that also sets the owner would pass for none. |
 | Take any one host's word while the other is silent | Two copies would each take the word of a third that slept through the change. |
-| Take the write-off from a disk whose recorder does not serve | That disk may be old too, with a write-off that has ended. |
+| Take it if its disk has written the dead one off | That disk may be old too, with a write-off that has ended. |
+| Take it if its recorder also serves | This was made, and taken back. Model-run outside testing had that host sleep through its own `replace`, which ends a write-off without it. One restored host had forgotten the replacement, joined the old machine, and made 454 saved ticks anew. |
 
-So the wait stays if the third recorder has been stopped as well. The last two rows are tests in `service/files/dead_host.rs`, beside the fix's.
+No other word of the third can do. To it and to the copy, that case is the same as a long stop of the moved host beside a dead one.
+
+`service/files/dead_host.rs` has a test of the stall, which is expected to fail, and one for each of the last three rows.
 
 ## What no node can tell
 

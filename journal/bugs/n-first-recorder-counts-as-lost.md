@@ -17,10 +17,12 @@ a host with recorders, before they answer. If the host's recorder had ever run o
 | Idea | Why not |
 |---|---|
 | Its own record says that it ran the old plan | So does a wiped host's, two seconds after it starts on its old bundle. |
+| Asking whether the data is still in doubt as a copy | A wiped peer, which knows of no change either, may have vouched for it by then. The mirror's test found that. |
 | `change` refuses to seat a recorder on a host that is down | With three hosts left, a dead one could then not be retired. |
 
 ## Cost
 
-None for other hosts. One that had a recorder under an earlier plan, and has been wiped at any time since, still counts as lost in this case.
+None for other hosts. One whose data was moved under the old plan, or that had a recorder under an earlier one and has been wiped since, still counts as lost in this case. If it gets recorders
+in several zones, all wait for the peers of each.
 
 Tests, in `service/files/copies.rs`: `a_host_that_misses_the_change_which_gives_it_a_recorder_is_no_lost_disk`, and its mirror, which follows it.

@@ -14,8 +14,11 @@ A disk that lacks the last start shows that it and the other files are of two hi
 The zone's other disks must bear the files out.
 
 - `run` sets disks aside only if each zone keeps two that have a store of its plan and are not from before its last start. Otherwise it exits 2, and names them.
-- A host does so once the hosts of its zone's other recorders have its plan, are no copies, and have no disk of an unknown plan. Until then its recorders wait, and `status` says why.
+- A host does so once two other disks of that zone are of no unknown plan. They count if they are its own, or on a host that has its plan and is no copy. Until then that recorder waits, and `status` says why.
 - Such a disk now stays in place for a while, so a host no longer takes a succession from it.
+
+The first version judged whole hosts, and counted only neighbours. Model-run outside testing showed that one such disk then stalled a host with two seats of its zone, and that two hosts with one each in
+different zones waited for each other. The last two tests of `undone.rs` are those cases.
 
 ## Cost
 

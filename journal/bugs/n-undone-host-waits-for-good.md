@@ -15,4 +15,4 @@ The test, `a_host_that_an_undone_change_had_retired_outlives_one_from_that_chang
 ## Another test that failed under load
 
 `so_is_one_that_comes_back_with_inputs_which_were_never_committed`, in `cluster/histories.rs`, gave each step a second. Its sensor has room for only a few ticks. If the `set` or the sensor's restart took longer,
-those ticks were filled with old readings, and the train was never latched. With four copies on one core of a busy machine, it failed in 8 of the first 12 runs. It now waits for those events too.
+those ticks were filled with old readings, and the train was never latched. With four copies on one core of a busy machine, it failed in 8 of the first 12 runs. It now waits for those events too, and passed 32 of 32 there.

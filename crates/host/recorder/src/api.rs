@@ -27,8 +27,6 @@ pub const CLOCK: &str = "/v1/clock";
 pub const REST: &str = "/v1/rest";
 /// `POST` a [`Seal`]: stores such a volume, and answers with its name, in JSON.
 pub const SEAL: &str = "/v1/seal";
-/// `GET`, only [`FOR_HOSTS`]: answers with the seat that it has written off, or null, or 503 while it starts.
-pub const WRITTEN_OFF: &str = "/v1/written-off";
 /// Before [`PACKED_STATUS`], [`READ`] or [`SEAL`], for the host of another recorder. Both a read and
 /// its answer are then [`net::Packed`].
 pub const FOR_HOSTS: &str = "/peer";

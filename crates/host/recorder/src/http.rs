@@ -43,7 +43,6 @@ pub fn routes(reader: Arc<Reader>, hosts: BTreeSet<u32>) -> Router {
     // A checkpoint is as large as the model's state.
     let for_hosts = shared.clone().layer(DefaultBodyLimit::disable());
     let for_hosts = for_hosts.route(api::READ, post(read_for_host));
-    let for_hosts = for_hosts.route(api::WRITTEN_OFF, get(written_off));
     let only_hosts = move |Extension(Sender(host)), request: Request, next: Next| {
         let is_known = hosts.contains(&host);
         async move { if is_known { Ok(next.run(request).await) } else { Err(StatusCode::FORBIDDEN) } }
@@ -94,10 +93,6 @@ async fn status(State(shared): State<Shared>) -> Result<Json<api::Status>> {
 
 async fn packed_status(State(shared): State<Shared>) -> Result<net::Packed<api::Status>> {
     shared.reader.status().map(net::Packed)
-}
-
-async fn written_off(State(shared): State<Shared>) -> Result<Json<Option<u8>>> {
-    shared.reader.written_off().map(Json)
 }
 
 async fn clock(State(shared): State<Shared>) -> Json<i64> {

@@ -51,16 +51,17 @@ impl Accord {
         })
     }
 
-    /// Whether both peers of each of a host's `seats`, and somebody at least, know of this succession and
-    /// of no later one, have data that are no copies, and are `fit`.
-    pub fn vouches(
+    /// The neighbours that know of this succession and of no later one, and whose data are no copies.
+    pub fn vouching(
         &self,
         succession: &Option<Succession>,
-        seats: &Seats,
-        fit: impl Fn(&Standpoint) -> bool,
-    ) -> bool {
-        let vouches = |it: &Standpoint| !it.is_put_back && it.succession == *succession && fit(it);
-        let all = Vec::from_iter(self.agreeing().filter(|it| vouches(it.1)).map(|it| it.0));
+    ) -> impl Iterator<Item = (u32, &Standpoint)> {
+        self.agreeing().filter(move |(_, it)| !it.is_put_back && it.succession == *succession)
+    }
+
+    /// Whether those include both peers of each of a host's `seats`, and somebody at least.
+    pub fn vouches(&self, succession: &Option<Succession>, seats: &Seats) -> bool {
+        let all = Vec::from_iter(self.vouching(succession).map(|it| it.0));
         let has_two = |hosts: &[u32; 3]| hosts.iter().filter(|it| all.contains(it)).count() > 1;
         !all.is_empty() && seats.values().all(has_two)
     }

@@ -11,7 +11,6 @@ mod former;
 mod instruments;
 pub mod memory;
 pub mod neighbours;
-mod partners;
 mod processes;
 pub mod quarters;
 mod relief;
@@ -150,8 +149,8 @@ impl Host {
         Ok(())
     }
 
-    /// Lets the nodes of the chosen roles start, unless they already may.
-    pub fn release(&self, chosen: impl Fn(Role) -> bool) {
+    /// Lets the chosen nodes start, unless they already may.
+    pub fn release(&self, chosen: impl Fn(&api::NodeStatus) -> bool) {
         self.processes().release(chosen);
         self.due.notify_one();
     }

@@ -10,7 +10,6 @@
 //! [`deploy::starts`]. That one gives up its plan once two hosts of a zone have said so.
 
 use super::accord::{Accord, Answer, Seats};
-use super::partners::Partners;
 use super::{Footing, Host};
 use anyhow::ensure;
 use axum::{Extension, Json, Router, http::StatusCode, routing::post};
@@ -19,7 +18,7 @@ use deploy::change::Succession;
 use deploy::{Disk, DiskStanding, HostBundle, Role};
 use net::Sender;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::{Notify, mpsc};
@@ -91,7 +90,7 @@ impl NeighbourHosts {
             plans: host.bundle.plans(),
             zones: host.bundle.seats().into_keys().collect(),
             is_put_back: disk.is_put_back(),
-            has_foreign_disk: disk.has_foreign_disk(),
+            foreign_seats: disk.foreign_seats(&host.bundle),
             starts: disk.starts().clone(),
             met: disk.met(neighbour),
         }
@@ -171,21 +170,28 @@ impl NeighbourHosts {
         }
     }
 
-    /// Sets aside the disks from a change that was undone, once the zone's other disks bear that out. Until
-    /// then, says why a recorder waits for that.
-    fn sift(&self, host: &Host, accord: &Accord, seats: &Seats) -> Option<String> {
+    /// Sets aside each disk from a change that was undone, once its zone's other disks bear that out. Returns
+    /// those for which a recorder still waits.
+    fn sift(&self, host: &Host, accord: &Accord, seats: &Seats) -> Vec<PathBuf> {
         let (bundle, mut disk) = (&host.bundle, self.disk());
-        if !disk.abandoned().is_empty()
-            && accord.vouches(&bundle.opening.succession, seats, |it| !it.has_foreign_disk)
-        {
-            tell_of(&disk.set_aside(bundle));
-        }
-        let members = &bundle.share.members;
-        let is_in_use = |it: &&PathBuf| members.iter().any(|own| it.ends_with(&own.node.name));
-        Some(format!(
-            "this host's other files have not had the change that {} is from, so its recorders wait to hear that their zone's two other disks have not had it either",
-            disk.abandoned().iter().find(is_in_use)?.display()
-        ))
+        let (succession, own) = (&bundle.opening.succession, disk.foreign_seats(bundle));
+        let has_two = |zone: &u32| {
+            let others = accord.vouching(succession).map(|it| (it.0, &it.1.foreign_seats));
+            let sound = others.chain([(bundle.number(), &own)]).map(|(host, foreign)| {
+                let all = seats[zone].iter().filter(|&&it| it == host).count();
+                all.saturating_sub(foreign.iter().filter(|&it| it == zone).count())
+            });
+            sound.sum::<usize>() > 1
+        };
+        let is_borne_out = |disk: &Path| match bundle.zone_on(disk) {
+            Some(zone) => has_two(&zone),
+            None if seats.is_empty() => {
+                accord.vouching(succession).any(|it| it.1.foreign_seats.is_empty())
+            }
+            None => seats.keys().all(has_two),
+        };
+        tell_of(&disk.set_aside(bundle, is_borne_out));
+        disk.abandoned().iter().filter(|it| bundle.zone_on(it).is_some()).cloned().collect()
     }
 
     /// Releases the host's nodes when they may start, and ends only with an error. After a change, it is
@@ -213,12 +219,11 @@ impl NeighbourHosts {
         let mut rounds = time::interval_at(time::Instant::now() + ROUND, ROUND);
         rounds.set_missed_tick_behavior(time::MissedTickBehavior::Delay);
 
-        host.release(|role| role != Role::Recorder);
+        host.release(|node| node.role != Role::Recorder);
         let mut reminders = time::interval_at(time::Instant::now() + REMINDER, REMINDER);
         let mut has_had_another_disk = false;
         let (mut denied, seats, mut accord) = (false, bundle.seats(), Accord::default());
-        let (mut was_dismissed, mut partners) = (false, Partners::Lacking);
-        let mut next_partners = Box::pin(partners.advance(host, &client));
+        let mut was_dismissed = false;
         loop {
             let first = unheard.is_empty() && self.disk().is_invited();
             if self.disk().standing() == DiskStanding::Unknown && (denied || first) {
@@ -229,10 +234,9 @@ impl NeighbourHosts {
                 hear_from(host, other);
             }
             // Two of a zone's recorders decide each change, so one of any two knows of it.
-            let is_vouched_for = accord.vouches(&bundle.opening.succession, &seats, |_| true);
+            let is_vouched_for = accord.vouches(&bundle.opening.succession, &seats);
             let is_current = host.succession() == bundle.opening.succession;
-            let has_asked_enough =
-                unheard.is_empty() || is_vouched_for || partners == Partners::Joined;
+            let has_asked_enough = unheard.is_empty() || is_vouched_for;
             if is_current && (has_asked_enough || is_announced == Some(true)) {
                 self.disk().confirm();
             }
@@ -247,14 +251,15 @@ impl NeighbourHosts {
             if is_vouched_for {
                 self.disk().found_stores(bundle, !has_had_another_disk);
             }
-            let doubted = self.sift(host, &accord, &seats).or_else(|| {
-                let why = "this host has missed the change that gave it recorders, so they wait to hear from the two other hosts of their zone";
-                self.disk().awaits_stores().then(|| why.into())
-            });
-            let is_alone = is_put_back && partners == Partners::Lacking;
-            let waiting = is_alone || self.disk().standing() == DiskStanding::Unknown;
-            if !waiting && doubted.is_none() && awaited.is_empty() {
-                host.release(|_| true);
+            let (abandoned, awaits_stores) =
+                (self.sift(host, &accord, &seats), self.disk().awaits_stores());
+            let doubted = match abandoned.first() {
+                Some(disk) => Some(format!("this host's other files have not had the change that {} is from, so its recorder waits to hear that the zone's two other disks have not had it either", disk.display())),
+                None => awaits_stores.then(|| "this host has missed the change that gave it recorders, so they wait to hear from the two other hosts of their zone".into()),
+            };
+            let waiting = is_put_back || self.disk().standing() == DiskStanding::Unknown;
+            if !waiting && !awaits_stores && awaited.is_empty() {
+                host.release(|node| !abandoned.iter().any(|it| it.ends_with(&node.name)));
             }
             let why = (waiting && is_current && !seats.is_empty())
                 .then(|| why_waiting(host, &unheard, &accord, is_put_back))
@@ -287,10 +292,6 @@ impl NeighbourHosts {
                     };
                     accord.note(neighbour, answer);
                     replaced |= accord.dismissals() >= self.prompts.len().min(2);
-                }
-                next = &mut next_partners, if is_put_back && is_current && !seats.is_empty() => {
-                    partners = next;
-                    next_partners.set(partners.advance(host, &client));
                 }
                 () = self.invitation.notified() => self.prompt(host, &unheard),
                 _ = rounds.tick() => {

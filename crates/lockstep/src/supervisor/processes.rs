@@ -149,11 +149,9 @@ impl Processes {
         NodeStatus { pid: pid.map(|pid| pid.as_raw_pid() as u32), ..status.clone() }
     }
 
-    pub fn release(&mut self, chosen: impl Fn(Role) -> bool) {
-        let waiting = self
-            .all
-            .iter_mut()
-            .filter(|it| it.desired == DesiredState::Wait && chosen(it.status.role));
+    pub fn release(&mut self, chosen: impl Fn(&NodeStatus) -> bool) {
+        let waiting =
+            self.all.iter_mut().filter(|it| it.desired == DesiredState::Wait && chosen(&it.status));
         waiting.for_each(|process| process.desired = DesiredState::Start(Instant::now()));
     }
 

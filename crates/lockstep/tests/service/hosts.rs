@@ -56,12 +56,18 @@ impl Deployment {
 
     /// On the hosts of `hosts.toml`, which are named from h1 on. There is room for one more.
     pub fn begin(site: Sandbox, count: usize, model: &str) -> Self {
+        let this = Self::launch(site, count, model);
+        this.await_more(25);
+        this
+    }
+
+    /// The same for a model with any streams, for which it does not wait.
+    pub fn launch(site: Sandbox, count: usize, model: &str) -> Self {
         site.ok(&format!("bundle {model} --hosts hosts.toml --out bundles"));
         let mut this = Self { site, hosts: (0..=count).map(|_| None).collect() };
         this.copy("bundles/client", "client");
         (1..=count).for_each(|host| this.install(host));
         this.ok("begin --bundles bundles");
-        this.await_more(25);
         this
     }
 

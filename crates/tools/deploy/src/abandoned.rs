@@ -43,6 +43,13 @@ pub(crate) fn is_foreign(bundle: &HostBundle, disk: &Path) -> bool {
     foreign_stamp(bundle, disk).is_some()
 }
 
+impl HostBundle {
+    /// The zone of its recorder that has this disk, if any has.
+    pub fn zone_on(&self, disk: &Path) -> Option<u32> {
+        self.share.members.iter().find(|it| self.disk_of(&it.node.name) == disk)?.node.zone
+    }
+}
+
 /// A host's disks of plans that it has never had.
 #[derive(Default)]
 pub(crate) struct Foreign {
@@ -70,10 +77,14 @@ impl Foreign {
         self.abandoned.is_empty() && self.others.is_empty()
     }
 
-    /// Returns where the abandoned ones are now. One that cannot be moved is left to be refused.
-    pub fn set_aside(&mut self) -> Vec<PathBuf> {
+    pub fn all(&self) -> impl Iterator<Item = &PathBuf> {
+        self.abandoned.iter().chain(&self.others)
+    }
+
+    /// Returns where the chosen abandoned ones are now. One that cannot be moved is left to be refused.
+    pub fn set_aside(&mut self, chosen: impl Fn(&Path) -> bool) -> Vec<PathBuf> {
         let set_aside = |disk: PathBuf| empty(&disk).map_err(|_| self.others.push(disk)).ok();
-        self.abandoned.drain(..).filter_map(set_aside).collect()
+        self.abandoned.extract_if(.., |it| chosen(it)).filter_map(set_aside).collect()
     }
 }
 
@@ -105,7 +116,7 @@ pub fn sift_run(bundle: &HostBundle) -> Result<Vec<PathBuf>, Error> {
             disks.join(", ")
         )));
     }
-    let set_aside = foreign.set_aside();
+    let set_aside = foreign.set_aside(|_| true);
     record.starts.add();
     if foreign.is_empty()
         && net::files::write_private(&path, &stored::checked_json(&record)).is_ok()

@@ -65,7 +65,7 @@ struct Record {
     /// By neighbour, its starts when it last had this host's plan.
     #[serde(default)]
     met: BTreeMap<u32, Starts>,
-    /// Whether it has run a plan with no recorder here, and no recorder has had a store since.
+    /// Whether it has begun a plan with no recorder here, and since then has neither had a store nor been copied.
     #[serde(default)]
     is_unused: bool,
 }
@@ -137,6 +137,7 @@ impl Disk {
                 is_unused: false,
             }
         };
+        let is_new_plan = record.latest != Some(run);
         let has_gone_back =
             record.latest.replace(run).is_some_and(|it| it != run && !earlier.contains(&it));
         let mut around =
@@ -161,21 +162,29 @@ impl Disk {
             return Err(replaced(bundle));
         }
         let has_recorders = bundle.share.has_recorders();
-        if record.is_unused && has_recorders {
-            // A copy may be from before its recorders ran.
-            record.is_unused = bundle.opening.was_absent
-                && !record.is_put_back
-                && !bundle.recorders().any(|(_, it)| it.has_store());
-        }
-        // A full disk must not keep the controllers down, and the next start works these two out again.
+        // A copy may be from before its recorders ran, whoever vouches for it later.
+        record.is_unused = !record.is_put_back
+            && match has_recorders {
+                true => {
+                    record.is_unused
+                        && bundle.opening.was_absent
+                        && !bundle.recorders().any(|(_, it)| it.has_store())
+                }
+                false => record.is_unused || is_new_plan,
+            };
+        // A full disk must not keep the controllers down, and the next start works these out again.
         let is_known = found.as_ref().is_some_and(|it| {
-            Record { latest: record.latest, is_put_back: record.is_put_back, ..it.clone() }
-                == record
+            let is_unused = if has_recorders { it.is_unused } else { record.is_unused };
+            Record {
+                latest: record.latest,
+                is_put_back: record.is_put_back,
+                is_unused,
+                ..it.clone()
+            } == record
         });
         let foreign = Foreign::find(bundle, record.run, record.stamped);
         let mut started = record.clone();
         started.starts.add();
-        started.is_unused |= !has_recorders;
         started.succession = bundle.opening.succession.clone().or(started.succession);
         started.stamped = if foreign.is_empty() { started.starts.last() } else { record.stamped };
         match started.write(&path) {
@@ -252,9 +261,9 @@ impl Disk {
             && self.update(|record| record.starts.take_back(met)).is_ok()
     }
 
-    /// Whether a recorder's disk is of a plan that this host has never had.
-    pub fn has_foreign_disk(&self) -> bool {
-        !self.foreign.is_empty()
+    /// The zone of each recorder whose disk is of a plan that this host has never had.
+    pub fn foreign_seats(&self, bundle: &HostBundle) -> Vec<u32> {
+        self.foreign.all().filter_map(|disk| bundle.zone_on(disk)).collect()
     }
 
     /// Those of such disks that are from a change that was undone, unless the host's other files are.
@@ -262,10 +271,15 @@ impl Disk {
         &self.foreign.abandoned
     }
 
-    /// For when other hosts have borne this one out. Returns where those disks are now.
-    pub fn set_aside(&mut self, bundle: &HostBundle) -> Vec<PathBuf> {
-        let places = self.foreign.set_aside();
-        if self.foreign.is_empty() && self.update(|it| it.stamped = it.starts.last()).is_ok() {
+    /// Moves the chosen ones of those, and returns where they are now.
+    pub fn set_aside(
+        &mut self,
+        bundle: &HostBundle,
+        chosen: impl Fn(&Path) -> bool,
+    ) -> Vec<PathBuf> {
+        let places = self.foreign.set_aside(chosen);
+        let were_last = !places.is_empty() && self.foreign.is_empty();
+        if were_last && self.update(|it| it.stamped = it.starts.last()).is_ok() {
             abandoned::stamp(bundle, self.record.run, &self.record.starts);
         }
         places

@@ -117,11 +117,6 @@ impl Reader {
         self.clock.hear(request.from(), request.sent(), node::clock::since_boot());
     }
 
-    /// The seat that the recorder has written off, if it serves.
-    pub fn written_off(&self) -> Result<Option<u8>> {
-        Ok(self.serving()?.state.disk.written_off)
-    }
-
     /// Does background work. No thread keeps the low priority, since a busy machine would be slow to end it,
     /// and the next process waits for this one's lock.
     pub(super) fn at_leisure<T: Send>(&self, work: impl FnOnce() -> T + Send) -> Result<T> {

@@ -81,7 +81,15 @@ fn but_it_is_once_it_has_served_and_been_wiped_or_put_back() {
         if !is_wiped {
             copy(&it, "old", "data-h4");
         }
-        [1, 2, 4].into_iter().for_each(|host| it.start(host));
+        // The wiped h2 knows of no change, and so vouches for the copy.
+        [2, 4].into_iter().for_each(|host| it.start(host));
+        eventually("it has no doubt", || {
+            let record = fs::read_to_string(it.path("data-h4/disk.json")).ok()?;
+            let is_new = fs::read_to_string(it.path("old/disk.json")).unwrap() != record;
+            (is_new && record.contains("\"is_put_back\": false")).then_some(())
+        });
+        cut_power(&mut it, [4]);
+        [1, 4].into_iter().for_each(|host| it.start(host));
         let status = eventually("it refuses or saves", || {
             let status = it.status_of("client")?;
             let is_refused = status.to_string().contains("3 disks are lost");

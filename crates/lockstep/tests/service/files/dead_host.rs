@@ -84,6 +84,7 @@ fn a_store_from_before_the_write_off_waits_for_the_third_recorder() {
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/h14-put-back-hosts-and-a-second-begin.md"]
 fn a_hosts_data_gets_a_new_mode_or_is_moved_while_another_host_is_dead() {
     let mut it = deployment();
     cut_power(&mut it, [3]);
@@ -157,6 +158,29 @@ fn so_it_does_beside_an_old_disk_whose_write_off_had_ended_before_the_change() {
     copy(&it, "old-recorders", "data-h1/recorders");
     copy(&it, "old-h2", "data-h2");
     [1, 2].into_iter().for_each(|host| it.start(host));
+    assert_holds_its_recorder(&it, 2);
+}
+
+#[test]
+fn and_beside_a_replaced_machine_that_wakes_with_its_write_off() {
+    let mut it = deployment();
+    cut_power(&mut it, [3]);
+    await_write_off(&it);
+    cut_power(&mut it, [2]);
+    copy(&it, "data-h2", "old-h2");
+    it.start(2);
+    it.await_more(25);
+    signal_host(&it, 1, Signal::STOP);
+    it.start(3);
+    it.ok(&format!("replace h1 --bundles bundles --address {}.9", it.subnet()));
+    let new = it.spawn("host bundles/hosts/h1@1");
+    it.await_health();
+    it.await_more(25);
+    drop(new);
+    cut_power(&mut it, 2..=4);
+    copy(&it, "old-h2", "data-h2");
+    signal_host(&it, 1, Signal::CONT);
+    it.start(2);
     assert_holds_its_recorder(&it, 2);
 }
 

@@ -2,7 +2,7 @@
 
 use super::{PLAN, await_word, change, copy, cut_power, deployment};
 use crate::hosts::Deployment;
-use crate::support::eventually;
+use crate::support::{Sandbox, eventually};
 use std::fs;
 
 /// Keeps the data of the four hosts and the operator's files under this name. The hosts must be down.
@@ -378,4 +378,78 @@ fn a_host_that_an_undone_change_had_added_stops_nobody() {
         (!crate::support::is_alive(it.hosts[4].as_ref().unwrap().pid())).then_some(())
     });
     assert_goes_on(&it, &saved, 0);
+}
+
+/// Undoes a change on these hosts, puts one disk of each of the first `zones` back from after it, each on
+/// another host that has several, and sees them repaired.
+fn assert_repairs_disks(site: Sandbox, count: usize, plan: &str, zones: u32) {
+    let mut it = Deployment::launch(site, count, plan);
+    let mut dirs = Vec::from_iter((1..=count).map(|host| format!("data-h{host}")));
+    dirs.push("client".into());
+    let await_saved = |it: &Deployment| {
+        let is_well = |status: &serde_json::Value| {
+            let serves = |it: &serde_json::Value| {
+                it["role"] != "recorder" || it.get("starting").is_none() && it.get("disk").is_some()
+            };
+            status["state"] == "healthy" && status["nodes"].as_array().unwrap().iter().all(serves)
+        };
+        eventually("all is well", || it.status_of("client").filter(is_well));
+        Sandbox::await_more(it, "client", 5);
+    };
+    let start = |it: &mut Deployment| {
+        (1..=count).for_each(|host| it.start(host));
+        await_saved(it);
+    };
+    await_saved(&it);
+    cut_power(&mut it, 1..=count);
+    dirs.iter().for_each(|dir| copy(&it, dir, &format!("before-{dir}")));
+    start(&mut it);
+    it.ok(&format!("change --bundles bundles {plan} --hosts hosts.toml --yes"));
+    await_saved(&it);
+    cut_power(&mut it, 1..=count);
+    for dir in &dirs {
+        copy(&it, dir, &format!("after-{dir}"));
+        put_back(&it, "before", &[dir]);
+    }
+    start(&mut it);
+    cut_power(&mut it, 1..=count);
+    let all = deploy::Cluster::read(&it.path("client")).unwrap().manifest.zones;
+    let seats = |host| all.as_flattened().iter().filter(|it| it.endpoint.host == host).count();
+    let (mut taken, mut disks) = (Vec::new(), Vec::new());
+    for zone in &all[..zones as usize] {
+        let is_free = |host| seats(host) > 1 && !taken.contains(&host);
+        let seat = zone.iter().find(|it| is_free(it.endpoint.host)).unwrap();
+        taken.push(seat.endpoint.host);
+        disks.push(format!("data-h{}/recorders/{}", seat.endpoint.host + 1, seat.name));
+    }
+    disks.iter().for_each(|disk| put_back(&it, "after", &[disk]));
+    start(&mut it);
+    assert!(disks.iter().all(|disk| it.path(disk).join("abandoned-1").exists()));
+}
+
+fn write_plain_hosts(site: &Sandbox, count: usize, head: &str, each: &str) {
+    let host = |n| format!("[[host]]\nname = 'h{n}'\naddress = '{}.{n}'\n{each}\n", site.subnet());
+    site.write("hosts.toml", &format!("{head}\n{}", String::from_iter((1..=count).map(host))));
+}
+
+#[test]
+fn a_disk_is_repaired_on_a_host_that_has_others_of_its_zone() {
+    for count in [1, 2] {
+        let site = super::site();
+        write_plain_hosts(&site, count, "", "");
+        assert_repairs_disks(site, count, PLAN, 1);
+    }
+}
+
+#[test]
+fn so_is_one_in_each_of_two_zones_that_share_their_hosts() {
+    let site = super::site();
+    site.ok("generate junctions --controllers 12 --out rail");
+    write_plain_hosts(&site, 4, "datagram_us = 1200", "cores = 1");
+    assert_repairs_disks(
+        site,
+        4,
+        "rail/model.lus --placement rail/placement.csv --random-inputs",
+        2,
+    );
 }
