@@ -54,7 +54,22 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
         Kind::Checker => checker::run(&file),
         Kind::Cleaner => Ok(memory::remove_when_orphaned(&file)?),
     };
-    be().with_context(|| file.file_stem().unwrap_or_default().display().to_string())
+    let outcome = be().inspect_err(|error| give_up_port(error, &file));
+    outcome.with_context(|| file.file_stem().unwrap_or_default().display().to_string())
+}
+
+/// A port beside the node's file was made for this plan, so one that does not fit is damaged, and every
+/// restart would fail on it. Once it is gone, the supervisor makes new ones.
+fn give_up_port(error: &anyhow::Error, file: &Path) {
+    let cause = match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(node::Error::Port(cause)), _) | (_, Some(recorder::Error::Port(cause))) => cause,
+        _ => return,
+    };
+    if let cells::Error::Foreign(port) = cause
+        && port.parent() == file.parent()
+    {
+        let _ = std::fs::remove_file(port);
+    }
 }
 
 /// A node's configuration, and where it begins. That is known only once the gate has a byte in it, which

@@ -133,6 +133,23 @@ fn streams_move_again_after_a_controllers_port_is_damaged() {
     site.ok("verify --dir run");
 }
 
+#[test]
+fn a_node_starts_again_although_its_ports_fingerprint_is_damaged() {
+    use std::os::unix::fs::FileExt;
+    for node in ["c1", "rec-0a"] {
+        let site = sandbox();
+        let (_run, traces) = start(&site);
+        site.await_more("run", 20);
+        let port = fs::File::options().write(true).open(traces.ports.join(format!("{node}.port")));
+        port.unwrap().write_all_at(&2u64.to_le_bytes(), 0).unwrap();
+        site.output(&format!("restart --dir run {node}"));
+        eventually("the ports are new", || (!traces.ports.exists()).then_some(()));
+        site.await_more("run", 100);
+        site.ok("stop --dir run");
+        site.ok("verify --dir run");
+    }
+}
+
 /// On a busy machine the change may be made before it is ended, and then nothing waits.
 #[test]
 fn new_ports_let_no_node_go_that_waits_for_the_next_plan() {
