@@ -86,5 +86,8 @@ value with a rule taken out. The model check has write-offs and starts beside on
 `a_zone_starts_after_a_power_cut_that_has_killed_a_host` is the open case, and `so_does_a_zone_that_has_no_witness` the sleeper's. Both are expected to fail. Each part of rule 22 has a script in
 `linked/recalls.rs` that loses a value without it, and a kind of storm has sleepers. The model check has one zone, and so no recall.
 
+The first three tests on real processes were seen to fail: with no write-off or no start beside one peer, with no footprint, and with any one peer taken as enough. So was the test of a paused recorder, without its rule.
+A recall was run once on six hosts with 250 controllers in two zones, where every stream had moved again 5 s after the second death. A full disk was run once, and was written off after 6.4 s.
+
 These changes moved the random draws of `a_host_that_dies_leaves_no_gap_over_200_ms_and_a_shorter_one_as_it_is_switched_back_to`, which then found 83 ms at one start in the ring, over its 70. That limit held by chance. Over 12 seeds,
 5 of 48 starts exceeded it before the changes and 3 of 48 after, and seconds with no start had gaps of up to 84 ms. One start in the ring may now have a gap as long as a calm minute's longest. All others keep the limit.

@@ -20,5 +20,6 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - A `set` over a slow link may never get in while another client sets the same input many times a second, since each later ticket voids its own. It then says `was not set`.
 - Once, `export` of a stopped deployment's copies found one usable disk of three. The zone had been healthy five seconds before, so its own disks were whole. The copies were made in 0.17 s and not kept.
   Six more runs of that seed did not show it.
-- A port whose fingerprint is damaged may keep its node down until its host starts again. A leader that is killed again and again may never be deposed. Both were only read.
+- By reading, a leader that is killed again and again may never be deposed. On real hosts it was deposed in each of four trials of 5 s, with a kill every 5, 30, 60 or 150 ms. They saved 183 to 248 ticks.
+- Under load, an era once took 17 to 26 s to open after hosts had started one by one. An opener's patience doubles up to 11 s, which may be the cause. A recorder that is away for over 256 eras is untried.
 - `switch` once handed over to a standby that was cut off from its neighbours, and streams stood for 3 s until the lead came back.
