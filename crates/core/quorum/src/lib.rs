@@ -41,7 +41,7 @@ pub use epoch::{Epoch, EraTag, Instance};
 pub use era::auditor::{Audit, Auditor, Findings, LogEnd};
 pub use era::ending::{Setback, settle_ending};
 pub use lineage::{Ending, Lineage};
-pub use memory::{DiskFault, MemoryStore};
+pub use memory::{DiskFault, MemoryStore, is_even_fork};
 pub use message::{Address, MAX_MESSAGE, Reply, Request};
 pub use note::{Lacks, Lamps, Note, Timing, Unheard};
 pub use recorder::{ABSENCE, Recorder, RecorderPhase, Tuning, longest_time_out};

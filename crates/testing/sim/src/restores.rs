@@ -61,14 +61,24 @@ impl Cluster {
         seats(zone).into_iter().filter_map(|node| self.recorder(node)?.recorder.era()).max()
     }
 
-    /// The zones that any recorder says are old, or have two histories.
+    /// The zones that any recorder says are old, or rightly says have two branches that may have been saved.
     pub fn old_zones(&mut self) -> BTreeSet<u32> {
         let recorders = Vec::from_iter((0..self.zones()).flat_map(seats));
         let old = |node| match self.phase(node) {
-            Some(RecorderPhase::Outdated { zones } | RecorderPhase::Undecided { zones }) => zones,
+            Some(RecorderPhase::Outdated { zones }) => zones,
+            Some(RecorderPhase::Undecided { mut zones }) => {
+                zones.retain(|&zone| self.has_even_fork(zone));
+                zones
+            }
             _ => Vec::new(),
         };
         recorders.into_iter().flat_map(old).collect()
+    }
+
+    fn has_even_fork(&mut self, zone: u32) -> bool {
+        let (logs, disks) =
+            (self.wiring.recorders[SEATS * zone as usize].logs.len(), self.back_up(zone));
+        (0..logs).any(|log| quorum::is_even_fork(&disks, log))
     }
 
     /// What the run would hold if it were stopped now and read, or None if that is refused. It fails

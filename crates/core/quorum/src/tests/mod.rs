@@ -4,7 +4,6 @@ mod decoding;
 mod disk;
 mod endings;
 mod eras_and_standbys;
-mod forks;
 mod linked;
 mod model;
 mod recorder;

@@ -323,8 +323,8 @@ pub fn a_disk_comes_back_with_the_other_branch() -> Outcome {
     start_beside_a_fork(&mut world, backup, false)
 }
 
-/// Neither branch was committed, and seat 0 restarts on a disk that its host remembers.
-pub fn a_recorder_continues_beside_an_even_fork() -> Outcome {
+/// Neither branch was committed, and seat 0 restarts on its own disk, which its host may remember.
+pub fn a_recorder_restarts_beside_an_even_fork(is_remembered: bool) -> Outcome {
     let mut world = World::at_rest()?;
     world.is_sound = true;
     let image = world.image();
@@ -332,7 +332,10 @@ pub fn a_recorder_continues_beside_an_even_fork() -> Outcome {
     world.roll_back_controller(0, &image);
     world.latch_on(&[2])?;
     world.controllers[0] = None;
-    world.continue_recorder(0, 0);
+    match is_remembered {
+        true => world.continue_recorder(0, 0),
+        false => world.boot_recorder(0, 0),
+    }
     world.run(20)?;
     world.heal()
 }

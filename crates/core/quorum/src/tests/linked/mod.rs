@@ -275,7 +275,14 @@ fn rule_16_a_disk_from_before_its_last_start_makes_no_majority() {
 
 #[test]
 fn rule_16_a_recorder_that_restarts_on_a_disk_that_it_knows_has_forgotten_no_branch() {
-    script_shows(Harm::Refused, Intact, a_recorder_continues_beside_an_even_fork);
+    script_shows(Harm::Refused, Intact, || a_recorder_restarts_beside_an_even_fork(true));
+}
+
+/// The three disks are just as if that one had been put back.
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-restart-copies-the-wrong-branch.md"]
+fn a_zone_goes_on_when_a_host_restarts_beside_an_even_fork() {
+    assert_eq!(a_recorder_restarts_beside_an_even_fork(false), Ok(()));
 }
 
 #[test]

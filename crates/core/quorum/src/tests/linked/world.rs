@@ -7,7 +7,7 @@
 //! Entry k of every log is the sensor's value at tick k, and no two latches give the same. The sensor
 //! passes on what is committed, and the others whatever they have heard, logged or not.
 
-use crate::tests::forks::is_even_fork;
+use crate::is_even_fork;
 use crate::tests::wires::{End, Wires};
 use crate::tests::zone::Message;
 use crate::{
@@ -388,20 +388,29 @@ impl World {
 
     /// Whether the run moves on, or names just zones in which either of two branches may have been saved.
     pub fn heal_unless_undecided(&mut self) -> Result<(), Harm> {
-        let outcome = self.heal();
-        let Some(RecorderPhase::Undecided { zones }) = self.zones[0].phase(0) else {
-            return outcome;
-        };
+        match self.heal() {
+            Err(Harm::Refused)
+                if self.zones[0].phase(0).is_some_and(|it| self.is_rightly_undecided(&it)) =>
+            {
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn is_rightly_undecided(&self, phase: &RecorderPhase) -> bool {
         let is_even = |&zone: &u32| {
             let Zone { disks, wires, .. } = &self.zones[zone as usize];
             (0..wires.writers.len()).any(|log| is_even_fork(disks, log))
         };
-        if outcome == Err(Harm::Refused) && zones.iter().all(is_even) { Ok(()) } else { outcome }
+        matches!(phase, RecorderPhase::Undecided { zones } if zones.iter().all(is_even))
     }
 
     pub fn refuses(&self) -> bool {
-        use RecorderPhase::{Outdated, Refused, Undecided};
-        let refuses = |it| matches!(it, Outdated { .. } | Refused { .. } | Undecided { .. });
+        let refuses = |it| {
+            matches!(it, RecorderPhase::Outdated { .. } | RecorderPhase::Refused { .. })
+                || self.is_rightly_undecided(&it)
+        };
         recorders().filter_map(|(zone, seat)| self.zones[zone].phase(seat)).any(refuses)
     }
 

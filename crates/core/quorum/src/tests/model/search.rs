@@ -7,7 +7,7 @@
 use super::moves::{Message, Move, Node, Rules, Said, claims_of};
 use super::restore::Evidence;
 use super::{Fault, Scenario, Witness};
-use crate::tests::forks::is_even_fork;
+use crate::is_even_fork;
 use crate::tests::rules::{Rule::*, is_any_removed, is_removed, removing};
 use crate::tests::wires::End;
 use crate::{Claim, MemoryStore, RecoverError, SEATS, Store, recover};
