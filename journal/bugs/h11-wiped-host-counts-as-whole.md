@@ -11,3 +11,5 @@ ways: it outlives a wipe of `recorders/` alone, and it stays `later` on a host t
 It costs such a host one opening of its old stores. One that was still catching up when it went down now needs both its peers in order to follow.
 
 Test: `a_wiped_host_that_had_missed_the_last_change_counts_as_a_lost_disk`.
+
+That test looked for the refusal in the summary of `status`, where only the recorders' own lines have it. It seldom gets that far, and then waited in vain. It now reads all of the status.

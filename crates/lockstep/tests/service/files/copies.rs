@@ -30,7 +30,7 @@ fn a_wiped_host_that_had_missed_the_last_change_counts_as_a_lost_disk() {
     });
     let status = eventually("it refuses or saves", || {
         let status = it.status_of("client")?;
-        let is_refused = status["summary"].as_str()?.contains("refusing to start");
+        let is_refused = status.to_string().contains("refusing to start");
         (is_refused || is_stuck(3) || it.saved("client").is_some()).then_some(status)
     });
     assert_eq!(it.saved("client"), None, "{status}");
