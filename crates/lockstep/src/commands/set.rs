@@ -13,7 +13,7 @@ pub struct Args {
     /// An input column, such as `track_17` or `axles[2]`.
     input: String,
     /// The value, as a trace holds it.
-    #[arg(allow_negative_numbers = true)]
+    #[arg(allow_hyphen_values = true)]
     value: String,
     /// How long to wait for the commit. A value that was queued is still latched after that.
     #[arg(long, value_name = "SECONDS", default_value_t = 30.0, value_parser = within(0.01, 86_400.0))]

@@ -30,6 +30,15 @@ impl Console {
         }
     }
 
+    fn open(&self, request: &str, headers: &str, body: &str) -> TcpStream {
+        let (host, length) = (&self.authority, body.len());
+        let mut stream = TcpStream::connect(host).unwrap();
+        stream.set_read_timeout(Some(crate::support::PATIENCE)).unwrap();
+        let head = format!("{request} HTTP/1.0\r\nhost: {host}\r\ncontent-length: {length}\r\n");
+        stream.write_all(format!("{head}{headers}\r\n{body}").as_bytes()).unwrap();
+        stream
+    }
+
     /// The status, and the body's lines. HTTP/1.0 has no chunks, and ends a body by closing.
     pub fn send(
         &self,
@@ -37,11 +46,7 @@ impl Console {
         headers: &str,
         body: &str,
     ) -> (u16, impl Iterator<Item = String> + use<>) {
-        let (host, length) = (&self.authority, body.len());
-        let mut stream = TcpStream::connect(host).unwrap();
-        stream.set_read_timeout(Some(crate::support::PATIENCE)).unwrap();
-        let head = format!("{request} HTTP/1.0\r\nhost: {host}\r\ncontent-length: {length}\r\n");
-        stream.write_all(format!("{head}{headers}\r\n{body}").as_bytes()).unwrap();
+        let stream = self.open(request, headers, body);
         let mut lines = BufReader::new(stream).lines().map(Result::unwrap);
         let status = lines.next().unwrap().split(' ').nth(1).unwrap().parse().unwrap();
         (status, lines.skip_while(|line| !line.is_empty()).skip(1))
@@ -193,6 +198,29 @@ fn a_crowd_of_followers_does_not_keep_out_a_set() {
     let follow = |_| console.send("GET /v1/values?streams=c", "", "");
     let _crowd = Vec::from_iter((0..70).map(follow));
     assert_eq!(console.post("/v1/inputs/step", "7").0, 200);
+}
+
+#[test]
+fn a_set_is_not_tried_again_once_its_client_has_hung_up() {
+    let (site, console, _run) = start();
+    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
+    let feeder = &cluster.manifest.feeders[cluster.manifest.inputs[0].feeder as usize].name;
+    site.order("run", deploy::api::Action::Hold, feeder);
+    let token = format!("authorization: Bearer {}\r\n", console.token);
+    let post = |_| console.open("POST /v1/inputs/step", &token, "3");
+    // One more than the console has places for. Its refusal shows that the others are being tried.
+    let waiting = Vec::from_iter((0..65).map(post));
+    waiting.iter().for_each(|it| it.set_nonblocking(true).unwrap());
+    eventually("one is refused", || waiting.iter().find_map(|it| it.peek(&mut [0]).ok()));
+    for mut stream in waiting {
+        stream.set_nonblocking(false).unwrap();
+        stream.shutdown(std::net::Shutdown::Write).unwrap();
+        std::io::copy(&mut stream, &mut std::io::sink()).unwrap();
+    }
+    site.order("run", deploy::api::Action::Restart, feeder);
+    eventually("it is set", || (console.post("/v1/inputs/step", "7").0 == 200).then_some(()));
+    site.await_more("run", 25);
+    assert!(!site.ok("export --dir run --inputs").contains(",3\n"));
 }
 
 #[test]

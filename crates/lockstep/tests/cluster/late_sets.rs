@@ -1,7 +1,17 @@
-//! A `set` that the network has held back.
+//! How a `set` is read, and one that the network has held back.
 
 use crate::support::{PATIENCE, Sandbox, eventually};
 use node::feeder::api::{LEAD_PATH, NOT_LEADING, SET_PATH, SetReply, SetRequest};
+
+#[test]
+fn a_negative_real_with_an_exponent_is_no_option() {
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(x: real) returns (y: bool); let y = x < 0.0; tel");
+    let _run = site.start("m.lus --controllers 1");
+    let tick: u64 = site.ok("set x -1e-7 --dir run").trim().parse().unwrap();
+    site.await_saved(tick + 1);
+    assert!(site.ok("export --dir run y").contains(&format!("\n{tick},true\n")));
+}
 
 #[test]
 fn a_request_that_arrives_after_a_later_one_was_confirmed_is_refused() {

@@ -27,6 +27,7 @@ pub struct Setter<'a> {
     /// Once the plan has been changed.
     later: Mutex<Option<Arc<(Cluster, net::Client)>>>,
     is_recorded: bool,
+    is_given_up: &'a (dyn Fn() -> bool + Sync),
 }
 
 impl<'a> Setter<'a> {
@@ -37,12 +38,18 @@ impl<'a> Setter<'a> {
             client: cluster.client()?,
             later: None.into(),
             is_recorded: false,
+            is_given_up: &|| false,
         })
     }
 
     /// For an operator: each value that it sets is listed by `events`.
     pub fn recorded(self) -> Self {
         Self { is_recorded: true, ..self }
+    }
+
+    /// For a caller that may go away. It may then set another value, which this one must not follow.
+    pub fn unless(self, is_given_up: &'a (dyn Fn() -> bool + Sync)) -> Self {
+        Self { is_given_up, ..self }
     }
 
     /// Returns the tick at which the value was latched, once that is committed. After
@@ -113,6 +120,10 @@ impl<'a> Setter<'a> {
                     self.runtime.block_on(Self::leader(client, [home, spare], input, left()))
                 }
             };
+            // Only now that it has its ticket: any value that is set after this look gets a later one.
+            if (self.is_given_up)() {
+                return Err(not_set("it was given up".into()));
+            }
             let cause = match leader {
                 None => "neither instance of its controller leads".into(),
                 Some((_, Err(net::Error::Refused { status: 400 | 401 | 403, message }))) => {

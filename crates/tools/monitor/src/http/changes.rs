@@ -57,9 +57,11 @@ pub async fn set(
     site.spawn(
         |it| &it.sets,
         move |cluster| {
-            let set =
-                |setter: client::Setter| setter.recorded().set(&input, value.trim(), SET_LIMIT);
-            let _ = sender.send(client::Setter::new(cluster).and_then(set));
+            let has_hung_up = || sender.is_closed();
+            let outcome = client::Setter::new(cluster).and_then(|setter| {
+                setter.recorded().unless(&has_hung_up).set(&input, value.trim(), SET_LIMIT)
+            });
+            let _ = sender.send(outcome);
         },
     )?;
     let tick = outcome.await.expect("the thread answers").map_err(refusal)?;

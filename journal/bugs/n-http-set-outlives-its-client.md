@@ -1,0 +1,11 @@
+# New: an HTTP `set` whose client had given up was latched after a later one
+
+Model-run outside testing found it by reading, and the test below then showed it.
+
+While a feeder was down or no instance led, the console tried a `POST /v1/inputs` again for 30 s, whether or not its client was still there. Each try takes a new
+[ticket](n-late-set-undoes-a-confirmed-one.md). So a client that timed out, and then set another value, could have that confirmed and then undone by the first.
+
+The console now looks whether the client has hung up, after it has got a ticket and before it offers the value. A value that is set after that look has a later ticket. It costs nothing.
+A client must close the connection that it gives up. A proxy that keeps it open has not given up, and the two requests then have no order.
+
+Test: `a_set_is_not_tried_again_once_its_client_has_hung_up`, in `lockstep/tests/cluster/console.rs`.
