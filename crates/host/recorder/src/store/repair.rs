@@ -34,6 +34,9 @@ struct Needs {
     /// The latest of a peer's chain. It may be hours before it has that chain, and what it lacks below
     /// this is no trouble meanwhile.
     peers_floor: u64,
+    /// Until it has heard a peer, a store that is not whole cannot tell what they have lost from what they
+    /// have dropped since the plan began.
+    awaits_floor: bool,
     /// By seat: a head that has yet to be fetched.
     heads: [Option<Name>; SEATS],
     /// By seat: the last head whose chain it has read, and found sound.
@@ -51,7 +54,7 @@ impl Repair {
     pub fn new(inherited: Vec<Name>, is_whole: bool) -> Self {
         let (has_all, is_behind, wake, wake_scrub) = Default::default();
         let unread = if is_whole { Vec::new() } else { inherited.clone() };
-        let needs = Needs { unread, ..Needs::default() }.into();
+        let needs = Needs { awaits_floor: !unread.is_empty(), unread, ..Needs::default() }.into();
         Self { inherited, has_all, is_behind, needs, wake, wake_scrub }
     }
 
@@ -98,7 +101,8 @@ impl Repair {
     }
 
     pub(super) fn note_peers_floor(&self, floor: u64) {
-        self.needs().peers_floor = floor;
+        let mut needs = self.needs();
+        (needs.peers_floor, needs.awaits_floor) = (floor, false);
     }
 
     pub(super) fn lost(&self) -> BTreeSet<Name> {
@@ -107,7 +111,7 @@ impl Repair {
 
     /// A sentence for the operator, if the shelf lacks anything.
     pub fn trouble(&self) -> Option<String> {
-        let needs = self.needs();
+        let needs = Some(self.needs()).filter(|it| !it.awaits_floor)?;
         let last =
             |all: &BTreeSet<Name>| all.last().copied().filter(|it| !it.is_below(needs.peers_floor));
         let lost = last(&needs.lost).map(|name| Error::Lost(name).to_string());
@@ -133,7 +137,10 @@ impl Reader {
 
     /// Takes note of the head of the peer in `seat`.
     pub fn hear_head(&self, seat: u8, head: Option<Name>) {
-        self.repair.note(|needs| needs.heads[usize::from(seat) % SEATS] = head);
+        self.repair.note(|needs| {
+            needs.heads[usize::from(seat) % SEATS] = head;
+            needs.awaits_floor &= head.is_some();
+        });
     }
 
     /// Waits until there is something to repair, or for `limit`. Returns whether it is time to trade
@@ -180,7 +187,9 @@ impl Reader {
 
         let mut offers = Vec::new();
         for (seat, name) in heads.into_iter().enumerate().filter_map(|it| Some((it.0, it.1?))) {
-            let Some(offer) = self.examine(name, read[seat], sources)? else { continue };
+            let offer = self.examine(name, read[seat], sources)?;
+            self.repair.needs().awaits_floor = false;
+            let Some(offer) = offer else { continue };
             self.repair.needs().read[seat] = offer.lost.is_empty().then_some(name);
             offers.push((seat, offer));
         }

@@ -100,3 +100,23 @@ fn a_longer_chain_without_the_floor_is_adopted_and_the_floor_stays() {
         assert_eq!(store.reader().status().unwrap().base.map(|it| it.reach), Some(floor));
     }
 }
+
+#[test]
+fn an_empty_store_reports_no_inherited_volume_as_lost_before_it_knows_its_peers_floor() {
+    let root = tempfile::tempdir().unwrap();
+    let ((seats, [mut peer, ..]), mut traffic) = (zone(&root), Traffic::new(4));
+    traffic.feed(&mut [&mut peer], 8);
+    drop_below(&mut peer, 20, None);
+    for (reach, is_lost) in [(10, false), (30, true)] {
+        let inherited = vec![Volume::base(reach, b"earlier").name()];
+        let dir = root.path().join(format!("wiped-{reach}"));
+        let store = Store::open(&Settings { dir, inherited, ..seats[1].clone() }).unwrap();
+        let lacks_after_repair = || {
+            store.reader().repair(&sources(&seats)).unwrap();
+            store.reader().status().unwrap().disk.lacks.is_some()
+        };
+        assert!(!lacks_after_repair());
+        store.reader().hear_head(0, peer.reader().head());
+        assert_eq!(lacks_after_repair(), is_lost);
+    }
+}
