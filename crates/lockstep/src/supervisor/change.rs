@@ -62,6 +62,8 @@ struct Leases {
     hold: Option<Lease>,
     /// Its end.
     stage: Option<Instant>,
+    /// Takes up the room on the disk that the switch will need.
+    room: Option<std::fs::File>,
     /// Those of the owner's plan that this host has been told of.
     hosts: api::Moves,
 }
@@ -322,14 +324,15 @@ impl Host {
         let mut next = lock(&self.prospect.next);
         ensure!(!self.processes().is_halted(), "it is stopping");
         ensure!(lock(&self.prospect.leases).owner == plan, Displaced);
-        *next = Next::Unknown;
+        (*next, lock(&self.prospect.leases).room) = (Next::Unknown, None);
         let bundle = self.bundle.stage(files)?;
         bundle.create_disks_without(absent)?;
+        let room = self.bundle.reserve_room()?;
         let relief = Relief::new(&bundle)?;
         relief.catalogue().map_or(Ok(()), |it| self.watch_ahead(it))?;
         let mut leases = lock(&self.prospect.leases);
         leases.claim(plan)?;
-        leases.stage = Some(Instant::now() + STAGE_LEASE);
+        (leases.stage, leases.room) = (Some(Instant::now() + STAGE_LEASE), Some(room));
         self.processes().relief.replace(relief);
         self.due.notify_one();
         *next = Next::Staged(bundle);
@@ -370,6 +373,7 @@ impl Host {
                 bundle
             }
         };
+        lock(&self.prospect.leases).room = None;
         // A full disk must not end the host, and the next look tries again.
         let ready = bundle.check_peers(succession.turn);
         if let Err(error) = ready.and_then(|()| bundle.complete(arrival)) {
@@ -409,6 +413,7 @@ impl Host {
             return Ok(());
         }
         if leases.stage.take_if(|until| owner.is_some() || *until <= Instant::now()).is_some() {
+            leases.room = None;
             self.stop_watching_ahead()?;
             self.processes().relief.replace(Relief::default());
         }

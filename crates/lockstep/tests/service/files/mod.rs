@@ -8,6 +8,7 @@ mod every_file;
 mod foreign;
 mod gathered;
 mod lagging;
+mod little_room;
 mod strays;
 mod undone;
 

@@ -7,6 +7,8 @@ use crate::share::Share;
 use crate::{DirLock, HostBundle, abandoned, api, handover, inventory, names, stored};
 use net::{Directory, Network};
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
@@ -14,6 +16,8 @@ use volumes::Shelf;
 
 /// For another host's answer.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// For the small files of a switch, and their drafts.
+const SPARE_BYTES: u64 = 64 << 10;
 
 /// By their paths in a host's data or a client bundle. None holds a secret.
 pub type Files = BTreeMap<String, Vec<u8>>;
@@ -68,6 +72,21 @@ impl HostBundle {
             (Share::read(&next)?, stored::read_json(&next.join(names::SETTINGS))?);
         let staged = Self::new(&self.data, &self.data, share, settings, network)?;
         Ok(Self { original: self.original.clone(), listen: self.listen, ..staged })
+    }
+
+    /// A file with no name, which takes up what [`Self::complete`] and the staged plan's start may need. The
+    /// opening and the past hold states, whose sizes are not known yet, but go with those of the plans.
+    pub fn reserve_room(&self) -> Result<File, Error> {
+        let dirs = [self.dir.clone(), self.data.join(names::NEXT)];
+        let dirs = dirs.into_iter().flat_map(|dir| [dir.join(names::CLIENT), dir]);
+        let planned = [names::SHARE, names::MODEL, names::OPENING, names::PAST];
+        let files = dirs.flat_map(|dir| planned.map(|name| dir.join(name).metadata()));
+        let bytes = SPARE_BYTES + files.flatten().map(|it| it.len()).sum::<u64>();
+        let reserve = || {
+            let mut file = tempfile::tempfile_in(&self.data)?;
+            std::io::copy(&mut std::io::repeat(0).take(bytes), &mut file).map(|_| file)
+        };
+        reserve().at(&self.data)
     }
 
     /// Gets what `change` would have sent, from these shelves or from the keepers: its files too, unless

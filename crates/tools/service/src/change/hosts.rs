@@ -363,7 +363,7 @@ impl<'a> Hosts<'a> {
             true => Step::Retire(succession.clone()),
             false => Step::Switch(arrival(host).into()),
         };
-        self.tell_each(last, SOON);
+        self.announce(last, tell);
         if let Err(error) = self.next.publish((turn, &takeover.past), arrival) {
             tell(
                 &format!(
@@ -374,6 +374,21 @@ impl<'a> Hosts<'a> {
             );
         }
         Ok(tick)
+    }
+
+    /// Takes the last step, and names each host of the new plan that fails it. One that switches may just hang up.
+    fn announce(&self, step: impl Fn(u32) -> Step, tell: Tell) {
+        let ask = |host| (host, self.runtime.spawn(self.ask(host, &step(host), SOON)));
+        for (host, answer) in Vec::from_iter(self.up().into_iter().map(ask)) {
+            let answer = self.runtime.block_on(answer).expect("a request does not panic");
+            if let Err(cause @ (net::Error::Refused { status: 409, .. } | net::Error::TimedOut)) =
+                answer
+                && self.next.hosts.contains_key(&host)
+            {
+                let name = &self.next.sites[&host].name;
+                tell(&format!("warning: host {name} has yet to take the new plan: {cause}"), 0, 0);
+            }
+        }
     }
 
     /// Puts the decision to the recorders.
