@@ -96,6 +96,17 @@ fn an_input_with_no_reading_is_named_although_no_stream_needs_it() {
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/n-spare-input-stalls-unseen.md"]
+fn nor_does_it_hold_up_a_change_of_model() {
+    let site = Sandbox::new();
+    let model = |y| format!("node m(x, spare: bool) returns (y: bool); let y = {y}; tel");
+    site.write("m.lus", &model("x"));
+    site.write("n.lus", &model("not x"));
+    let _run = site.start("m.lus --controllers 1 --field spare");
+    site.ok("change --dir run n.lus --controllers 1 --yes");
+}
+
+#[test]
 fn a_checkpoint_is_stored_whatever_its_size() {
     let site = stations();
     let _run = site.start(MODEL);
