@@ -22,7 +22,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let cluster = Cluster::open(&args.run.dir)?;
+    let mut cluster = Cluster::open(&args.run.dir)?;
+    // The data among the bundles may be copies, and their hosts only out of reach.
+    if cluster.bundles.is_some() {
+        cluster = Cluster::open(&cluster.dir)?;
+    }
     if cluster.is_stopped() {
         eprintln!("the run has already stopped");
         return Ok(());

@@ -1,4 +1,4 @@
-//! A host that a change was to add, when that change has been given up.
+//! A host that a change adds, after a try that was given up or with an old copy of the bundles.
 
 use crate::hosts::{CHANGE, Deployment};
 use crate::support::{Background, eventually};
@@ -6,10 +6,19 @@ use std::fs;
 
 /// Begins to add a host at the fourth address or the fifth, and gives the bundle that it waits for.
 fn add(it: &Deployment, host: usize) -> (Background, String) {
+    add_at(it, host, host)
+}
+
+/// The change after which there is this host too.
+fn with_host(it: &Deployment, host: usize, address: usize) -> String {
     let hosts = fs::read_to_string(it.path("hosts.toml")).unwrap();
-    let new = format!("[[host]]\nname = 'h{host}'\naddress = '{}.{host}'\n", it.subnet());
+    let new = format!("[[host]]\nname = 'h{host}'\naddress = '{}.{address}'\n", it.subnet());
     it.write("added.toml", &(hosts + &new));
-    let change = it.spawn(&CHANGE.replace("hosts.toml", "added.toml"));
+    CHANGE.replace("hosts.toml", "added.toml")
+}
+
+fn add_at(it: &Deployment, host: usize, address: usize) -> (Background, String) {
+    let change = it.spawn(&with_host(it, host, address));
     let bundle = eventually("it waits", || {
         Some(change.stderr().split_once(" to start on ")?.1.split_once('\n')?.0.to_owned())
     });
@@ -40,5 +49,59 @@ fn it_keeps_its_bundle_for_the_next_try_and_gets_another_after_a_change() {
     it.copy(&bundle, "added");
     let _added = it.spawn("host added");
     change.expect(0, "");
+    it.await_health();
+}
+
+/// Adds h4 for good, at this address.
+fn complete(it: &Deployment, address: usize) -> Background {
+    let (change, bundle) = add_at(it, 4, address);
+    it.copy(&bundle, "added");
+    let added = it.spawn("host added");
+    change.expect(0, "");
+    added
+}
+
+/// Gives h4 another machine, at this address.
+fn replace(it: &Deployment, address: usize) -> Background {
+    let said = it.ok(&format!("replace h4 --bundles bundles --address {}.{address}", it.subnet()));
+    it.copy(said.split_once(": for ").unwrap().0, "successor");
+    let successor = it.spawn("host successor");
+    it.await_health();
+    it.await_more(5);
+    successor
+}
+
+#[test]
+fn the_bundle_for_an_address_that_was_given_up_is_not_taken_for_the_hosts() {
+    let it = Deployment::new(3, false);
+    [4, 5].into_iter().for_each(|address| drop(add_at(&it, 4, address)));
+    drop(complete(&it, 4));
+    replace(&it, 4);
+}
+
+#[test]
+fn a_host_that_got_its_second_bundle_must_keep_an_address_that_it_has_had() {
+    let it = Deployment::new(3, false);
+    drop(add_at(&it, 4, 4));
+    let added = complete(&it, 5);
+    [4, 6].iter().for_each(|&at| it.expect(2, "must keep its address", &with_host(&it, 4, at)));
+    drop(added);
+    let _successor = replace(&it, 6);
+    [5, 6].iter().for_each(|&at| drop(it.ok(&with_host(&it, 4, at))));
+}
+
+#[test]
+fn a_copy_of_the_bundles_from_before_a_host_came_changes_replaces_and_retires_it() {
+    let it = Deployment::new(3, false);
+    it.copy("bundles", "old");
+    let added = complete(&it, 4);
+    it.copy("old", "bundles");
+    assert!(!it.stderr(0, &with_host(&it, 4, 4)).contains("host h4"));
+    it.await_more(5);
+    drop(added);
+    let successor = replace(&it, 4);
+    it.copy("old", "bundles");
+    it.make_change();
+    successor.expect(2, "retired");
     it.await_health();
 }

@@ -113,9 +113,16 @@ fn deployments_go_on_with_their_bundles_and_through_a_change() {
     }
 }
 
+/// That test's hosts would answer a client with this network's file.
+fn ask_no_host(site: &Sandbox, network: &std::path::Path) {
+    let text = fs::read_to_string(network).unwrap();
+    fs::write(network, text.replace("127.255.0.", &format!("{}.", site.subnet()))).unwrap();
+}
+
 #[test]
 fn a_deployment_comes_forward_into_new_bundles() {
     let site = unpack();
+    ask_no_host(&site, &site.path("bundles-changed/client/network.json"));
     bundle_from(&site, "bundles-changed", SECOND);
     fs::remove_dir_all(site.path("bundles-changed")).unwrap();
     let _hosts = HOSTS.map(|host| site.spawn(&format!("host new/hosts/{host}")));
@@ -132,10 +139,7 @@ fn a_client_bundle_gets_its_inventory_when_it_is_used_unless_it_is_shared() {
     for (dir, mode) in [("client", 0o600), ("reader", 0o640)] {
         let dir = site.path(&format!("bundles-plain/{dir}"));
         let files = ["settings.json", "network.json"].map(|it| dir.join(it));
-        // No host is to be asked.
-        let network = fs::read_to_string(&files[1]).unwrap();
-        fs::write(&files[1], network.replace("127.255.0.", &format!("{}.", site.subnet())))
-            .unwrap();
+        ask_no_host(&site, &files[1]);
         files
             .iter()
             .for_each(|it| fs::set_permissions(it, fs::Permissions::from_mode(mode)).unwrap());

@@ -70,6 +70,9 @@ impl Cluster {
     ) -> Result<Self, Error> {
         if dir.join(names::HOSTS).is_dir() && !dir.join(names::MANIFEST).exists() {
             let all = Self { bundles: Some(dir.into()), ..Self::read(&names::client_dir(dir))? };
+            if all.has_logs() && all.any_host_answers()? {
+                return Self::open_for_zone(&all.dir, zone);
+            }
             return all.check_gathered().and_then(|()| all.made_readable());
         }
         let (manifest, began) = (dir.join(names::MANIFEST), Instant::now());

@@ -74,6 +74,12 @@ impl Job {
 }
 
 impl Share {
+    /// With no node.
+    pub fn idle(run: u64, host: u32) -> Self {
+        let (members, informants) = Default::default();
+        Self { run, host, ports: 1, triggers_per_tick: 1, members, informants }
+    }
+
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
         stored::write(&dir.join(names::SHARE), self)
     }

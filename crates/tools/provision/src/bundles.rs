@@ -184,7 +184,17 @@ pub fn replace(
         let hint = trace::Hint::new(name, hosts.values().map(|host| host.name.as_str()));
         return Err(Error::Refused(format!("there is no host `{name}`{hint}")));
     };
-    let first = deploy::stopped::host_dirs(out).remove(name).unwrap_or_else(|| host_dir(out, old));
+    let scratch = tempfile::tempdir_in(out).at(out)?;
+    let first = match deploy::stopped::host_dirs(out, &cluster).remove(name) {
+        Some(dir) => dir,
+        None if cluster.past.chapters.is_empty() => host_dir(out, old),
+        // It was added from another copy, and the hosts have its part of the plan.
+        None => {
+            let (dir, keys) =
+                (scratch.path().join(name), authority.admit(number, &mut old.clone())?);
+            write_idle(&dir, &cluster, Share::idle(0, number), keys, hosts.clone()).map(|()| dir)?
+        }
+    };
     let first = bring_up_to_date(&first, &cluster)?;
     let mut host = with_plain_address(Host {
         name: name.into(),
@@ -249,8 +259,8 @@ fn bring_up_to_date(dir: &Path, cluster: &Cluster) -> Result<HostBundle, Error> 
     let mut known = cluster.keepers(0).into_iter().filter_map(ask);
     let Some(succession) = known.find(|it| it.plan == cluster.manifest.run) else {
         return Err(Error::Refused(format!(
-            "{} lacks the last change, and no host with the first zone's recorders gives that; start them first",
-            dir.display()
+            "the bundle of host `{}` lacks the last change, and no host with the first zone's recorders gives that; start them first",
+            old.host().name
         )));
     };
     // The machine's own key may be void by now.
@@ -270,7 +280,25 @@ fn link_all(from: &Path, to: &Path) -> Result<(), Error> {
     net::files::sync(to).at(to)
 }
 
-pub(crate) fn write_host(
+/// Writes a bundle with no node, for a later plan to be put into.
+pub(crate) fn write_idle(
+    dir: &Path,
+    cluster: &Cluster,
+    share: Share,
+    credentials: Credentials,
+    hosts: deploy::api::Moves,
+) -> Result<(), Error> {
+    let share = Share { informants: cluster.keepers(0).into(), ..share };
+    let settings = Settings { inputs: InputMode::Manual, ..cluster.settings.clone() };
+    let opening = deploy::Opening { earlier_plans: cluster.past.plans(), ..Default::default() };
+    write_whole(dir, |draft| {
+        write_host(draft, &share, &settings, credentials, &Directory::of(hosts))?;
+        opening.write(draft)?;
+        inventory::tie(draft)
+    })
+}
+
+fn write_host(
     dir: &Path,
     share: &Share,
     settings: &Settings,

@@ -1,11 +1,11 @@
 //! The files of a plan that is to take over from a running one, as `change` hands them out.
 
 use crate::blueprint::Blueprint;
-use crate::bundles::{self, check_ports, host_dir, write_host};
+use crate::bundles::{self, check_ports, host_dir};
 use crate::{Deployment, Planned, Roster, RunOptions, feed};
 use deploy::change::{Arrival, Files, Succession, write_client};
 use deploy::share::Share;
-use deploy::{At, Cluster, Error, HostBundle, Manifest, Opening, names, stored};
+use deploy::{At, Cluster, Error, HostBundle, Manifest, names, stored};
 use net::{Authority, Directory, Host, Network};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
@@ -31,7 +31,7 @@ pub struct NextPlan {
 pub struct Site {
     pub name: String,
     pub token: String,
-    /// Its latest one.
+    /// Its latest one. It is not there if another copy of the bundles made it.
     pub bundle: PathBuf,
     pub is_new: bool,
 }
@@ -105,8 +105,13 @@ impl NextPlan {
         let mut sites = BTreeMap::new();
         for (&number, host) in &known {
             let bundle = host_dir(root, host);
-            let network = stored::read_json(&bundle.join(names::NETWORK))?;
-            sites.insert(number, Site::new(number, &network, bundle, false));
+            let site = if bundle.exists() {
+                Site::new(number, &stored::read_json(&bundle.join(names::NETWORK))?, bundle, false)
+            } else {
+                let (name, token) = (host.name.clone(), authority.token_of(host));
+                Site { name, token, bundle, is_new: false }
+            };
+            sites.insert(number, site);
         }
         for (host, share) in hosts.values_mut().zip(&shares) {
             if !known.contains_key(&share.host) {
@@ -175,7 +180,8 @@ impl NextPlan {
         {
             write_client(dir, self.client.clone(), past, turn)?;
         }
-        self.hosts.par_iter().try_for_each(|(&host, files)| {
+        let here = self.hosts.par_iter().filter(|(host, _)| self.sites[host].bundle.exists());
+        here.try_for_each(|(&host, files)| {
             let bundle = &self.sites[&host].bundle;
             let old = HostBundle::open(bundle, bundle)?;
             old.stage(files.clone())?.switch(arrival(host))?;
@@ -201,23 +207,11 @@ fn admit(
         }
         let (dir, number) = (host_dir(root, host), share.host);
         let keys = authority.admit(number, host)?;
-        let idle = Share {
-            run: cluster.manifest.run,
-            ports: 1,
-            members: Vec::new(),
-            informants: cluster.keepers(0).into(),
-            ..share.clone()
-        };
-        let settings =
-            deploy::Settings { inputs: deploy::InputMode::Manual, ..cluster.settings.clone() };
+        let idle = Share::idle(cluster.manifest.run, number);
+        let idle = Share { triggers_per_tick: share.triggers_per_tick, ..idle };
         let mut known = cluster.network.directory.all();
         known.insert(number, host.clone());
-        let opening = Opening { earlier_plans: cluster.past.plans(), ..Opening::default() };
-        bundles::write_whole(&dir, |draft| {
-            write_host(draft, &idle, &settings, keys, &Directory::of(known))?;
-            opening.write(draft)?;
-            deploy::inventory::tie(draft)
-        })?;
+        bundles::write_idle(&dir, cluster, idle, keys, known)?;
     }
     stored::read_json(&host_dir(root, host).join(names::NETWORK))
 }

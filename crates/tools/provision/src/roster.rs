@@ -38,6 +38,7 @@ impl Roster {
         let mut given = &directory.retired | &moves::hints(&cluster.dir).into_keys().collect();
         given.extend(leaving.keys().copied().chain(issued.iter().map(|it| it.0)));
         let mut unused = given.last().map_or(0, |it| it + 1)..;
+        let addresses = BTreeSet::from_iter(issued.iter().map(|it| (it.0, it.1.authority(0))));
         issued.retain(|(number, _, dir)| {
             !leaving.contains_key(number)
                 && !directory.retired.contains(number)
@@ -53,7 +54,9 @@ impl Roster {
             let host = leaving.remove(&number).or(earlier.map(|it| it.1.clone()));
             let host = host.unwrap_or_else(|| listed.clone());
             let has_moved = (&host.address, host.base_port) != (&listed.address, listed.base_port);
-            if has_moved && host.generation == 0 {
+            // The file need not keep up with `replace`.
+            let was_its = host.generation > 0 && addresses.contains(&(number, listed.authority(0)));
+            if has_moved && !was_its {
                 return Err(Error::Refused(format!(
                     "host `{}` must keep its address, {}, in the deployment file; move it with `replace`",
                     host.name,

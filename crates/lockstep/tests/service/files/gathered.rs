@@ -2,6 +2,7 @@
 
 use super::{PLAN, copy, deployment};
 use crate::hosts::Deployment;
+use crate::support::eventually;
 use std::fs;
 
 pub fn stop(it: &mut Deployment) {
@@ -59,4 +60,18 @@ fn the_draft_of_a_bundle_is_no_host() {
     gather(&it, &[1, 2, 3], "data");
     fs::create_dir_all(it.path("bundles/hosts/.tmpAb12Cd/draft")).unwrap();
     readers().iter().for_each(|command| drop(it.ok(command)));
+}
+
+#[test]
+fn old_copies_do_not_answer_for_hosts_that_run() {
+    let mut it = with_old_copies();
+    it.expect(1, "did not confirm", "stop --dir bundles");
+    (1..=4).for_each(|host| it.start(host));
+    it.await_more(5);
+    let saved = eventually("the recorders vouch", || it.saved("client"));
+    it.ok("backup --dir bundles --out monday");
+    assert!(it.ok("export --dir monday sum").lines().count() as u64 > saved);
+    it.expect(2, "each stopped host's data", &readers()[1]);
+    it.ok("stop --dir bundles");
+    it.hosts.iter_mut().filter_map(Option::take).for_each(|host| drop(host.expect(0, "")));
 }

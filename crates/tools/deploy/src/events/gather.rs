@@ -42,7 +42,7 @@ impl Cluster {
         Ok(asked.filter(|it| it.silent.is_empty() || !self.manifest.local).unwrap_or_else(|| {
             let logbooks = self.logbooks();
             let excerpts = logbooks.iter().flat_map(|it| it.since(day, u64::MAX)).collect();
-            let hosts = self.bundles.iter().flat_map(|out| host_dirs(out));
+            let hosts = self.bundles.iter().flat_map(|out| host_dirs(out, self));
             let absent =
                 hosts.filter(|(_, dir)| Logbook::within(&dir.join(names::DATA)).pages().is_empty());
             Gathered { excerpts, silent: BTreeMap::new(), absent: absent.map(|it| it.0).collect() }
