@@ -765,15 +765,16 @@ fn a_leader_waits_for_the_takeover_although_its_two_recorders_hand_on_notes_at_d
     for seed in 0..16 {
         let mut track = Track::new(seed, true, 0.0);
         track.cluster.kill(recorder(2));
-        track.cluster.set_fsync(95 * MILLISECOND);
-        track.run(3_000);
+        track.run(2_000);
+        // Only the first has the note with the question, and no election gets through.
+        track.cluster.cut(STANDBY, recorder(1));
+        track.train(30);
+        track.run(100);
         track.drivers[0] = None;
-        // Each of these changes the standby's note.
-        for _ in 0..20 {
-            report(&mut track, &[1], |input| input == 0);
-            track.run(40);
-        }
-        assert_eq!(track.trains()[1], 0, "seed {seed}");
+        track.run(800);
+        track.cluster.mend_cuts();
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+        assert!(track.leads(STANDBY), "seed {seed}");
     }
 }
 
