@@ -28,6 +28,7 @@ is as exact as the quickest note of the last seconds, and errs only towards a re
 | The standby's clock stands still, and the leader's estimate runs on | A thaw changes that zero, and a time after the present never counts. |
 | With one recorder down, the other two disagree for a moment at each new note. A leader then ended its wait for a takeover, and substituted. A question could cause that before, and the clock would each second. | An instance keeps the last note on which two have agreed. |
 | On real hosts, 1 of 350 trains was still repeated. It came during a stop, and the instances led in turn within 80 ms of the resume. We take it that the first knew too little of the other's clock. | An instance shows its clock from its first trigger, and a train that has waited is dated by its tick, which leaves seconds to spare. The simulator shows that part, and we did not get the case again. |
+| The old leader had logged a train that only its driver saw, and told the new one of it for want of a receipt | A leader checks a question against the log's times too. |
 | A new kind of record would change the stored format | It has the form of an echo for a seat that there is not. |
 
 These other ways to decide may miss a train, which is worse:
@@ -41,6 +42,8 @@ These other ways to decide may miss a train, which is worse:
 
 ## What is left
 
+The log has only the start of a train. So one of over 100 ms that only the old leader's driver saw is repeated, if the lead changes before its receipt.
+
 A train is still repeated if the new leader has no receipt, and its driver reported it over 100 ms after the old one's. It then looks just like a second train. The allowance for drift uses those 100 ms up in about 35 s of a standby's absence. A change begins a new log, and a leader
 that has restarted knows no clock of an instance that is down.
 
@@ -53,6 +56,5 @@ holds 15 inputs, where it held 18.
 
 `a_restart_at_any_moment_of_a_trains_commit_latches_it_once` and `a_takeover_soon_after_two_trains_repeats_neither` in `crates/testing/sim/tests/watches.rs`, and the test in
 `crates/core/protocol/src/field/driver.rs`. `a_standby_that_was_away_does_not_repeat_a_train_that_is_logged`, `a_takeover_at_any_moment_of_a_trains_commit_latches_it_once` and the three after it each failed without their part of the dating.
-So did `a_leader_waits_for_the_takeover_although_its_two_recorders_hand_on_notes_at_different_times`. Random faults of the standby and the recorders repeated one train in 1,200 seeds, whose cause we have not found: seed 91 of
-`through_any_faults_of_the_standby_and_the_recorders_a_train_that_both_report_is_latched_once`, which keeps 16.
+So did `a_leader_waits_for_the_takeover_although_its_two_recorders_hand_on_notes_at_different_times`.
 `nor_does_one_that_was_away_for_minutes_before_it` is expected to fail, and shows what is left.

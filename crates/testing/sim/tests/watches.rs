@@ -559,7 +559,7 @@ fn through_any_faults_a_train_is_latched_whichever_drivers_report_it() {
 
 #[test]
 fn through_any_faults_of_the_standby_and_the_recorders_a_train_that_both_report_is_latched_once() {
-    for seed in 0..16 {
+    for seed in (0..16).chain([91]) {
         let mut track = Track::new(seed, true, [0.0, 15.0][seed as usize % 2]);
         let mut random = SmallRng::seed_from_u64(seed);
         for round in 1..=4 {
@@ -641,6 +641,19 @@ fn a_takeover_at_any_moment_of_a_trains_commit_latches_it_once() {
         track.train(30);
         track.run(2 * seed);
         track.cluster.kill(HOME);
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn so_does_one_after_which_the_old_leader_tells_of_a_train_that_only_it_has_seen() {
+    for seed in 0..30 {
+        let mut track = Track::new(seed, true, 0.0);
+        report(&mut track, &[0], |input| input == 0);
+        track.run(2 * seed);
+        track.cluster.pause(HOME, true);
+        track.run(1_000);
+        track.cluster.wake_all();
         assert_eq!(track.trains(), [1, 0], "seed {seed}");
     }
 }

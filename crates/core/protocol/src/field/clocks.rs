@@ -69,6 +69,12 @@ impl Clocks {
         self.zero + ms(time)
     }
 
+    /// What a time from the log means, if it is of this clock and has passed.
+    pub fn time_of(&self, code: Code, now: Duration) -> Option<Duration> {
+        Some(Duration::from_millis(code.checked_sub(self.zero)?.try_into().ok()?))
+            .filter(|&it| it <= now)
+    }
+
     pub fn renew(&mut self, now: Duration) {
         if self.shown.is_none_or(|(last, _)| now >= last + RENEWAL) {
             self.shown = Some((now, false));

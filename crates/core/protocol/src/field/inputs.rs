@@ -223,9 +223,11 @@ impl Inputs {
                 line.settle();
             }
             line.take_back();
-            let covering = self.clocks.own(line.watch.same_from.max(line.watch.gap));
-            let covers = |at| (covering..=self.clocks.own(now)).contains(at);
-            if !line.watch.train.is_zero() && sensor.trains.iter().any(covers) {
+            let times = sensor.trains.iter().filter_map(|&at| self.clocks.time_of(at, now));
+            line.logged = times.max().unwrap_or_default();
+            let is_covered =
+                line.logged.as_millis() >= line.watch.same_from.max(line.watch.gap).as_millis();
+            if !line.watch.train.is_zero() && !line.logged.is_zero() && is_covered {
                 line.watch.settle(line.watch.alarm());
             }
             line.doubted.take_if(|_| !is_paired);

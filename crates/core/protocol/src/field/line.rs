@@ -34,6 +34,8 @@ pub(super) struct Line {
     pub untold: Duration,
     /// A train that the other instance may have logged while this one was down, until either has told of it.
     pub doubted: Option<Duration>,
+    /// The time of the last train in the log that it has taken over, or zero.
+    pub logged: Duration,
     /// The alarm that the standby waits to hear is committed.
     pub awaited: Duration,
 }

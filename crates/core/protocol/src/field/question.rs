@@ -369,7 +369,8 @@ impl Answers {
         let count = lines.len();
         let trains = || question.trains.iter().filter(move |it| it.input < count);
         let is_missed = |train: Train, line: &Line| {
-            line.safe.is_some() && line.watch.last_safe() + SAME_TRAIN < passed + train.time
+            let last_safe = line.watch.last_safe().max(line.logged);
+            line.safe.is_some() && last_safe + SAME_TRAIN < passed + train.time
         };
         let missed = || trains().filter(|&it| is_missed(it, &lines[it.input]));
         // Its own driver may be about to report them.
@@ -378,7 +379,10 @@ impl Answers {
         }
         let has_missed = missed().next().is_some();
         let (now, is_taken) = (clock(), !has_missed || asked.is_some());
-        (self.is_taken, self.answered) = (Some(is_taken), Some(now));
+        // The next question may follow the first answer, and be held up until after a second.
+        if self.is_taken.replace(is_taken).is_none() {
+            self.answered = Some(now);
+        }
         // A standby that holds an old train which is logged here has been away. It would repeat that if it led.
         let is_logged = |it: Train| {
             let line = &lines[it.input];
