@@ -76,7 +76,7 @@ fn but_it_is_once_it_has_served_and_been_wiped_or_put_back() {
         copy(&it, "data-h4", "old");
         it.start(4);
         it.await_health();
-        cut_power(&mut it, [1, 2, 4]);
+        cut_power(&mut it, 1..=4);
         [2, 4].into_iter().for_each(|host| it.wipe(host));
         if !is_wiped {
             copy(&it, "old", "data-h4");
