@@ -1,6 +1,6 @@
 # D9: with one recorder's host dead, a second recorder could not restart
 
-Known before as K24, and shown by model-run outside testing of 0.4.0. It is fixed but for a host that dies in the power cut itself, and for a long sleeper in a zone with no witness. Three hosts allow no safe fix for either.
+Known before as K24, and shown by model-run outside testing of 0.4.0. It is fixed but for a host that dies in the power cut itself, and for a long sleeper in a zone with no witness. Three hosts allow no safe fix for either. [Two shorter waits](#two-waits-whose-fixes-were-taken-back) are open too.
 
 With standbys, every stream went on without a dead host. A restart of a second recorder, on its own sound disk, then stopped the zone until the dead host was back
 or replaced. So did a power cut, however long after. Every start asked both peers, since a recorder cannot tell that its disk is old.
@@ -35,8 +35,6 @@ The flag shares a byte with `doubts`, so stores of 0.4.0 read as they did.
   abandoned one. It is now the one that was begun last.
 - A start did without a peer only in its first round. Model-run outside testing had the third answer that, and then die or fail on a full disk, and the start waited for good. The survey now times out too.
 - A recorder on a full disk still said which starts it knew, at each of its restarts, so it was never written off, and a power cut then waited for it. Those words no longer count as a sign of life.
-- Model-run outside testing found two more waits. A restart counted the 5 s anew, and now a peer that its start has done without is missed at once. And a recorder that was killed between its new number and its
-  opening did not trust its footprint. It now does, unless it had found its disk to be old.
 - A C that woke, heard both peers, and then lost B before B had ended the write-off went on with A by rule 20. An old disk of A could then pair with B, and saved ticks were made anew. Found by reading, and shown by
   `rule_22_a_write_off_that_one_peer_has_ended_still_holds`. C now notes on its disk that it is *recalled*, until both have answered.
 
@@ -67,6 +65,21 @@ keep its write-off, so a mark now ends any write-off that two disks do not share
 
 What is left is a whole machine that is frozen or cut off, in a zone that is linked to none, or only to zones with the same trouble. `status` then says which peer wrote the recorder off, and to start or replace its host. In a zone of four
 hosts or more, the fourth could be the witness. That needs a protocol between supervisors, and was not tried.
+
+## Two waits whose fixes were taken back
+
+Model-run outside testing found both, and then broke both fixes. Each wait is only a stall, in the seconds before a write-off.
+
+| Open | What we tried | What that caused |
+|---|---|---|
+| A recorder that is killed between its new number and its opening is no longer sure of its disk, and waits for the dead host. | It stayed sure, and could be ahead of its peer's number for it. | Two killed starts reached the number of its own write-off. Its survey ended that at one peer unseen, and one old disk then made about 155 saved ticks anew. |
+| Each restart or era counts the 5 s anew. | A peer that a start had done without was missed at once. | If both others restarted, a cut of under 3 s had the third written off. |
+
+The skipped number of a write-off rests on a sure start being at most one ahead of its peer. The storms passed with the first fix, since it takes two starts whose surveys are all lost. Not tried: a survey that ends a write-off
+only if its start has seen it, and a write-off that needs the whole 5 s from only one of the two.
+
+Expected to fail: `a_recorder_restarts_twice_beside_a_host_that_has_just_died` and `a_restart_does_not_delay_the_write_off`. Against the fixes' faults: `rule_20_killed_starts_do_not_count_their_way_past_a_write_off` and
+`rule_19_restarts_do_not_hasten_a_write_off`.
 
 ## Cost
 

@@ -238,9 +238,7 @@ impl Cells {
                     let heard = &mut self.logs[log].heard[peer];
                     if heard.1 != holding || !heard.0.iter().eq(&starts) {
                         *heard = (starts, holding);
-                        if !all {
-                            note_life(peer);
-                        }
+                        note_life(peer);
                         catch_up.note(peer, log, holding.rank);
                         changed.insert(log);
                         if starts[ledger.seat] == ledger.disk.starts[ledger.seat] {

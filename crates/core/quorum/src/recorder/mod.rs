@@ -100,7 +100,7 @@ impl Recorder {
                 address,
                 Scope { linked: wiring.linked.clone(), count: wiring.zones },
             ),
-            heard: Heard::since(Duration::ZERO),
+            heard: Heard::default(),
             heard_claims: HeardClaims::new(logs),
             has_read_cells: false,
             audit: Audit::default(),
@@ -142,9 +142,7 @@ impl Recorder {
     /// Tells it that its disk is as an earlier boot left it, which [was current](Self::is_current).
     /// Only memory that has outlasted that boot can know (rule 20).
     pub fn continuing(mut self) -> Self {
-        let disk = &self.ledger.disk;
-        self.membership.is_current =
-            disk.has_served || !disk.was_put_back && !without!(StartStaysSure);
+        self.membership.is_current = self.ledger.disk.has_served;
         self.intact()
     }
 
@@ -254,9 +252,6 @@ impl Recorder {
     /// Moves its own clock on, and reads it.
     fn keep_time(&mut self, given: Duration) -> Duration {
         let pause = self.absences.map(|absences| given.saturating_sub(absences + self.now));
-        if self.absences.is_none() {
-            self.heard = Heard::since(given);
-        }
         let absences = self.absences.get_or_insert_default();
         if let Some(pause) = pause.filter(|&it| it >= ABSENCE && !without!(Absence)) {
             // The polls from here on have a later time than any before.
@@ -291,7 +286,7 @@ impl Recorder {
         (self.start, self.has_read_cells, self.caretaker, self.summaries) = Default::default();
         let disk = &mut self.ledger.disk;
         (disk.has_served, disk.was_put_back, disk.is_recalled) = (true, false, false);
-        self.is_intact = true;
+        (self.heard, self.is_intact) = (Heard::since(self.now), true);
         self.membership.open(self.ledger.lineage().opened);
         self.catch_up = CatchUp::new(self.ledger.replicas.len());
         self.cells.revisit_all();

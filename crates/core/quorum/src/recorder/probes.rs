@@ -27,7 +27,6 @@ impl Recorder {
     pub(crate) fn forget_polls(&mut self) {
         self.membership.forget_polls();
         self.replies.clear();
-        self.heard = super::Heard::since(self.now);
     }
 
     /// Drops what the next step can sample or ask afresh, so that the model check meets fewer

@@ -39,14 +39,7 @@ impl Recorder {
         };
         let is_complete = ledger.is_complete(store)?;
         let is_current = &mut membership.is_current;
-        let had_skipped = start.skipped();
-        let progress = start.advance(ledger, is_current, &mut self.catch_up, is_complete);
-        start
-            .skipped()
-            .filter(|_| had_skipped.is_none())
-            .into_iter()
-            .for_each(|it| self.heard.give_up(it));
-        match progress {
+        match start.advance(ledger, is_current, &mut self.catch_up, is_complete) {
             start::Progress::Going => {}
             start::Progress::Again => self.start_again(),
             start::Progress::OtherHistory => self.set_aside(store)?,

@@ -77,10 +77,6 @@ impl Start {
         RecorderPhase::Merging { entries: missing.fold(0, u64::saturating_add) }
     }
 
-    pub fn skipped(&self) -> Option<usize> {
-        self.skipped
-    }
-
     pub fn is_copying(&self) -> bool {
         self.round == Round::Copy
     }
@@ -131,7 +127,7 @@ impl Start {
             Round::Starts if too_few => self.heard = Default::default(),
             Round::Starts => {
                 let known_start = if without!(AskForStartNumber) { 0 } else { known_start };
-                let was_current = *is_current && known_start <= ledger.disk.starts[seat];
+                let was_current = *is_current && known_start == ledger.disk.starts[seat];
                 *is_current &=
                     self.was_only_written_off(ledger) || self.skipped.is_some() && was_current;
                 ledger.disk.is_recalled = self.is_written_off(ledger) && !without!(Recalled);
@@ -228,8 +224,7 @@ impl Start {
         let Some((theirs, _)) = &self.heard[peer] else { return false };
         let seat = ledger.seat;
         let start = own.disk.starts[seat];
-        // A boot before it may have ended before it could tell of its number.
-        let is_known = theirs.disk.starts[seat] <= start
+        let is_known = theirs.disk.starts[seat] == start
             || self.round == Round::Starts && theirs.disk.has_written_off(seat as u8, start);
         let are_in_step = is_known && own.disk.written_off != Some(ledger.peers[peer] as u8);
         let may_be_recalled = ledger.is_linked && !without!(Recall);

@@ -12,27 +12,22 @@ use core::time::Duration;
 /// A start beside one peer takes the next number, which must not pass for the end of a write-off.
 const GAP: u64 = 2;
 
-/// When it last heard from each peer, or began to listen. None if a start has done without it since.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Heard([Option<Duration>; 2]);
+/// When it last heard from each peer, or began to listen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Heard([Duration; 2]);
 
 impl Heard {
     pub fn since(now: Duration) -> Self {
-        Self([Some(now); 2])
+        Self([now; 2])
     }
 
     pub fn note(&mut self, peer: usize, now: Duration) {
-        self.0[peer] = Some(now);
-    }
-
-    /// A restart must not delay the write-off. The other peer still counts the whole time.
-    pub fn give_up(&mut self, peer: usize) {
-        self.0[peer] = self.0[peer].filter(|_| without!(RestartKeepsSilence));
+        self.0[peer] = now;
     }
 
     /// The seat of a peer that has been silent for long enough.
     pub fn missed(&self, ledger: &Ledger, tuning: &Tuning, now: Duration) -> Option<u8> {
-        let peer = self.0.iter().position(|at| at.is_none_or(|at| now >= at + tuning.write_off))?;
+        let peer = self.0.iter().position(|&at| now >= at + tuning.write_off)?;
         Some(ledger.peers[peer] as u8)
     }
 }

@@ -92,8 +92,6 @@ pub enum Rule {
     WasPutBack,
     MarkedOnce,
     Intact,
-    StartStaysSure,
-    RestartKeepsSilence,
     Recall,
     SignsOfLife,
     StartsAreNoLife,

@@ -410,6 +410,16 @@ fn so_does_a_zone_that_has_no_witness() {
 }
 
 #[test]
+fn rule_20_killed_starts_do_not_count_their_way_past_a_write_off() {
+    assert_eq!(two_starts_are_killed_before_a_write_off(), Ok(()));
+}
+
+#[test]
+fn rule_19_restarts_do_not_hasten_a_write_off() {
+    assert_eq!(both_peers_restart_in_a_short_sleep(), Ok(()));
+}
+
+#[test]
 fn rule_22_a_sleeper_with_no_witness_names_the_peer_that_it_needs() {
     assert_eq!(it_does_in_a_zone_that_is_linked_to_none(), Err(Harm::Stuck));
 }
@@ -445,13 +455,15 @@ fn rule_20_recorders_that_know_their_disks_restart_beside_a_host_that_has_just_d
 }
 
 #[test]
-fn rule_20_and_again_if_they_are_killed_in_that_start() {
-    script_shows(Harm::Stuck, StartStaysSure, a_recorder_is_killed_in_its_start);
+#[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]
+fn a_recorder_restarts_twice_beside_a_host_that_has_just_died() {
+    assert_eq!(a_recorder_is_killed_in_its_start(), Ok(()));
 }
 
 #[test]
-fn rule_19_a_restart_does_not_delay_the_write_off() {
-    script_shows(Harm::Stuck, RestartKeepsSilence, a_recorder_restarts_before_the_write_off);
+#[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]
+fn a_restart_does_not_delay_the_write_off() {
+    assert_eq!(a_recorder_restarts_before_the_write_off(), Ok(()));
 }
 
 /// To the other two, it is just as if one of them had been put back.

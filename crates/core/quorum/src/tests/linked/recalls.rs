@@ -126,3 +126,33 @@ pub fn a_peer_is_marked_after_a_recall() -> Outcome {
     world.goes_on()?;
     world.start_on(first_disk)
 }
+
+/// Seat 2 takes two numbers of which nobody hears. The second is the one at which it is then written off.
+pub fn two_starts_are_killed_before_a_write_off() -> Outcome {
+    let mut world = World::lone()?;
+    let is_apart = |it: &Message| !it.seats().contains(&2);
+    for _ in 0..2 {
+        world.continue_recorder(0, 2);
+        world.sense(4, |it| is_apart(it) || !it.seats().contains(&1))?;
+        world.sense(85, is_apart)?;
+    }
+    world.sense(100, is_apart)?;
+    let [[first_disk, ..], ..] = world.disks();
+    world.kill_host(0, 1);
+    world.sense(400, |_| true)?;
+    world.zones[0].disks[0] = first_disk;
+    world.kill_host(0, 2);
+    world.cut_power(0);
+    world.run_without(&[1, 2, 3], 300)
+}
+
+/// Seat 2 sleeps for only 3.5 s.
+pub fn both_peers_restart_in_a_short_sleep() -> Outcome {
+    let mut world = World::lone()?;
+    let sleeper = world.zones[0].recorders[2].take();
+    (0..2).for_each(|seat| world.continue_recorder(0, seat));
+    world.sense(140, |_| true)?;
+    world.kill_host(0, 1);
+    world.zones[0].recorders[2] = sleeper;
+    world.goes_on()
+}
