@@ -83,7 +83,8 @@ Expected to fail: `a_recorder_restarts_twice_beside_a_host_that_has_just_died` a
 
 ## Cost
 
-- A recorder that is paused, or whose disk hangs, is not written off until its machine's queue of connections is full. If its host then dies in a power cut, the zone waits, as in 0.4.0.
+- A recorder that is paused, or whose disk hangs, is not written off until its machine's queue of connections is full. Model-run outside testing measured that at under ten minutes, after which it is a sleeper like any other. Until then a second host that
+  reboots waits for it, as in 0.4.0, and so does a power cut. A linked zone could write it off and recall it, which was not tried.
 - In a linked zone, a host that restarts beside a dead one opens an era, for which all linked zones must answer. So does a recall, and they stand still while C copies.
 - Such a C needs two round trips to both peers before it counts again. At first it also copied their logs, as any start does. A sweep of the simulator (`seeds 213 --standby --networks`) then had the peer
   with the longer log die 50 ms after C woke, and C waited for good. It now copies first only if it is not sure of its disk, or the numbers show that a copy of it has run.

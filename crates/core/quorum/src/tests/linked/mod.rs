@@ -419,6 +419,13 @@ fn rule_19_restarts_do_not_hasten_a_write_off() {
     assert_eq!(both_peers_restart_in_a_short_sleep(), Ok(()));
 }
 
+/// To those two, it is just as if the power had been cut before the replacement.
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-replaced-host-pairs-with-an-image.md"]
+fn a_replaced_host_beside_one_old_disk_loses_nothing() {
+    assert_eq!(a_replaced_disk_comes_back_with_its_write_off(), Ok(()));
+}
+
 #[test]
 fn rule_22_a_sleeper_with_no_witness_names_the_peer_that_it_needs() {
     assert_eq!(it_does_in_a_zone_that_is_linked_to_none(), Err(Harm::Stuck));

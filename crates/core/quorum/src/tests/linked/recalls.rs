@@ -156,3 +156,18 @@ pub fn both_peers_restart_in_a_short_sleep() -> Outcome {
     world.zones[0].recorders[2] = sleeper;
     world.goes_on()
 }
+
+/// Seat 1 gets a new machine, by which the write-off ends. The old one comes back beside an image of seat 0.
+pub fn a_replaced_disk_comes_back_with_its_write_off() -> Outcome {
+    let mut world = World::lone()?;
+    world.write_off()?;
+    let [[first, second, _], ..] = world.disks();
+    world.cut_power(0);
+    (world.zones[0].dead, world.zones[0].disks[1]) = (None, MemoryStore::default());
+    world.run_without(&[1, 2, 3], 400)?;
+    world.goes_on()?;
+    world.kill_host(0, 2);
+    world.cut_power(0);
+    world.zones[0].disks[..2].clone_from_slice(&[first, second]);
+    world.run_without(&[1, 2, 3], 300)
+}
