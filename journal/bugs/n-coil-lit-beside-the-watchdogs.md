@@ -16,6 +16,10 @@ That left a pause between the reading and the system call, and one during the si
 clock can be the last step, so `cells::punctual` sets a timer that signals the sending thread at the deadline. Its handler empties the buffer that the call is about to read, and a thread that wakes runs it first.
 Closing the socket there would have cost a connection for each pause just *after* a send.
 
+A second reading of that code found nothing unsound. The handler stores only to a thread-local that needs no setting up, each timer signals its own thread, and no task can move between threads within a send. The handler is
+never restored, since another thread's timer may be set. But a timer that could not be made, as under `ulimit -i 0`, passed for a lost connection: the gateway reset it at each try, took the unit for silent and blamed the device. It is now made
+ahead of the request, and a failure is named and fails only that write. `a_gateway_that_can_make_no_timer_says_so_and_reads_on_with_its_lamps_safe` shows it.
+
 ## Cost
 
 One more round of such heads' writes after a pause. Two more system calls for each write of an unsafe value, and some `unsafe` code. A watchdog of under 100 ms is not allowed for, nor a pause of the whole machine inside the kernel's send.

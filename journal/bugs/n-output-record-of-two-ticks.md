@@ -31,6 +31,11 @@ those give any lead back. It also marks constants, whose value stands for the ti
 
 A change can still part a running gateway's fields, and two drivers can part an input record that an output copies. The record then has its safe values, and the gateway says so.
 
+## Not fixed
+
+Model-run outside testing showed the second case: after a pause of 2 s of one driver, the other field stayed 95 ticks ahead, and the head was not lit again. The gateway cannot refuse that at its start, since drivers come
+and go later, short of refusing every record that copies an input record. We have tried no other fix. `known_issues.rs` beside the tests shows it.
+
 ## Cost
 
 Some records that would have worked are refused: those whose fields come from separate inputs of one driver, or are joined only on other controllers. A record is as late as its slowest field. In the example, a stall of the neighbour now keeps the head green until that value is too old, as it would keep an enum.

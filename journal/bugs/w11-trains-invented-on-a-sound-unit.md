@@ -20,7 +20,7 @@ still have time, and only then the dead ones.
 
 Units that fell silent in the same moment still cost 30 ms each, since nothing tells them from the sound ones before they are asked. Seven or more invented a train.
 
-Each new silence now halves the wait for the rest of that cycle, down to one and a half times that unit's own recent answers. We had turned a shorter wait down, since it takes a sound unit for silent at a hiccup. But such a
+Each new silence now halves the wait for the rest of that cycle, down to one and a half times [that request's own recent answers](n-haste-blinds-a-sound-unit.md). We had turned a shorter wait down, since it takes a sound unit for silent at a hiccup. But such a
 unit's answer is still recognised when it comes, and raises its time. One time for the whole device would starve a slow unit beside one that often misses.
 
 A blip now silences all units in place of three or four, so turns go on within a cycle for as long as they are answered. The timer counts in milliseconds, so a device with over 32 units is refused.

@@ -39,7 +39,7 @@ The order holds only within one connection. Three things broke it, and each left
 | Writer | Fix |
 |---|---|
 | The other host's gateway, at a handover that blinks | No order of one gateway's writes helps: each can see the other's coil go off, and then light its own. So such a head is refused on a gateway that serves one instance of a pair. One that a change drops or pairs gets its safe value. |
-| A connection that was reset with a write unanswered | Such a head gets only its safe value for the 250 ms in which that write is doubted, and its coils are then turned off anew. |
+| A connection that was reset with a write unanswered | Such a head gets only its safe value for [as long as that write is doubted](n-answer-ms-not-waited-for.md), and its coils are then turned off anew. |
 | [The watchdog](n-coil-lit-beside-the-watchdogs.md), in a pause of the gateway | The write is not sent. |
 
 We weighed refusing every head that takes several requests. That would shut out all devices with only function 5, and for a gateway that is alone it gains nothing, as the next section shows.

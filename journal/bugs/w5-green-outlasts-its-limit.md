@@ -22,14 +22,14 @@ Behind them all, a lamp stopped counting as lit when its safe value was *planned
 - An answer that is well framed never closes the connection. The connection is reset by the clock: after 250 ms with no fitting answer, or before an unsafe value
   that may still be in the socket is too old.
 - Each request is timed by itself, and writes that change something are timed apart from repeats.
-- A gateway that ends runs the same cycle for up to 3 s, and exits 1 if that was not enough.
+- A gateway that ends runs the same cycle for up to 3 s, or twice `answer_ms`, and exits 1 if that was not enough.
 - After any request that went unanswered, the unit's next answer of that kind is not believed, and a read then pauses for one answer's time. Before, that held only
   for reads, and only once a lease had run out: within it, the answer about one address was latched as another's.
 
 ## What was weighed
 
 - A reset at every abandoned write lets one dead unit cut the others off, and lets the safe value overtake the abandoned one on a new connection. An answer to any later
-  request proves that the write has left the socket, so the reset is seldom needed. After one, nothing counts as acknowledged for 250 ms.
+  request proves that the write has left the socket, so the reset is seldom needed. After one, nothing counts as acknowledged for `answer_ms`, or 250 ms if that is longer.
 - While a lamp was lit, a handshake first got only 100 ms, so that a lost one would soon be repeated. Model-run outside testing of the fix kept a Green on for good with a device
   120 ms away. It now gets 250 ms, and every fourth a second.
 - At first the safe write was itself cut short near the deadline, and sent again on a new connection. On two starved cores that wrote Red three times in place of once.
@@ -54,7 +54,22 @@ answers have one shape.
 
 ## Cost
 
-Every Modbus lamp falls `answer_ms` earlier, so with the defaults a takeover may drop it, and one whose values are over about 190 ms old is not lit. Lamps on a device with several units fall 30 ms earlier still. After each time-out, one more request. A dead unit with a lamp takes up to a fifth of its connection's time.
+Every Modbus lamp falls `answer_ms` earlier, and 30 ms earlier still on a device with several units. After each time-out, one more request. A dead unit with a lamp takes up to a fifth of its connection's time.
+
+We counted the trials in which a lamp on a quick device fell, in local runs with default settings, on 32 cores at a load of 150 to 250. One lamp was on its sensor's controller, which was the one killed or switched.
+The other was on a neighbour, behind a `pre`, with an estimated age of 149 ms. The gateway with `answer_ms` 1 ran beside the default one, in the same runs.
+
+| Trial | Near lamp | Far lamp | Either, with `answer_ms` 1 | Either, before the allowance |
+|---|---|---|---|---|
+| 2 s of calm | 0 of 30 | 0 of 30 | 0 of 30 | 0 of 30 |
+| Restart, no standby | 0 of 10 | 1 of 10 | 0 of 10 | 0 of 10 |
+| Takeover | 0 of 40 | 3 of 40 | 0 of 40 | 0 of 40 |
+| `switch` | 0 of 20 | 1 of 20 | 0 of 20 | 0 of 20 |
+
+Each fall lasted 10 to 190 ms. On a device with two units, model-run outside testing saw 1 to 4 falls in 20 s with no fault. We saw none in three runs of a minute. The manual's example starts and lights its lamp.
+
+So 0.4.0's "200 ms to spare" no longer keeps a Modbus lamp, and nothing can keep both that and the limit. A lamp that is lit at an age of 250 ms is lit until 500 if its safe write is the slow one, and a lamp that is to ride out
+a gap of 200 ms from an age of 149 must be lit at 349. A higher default limit would only rename the late Green, and a lower default allowance would bring it back. Only the user knows whether the railway or the device has the time to give.
 
 ## Tests
 

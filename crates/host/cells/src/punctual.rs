@@ -3,6 +3,8 @@
 //! A pause may fall between any look at the clock and the system call. So a timer signals this very thread
 //! at the deadline, and the handler empties what the call is to send. A thread that wakes handles its
 //! signals before it does anything else.
+//!
+//! It takes `SIGRTMIN` for good: another thread's timer may be set at any time.
 #![allow(unsafe_code)]
 
 use nix::libc;
@@ -28,10 +30,7 @@ thread_local! {
 /// Sends without blocking, unless `left`, the time until the deadline, has run out. Gives the number
 /// of bytes sent, which is then 0.
 pub fn send(socket: BorrowedFd, bytes: &[u8], left: impl Fn() -> Duration) -> io::Result<usize> {
-    let timer = TIMER.with(|own| match own.get() {
-        Some(timer) => Ok(timer.0),
-        None => Timer::new().map(|new| own.get_or_init(|| new).0),
-    })?;
+    let timer = own_timer()?;
     VECTOR.with(|vector| {
         vector.bytes.store(bytes.as_ptr().cast_mut(), SeqCst);
         vector.length.store(bytes.len(), SeqCst);
@@ -40,6 +39,18 @@ pub fn send(socket: BorrowedFd, bytes: &[u8], left: impl Fn() -> Duration) -> io
         // One that is set to the past takes a moment to go off.
         let sent = if left().is_zero() { Ok(0) } else { send_vector(socket, vector) };
         set(timer, Duration::ZERO).and(sent)
+    })
+}
+
+/// Makes this thread's timer if it has none, so that a failure to can be told from the socket's.
+pub fn prepare() -> io::Result<()> {
+    own_timer().map(drop)
+}
+
+fn own_timer() -> io::Result<libc::timer_t> {
+    TIMER.with(|own| match own.get() {
+        Some(timer) => Ok(timer.0),
+        None => Timer::new().map(|new| own.get_or_init(|| new).0),
     })
 }
 

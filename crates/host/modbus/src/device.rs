@@ -25,7 +25,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 /// The wait after a connection that brought no answer.
 const RETRY: Duration = Duration::from_millis(100);
-/// How long a gateway that ends goes on trying to leave its outputs safe.
+/// The least time for which a gateway that ends goes on trying to leave its outputs safe.
 const FAREWELL: Duration = Duration::from_secs(3);
 
 pub struct Device {
@@ -132,7 +132,7 @@ impl Device {
         self.outputs.lamps.driver.put_out();
         self.outputs.lamps.is_ending = true;
         self.outputs.plan(&mut self.link)?;
-        let end = since_boot() + FAREWELL;
+        let end = since_boot() + FAREWELL.max(2 * self.link.doubt());
         let outcome =
             self.cycle_until(|it| it.outputs.lamps.is_done() || since_boot() >= end).await;
         if !self.outputs.lamps.is_done() {

@@ -144,7 +144,8 @@ impl Lamps {
         points.filter_map(|point| self.heads[point.state.head].owed()).max()
     }
 
-    /// For a new connection, before which the device may have restarted.
+    /// For a new connection, before which the device may have restarted, and after a write that
+    /// it may have carried out late.
     pub fn forget(&mut self) {
         self.requests.iter_mut().flatten().for_each(|point| point.state.shown = None);
     }

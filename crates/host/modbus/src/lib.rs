@@ -5,7 +5,7 @@
 //! | `map`, `coding` | the map file, and a value as bits or registers |
 //! | `requests` | neighbouring addresses, joined within a device's limits |
 //! | `layout` | maps on which a lamp or a record could be seen in parts |
-//! | `connection`, `link` | the one connection to a device, and how long its answers take |
+//! | `connection`, `link`, `peak` | the one connection to a device, and how long its answers take |
 //! | `units` | which units are silent, and when they are asked |
 //! | `inputs` | a unit's scans |
 //! | `heads`, `lamps`, `outputs` | what a device's lamps are to show, and the writes for that |
@@ -21,6 +21,7 @@ mod layout;
 mod link;
 mod map;
 mod outputs;
+mod peak;
 mod requests;
 mod troubles;
 mod units;

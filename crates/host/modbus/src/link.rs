@@ -5,9 +5,10 @@
 
 use crate::connection::{CONNECT, Connection, HEAD};
 use crate::map::{Mapped, Table};
+use crate::peak::Peak;
 use crate::requests::Span;
 use crate::troubles::Troubles;
-use crate::units::{MOST_UNITS, Request, TURN, Units};
+use crate::units::{MOST_UNITS, Request, TURN, Units, kind};
 use field::{LEASE, since_boot};
 use rmodbus::client::ModbusRequest;
 use std::collections::VecDeque;
@@ -17,8 +18,6 @@ use tokio::time::{sleep, timeout};
 
 /// The longest wait for an answer. A connection that is silent for as long is given up.
 const ANSWER: Duration = Duration::from_millis(250);
-/// A slow answer is remembered for one or two of these.
-const WINDOW: Duration = Duration::from_secs(1);
 /// How many requests that were given up are known by their late answers.
 const ABANDONED: usize = 2 * MOST_UNITS;
 
@@ -48,23 +47,6 @@ pub struct Link {
     slowest: Peak,
     units: Units,
     pub troubles: Troubles,
-}
-
-/// The longest of recent times.
-#[derive(Default)]
-struct Peak {
-    windows: [Duration; 2],
-    turned: Duration,
-}
-
-impl Peak {
-    fn add(&mut self, time: Duration) {
-        let now = since_boot();
-        if now > self.turned + WINDOW {
-            (self.windows, self.turned) = ([Duration::ZERO, self.windows[0]], now);
-        }
-        self.windows[0] = self.windows[0].max(time.min(ANSWER));
-    }
 }
 
 pub enum Failed {
@@ -117,7 +99,7 @@ impl Link {
     pub fn close(&mut self) {
         (self.connection, self.asked) = (None, None);
         if self.expires.take().is_some() {
-            self.doubted_until = since_boot() + ANSWER;
+            self.doubted_until = since_boot() + self.doubt();
         }
     }
 
@@ -132,13 +114,18 @@ impl Link {
         }
     }
 
+    /// For how long after a reset the device may carry out a write that it had received.
+    pub fn doubt(&self) -> Duration {
+        self.sudden.max(ANSWER)
+    }
+
     pub fn is_in_doubt(&self) -> bool {
         since_boot() < self.doubted_until
     }
 
     /// The longest that an answer has lately taken.
     pub fn slowest(&self) -> Duration {
-        self.slowest.windows[0].max(self.slowest.windows[1])
+        self.slowest.get().min(ANSWER)
     }
 
     /// The longest that the next answer must be allowed. On a serial line, nothing can pass it.
@@ -257,11 +244,16 @@ impl Link {
         fits: impl Fn(&[u8]) -> bool,
     ) -> Result<Vec<u8>, Failed> {
         let (unit, function, sent) = (span.first.unit, frame[HEAD + 1], since_boot());
-        let request = (unit, is_write);
+        let request = (span.first, is_write);
         if !self.may_ask(unit) {
             return Err(Failed::Noted);
         }
-        let (patience, before) = (self.patience(unit), (self.asked, self.expires));
+        // Found out here, so that it is not taken for a lost connection and costs no inputs.
+        if let Some(Err(cause)) = times.map(|_| cells::punctual::prepare()) {
+            let what = "cannot make the timer that lamps need, so they stay at their safe values";
+            return Err(self.fail(None, what, &format!("{cause}; see `ulimit -i`")));
+        }
+        let (patience, before) = (self.patience(request), (self.asked, self.expires));
         self.expires = self.expires.into_iter().chain(times.map(|it| it.expires)).min();
         let limit = self.expires.map_or(limit, |expires| limit.min(expires.saturating_sub(sent)));
         self.asked.get_or_insert(sent);
@@ -305,7 +297,7 @@ impl Link {
         let took = since_boot() - sent;
         self.slowest.add(took);
         let is_believed = self.units.note_answer(request, took);
-        self.abandoned.retain(|it| it.1 != request);
+        self.abandoned.retain(|it| kind(it.1) != kind(request));
         match exception {
             Some(it) => {
                 Err(self.fail(Some(unit), &format!("it refuses {span}"), &explain(function, it)))
@@ -315,14 +307,14 @@ impl Link {
         }
     }
 
-    /// How long to wait for this unit.
-    fn patience(&self, unit: u8) -> Duration {
+    /// How long to wait for an answer.
+    fn patience(&self, request: Request) -> Duration {
         if !self.has_several_units || self.slowest().is_zero() {
             ANSWER
-        } else if self.units.is_in_the_way(unit) {
+        } else if self.units.is_in_the_way(request.0.unit) {
             self.share().min(LEASE / 2)
         } else {
-            self.share().min(self.units.haste(unit, self.slowest()))
+            self.share().min(self.units.haste(request, self.slowest()))
         }
     }
 
@@ -370,7 +362,7 @@ impl Link {
                 self.slowest.add(now - sent);
                 self.asked = Some(now);
                 if now < sent + ANSWER {
-                    let is_last = self.abandoned.iter().all(|it| it.1 != late);
+                    let is_last = self.abandoned.iter().all(|it| kind(it.1) != kind(late));
                     self.units.note_late_answer(late, now - sent, is_last);
                 }
             }
@@ -378,7 +370,7 @@ impl Link {
     }
 
     fn give_up(&mut self, request: Request, sent: Duration, is_in_the_way: bool) -> Failed {
-        let (unit, waited) = (request.0, since_boot() - sent);
+        let (unit, waited) = (request.0.unit, since_boot() - sent);
         self.abandoned.push_front((self.transaction, request, sent));
         self.abandoned.truncate(ABANDONED);
         self.units.note_stray(request);

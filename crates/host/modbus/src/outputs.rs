@@ -117,7 +117,7 @@ impl Outputs {
         if std::mem::replace(&mut self.lamps.is_in_doubt, link.is_in_doubt())
             && !self.lamps.is_in_doubt
         {
-            self.lamps.doubt(|_| true);
+            self.lamps.forget();
         }
         if self.lamps.plan(self.margin(link), &mut link.troubles) {
             // What stays at its safe value would never be timed again. It is when it is next lit.
@@ -143,8 +143,8 @@ impl Outputs {
                 break;
             }
         }
-        // A write that was given up may yet undo a later one.
-        if link.is_in_doubt() { Ok(()) } else { self.lamps.acknowledge() }
+        // A write that was given up may yet undo a later one, or have done so since the plan.
+        if link.is_in_doubt() || self.lamps.is_in_doubt { Ok(()) } else { self.lamps.acknowledge() }
     }
 
     async fn sweep(

@@ -9,6 +9,8 @@
 //! later request. Each request that is unaccounted for is a *stray*, and the unit's next answer to
 //! one of its kind is not believed.
 
+use crate::map::Place;
+use crate::peak::Peak;
 use field::since_boot;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,16 +24,23 @@ const PROBE: Duration = Duration::from_secs(1);
 /// Until a unit has missed so many requests in a row, it has a turn in each cycle.
 const MISSES: u32 = 4;
 
-/// A unit, and whether it was asked to write.
-pub type Request = (u8, bool);
+/// Where it begins, and whether it is a write.
+pub type Request = (Place, bool);
+/// The same with only the unit, which is all that every answer tells of its request.
+type Kind = (u8, bool);
+
+pub fn kind((first, is_write): Request) -> Kind {
+    (first.unit, is_write)
+}
 
 pub struct Units {
     silences: BTreeMap<u8, Silence>,
     /// The silent unit that may be asked once.
     turn: Option<u8>,
-    strays: BTreeSet<Request>,
-    /// How long each has lately taken to answer.
-    times: BTreeMap<u8, Duration>,
+    strays: BTreeSet<Kind>,
+    /// How long each request's last few answers took, and each unit's slowest of late.
+    times: BTreeMap<Request, Duration>,
+    peaks: BTreeMap<u8, Peak>,
     /// In this cycle.
     new_silences: u32,
     has_answer: bool,
@@ -47,13 +56,14 @@ struct Silence {
 impl Units {
     /// An earlier gateway may have left a read with any of them.
     pub fn new(units: impl Iterator<Item = u8>) -> Self {
-        let (silences, times) = Default::default();
+        let (silences, times, peaks) = Default::default();
         let strays = units.map(|unit| (unit, false)).collect();
         Self {
             silences,
             turn: None,
             strays,
             times,
+            peaks,
             new_silences: 0,
             has_answer: false,
             has_silence: false,
@@ -82,13 +92,19 @@ impl Units {
         self.has_answer && self.is_silent(unit)
     }
 
-    /// The most that a unit gets, for the silences that have begun in this cycle. One that has never
-    /// answered is taken to be as slow as the `slowest`.
-    pub fn haste(&self, unit: u8, slowest: Duration) -> Duration {
+    /// The most that a request gets, for the silences that have begun in this cycle. One that has never
+    /// been answered is taken to be as slow as the `slowest`.
+    pub fn haste(&self, request: Request, slowest: Duration) -> Duration {
+        let unit = request.0.unit;
         if self.new_silences == 0 || self.is_silent(unit) {
             return Duration::MAX;
         }
-        let usual = self.times.get(&unit).copied().unwrap_or(slowest);
+        let usual = match self.times.get(&request) {
+            None => slowest,
+            // One silence is most likely a lost answer, for which no other unit should pay.
+            Some(&time) if self.new_silences == 1 => time.max(self.peaks[&unit].get()),
+            Some(&time) => time,
+        };
         (TURN / 2u32.saturating_pow(self.new_silences)).max(usual * 3 / 2)
     }
 
@@ -118,7 +134,7 @@ impl Units {
     }
 
     pub fn note_stray(&mut self, request: Request) {
-        self.strays.insert(request);
+        self.strays.insert(kind(request));
     }
 
     pub fn note_silence(&mut self, unit: u8, asked: Duration) {
@@ -130,22 +146,23 @@ impl Units {
 
     /// Returns whether to believe it.
     pub fn note_answer(&mut self, request: Request, took: Duration) -> bool {
-        self.hear(request.0, took);
+        self.hear(request, took);
         self.has_answer = true;
-        !self.strays.remove(&request)
+        !self.strays.remove(&kind(request))
     }
 
     /// For an answer to a request that was given up, with that request's own number.
     pub fn note_late_answer(&mut self, request: Request, took: Duration, is_last: bool) {
-        self.hear(request.0, took);
+        self.hear(request, took);
         if is_last {
-            self.strays.remove(&request);
+            self.strays.remove(&kind(request));
         }
     }
 
-    fn hear(&mut self, unit: u8, took: Duration) {
-        self.silences.remove(&unit);
-        let time = self.times.entry(unit).or_default();
+    fn hear(&mut self, request: Request, took: Duration) {
+        self.silences.remove(&request.0.unit);
+        self.peaks.entry(request.0.unit).or_default().add(took);
+        let time = self.times.entry(request).or_default();
         *time = took.max(*time * 3 / 4);
     }
 }
@@ -153,22 +170,41 @@ impl Units {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::map::Table;
+
+    fn read(unit: u8) -> Request {
+        (Place { unit, table: Table::Coil, address: 0 }, false)
+    }
+
+    #[test]
+    fn quick_answers_do_not_take_a_slow_ones_time_away() {
+        let (ms, mut units) = (Duration::from_millis, Units::new(1..=4));
+        let others = [(read(3).0, true), (Place { address: 8, ..read(3).0 }, false)];
+        for (slow, quick) in [(read(3), others), (read(4), [read(4); 2])] {
+            units.note_answer(slow, ms(22));
+            quick.repeat(10).into_iter().for_each(|it| _ = units.note_answer(it, ms(1)));
+        }
+        units.note_silence(1, Duration::ZERO);
+        assert_eq!([3, 4].map(|it| units.haste(read(it), ms(22))), [ms(33); 2]);
+        units.note_silence(2, Duration::ZERO);
+        assert_eq!([3, 4].map(|it| units.haste(read(it), ms(22))), [ms(33), TURN / 4]);
+    }
 
     #[test]
     fn units_that_fall_silent_together_share_less_than_a_lease_and_a_slow_one_keeps_its_time() {
         let (ms, last) = (Duration::from_millis, MOST_UNITS as u8);
         let mut units = Units::new(1..=last);
         (1..=last)
-            .for_each(|it| _ = units.note_answer((it, false), ms(if it == last { 20 } else { 1 })));
+            .for_each(|it| _ = units.note_answer(read(it), ms(if it == last { 20 } else { 1 })));
         let waits = (1..last).map(|unit| {
-            let wait = units.haste(unit, ms(20)).min(TURN);
+            let wait = units.haste(read(unit), ms(20)).min(TURN);
             units.note_silence(unit, Duration::ZERO);
             wait
         });
         assert!(waits.sum::<Duration>() < field::LEASE);
-        assert_eq!(units.haste(last, ms(20)), ms(30));
+        assert_eq!(units.haste(read(last), ms(20)), ms(30));
         units.begin_cycle();
-        assert_eq!(units.haste(last, ms(20)), Duration::MAX);
+        assert_eq!(units.haste(read(last), ms(20)), Duration::MAX);
     }
 
     #[test]

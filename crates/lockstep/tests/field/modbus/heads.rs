@@ -3,6 +3,7 @@
 use super::pairs::Pair;
 use super::*;
 use crate::Field;
+use crate::tracks::{PLAN, list_hosts};
 
 const MODEL: &str = "type Aspect = enum { Red, Yellow, Green };
 type Train = struct { head: subrange [0, 99] of int; tail: subrange [0, 99] of int };
@@ -127,15 +128,46 @@ fn such_a_head_is_put_out_at_once_when_a_change_may_have_given_it_to_another_hos
 }
 
 #[test]
+fn or_has_given_its_controller_a_standby() {
+    let (site, (device, address)) = (Sandbox::new(), device(Limits::default()));
+    let model = "type Aspect = enum { Red, Green };
+        node main() returns (aspect, whole: Aspect); let aspect = Green; whole = Green; tel";
+    site.write("model.lus", model);
+    site.write("placement.csv", "signal,controller\naspect,hut\nwhole,hut\n");
+    site.write("safe.csv", "signal,value\naspect,Red\nwhole,Red\n");
+    list_hosts(&site, &["['hut']", "[]", "[]"]);
+    site.ok(&format!("bundle {PLAN} --out b --safe safe.csv --max-age-ms 600000"));
+    let _hosts = [1, 2, 3].map(|number| site.spawn(&format!("host b/hosts/h{number}")));
+    site.ok("begin --bundles b");
+    crate::await_catalogue(&site, "b/hosts/h1/data");
+    let map = write_map(&site, address, &format!("{APART}\nwhole,coil,16,Green"));
+    let gateway = site.spawn(&format!("modbus --dir b/hosts/h1/data --map {map}"));
+    await_words(&device, Table::Coil.at(8), &[1]);
+    list_hosts(&site, &["['hut']\nstandby = 'h2'", "[]", "[]"]);
+    site.ok(&format!("change {PLAN} --bundles b --yes"));
+    await_words(&device, RED, &[1, 0, 0, 0, 0, 0, 0, 0, 0]);
+    await_told(&gateway, "`aspect` is held at its safe value: its coils take several writes");
+    await_words(&device, Table::Coil.at(16), &[1]);
+    assert_eq!(device.get(Table::Coil.at(8), 1), [0]);
+}
+
+#[test]
 fn and_shows_no_other_value_while_a_connection_that_was_reset_may_still_light_a_coil() {
+    assert_held_after_a_reset("", ms(500));
+    assert_held_after_a_reset("1000", ms(1_250));
+}
+
+fn assert_held_after_a_reset(answer_ms: &str, wait: Duration) {
     let ((site, _run), (device, address)) = (station(), device(Limits::default()));
     let (sensors, coil) = (Field::start(&site, "aspect"), |address| Table::Coil.at(address));
     sensors.scan(r#"{"wanted": ["Green", "Red"], "gauge": 0, "train": {"head": 0, "tail": 0}}"#);
-    let map = "signal,table,address,on
-aspect[0],coil,0,Green\naspect[0],coil,8,Yellow\naspect[0],coil,16,Red";
-    let _gateway = gateway(&site, address, map);
+    let map = format!(
+        "signal,table,address,on,answer_ms
+aspect[0],coil,0,Green,{answer_ms}\naspect[0],coil,8,Yellow\naspect[0],coil,16,Red"
+    );
+    let _gateway = gateway(&site, address, &map);
     await_words(&device, coil(0), &[1]);
-    // The gateway gives up after 250 ms, and the device may take as long again.
+    // The gateway gives up after 250 ms, and the device may then take its `answer_ms`.
     let ((sender, held), mut is_first) = (std::sync::mpsc::channel(), true);
     device.misbehave(move |it| {
         let is_held = it.word(coil(0)) == Some(1) && std::mem::take(&mut is_first);
@@ -148,7 +180,7 @@ aspect[0],coil,0,Green\naspect[0],coil,8,Yellow\naspect[0],coil,16,Red";
     let yellow = writes.iter().find(|it| it.word(coil(8)) == Some(1)).unwrap();
     let answered = writes.iter().filter(|it| it.connection == reset).rev().nth(1).unwrap();
     // On a busy machine the gateway may sleep through its time-out, and keep the connection.
-    let has_waited = yellow.connection == reset || yellow.at >= answered.at + ms(500);
+    let has_waited = yellow.connection == reset || yellow.at >= answered.at + wait;
     assert!(has_waited, "{yellow:?}, after {answered:?}");
 }
 

@@ -1,6 +1,7 @@
 //! What is left of some bugs, each with a test of the promise that it breaks. `--ignored` runs them.
 
 use super::*;
+use crate::Field;
 use field::{Driver, Output};
 
 #[test]
@@ -44,4 +45,26 @@ fn a_write_that_the_device_has_held_back_lights_no_coil_beside_its_watchdogs() {
     device.take_record();
     let next = eventually("it writes", || take_writes(&device).into_iter().next());
     assert_ne!(next.word(green), Some(1));
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-output-record-of-two-ticks.md"]
+fn a_record_that_copies_one_with_two_drivers_is_lit_again_after_a_pause_of_one() {
+    let model = "type Head = struct { green: bool; odd: bool };
+        node main(wanted: Head) returns (head: Head);
+        let head = Head { green = wanted.green; odd = wanted.odd xor (false -> not pre head.odd) }; tel";
+    let (site, _run) = hut(model, "wanted head", "head,false", "--field wanted --max-age-ms 1000");
+    let (one, other) = (Field::start(&site, ""), Field::start(&site, ""));
+    other.scan(r#"{"wanted.odd": false}"#);
+    one.scan(r#"{"wanted.green": true}"#);
+    let (device, address) = device(Limits::default());
+    let map = "signal,table,address\nhead.green,coil,0\nhead.odd,coil,1";
+    let _gateway = gateway(&site, address, map);
+    await_words(&device, RED, &[1]);
+    drop(one);
+    await_words(&device, RED, &[0]);
+    std::thread::sleep(ms(2_000));
+    let one = Field::start(&site, "");
+    one.scan(r#"{"wanted.green": true}"#);
+    await_words(&device, RED, &[1]);
 }

@@ -110,8 +110,7 @@ impl Station {
                         *written =
                             write.word(*coil).map_or(*written, |word| (word, write.connection));
                     }
-                    // Two connections may overlap after a reset.
-                    let lit = written.iter().filter(|it| **it == (1, write.connection));
+                    let lit = written.iter().filter(|it| it.0 == 1);
                     assert!(lit.count() <= 1, "lamp {lamp} shows two aspects after {write:?}");
                     let is_safe = written[1].0 + written[2].0 == 0;
                     assert!(
