@@ -23,6 +23,9 @@ Units that fell silent in the same moment still cost 30 ms each, since nothing t
 Each new silence now halves the wait for the rest of that cycle, down to one and a half times [that request's own recent answers](n-haste-blinds-a-sound-unit.md). We had turned a shorter wait down, since it takes a sound unit for silent at a hiccup. But such a
 unit's answer is still recognised when it comes, and raises its time. One time for the whole device would starve a slow unit beside one that often misses.
 
+At first the halving began anew in each cycle, so a blip that came in mid-cycle was paid for twice. The test failed once in six runs on a busy machine, and a script then showed a gap of 266 ms from that
+and one hiccup. Several silences that last now count in the next cycle too. A machine that is busy enough can still stretch the waits past a lease.
+
 A blip now silences all units in place of three or four, so turns go on within a cycle for as long as they are answered. The timer counts in milliseconds, so a device with over 32 units is refused.
 
 Reading the sound units again after each new silence helps only those that come early in the order. No wait helps if a serial gateway keeps its line for a dead unit: the sound one then cannot be read, and its substitute is a true break

@@ -13,6 +13,7 @@ use crate::map::Place;
 use crate::peak::Peak;
 use field::since_boot;
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::time::Duration;
 
 /// The least that a unit gets, until another has fallen silent. The others' leases outlast that.
@@ -41,14 +42,17 @@ pub struct Units {
     /// How long each request's last few answers took, and each unit's slowest of late.
     times: BTreeMap<Request, Duration>,
     peaks: BTreeMap<u8, Peak>,
-    /// In this cycle.
+    /// Those of this cycle, and those of the last if several of them have lasted.
     new_silences: u32,
+    /// In this cycle.
     has_answer: bool,
     has_silence: bool,
 }
 
 struct Silence {
     misses: u32,
+    /// Whether it began in this cycle.
+    is_fresh: bool,
     /// When it last had a turn.
     asked: Duration,
 }
@@ -72,7 +76,9 @@ impl Units {
 
     pub fn begin_cycle(&mut self) {
         (self.turn, self.has_answer, self.has_silence) = (None, false, false);
-        self.new_silences = 0;
+        // A blip that began in mid-cycle has yet to show on the units that were asked before it.
+        let fresh = self.silences.values_mut().map(|it| u32::from(take(&mut it.is_fresh)));
+        self.new_silences = Some(fresh.sum::<u32>()).filter(|&it| it > 1).unwrap_or(0);
     }
 
     pub fn may_ask(&self, unit: u8) -> bool {
@@ -92,7 +98,7 @@ impl Units {
         self.has_answer && self.is_silent(unit)
     }
 
-    /// The most that a request gets, for the silences that have begun in this cycle. One that has never
+    /// The most that a request gets, for the silences that have just begun. One that has never
     /// been answered is taken to be as slow as the `slowest`.
     pub fn haste(&self, request: Request, slowest: Duration) -> Duration {
         let unit = request.0.unit;
@@ -138,7 +144,8 @@ impl Units {
     }
 
     pub fn note_silence(&mut self, unit: u8, asked: Duration) {
-        let silence = self.silences.entry(unit).or_insert(Silence { misses: 0, asked });
+        let silence =
+            self.silences.entry(unit).or_insert(Silence { misses: 0, is_fresh: true, asked });
         self.new_silences += u32::from(silence.misses == 0);
         silence.misses = MISSES.min(silence.misses + 1);
         (self.turn, self.has_silence) = (None, true);
@@ -203,6 +210,13 @@ mod tests {
         });
         assert!(waits.sum::<Duration>() < field::LEASE);
         assert_eq!(units.haste(read(last), ms(20)), ms(30));
+        // They may have been only the later ones of a blip.
+        units.begin_cycle();
+        assert_eq!(units.haste(read(last), ms(20)), ms(30));
+        units.begin_cycle();
+        assert_eq!(units.haste(read(last), ms(20)), Duration::MAX);
+        units.note_answer(read(1), ms(1));
+        units.note_silence(1, Duration::ZERO);
         units.begin_cycle();
         assert_eq!(units.haste(read(last), ms(20)), Duration::MAX);
     }
