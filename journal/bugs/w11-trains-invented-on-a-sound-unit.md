@@ -24,7 +24,7 @@ Each new silence now halves the wait for the rest of that cycle, down to one and
 unit's answer is still recognised when it comes, and raises its time. One time for the whole device would starve a slow unit beside one that often misses.
 
 At first the halving began anew in each cycle, so a blip that came in mid-cycle was paid for twice. The test failed once in six runs on a busy machine, and a script then showed a gap of 266 ms from that
-and one hiccup. Several silences that last now count in the next cycle too. A machine that is busy enough can still stretch the waits past a lease.
+and one hiccup. Three or more silences that last now count in the next cycle too, which cut the gap of such a blip from about 175 ms to 115. With two, a lossy unit and a slow one kept each other silent. A machine that is busy enough can still stretch the waits past a lease.
 
 A blip now silences all units in place of three or four, so turns go on within a cycle for as long as they are answered. The timer counts in milliseconds, so a device with over 32 units is refused.
 

@@ -42,7 +42,7 @@ pub struct Units {
     /// How long each request's last few answers took, and each unit's slowest of late.
     times: BTreeMap<Request, Duration>,
     peaks: BTreeMap<u8, Peak>,
-    /// Those of this cycle, and those of the last if several of them have lasted.
+    /// Those of this cycle, and those of the last if over two of them have lasted.
     new_silences: u32,
     /// In this cycle.
     has_answer: bool,
@@ -78,7 +78,7 @@ impl Units {
         (self.turn, self.has_answer, self.has_silence) = (None, false, false);
         // A blip that began in mid-cycle has yet to show on the units that were asked before it.
         let fresh = self.silences.values_mut().map(|it| u32::from(take(&mut it.is_fresh)));
-        self.new_silences = Some(fresh.sum::<u32>()).filter(|&it| it > 1).unwrap_or(0);
+        self.new_silences = Some(fresh.sum::<u32>()).filter(|&it| it > 2).unwrap_or(0);
     }
 
     pub fn may_ask(&self, unit: u8) -> bool {
