@@ -66,7 +66,7 @@ The other was on a neighbour, behind a `pre`, with an estimated age of 149 ms. T
 | Takeover | 0 of 40 | 3 of 40 | 0 of 40 | 0 of 40 |
 | `switch` | 0 of 20 | 1 of 20 | 0 of 20 | 0 of 20 |
 
-Each fall lasted 10 to 190 ms. On a device with two units, model-run outside testing saw 1 to 4 falls in 20 s with no fault. We saw none in three runs of a minute. The manual's example starts and lights its lamp.
+Each fall lasted 10 to 190 ms. Under the 33 faults of a trial of `chaos --trains`, lamps blinked 28 to 41 times, against 6 to 9 without the allowance or with a limit of 750. On a device with two units, model-run outside testing saw 1 to 4 falls in 20 s with no fault. We saw none in three runs of a minute. The manual's example starts and lights its lamp.
 
 So 0.4.0's "200 ms to spare" no longer keeps a Modbus lamp, and nothing can keep both that and the limit. A lamp that is lit at an age of 250 ms is lit until 500 if its safe write is the slow one, and a lamp that is to ride out
 a gap of 200 ms from an age of 149 must be lit at 349. A higher default limit would only rename the late Green, and a lower default allowance would bring it back. Only the user knows whether the railway or the device has the time to give.

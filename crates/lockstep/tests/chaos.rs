@@ -347,7 +347,7 @@ fn no_train_is_missed_or_invented_and_two_gateways_never_fight() {
     assert!(report["trains"]["trains"].as_u64() > Some(10) && checks_of(&report, "no-flicker") > 0);
 
     // Only each gateway's first lapse is kept, since a busy machine may have excused any spell.
-    let breaks = |promise: &str, edit: fn(&mut Value) -> Option<()>| {
+    let breaks = |promise: &str, edit: &dyn Fn(&mut Value) -> Option<()>| {
         let original = record.rewrite("track.jsonl.zst", |lines| {
             lines.retain(|line| !line.contains("lapse") || line.contains(r#""from":0,"#));
             for line in lines {
@@ -373,19 +373,28 @@ fn no_train_is_missed_or_invented_and_two_gateways_never_fight() {
         let gateway = u8::from(lamp["is_lit"] == true);
         put(&mut lamp["gateway"], json!(gateway)).and(put(&mut lamp["at"], json!(0)))
     };
-    let dimmed: fn(&mut Value) -> _ = |event| {
-        event.get_mut("lamp").and_then(|lamp| put(&mut lamp["is_lit"], json!(false)));
-        put(&mut event.get_mut("spell")?["train"], json!(null))
-    };
     for (promise, edit) in [
         ("not-missed", everywhere),
         ("fresh", everywhere),
         ("not-invented", nowhere),
         ("no-flicker", in_turn),
-        ("no-blink", dimmed),
     ] {
-        assert!(breaks(promise, edit) > breaks(promise, |_| None), "{promise}");
+        assert!(breaks(promise, &edit) > breaks(promise, &|_| None), "{promise}");
     }
+
+    // On a busy machine, lamps may truly blink in each phase that is judged, or be dark throughout it.
+    let events = fs::read_to_string(record.0.path("trial/record/events.jsonl")).unwrap();
+    let mut events = events.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let calm = events.find(|it| it.get("phase").is_some_and(|it| it["fault"].is_null())).unwrap();
+    let blinks = [true, false].map(|is_lit| {
+        breaks("no-blink", &|event| {
+            if let Some(lamp) = event.get_mut("lamp") {
+                (lamp["is_lit"], lamp["at"]) = (json!(is_lit), calm["phase"]["from"].clone());
+            }
+            put(&mut event.get_mut("spell")?["train"], json!(null))
+        })
+    });
+    assert_eq!(blinks, [0, 1]);
 }
 
 #[test]

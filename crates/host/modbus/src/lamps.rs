@@ -224,6 +224,11 @@ impl Lamps {
         for (field, lamp) in self.lamps[group].iter().enumerate() {
             let (latest, tenure) =
                 (self.driver.output(lamp.stream), self.driver.tenure(lamp.stream));
+            // A lamp falls ahead of its time, and so perhaps after a takeover that is not known yet.
+            let has_just_fallen = values.is_none()
+                && lamp.due.is_some_and(|due| due.bits() != latest.bits())
+                && since_boot() <= lamp.kept_up + UNSHOWN;
+            let may_fight = has_just_fallen && !self.driver.is_sole(lamp.stream);
             for head in &mut self.heads[lamp.heads.clone()] {
                 let Some(due) = lamp.due else {
                     (head.aim, head.lit_until) = (None, head.lit_until.and(until(latest)));
@@ -239,7 +244,7 @@ impl Lamps {
                         .iter()
                         .for_each(|&(it, at)| self.requests[it][at].state.shown = None);
                 }
-                if !head.is_done || tenure.repeats && !self.is_ending {
+                if !head.is_done || tenure.repeats && !may_fight && !self.is_ending {
                     written.extend(head.points.iter().map(|it| it.0));
                 }
             }

@@ -134,3 +134,23 @@ fn a_lamp_follows_the_lead_on_a_device_that_takes_one_connection() {
         (takeovers() == before + 1).then(|| assert_ne!(new, old))
     });
 }
+
+/// Its instance may be dead by then, and the other's gateway at work, although the lead is not yet in doubt.
+#[test]
+fn a_lamp_that_falls_ahead_of_its_time_is_not_written_again_at_once() {
+    let model = "node main(a: bool) returns (x: bool); let x = a; tel";
+    let (site, _run) = hut(model, "a x", "x,false", "--standby --field a --max-age-ms 6000");
+    let ((device, address), sensors) = (device(Limits::default()), crate::Field::start(&site, ""));
+    sensors.scan(r#"{"a": true}"#);
+    let map = write_map(&site, address, "signal,table,address,answer_ms\nx,coil,0,4000");
+    let _gateway = site.spawn(&format!("modbus --dir run --map {map} --instance home"));
+    await_words(&device, RED, &[1]);
+    drop(sensors);
+    let mut writes = Vec::new();
+    let (fall, next) = eventually("it falls, and is repeated in the end", || {
+        writes.extend(take_writes(&device));
+        let lit = writes.iter().rposition(|it| it.words == [1])?;
+        Some((writes[lit].at, writes.get(lit + 2)?.at))
+    });
+    assert!(next > fall + ms(500), "{:?}", next - fall);
+}
