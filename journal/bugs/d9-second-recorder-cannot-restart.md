@@ -84,7 +84,8 @@ Expected to fail: `a_recorder_restarts_twice_beside_a_host_that_has_just_died` a
 ## Cost
 
 - A recorder that is paused, or whose disk hangs, is not written off until its machine's queue of connections is full. Model-run outside testing measured that at under ten minutes, after which it is a sleeper like any other. Until then a second host that
-  reboots waits for it, as in 0.4.0, and so does a power cut. A linked zone could write it off and recall it, which was not tried.
+  reboots waits for it, as in 0.4.0, and so does a power cut. A linked zone could write it off and recall it, which was not tried. In an unlinked one, no node can tell a pause that will end from a hang that will not.
+  Expected to fail: `a_host_restarts_while_another_ones_recorder_has_long_hung`, and for the long pause `so_does_a_zone_that_has_no_witness`.
 - In a linked zone, a host that restarts beside a dead one opens an era, for which all linked zones must answer. So does a recall, and they stand still while C copies.
 - Such a C needs two round trips to both peers before it counts again. At first it also copied their logs, as any start does. A sweep of the simulator (`seeds 213 --standby --networks`) then had the peer
   with the longer log die 50 ms after C woke, and C waited for good. It now copies first only if it is not sure of its disk, or the numbers show that a copy of it has run.
@@ -104,4 +105,4 @@ The first three tests on real processes were seen to fail: with no write-off or 
 A recall was run once on six hosts with 250 controllers in two zones, where every stream had moved again 5 s after the second death. A full disk was run once, and was written off after 6.4 s.
 
 These changes moved the random draws of `a_host_that_dies_leaves_no_gap_over_200_ms_and_a_shorter_one_as_it_is_switched_back_to`, which then found 83 ms at one start in the ring, over its 70. That limit held by chance. Over 12 seeds,
-5 of 48 starts exceeded it before the changes and 3 of 48 after, and seconds with no start had gaps of up to 84 ms. One start in the ring may now have a gap as long as a calm minute's longest. All others keep the limit.
+5 of 48 starts exceeded it before the changes and 3 of 48 after, and seconds with no start had gaps of up to 84 ms. One start in the ring may now have a gap as long as a calm minute's longest, and at most 84 ms. All others keep the limit.

@@ -32,7 +32,7 @@ fn a_host_that_dies_leaves_no_gap_over_200_ms_and_a_shorter_one_as_it_is_switche
             let hertz = hosts.cluster.slowest_hz(4 * SECOND).unwrap();
             assert!(hertz >= 48.5, "{hertz} Hz without host {host} of {kind}");
             let gap_ms = hosts.gap_after(|it| it.start(host)).unwrap();
-            let is_short = gap_ms <= 70 || gap_ms <= by_chance && chances.next().is_some();
+            let is_short = gap_ms <= 70 || gap_ms <= by_chance.min(84) && chances.next().is_some();
             assert!(is_short, "{gap_ms} ms as host {host} of {kind} starts");
             // As for a death, less the time-out.
             let gap_ms = hosts.gap_after(|it| it.fail_back(host)).unwrap();

@@ -209,3 +209,14 @@ fn a_recorder_that_was_long_paused_takes_the_place_of_one_that_has_died() {
     it.await_more(20);
     assert_equals_reference(&it);
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]
+fn a_host_restarts_while_another_ones_recorder_has_long_hung() {
+    let mut it = deployment();
+    signal(eventually("it runs", || it.pid("client", &recorder(&it))), Signal::STOP);
+    std::thread::sleep(2 * quorum::Tuning::default().write_off);
+    cut_power(&mut it, [2]);
+    it.start(2);
+    it.await_more(20);
+}
