@@ -52,6 +52,7 @@ until their hosts have started under this version. A test is expected to fail.
 
 A run on one machine is not asked for marks either, when it is read from stand-ins. We tried that, and a run that had filled its own disk could not be read or backed up, which is H20 again.
 Carrying the mark through the failed starts of its recorders mended one run of two. We did not find why the other had no mark that held.
+So such a run, if it was killed and has one disk put back, is read short there. A test in `cluster/rollback.rs` is expected to fail.
 
 ## Tests
 

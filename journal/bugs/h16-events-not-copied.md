@@ -18,5 +18,6 @@ The test that was expected to fail asked for just that, and the present one has 
 
 Nor can a host that dies pass on its last moment. `events` warned of that only while the host was silent. A start now says whether its disk had a logbook, and one with none that follows no stop
 leaves a `gap` event. Among a stopped deployment's bundles, a host is named whose data and stop are both missing. A disk that is put back shows only as a start after a crash, and a backup does not know who was silent.
+A test of the disk that is put back is expected to fail.
 
 Tests: `crates/lockstep/tests/service/outposts.rs`.

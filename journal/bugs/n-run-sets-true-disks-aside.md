@@ -23,5 +23,6 @@ different zones waited for each other. The last two tests of `undone.rs` are tho
 ## Cost
 
 None that was seen: an empty disk needs both peers anyway. On hosts, an empty disk counts as one of the two. So a true disk beside two lost ones is still moved, if its host's files are put back too. The zone refuses either way.
+`nor_is_a_true_disk_beside_two_lost_ones` shows that, and is expected to fail.
 
 Tests: `the_true_disks_stay_when_a_runs_other_files_are_put_back_from_before_a_change` in `service/change.rs`, and `nor_are_the_true_disks_of_hosts_whose_other_files_are_put_back` in `service/files/undone.rs`. Both failed before.

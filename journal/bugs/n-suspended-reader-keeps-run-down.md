@@ -13,5 +13,6 @@ of a zone's three locks, and read those stores before it gave up on the others. 
 
 A reader that is suspended while it opens the disks still holds them, and may be in the midst of a write, so its lock cannot be broken. A run or a recorder that finds such a holder now wakes it
 until it has let go, and then suspends it again. One that cannot be woken, since it is another user's or a debugger has it, is named in each recorder's error.
+The run then stays down. That has no test, since it takes root to be two users.
 
 Tests: `a_run_resumes_beside_a_reader_that_is_suspended` and the three after it, in `lockstep/tests/service/readers.rs`.

@@ -137,6 +137,35 @@ fn a_killed_run_with_two_old_disks_and_one_that_was_down_is_refused() {
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/h13-copies-show-unsaved-ticks.md"]
+fn a_killed_run_with_one_old_disk_is_read_whole_or_refused_on_a_full_disk() {
+    // A kill may come just after the last saved tick has been noted as such.
+    for _ in 0..5 {
+        let (site, run) = backed_up();
+        RECORDERS.iter().for_each(|it| await_serving(&site, it));
+        site.order("run", Action::Hold, "rec-0a");
+        site.await_more("run", 10);
+        let nodes = run.children();
+        drop(run);
+        eventually("its nodes are dead", || {
+            (!nodes.iter().any(|&pid| crate::support::is_alive(pid))).then_some(())
+        });
+        let export = || site.on_a_full_disk("run", "$0 export --dir small/run --inputs");
+        let Some(saved) = export() else { return };
+        assert!(saved.status.success(), "{saved:?}");
+        restore(&site, "old", &["rec-0b"]);
+        let shown = export().unwrap();
+        let said = String::from_utf8_lossy(&shown.stderr);
+        if shown.status.success() {
+            let [had, has] = [&saved, &shown].map(|it| it.stdout.split(|&it| it == b'\n').count());
+            assert!(shown.stdout.starts_with(&saved.stdout), "{has} lines of {had}: {said}");
+        } else {
+            assert!(said.contains("may or may not have been saved"), "{said}");
+        }
+    }
+}
+
+#[test]
 fn a_running_zone_with_three_old_disks_refuses_even_once_its_controllers_restart() {
     let (site, _run) = backed_up();
     let saved = site.ok("export --dir run c");

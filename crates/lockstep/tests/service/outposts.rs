@@ -116,6 +116,36 @@ fn a_host_that_has_lost_its_disk_leaves_a_gap_and_one_that_has_only_crashed_none
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/h16-events-not-copied.md"]
+fn a_disk_that_is_put_back_leaves_a_gap_too() {
+    let mut it = deployment();
+    let starts = |it: &Deployment, at| {
+        let all = Logbook::within(&it.path(&format!("data-h{at}"))).latest(usize::MAX);
+        let is_start =
+            |it: &Observation| it.host == "h4" && matches!(it.fact, Fact::Started { .. });
+        Vec::from_iter(all.into_iter().filter(is_start))
+    };
+    eventually("its start is kept", || starts(&it, 1).pop());
+    crate::files::cut_power(&mut it, 1..=5);
+    crate::files::copy(&it, "data-h4", "old");
+    let known = starts(&it, 4);
+    it.start(4);
+    let lost =
+        eventually("it notes a start", || starts(&it, 4).pop().filter(|it| !known.contains(it)));
+    crate::files::cut_power(&mut it, [4]);
+    crate::files::copy(&it, "old", "data-h4");
+    (1..=5).for_each(|host| it.start(host));
+    it.await_health();
+    eventually("its next start is kept", || {
+        starts(&it, 1).pop().filter(|it| it.time_ms > lost.time_ms)
+    });
+    let output = it.output("events --dir client");
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    let tells = |line: &str| line.contains("host h4") && line.contains("may be missing");
+    assert!(starts(&it, 1).contains(&lost) || said.lines().any(tells), "{said}");
+}
+
+#[test]
 fn a_host_that_has_missed_a_stop_is_named_unless_its_data_is_gathered_too() {
     let mut it = deployment();
     it.kill(4);

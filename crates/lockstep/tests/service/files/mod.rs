@@ -60,7 +60,7 @@ fn change(it: &Deployment) {
 }
 
 /// Ends these hosts as a power cut would, and waits until their nodes have ended too.
-fn cut_power(it: &mut Deployment, hosts: impl IntoIterator<Item = usize>) {
+pub fn cut_power(it: &mut Deployment, hosts: impl IntoIterator<Item = usize>) {
     let all = Vec::from_iter(hosts.into_iter().filter_map(|host| it.hosts[host - 1].take()));
     let nodes = Vec::from_iter(all.iter().flat_map(|host| host.children()));
     drop(all);

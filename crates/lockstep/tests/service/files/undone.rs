@@ -238,6 +238,32 @@ fn nor_are_the_true_disks_of_hosts_whose_other_files_are_put_back() {
     assert_goes_on(&it, &saved, 1);
 }
 
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-run-sets-true-disks-aside.md"]
+fn nor_is_a_true_disk_beside_two_lost_ones() {
+    let mut it = deployment();
+    cut_power(&mut it, 1..=4);
+    back_up(&it, "before");
+    start_all(&mut it);
+    plain_change(&mut it);
+    cut_power(&mut it, 1..=4);
+    back_up(&it, "true");
+    put_back(&it, "before", &["data-h1", "data-h2", "data-h3", "data-h4", "client"]);
+    start_all(&mut it);
+    cut_power(&mut it, 1..=4);
+    put_back(&it, "true", &["data-h1/recorders"]);
+    for lost in ["data-h2/recorders", "data-h3/recorders"] {
+        fs::remove_dir_all(it.path(lost)).unwrap();
+    }
+    (1..=4).for_each(|host| it.start(host));
+    let is_moved = || it.path("data-h1/recorders/rec-0a/abandoned-1").exists();
+    let said = || it.hosts[0].as_ref().unwrap().stderr();
+    // The first may come before any answer.
+    let waits = || said().matches("other files have not had the change").count() > 1;
+    eventually("it waits, or moves its disk", || (waits() || is_moved()).then_some(()));
+    assert!(!is_moved(), "{}", said());
+}
+
 fn repair(it: &mut Deployment, host: usize) {
     cut_power(it, [host]);
     it.wipe(host);
