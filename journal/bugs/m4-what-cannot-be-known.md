@@ -41,6 +41,7 @@ What failed, mostly on paper:
 - Taking each old number's most frequent partner refuses a longer timer, whose old limit mostly meets the new one.
 - One to one is not enough: a new setting is that too, and so are any two checksums that never repeat.
 - The first version refused a new `SECTION_METRES` again, in `each_limit_and_length_changes_unaided`. Numbers that accumulate are left to `codes.rs`.
+  We took any sum with a memory for that, and outside testing recoded a latched number plus an offset. The memory must now be a sum too.
 
 An edit that only inverts a remembered flag now takes a row, where 0.4.0 carried it unasked. One test of the listing had used that edit, and has another.
 Of 20,000 random edits of meaning, 5.4% are now refused, where 1.5% were; among three other edits, 8.8% for 5.6%. Nearly all of the latter rise is this net's. Edits that only rename or reorder gained no refusal.
@@ -50,3 +51,6 @@ Still open: a recoding beside an edit of when the value is set, and a measured n
 Only asking about every redefined variable closes that, which is the first failed idea above.
 
 Tests, in `crates/plan/carry/tests/carry`: `a_code_that_is_renumbered_beside_another_edit_of_its_stream_is_refused`, and `translations.rs`, whose last test is the open case and is expected to fail.
+
+Also open, and new with this net: some plain edits are asked about. A lock that random inputs never set in one model, and soon set in the other, looks inverted. A new setting looks like a code if what it is compared
+with is edited too. `a_much_shorter_timer_before_a_lock_needs_no_row` is expected to fail. The row `*,*` answers these questions, and so also one about a flag that truly is inverted.

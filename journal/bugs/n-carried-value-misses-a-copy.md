@@ -4,6 +4,8 @@ Model-run outside testing saw it once, and a test then showed it.
 
 - **How it showed.** With `lock = Latch(a, rel)`, the row `lock/q,true` left `pre lock` false, so an edge detector fired. With `shown = lock`, the row `shown,true` was accepted for `pre shown`, and did not set the lock.
 - **Cause.** A row was passed only from a variable down to the call that defines it.
-- **Fix.** A value is shared by all variables that copy one original, short of inputs. A variable with a row of its own keeps that.
+- **Fix.** A value passes to the variables that copy its own. One with a more exact row keeps that.
+- **What failed.** At first it also passed from a copy to its original, to make `shown,true` set the lock. Outside testing then freed a held lock with `panel*,false`, which matched a new copy of it. So a row
+  for a copy gives only that copy's past, as in 0.4.0. Nor does a value reach a call's parameter, so an edge detector that is a call may still fire.
 
-Test: `a_value_holds_for_every_name_of_a_lock`.
+Test: `a_value_holds_for_the_copies_of_a_lock_and_not_for_what_it_copies`. `and_for_a_call_that_it_is_passed_to` is expected to fail.

@@ -130,7 +130,6 @@ impl Answers {
                 *own = if own.rank < told.rank { told } else { *own };
             }
         }
-        resolved.share_values(graphs.new);
         // A `condact` goes on holding a value that is given to that output, or to what that copies.
         let graph = graphs.new;
         let outputs = (0..graph.memories.len() as u32).filter_map(|it| graph.held_output(it));
@@ -145,6 +144,7 @@ impl Answers {
                 resolved.of_leaves.insert(leaf, told);
             }
         }
+        resolved.share_values(graph);
         Ok(resolved)
     }
 }
@@ -154,24 +154,20 @@ impl Resolved {
         self.of_leaves.get(&leaf).map(|told| told.answer)
     }
 
-    /// A value is that of every plain copy too, unless a more exact row says otherwise. Inputs are left out,
-    /// since one of the main node would go on holding it.
+    /// A variable's value is that of its plain copies too, unless they have a more exact row. It never goes the
+    /// other way, or a row for a new copy of a lock would free the lock.
     fn share_values(&mut self, graph: &Graph) {
-        let original = |it: &Variable| {
-            let copied = graph.copied(it.leaf).filter_map(|leaf| graph.variable(leaf));
-            copied.take_while(|it| !it.is_input).last().map_or(it.leaf, |it| it.leaf)
+        let inherited = |copy: &Variable| {
+            let copied = graph.copied(copy.leaf).filter_map(|leaf| graph.variable(leaf));
+            let mut rows =
+                copied.take_while(|it| !it.is_input).filter_map(|it| self.of_leaves.get(&it.leaf));
+            let told = *rows.find(|it| matches!(it.answer, Answer::Value(_)))?;
+            let own = self.of_leaves.get(&copy.leaf);
+            own.is_none_or(|own| !own.is_exact && own.rank < told.rank).then_some((copy.leaf, told))
         };
-        let defined = graph.variables.iter().filter(|it| !it.is_input);
-        let told = defined.clone().filter_map(|it| Some((it, *self.of_leaves.get(&it.leaf)?)));
-        let mut values = Vec::from_iter(told.filter(|it| matches!(it.1.answer, Answer::Value(_))));
-        values.sort_by_key(|it| it.1.rank);
-        let values =
-            FxHashMap::from_iter(values.into_iter().map(|(it, told)| (original(it), told)));
-        for variable in defined.filter(|_| !values.is_empty()) {
-            let Some(&told) = values.get(&original(variable)) else { continue };
-            let own = self.of_leaves.entry(variable.leaf).or_insert(told);
-            *own = if own.is_exact || own.rank > told.rank { *own } else { told };
-        }
+        let copies =
+            Vec::from_iter(graph.variables.iter().filter(|it| !it.is_input).filter_map(inherited));
+        self.of_leaves.extend(copies);
     }
 
     fn add(&mut self, (rank, row): (usize, &Row<2>), paths: Both<&Paths>) -> Result<(), String> {

@@ -111,14 +111,16 @@ impl Constants {
     }
 }
 
-/// Whether a memory's number is added to one that was remembered, as a count or a distance is.
+/// Whether a memory's number is added to a remembered sum, as a count or a distance is.
 pub fn accumulates(graph: &Graph, memory: u32) -> bool {
-    let origins = origins(graph, memory);
-    let sums = origins
+    let sums = |memory| {
+        let is_sum = |&it: &Leaf| matches!(graph.rules[it], Rule::Binary(Add(_) | Sub(_), _));
+        origins(graph, memory).into_iter().filter(is_sum)
+    };
+    let summed = nearest(sums(memory), NEAREST, |leaf| passed_on(graph, leaf).iter().copied());
+    summed
         .into_iter()
-        .filter(|&it| matches!(graph.rules[it], Rule::Binary(Add(_) | Sub(_), _)));
-    let summed = nearest(sums, NEAREST, |leaf| passed_on(graph, leaf).iter().copied());
-    summed.into_iter().any(|it| matches!(graph.rules[it], Rule::Memory(_)))
+        .any(|it| matches!(graph.rules[it], Rule::Memory(it) if sums(it).next().is_some()))
 }
 
 /// The leaves from which a memory may have its number.

@@ -48,11 +48,16 @@ impl Mapping {
         questions
     }
 
-    /// Holds of new clocked calls, where the old equation called that node at every tick. Calls with no state
+    /// Holds of new clocked calls, where the old equation called that node, or the old model computed that output. Calls with no state
     /// are not paired, so this may be the old one, whose last output would give way to its default.
     pub fn unknown_holds(&self) -> Vec<Question> {
         let (graphs, atoms) = (&self.both.graphs, &self.both.pairs.atoms);
-        let held = |memory| graphs.new.variable(graphs.new.held_output(memory)?);
+        let whole = graphs.new.held_variables();
+        let held = |memory: u32| {
+            let of = graphs.new.memories[memory].of;
+            let whole = whole.get(&of).copied().filter(|_| graphs.new.is_hold(memory));
+            graphs.new.variable(whole.or(graphs.new.held_output(memory))?)
+        };
         let holds =
             Vec::from_iter(self.pres().filter(|&it| self.is_unexplained(it)).filter_map(held));
         if holds.is_empty() {
@@ -62,13 +67,17 @@ impl Mapping {
         let calls = (1..graphs.old.instances.len() as u32).filter(|it| !paired.contains(it));
         let called =
             FxHashSet::from_iter(calls.filter_map(|it| place(&graphs.old, &atoms.old, it)));
-        let was_called = |call| {
+        let computed = FxHashSet::from_iter(self.both.behaviours.old.iter().copied());
+        let was_called = |output: &&Variable| {
+            let (call, leaf) = (output.instance, output.leaf);
             self.both.pairs.instances[call].is_none()
-                && place(&graphs.new, &atoms.new, call).is_some_and(|it| called.contains(&it))
+                && (place(&graphs.new, &atoms.new, call).is_some_and(|it| called.contains(&it))
+                    || self.both.feeds_old[leaf]
+                        && computed.contains(&self.both.behaviours.new[leaf]))
         };
         let ask =
             |output: &Variable| Question { name: output.path.clone(), reason: Reason::UnknownHold };
-        holds.into_iter().filter(|it| was_called(it.instance)).map(ask).collect()
+        holds.into_iter().filter(was_called).map(ask).collect()
     }
 
     fn origins(&self, delays: &Numbered<Option<Origins>>) -> Numbered<Origins> {

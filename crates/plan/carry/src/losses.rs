@@ -1,6 +1,8 @@
 //! Old state that goes nowhere, and new state that may be the same under another form.
 
 use crate::answers::Answer;
+use crate::classes::Atoms;
+use crate::graph::{Graph, Reach};
 use crate::homes::Home;
 use crate::mapping::Mapping;
 use crate::numbered::Both;
@@ -26,11 +28,8 @@ impl Mapping {
         for (atom, memories) in self.memories_by_owner() {
             // Another equation may have a `pre` like one of these, but that does not keep this one's state.
             let kept = self.matches.classes_taken(both, memories.new.iter().copied());
-            let mut left = memories.old.clone();
-            left.retain(|it| is_live(it) && !kept.contains(&both.old_class(*it)));
-            let variable = successors[&atom];
-            let unread = self.unread_twins(Both { old: atom, new: variable.leaf }, &left);
-            left.retain(|it| at_risk.contains(it) || unread.contains(it));
+            let has_left = |&it: &u32| at_risk.contains(&it) && !kept.contains(&both.old_class(it));
+            let left = Vec::from_iter(memories.old.iter().copied().filter(has_left));
             if left.is_empty() {
                 continue;
             } else if self.has_other_delays((atom, &memories), &left, dropped) {
@@ -38,6 +37,7 @@ impl Mapping {
                 continue;
             }
             lost.extend(&left);
+            let variable = successors[&atom];
             if both.answers.answer(variable.leaf).is_none()
                 && both.is_live.new[variable.leaf]
                 && let Some(memory) = self.first_unread(variable.leaf, &left)
@@ -46,13 +46,14 @@ impl Mapping {
                 questions.push(Question { name: variable.path.clone(), reason });
             }
         }
+        lost.extend(self.fewer_twins());
         questions.extend(self.stand_ins(&Vec::from_iter(lost)));
         questions.extend(self.bypasses());
         questions
     }
 
-    /// New state in an equation that has ceased to read an old variable with state. That state is not lost
-    /// while anything else reads it, but what it held for this equation is.
+    /// New state in an equation that has ceased to read an old variable with state, or that was one half of a lock.
+    /// That state is not lost while anything else reads it, but what it held for this equation may be.
     fn bypasses(&self) -> Vec<Question> {
         let (graphs, atoms) = (self.both.graphs.each_ref(), self.both.pairs.atoms.each_ref());
         if !self.pres().any(|it| self.is_unexplained(it)) {
@@ -63,16 +64,24 @@ impl Mapping {
         let mut questions = Vec::new();
         for variable in graphs.new.variables.iter().filter(|it| self.both.is_live.new[it.leaf]) {
             let Some(old) = self.both.pairs.variables[variable.leaf] else { continue };
-            let sides = graphs.zip(atoms).zip(Both { old, new: variable.leaf });
-            let read = sides.map(|((graph, atoms), leaf)| {
-                graph.reach_back(leaf, |it| atoms[it].filter(|&atom| Some(atom) != atoms[leaf]))
-            });
-            let unread = read.old.atoms.difference(&read.new.atoms).filter(|&&it| has_state[it]);
-            let Some(unread) = unread.min().and_then(|&it| graphs.old.variable(it)) else {
+            let mut held = equation(graphs.old, atoms.old, old).atoms;
+            held.retain(|&it| has_state[it]);
+            if held.is_empty() {
+                continue;
+            }
+            let mut read = equation(graphs.new, atoms.new, variable.leaf);
+            let is_open = |&it: &u32| !graphs.new.is_arrow(it) && self.is_unexplained(it);
+            let unread = held.difference(&read.atoms).min();
+            if unread.is_some() {
+                read.memories.extend(graphs.new.reach(vec![variable.leaf], |_| None).memories);
+            }
+            read.memories.retain(is_open);
+            let is_half = |it: &&Leaf| equation(graphs.old, atoms.old, **it).atoms.contains(&old);
+            let half = || held.iter().filter(|_| !read.memories.is_empty()).filter(is_half).min();
+            let Some(unread) = unread.or_else(half).and_then(|&it| graphs.old.variable(it)) else {
                 continue;
             };
-            let is_open = |&it: &u32| !graphs.new.is_arrow(it) && self.is_unexplained(it);
-            questions.extend(read.new.memories.into_iter().filter(is_open).map(|it| Question {
+            questions.extend(read.memories.into_iter().map(|it| Question {
                 name: graphs.new.name_of_memory(it),
                 reason: Reason::MayReplace(format!("`{}`", unread.path)),
             }));
@@ -85,26 +94,24 @@ impl Mapping {
         self.is_new(memory) && !self.is_accepted_as_new(memory) && self.is_live(memory)
     }
 
-    /// Those of some old memories that a variable read within a tick, and that go on only in other equations.
-    /// It lacks nothing if all that it reads now is certain.
-    fn unread_twins(&self, variable: Both<Leaf>, memories: &[u32]) -> Vec<u32> {
-        let (both, graphs) = (&self.both, self.both.graphs.each_ref());
-        let mut twins = memories.to_vec();
-        twins.retain(|&it| !graphs.old.is_constant(graphs.old.memories[it].of));
-        if twins.is_empty() {
-            return twins;
+    /// Old locks and counts that behave alike, and have some heirs, but fewer. Any of them may be the one that has gone.
+    fn fewer_twins(&self) -> Vec<u32> {
+        let (both, graph) = (&self.both, &self.both.graphs.old);
+        let behaviour = |memory| both.behaviours.old[graph.leaf_of(memory)];
+        let mut alike = FxHashMap::<_, (Vec<_>, usize)>::default();
+        for (memory, it) in graph.memories.numbered() {
+            let is_state = !graph.is_arrow(memory) && !graph.is_constant(it.of);
+            if is_state && both.is_live.old[graph.leaf_of(memory)] {
+                alike.entry(behaviour(memory)).or_default().0.push(memory);
+            }
         }
-        let read =
-            graphs.zip(variable).map(|(graph, leaf)| graph.reach(vec![leaf], |_| None).memories);
-        let is_doubted = |&it: &u32| !graphs.new.is_arrow(it) && !self.matches.is_certain(both, it);
-        let kept = read.new.iter().map(|&it| both.behaviours.new[graphs.new.leaf_of(it)]);
-        let (kept, has_doubt) = (FxHashSet::from_iter(kept), read.new.iter().any(is_doubted));
-        twins.retain(|it| {
-            has_doubt
-                && read.old.contains(it)
-                && !kept.contains(&both.behaviours.old[graphs.old.leaf_of(*it)])
-        });
-        twins
+        for old in self.pres().filter_map(|it| self.matches.old(it)) {
+            alike.entry(behaviour(old)).or_default().1 += 1;
+        }
+        let fewer = alike.into_values().filter(|(old, heirs)| (1..old.len()).contains(heirs));
+        // Plain delays are often merged, and a new one is worked out.
+        let is_lock = |old: &Vec<u32>| graph.reads_itself(graph.leaf_of(old[0]), |_| true);
+        fewer.map(|it| it.0).filter(is_lock).flatten().collect()
     }
 
     /// The first of some old memories that a new variable does not read within a tick, in any equation.
@@ -233,6 +240,11 @@ impl Mapping {
         let used = FxHashSet::from_iter(used.map(|(_, told)| told.line));
         values.map(|(_, told)| told.line).filter(|line| !used.contains(line)).min()
     }
+}
+
+/// The other atoms that a variable's equation reads, in any tick, and its memories.
+fn equation(graph: &Graph, atoms: &Atoms, variable: Leaf) -> Reach {
+    graph.reach_back(variable, |it| atoms[it].filter(|&atom| Some(atom) != atoms[variable]))
 }
 
 /// The first few names, each once.

@@ -76,13 +76,13 @@ fn a_wrong_row_is_refused_with_its_line() {
 }
 
 #[test]
-fn a_value_holds_for_every_name_of_a_lock() {
+fn a_value_holds_for_the_copies_of_a_lock_and_not_for_what_it_copies() {
     let text = main_of(
         "shown, rises: bool",
         "var lock: bool; let lock = Latch(a, rel); shown = lock;
         rises = false -> shown and not pre shown; tel",
     );
-    for row in ["lock/q,true", "lock,true", "shown,true"] {
+    for row in ["lock/q,true", "lock,true"] {
         assert_eq!(
             after(&text, "").changed(&text, row).ticks(""),
             "rises=false shown=true",
@@ -91,4 +91,13 @@ fn a_value_holds_for_every_name_of_a_lock() {
     }
     let apart = after(&text, "").changed(&text, "lock,true shown,false").ticks("");
     assert_eq!(apart, "rises=true shown=true");
+    let held = after(&text, "a=true; a=false").changed(&text, "shown*,false").ticks("");
+    assert_eq!(held, "rises=true shown=true");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-carried-value-misses-a-copy.md"]
+fn and_for_a_call_that_it_is_passed_to() {
+    let text = main_of("lock, rises: bool", "let lock = Latch(a, rel); rises = Edge(lock); tel");
+    assert_eq!(after(&text, "").changed(&text, "lock,true").ticks(""), "lock=true rises=false");
 }

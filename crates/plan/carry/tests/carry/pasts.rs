@@ -172,3 +172,19 @@ fn a_call_with_no_state_that_gains_a_clock_in_an_expression_is_asked_about() {
     assert_eq!(run.changed(&new, "x/any,true").ticks(""), "x=false");
     assert_eq!(run.changed(&new, "x,afresh").ticks(""), "x=true");
 }
+
+#[test]
+fn so_is_one_inside_another_that_has_no_state() {
+    let text = |call| {
+        let nodes = format!(
+            "node Either(l, r: bool) returns (any: bool); let any = l or r; tel
+            node Clear(l, r, scan: bool) returns (clear: bool); var busy: bool;
+            let busy = {call}; clear = not busy; tel"
+        );
+        format!("{nodes} {}", main_of("x: bool", "let x = Clear(a, b, rel); tel"))
+    };
+    let run = after(&text("Either(l, r)"), "a=true");
+    let new = text("condact(scan, Either(l, r), false)");
+    let name = run.questions(&new, "");
+    assert_eq!(run.changed(&new, &format!("{name},true")).ticks(""), "x=false");
+}

@@ -271,6 +271,8 @@ fn a_new_lock_is_refused_in_an_equation_that_no_longer_reads_the_old_one() {
     for (kept, old, new) in [
         (was, "a or y and not rel", "Latch(a, rel or b)"),
         (hold, "a or y", "Latch(a, rel or b)"),
+        (was, "a or y and not rel", "Latch(a and not y, rel)"),
+        (was, "a or y and not rel", "Latch(a, y and rel or b)"),
         (was, "a or y and not rel", "Latch(a, rel or b) and v = 0"),
         ("y = Timer(a, 0) or not rel and (false -> pre y);", "y", "Latch(a, rel or b)"),
     ] {
@@ -285,14 +287,25 @@ fn a_new_lock_is_refused_in_an_equation_that_no_longer_reads_the_old_one() {
 
 #[test]
 fn an_equation_loses_its_lock_although_another_has_the_same() {
-    let text = |x| {
+    let text = |x: &str| {
         let lock = "node Lock(on, off, cancel: bool) returns (held: bool);
             let held = on or not (off or cancel) and (false -> pre held); tel";
         format!("{lock} {}", main_of("x, y: bool", &format!("let x = {x}; y = Latch(a, rel); tel")))
     };
+    for form in ["not #", "not (# and y)", "not (false -> pre #)"] {
+        let run = after(&text(&form.replace('#', "Latch(a, rel)")), "a=true; a=false");
+        let new = text(&form.replace('#', "Lock(a, rel, b)"));
+        assert!(run.questions(&new, "").contains("x/held"), "{form}");
+        assert_eq!(run.changed(&new, "x/held,true").ticks(""), "x=false y=true", "{form}");
+    }
     let run = after(&text("not Latch(a, rel)"), "a=true; a=false");
-    let new = text("not Lock(a, rel, b)");
-    assert_eq!(run.questions(&new, ""), "x x/held");
-    assert_eq!(run.changed(&new, "x,x x/held,true").ticks(""), "x=false y=true");
     assert_eq!(run.changed(&text("not y and not b"), "").ticks(""), "x=false y=true");
+}
+
+#[test]
+fn so_does_one_whose_new_lock_is_in_another_old_variable() {
+    let text =
+        |h, x| main_of("x, y, h: bool", &format!("let y = false -> pre x; h = {h}; x = {x}; tel"));
+    let run = after(&text("a", "h or y and not rel"), "a=true; a=false");
+    assert_eq!(run.questions(&text("Latch(a, rel or b)", "h"), ""), "h/q");
 }

@@ -7,7 +7,8 @@ use crate::run::{after, main_of};
 fn assert_asked(kind: &str, [old, new]: [&str; 2], script: &str, row: &str) {
     let text = |body| {
         let tables = "const FIRST = [3, 5, 7]; const SECOND = [5, 8, 9];
-            const LOW = [false, true, false, false]; const HIGH = [false, false, false, true];";
+            const LOW = [false, true, false, false]; const HIGH = [false, false, false, true];
+            node Pick(on: bool) returns (n: int); let n = if on then 1 else (0 -> pre n); tel";
         format!("{tables} {}", main_of("x: bool", &format!("var s: {kind}; let {body} tel")))
     };
     let (run, new) = (after(&text(old), script), text(new));
@@ -62,6 +63,11 @@ fn a_code_that_is_looked_up_or_computed_is_refused() {
             "s,3",
         ),
         (
+            "s = if a then Pick(a) + 10 else (10 -> pre s); x = s = 11;".into(),
+            "s = if a then Pick(a) + 20 else (20 -> pre s); x = s = 21 and not rel;".into(),
+            "s,21",
+        ),
+        (
             "s = if a then 1 else (0 -> pre s); x = LOW[s];".into(),
             "s = if a then 3 else (0 -> pre s); x = HIGH[s] and not rel;".into(),
             "s,3",
@@ -97,6 +103,14 @@ fn a_new_setting_a_stricter_lock_and_a_slower_flasher_keep_their_state() {
         let run = after(&text(body, old), "a=true; a=false");
         assert_eq!(run.changed(&text(body, new), "").ticks(""), "x=true", "{body}");
     }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/m4-what-cannot-be-known.md"]
+fn a_much_shorter_timer_before_a_lock_needs_no_row() {
+    let text =
+        |limit| main_of("x: bool", &format!("let x = Latch(Timer(a or b, {limit}), false); tel"));
+    after(&text(3000), "").changed(&text(3), "");
 }
 
 #[test]
