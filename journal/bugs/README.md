@@ -114,16 +114,22 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [a host whose addition was given up threw out the next one, or could never be added](n-abandoned-addition.md)
 - [a spare host that `change` added never found the plan again after losing its data](n-added-spare-never-rejoins.md)
 - [closing a gap in one log could take another history's values in a second](n-adopted-chain-mixes-histories.md)
+- [a write that took less than `answer_ms` left a Green on, or lit it beside a Yellow](n-answer-ms-not-waited-for.md)
 - [`backup --out` on an empty mount point filled the wrong disk, and then failed](n-backup-to-a-mount-point.md)
+- [a value in a carry file did not reach its variable's copies](n-carried-value-misses-a-copy.md)
 - [drivers trusted whatever catalogue they found](n-catalogue-trusted-as-found.md)
 - [after files in `/dev/shm` were deleted during a change, a node that died never came back](n-cells-deleted-in-a-change.md)
 - [after a change, a stream that had ended counted ticks that it never had](n-change-counts-unsaved-ticks.md)
 - [a change ended a stream with an undefined value of the old model](n-change-ends-a-sound-stream.md)
-- [a change forgets that a recorder was written off](n-change-forgets-a-write-off.md)
+- [a change forgot that a recorder was written off](n-change-forgets-a-write-off.md)
 - [a host that fell silent held up a change, or the railway](n-change-waits-for-a-silent-host.md)
 - [`changes=true` left out the first value after a gap](n-changes-skip-value-after-gap.md)
+- [a call with no state showed its default once it had gained a clock](n-clocked-call-forgets-its-output.md)
 - [a coil was lit beside one that the device's watchdog had lit](n-coil-lit-beside-the-watchdogs.md)
-- [N: a cursor was told that a tick was gone which had never existed](n-cursor-false-loss-for-ended-stream.md)
+- [a cursor was told that a tick was gone which had never existed](n-cursor-false-loss-for-ended-stream.md)
+- [a resumed `watch --cursor` stood still 5 s in every 6 while a zone was down](n-cursor-held-up-by-another-zone.md)
+- [a running `watch --cursor` lost the ticks between a change of a type and its undoing](n-cursor-skips-undone-type-change.md)
+- [a cut between a controller's two hosts stalled it for good](n-cut-between-two-instances.md)
 - [a recorder that cannot reach a quorum keeps all others from opening an era](n-cut-off-recorder-blocks-eras.md)
 - [one flipped bit in a run's copy of its input file stalled it for good](n-damaged-copy-of-inputs.md)
 - [a backup whose own last volume was damaged could not be brought up to date](n-damaged-end-of-a-backup.md)
@@ -131,32 +137,54 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [two ditto marks swallowed a row](n-ditto-marks-swallow-a-row.md)
 - [the gateway tore a record once a change had dropped its middle field](n-dropped-field-tears-a-record.md)
 - [An input that a change brought back got its reading from before it was dropped](n-dropped-reading-comes-back.md)
+- [two gateways fought over a lamp that fell ahead of its time](n-early-fall-starts-a-fight.md)
+- [New, and open: just after a resume, a train that the standby has told of is missed if its host dies](n-early-question-is-dropped.md)
 - [a run whose streams had all ended could never be mended](n-ended-run-cannot-be-mended.md)
 - [a new lock saw a false edge at a `change`](n-false-edge-in-a-new-lock.md)
 - [`history_damaged` was raised with no damage](n-false-history-damaged.md)
 - [The first fixes for lost trains invented some, and stalled beside a dead standby](n-faults-of-the-first-watch-fixes.md)
 - [a feeder that had never heard its instance took a `set` as if that led](n-feeder-vouches-for-unheard-instance.md)
-- [N: a new Modbus gateway lit more lamps than it could put out in time](n-first-round-lights-green.md)
+- [a host that missed the change which gave it its first recorder counted as a lost disk](n-first-recorder-counts-as-lost.md)
+- [a new Modbus gateway lit more lamps than it could put out in time](n-first-round-lights-green.md)
+- [`change` failed with "is gone" under a short `--keep`](n-floor-overtakes-a-change.md)
 - [`--keep` never cleared the disk of a recorder that a change had taken away](n-former-recorder-keeps-old-ticks.md)
 - [a host with a full disk could not start its controllers](n-full-disk-keeps-controllers-down.md)
+- [a bundle of a given-up addition was taken for the host's](n-given-up-bundle-taken-for-the-hosts.md)
+- [a Modbus unit that lost answers invented trains on a slow neighbour](n-haste-blinds-a-sound-unit.md)
+- [a higher `--max-age-ms` lit a Green again that had fallen](n-higher-limit-relights-green.md)
+- [an HTTP `set` whose client had given up was latched after a later one](n-http-set-outlives-its-client.md)
 - [`status` said `healthy` while one recorder's disk hung](n-hung-disk-is-healthy.md)
 - [a `watch` missed a `stop`, and never ended](n-lagging-watch-misses-a-stop.md)
 - [a Green that was printed after a takeover stayed on for good](n-late-green-after-a-takeover.md)
+- [a repeated mark had recorders set their true disks aside](n-late-mark-sets-disks-aside.md)
 - [a `set` that had timed out landed after a later one, and undid it](n-late-set-undoes-a-confirmed-one.md)
 - [a train that only the standby had seen was taken for an earlier one, or dropped in a move](n-late-train-taken-for-an-earlier.md)
-- [N: a running `watch` went on into a restored history](n-live-watch-splices-restore.md)
+- [a running `watch` went on into a restored history](n-live-watch-splices-restore.md)
+- [`change` freed a lock in two equations when it became a call](n-lock-in-two-equations.md)
 - [`change` freed or swapped locks whose routes moved in an array](n-locks-moved-in-an-array.md)
 - [a deployment of one host could not start if `opening.bin` or `settings.json` was damaged after a change](n-lone-host-loses-its-plan.md)
+- [New, and open: Modbus writes that are lost and not doubted](n-lost-writes-that-are-not-doubted.md)
 - [a new edge detector saw an edge that never was](n-new-delay-sees-false-edge.md)
 - [`change` gave a new lock a copy of an old one's state](n-new-lock-took-old-state.md)
+- [`lockstep field` left a lamp at its old safe value](n-new-safe-value-not-told.md)
+- [after a restore and a `prune`, no backup could be made](n-no-backup-after-restore-and-prune.md)
+- [`change` exited 0 with no word, while a host had no room to switch](n-no-room-to-switch.md)
+- [a copy of `bundles` from before a host came could not change, replace or retire it](n-old-bundles-lack-a-host.md)
+- [old copies in `bundles` answered for a railway that ran](n-old-copies-answer-for-running-hosts.md)
 - [the gateway wrote an output record from several ticks](n-output-record-of-two-ticks.md)
 - [a paused supervisor kept the hold of an interrupted `change`](n-paused-supervisor-keeps-hold.md)
 - [a takeover for a neighbour or a feeder was blamed on the recorders](n-probe-takeover-blamed-on-recorders.md)
 - [three ways in which the fix of H5 forgot a prune](n-prunes-that-were-forgotten.md)
-- [N: a Modbus device that refused one value kept its Green for good](n-refused-value-strands-green.md)
+- [an old question of a standby that had stopped invented a train](n-question-dated-too-late.md)
+- [a record showed Red and Green together on its way to its safe values](n-record-torn-going-safe.md)
+- [a map that parted the coils of a record's field was accepted](n-record-with-a-coil-apart.md)
+- [a Modbus device that refused one value kept its Green for good](n-refused-value-strands-green.md)
 - [a rename gave an input or a lamp another safe value](n-rename-changes-safe-value.md)
 - [after `replace`, the client bundle refused the old machine that ran on](n-replace-cuts-client-from-old-machine.md)
+- [one replacement's start ended another host, whose own replacement had not started](n-replace-ends-a-sound-host.md)
+- [a replaced host and one old disk make saved ticks anew](n-replaced-host-pairs-with-an-image.md)
 - [an input that took another's place started at zero, and nothing asked](n-replaced-input-starts-at-zero.md)
+- [`replay` over an earlier change failed part-way at the next one](n-replay-fails-at-a-change.md)
 - [a path named the call of another variable](n-replay-path-names-other-call.md)
 - [a recorder that restarted beside a fork gave up saved entries](n-restart-copies-the-wrong-branch.md)
 - [a resume latched every train again that had passed while the home was out of service](n-resume-replays-trains.md)
@@ -164,9 +192,11 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [`export` as root left files that a recorder could not read](n-root-reader-spoils-a-disk.md)
 - [One `sudo lockstep status` after a change took a client bundle from its owner](n-root-takes-a-client-bundle.md)
 - [a row that gave a new input an old variable had no effect](n-row-for-new-input-ignored.md)
-- [New, and open: `run` sets all three true disks aside](n-run-sets-true-disks-aside.md)
+- [`run` set all three true disks aside](n-run-sets-true-disks-aside.md)
+- [`set x -1e-7` was refused as an unknown option](n-set-takes-a-value-for-an-option.md)
 - [a driver's silence left no trace while its controller did not run](n-silence-while-no-instance-runs.md)
-- [N: with a slow reader, `lockstep field` left Green as the last word on its later streams](n-slow-reader-starves-lamps.md)
+- [with a slow reader, `lockstep field` left Green as the last word on its later streams](n-slow-reader-starves-lamps.md)
+- [an input that nothing reads held up changes and `--keep`, while `status` said healthy](n-spare-input-stalls-unseen.md)
 - [`stop` missed hosts that a change had added](n-stop-misses-added-hosts.md)
 - [a restore held an old substitute as if it had been `set`](n-substitute-becomes-set-value.md)
 - [A leader with no driver latched safe values although its standby's driver was sound](n-substitutes-before-the-takeover.md)
@@ -175,10 +205,14 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [`switch --home` exited 0 while a home's host was dead](n-switch-home-passes-a-dead-home.md)
 - [`switch` does not see that a standby is cut off, and hands over the others](n-switch-to-cut-off-standby.md)
 - [`switch` to a standby with a new driver gave the lead away and back](n-switch-to-standby-with-new-driver.md)
-- [N: a window by time was empty if the first stream did not exist then, or had ended](n-time-window-by-first-stream.md)
+- [a test of a lamp on a device with one connection failed once, at a load of 280](n-test-assumes-one-takeover.md)
+- [a window by time was empty if the first stream did not exist then, or had ended](n-time-window-by-first-stream.md)
+- [`change` freed a rewritten lock if another equation had the same one](n-twin-hides-a-lost-lock.md)
 - [a `set` that timed out and was latched later was not in `events`](n-unconfirmed-set-is-no-event.md)
-- [New, and open: a host from an undone change now and then waits for good](n-undone-host-waits-for-good.md)
+- [New, and no fault of the product: a host from an undone change seemed to wait for good](n-undone-host-waits-for-good.md)
 - [after `replace` had missed one living host, no era opened until the new machine started](n-unstarted-replacement-blocks-eras.md)
 - [a carried value did not reach a lock in a `condact`, and a new hold lost one](n-value-ignored-in-condact.md)
-- [N: `/v1/values` on a run's own console was cut off at the run's end](n-values-cut-at-end-of-run.md)
+- [`/v1/values` on a run's own console was cut off at the run's end](n-values-cut-at-end-of-run.md)
+- [a `watch` that was behind at a `stop` and a resume stalled, and then failed or ended in mid-run](n-watch-misses-a-resume.md)
+- [a wiped host reported history as lost that `--keep` had dropped](n-wiped-host-reports-dropped-as-lost.md)
 - [once a wrong value was in a controller's state, `backup` and `change` failed for good](n-wrong-value-blocks-backup.md)

@@ -26,3 +26,8 @@ None for other hosts. One whose data was moved under the old plan, or that had a
 in several zones, all wait for the peers of each.
 
 Tests, in `service/files/copies.rs`: `a_host_that_misses_the_change_which_gives_it_a_recorder_is_no_lost_disk`, and its mirror, which follows it.
+
+## Still open
+
+Outside testing of the fix moved the host's data once, earlier in the same plan. Its disk then no longer counts as unused, even after all its neighbours have confirmed the plan, and one real loss ends the zone as before.
+No fix has been tried. `nor_is_one_whose_data_was_once_moved` is expected to fail.

@@ -9,3 +9,10 @@ The console now looks whether the client has hung up, after it has got a ticket 
 A client must close the connection that it gives up. A proxy that keeps it open has not given up, and the two requests then have no order.
 
 Test: `a_set_is_not_tried_again_once_its_client_has_hung_up`, in `lockstep/tests/cluster/console.rs`.
+
+## Still open
+
+Outside testing of the fix paused the console, and the abandoned value won in 2 of 100 tries, or in 15 of 15 with a line break after the body. The look asks the server's task, which may not have read the close yet, and does
+not read while it holds unread bytes. Asking the socket itself would close both, and needs a second descriptor for each connection, which the server's count of files does not allow for. That was not tried.
+
+`nor_if_the_server_has_yet_to_read_that` is expected to fail.

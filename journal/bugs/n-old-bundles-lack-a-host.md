@@ -10,3 +10,10 @@ A host's token now follows from the authority's private key and the machine's pu
 A host that 0.4.0 admitted has a random token. With no bundle for it, `change` takes it for down. It can be replaced, or retired once it is off.
 
 Test: `a_copy_of_the_bundles_from_before_a_host_came_changes_replaces_and_retires_it`, in `lockstep/tests/service/additions.rs`.
+
+## Still open
+
+Outside testing of the fix found these, and no fix has been tried.
+
+- A copy that holds a given-up bundle of that name takes the token from it, so `change` takes a sound host for absent. `so_does_a_copy_with_a_bundle_for_it_that_was_given_up` is expected to fail.
+- Seen once each: a host that 0.4.0 admitted refuses the derived token, and a copy with no bundle for a later host cannot read the gathered data.

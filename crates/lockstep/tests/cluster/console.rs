@@ -224,6 +224,25 @@ fn a_set_is_not_tried_again_once_its_client_has_hung_up() {
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/n-http-set-outlives-its-client.md"]
+fn nor_if_the_server_has_yet_to_read_that() {
+    let (site, console, _run) = start();
+    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
+    let feeder = &cluster.manifest.feeders[cluster.manifest.inputs[0].feeder as usize].name;
+    site.order("run", deploy::api::Action::Hold, feeder);
+    let (host, token) = (&console.authority, &console.token);
+    let head = format!("host: {host}\r\ncontent-length: 1\r\nauthorization: Bearer {token}");
+    let mut stream = TcpStream::connect(host).unwrap();
+    let request = format!("POST /v1/inputs/step HTTP/1.1\r\n{head}\r\n\r\n3\r\n");
+    stream.write_all(request.as_bytes()).unwrap();
+    stream.shutdown(std::net::Shutdown::Write).unwrap();
+    site.order("run", deploy::api::Action::Restart, feeder);
+    std::io::copy(&mut stream, &mut std::io::sink()).unwrap();
+    site.await_more("run", 25);
+    assert!(!site.ok("export --dir run --inputs").contains(",3\n"));
+}
+
+#[test]
 fn a_value_that_follows_a_gap_is_a_change_although_it_equals_the_last() {
     let site = Sandbox::new();
     let model = |name| format!("node m(x: int) returns ({name}: int); let {name} = 7; tel");

@@ -10,6 +10,7 @@ mod events;
 mod lines;
 mod modbus;
 mod moves;
+mod outside;
 mod owners;
 mod rejoining;
 mod sensors;

@@ -105,3 +105,27 @@ fn a_copy_of_the_bundles_from_before_a_host_came_changes_replaces_and_retires_it
     successor.expect(2, "retired");
     it.await_health();
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-old-bundles-lack-a-host.md"]
+fn so_does_a_copy_with_a_bundle_for_it_that_was_given_up() {
+    let it = Deployment::new(3, false);
+    let (_, bundle) = add(&it, 4);
+    it.copy("bundles", "old");
+    fs::remove_dir_all(it.path(&bundle)).unwrap();
+    let _added = complete(&it, 4);
+    it.copy("old", "bundles");
+    assert!(!it.stderr(0, &with_host(&it, 4, 4)).contains("going on without"));
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-old-copies-answer-for-running-hosts.md"]
+fn one_that_was_given_up_and_still_waits_does_not_hide_a_stopped_deployment() {
+    let mut it = Deployment::new(3, false);
+    let (_, bundle) = add(&it, 4);
+    it.copy(&bundle, "abandoned");
+    let _waiting = it.spawn("host abandoned");
+    crate::files::gathered::stop(&mut it);
+    crate::files::gathered::gather(&it, &[1, 2, 3], "data");
+    it.ok("export --dir bundles");
+}

@@ -38,6 +38,10 @@ fn a_wiped_host_that_had_missed_the_last_change_counts_as_a_lost_disk() {
 
 /// h1, h2 and h4 have the recorders, by a change that h4 has missed, and h4 is still down.
 fn with_a_first_recorder_for_an_absent_host() -> Deployment {
+    with_a_first_recorder_after(|_| ())
+}
+
+fn with_a_first_recorder_after(first: impl FnOnce(&mut Deployment)) -> Deployment {
     let site = site();
     let host = |n, part: &str| {
         format!("[[host]]\nname = 'h{n}'\naddress = '{}.{n}'\n{part}\n", site.subnet())
@@ -48,6 +52,7 @@ fn with_a_first_recorder_for_an_absent_host() -> Deployment {
     site.write("hosts.toml", &format!("{one}{two}{three}{without}"));
     site.write("moved.toml", &format!("{one}{two}{with}"));
     let mut it = Deployment::begin(site, 4, PLAN);
+    first(&mut it);
     cut_power(&mut it, [4]);
     it.ok(&format!("change --bundles bundles {PLAN} --hosts moved.toml --yes"));
     it.await_more(25);
@@ -56,7 +61,22 @@ fn with_a_first_recorder_for_an_absent_host() -> Deployment {
 
 #[test]
 fn a_host_that_misses_the_change_which_gives_it_a_recorder_is_no_lost_disk() {
-    let mut it = with_a_first_recorder_for_an_absent_host();
+    assert_outlives_a_lost_disk(with_a_first_recorder_for_an_absent_host());
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-first-recorder-counts-as-lost.md"]
+fn nor_is_one_whose_data_was_once_moved() {
+    assert_outlives_a_lost_disk(with_a_first_recorder_after(|it| {
+        cut_power(it, [4]);
+        copy(it, "data-h4", "moved");
+        copy(it, "moved", "data-h4");
+        it.start(4);
+        it.await_health();
+    }));
+}
+
+fn assert_outlives_a_lost_disk(mut it: Deployment) {
     let saved = eventually("it counts", || it.saved("client"));
     cut_power(&mut it, [2]);
     it.wipe(2);

@@ -75,3 +75,14 @@ fn old_copies_do_not_answer_for_hosts_that_run() {
     it.ok("stop --dir bundles");
     it.hosts.iter_mut().filter_map(Option::take).for_each(|host| drop(host.expect(0, "")));
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-old-copies-answer-for-running-hosts.md"]
+fn status_of_the_bundles_does_not_wait_for_a_silent_host() {
+    let mut it = deployment();
+    super::cut_power(&mut it, 2..=4);
+    crate::support::signal(it.hosts[0].as_ref().unwrap().pid(), rustix::process::Signal::STOP);
+    let start = std::time::Instant::now();
+    it.status_of("bundles");
+    assert!(start.elapsed().as_secs() < 4);
+}

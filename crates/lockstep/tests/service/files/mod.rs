@@ -6,7 +6,7 @@ mod decided;
 mod declarations;
 mod every_file;
 mod foreign;
-mod gathered;
+pub mod gathered;
 mod lagging;
 mod little_room;
 mod strays;
