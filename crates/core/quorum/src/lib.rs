@@ -46,6 +46,7 @@ pub use message::{Address, MAX_MESSAGE, Reply, Request};
 pub use note::{Lacks, Lamps, Note, Timing, Unheard};
 pub use recorder::{ABSENCE, Recorder, RecorderPhase, Tuning, longest_time_out};
 pub use recover::{RecoverError, StoppedZone, recover, recover_linked};
+pub use standing::{Machine, Standing, write_off_holders};
 pub use store::{Batch, Change, DiskMeta, LogMeta, Store, create, founding};
 pub use wiring::{
     CONTROL_BYTES, Limits, Link, PeerLink, RECEIPTS_BYTES, RUN_BYTES, RecorderWiring, STATUS_BYTES,

@@ -5,18 +5,29 @@ use crate::epoch::{Rank, Vote, quorums};
 use crate::store::DiskMeta;
 use serde::{Deserialize, Serialize};
 
+/// What a recorder runs on. A host that is replaced gets another, and the old one keeps its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Machine {
+    /// A host's first has 0.
+    pub id: u32,
+    /// Whether the operator has said that no earlier one of its host still has its data.
+    pub is_sole: bool,
+}
+
 /// What a recorder says of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Standing {
+pub struct Standing {
     pub disk: DiskMeta,
     /// Whether its disk is known not to be an old one: it has served on it, and has not lost sight of it since.
     pub is_current: bool,
+    /// None in a recovery, whose disks may be copies or stand-ins.
+    pub machine: Option<Machine>,
 }
 
 impl Standing {
     /// Whether both have written the third off at one start number. Each disk then has what it
     /// committed with the third, and the one that is not old has the rest (rule 19).
-    pub fn is_paired_with(&self, other: &Self) -> bool {
+    pub(crate) fn is_paired_with(&self, other: &Self) -> bool {
         let number = |Self { disk, .. }: &Self| {
             let seat = usize::from(disk.written_off.filter(|_| disk.whole)?);
             Some((seat, Some(disk.starts.get(seat)?).filter(|_| !without!(SameWriteOff)).copied()))
@@ -24,10 +35,37 @@ impl Standing {
         number(self).is_some() && number(self) == number(other)
     }
 
+    /// Whether it has served in `seat` since any write-off of it that `disk` has known. Both peers have then
+    /// ended that, or other zones bear witness.
+    pub(crate) fn has_returned(&self, seat: usize, disk: &DiskMeta) -> bool {
+        let has_served = self.is_current && self.disk.has_served && self.machine.is_some();
+        (has_served || without!(OnlyAReturnEnds)) && self.disk.starts[seat] >= disk.starts[seat]
+    }
+
+    /// Whether it may not take `seat` yet, as the machine before it may hold a write-off (rule 23).
+    pub(crate) fn is_barred(&self, seat: usize, zone: [Option<Self>; SEATS]) -> bool {
+        let is_new = |it: &Machine| !it.is_sole && it.id != self.disk.machines[seat];
+        let machine = self.machine.filter(|it| is_new(it) && !without!(HolderKeepsSeat));
+        machine.is_some_and(|it| write_off_holders(zone, seat).any(|(_, holder)| holder != it.id))
+    }
+
     /// Whether the two need not hear the third.
-    pub fn suffices_with(&self, other: &Self) -> bool {
+    pub(crate) fn suffices_with(&self, other: &Self) -> bool {
         (self.is_current && other.is_current) || self.is_paired_with(other)
     }
+}
+
+/// By the word of its peers, each write-off that a machine in `seat` may hold: of which seat, and which machine.
+pub fn write_off_holders(
+    zone: [Option<Standing>; SEATS],
+    seat: usize,
+) -> impl Iterator<Item = (usize, u32)> {
+    let [one, other] = [1, 2].map(|step| (seat + step) % SEATS);
+    [(one, other), (other, one)].into_iter().filter_map(move |(partner, third)| {
+        let disk = zone[partner]?.disk;
+        let has_returned = zone[third].is_some_and(|it| it.has_returned(third, &disk));
+        (disk.unended[third] && !has_returned).then_some((third, disk.machines[seat]))
+    })
 }
 
 /// The pairs of a zone, given by seat, whose words count together (rule 8).

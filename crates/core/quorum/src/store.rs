@@ -101,24 +101,45 @@ pub struct DiskMeta {
     pub was_put_back: bool,
     /// It has been written off, and a peer may not yet have ended that (rule 22).
     pub is_recalled: bool,
+    /// By seat, whether the other peer may still hold a write-off of it (rule 23).
+    pub unended: [bool; SEATS],
+    /// By seat, the [machine](crate::Machine) that may. Its own is the last on which it has served.
+    pub machines: [u32; SEATS],
 }
 
-/// Earlier releases stored only `doubts` in the last byte.
-type PackedDisk = (bool, [u64; SEATS], bool, u8);
+/// Release 0.4.0 stored only `doubts` in the last field, whose encoding is one byte for as long as it is small.
+type PackedDisk = (bool, [u64; SEATS], bool, u128);
+
+const UNENDED_AT: [u32; SEATS] = [5, 6, 7];
+const MACHINES_AT: [u32; SEATS] = [8, 40, 72];
 
 impl From<PackedDisk> for DiskMeta {
     fn from((whole, starts, has_served, last): PackedDisk) -> Self {
-        let [doubts, was_put_back, is_recalled] = [0, 3, 4].map(|bit| last >> bit & 1 == 1);
-        let written_off = (last >> 1 & 3).checked_sub(1);
-        Self { whole, starts, has_served, doubts, written_off, was_put_back, is_recalled }
+        let flag = |bit: u32| last >> bit & 1 == 1;
+        Self {
+            whole,
+            starts,
+            has_served,
+            doubts: flag(0),
+            written_off: (last as u8 >> 1 & 3).checked_sub(1),
+            was_put_back: flag(3),
+            is_recalled: flag(4),
+            unended: UNENDED_AT.map(flag),
+            machines: MACHINES_AT.map(|bit| (last >> bit) as u32),
+        }
     }
 }
 
 impl From<DiskMeta> for PackedDisk {
     fn from(disk: DiskMeta) -> Self {
-        let seat = disk.written_off.map_or(0, |it| it + 1);
-        let flags = u8::from(disk.is_recalled) << 4 | u8::from(disk.was_put_back) << 3;
-        (disk.whole, disk.starts, disk.has_served, flags | seat << 1 | u8::from(disk.doubts))
+        let flags = [(0, disk.doubts), (3, disk.was_put_back), (4, disk.is_recalled)];
+        let flags = flags.into_iter().chain(UNENDED_AT.into_iter().zip(disk.unended));
+        let fields = flags
+            .map(|(bit, flag)| (bit, u32::from(flag)))
+            .chain([(1, disk.written_off.map_or(0, |it| u32::from(it) + 1))])
+            .chain(MACHINES_AT.into_iter().zip(disk.machines));
+        let last = fields.fold(0, |last, (bit, field)| last | u128::from(field) << bit);
+        (disk.whole, disk.starts, disk.has_served, last)
     }
 }
 
@@ -180,15 +201,18 @@ pub fn create<S: Store>(store: &mut S) -> Result<(), S::Error> {
 }
 
 /// What makes an empty disk that of a new plan, as if its first era had just opened. `plan` must be new.
-/// A seat that is `absent` from the change is written off from the beginning.
-pub fn founding(logs: usize, plan: u64, absent: Option<u8>) -> Batch {
+/// A seat that is `absent` from the change is written off from the beginning, among these machines.
+pub fn founding(logs: usize, plan: u64, absent: Option<(u8, [u32; SEATS])>) -> Batch {
     let epoch = Epoch { counter: 1, nonce: Instance::Home.mark(plan) };
     let meta = LogMeta { promised: epoch, epoch, ..LogMeta::default() };
     let change = |log| Change { log, keep: 0, skip: None, entries: Entries::new(), meta };
     let first =
         DiskMeta { whole: true, starts: [1; SEATS], has_served: true, ..Default::default() };
     let mut disk = first;
-    absent.into_iter().for_each(|seat| disk.write_off(seat, &first));
+    if let Some((seat, machines)) = absent {
+        (disk.unended[usize::from(seat)], disk.machines) = (true, machines);
+        disk.write_off(seat, &first);
+    }
     Batch {
         disk: Some(disk),
         lineage: Some(Lineage::founded(epoch)),

@@ -43,6 +43,8 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// Whether that may be a copy, while the recorder's own disk is elsewhere.
     pub may_be_copy: bool,
+    /// Whether the operator has said that its host's earlier machines have no data left.
+    pub is_sole: bool,
     /// This machine's, which may have volumes that it lacks.
     pub shelves: Vec<Shelf>,
     pub clock: node::clock::Clock,
@@ -76,6 +78,19 @@ impl Config {
             Some((only, [])) if hosts.len() > 1 => format!("zone {zone} on {only}"),
             _ => format!("zone {zone}"),
         }
+    }
+
+    /// By seat, the [id](quorum::Machine::id) of each machine of its zone. A replacement's serial number ends
+    /// in the time and in random bits.
+    fn machines(&self) -> [u32; quorum::SEATS] {
+        let hosts = &self.network.directory.hosts;
+        self.zones[&self.image.zone]
+            .map(|seat| hosts.get(&seat.host).map_or(0, |it| it.serial as u32))
+    }
+
+    fn machine(&self) -> quorum::Machine {
+        let id = self.machines()[usize::from(self.image.wiring.seat)];
+        quorum::Machine { id, is_sole: self.is_sole }
     }
 
     /// Whether its disk has a store of this plan.
@@ -136,5 +151,5 @@ fn unix_ms() -> u64 {
 pub fn create(config: &Config, absent: &BTreeSet<u32>) -> Result<(), Error> {
     let mut seats = (0..).zip(&config.zones[&config.image.zone]);
     let absent = seats.find_map(|(seat, it)| absent.contains(&it.host).then_some(seat));
-    store::Store::furnish(&config.settings(), absent)
+    store::Store::furnish(&config.settings(), absent.map(|seat| (seat, config.machines())))
 }

@@ -1,11 +1,12 @@
 //! The recorder process. One thread samples, commits and shows on its own clock; one serves HTTP;
 //! the others seal and mend. The first never waits for a client.
 
-use crate::api::Phase;
+use crate::api::{self, Phase};
 use crate::error::{At, Error, Result};
 use crate::peers::{Message, Peers};
 use crate::store::{self, Reach, Readiness, Store};
 use crate::{Config, http, mender};
+use axum::{Json, routing::get};
 use node::clock::Timer;
 use quorum::{Recorder, RecorderPhase, Store as _};
 use std::path::Path;
@@ -37,6 +38,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     store.forget_lone_ends();
     store.reader().hear_prune(config.pruned);
     let mut core = Recorder::new(&config.image.wiring, config.tuning, rand::random(), &mut store)?
+        .on(config.machine())
         .auditing(config.image.audit(), crate::unix_ms())
         .expecting(&config.committed);
     if store.follow_footprint(&config.port)? {
@@ -49,7 +51,9 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let peers = Peers::new(&config, runtime.handle().clone())?;
     let mender = mender::spawn(&config, reader.clone(), runtime.handle().clone())?;
     let hosts = config.zones.values().flatten().map(|seat| seat.host).collect();
+    let (standing, shown) = tokio::sync::watch::channel(core.standing());
     let routes = http::routes(reader.clone(), hosts)
+        .route(api::STANDING, get(async move || Json(*shown.borrow())))
         .merge(peers.routes())
         .merge(mender::routes(reader.clone()));
     let server = net::Server::bind(&config.network, config.listen)?;
@@ -96,6 +100,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         port.cells().end_batch();
         port.check_next();
         store.set_current(core.is_current())?;
+        standing.send_replace(core.standing());
         if std::mem::replace(&mut written_off, core.written_off()) != written_off
             && let Some(seat) = written_off
         {

@@ -1,4 +1,4 @@
-use provision::bundles;
+use provision::bundles::{self, OldMachine, Parting};
 use std::io::{self, Write};
 use std::path::PathBuf;
 
@@ -22,13 +22,20 @@ pub struct Args {
     /// Revoke the old key at once, even if its machine still answers.
     #[arg(long)]
     now: bool,
+    /// Say that the old machine's data is gone for good. If that is untrue, saved ticks can be lost.
+    #[arg(long)]
+    wiped: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let old = OldMachine { is_wiped: args.wiped, is_distrusted: args.now };
     let (written, revocation) =
-        bundles::replace(&args.bundles, &args.host, args.address, args.base_port)?;
+        bundles::replace(&args.bundles, &args.host, args.address, args.base_port, old)?;
     writeln!(io::stdout(), "{written}")?;
-    match net::runtime_for(revocation.hosts())?.block_on(revocation.carry_out(args.now))? {
+    if let Parting::Barred(why) = &revocation.parting {
+        eprintln!("{why}; the new machine's recorder will wait for a `replace` with --wiped");
+    }
+    match net::runtime_for(revocation.hosts())?.block_on(revocation.carry_out())? {
         None => eprintln!("the old machine still answers, so it runs on until the new one starts"),
         Some(untold) if untold.is_empty() => eprintln!("the old key is revoked"),
         Some(untold) => eprintln!(

@@ -391,6 +391,7 @@ impl HostBundle {
                 port: port_of(node),
                 data_dir: self.disk_of(&node.name),
                 may_be_copy: !self.is_local(),
+                is_sole: self.is_sole(),
                 shelves: self.shelves(),
                 clock: Clock { period: recorder::STEP, ..clock(0.0, 0.0) },
                 tuning: Tuning::for_clocks(trigger.period, trigger.jitter, refresh.period),

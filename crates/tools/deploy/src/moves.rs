@@ -108,6 +108,11 @@ pub fn hints(dir: &Path) -> Moves {
 }
 
 impl HostBundle {
+    /// Whether `replace` was told that the machines before this one have no data left.
+    pub(crate) fn is_sole(&self) -> bool {
+        stored::read_json(&self.original.join(names::SOLE)).ok() == Some(self.host().tenure())
+    }
+
     /// Its network with a later machine for this host, if one had been signed for when its bundle was written.
     pub fn hinted(&self, host: u32) -> Option<Network> {
         let (hint, known) =

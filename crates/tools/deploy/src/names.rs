@@ -21,6 +21,8 @@ pub const SETTINGS: &str = "settings.json";
 pub const MOVES: &str = "moves.json";
 /// In a bundle: where to ask if the hosts that it knows do not answer.
 pub const HINTS: &str = "hints.json";
+/// In a replacement's bundle: its tenure, if the host's earlier machines have no data left.
+pub const SOLE: &str = "sole.json";
 pub const SHARE: &str = "share.bin";
 /// Holds the input file in the form that feeders read.
 pub const FEED: &str = "feed";

@@ -6,6 +6,7 @@
 use crate::blueprint::Blueprint;
 use crate::deployment::{check_address, with_plain_address};
 use crate::revocation::Revocation;
+pub use crate::revocation::{OldMachine, Parting};
 use crate::{Deployment, Planned, RunOptions, feed};
 use deploy::change::Files;
 use deploy::moves::{self, Whom};
@@ -175,6 +176,7 @@ pub fn replace(
     name: &str,
     address: Option<String>,
     base_port: Option<u16>,
+    old_machine: OldMachine,
 ) -> Result<(Written, Revocation), Error> {
     // Opening it asks the running hosts, who may know of a generation made from another copy.
     let cluster = cluster(out)?;
@@ -184,6 +186,7 @@ pub fn replace(
         let hint = trace::Hint::new(name, hosts.values().map(|host| host.name.as_str()));
         return Err(Error::Refused(format!("there is no host `{name}`{hint}")));
     };
+    let parting = net::runtime().at(out)?.block_on(old_machine.judge(&cluster, number))?;
     let scratch = tempfile::tempdir_in(out).at(out)?;
     let first = match deploy::stopped::host_dirs(out, &cluster).remove(name) {
         Some(dir) => dir,
@@ -225,6 +228,9 @@ pub fn replace(
     write_whole(&dir, |draft| {
         write_host(draft, &first.share, &first.settings, keys, &directory)?;
         first.opening.write(draft)?;
+        if old_machine.is_wiped {
+            stored::write_json(&draft.join(names::SOLE), &host.tenure())?;
+        }
         if !hints.is_empty() {
             moves::leave_hints(draft, &hints)?;
         }
@@ -244,7 +250,7 @@ pub fn replace(
     for client in [names::client_dir(out), names::reader_dir(out)] {
         moves::leave_hints(&client, &directory.hosts)?;
     }
-    let revocation = Revocation { cluster, number, successor: host.clone() };
+    let revocation = Revocation { cluster, number, successor: host.clone(), parting };
     Ok((Written { dir, host, ports: first.share.ports }, revocation))
 }
 

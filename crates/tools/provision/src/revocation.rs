@@ -2,14 +2,81 @@
 
 use deploy::api::{self, Moves};
 use deploy::{Cluster, Error, inventory};
-use net::{Client, Host};
+use net::{Client, Endpoint, Host};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::task::JoinSet;
 
 const LIMIT: Duration = Duration::from_secs(2);
 
+/// What the operator says of the machine that is replaced.
+#[derive(Clone, Copy, Default)]
+pub struct OldMachine {
+    /// Its data is gone for good.
+    pub is_wiped: bool,
+    /// Its key must be revoked, whatever comes of that.
+    pub is_distrusted: bool,
+}
+
+/// How a deployment parts with it.
+pub enum Parting {
+    /// It answers, and runs on until the new one starts.
+    Later,
+    Now,
+    /// The same, but the new one's recorder will refuse to start, for this reason.
+    Barred(String),
+}
+
+impl OldMachine {
+    /// Refuses to revoke a key in vain. The recorders go by the same rule, also if they cannot be asked now.
+    pub(crate) async fn judge(self, cluster: &Cluster, host: u32) -> Result<Parting, Error> {
+        let (client, hosts) = (cluster.client()?, cluster.network.directory.all());
+        let (answer, gone) = tokio::join!(
+            client.get(api::supervisor(host), api::MOVES, LIMIT),
+            written_off_by(&client, cluster, host)
+        );
+        let name = &hosts[&host].name;
+        if self.is_wiped && answer.is_ok() {
+            return Err(Error::Refused(format!(
+                "the old machine of `{name}` still answers; end it and wipe its data first"
+            )));
+        }
+        if answer.is_ok() && !self.is_distrusted {
+            return Ok(Parting::Later);
+        }
+        let Some(gone) = gone.filter(|_| !self.is_wiped) else { return Ok(Parting::Now) };
+        let gone = &hosts[&gone].name;
+        let why = format!(
+            "`{name}` went on without `{gone}`, so its data could still start their zone beside an old disk, and make saved ticks anew"
+        );
+        match self.is_distrusted {
+            true => Ok(Parting::Barred(why)),
+            false => Err(Error::Refused(format!(
+                "{why}; start both hosts again first, or wipe or destroy the data of `{name}` and add --wiped"
+            ))),
+        }
+    }
+}
+
+/// A host whose write-off this one may hold, by the word of its recorders' peers.
+async fn written_off_by(client: &Client, cluster: &Cluster, host: u32) -> Option<u32> {
+    let ask = async |to: Endpoint| {
+        (to.host != host).then_some(())?;
+        client.get_json(to, recorder::api::STANDING, LIMIT).await.ok()
+    };
+    for zone in &cluster.manifest.zones {
+        let seats = zone.each_ref().map(|it| it.endpoint);
+        let Some(seat) = seats.iter().position(|it| it.host == host) else { continue };
+        let standings = tokio::join!(ask(seats[0]), ask(seats[1]), ask(seats[2]));
+        if let Some((gone, _)) = quorum::write_off_holders(standings.into(), seat).next() {
+            return Some(seats[gone].host);
+        }
+    }
+    None
+}
+
 pub struct Revocation {
+    pub parting: Parting,
     /// From before the replacement.
     pub(crate) cluster: Cluster,
     pub(crate) number: u32,
@@ -23,12 +90,11 @@ impl Revocation {
     }
 
     /// Gives the names of the hosts that could not be told. Gives `None`, and tells nobody, if
-    /// the old machine still answers, unless `regardless`. The client's bundle then goes on with that one too.
-    pub async fn carry_out(self, regardless: bool) -> Result<Option<Vec<String>>, Error> {
+    /// the old machine runs on. The client's bundle then goes on with that one too.
+    pub async fn carry_out(self) -> Result<Option<Vec<String>>, Error> {
         let Cluster { dir, settings, mut network, .. } = self.cluster;
         let client = Client::new(&network)?;
-        if !regardless && client.get(api::supervisor(self.number), api::MOVES, LIMIT).await.is_ok()
-        {
+        if matches!(self.parting, Parting::Later) {
             return Ok(None);
         }
         network.directory.hosts = network.directory.all();

@@ -6,6 +6,7 @@ use crate::claim::{Claim, Claims};
 use crate::epoch::{Epoch, Vote};
 use crate::lineage::{Fate, Lineage};
 use crate::message::Address;
+use crate::standing::{Machine, Standing};
 use crate::store::{Batch, DiskMeta, LogMeta, Store};
 use crate::wiring::RecorderWiring;
 use alloc::vec;
@@ -20,6 +21,7 @@ pub(super) struct Ledger {
     pub peers: [usize; 2],
     /// Whether other zones take part in its eras.
     pub is_linked: bool,
+    pub machine: Option<Machine>,
     pub disk: DiskMeta,
     stored_disk: DiskMeta,
     lineage: Lineage,
@@ -68,6 +70,7 @@ impl Ledger {
             receipts: vec![None; wiring.logs.len()],
             touched: FixedBitSet::with_capacity(wiring.logs.len()),
             clock: None,
+            machine: None,
         };
         ledger.load(store)?;
         Ok(ledger)
@@ -139,6 +142,10 @@ impl Ledger {
     /// Whether the store's archive leads into its logs, as they will be after the next commit.
     pub fn is_complete<S: Store>(&self, store: &mut S) -> Result<bool, S::Error> {
         Ok(store.is_complete()? && !self.replicas.iter().any(Replica::is_about_to_skip))
+    }
+
+    pub fn standing(&self, is_current: bool) -> Standing {
+        Standing { disk: self.disk, is_current, machine: self.machine }
     }
 
     pub fn metas(&self) -> Vec<LogMeta> {

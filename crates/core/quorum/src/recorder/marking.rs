@@ -50,8 +50,9 @@ impl Recorder {
         self.membership.start();
     }
 
-    pub(super) fn standing(&self) -> Standing {
-        Standing { disk: self.ledger.disk, is_current: self.membership.is_current }
+    /// What it tells its peers of itself.
+    pub fn standing(&self) -> Standing {
+        self.ledger.standing(self.membership.is_current)
     }
 
     pub(super) fn era_status(&self, your_clock: Duration) -> EraStatus {

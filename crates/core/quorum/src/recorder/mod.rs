@@ -31,6 +31,7 @@ use crate::claim::Claim;
 use crate::epoch::Epoch;
 use crate::era::auditor::Audit;
 use crate::message::{Address, Question, Reply, Request, Route, Stage};
+use crate::standing::Machine;
 use crate::store::Store;
 use crate::wiring::RecorderWiring;
 use alloc::vec::Vec;
@@ -121,6 +122,12 @@ impl Recorder {
     /// Tells it what the entries mean, and the date at which its clock is zero.
     pub fn auditing(self, audit: Audit, unix_ms: u64) -> Self {
         Self { audit, unix_ms, ..self }
+    }
+
+    /// Tells it which machine it runs on (rule 23).
+    pub fn on(mut self, machine: Machine) -> Self {
+        self.ledger.machine = Some(machine);
+        self
     }
 
     /// Tells it how much of each log its host knows to have been committed (rule 15).
@@ -286,6 +293,7 @@ impl Recorder {
         (self.start, self.has_read_cells, self.caretaker, self.summaries) = Default::default();
         let disk = &mut self.ledger.disk;
         (disk.has_served, disk.was_put_back, disk.is_recalled) = (true, false, false);
+        self.ledger.machine.into_iter().for_each(|it| disk.machines[self.ledger.seat] = it.id);
         (self.heard, self.is_intact) = (Heard::since(self.now), true);
         self.membership.open(self.ledger.lineage().opened);
         self.catch_up = CatchUp::new(self.ledger.replicas.len());

@@ -41,6 +41,8 @@ pub enum RecorderPhase {
     },
     /// Another plan has taken over (rule 18).
     Ended,
+    /// Its machine is new, and the one before it may hold a write-off (rule 23).
+    Barred,
 }
 
 impl RecorderPhase {
@@ -56,8 +58,9 @@ impl RecorderPhase {
                 format!("waiting for {who} of its zone, on an empty disk if need be")
             }
             Self::WrittenOff { seat } => format!(
-                "waiting for the recorder in seat {seat} of its zone, which wrote it off while it was away: start that one's host, or `replace` it"
+                "waiting for the recorder in seat {seat} of its zone, which wrote it off while it was away: start that one's host, or wipe and `replace` it"
             ),
+            Self::Barred => "refusing to start: the machine before this one went on without a third recorder, and its data could still start the zone: wipe that, and run `replace` again with --wiped".into(),
             Self::Refused { whole } => {
                 format!("refusing to start: {} of its zone's 3 disks are lost", 3 - whole.len())
             }

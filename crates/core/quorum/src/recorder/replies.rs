@@ -99,6 +99,7 @@ impl Recorder {
                 self.obey(verdict);
                 if let (Some(peer), Answer::EraStatus(status)) = (peer, &answer) {
                     self.fetch_bases(peer);
+                    self.note_return(peer, &status.standing);
                     self.write_off_with(peer, status);
                 }
             }

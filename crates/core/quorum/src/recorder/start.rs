@@ -8,6 +8,7 @@
 
 use super::catch_up::CatchUp;
 use super::{Ledger, RecorderPhase, Tuning};
+use crate::SEATS;
 use crate::chain::Prefix;
 use crate::epoch::{Epoch, Rank};
 use crate::lineage::Lineage;
@@ -32,6 +33,8 @@ pub(super) struct Start {
     was_current: bool,
     /// The seats with whole disks, if they were too few when last counted.
     too_few: Option<Vec<u8>>,
+    /// Whether it has heard that the machine before its own may hold a write-off.
+    is_barred: bool,
     /// The peers that the survey found open.
     open: [Option<OpenPeer>; 2],
 }
@@ -64,6 +67,7 @@ impl Start {
         if self.round != Round::Copy {
             let seats = Vec::from_iter(self.unheard().map(|peer| ledger.peers[peer] as u8));
             return match seats[..] {
+                _ if self.is_barred => RecorderPhase::Barred,
                 [seat] if self.skipped.is_none() && self.is_written_off(ledger) => {
                     RecorderPhase::WrittenOff { seat }
                 }
@@ -106,7 +110,10 @@ impl Start {
         if without!(Merge) && self.round == Round::Survey && ledger.disk.whole {
             self.heard.iter_mut().flatten().for_each(|(_, logs)| logs.fill(LogMeta::default()));
         }
-        let own = Standing { disk: ledger.disk, is_current: *is_current || self.was_current };
+        let own = ledger.standing(*is_current || self.was_current);
+        if self.round != Round::Copy {
+            self.forget_the_barred(ledger, own);
+        }
         if self.has_waited && self.skipped.is_none() {
             let suffices = |silent: &usize| self.suffices(1 - silent, ledger, own);
             self.skipped = (0..2).filter(|&it| self.heard[it].is_none()).find(suffices);
@@ -193,6 +200,21 @@ impl Start {
         ledger.touched.extend(0..ledger.replicas.len());
         ledger.disk.whole = true;
         Progress::Rejoined
+    }
+
+    /// A machine that is barred hears nobody, and is heard by nobody (rule 23).
+    fn forget_the_barred(&mut self, ledger: &Ledger, own: Standing) {
+        let mut zone = [Some(own); SEATS];
+        for (seat, heard) in ledger.peers.into_iter().zip(&self.heard) {
+            zone[seat] = heard.as_ref().map(|it| it.0);
+        }
+        let is_barred = |seat: usize| zone[seat].is_some_and(|it| it.is_barred(seat, zone));
+        self.is_barred |= is_barred(ledger.seat);
+        for (peer, seat) in ledger.peers.into_iter().enumerate() {
+            if is_barred(ledger.seat) || is_barred(seat) && !without!(BarredIsUnheard) {
+                (self.heard[peer], self.open[peer]) = (None, None);
+            }
+        }
     }
 
     /// Whether a peer may hold a write-off of it.
@@ -310,7 +332,13 @@ impl Start {
     }
 
     fn take_promises(&self, ledger: &mut Ledger, own: Standing) {
-        for (theirs, logs) in self.heard.iter().flatten() {
+        for (peer, heard) in self.heard.iter().enumerate() {
+            let Some((theirs, logs)) = heard else { continue };
+            // A disk that it has lost may have shared that one.
+            let third = ledger.peers[1 - peer] as u8;
+            if theirs.disk.written_off == Some(third) && !without!(StartNotesHolder) {
+                ledger.note_holder(third, ledger.peers[peer], theirs);
+            }
             // On an old disk, the write-off may be one that has ended.
             if !(self.skipped.is_some() && own.is_paired_with(theirs) || without!(OldWriteOff)) {
                 ledger.disk.written_off = None;

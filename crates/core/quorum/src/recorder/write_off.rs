@@ -3,9 +3,13 @@
 //! Each stores a start number for it that it has never had. By rule 8 none of its words then counts with
 //! theirs, until it has started again. That takes an answer from both, in which each ends the write-off.
 //! One answer does if other zones bear witness (rule 22).
+//!
+//! A machine that is replaced keeps its write-off, and could start beside an old disk of its partner. So each
+//! remembers the other's until the third has served again, and no new machine takes that seat meanwhile (rule 23).
 
 use super::{Ledger, Recorder, Tuning};
 use crate::message::{Address, EraStatus};
+use crate::standing::Standing;
 use crate::store::DiskMeta;
 use core::time::Duration;
 
@@ -39,6 +43,12 @@ impl Recorder {
         self.ledger.peer(of).into_iter().for_each(|peer| self.heard.note(peer, self.now));
     }
 
+    /// Takes note if this peer is back for good.
+    pub(super) fn note_return(&mut self, peer: usize, theirs: &Standing) {
+        let (seat, disk) = (self.ledger.peers[peer], &mut self.ledger.disk);
+        disk.unended[seat] &= !theirs.has_returned(seat, disk);
+    }
+
     /// Writes off the other peer, if that is silent to both while they serve together.
     pub(super) fn write_off_with(&mut self, peer: usize, theirs: &EraStatus) {
         let (seat, partner) = (self.ledger.peers[peer], &theirs.standing.disk);
@@ -47,8 +57,22 @@ impl Recorder {
             && partner.starts[seat] == self.ledger.disk.starts[seat];
         let missed = self.heard.missed(&self.ledger, &self.tuning, self.now);
         if let Some(gone) = missed.filter(|_| are_serving && missed == theirs.missed) {
-            self.ledger.disk.write_off(gone, partner);
+            self.ledger.write_off(gone, seat, &theirs.standing);
         }
+    }
+}
+
+impl Ledger {
+    /// Together with the `partner` in `seat`.
+    pub(super) fn write_off(&mut self, gone: u8, seat: usize, partner: &Standing) {
+        self.disk.write_off(gone, &partner.disk);
+        self.note_holder(gone, seat, partner);
+    }
+
+    /// The `holder` in `seat` has written off `gone`, or is about to.
+    pub(super) fn note_holder(&mut self, gone: u8, seat: usize, holder: &Standing) {
+        self.disk.unended[usize::from(gone)] = true;
+        self.disk.machines[seat] = holder.machine.map_or(holder.disk.machines[seat], |it| it.id);
     }
 }
 

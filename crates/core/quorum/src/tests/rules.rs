@@ -101,6 +101,10 @@ pub enum Rule {
     PairAsksOthers,
     MarkEndsWriteOff,
     CaretakerHasAll,
+    HolderKeepsSeat,
+    BarredIsUnheard,
+    OnlyAReturnEnds,
+    StartNotesHolder,
 }
 
 thread_local! {
@@ -276,4 +280,9 @@ fn rule_16_no_branch_wins_by_its_length() {
 #[test]
 fn rule_16_the_branch_that_two_disks_hold_beats_a_longer_one() {
     shows(Harm::Lost, Branches, Scenario::of(&[2, 1]).with_image());
+}
+
+#[test]
+fn rule_23_a_machine_that_may_hold_a_write_off_keeps_its_seat() {
+    shows(Harm::Lost, HolderKeepsSeat, Scenario::of(&[1]).with(&[WriteOff, WriteOff, Replace]));
 }

@@ -129,7 +129,7 @@ fn fill(dir: &Path, settings: &Settings, batch: &Batch) -> Result<()> {
 impl Store {
     /// Makes the whole, empty store of a plan that has not begun. Any store of an earlier plan may still
     /// be in use. It gives way when this one is first opened.
-    pub fn furnish(settings: &Settings, absent: Option<u8>) -> Result<()> {
+    pub fn furnish(settings: &Settings, absent: Option<(u8, [u32; quorum::SEATS])>) -> Result<()> {
         let founding = quorum::founding(settings.columns.len(), settings.identity.run, absent);
         directory::furnish(&settings.dir, settings.identity, |dir| fill(dir, settings, &founding))
     }

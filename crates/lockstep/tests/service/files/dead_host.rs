@@ -1,6 +1,6 @@
 //! Recorders start again while the host of the third is dead.
 
-use super::{PLAN, await_word, change, copy, cut_power, deployment};
+use super::{PLAN, change, copy, cut_power, deployment};
 use crate::hosts::Deployment;
 use crate::interruptions::signal_host;
 use crate::support::{eventually, signal};
@@ -14,7 +14,7 @@ fn recorder(it: &Deployment) -> String {
 }
 
 /// Up to a tick that is saved, on the inputs that were committed.
-fn assert_equals_reference(it: &Deployment) {
+pub fn assert_equals_reference(it: &Deployment) {
     it.ok("verify --dir client");
     it.await_more(5);
     let end = eventually("it counts", || it.saved("client")) - 2;
@@ -23,15 +23,22 @@ fn assert_equals_reference(it: &Deployment) {
     assert_eq!(saved, it.ok("reference model.lus --inputs inputs.csv"));
 }
 
-fn await_write_off(it: &Deployment) {
-    [1, 2].into_iter().for_each(|host| await_word(it, host, "has written off"));
+/// Cuts the power of host 3, and waits until the other two have stored that.
+pub fn write_off(it: &mut Deployment) {
+    let count = |it: &Deployment, host: usize| {
+        it.hosts[host].as_ref().unwrap().stderr().matches("has written off").count()
+    };
+    let before = [0, 1].map(|host| count(it, host));
+    cut_power(it, [3]);
+    eventually("it is written off", || {
+        (0..2).all(|host| count(it, host) > before[host]).then_some(())
+    });
 }
 
 #[test]
 fn a_zone_starts_after_each_power_cut_while_a_recorders_host_is_dead() {
     let mut it = deployment();
-    cut_power(&mut it, [3]);
-    await_write_off(&it);
+    write_off(&mut it);
     for _ in 0..2 {
         let saved = eventually("it counts", || it.saved("client"));
         cut_power(&mut it, 1..=4);
@@ -67,8 +74,7 @@ fn a_store_from_before_the_write_off_waits_for_the_third_recorder() {
     copy(&it, &store, "old");
     it.start(1);
     it.await_health();
-    cut_power(&mut it, [3]);
-    await_write_off(&it);
+    write_off(&mut it);
     let pid = eventually("it runs", || it.pid("client", &name));
     signal(pid, Signal::STOP);
     copy(&it, "old", &store);
@@ -87,8 +93,7 @@ fn a_store_from_before_the_write_off_waits_for_the_third_recorder() {
 #[ignore = "expected to fail: journal/bugs/h14-put-back-hosts-and-a-second-begin.md"]
 fn a_hosts_data_gets_a_new_mode_or_is_moved_while_another_host_is_dead() {
     let mut it = deployment();
-    cut_power(&mut it, [3]);
-    await_write_off(&it);
+    write_off(&mut it);
     let is_confirmed = |it: &Deployment| {
         let record = fs::read_to_string(it.path("data-h2/disk.json")).unwrap();
         record.contains("\"is_put_back\": false").then_some(())
@@ -145,8 +150,7 @@ fn a_host_that_is_put_back_waits_beside_one_that_has_slept_through_a_change() {
 #[test]
 fn so_it_does_beside_an_old_disk_whose_write_off_had_ended_before_the_change() {
     let mut it = deployment();
-    cut_power(&mut it, [3]);
-    await_write_off(&it);
+    write_off(&mut it);
     cut_power(&mut it, 1..=4);
     copy(&it, "data-h1/recorders", "old-recorders");
     copy(&it, "data-h2", "old-h2");
@@ -158,29 +162,6 @@ fn so_it_does_beside_an_old_disk_whose_write_off_had_ended_before_the_change() {
     copy(&it, "old-recorders", "data-h1/recorders");
     copy(&it, "old-h2", "data-h2");
     [1, 2].into_iter().for_each(|host| it.start(host));
-    assert_holds_its_recorder(&it, 2);
-}
-
-#[test]
-fn and_beside_a_replaced_machine_that_wakes_with_its_write_off() {
-    let mut it = deployment();
-    cut_power(&mut it, [3]);
-    await_write_off(&it);
-    cut_power(&mut it, [2]);
-    copy(&it, "data-h2", "old-h2");
-    it.start(2);
-    it.await_more(25);
-    signal_host(&it, 1, Signal::STOP);
-    it.start(3);
-    it.ok(&format!("replace h1 --bundles bundles --address {}.9", it.subnet()));
-    let new = it.spawn("host bundles/hosts/h1@1");
-    it.await_health();
-    it.await_more(25);
-    drop(new);
-    cut_power(&mut it, 2..=4);
-    copy(&it, "old-h2", "data-h2");
-    signal_host(&it, 1, Signal::CONT);
-    it.start(2);
     assert_holds_its_recorder(&it, 2);
 }
 

@@ -9,6 +9,7 @@ mod foreign;
 pub mod gathered;
 mod lagging;
 mod little_room;
+mod replaced;
 mod strays;
 mod undone;
 

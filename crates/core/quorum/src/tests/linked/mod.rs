@@ -6,6 +6,7 @@ mod contents;
 mod openings;
 mod outages;
 mod recalls;
+mod replacements;
 mod scripts;
 mod storm;
 mod world;
@@ -87,7 +88,7 @@ fn the_same_holds_for_many_more_seeds() {
         for (faults, part) in
             [Sound, Strangers, Outages, OutagesAndStrangers, Wild, WriterImages, Images]
                 .into_iter()
-                .chain([WriterImagesAndDisks, Sleepers])
+                .chain([WriterImagesAndDisks, Sleepers, Replacements])
                 .flat_map(|it| (1..3).map(move |part| (it, part)))
         {
             scope.spawn(move || holds(faults, part * 10_000..(part + 1) * 10_000));
@@ -417,13 +418,6 @@ fn rule_20_killed_starts_do_not_count_their_way_past_a_write_off() {
 #[test]
 fn rule_19_restarts_do_not_hasten_a_write_off() {
     assert_eq!(both_peers_restart_in_a_short_sleep(), Ok(()));
-}
-
-/// To those two, it is just as if the power had been cut before the replacement.
-#[test]
-#[ignore = "expected to fail: journal/bugs/n-replaced-host-pairs-with-an-image.md"]
-fn a_replaced_host_beside_one_old_disk_loses_nothing() {
-    assert_eq!(a_replaced_disk_comes_back_with_its_write_off(), Ok(()));
 }
 
 #[test]

@@ -240,7 +240,8 @@ pub fn the_third_answers_once(was_dead: bool) -> Outcome {
 pub fn the_power_is_cut_as_a_plan_begins() -> Outcome {
     let mut world = World::new();
     for (number, seat) in recorders() {
-        let (zone, absent) = (&mut world.zones[number], (number == 0 && seat < 2).then_some(2));
+        let (zone, absent) =
+            (&mut world.zones[number], (number == 0 && seat < 2).then_some((2, [0; SEATS])));
         zone.disks[seat].commit(&crate::founding(zone.wires.writers.len(), 1, absent)).unwrap();
     }
     world.kill_host(0, 2);

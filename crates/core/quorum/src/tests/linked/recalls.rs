@@ -24,25 +24,33 @@ impl World {
     }
 
     /// Only the sensor runs, so no other log rests on what it saves or has been written in its era.
-    fn sense(&mut self, rounds: usize, passes: impl Fn(&Message) -> bool) -> Outcome {
+    pub(super) fn sense(&mut self, rounds: usize, passes: impl Fn(&Message) -> bool) -> Outcome {
         self.controllers[1..].fill(None);
         (0..rounds).try_for_each(|_| self.round_with(&passes))
     }
 
-    fn with_quick_copies() -> Result<Self, Harm> {
+    pub(super) fn with_quick_copies() -> Result<Self, Harm> {
         let mut world = Self::new();
         world.tuning = Tuning::default();
         world.heal().map(|()| world)
     }
 
     /// A run of zone 0 alone.
-    fn lone() -> Result<Self, Harm> {
+    pub(super) fn lone() -> Result<Self, Harm> {
         let mut world = Self::new();
         world.unlink();
         world.run_without(&[1, 2, 3], 40).map(|()| world)
     }
 
-    fn goes_on(&mut self) -> Outcome {
+    /// Its power is cut, seat 0 gets this disk, and seat 2 stays down.
+    pub(super) fn start_alone_on(&mut self, disk: MemoryStore) -> Outcome {
+        self.zones[0].disks[0] = disk;
+        self.kill_host(0, 2);
+        self.cut_power(0);
+        self.run_without(&[1, 2, 3], 300)
+    }
+
+    pub(super) fn goes_on(&mut self) -> Outcome {
         let saved = self.committed[0];
         self.sense(200, |_| true)?;
         if self.committed[0] > saved + 20 { Ok(()) } else { Err(Harm::Stuck) }
@@ -76,10 +84,7 @@ pub fn a_peer_dies_in_the_sleepers_start() -> Outcome {
     }
     world.kill_host(0, 1);
     world.sense(200, |_| true)?;
-    world.zones[0].disks[0] = first_disk;
-    world.kill_host(0, 2);
-    world.cut_power(0);
-    world.run_without(&[1, 2, 3], 300)
+    world.start_alone_on(first_disk)
 }
 
 /// As soon as the two have saved more, seat 0 is put back. Other zones may not have been told to go.
@@ -140,10 +145,7 @@ pub fn two_starts_are_killed_before_a_write_off() -> Outcome {
     let [[first_disk, ..], ..] = world.disks();
     world.kill_host(0, 1);
     world.sense(400, |_| true)?;
-    world.zones[0].disks[0] = first_disk;
-    world.kill_host(0, 2);
-    world.cut_power(0);
-    world.run_without(&[1, 2, 3], 300)
+    world.start_alone_on(first_disk)
 }
 
 /// Seat 2 sleeps for only 3.5 s.
@@ -155,19 +157,4 @@ pub fn both_peers_restart_in_a_short_sleep() -> Outcome {
     world.kill_host(0, 1);
     world.zones[0].recorders[2] = sleeper;
     world.goes_on()
-}
-
-/// Seat 1 gets a new machine, by which the write-off ends. The old one comes back beside an image of seat 0.
-pub fn a_replaced_disk_comes_back_with_its_write_off() -> Outcome {
-    let mut world = World::lone()?;
-    world.write_off()?;
-    let [[first, second, _], ..] = world.disks();
-    world.cut_power(0);
-    (world.zones[0].dead, world.zones[0].disks[1]) = (None, MemoryStore::default());
-    world.run_without(&[1, 2, 3], 400)?;
-    world.goes_on()?;
-    world.kill_host(0, 2);
-    world.cut_power(0);
-    world.zones[0].disks[..2].clone_from_slice(&[first, second]);
-    world.run_without(&[1, 2, 3], 300)
 }

@@ -1,5 +1,7 @@
 //! One seed's faults. Each draws its own mix, so that rare ones meet often in some.
 
+mod replacing;
+
 use super::world::{CONTROLLERS, Harm, Image, ROUND, World, ZONES, recorders};
 use crate::message::Question;
 use crate::tests::zone::Message;
@@ -18,6 +20,8 @@ pub enum Faults {
     OutagesAndStrangers,
     /// As `Outages`, with recorders that are written off in their sleep, and wake when another has died.
     Sleepers,
+    /// As `Sleepers`, and zone 0 gets new machines, whose old ones come back beside any old disk.
+    Replacements,
     /// Any disks from any time, and hosts that thaw after copies of them have run.
     Wild,
     /// Any crashes, and controllers that are put back with their memory.
@@ -59,6 +63,7 @@ enum Action {
     KillHost,
     MendHost,
     Oversleep,
+    Replace,
     Continue,
     /// A controller dies in its start, and one recorder alone may have its last entries.
     Orphan,
@@ -97,6 +102,9 @@ impl Storm {
             Faults::Sleepers => {
                 bag.extend([Run, KillHost, MendHost, Continue, RestoreOne, Oversleep, Oversleep]);
             }
+            Faults::Replacements => {
+                bag.extend([Run, MendHost, Continue, RestoreOne, Oversleep, Replace]);
+            }
             Faults::Wild => rare.extend([
                 RestoreTwo,
                 RestoreZone,
@@ -127,12 +135,17 @@ impl Storm {
             images,
             loss,
         };
-        let has_outages =
-            matches!(faults, Faults::Outages | Faults::OutagesAndStrangers | Faults::Sleepers);
+        let has_outages = matches!(
+            faults,
+            Faults::Outages | Faults::OutagesAndStrangers | Faults::Sleepers | Faults::Replacements
+        );
         if has_outages {
             let tuning = &mut storm.world.tuning;
             (tuning.write_off, tuning.third_peer, tuning.poll) = (16 * ROUND, 6 * ROUND, 2 * ROUND);
             tuning.orphan = 6 * ROUND;
+        }
+        if faults == Faults::Replacements && storm.rng.random() {
+            storm.world.unlink();
         }
         storm.act(BackUp)?;
         if matches!(faults, Faults::Strangers | Faults::OutagesAndStrangers) {
@@ -149,6 +162,7 @@ impl Storm {
         storm.world.zones.iter_mut().for_each(|zone| zone.dead = None);
         match faults {
             Faults::Wild => {}
+            Faults::Replacements => return storm.wipe_old_machines(),
             Faults::Images => storm.world.end_as_one_history()?,
             Faults::WriterImages | Faults::WriterImagesAndDisks => {
                 storm.world.heal_unless_undecided()?
@@ -355,6 +369,7 @@ impl Storm {
                     self.world.boot_the_stopped();
                 }
             }
+            Action::Replace => self.replace(seat)?,
             Action::MendHost => self.world.zones[zone].dead = None,
             Action::Continue => self.world.continue_recorder(zone, seat),
             Action::CrashTwo => others.for_each(|it| self.world.zones[zone].recorders[it] = None),

@@ -11,8 +11,8 @@ use crate::is_even_fork;
 use crate::tests::wires::{End, Wires};
 use crate::tests::zone::Message;
 use crate::{
-    Audit, Auditor, Claim, Entry, Epoch, EraTag, Event, Findings, Limits, LogEnd, MemoryStore,
-    Recorder, RecorderPhase, SEATS, Store, Tuning, Writer, WriterPhase,
+    Audit, Auditor, Claim, Entry, Epoch, EraTag, Event, Findings, Limits, LogEnd, Machine,
+    MemoryStore, Recorder, RecorderPhase, SEATS, Store, Tuning, Writer, WriterPhase,
 };
 use port::Port;
 use rustc_hash::FxHashMap;
@@ -125,6 +125,7 @@ pub struct Zone {
     pub wires: Wires,
     pub recorders: [Option<Recorder>; SEATS],
     pub disks: [MemoryStore; SEATS],
+    pub machines: [Machine; SEATS],
     /// The seat whose host stays down.
     pub dead: Option<usize>,
     /// How far each recorder's clock is behind the world's.
@@ -196,6 +197,7 @@ impl Zone {
             wires,
             recorders: Default::default(),
             disks: std::array::from_fn(|_| MemoryStore::whole()),
+            machines: Default::default(),
             dead: None,
             slept: Default::default(),
             shown: cells.clone(),
@@ -267,7 +269,8 @@ impl World {
         let tuning = self.tuning;
         let recorder =
             Recorder::new(&zone.wires.recorders[seat], tuning, nonce, &mut zone.disks[seat]);
-        zone.recorders[seat] = Some(recorder.unwrap().auditing(Audit::by(Values), 0));
+        zone.recorders[seat] =
+            Some(recorder.unwrap().on(zone.machines[seat]).auditing(Audit::by(Values), 0));
     }
 
     /// Restarts a recorder whose host remembers the disk that it leaves.

@@ -47,6 +47,8 @@ pub enum Fault {
     WriteOff,
     /// On an empty disk, once every earlier loss has been merged.
     Empty,
+    /// The same for seat 1, on a new machine. The old one may then start beside any disk that seat 0 has had.
+    Replace,
     /// On any disk that it has ever had, once every earlier loss has been merged.
     Old,
     /// On an empty disk, with no regard for earlier losses.

@@ -7,8 +7,8 @@ use crate::frames::{Holding, Promise, Status, decode};
 use crate::message::{Answer, Question, Route, Want};
 use crate::tests::wires::{End, Wires};
 use crate::{
-    Address, Claim, Entry, Limits, MemoryStore, Recorder, RecorderPhase, RecorderWiring, Reply,
-    Request, SEATS, Tuning, Writer, WriterPhase,
+    Address, Claim, Entry, Limits, Machine, MemoryStore, Recorder, RecorderPhase, RecorderWiring,
+    Reply, Request, SEATS, Tuning, Writer, WriterPhase,
 };
 use port::Port;
 use std::array::from_fn;
@@ -176,6 +176,7 @@ impl Rules {
             Message::Backup(seat, _) => {
                 let is_used = |&fault: &Fault| match fault {
                     Fault::Restore(disks, _) => *seat < disks,
+                    Fault::Replace => *seat == 0,
                     _ => fault == Fault::Old,
                 };
                 self.scenario.faults.iter().any(is_used).then_some(End::Recorder(*seat))
@@ -201,9 +202,16 @@ impl Rules {
         self.boot_recorder_with(seat, nonce, store, Claim::default(), &[])
     }
 
-    pub fn continue_recorder(&self, seat: usize, nonce: u64, mut store: MemoryStore) -> Move {
-        let recorder = Recorder::new(&self.wires.recorders[seat], TUNING, nonce, &mut store);
-        self.step(seat, &recorder.unwrap().continuing(), &store, &[])
+    pub fn continue_recorder(&self, seat: usize, nonce: u64, store: MemoryStore) -> Move {
+        self.step(seat, &self.recorder(seat, nonce, &store).continuing(), &store, &[])
+    }
+
+    /// Its `nonce` is the number of faults so far.
+    fn recorder(&self, seat: usize, nonce: u64, store: &MemoryStore) -> Recorder {
+        let is_new = seat == 1 && self.scenario.faults[..nonce as usize].contains(&Fault::Replace);
+        let recorder =
+            Recorder::new(&self.wires.recorders[seat], TUNING, nonce, &mut store.clone());
+        recorder.unwrap().on(Machine { id: is_new.into(), is_sole: false })
     }
 
     /// None unless both serve.
@@ -219,12 +227,11 @@ impl Rules {
         &self,
         seat: usize,
         nonce: u64,
-        mut store: MemoryStore,
+        store: MemoryStore,
         note: Claim,
         cells: &[&Message],
     ) -> Move {
-        let recorder = Recorder::new(&self.wires.recorders[seat], TUNING, nonce, &mut store);
-        self.step(seat, &recorder.unwrap().expecting(&[note]), &store, cells)
+        self.step(seat, &self.recorder(seat, nonce, &store).expecting(&[note]), &store, cells)
     }
 
     /// Three recorders that have started together, with the replies that they got on the way.

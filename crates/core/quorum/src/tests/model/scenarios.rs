@@ -99,6 +99,17 @@ fn nor_once_the_third_is_back() {
 }
 
 #[test]
+fn a_replaced_machine_loses_nothing_beside_an_old_disk() {
+    holds(Scenario::of(&[1]).with(&[WriteOff, WriteOff, Replace]));
+}
+
+#[test]
+#[ignore = "deep"]
+fn nor_if_a_recorder_was_starting_as_it_was_replaced() {
+    holds(Scenario::of(&[1]).with(&[WriteOff, WriteOff, Continue, Replace]));
+}
+
+#[test]
 fn two_empty_disks_in_turn_lose_nothing() {
     holds(Scenario::of(&[1]).with(&[Empty, Empty]));
 }

@@ -10,7 +10,7 @@ use super::{Fault, Scenario, Witness};
 use crate::is_even_fork;
 use crate::tests::rules::{Rule::*, is_any_removed, is_removed, removing};
 use crate::tests::wires::End;
-use crate::{Claim, MemoryStore, RecoverError, SEATS, Store, recover};
+use crate::{Claim, MemoryStore, RecoverError, SEATS, Standing, Store, recover};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -37,6 +37,14 @@ struct Core {
     /// reached it.
     claim: u8,
     may_refuse: bool,
+    /// The node whose machine has been replaced.
+    replaced: Option<u32>,
+}
+
+impl Core {
+    fn is_lacking_in(&self, log: &[Said]) -> bool {
+        self.committed.into_iter().enumerate().any(|claim| claim.1 != 0 && !log.contains(&claim))
+    }
 }
 
 type Inboxes = [u32; SEATS + 1];
@@ -211,12 +219,16 @@ impl Search {
             let others_lost = (0..SEATS).any(|other| other != seat && state.core.lost[other]);
             let disks = match fault {
                 Fault::Restart => vec![store.clone()],
-                Fault::Empty | Fault::Old if others_lost => continue,
+                Fault::Empty | Fault::Old | Fault::Replace if others_lost => continue,
+                Fault::Replace if seat != 1 => continue,
                 Fault::Old => self.backups(&state, seat),
                 _ => vec![MemoryStore::default()],
             };
             let mut next = state;
             next.core.lost[seat] |= fault != Fault::Restart;
+            if fault == Fault::Replace {
+                next.core.replaced = Some(state.core.nodes[seat]);
+            }
             for disk in disks {
                 let boot = self.rules.boot_recorder(seat, nonce, disk);
                 self.make_moves(next, vec![(seat, boot)], number)?;
@@ -320,7 +332,7 @@ impl Search {
         if !self.fullest.contains_key(&state.core) {
             harm = harm.or_else(|| self.try_recovery(&state.core));
         }
-        if let Some(harm) = harm {
+        if let Some(harm) = harm.or_else(|| self.try_replaced(&state)) {
             return Err(Violation { harm, trace: self.trace(state, parent) });
         }
         self.tidy(&mut state);
@@ -393,9 +405,22 @@ impl Search {
         }
         self.recovered[&key].iter().find_map(|log| {
             let Some(log) = log else { return Some(Harm::Unrecoverable) };
-            let mut claims = core.committed.into_iter().enumerate();
-            claims.any(|claim| claim.1 != 0 && !log.contains(&claim)).then_some(Harm::Lost)
+            core.is_lacking_in(log).then_some(Harm::Lost)
         })
+    }
+
+    /// Whether the replaced machine could start beside an old disk, although both lack a committed entry.
+    fn try_replaced(&self, state: &State) -> Option<Harm> {
+        let replaced = self.nodes[state.core.replaced? as usize].store();
+        let standing = |it: &MemoryStore| Standing {
+            disk: it.clone().disk().unwrap(),
+            is_current: false,
+            machine: None,
+        };
+        let lacks = |it: &MemoryStore| state.core.is_lacking_in(&claims_of(it.entries(0)));
+        let mut images = self.backups(state, 0).into_iter().filter(lacks);
+        let is_paired = images.any(|it| standing(&it).is_paired_with(&standing(replaced)));
+        (is_paired && lacks(replaced)).then_some(Harm::Lost)
     }
 
     fn edges_from(&mut self, state: &State, place: usize) -> Rc<Edges> {
