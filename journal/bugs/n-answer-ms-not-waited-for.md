@@ -15,7 +15,7 @@ Reading found a second cause. When the doubt ended, only heads of several reques
 
 The doubt lasts for `answer_ms`, and at least 250 ms. Then every lamp is written anew, and none counts as acknowledged before that. A gateway that ends tries for twice as long, if that is over 3 s.
 
-The late write can still light its coil [beside the safe value's](w4-heads-between-two-writes.md#not-fixed), until the next repeat. To keep the connection for `answer_ms` would keep the order, but hold the safe value back behind one that is dead.
+[One rule for each head](n-lost-writes-that-are-not-doubted.md) has since replaced that. To keep the connection for `answer_ms` would keep the order, but hold the safe value back behind one that is dead.
 
 ## Cost
 
@@ -24,4 +24,4 @@ After such a reset, a head of several requests stays safe for that long, and so 
 ## Tests
 
 `and_shows_no_other_value_while_a_connection_that_was_reset_may_still_light_a_coil` in `crates/lockstep/tests/field/modbus/heads.rs`, and
-`a_gateway_that_ends_writes_each_lamp_anew_once_no_lost_write_can_be_carried_out` in `timing.rs`. `random.rs` had come to count only the coils that one connection lit, and again counts them all.
+`a_gateway_that_ends_writes_each_lamp_anew_once_no_lost_write_can_be_carried_out` in `lost_writes.rs`. `random.rs` had come to count only the coils that one connection lit, and again counts them all.

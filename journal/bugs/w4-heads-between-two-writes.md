@@ -39,14 +39,14 @@ The order holds only within one connection. Three things broke it, and each left
 | Writer | Fix |
 |---|---|
 | The other host's gateway, at a handover that blinks | No order of one gateway's writes helps: each can see the other's coil go off, and then light its own. So such a head is refused on a gateway that serves one instance of a pair. One that a change drops or pairs gets its safe value. |
-| A connection that was reset with a write unanswered | Such a head gets only its safe value for [as long as that write is doubted](n-answer-ms-not-waited-for.md), and its coils are then turned off anew. |
+| A write that got no answer | No other coil goes on for [as long as that write is doubted](n-lost-writes-that-are-not-doubted.md), and until its own has been turned off anew. |
 | [The watchdog](n-coil-lit-beside-the-watchdogs.md), in a pause of the gateway | The write is not sent. |
 
 We weighed refusing every head that takes several requests. That would shut out all devices with only function 5, and for a gateway that is alone it gains nothing, as the next section shows.
 
 ## Not fixed
 
-A write that has left the machine cannot be called back. If the device or the network holds it until the watchdog has tripped, or the safe value has come by a new connection, it lights its coil beside the safe
+A write that has left the machine cannot be called back. If the device or the network holds it until the watchdog has tripped, it lights its coil beside the safe
 value's. On a head that takes one request, the same write would show its aspect alone, which is no safer. `known_issues.rs` shows it.
 
 ## Cost

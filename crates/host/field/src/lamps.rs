@@ -167,12 +167,19 @@ impl Driver {
         due(&mut listener.lamp, signal, since_boot(), margin)
     }
 
-    /// The same for the [parts](Self::tie) of one lamp, all of which are due if any is.
-    pub fn due_together(&mut self, streams: &[Stream], margin: Duration) -> Option<Vec<Output>> {
+    /// The same for the [parts](Self::tie) of one lamp, all of which are due if any is. One that
+    /// `is_owed` a write although it was acknowledged stays due, until it is another host's.
+    pub fn due_together(
+        &mut self,
+        streams: &[Stream],
+        margin: Duration,
+        is_owed: bool,
+    ) -> Option<Vec<Output>> {
         let (now, mut is_due) = (since_boot(), false);
         let outputs = Vec::from_iter(streams.iter().map(|&Stream(number)| {
             let (Listener { lamp, .. }, signal) = parts(&mut self.streams.entries[number]);
-            is_due |= due(lamp, signal, now, margin).is_some();
+            is_due |=
+                due(lamp, signal, now, margin).is_some() || is_owed && lamp.turn() == Turn::Own;
             judge(lamp, signal, now + margin)
         }));
         is_due.then_some(outputs)

@@ -58,16 +58,16 @@ impl Device {
         };
         let is_output = |row: &Row| first.has_stream(&row.signal);
         let (mut lamps, mut units) = (Lamps::new(another(&is_output)?), BTreeMap::new());
+        let link = Link::new(&mapped, tell);
         let mut last: Option<(Span, u64)> = None;
         for row in &mapped.rows {
             let refuse = |cause| fault(map, row.line, cause);
             let (name, table) = (&row.signal, row.place.table);
             let (span, most) = if is_output(row) {
                 let stream = lamps.driver.listen(name)?;
-                // Each host may have a port of its own at the device.
-                lamps
-                    .driver
-                    .wire(stream, (mapped.server.rsplit_once(':').map(|it| it.0), row.place))?;
+                // Each host may have a port of its own at the device. It must doubt the other's writes for as long.
+                let host = mapped.server.rsplit_once(':').map(|it| it.0);
+                lamps.driver.wire(stream, (host, row.place, link.delivery().takes))?;
                 let span = lamps.add(row, stream, mapped.limits).map_err(refuse)?;
                 (span, mapped.limits.most_written(table))
             } else if let Err(no_input) = first.input(name).map_err(|cause| unknown(first, cause)) {
@@ -113,7 +113,7 @@ impl Device {
                 return Err(fault(map, line, cause));
             }
         }
-        let (link, outputs) = (Link::new(&mapped, tell), Outputs::new(lamps, period));
+        let outputs = Outputs::new(lamps, period);
         if let Some(row) = mapped.rows.iter().find(|row| is_output(row)) {
             outputs.check_age(&link).map_err(|cause| fault(map, row.line, cause))?;
         }
@@ -132,7 +132,7 @@ impl Device {
         self.outputs.lamps.driver.put_out();
         self.outputs.lamps.is_ending = true;
         self.outputs.plan(&mut self.link)?;
-        let end = since_boot() + FAREWELL.max(2 * self.link.doubt());
+        let end = since_boot() + FAREWELL.max(2 * self.link.delivery().takes);
         let outcome =
             self.cycle_until(|it| it.outputs.lamps.is_done() || since_boot() >= end).await;
         if !self.outputs.lamps.is_done() {

@@ -4,6 +4,7 @@
 //! An output with several heads has repeaters, and each head is kept safe by itself.
 
 use crate::coding::Words;
+use crate::doubts::{Doubts, Write};
 use std::time::Duration;
 
 /// A point's request, and its position there.
@@ -35,8 +36,8 @@ pub struct Head {
     pub points: Vec<At>,
     /// Whether they may take several writes.
     pub is_split: bool,
-    /// The value that it is to show, and the epoch for which.
-    pub aim: Option<(u64, u64)>,
+    /// The value that it is to show.
+    pub aim: Option<u64>,
     /// When that value is too old, unless it is the safe one.
     pub aim_until: Option<Duration>,
     /// Whether the device has acknowledged all of that.
@@ -47,9 +48,29 @@ pub struct Head {
     /// Whether it has a point to write, and whether a write has failed since it last had none.
     pub is_behind: bool,
     pub has_failed: bool,
+    pub doubts: Doubts,
 }
 
 impl Head {
+    pub fn aims_at_safety(&self) -> bool {
+        self.aim.is_some() && self.aim_until.is_none()
+    }
+
+    /// Whether a write that is in doubt could undo its aim.
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubts.against(self.aim).next().is_some()
+    }
+
+    /// The same, of the writes that this gateway has lost.
+    pub fn has_lost_a_write(&self) -> bool {
+        self.doubts.against(self.aim).any(|it| it != Write::Foreign)
+    }
+
+    /// Whether it may be left as it is for good.
+    pub fn is_settled(&self) -> bool {
+        self.aim.is_none() || self.is_done && !self.is_in_doubt()
+    }
+
     /// When a value that it may be showing has to be replaced, if a write is due for that.
     pub fn owed(&self) -> Option<Duration> {
         self.lit_until.filter(|_| self.is_behind)

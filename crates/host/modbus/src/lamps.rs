@@ -1,8 +1,10 @@
 //! One device's lamps: what each point is due to show, and by when it must be safe again.
 
 use crate::coding::Coding;
+use crate::doubts::{Delivery, Write};
 use crate::heads::{At, Head, Setting};
 use crate::layout::{Fault, Layout};
+use crate::link::ANSWER;
 use crate::map::{Limits, Row};
 use crate::requests::{self, Point, Span, record};
 use crate::troubles::Troubles;
@@ -30,8 +32,6 @@ pub struct Lamps {
     pub deadline: Option<Duration>,
     /// The same, of the heads whose writes have not failed.
     pub sound_deadline: Option<Duration>,
-    /// Whether the device may yet carry out a write from a connection that was reset.
-    pub is_in_doubt: bool,
     pub is_ending: bool,
 }
 
@@ -42,6 +42,8 @@ struct Lamp {
     /// The last safe value that the map could express.
     safe: u64,
     due: Option<Output>,
+    /// The last in which its instance has led.
+    epoch: u64,
     /// When it was last shown as its stream has it.
     kept_up: Duration,
 }
@@ -49,18 +51,7 @@ struct Lamp {
 impl Lamps {
     pub fn new(driver: Driver) -> Self {
         let (lamps, groups, heads, requests, deadline, sound_deadline) = Default::default();
-        let (is_in_doubt, is_ending) = (false, false);
-        Self {
-            driver,
-            lamps,
-            groups,
-            heads,
-            requests,
-            deadline,
-            sound_deadline,
-            is_in_doubt,
-            is_ending,
-        }
+        Self { driver, lamps, groups, heads, requests, deadline, sound_deadline, is_ending: false }
     }
 
     /// Rows come in the order of their places.
@@ -112,9 +103,17 @@ impl Lamps {
             let is_sole = self.driver.is_sole(stream);
             self.heads.extend(layout.add_output(signal, &points, &self.requests, is_sole)?);
             let (heads, safe) = (first..self.heads.len(), signal.safe.expect("`add` has seen it"));
-            self.lamps.push(Lamp { stream, heads, safe, due: None, kept_up: since_boot() });
+            self.lamps.push(Lamp {
+                stream,
+                heads,
+                safe,
+                due: None,
+                epoch: 0,
+                kept_up: since_boot(),
+            });
         }
-        for (number, head) in self.heads.iter().enumerate() {
+        for (number, head) in self.heads.iter_mut().enumerate() {
+            head.doubts.add(Write::Foreign, since_boot());
             head.points.iter().for_each(|&(it, at)| self.requests[it][at].state.head = number);
         }
         Ok(())
@@ -133,9 +132,9 @@ impl Lamps {
         self.heads.iter().any(|head| head.lit_until.is_some())
     }
 
-    /// Whether the device has acknowledged all that is due.
+    /// Whether the device has acknowledged all that is due, and nothing can undo that.
     pub fn is_done(&self) -> bool {
-        self.heads.iter().all(|head| head.aim.is_none() || head.is_done)
+        self.heads.iter().all(Head::is_settled)
     }
 
     /// The last time by which one of a unit's heads is owed a write.
@@ -144,8 +143,7 @@ impl Lamps {
         points.filter_map(|point| self.heads[point.state.head].owed()).max()
     }
 
-    /// For a new connection, before which the device may have restarted, and after a write that
-    /// it may have carried out late.
+    /// For a new connection, before which the device may have restarted.
     pub fn forget(&mut self) {
         self.requests.iter_mut().flatten().for_each(|point| point.state.shown = None);
     }
@@ -163,13 +161,35 @@ impl Lamps {
 
     /// Settles what each point is to show. A value must stay young for `margin`. Returns whether
     /// that has kept a lamp at its safe value for long.
-    pub fn plan(&mut self, margin: Duration, troubles: &mut Troubles) -> bool {
+    pub fn plan(&mut self, margin: Duration, delivery: Delivery, troubles: &mut Troubles) -> bool {
+        self.follow_doubts(delivery);
         let mut is_too_slow = false;
         for group in 0..self.groups.len() {
             is_too_slow |= self.plan_group(self.groups[group].clone(), margin, troubles);
         }
         self.review();
         is_too_slow
+    }
+
+    /// A head is written anew when the other host may have written it, and when a doubt is over.
+    fn follow_doubts(&mut self, delivery: Delivery) {
+        let now = since_boot();
+        for lamp in &mut self.lamps {
+            let epoch = self.driver.tenure(lamp.stream).epoch;
+            let is_taken_over = std::mem::replace(&mut lamp.epoch, epoch) != epoch;
+            for head in &mut self.heads[lamp.heads.clone()] {
+                if is_taken_over {
+                    // The other gateway may still be waiting for its last write.
+                    head.doubts.add(Write::Foreign, now + ANSWER);
+                }
+                if head.doubts.end(head.aim, delivery, now) || is_taken_over {
+                    head.is_done = false;
+                    for &(request, at) in &head.points {
+                        self.requests[request][at].state.shown = None;
+                    }
+                }
+            }
+        }
     }
 
     fn plan_group(
@@ -179,11 +199,15 @@ impl Lamps {
         troubles: &mut Troubles,
     ) -> bool {
         let heads = self.lamps[group.start].heads.start..self.lamps[group.end - 1].heads.end;
-        let is_lit = self.heads[heads].iter().any(|it| it.lit_until.is_some() && !it.has_failed);
+        let heads = &self.heads[heads];
+        let is_lit = heads.iter().any(|it| it.lit_until.is_some() && !it.has_failed);
+        // Any other value is replaced when it is too old, but the safe one may be the last to be written.
+        let is_owed = heads.iter().any(|it| it.aims_at_safety() && !it.is_settled());
         let margin = if is_lit { margin } else { margin + HYSTERESIS };
         let streams = Vec::from_iter(self.lamps[group.clone()].iter().map(|it| it.stream));
         let is_contested = self.is_contested(&self.lamps[group.start]);
-        let due = self.driver.due_together(&streams, if is_contested { FOR_EVER } else { margin });
+        let needed = if is_contested { FOR_EVER } else { margin };
+        let due = self.driver.due_together(&streams, needed, is_owed);
         for (field, lamp) in self.lamps[group.clone()].iter_mut().enumerate() {
             lamp.due = due.as_ref().map(|it| it[field]);
         }
@@ -200,7 +224,7 @@ impl Lamps {
             for head in &self.heads[heads.clone()] {
                 // A record's fields are written together, also those that the device has already.
                 let is_written = head.points.iter().any(|it| written.contains(&it.0));
-                let bits = head.aim.filter(|_| is_written).map(|(bits, _)| bits);
+                let bits = head.aim.filter(|_| is_written);
                 for &(request, at) in &head.points {
                     let Point { coding, state, .. } = &mut self.requests[request][at];
                     state.wanted = bits.and_then(|bits| coding.encode(bits, kind));
@@ -221,30 +245,29 @@ impl Lamps {
         time: Duration,
     ) -> BTreeSet<usize> {
         let mut written = BTreeSet::new();
-        for (field, lamp) in self.lamps[group].iter().enumerate() {
-            let (latest, tenure) =
-                (self.driver.output(lamp.stream), self.driver.tenure(lamp.stream));
-            // A lamp falls ahead of its time, and so perhaps after a takeover that is not known yet.
-            let has_just_fallen = values.is_none()
-                && lamp.due.is_some_and(|due| due.bits() != latest.bits())
-                && since_boot() <= lamp.kept_up + UNSHOWN;
-            let may_fight = has_just_fallen && !self.driver.is_sole(lamp.stream);
+        let lamps = &self.lamps[group];
+        // A lamp falls ahead of its time, and so perhaps after a takeover that is not known yet.
+        let is_early = |lamp: &Lamp| {
+            lamp.due.is_some_and(|due| due.bits() != self.driver.output(lamp.stream).bits())
+                && since_boot() <= lamp.kept_up + UNSHOWN
+        };
+        let may_fight =
+            values.is_none() && !self.driver.is_sole(lamps[0].stream) && lamps.iter().any(is_early);
+        let leads = lamps.iter().all(|it| self.driver.tenure(it.stream).repeats);
+        for (field, lamp) in lamps.iter().enumerate() {
+            let latest = self.driver.output(lamp.stream);
             for head in &mut self.heads[lamp.heads.clone()] {
                 let Some(due) = lamp.due else {
                     (head.aim, head.lit_until) = (None, head.lit_until.and(until(latest)));
                     continue;
                 };
-                let lit = values.as_ref().filter(|_| !head.has_run_out(time));
-                let last = head.aim.replace((lit.map_or(lamp.safe, |it| it[field]), tenure.epoch));
+                // The next leader's gateway doubts no write that is tried again after its takeover.
+                let is_given_up = !leads && (head.has_failed || head.aims_at_safety());
+                let lit = values.as_ref().filter(|_| !is_given_up && !head.has_run_out(time));
+                let last = head.aim.replace(lit.map_or(lamp.safe, |it| it[field]));
                 head.aim_until = lit.and(until(due));
                 head.is_done &= last == head.aim;
-                // The other host may have written it between two epochs, or may be doing so now.
-                if last.is_none_or(|(_, epoch)| epoch != tenure.epoch) {
-                    head.points
-                        .iter()
-                        .for_each(|&(it, at)| self.requests[it][at].state.shown = None);
-                }
-                if !head.is_done || tenure.repeats && !may_fight && !self.is_ending {
+                if !head.is_done || leads && !may_fight && !self.is_ending {
                     written.extend(head.points.iter().map(|it| it.0));
                 }
             }
@@ -284,10 +307,9 @@ impl Lamps {
         !is_tied && !is_contested
     }
 
-    /// Whether it has a split head that may get writes out of our order: from a connection that was
-    /// reset, or since a change, from another host.
+    /// Whether it has a split head that, since a change, another host may write too.
     fn is_contested(&self, lamp: &Lamp) -> bool {
-        (self.is_in_doubt || !self.driver.is_sole(lamp.stream))
+        !self.driver.is_sole(lamp.stream)
             && self.heads[lamp.heads.clone()].iter().any(|it| it.is_split)
     }
 

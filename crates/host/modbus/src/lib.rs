@@ -9,11 +9,13 @@
 //! | `units` | which units are silent, and when they are asked |
 //! | `inputs` | a unit's scans |
 //! | `heads`, `lamps`, `outputs` | what a device's lamps are to show, and the writes for that |
+//! | `doubts` | writes that a device may still carry out, after later ones |
 //! | `device` | the cycle that takes turns between inputs and outputs |
 
 mod coding;
 mod connection;
 mod device;
+mod doubts;
 mod heads;
 mod inputs;
 mod lamps;

@@ -4,6 +4,7 @@
 //! begin at random and go on across connections, and an answer with any other number is passed over.
 
 use crate::connection::{CONNECT, Connection, HEAD};
+use crate::doubts::Delivery;
 use crate::map::{Mapped, Table};
 use crate::peak::Peak;
 use crate::requests::Span;
@@ -17,13 +18,15 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 /// The longest wait for an answer. A connection that is silent for as long is given up.
-const ANSWER: Duration = Duration::from_millis(250);
+pub const ANSWER: Duration = Duration::from_millis(250);
 /// How many requests that were given up are known by their late answers.
 const ABANDONED: usize = 2 * MOST_UNITS;
 
 const EXCEPTION: u8 = 0x80;
 /// The exceptions by which a gateway says that a unit is not there.
 const ABSENT: [u8; 2] = [0x0a, 0x0b];
+/// The one by which a device says that it is still at work on the request.
+const NOT_DONE_YET: u8 = 5;
 
 pub struct Link {
     server: String,
@@ -42,8 +45,10 @@ pub struct Link {
     asked: Option<Duration>,
     /// When the first value that was sent since then is too old. It may still be in the socket.
     expires: Option<Duration>,
-    /// Until when the device may still carry out a write from a connection that was reset.
-    doubted_until: Duration,
+    /// When it last had such an answer, or was closed.
+    flushed: Duration,
+    /// How often the last request was sent and got no last word from the device.
+    unanswered: u32,
     slowest: Peak,
     units: Units,
     pub troubles: Troubles,
@@ -80,7 +85,8 @@ impl Link {
             abandoned: VecDeque::new(),
             asked: None,
             expires: None,
-            doubted_until: Duration::ZERO,
+            flushed: Duration::ZERO,
+            unanswered: 0,
             slowest: Peak::default(),
             units: Units::new(rows.iter().map(|row| row.place.unit)),
             troubles: Troubles::new(server, tell),
@@ -97,10 +103,12 @@ impl Link {
     }
 
     pub fn close(&mut self) {
-        (self.connection, self.asked) = (None, None);
-        if self.expires.take().is_some() {
-            self.doubted_until = since_boot() + self.doubt();
-        }
+        self.connection = None;
+        self.note_flushed();
+    }
+
+    fn note_flushed(&mut self) {
+        (self.asked, self.expires, self.flushed) = (None, None, since_boot());
     }
 
     /// Resets a connection that has long been silent, or that could deliver a value after its time
@@ -114,13 +122,14 @@ impl Link {
         }
     }
 
-    /// For how long after a reset the device may carry out a write that it had received.
-    pub fn doubt(&self) -> Duration {
-        self.sudden.max(ANSWER)
+    pub fn delivery(&self) -> Delivery {
+        let flushed = if self.asked.is_some() { self.flushed } else { since_boot() };
+        Delivery { flushed, takes: self.sudden.max(ANSWER) }
     }
 
+    /// Whether the device may yet carry out the last request. One that succeeded may have been sent twice.
     pub fn is_in_doubt(&self) -> bool {
-        since_boot() < self.doubted_until
+        self.unanswered > 0
     }
 
     /// The longest that an answer has lately taken.
@@ -245,6 +254,7 @@ impl Link {
     ) -> Result<Vec<u8>, Failed> {
         let (unit, function, sent) = (span.first.unit, frame[HEAD + 1], since_boot());
         let request = (span.first, is_write);
+        self.unanswered = 0;
         if !self.may_ask(unit) {
             return Err(Failed::Noted);
         }
@@ -288,7 +298,7 @@ impl Link {
                 return Err(self.fail(Some(unit), "its answer does not fit the request", ""));
             }
         };
-        (self.asked, self.expires) = (None, None);
+        self.note_flushed();
         if exception.is_some_and(|it| ABSENT.contains(&it)) {
             self.units.note_stray(request);
             self.units.note_silence(unit, sent);
@@ -297,6 +307,7 @@ impl Link {
         let took = since_boot() - sent;
         self.slowest.add(took);
         let is_believed = self.units.note_answer(request, took);
+        self.unanswered -= u32::from(is_believed && exception != Some(NOT_DONE_YET));
         self.abandoned.retain(|it| kind(it.1) != kind(request));
         match exception {
             Some(it) => {
@@ -349,6 +360,7 @@ impl Link {
         if !connection.send(request, send_by).await? {
             return Ok(None);
         }
+        self.unanswered += 1;
         loop {
             let frame = connection.receive().await?;
             if frame.starts_with(&request[..2]) {
@@ -402,7 +414,7 @@ fn explain(function: u8, exception: u8) -> String {
         }
         3 => "illegal data value; set `max_registers` or `max_bits`, if it takes fewer at once",
         4 => "server device failure",
-        5 => "acknowledged, but not done yet",
+        NOT_DONE_YET => "acknowledged, but not done yet",
         6 => "server device busy",
         _ => "not a standard one",
     };

@@ -1,6 +1,7 @@
 //! The writes that bring one device's lamps to what is due, and how long they take.
 
 use crate::coding::Words;
+use crate::doubts::Write;
 use crate::heads::{At, Setting};
 use crate::lamps::{HYSTERESIS, Lamps};
 use crate::link::{Failed, Link, Perishable};
@@ -53,6 +54,8 @@ enum Sweep {
     /// Those that take a value off a head that is lit.
     Fall,
     Change,
+    /// Those that a lost write may have undone by now.
+    Guard,
     Repeat,
 }
 
@@ -114,12 +117,7 @@ impl Outputs {
         if !self.lamps.is_ending {
             self.lamps.driver.sample()?;
         }
-        if std::mem::replace(&mut self.lamps.is_in_doubt, link.is_in_doubt())
-            && !self.lamps.is_in_doubt
-        {
-            self.lamps.forget();
-        }
-        if self.lamps.plan(self.margin(link), &mut link.troubles) {
+        if self.lamps.plan(self.margin(link), link.delivery(), &mut link.troubles) {
             // What stays at its safe value would never be timed again. It is when it is next lit.
             for request in 0..self.paces.len() {
                 let mut points = self.lamps.requests[request].iter();
@@ -143,8 +141,7 @@ impl Outputs {
                 break;
             }
         }
-        // A write that was given up may yet undo a later one, or have done so since the plan.
-        if link.is_in_doubt() || self.lamps.is_in_doubt { Ok(()) } else { self.lamps.acknowledge() }
+        self.lamps.acknowledge()
     }
 
     async fn sweep(
@@ -165,11 +162,15 @@ impl Outputs {
                 self.lamps.review();
             }
         }
-        for _ in 0..repeat_until.map_or(0, |_| count) {
+        let Some(repeat_until) = repeat_until else { return Ok(()) };
+        for (request, is_written) in is_written.iter_mut().enumerate() {
+            *is_written = *is_written || self.send(request, Sweep::Guard, link).await?;
+        }
+        for _ in 0..count {
             self.cursor = (self.cursor + 1) % count;
             if !is_written[self.cursor]
                 && self.send(self.cursor, Sweep::Repeat, link).await?
-                && Some(since_boot()) >= repeat_until
+                && since_boot() >= repeat_until
             {
                 break;
             }
@@ -198,6 +199,9 @@ impl Outputs {
                     changed.iter().any(|&at| heads[points[at].state.head].lit_until.is_some())
                 }
                 Sweep::Change => is_change,
+                Sweep::Guard => {
+                    !is_change && points.iter().any(|it| heads[it.state.head].has_lost_a_write())
+                }
                 Sweep::Repeat => !is_change,
             };
             let span = Span::of(points);
@@ -241,6 +245,10 @@ impl Outputs {
                 let head = &mut self.lamps.heads[point.state.head];
                 head.lit_until = head.lit_until.or(head.aim_until);
                 head.has_failed |= !is_acknowledged;
+                if link.is_in_doubt() {
+                    let aim = head.aim.filter(|_| point.state.wanted == Some(value));
+                    head.doubts.add(aim.map_or(Write::Between, Write::Of), began);
+                }
             }
             self.paces[request].has_failed = !is_acknowledged;
             if let Err(Failed::Late) = outcome {
@@ -271,9 +279,15 @@ impl Outputs {
             let (setting, head) = (&point.state, &self.lamps.heads[point.state.head]);
             // It may be on already, and nothing says that it may be.
             let is_unknown = setting.shown.is_none() && self.waits(setting, |it| it.0 == request);
+            // A write that is in doubt may yet turn another coil on.
+            let is_early = head.is_split && setting.goes(true) && head.is_in_doubt();
             // The device may be refusing a neighbour's value.
             let is_risk = sweep == Sweep::Fall && self.paces[request].has_failed;
-            if setting.wanted.is_none() || is_unknown || is_risk && head.aim_until.is_some() {
+            if setting.wanted.is_none()
+                || is_unknown
+                || is_early
+                || is_risk && head.aim_until.is_some()
+            {
                 continue;
             }
             match runs.last_mut().filter(|run| run.end == at) {

@@ -10,7 +10,6 @@ mod events;
 mod lines;
 mod modbus;
 mod moves;
-mod outside;
 mod owners;
 mod rejoining;
 mod sensors;

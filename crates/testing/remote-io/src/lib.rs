@@ -83,6 +83,10 @@ pub enum Fault {
     /// It answers as if it had been asked something else.
     Misfit,
     Ignored,
+    /// It goes on to later requests with no answer, and carries out a write after this long.
+    Held(Duration),
+    /// The same, and it closes the connection.
+    Dropped(Duration),
 }
 
 /// It serves on a thread of its own until it is dropped. Every bit and register begins as 0.
@@ -127,6 +131,11 @@ impl Device {
     /// `choose` sees each request as it arrives, with the words that are there if it is a read.
     pub fn misbehave(&self, choose: impl FnMut(&Access) -> Option<Fault> + Send + 'static) {
         self.shared.state().faults = Some(Box::new(choose));
+    }
+
+    /// Whether a write that it has [held](Fault::Held) is still to be carried out.
+    pub fn holds_a_write(&self) -> bool {
+        !self.shared.state().held.is_empty()
     }
 
     /// The requests that it has served since the last call, oldest first. They pile up until then.

@@ -4,6 +4,8 @@ use crate::memory::Memory;
 use crate::{Access, Delays, Fault, Limits, Place, Table};
 use field::since_boot;
 use std::io;
+use std::net::Shutdown;
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -26,6 +28,8 @@ pub(crate) struct State {
     pub memory: Memory,
     pub delays: Delays,
     pub record: Vec<Access>,
+    /// Writes whose time is still to come, in its order.
+    pub held: Vec<Access>,
     accepted: u64,
     open: usize,
 }
@@ -35,16 +39,22 @@ impl Shared {
         Self { limits, state: Mutex::default(), line: tokio::sync::Mutex::new(()) }
     }
 
+    /// Held writes are carried out here, since a timer could be later than the next request.
     pub fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("no holder panics")
+        let mut state = self.state.lock().expect("no holder panics");
+        let (State { held, memory, record, .. }, now) = (&mut *state, since_boot());
+        for write in held.extract_if(.., |it| it.at <= now) {
+            memory.set(write.first, &write.words);
+            record.push(write);
+        }
+        state
     }
 }
 
 pub(crate) async fn serve(shared: Arc<Shared>, listener: std::net::TcpListener) -> io::Result<()> {
     let port = listener.local_addr()?.port();
     let accept = |socket: TcpStream, _| {
-        let connection =
-            Connection::admit(&shared, port).filter(|_| socket.set_nodelay(true).is_ok());
+        let connection = Connection::admit(&shared, port, &socket);
         std::future::ready(Ok(connection.map(|it| (Session(Arc::new(it)), socket))))
     };
     Server::new(TcpListener::from_std(listener)?).serve(&accept, drop).await
@@ -52,6 +62,7 @@ pub(crate) async fn serve(shared: Arc<Shared>, listener: std::net::TcpListener) 
 
 struct Connection {
     shared: Arc<Shared>,
+    socket: std::net::TcpStream,
     port: u16,
     number: u64,
     opened: Duration,
@@ -81,14 +92,16 @@ impl Service for Session {
 }
 
 impl Connection {
-    fn admit(shared: &Arc<Shared>, port: u16) -> Option<Self> {
+    fn admit(shared: &Arc<Shared>, port: u16, socket: &TcpStream) -> Option<Self> {
+        socket.set_nodelay(true).ok()?;
+        let socket = socket.as_fd().try_clone_to_owned().ok()?.into();
         let mut state = shared.state();
         if state.open == shared.limits.connections {
             return None;
         }
         let number = state.accepted;
         (state.accepted, state.open) = (number + 1, state.open + 1);
-        Some(Self { shared: shared.clone(), port, number, opened: since_boot() })
+        Some(Self { shared: shared.clone(), socket, port, number, opened: since_boot() })
     }
 
     async fn answer(&self, unit: u8, request: Request<'static>) -> Answer {
@@ -160,13 +173,23 @@ impl Connection {
         count: usize,
         written: Option<&[u16]>,
     ) -> Result<Duration, Fault> {
-        let State { faults: Some(choose), memory, .. } = &mut *self.shared.state() else {
+        let State { faults: Some(choose), memory, held, .. } = &mut *self.shared.state() else {
             return Ok(Duration::ZERO);
         };
         let words = written.map_or_else(|| memory.get(first, count), Vec::from);
-        match choose(&self.describe(first, written.is_some(), words)) {
+        let request = self.describe(first, written.is_some(), words);
+        match choose(&request) {
             None => Ok(Duration::ZERO),
             Some(Fault::Slow(more)) => Ok(more),
+            Some(fault @ (Fault::Held(time) | Fault::Dropped(time))) => {
+                held.extend(request.is_write.then(|| Access { at: request.at + time, ..request }));
+                held.sort_by_key(|it| it.at);
+                if fault == Fault::Dropped(time) {
+                    // The gateway may have closed it already.
+                    let _ = self.socket.shutdown(Shutdown::Both);
+                }
+                Err(fault)
+            }
             Some(fault) => Err(fault),
         }
     }

@@ -5,6 +5,7 @@ mod devices;
 mod handovers;
 mod heads;
 mod known_issues;
+mod lost_writes;
 mod maps;
 mod pairs;
 mod random;
@@ -62,8 +63,12 @@ fn pause(site: &Sandbox, names: [&str; 2]) -> [u32; 2] {
     pids
 }
 
-fn free_port() -> u16 {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
+/// It refuses connections, and no other test is given it while the socket is kept.
+fn reserve_port() -> (u16, tokio::net::TcpSocket) {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    (socket.local_addr().unwrap().port(), socket)
 }
 
 fn start(port: u16) -> Device {
@@ -102,6 +107,10 @@ fn await_words(device: &Device, first: Place, wanted: &[u16]) {
     });
 }
 
+fn await_late_writes(device: &Device) {
+    eventually("they are carried out", || (!device.holds_a_write()).then_some(()));
+}
+
 fn take_writes(device: &Device) -> Vec<Access> {
     device.take_record().into_iter().filter(|access| access.is_write).collect()
 }
@@ -109,7 +118,7 @@ fn take_writes(device: &Device) -> Vec<Access> {
 #[test]
 fn a_device_drives_the_model_and_its_lamps_fall_to_red_at_any_failure() {
     let site = sandbox("place,-1\n");
-    let port = free_port();
+    let (port, _reserved) = reserve_port();
     let rows = [
         "track,discrete,3,,,false",
         "train.speed,input,0,,,",
@@ -159,7 +168,7 @@ fn a_device_drives_the_model_and_its_lamps_fall_to_red_at_any_failure() {
 
 #[test]
 fn an_address_that_a_device_refuses_is_named_and_holds_up_no_other() {
-    let (site, port) = (sandbox("place,-1\n"), free_port());
+    let (site, (port, _reserved)) = (sandbox("place,-1\n"), reserve_port());
     let rows = ["aspect,coil,500,Red,", "place,holding,7,,i16"]
         .map(|row| format!("127.0.0.1:{port},{row}\n"));
     site.write("map.csv", &format!("device,signal,table,address,on,type\n{}", rows.concat()));

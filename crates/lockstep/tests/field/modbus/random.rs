@@ -17,6 +17,18 @@ const UNITS: [(usize, u8); 5] = [(0, 1), (0, 2), (0, 3), (1, 1), (1, 2)];
 /// time in which this machine stands still, and allows for a few cycles in which its unit seems silent.
 const OVERTAKING: usize = 60;
 
+const FAULTS: [Fault; 6] = [
+    Fault::Refused(4),
+    Fault::Refused(6),
+    Fault::Refused(11),
+    Fault::Slow(ms(8)),
+    Fault::Misfit,
+    Fault::Ignored,
+];
+/// Each is within the default `answer_ms`.
+const LATE_WRITES: [Fault; 4] =
+    [Fault::Held(ms(60)), Fault::Held(ms(240)), Fault::Dropped(ms(60)), Fault::Dropped(ms(240))];
+
 type Unit = (usize, u8);
 
 struct Head {
@@ -43,7 +55,7 @@ struct Station {
 }
 
 impl Station {
-    fn new(seed: u64, sides: usize) -> Self {
+    fn new(seed: u64, sides: usize, faults: &[Fault]) -> Self {
         let lamps = (0..LAMPS).map(|n| format!("if track[{n}] then Red else wanted[{n}]"));
         let model = format!(
             "type Aspect = enum {{ Red, Yellow, Green }};
@@ -54,7 +66,7 @@ impl Station {
         let options = format!("--field * --standby --max-age-ms {}", MAX_AGE.as_millis());
         let (site, run) = hut(&model, "track wanted aspect", "track,true\naspect,Red", &options);
         let (mut random, ailing) = (SmallRng::seed_from_u64(seed), Arc::default());
-        let devices = [0, 1].map(|number| misbehaving(number, random.random(), &ailing));
+        let devices = [0, 1].map(|number| misbehaving(number, random.random(), faults, &ailing));
         let (tracks, heads) = draw_heads(&mut random, sides == 1);
         let writes = [0, 1].map(|_| *["single", "multiple"].choose(&mut random).unwrap());
         let writes = writes.map(|it| if sides == 1 { it } else { "multiple" });
@@ -162,7 +174,15 @@ impl Station {
     fn end_gateways(&mut self) {
         let mut gateways = Vec::from_iter(self.gateways.iter_mut().map(|it| it.take().unwrap()));
         gateways.iter().for_each(|gateway| signal(gateway.pid(), Signal::TERM));
-        gateways.iter_mut().for_each(|gateway| assert!(matches!(gateway.exit_code(), Some(0 | 1))));
+        let codes = Vec::from_iter(gateways.iter_mut().map(Background::exit_code));
+        assert!(codes.iter().all(|code| matches!(code, Some(0 | 1))));
+        if !codes.contains(&Some(1)) {
+            self.devices.iter().for_each(await_late_writes);
+            for Head { lamp, unit, coils, .. } in &self.heads {
+                let shown = coils.map(|coil| self.devices[unit.0].get(coil, 1)[0]);
+                assert_eq!(shown, [1, 0, 0], "lamp {lamp} was said to be safe");
+            }
+        }
         self.await_shown(Duration::MAX, |_, _| Some(0));
     }
 }
@@ -197,11 +217,15 @@ fn draw_heads(random: &mut SmallRng, may_mix: bool) -> ([Unit; LAMPS], Vec<Head>
     (tracks, heads)
 }
 
-fn misbehaving(number: usize, seed: u64, ailing: &Arc<Mutex<Option<(Unit, f64)>>>) -> Device {
+fn misbehaving(
+    number: usize,
+    seed: u64,
+    faults: &[Fault],
+    ailing: &Arc<Mutex<Option<(Unit, f64)>>>,
+) -> Device {
     let device = Device::new(Limits { units: vec![1, 2, 3], ..Limits::default() }).unwrap();
     let (mut random, ailing) = (SmallRng::seed_from_u64(seed), ailing.clone());
-    let refusals = [4, 6, 11].map(Fault::Refused);
-    let faults = [&refusals[..], &[Fault::Slow(ms(8)), Fault::Misfit, Fault::Ignored]].concat();
+    let faults = faults.to_vec();
     device.misbehave(move |request| {
         let (unit, share) = (*ailing.lock().unwrap())?;
         let fault = faults.choose(&mut random).copied();
@@ -210,8 +234,8 @@ fn misbehaving(number: usize, seed: u64, ailing: &Arc<Mutex<Option<(Unit, f64)>>
     device
 }
 
-fn trial(seed: u64, sides: usize) {
-    let mut station = Station::new(seed, sides);
+fn trial(seed: u64, sides: usize, faults: &[Fault]) {
+    let mut station = Station::new(seed, sides, faults);
     let sensors = Field::start(&station.site, "");
     station.start_gateways();
     for step in 0..8 {
@@ -223,6 +247,7 @@ fn trial(seed: u64, sides: usize) {
         match (step + seed as usize) % 4 {
             0 => station.stall(),
             1 if step < 4 => station.end_gateways(),
+            2 if faults == LATE_WRITES => station.gateways.fill_with(|| None),
             _ => drop(station.site.output("switch --dir run hut")),
         }
         station.start_gateways();
@@ -231,21 +256,27 @@ fn trial(seed: u64, sides: usize) {
     }
 }
 
-fn trials(sides: usize) {
+fn trials(sides: usize, faults: &[Fault]) {
     std::thread::scope(|scope| {
         for seed in 0..3 {
             let thread = std::thread::Builder::new().name(format!("seed {seed}"));
-            thread.spawn_scoped(scope, move || trial(seed, sides)).unwrap();
+            thread.spawn_scoped(scope, move || trial(seed, sides, faults)).unwrap();
         }
     });
 }
 
 #[test]
 fn no_head_shows_two_aspects_or_stays_lit_and_no_sound_unit_suffers_for_another() {
-    trials(1);
+    trials(1, &FAULTS);
 }
 
 #[test]
 fn nor_with_a_gateway_on_each_host() {
-    trials(2);
+    trials(2, &FAULTS);
+}
+
+#[test]
+fn nor_if_writes_are_carried_out_late_and_gateways_are_killed() {
+    trials(1, &LATE_WRITES);
+    trials(2, &LATE_WRITES);
 }

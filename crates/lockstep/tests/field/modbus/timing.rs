@@ -146,33 +146,6 @@ fn a_gateway_that_wakes_in_mid_cycle_writes_no_old_green() {
 }
 
 #[test]
-fn a_gateway_that_ends_writes_each_lamp_anew_once_no_lost_write_can_be_carried_out() {
-    let model = "node main() returns (x: bool^4); let x = true^4; tel";
-    let (site, _run) = hut(model, "x", "x,false", "--max-age-ms 600000");
-    let (device, address) = device(Limits::default());
-    // So that a cycle has time to repeat only one.
-    device.delay(Delays { write: ms(6), ..Delays::default() });
-    let rows = String::from_iter((0..4).map(|n| format!("\nx[{n}],coil,{},3500", 2 * n)));
-    let gateway = gateway(&site, address, &format!("signal,table,address,answer_ms{rows}"));
-    await_words(&device, RED, &[1, 0, 1, 0, 1, 0, 1]);
-    let ((sender, lost), mut first) = (std::sync::mpsc::channel(), None);
-    device.misbehave(move |it| {
-        let is_lost = *first.get_or_insert(it.connection) == it.connection;
-        is_lost.then(|| sender.send(it.connection)).map(|_| Fault::Ignored)
-    });
-    let reset = eventually("a write is lost", || lost.try_recv().ok());
-    signal(gateway.pid(), Signal::TERM);
-    gateway.expect(0, "");
-    let writes = take_writes(&device);
-    let answered = writes.iter().rfind(|it| it.connection <= reset).unwrap();
-    // The reset comes after 250 ms.
-    for coil in [0, 2, 4, 6].map(|at| Table::Coil.at(at)) {
-        let last = writes.iter().rfind(|it| it.first == coil).unwrap();
-        assert!(last.words == [0] && last.at > answered.at + ms(3_750), "{last:?}, {answered:?}");
-    }
-}
-
-#[test]
 fn a_gateway_that_can_make_no_timer_says_so_and_reads_on_with_its_lamps_safe() {
     use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
     let model = "node main(a: bool) returns (x: bool); let x = a; tel";

@@ -86,6 +86,8 @@ fn a_new_gateway_lights_no_more_lamps_than_it_can_put_out_in_time() {
     let (site, _run) = hut(model, "lit", "lit,false", "--max-age-ms 1200");
     let rows = String::from_iter((0..40).map(|at| format!("\nlit[{at}],coil,{at},single,1")));
     eventually("it is paused while it lights them", || {
+        // A gateway that begins with safe values has timed them before it lights any.
+        site.await_more("run", 20);
         let (device, address) = device(Limits::default());
         device.delay(Delays { write: RELAY, ..Delays::default() });
         let _gateway =

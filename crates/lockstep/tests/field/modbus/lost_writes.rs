@@ -1,0 +1,143 @@
+//! Writes that a device carries out after later ones, within its `answer_ms`.
+
+use super::pairs::Pair;
+use super::*;
+use crate::Field;
+
+const LATE: Duration = ms(1_400);
+const YELLOW: Place = Table::Coil.at(8);
+const TOGETHER: &str =
+    "signal,table,address,on,unit,answer_ms\naspect,coil,0,Red,1,1500\naspect,coil,1,Green,1";
+const APART: &str = "signal,table,address,on,unit,answer_ms
+aspect,coil,1,Green,1,1500\naspect,coil,8,Yellow,1\naspect,coil,16,Red,1";
+
+#[derive(Clone, Copy, PartialEq)]
+enum Loss {
+    Connection,
+    OtherUnit,
+    Gateway,
+}
+
+/// Gives the next write that turns this coil on, once that has met the fault.
+fn lose(device: &Device, coil: Place, fault: Fault) -> Access {
+    let ((sender, lost), mut fault) = (std::sync::mpsc::channel(), Some(fault));
+    device.misbehave(move |it| {
+        fault.take_if(|_| it.word(coil) == Some(1)).inspect(|_| sender.send(it.clone()).unwrap())
+    });
+    lost.recv_timeout(crate::support::PATIENCE).unwrap()
+}
+
+fn assert_left_safe<const N: usize>(device: &Device, gateways: [Background; N]) {
+    gateways.iter().for_each(|gateway| signal(gateway.pid(), Signal::TERM));
+    gateways.into_iter().for_each(|gateway| drop(gateway.expect(0, "")));
+    await_late_writes(device);
+    assert_eq!(device.get(RED, 2), [1, 0]);
+}
+
+struct Head {
+    device: Device,
+    gateway: Background,
+    sensors: Field,
+    _run: (Background, Sandbox),
+}
+
+impl Head {
+    /// It shows `aspect`, and one write of that to its `coil` has been lost.
+    fn new(map: &str, (aspect, coil): (&str, Place), loss: Loss) -> Self {
+        let model = "type Aspect = enum { Red, Yellow, Green };
+            node main(wanted: Aspect) returns (aspect: Aspect; other: bool);
+            let aspect = wanted; other = false; tel";
+        let options = "--field wanted --max-age-ms 600000";
+        let (site, run) = hut(model, "wanted aspect other", "aspect,Red\nother,false", options);
+        let (device, address) = device(Limits { units: vec![1, 2], ..Limits::default() });
+        let sensors = Field::start(&site, "");
+        sensors.scan(&format!(r#"{{"wanted": "{aspect}"}}"#));
+        let map = [map, if loss == Loss::OtherUnit { "\nother,coil,0,,2" } else { "" }].concat();
+        let mut gateway = gateway(&site, address, &map);
+        await_words(&device, coil, &[1]);
+        let fault = if loss == Loss::Connection { Fault::Dropped } else { Fault::Held };
+        lose(&device, coil, fault(LATE));
+        if loss == Loss::Gateway {
+            drop(gateway);
+            gateway = super::gateway(&site, address, &map);
+            let killed = device.take_record().pop().unwrap().connection;
+            eventually("it writes", || {
+                take_writes(&device).pop().filter(|it| it.connection > killed)
+            });
+        }
+        Self { device, gateway, sensors, _run: (run, site) }
+    }
+}
+
+fn assert_doubted(loss: Loss) {
+    let head = Head::new(&format!("{TOGETHER}\naspect,coil,2,Yellow,1"), ("Green", GREEN), loss);
+    assert_left_safe(&head.device, [head.gateway]);
+
+    let coils = [GREEN, YELLOW, Table::Coil.at(16)];
+    for lost in [("Green", coils[0]), ("Red", coils[2])] {
+        let Head { device, sensors, .. } = &Head::new(APART, lost, loss);
+        sensors.scan(r#"{"wanted": "Yellow"}"#);
+        await_late_writes(device);
+        await_words(device, YELLOW, &[1]);
+        let mut lit = [0; 3];
+        for write in take_writes(device) {
+            lit = [0, 1, 2].map(|it| write.word(coils[it]).unwrap_or(lit[it]));
+            assert!(lit.iter().sum::<u16>() <= 1, "{lit:?} after {write:?}");
+        }
+    }
+}
+
+#[test]
+fn a_write_that_is_lost_with_its_connection_is_doubted() {
+    assert_doubted(Loss::Connection);
+}
+
+#[test]
+fn so_is_one_that_is_given_up_for_another_unit() {
+    assert_doubted(Loss::OtherUnit);
+}
+
+#[test]
+fn and_one_of_a_gateway_that_was_killed() {
+    assert_doubted(Loss::Gateway);
+}
+
+#[test]
+fn and_one_before_a_switch() {
+    let pair = Pair::new(Limits::default());
+    let gateways = [0, 1].map(|side| pair.gateway_of(side, TOGETHER));
+    let old = pair.settle().last().unwrap().port;
+    lose(&pair.device, GREEN, Fault::Held(LATE));
+    pair.switch();
+    // By then, the old gateway has given its write up and heard of the new one's.
+    let mut writes = 0;
+    eventually("the other gateway has the lamp", || {
+        writes +=
+            take_writes(&pair.device).iter().filter(|it| writes > 0 || it.port != old).count();
+        (writes > 40).then_some(())
+    });
+    assert_left_safe(&pair.device, gateways);
+}
+
+#[test]
+fn a_gateway_that_ends_writes_each_lamp_anew_once_no_lost_write_can_be_carried_out() {
+    let model = "node main() returns (x: bool^4); let x = true^4; tel";
+    let (site, _run) = hut(model, "x", "x,false", "--max-age-ms 600000");
+    let (device, address) = device(Limits::default());
+    // So that a cycle has time to repeat only one.
+    device.delay(Delays { write: ms(6), ..Delays::default() });
+    let rows = String::from_iter((0..4).map(|n| format!("\nx[{n}],coil,{},3500", 2 * n)));
+    let gateway = gateway(&site, address, &format!("signal,table,address,answer_ms{rows}"));
+    await_words(&device, RED, &[1, 0, 1, 0, 1, 0, 1]);
+    let coils = [0, 2, 4, 6].map(|at| Table::Coil.at(at));
+    let lost = coils.map(|coil| lose(&device, coil, Fault::Ignored));
+    signal(gateway.pid(), Signal::TERM);
+    gateway.expect(0, "");
+    let writes = take_writes(&device);
+    // The reset comes after 250 ms.
+    for lost in lost {
+        let answered = writes.iter().rfind(|it| it.at < lost.at).unwrap();
+        let last = writes.iter().rfind(|it| it.first == lost.first).unwrap();
+        assert!(last.words == [0] && last.at > answered.at + ms(3_750), "{last:?}, {answered:?}");
+    }
+}
