@@ -59,8 +59,8 @@ impl Head {
         lose(&device, coil, fault(LATE));
         if loss == Loss::Gateway {
             drop(gateway);
-            gateway = super::gateway(&site, address, &map);
             let killed = device.take_record().pop().unwrap().connection;
+            gateway = super::gateway(&site, address, &map);
             eventually("it writes", || {
                 take_writes(&device).pop().filter(|it| it.connection > killed)
             });
