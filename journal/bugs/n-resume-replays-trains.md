@@ -39,4 +39,4 @@ After a resume with a doubt, the instance that led last leads again. After any s
 
 ## Test
 
-`a_resume_repeats_no_train_from_an_instances_absence_and_loses_none` and the next two in `crates/testing/sim/tests/watches.rs`, and `an_instance_that_was_away_does_not_repeat_a_train_at_a_quick_resume`.
+`a_resume_repeats_no_train_from_an_instances_absence_and_loses_none` and the next two in `crates/testing/sim/tests/watches`, and `an_instance_that_was_away_does_not_repeat_a_train_at_a_quick_resume`.

@@ -31,4 +31,4 @@ latches its first substitute 60 ms later.
 ## Tests
 
 `a_new_era_substitutes_nothing_although_it_gives_the_lead_to_a_home_with_no_driver` and `a_leader_waits_for_a_takeover_that_slow_disks_hold_up_but_not_for_ever`, in
-`crates/testing/sim/tests/watches.rs`. The test between them is a third find, a standby's train that a rebooted home let it forget. The gap that such a home raises had fixed that already.
+`crates/testing/sim/tests/watches`. The test between them is a third find, a standby's train that a rebooted home let it forget. The gap that such a home raises had fixed that already.

@@ -7,5 +7,5 @@ latch its gap, so `switch` failed after two takeovers, or saw it lead for a mome
 
 An instance now reports whether it holds a gap. `switch` waits up to 5 s for that to end, and otherwise hands nothing over and says why.
 
-Test: `a_standby_with_a_new_driver_says_so_for_as_long_as_it_would_give_the_lead_back`, in `crates/testing/sim/tests/watches.rs`. It shows the report and the return.
+Test: `a_standby_with_a_new_driver_says_so_for_as_long_as_it_would_give_the_lead_back`, in `crates/testing/sim/tests/watches`. It shows the report and the return.
 `a_rebooted_standby_gets_the_lead_only_once_the_train_that_it_has_missed_is_logged`, in `crates/lockstep/tests/field/switches.rs`, has the refusal on real hosts. It then checks that the standby leads, and that the only train is latched once.

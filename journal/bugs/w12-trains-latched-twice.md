@@ -54,7 +54,7 @@ holds 15 inputs, where it held 18.
 
 ## Tests
 
-`a_restart_at_any_moment_of_a_trains_commit_latches_it_once` and `a_takeover_soon_after_two_trains_repeats_neither` in `crates/testing/sim/tests/watches.rs`, and the test in
+`a_restart_at_any_moment_of_a_trains_commit_latches_it_once` and `a_takeover_soon_after_two_trains_repeats_neither` in `crates/testing/sim/tests/watches`, and the test in
 `crates/core/protocol/src/field/driver.rs`. `a_standby_that_was_away_does_not_repeat_a_train_that_is_logged`, `a_takeover_at_any_moment_of_a_trains_commit_latches_it_once` and the three after it each failed without their part of the dating.
 So did `a_leader_waits_for_the_takeover_although_its_two_recorders_hand_on_notes_at_different_times`.
 `nor_does_one_that_was_away_for_minutes_before_it` is expected to fail, and shows what is left.

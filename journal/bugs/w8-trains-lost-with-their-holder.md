@@ -35,4 +35,4 @@ and a cell holds 18 inputs where it held 55. Rust drivers must be built again.
 
 ## Tests
 
-The first five in `crates/testing/sim/tests/watches.rs` failed before, and the sixth guards the excuse. `crates/lockstep/tests/field/watches.rs` has the stopped run.
+The first five in `crates/testing/sim/tests/watches` failed before, and the sixth guards the excuse. `crates/lockstep/tests/field/watches.rs` has the stopped run.
