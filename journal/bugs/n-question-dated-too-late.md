@@ -4,7 +4,7 @@ Found by model-run outside testing of [the fix](w9-train-seen-only-by-standby.md
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| Two recorders were paused, a train passed, and the standby was paused too. After the stall the train was latched twice. | An echo over 4 s old gave way to the next reading, however late. That was the question's own, which so seemed to have had no delay. | A question's delay is judged by the quickest echo of all, once two have agreed. Only the log's times use a recent one. |
+| Two recorders were paused, a train passed, and the standby was paused too. After the stall the train was latched twice. | An echo over 4 s old gave way to the next reading, however late. That was the question's own, which so seemed to have had no delay. | A question's delay is judged by the quickest echo of all. We also waited until two had agreed, which [missed trains](n-early-question-is-dropped.md). Only the log's times use a recent one. |
 | A train was logged, the standby died seconds later, and two recorders restarted. The train was latched again. | The last question stays in the note, whose clock went on. In a new era the leader heard it anew, and dated it by that clock. | A note says whether its reading is that of its question, and keeps that one until the question is answered. |
 | In one of 1,200 simulated seeds, a repeat was held up until just after the leader had given up on it. | It was counted from that second answer. | Only the first answer counts. |
 
@@ -12,7 +12,7 @@ We had used one echo for two ends that err in opposite ways: a late one is safe 
 
 ## Cost
 
-A standby that waits for an answer shows no new reading. A question that was answered over a second before its standby died is not taken up again by a later leader.
+A standby that waits for an answer shows no new reading. A question that was answered before its standby died is not taken up again by a later leader.
 
 ## Tests
 

@@ -25,11 +25,11 @@ We took a standby that asks nothing new to have told all. Among many trains it n
 Outside testing then found that the fix caused a repeat of its own. A standby had been out of service, and only the home's driver saw a train during the stop. The home handed over, and the standby
 replayed what the home had logged. A leader now drops its doubts when it is told of an old train that it has logged.
 
-A train from the last 2 s before a boot is not doubted, since each quick restart or change would then wait for the other instance. [The log now dates its trains](w12-trains-latched-twice.md), which covers those, and spares the doubt.
+A train from the last 2 s before a boot was not doubted, since each quick restart would then wait for the other instance. [The log's times](w12-trains-latched-twice.md) cover most of those, but are no use to an instance
+that has been down for minutes, or since before the leader's boot. So such a train is now doubted too if the other instance has logged that input's last train, or a change has just begun the log. To doubt all would keep a
+restarted leader from telling its standby of a train that only it holds.
 
 ## What is left
-
-The log has no useful time for an instance that had been down for over half a minute, or since before the leader's boot. `nor_does_one_whose_clock_the_leader_has_not_heard` shows that at a quick resume, and is expected to fail.
 
 An instance latches the trains that it doubts after 2.4 s if the other instance is not back, and at once if that has a gap.
 
@@ -39,4 +39,4 @@ After a resume with a doubt, the instance that led last leads again. After any s
 
 ## Test
 
-`a_resume_repeats_no_train_from_an_instances_absence_and_loses_none` and the next two in `crates/testing/sim/tests/watches`, and `an_instance_that_was_away_does_not_repeat_a_train_at_a_quick_resume`.
+`a_resume_repeats_no_train_from_an_instances_absence_and_loses_none` and the next two in `crates/testing/sim/tests/watches`, and `an_instance_that_was_away_does_not_repeat_a_train_at_a_quick_resume` and the next.

@@ -40,16 +40,26 @@ These other ways to decide may miss a train, which is worse:
 | The leader stays at the safe value until the standby has its receipt | Short trains get longer, and two may merge. |
 | Take the two crystals to be alike while the standby is away | After an hour, a logged train might stand in for one that came 7 s later. |
 
+## Long trains, and changes
+
+These were known from reading. Each now has a test in the simulator, which failed.
+
+| Case | Cause | Fix |
+|---|---|---|
+| Only the old leader's driver saw a train of over 100 ms, and the lead changed before its receipt. | The log had the train's start, and the question its end. | A question gives the start. |
+| The new leader's driver had reported a train over 100 ms late, or it had been away for over 35 s, so that the allowance for drift used those up. | The log had only the start. | It has the last tick too, which stands for all that came before it. A train of a second now covers eight minutes of absence. |
+| A change gave the lead to a home that had been down. | The new log has no times. | The home [doubts](n-resume-replays-trains.md) its trains, however recent. |
+
 ## What is left
 
-The log has only the start of a train. So one of over 100 ms that only the old leader's driver saw is repeated, if the lead changes before its receipt.
+A train is still repeated if the new leader has no receipt, and its driver reported it after it had left the old one's, and over 100 ms after it came. The allowance for drift counts as lateness, and a leader that has restarted in a new era knows no clock of an instance that is down.
 
-A train is still repeated if the new leader has no receipt, and its driver reported it over 100 ms after the old one's. It then looks just like a second train. The allowance for drift uses those 100 ms up in about 35 s of a standby's absence. A change begins a new log, and a leader
-that has restarted knows no clock of an instance that is down.
+Take such a run, and one with two trains, of which each driver saw one, and whose leader died before it was told of the second. If the crystals differ by what is allowed, the log and the new leader's cells are alike in both. So whatever spares the
+repeat in the first misses a train in the second.
 
 ## Cost
 
-A standby whose input keeps going to its safe value asks once a round trip, and not four times a second. Each instance with field inputs changes its note once a second. A train takes up to 24 bytes and another entry in the log, and 20 bytes in each later snapshot. A scan cell
+A standby whose input keeps going to its safe value asks once a round trip, and not four times a second. Each instance with field inputs changes its note once a second. A train takes up to 48 bytes in the log, and 20 bytes in each later snapshot. A scan cell
 holds 15 inputs, where it held 18.
 
 ## Tests
@@ -57,4 +67,5 @@ holds 15 inputs, where it held 18.
 `a_restart_at_any_moment_of_a_trains_commit_latches_it_once` and `a_takeover_soon_after_two_trains_repeats_neither` in `crates/testing/sim/tests/watches`, and the test in
 `crates/core/protocol/src/field/driver.rs`. `a_standby_that_was_away_does_not_repeat_a_train_that_is_logged`, `a_takeover_at_any_moment_of_a_trains_commit_latches_it_once` and the three after it each failed without their part of the dating.
 So did `a_leader_waits_for_the_takeover_although_its_two_recorders_hand_on_notes_at_different_times`.
-`nor_does_one_that_was_away_for_minutes_before_it` is expected to fail, and shows what is left.
+The three later cases have `a_long_train_that_only_the_old_leaders_driver_saw_is_latched_once` and the next, and `a_home_that_gets_the_lead_with_a_new_log_repeats_no_train_of_the_old_one` in `changes.rs`.
+`nor_does_one_that_was_away_for_minutes_before_it` and `so_is_one_that_has_left_by_then` are expected to fail, and show what is left.

@@ -12,12 +12,12 @@
 //! |---|---|---|
 //! | 1 | Sample the drivers' scans. | The clock is read after it, so no scan is from the future. A standby takes scans too, since step 2 may start it. |
 //! | 2 | Sample the recorders' receipts, start or drop the engine, and count the inputs that have no good reading. | The commit index and the log's room are then fixed for the whole trigger. |
-//! | 3 | Sample the feeder's offers, and the neighbours' rows and acknowledgements. | Leases and windows are judged on the newest samples. |
+//! | 3 | Sample the feeder's offers, log the times of trains that have left, and sample the neighbours' rows and acknowledgements. | Leases and windows are judged on the newest samples. |
 //! | 4 | Time the commit, free committed inputs, and earn a token for this trigger and for each that was slept through. | Once only, since these count triggers, and before anything is appended. |
 //! | 5 | Latch and fire until nothing can, and log inputs and outputs. | A replay samples again between rounds. |
 //! | 6 | Note a committed snapshot, then show rows and acknowledgements. | The acknowledgements release what that snapshot covers. A neighbour's standby that has invited it is shown all since then. Neighbours wait for these cells, so they are published at once. |
-//! | 7 | Log the exported rows, close the entry, and go on with a snapshot. | A snapshot follows every record that it covers. |
-//! | 8 | Note the safe readings that are logged, log the times of their trains, and show the feeder what is needed next. | Both depend on what was latched. A starting controller shows its challenge alone. One that has met a sign of two histories then asks for an audit, and drops the engine. |
+//! | 7 | Log the times of new trains and the exported rows, close the entry, and go on with a snapshot. | A snapshot follows every record that it covers. |
+//! | 8 | Note the safe readings that are logged, and show the feeder what is needed next. | Both depend on what was latched. A starting controller shows its challenge alone. One that has met a sign of two histories then asks for an audit, and drops the engine. |
 //! | 9 | Show the drivers its receipts and role, the recorders its entries and note, and observers its health, and publish. | Nothing more is appended. The next boot finds a receipt for each entry with an alarm. The note says which lamps the drivers have written, and what a [probe](crate::probe) has found. |
 //! | 10 | Show the drivers committed outputs. | No medium carries these, so nobody else waits for them. |
 
@@ -123,7 +123,6 @@ impl Running {
     ) {
         self.ages.begin_trigger(now);
         let mut rows_left = self.sample(port, &clock);
-        log.count_room();
         self.engine.begin_trigger(log, count, now);
         // In a replay, a cell holds more rows than a mirror does.
         for _ in 0..MAX_REFILLS {
@@ -138,6 +137,10 @@ impl Running {
         }
         self.senders.show(&mut self.engine, &mut self.ages, port);
         port.publish();
+    }
+
+    #[inline]
+    fn close_entry(&mut self, log: &mut Appender) {
         if let Some(rows) = &mut self.rows {
             rows.append(&self.engine, log);
         }
@@ -246,13 +249,17 @@ impl Controller {
         let feed = &self.image.feed;
         if let Some((running, routes)) = &mut self.running {
             self.io.sample(feed, port, &mut running.engine, now);
+            self.log.count_room();
+            self.io.date_trains(&mut running.engine, &mut self.log, now);
             running.exchange(
                 &mut self.log,
                 &mut routes.follow(&self.image.routes, port),
                 (count, now),
                 &clock,
             );
-            self.io.follow_log(&mut running.engine, &mut self.log, now, &clock);
+            self.io.date_trains(&mut running.engine, &mut self.log, now);
+            running.close_entry(&mut self.log);
+            self.io.follow_log(&mut running.engine, &self.log, &clock);
             self.io.show(feed, port, Some(&mut running.engine), now);
             // An audit has passed since a fork that it meets again, so that is a node's fault.
             if let Some((buffer, tick)) = running.engine.take_fork()

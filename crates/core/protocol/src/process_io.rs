@@ -267,16 +267,20 @@ impl ProcessIo {
         self.inputs.thaw(nonce);
     }
 
-    /// After the engine has latched.
+    /// Before the engine latches, and after.
+    pub fn date_trains(&mut self, engine: &mut Engine, log: &mut Appender, now: Duration) {
+        self.inputs.date_trains(engine, log, now);
+    }
+
+    /// After the trigger's last entry.
     pub fn follow_log(
         &mut self,
         engine: &mut Engine,
-        log: &mut Appender,
-        now: Duration,
+        log: &Appender,
         clock: impl Fn() -> Duration,
     ) {
         if !self.field.inputs.is_empty() {
-            self.inputs.follow_log(engine, log, (now, clock));
+            self.inputs.follow_log(engine, log, clock);
         }
     }
 

@@ -12,13 +12,14 @@ const LAPSE: Duration = LEASE.saturating_mul(2).saturating_sub(Duration::from_mi
 
 enum Order {
     Train,
-    /// For at least this long. The sender is dropped at its end.
-    Silence(Duration, Sender<()>),
+    /// For at least this long.
+    Silence(Duration),
 }
 
 /// It reads 0 for its inputs, so the track is clear.
 pub struct Sensors {
-    orders: Sender<Order>,
+    /// Each one's sender is dropped after its scan.
+    orders: Sender<(Order, Sender<()>)>,
     thread: JoinHandle<Duration>,
 }
 
@@ -45,10 +46,10 @@ impl Sensors {
             let (mut last_began, mut longest) = (Instant::now(), Duration::ZERO);
             loop {
                 let order = ordered.recv_timeout(Duration::from_millis(10));
-                if let Ok(Order::Silence(length, _ended)) = &order {
+                if let Ok((Order::Silence(length), _)) = &order {
                     thread::sleep(*length);
                 }
-                let train = matches!(order, Ok(Order::Train));
+                let train = matches!(order, Ok((Order::Train, _)));
                 let (began, mut scan) = (Instant::now(), Scan::begin());
                 inputs(&driver).iter().for_each(|&input| scan.set(input, train.into()));
                 driver.write(&scan).unwrap();
@@ -61,16 +62,20 @@ impl Sensors {
         Self { orders, thread }
     }
 
-    /// For one scan.
+    fn order(&self, order: Order) {
+        let (ended, end) = channel();
+        self.orders.send((order, ended)).unwrap();
+        end.recv().unwrap_err();
+    }
+
+    /// For one scan, which it waits for.
     pub fn see_train(&self) {
-        self.orders.send(Order::Train).unwrap();
+        self.order(Order::Train);
     }
 
     /// Returns once it has scanned again.
     pub fn fall_silent(&self, length: Duration) {
-        let (ended, end) = channel();
-        self.orders.send(Order::Silence(length, ended)).unwrap();
-        end.recv().unwrap_err();
+        self.order(Order::Silence(length));
     }
 
     /// Ends the driver, and gives the greatest age that a reading reached before the next.

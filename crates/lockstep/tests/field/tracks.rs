@@ -22,9 +22,13 @@ pub fn start(site: &Sandbox, keys_of_h4: &str) -> [Background; 4] {
     site.write("safe.csv", "signal,value\nbusy,true\nquiet,true\n");
     list_hosts(site, &["['post']", "[]", "[]", keys_of_h4]);
     site.ok(&format!("bundle {PLAN} --out b --field * --safe safe.csv"));
-    let hosts = [1, 2, 3, 4].map(|number| site.spawn(&format!("host b/hosts/h{number}")));
+    let hosts = spawn_hosts(site);
     site.ok("begin --bundles b");
     hosts
+}
+
+pub fn spawn_hosts(site: &Sandbox) -> [Background; 4] {
+    [1, 2, 3, 4].map(|number| site.spawn(&format!("host b/hosts/h{number}")))
 }
 
 /// One for each track.

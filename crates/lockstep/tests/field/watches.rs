@@ -1,8 +1,11 @@
 //! A track that nobody can be shown to have watched counts as occupied, once.
 
 use crate::sensors::Sensors;
-use crate::support::eventually;
-use crate::{DECLARED, Field, MODEL, RUN, is_live, sandbox};
+use crate::support::{Sandbox, eventually, signal};
+use crate::{DECLARED, Field, MODEL, RUN, is_live, sandbox, tracks};
+use rustix::process::Signal;
+use serde_json::Value;
+use std::time::Duration;
 
 #[test]
 fn a_train_outlives_a_driver_that_ends_while_the_run_is_stopped() {
@@ -63,4 +66,41 @@ fn a_change_that_wires_an_input_or_renames_one_substitutes_nothing() {
     let latched = site.ok(&format!("export --dir run --inputs circuit key --from {first}"));
     let longest = sensors.map(Sensors::end).into_iter().max().unwrap();
     assert!(!latched.contains("true") || longest > field::LEASE, "{longest:?}: {latched}");
+}
+
+/// Returns soon after a controller has had a whole trigger. It sleeps once in each, and at no other time.
+fn await_trigger(pid: u32) {
+    let sleeps = || {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let count = status.lines().find_map(|it| it.strip_prefix("voluntary_ctxt_switches:"));
+        count.unwrap().trim().parse::<u64>().unwrap()
+    };
+    let before = sleeps();
+    while sleeps() < before + 2 {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+#[test]
+fn a_train_that_is_told_of_just_after_a_resume_is_latched() {
+    let site = Sandbox::new();
+    let hosts = tracks::start(&site, "['hut']\nstandby = 'h2'");
+    let [_home, standby] = ["h4", "h2"].map(|host| tracks::drivers(&site, host));
+    site.await_more("b/client", 20);
+    site.ok("stop --dir b/client");
+    hosts.into_iter().for_each(|host| _ = host.expect(0, ""));
+
+    let _hosts = tracks::spawn_hosts(&site);
+    let (before, pid) = eventually("both instances are up", || {
+        let status = site.status_of("b/client").filter(|it| it["state"] == "healthy")?;
+        let is_hut = |it: &&Value| it["name"] == "hut" || it["name"] == "hut+standby";
+        let node = status["nodes"].as_array()?.iter().filter(is_hut).find(|it| it["host"] == "h2");
+        Some((site.saved("b/client")?, node?["pid"].as_u64()? as u32))
+    });
+    standby[0].see_train();
+    await_trigger(pid);
+    signal(pid, Signal::STOP);
+    eventually("the train is latched", || {
+        (tracks::occupied_since(&site, before as usize)[0] > 0).then_some(())
+    });
 }

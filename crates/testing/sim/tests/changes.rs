@@ -14,7 +14,7 @@ const NOTICE: u64 = 10;
 struct Railway {
     model: lustre::Model,
     cluster: Cluster,
-    /// The home's and any standby's. They read a clear track every 10 ms.
+    /// The home's and any standby's. They scan every 10 ms.
     drivers: Vec<Driver>,
 }
 
@@ -38,8 +38,12 @@ impl Railway {
     }
 
     fn run(&mut self, ms: u64) {
+        self.read(0, ms);
+    }
+
+    fn read(&mut self, bits: u64, ms: u64) {
         for _ in 0..ms / 10 {
-            self.drivers.iter_mut().for_each(|it| it.scan(self.cluster.now_ns(), |_| Some(0)));
+            self.drivers.iter_mut().for_each(|it| it.scan(self.cluster.now_ns(), |_| Some(bits)));
             self.cluster.run_for(10 * MILLISECOND).unwrap();
         }
     }
@@ -109,5 +113,22 @@ fn a_zone_that_is_put_back_from_before_a_change_never_serves_again() {
             railway.run(50);
             assert_eq!(railway.cluster.era(zone), None);
         }
+    }
+}
+
+#[test]
+fn a_home_that_gets_the_lead_with_a_new_log_repeats_no_train_of_the_old_one() {
+    for seed in 0..12 {
+        let (mut railway, home) = (Railway::new(seed, true), NodeId::Controller(0));
+        railway.cluster.kill(home);
+        railway.run(1_000);
+        railway.read(1, 100);
+        railway.run(100);
+        railway.decide();
+        railway.cluster.start(home);
+        railway.run(3_000);
+        let ticks = &railway.cluster.saved().inputs[0].values;
+        assert_eq!(ticks.windows(2).filter(|it| it[0] < it[1]).count(), 1, "seed {seed}");
+        assert!(ticks.len() > 250, "seed {seed}: it stands still at {}", ticks.len());
     }
 }

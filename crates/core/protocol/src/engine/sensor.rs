@@ -3,7 +3,7 @@
 
 use crate::age::Code;
 use crate::appender::Appender;
-use crate::entry::{Record, SetId};
+use crate::entry::{MAX_RECORD, Record, SetId};
 use crate::health::Wait;
 use crate::offer::{Latched, Need, Offer, ROWS_STEP};
 use crate::ring::{Ring, Tick};
@@ -41,6 +41,8 @@ pub struct Sensor {
     pub offered_at: Option<Duration>,
     /// The safe value, while it is to be latched in place of any offer.
     pub substitute: Option<u64>,
+    /// Whether one has answered an alarm at this trigger. No reading follows until the train's time is logged.
+    pub has_answered: bool,
     /// For a field input, its driver's seat. Those of one seat latch together.
     pub seat: Option<u8>,
     /// Another buffer of its seat, which keeps it from latching.
@@ -75,6 +77,7 @@ impl Sensor {
             offer: None,
             offered_at: None,
             substitute: None,
+            has_answered: false,
             seat: None,
             waits_for: None,
             first_read: None,
@@ -141,6 +144,8 @@ impl Sensor {
             None
         } else if was_used {
             Some(Wait::Forgotten)
+        } else if self.has_answered {
+            Some(Wait::Pace)
         } else if self.reading(tick).is_none() {
             Some(if self.seat.is_some() {
                 Wait::Driver(self.input)
@@ -165,8 +170,7 @@ impl Sensor {
             self.first_read.get_or_insert(tick);
             if is_substitute {
                 log.substitutes += 1;
-                // One tick answers an alarm, however many this trigger makes up.
-                self.substitute.take_if(|_| self.offer.is_some());
+                self.has_answered = self.offer.is_some();
             } else {
                 self.held = bits;
             }
@@ -181,12 +185,16 @@ impl Sensor {
         Value::defined(bits)
     }
 
-    /// After the tick that a train has taken. It only spares a repeat, so it leaves other records their room.
-    pub fn log_train(&mut self, is_own: bool, at: Code, log: &mut Appender) {
-        if log.has_room_for(quorum::MAX_ENTRY) {
+    /// After the tick that a train has taken. Returns false if the log has no room, for a scan either.
+    pub fn log_train(&mut self, own: Code, others: Option<Code>, log: &mut Appender) -> bool {
+        if !log.has_room_for(2 * MAX_RECORD) {
+            return false;
+        }
+        for (is_own, at) in others.map(|at| (false, at)).into_iter().chain([(true, own)]) {
             self.trains[usize::from(is_own)] = at;
             log.record(Record::Train { input: self.input, is_own, at });
         }
+        true
     }
 
     /// How many of its values the log holds.

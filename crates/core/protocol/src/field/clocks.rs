@@ -10,9 +10,11 @@ use core::time::Duration;
 
 /// A note shows a new reading this often.
 const RENEWAL: Duration = Duration::from_secs(1);
-/// Trains are not dated by an echo of this age while there is a newer, since the other clock may have stood still.
+/// Trains are not dated by an echo of this age while there is a timely one, since the other clock may have stood still.
 const KEPT: Duration = RENEWAL.saturating_mul(4);
 const ZERO_BITS: u32 = 54;
+/// About a year. Times that are further apart are of two clocks.
+const LIFE_MS: i64 = 1 << 35;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Clocks {
@@ -25,8 +27,7 @@ pub struct Clocks {
     /// The best of the last seconds, and of all.
     recent: Option<Echo>,
     quickest: Option<Echo>,
-    /// Whether two readings have been about as quick. One alone may have waited for any time.
-    is_tried: bool,
+    last: Option<Echo>,
 }
 
 /// The other's clock had reached a reading before this one had passed a time.
@@ -75,8 +76,10 @@ impl Clocks {
             .filter(|&it| it <= now)
     }
 
-    pub fn renew(&mut self, now: Duration) {
-        if self.shown.is_none_or(|(last, _)| now >= last + RENEWAL) {
+    /// For a note with no open question. A reading that `may_have_waited` is replaced at once.
+    pub fn renew(&mut self, now: Duration, may_have_waited: bool) {
+        if may_have_waited || self.shown.is_none_or(|(last, dates)| dates || now >= last + RENEWAL)
+        {
             self.shown = Some((now, false));
         }
     }
@@ -98,12 +101,13 @@ impl Clocks {
             return;
         }
         let echo = Echo { reading, at: clock() };
-        let gain = echo.gain(self.quickest);
-        self.is_tried = gain.is_some_and(|it| self.is_tried || it.abs() < ms(SAME_TRAIN) / 2);
-        if gain.is_none_or(|it| it > 0) {
+        if echo.gain(self.quickest).is_none_or(|it| it > 0) {
             self.quickest = Some(echo);
         }
-        let recent = self.recent.filter(|it| echo.at <= it.at + KEPT);
+        // One alone may have waited for any time, but two that are about as quick have not.
+        let is_timely =
+            echo.gain(self.last.replace(echo)).is_some_and(|it| it.abs() < ms(SAME_TRAIN) / 2);
+        let recent = self.recent.filter(|it| !is_timely || echo.at <= it.at + KEPT);
         if echo.gain(recent).is_none_or(|it| it > 0) {
             self.recent = Some(echo);
         }
@@ -114,10 +118,19 @@ impl Clocks {
         Some(self.recent?.translate(time)[0])
     }
 
-    /// For how much longer than the quickest note the other's question may have been on its way, if its note says.
+    /// What the other clock read when the question in its note was asked, if the note says.
+    pub fn asked(&self) -> Option<Code> {
+        self.heard.1.then_some(self.heard.0)
+    }
+
+    /// For how much longer than the quickest note that question may have been on its way.
     pub fn delay(&self, now: Duration) -> Option<Duration> {
-        let (asked, is_dated) = self.heard;
-        let late = self.quickest.filter(|_| is_dated && self.is_tried)?.translate(now)[1] - asked;
+        let late = self.quickest?.translate(now)[1] - self.asked()?;
         Some(Duration::from_millis(late.max(0) as u64))
+    }
+
+    /// Whether a time is on the same clock as a `reading`, and at most so long `before` it.
+    pub fn is_since(time: Code, reading: Code, before: Duration) -> bool {
+        (-ms(before)..LIFE_MS).contains(&(time - reading))
     }
 }

@@ -19,7 +19,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 use core::time::Duration;
 use port::{MAX_PAYLOAD, Port};
-use quorum::{Note, Writer};
+use quorum::{Epoch, Note, Writer};
 
 /// So many times as long as for a reading, a leader waits for a better standby to be elected. That covers
 /// the slowest disks. It is spent in vain only if the standby has died since its last note.
@@ -47,6 +47,8 @@ pub struct Inputs {
     /// The standby's last word, and the triggers for which it has held back a tick since that changed.
     steady: (Word, u32),
     clocks: Clocks,
+    /// The latest that it has heard of. Until then no recorder may have handed its note on.
+    epoch: Epoch,
     questions: Questions,
     answers: Answers,
     word: Word,
@@ -69,6 +71,7 @@ impl Inputs {
             unanswered: None,
             steady: Default::default(),
             clocks,
+            epoch: Epoch::default(),
             questions: Questions::new(nonce, image.inputs.len()),
             answers: Answers::new(image.feeder_lease),
             word: Word::default(),
@@ -189,7 +192,8 @@ impl Inputs {
     pub fn exchange_clocks(&mut self, log: &Writer, now: Duration, clock: impl Fn() -> Duration) {
         // A question that the leader has yet to hear keeps its date.
         if !(self.asks && self.questions.is_open()) {
-            self.clocks.renew(now);
+            let last = core::mem::replace(&mut self.epoch, log.latest());
+            self.clocks.renew(now, last != self.epoch);
         }
         self.clocks.hear(log.other_note().map_or(0, |it| it.clock), clock);
     }
@@ -215,6 +219,7 @@ impl Inputs {
         self.steady = Default::default();
         (self.asks, self.word, self.has_new_receipt) = (false, Word::default(), true);
         (self.answers, self.unanswered) = (Answers::new(image.feeder_lease), None);
+        let is_new = log.replay().all(|(_, entry)| entry.payload.is_empty());
         for line in &mut self.lines {
             let (sensor, ring) = engine.sensor(line.buffer);
             // The other instance may have latched that tick anew.
@@ -223,14 +228,19 @@ impl Inputs {
                 line.settle();
             }
             line.take_back();
-            let times = sensor.trains.iter().filter_map(|&at| self.clocks.time_of(at, now));
-            line.logged = times.max().unwrap_or_default();
+            let [told, own] = sensor.trains.map(|at| self.clocks.time_of(at, now));
+            (line.dates, line.logged) = (sensor.trains, told.max(own).unwrap_or_default());
+            (line.latched, line.dated) = Default::default();
             let is_covered =
                 line.logged.as_millis() >= line.watch.same_from.max(line.watch.gap).as_millis();
             if !line.watch.train.is_zero() && !line.logged.is_zero() && is_covered {
                 line.watch.settle(line.watch.alarm());
             }
-            line.doubted.take_if(|_| !is_paired);
+            // The other instance has logged the last one, or may have in an earlier plan's log.
+            let has_reason =
+                own.is_none() && (sensor.trains != [0; 2] || is_new && sensor.has_past(ring));
+            line.doubted
+                .take_if(|_| !is_paired || !has_reason && now <= line.watch.seen + LONG_AGO);
             (line.deferred, line.untold, sensor.seat) = (0, line.watch.train, Some(line.seat));
         }
         let scanned = |input: &super::FieldInput| Scanned {
@@ -259,7 +269,7 @@ impl Inputs {
             let good = line.reading.filter(|_| line.blind == 0 && !waits);
             let is_held = line.watch.alarm() > line.pending;
             let has_failed = line.has_failed && !line.defers;
-            sensor.seat = Some(line.seat);
+            (sensor.seat, sensor.has_answered) = (Some(line.seat), false);
             sensor.offer = good.map(|(bits, _)| Offer::Level(bits));
             sensor.offered_at = good.map(|(_, taken)| taken);
             sensor.substitute = (line.safe)
@@ -267,12 +277,35 @@ impl Inputs {
         }
     }
 
-    /// For the instance that leads, after it has latched.
+    /// For the instance that leads, before it latches and after. It dates a train's first tick, and its last
+    /// before any other follows. So a log that is cut off anywhere has the train's time, or ends within it.
+    pub fn date_trains(&mut self, engine: &mut Engine, log: &mut Appender, now: Duration) {
+        for line in &mut self.lines {
+            let sensor = engine.sensor(line.buffer).0;
+            let (has_latched, is_there) = (sensor.first_read.is_some(), line.reads_safe());
+            let has_come = has_latched && line.watch.train > line.pending;
+            if has_come || has_latched && is_there {
+                line.latched = line.watch.train.max(now.saturating_sub(SAME_TRAIN));
+            }
+            if line.latched > line.dated
+                && (has_come || !is_there)
+                && sensor.log_train(
+                    self.clocks.own(line.latched),
+                    self.clocks.others(line.latched),
+                    log,
+                )
+            {
+                line.dated = line.latched;
+            }
+        }
+    }
+
+    /// For the instance that leads, after its last entry of this trigger.
     pub fn follow_log(
         &mut self,
         engine: &mut Engine,
-        log: &mut Appender,
-        (now, clock): (Duration, impl Fn() -> Duration),
+        log: &Appender,
+        clock: impl Fn() -> Duration,
     ) {
         let carrier = log.next_index();
         for line in &mut self.lines {
@@ -283,21 +316,11 @@ impl Inputs {
                 self.has_new_receipt = true;
             }
             if tick.is_some() && line.pending < line.watch.alarm() {
-                if line.watch.train > line.pending {
-                    // A tick stands for all trains before it.
-                    let train = line.watch.train.max(now.saturating_sub(SAME_TRAIN));
-                    sensor.log_train(true, self.clocks.own(train), log);
-                    self.clocks
-                        .others(train)
-                        .into_iter()
-                        .for_each(|at| sensor.log_train(false, at, log));
-                }
                 (line.pending, line.carrier) = (line.watch.alarm(), carrier);
                 (line.tick, self.has_new_receipt) = (tick, true);
             }
         }
-        log.flush();
-        if let Some(question) = Word::of_other(&log.writer).question() {
+        if let Some(question) = Word::of_other(&log.writer).question().or(self.answers.open()) {
             self.has_new_receipt |=
                 self.answers.hear(question, &mut self.lines, &self.clocks, clock);
         }

@@ -2,11 +2,12 @@
 
 use super::cells::{Point, Receipt};
 use super::{FieldInput, LEASE, MAX_DRIVERS, Watch};
+use crate::age::Code;
 use core::time::Duration;
 
 /// The seat of the inputs that no driver has.
 const NO_SEAT: u8 = MAX_DRIVERS as u8;
-/// Only a train from before this is doubted, so that a quick restart or change waits for no standby.
+/// A later train is doubted only for a reason, so that a quick restart waits for no standby.
 pub(super) const LONG_AGO: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default)]
@@ -34,8 +35,12 @@ pub(super) struct Line {
     pub untold: Duration,
     /// A train that the other instance may have logged while this one was down, until either has told of it.
     pub doubted: Option<Duration>,
-    /// The time of the last train in the log that it has taken over, or zero.
+    /// The times of the last train in the log that it has taken over, and what they mean here, or zero.
+    pub dates: [Code; 2],
     pub logged: Duration,
+    /// The ticks that it has latched stand for all trains before the first time. The log has the second.
+    pub latched: Duration,
+    pub dated: Duration,
     /// The alarm that the standby waits to hear is committed.
     pub awaited: Duration,
 }
@@ -65,6 +70,10 @@ impl Line {
         self.reading.is_some_and(|(_, taken)| time < taken + LEASE)
     }
 
+    pub fn reads_safe(&self) -> bool {
+        self.reading.is_some_and(|(bits, _)| Some(bits) == self.safe)
+    }
+
     /// Whether it has a scan from `time` or later, or is past waiting for one.
     pub fn is_read_since(&self, time: Duration) -> bool {
         self.has_failed || self.reading.is_some_and(|(_, taken)| taken >= time)
@@ -72,9 +81,7 @@ impl Line {
 
     /// At a boot. A train that is still there, or a gap, takes a tick in any case.
     pub fn doubt(&mut self) {
-        let has_left =
-            |(bits, taken)| Some(bits) != self.safe && self.watch.seen + LONG_AGO < taken;
-        let is_doubted = self.reading.is_some_and(has_left) && self.watch.gap.is_zero();
+        let is_doubted = self.reading.is_some() && !self.reads_safe() && self.watch.gap.is_zero();
         self.doubted = is_doubted.then_some(self.watch.train);
     }
 

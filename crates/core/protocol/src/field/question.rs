@@ -14,11 +14,13 @@
 //! No clocks are compared. A question may be slow to arrive, which makes its train seem later than one
 //! that the leader has logged. So the leader has it asked *again* before it raises an alarm, and
 //! counts the age from its own request, or from later if the [clock](Clocks) that comes with the question says so. A
-//! question that follows any answer at once needs no such repeat. If none comes, it goes by that clock alone.
+//! question that follows any answer at once needs no such repeat. If none comes, it goes by that clock alone,
+//! however little it has heard of it, and by the log's times on it.
 
 use super::line::{LONG_AGO, Line};
 use super::trains::{Train, Trains, cut};
 use super::{Clocks, LEASE, MAX_INPUTS, SAME_TRAIN};
+use crate::age::Code;
 use alloc::vec::Vec;
 use core::time::Duration;
 use quorum::{Epoch, Note, Writer};
@@ -50,7 +52,7 @@ pub(super) struct Question {
     number: u64,
     /// Whether it was asked on hearing the answer to the one before.
     is_prompt: bool,
-    /// The code of a time. The oldest train was last seen no longer ago.
+    /// The code of a time. The oldest train came no longer ago.
     age: u64,
     trains: Trains,
 }
@@ -261,7 +263,8 @@ impl Questions {
         let has_train = |line: &Line| line.watch.train > line.pending;
         let trains = lines.iter().enumerate().filter(|(_, line)| has_train(line));
         self.waiting.clear();
-        self.waiting.extend(trains.map(|(input, line)| Train { time: line.watch.seen, input }));
+        self.waiting
+            .extend(trains.map(|(input, line)| Train { time: line.watch.arrival(), input }));
         let since = self.waiting.iter().map(|it| it.time).min().unwrap_or(now);
         let trains = Trains::oldest_of(&mut self.waiting);
         self.number += 1;
@@ -284,7 +287,8 @@ pub(super) struct Answers {
     feeder_lease: Duration,
     /// The latest question, and a time at which it had been asked.
     heard: Option<(Question, Duration)>,
-    /// About when that was, by the standby's clock.
+    /// What the standby's clock read when it asked, and about when that was.
+    reading: Option<Code>,
     asked: Option<Duration>,
     /// None until that is decided.
     is_taken: Option<bool>,
@@ -309,6 +313,16 @@ impl Answers {
         Word::of_leader(answer, Held::of(lines, epoch))
     }
 
+    /// No echo shows the two hops that the quickest note takes, which the lease allows for.
+    fn hops(&self) -> Duration {
+        self.feeder_lease.saturating_sub(LEASE)
+    }
+
+    /// The last question, unless it is taken. It stands although the standby's next boot shows none.
+    pub fn open(&self) -> Option<Question> {
+        Some(self.heard?.0).filter(|_| self.is_taken != Some(true))
+    }
+
     /// Returns whether it has raised an alarm. The process may have been paused since its trigger
     /// began, so all is dated by the `clock`.
     pub fn hear(
@@ -324,10 +338,9 @@ impl Answers {
                 if last.is_none_or(|(last, _)| wrapped(last.number + 1) != question.number) {
                     (self.answered, self.awaited, self.logged) = (None, None, None);
                 }
-                // No echo shows the two hops that the quickest note takes, which the lease allows for.
-                let (now, hops) = (clock(), self.feeder_lease.saturating_sub(LEASE));
+                let (now, hops) = (clock(), self.hops());
                 self.asked = clocks.delay(now).map(|delay| now.saturating_sub(delay + hops));
-                self.is_taken = None;
+                (self.reading, self.is_taken) = (clocks.asked(), None);
                 self.heard.insert((question, now)).1
             }
         };
@@ -337,10 +350,10 @@ impl Answers {
                 let is_prompt = question.is_prompt && Some(heard) <= overdue;
                 // Most of a slow round trip may have passed before it was asked.
                 let asked = self.answered.max(self.asked).filter(|_| is_prompt);
-                self.decide(question, (heard, asked), lines, clock)
+                self.decide(question, (heard, asked), lines, None, clock)
             }
             Some(false) if self.asked.is_some() && Some(clock()) > overdue => {
-                self.decide(question, (heard, self.asked), lines, clock)
+                self.decide(question, (heard, self.asked), lines, self.reading, clock)
             }
             Some(_) => false,
         };
@@ -357,20 +370,25 @@ impl Answers {
         has_raised
     }
 
-    /// It raises an alarm only by a time near which the question is known to have been `asked`.
+    /// It raises an alarm only by a time near which the question is known to have been `asked`. If that rests
+    /// on a `reading` of the standby's clock alone, which may be from before this boot, the log's times count too.
     fn decide(
         &mut self,
         question: Question,
         (heard, asked): (Duration, Option<Duration>),
         lines: &mut [Line],
+        reading: Option<Code>,
         clock: impl Fn() -> Duration,
     ) -> bool {
         let passed = asked.unwrap_or(heard).saturating_sub(question.age());
-        let count = lines.len();
+        let (count, lease) = (lines.len(), self.feeder_lease);
         let trains = || question.trains.iter().filter(move |it| it.input < count);
         let is_missed = |train: Train, line: &Line| {
             let last_safe = line.watch.last_safe().max(line.logged);
-            line.safe.is_some() && last_safe + SAME_TRAIN < passed + train.time
+            let before = question.age().saturating_sub(train.time) + lease;
+            let covers = |at| reading.is_some_and(|it| Clocks::is_since(at, it, before));
+            let is_dated = line.dates.into_iter().any(covers);
+            line.safe.is_some() && last_safe + SAME_TRAIN < passed + train.time && !is_dated
         };
         let missed = || trains().filter(|&it| is_missed(it, &lines[it.input]));
         // Its own driver may be about to report them.

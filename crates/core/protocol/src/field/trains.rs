@@ -1,4 +1,4 @@
-//! A list of trains that fits a note: each one's input, and how long after the oldest it was last seen.
+//! A list of trains that fits a note: each one's input, and how long after the oldest it came.
 //!
 //! They are in the order of their inputs. Each has the inputs skipped before it in a Rice code, and then its
 //! time. So a list holds about ten that are scattered, and over a hundred that are side by side.

@@ -56,6 +56,11 @@ impl Watch {
         self.train.max(self.gap)
     }
 
+    /// When the train that it holds came. A scan may be written long after it was taken.
+    pub(super) fn arrival(self) -> Duration {
+        self.train.min(self.seen)
+    }
+
     /// A train from before this time needs no tick of its own.
     pub(super) fn last_safe(self) -> Duration {
         self.alarm().max(self.seen).max(self.receipt)

@@ -1,6 +1,6 @@
 //! The log dates its trains, so an instance that takes the lead can tell which of its own are logged.
 
-use crate::track::{HOME, READERS, STANDBY, Track};
+use crate::track::{HOME, READERS, STANDBY, Track, recorder};
 use crate::{report, stalled};
 use sim::MILLISECOND;
 
@@ -133,5 +133,71 @@ fn nor_does_it_for_a_standby_whose_clock_has_stood_still_meanwhile() {
             track.run(10);
         }
         assert_eq!([0, 1].map(|input| track.arrivals(input)), [2, 0], "seed {seed}");
+    }
+}
+
+/// For 10 ms, each driver says whether there is a train.
+fn scan(track: &mut Track, is_there: [bool; 2]) {
+    for (driver, is_there) in track.drivers.iter_mut().flatten().zip(is_there) {
+        driver.scan(track.cluster.now_ns(), |input| Some((input == 0 && is_there).into()));
+    }
+    track.cluster.run_for(10 * MILLISECOND).unwrap();
+}
+
+#[test]
+fn a_long_train_that_only_the_old_leaders_driver_saw_is_latched_once() {
+    for seed in 0..30 {
+        let mut track = Track::new(seed, true, 0.0);
+        for step in 0..60 {
+            scan(&mut track, [true, false]);
+            track.cluster.pause(HOME, step >= seed % 6);
+        }
+        track.run(500);
+        track.cluster.wake_all();
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
+}
+
+/// The standby is away while a train passes, which its driver reports late. Then it takes over.
+fn trains_with_a_late_driver(seed: u64, away_ms: u64, length_ms: u64, late_ms: u64) -> [usize; 2] {
+    let mut track = Track::new(seed, true, 0.0);
+    track.cluster.pause(STANDBY, true);
+    track.run(away_ms);
+    for ms in (0..length_ms + late_ms + 200).step_by(10) {
+        scan(&mut track, [0, late_ms].map(|from| (from..from + length_ms).contains(&ms)));
+    }
+    track.cluster.kill(HOME);
+    track.cluster.wake_all();
+    track.trains()
+}
+
+#[test]
+fn a_train_is_found_in_the_log_if_it_lasts_until_a_late_driver_reports_it() {
+    let cases = [(0, 500, 150), (0, 500, 400), (0, 2_000, 1_500), (120_000, 1_000, 0)];
+    for (seed, (away, length, late)) in (0..).zip(cases.repeat(2)) {
+        assert_eq!(trains_with_a_late_driver(seed, away, length, late), [1, 0], "seed {seed}");
+    }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/w12-trains-latched-twice.md"]
+fn so_is_one_that_has_left_by_then() {
+    assert!(trains_with_a_late_driver(1, 0, 30, 200)[0] < 2, "it is latched twice");
+}
+
+#[test]
+fn a_takeover_just_after_a_stall_of_two_recorders_repeats_no_train_from_it() {
+    for seed in 0..60 {
+        let mut track = Track::new(seed, true, 0.0);
+        (0..2).for_each(|seat| track.cluster.pause(recorder(seat), true));
+        // The standby's question about this one keeps its reading of the clock through the stall.
+        report(&mut track, &[0, 1], |input| input == 1);
+        track.run(4_000);
+        track.train(30);
+        track.run(500);
+        track.cluster.wake_all();
+        track.run(2 * seed);
+        track.cluster.kill(HOME);
+        assert_eq!(track.trains(), [1, 1], "seed {seed}");
     }
 }

@@ -8,7 +8,7 @@ mod dates;
 mod questions;
 mod resumes;
 
-use track::{READERS, Track};
+use track::{READERS, STANDBY, Track, recorder};
 
 const YARD: &str = "node main(tracks: bool^512) returns (x: bool); let x = not tracks[0]; tel";
 
@@ -38,4 +38,13 @@ fn report(track: &mut Track, instances: &[usize], has_train: impl Fn(u32) -> boo
         driver.scan(track.cluster.now_ns(), |input| Some(has_train(input).into()));
     }
     track.run(10);
+}
+
+/// These drivers report a train. The standby asks of it, hears no answer, and loses power.
+fn tell_once(track: &mut Track, witnesses: &[usize]) {
+    (0..3).for_each(|seat| track.cluster.cut(recorder(seat), STANDBY));
+    report(track, witnesses, |input| input == 0);
+    track.run(100);
+    track.cluster.cut_power(STANDBY);
+    track.drivers[1] = None;
 }

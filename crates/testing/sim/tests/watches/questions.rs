@@ -1,7 +1,7 @@
 //! The instances tell each other of the trains that they hold.
 
 use crate::track::{HOME, READERS, STANDBY, Track, recorder};
-use crate::{YARD, report, stalled, train_for_one};
+use crate::{YARD, report, stalled, tell_once, train_for_one};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use sim::MILLISECOND;
@@ -280,11 +280,29 @@ fn a_train_outlives_a_standby_that_could_tell_of_it_only_once() {
         let mut track = Track::new(seed, true, [0.0, 15.0, 40.0][seed as usize % 3]);
         track.run(2_000);
         let is_alone = seed % 2 == 0;
-        (0..3).for_each(|seat| track.cluster.cut(recorder(seat), STANDBY));
-        report(&mut track, &[1, 0][..2 - usize::from(is_alone)], |input| input == 0);
-        track.run(100);
-        track.cluster.cut_power(STANDBY);
-        track.drivers[1] = None;
+        tell_once(&mut track, &[1, 0][..2 - usize::from(is_alone)]);
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn so_it_does_if_the_leader_restarts_then_and_no_later_boot_repeats_it() {
+    for seed in 0..12 {
+        let mut track = Track::new(seed, true, [0.0, 15.0, 40.0][seed as usize % 3]);
+        tell_once(&mut track, &[1, 0][..1 + seed as usize % 2]);
+        for _ in 0..3 {
+            track.restart(HOME);
+            assert_eq!(track.trains(), [1, 0], "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn so_it_does_if_the_standbys_next_boot_takes_the_question_out_of_its_note() {
+    for seed in 0..4 {
+        let mut track = Track::new(seed, true, 0.0);
+        tell_once(&mut track, &[1]);
+        track.cluster.start(STANDBY);
         assert_eq!(track.trains(), [1, 0], "seed {seed}");
     }
 }

@@ -1,7 +1,7 @@
 //! A resume may give the lead to an instance that has been away.
 
-use crate::report;
 use crate::track::{HOME, STANDBY, Track, recorder};
+use crate::{report, tell_once};
 use port::NodeId;
 
 /// The leader can then date no train for the other instance, which is down.
@@ -90,7 +90,6 @@ fn an_instance_that_was_away_does_not_repeat_a_train_at_a_quick_resume() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-resume-replays-trains.md"]
 fn nor_does_one_whose_clock_the_leader_has_not_heard() {
     let mut track = Track::new(1, true, 0.0);
     track.cluster.kill(HOME);
@@ -101,4 +100,21 @@ fn nor_does_one_whose_clock_the_leader_has_not_heard() {
     (0..3).map(recorder).chain([STANDBY]).for_each(|node| track.restart(node));
     track.cluster.start(HOME);
     assert!(track.trains()[0] < 2, "it is latched twice");
+}
+
+#[test]
+fn a_train_that_is_told_of_only_once_just_after_a_resume_is_latched() {
+    for seed in 0..48 {
+        let mut track = Track::new(seed, true, 0.0);
+        (0..3).map(recorder).for_each(|node| track.cluster.kill(node));
+        [HOME, STANDBY].into_iter().for_each(|node| track.restart(node));
+        track.run(200);
+        (0..3).map(recorder).for_each(|node| track.cluster.start(node));
+        let before = track.input(0).values.len();
+        while track.input(0).values.len() < before + 5 + seed as usize / 2 {
+            track.run(10);
+        }
+        tell_once(&mut track, &[1, 0][..1 + seed as usize % 2]);
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
 }
