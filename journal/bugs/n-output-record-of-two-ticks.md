@@ -29,16 +29,18 @@ Such records cannot be shown. The flasher's value of the common tick has left th
 tear the record, and making the planner hold fields together would stall streams that the model does not. So they are refused at the start. The catalogue says which of a controller's streams a chain of reads joins, since
 those give any lead back. It also marks constants, whose value stands for the ticks from before a gateway started.
 
-A change can still part a running gateway's fields, and two drivers can part an input record that an output copies. The record then has its safe values, and the gateway says so.
+A change can still part a running gateway's fields. The record then has its safe values, and the gateway says so.
 
-## Not fixed
+## Two drivers of one input record
 
-Model-run outside testing showed the second case: after a pause of 2 s of one driver, the other field stayed 95 ticks ahead, and the head was not lit again. The gateway cannot refuse that at its start, since drivers come
-and go later, short of refusing every record that copies an input record. We have tried no other fix. `known_issues.rs` beside the tests shows it.
+An input record's fields counted as joined. Model-run outside testing gave them two drivers and paused one for 2 s. The other field stayed 95 ticks ahead, and a head that copied them was never lit again.
+
+Drivers come and go after a gateway's start, so it can vouch only for what it reads itself. The fields now count as joined if its own map has them, or if they all follow `set`. Any other such head is refused.
+We weighed making the controller hold a record's fields together. A spare field that no driver supplies would then stall the rest.
 
 ## Cost
 
-Some records that would have worked are refused: those whose fields come from separate inputs of one driver, or are joined only on other controllers. A record is as late as its slowest field. In the example, a stall of the neighbour now keeps the head green until that value is too old, as it would keep an enum.
+Some records that would have worked are refused: those whose fields come from separate inputs of one driver, or from a record that another driver reads whole, or are joined only on other controllers. A record is as late as its slowest field. In the example, a stall of the neighbour now keeps the head green until that value is too old, as it would keep an enum.
 
 ## Test
 

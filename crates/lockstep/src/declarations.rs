@@ -178,3 +178,13 @@ pub fn ages<'a>(
     }
     Ok(ages)
 }
+
+/// The same, without their names.
+pub fn ages_ms(
+    settings: &FieldSettings,
+    graph: &Graph,
+    plan: &Plan,
+    conditions: &Conditions,
+) -> Result<Vec<u64>> {
+    Ok(ages(settings, graph, plan, conditions)?.iter().map(|it| it.age_ms).collect())
+}

@@ -52,9 +52,10 @@ impl LaunchArgs {
     /// For a new plan. `field` is what an earlier start declared.
     pub fn run_options(&self, field: FieldSettings, planned: &Planned) -> Result<RunOptions> {
         let Planned { model, graph, placement, options, plan, .. } = planned;
-        let run_options = self.options_to_resume(field, (model, graph), placement)?;
+        let mut run_options = self.options_to_resume(field, (model, graph), placement)?;
         if !run_options.field.safe.is_empty() {
-            declarations::ages(&run_options.field, graph, plan, &options.conditions)?;
+            run_options.ages_ms =
+                declarations::ages_ms(&run_options.field, graph, plan, &options.conditions)?;
         }
         Ok(run_options)
     }
@@ -78,6 +79,7 @@ impl LaunchArgs {
         }
         Ok(RunOptions {
             field,
+            ages_ms: Vec::new(),
             file: self.inputs.clone(),
             random: self.random_inputs,
             ticks: self.ticks,

@@ -68,6 +68,10 @@ pub struct Port {
     /// For each of those streams, a number that it shares with all that keep step with it. A constant
     /// has none, since it is the same at every tick.
     pub steps: Vec<Option<u32>>,
+    /// The same for each of those inputs.
+    pub input_steps: Vec<u32>,
+    /// Each stream's planned age, or 0 if that is not known.
+    pub ages_ms: Vec<u64>,
 }
 
 impl Catalogue {

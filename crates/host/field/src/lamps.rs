@@ -150,6 +150,12 @@ impl Driver {
         Duration::from_millis(self.host.catalogue().max_age_ms)
     }
 
+    /// How old the stream's latest value gets in calm running, by the plan. Zero if that is not known.
+    pub fn planned_age(&self, Stream(number): Stream) -> Duration {
+        let place = self.streams.entries[number].places.first();
+        Duration::from_millis(place.map_or(0, |&(port, place)| self.host.port(port).ages_ms[place]))
+    }
+
     pub fn stream_signal(&self, Stream(number): Stream) -> &Signal {
         &self.streams.entries[number].signal
     }
@@ -298,10 +304,11 @@ impl Driver {
         Ok(())
     }
 
-    /// The last word on a stream, after [`Self::put_out`].
-    pub(crate) fn farewell(&mut self, stream: Stream) -> News {
-        let output = self.due(stream, Duration::ZERO);
-        News { stream, output, stands_by: output.is_none() }
+    /// The last word on a stream, after [`Self::put_out`]. It `is_owed` a value if one that it was told is lost.
+    pub(crate) fn farewell(&mut self, stream: Stream, is_owed: bool) -> News {
+        let due = self.due(stream, Duration::ZERO);
+        let output = due.or(is_owed.then(|| fallback(self.stream_signal(stream))));
+        News { stream, output, stands_by: due.is_none() }
     }
 
     /// `hear` gets each new value of a stream that it has been told to drive. Any other begins with

@@ -1,9 +1,10 @@
 //! Streams that are shown together, and so must be of one tick. Each is saved when it is ready.
 
+use crate::catalogue::Port;
 use crate::lamps::{GIVEN_OUT, parts};
 use crate::{Driver, Error, Stream, since_boot};
 use protocol::field::Saved;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// The most changes of value that are kept of a stream that is ahead.
 const KEPT: usize = 256;
@@ -23,26 +24,56 @@ struct Part {
 
 impl Driver {
     /// For the parts of one lamp. A tick of any of these streams is then taken in only with that tick of
-    /// all the others, and is as old as the oldest. Streams
-    /// that could drift apart for good are refused.
-    pub fn tie(&mut self, streams: &[Stream]) -> Result<(), Error> {
+    /// all the others, and is as old as the oldest. Streams that could drift apart for good are refused.
+    /// `is_scanned` names the inputs that this program reads, each record's in one scan.
+    pub fn tie(
+        &mut self,
+        streams: &[Stream],
+        is_scanned: impl Fn(&str) -> bool,
+    ) -> Result<(), Error> {
         let paces = streams.iter().filter_map(|&Stream(number)| {
             let &(port, place) = self.streams.entries[number].places.first()?;
             let port = self.host.port(port);
-            Some((self.streams.name(number), &port.controller, port.steps[place]))
+            Some((self.streams.name(number), port, port.steps[place]))
         });
         let paces = Vec::from_iter(paces);
-        if let Some((one, controller, step)) = paces.iter().max_by_key(|it| it.2.is_some())
-            && let Some((other, ..)) =
-                paces.iter().find(|it| it.1 != *controller || it.2.is_some() && it.2 != *step)
-        {
-            return Err(Error::Adrift([other, one].map(|it| it.to_string())));
+        if let Some(&(one, port, step)) = paces.iter().max_by_key(|it| it.2.is_some()) {
+            let steps = self.joined_by_scans(port, step, is_scanned);
+            let adrift = paces.iter().find(|(_, other, step)| {
+                other.controller != port.controller || step.is_some_and(|it| !steps.contains(&it))
+            });
+            if let Some(&(other, ..)) = adrift {
+                return Err(Error::Adrift([other, one].map(String::from)));
+            }
         }
         for &Stream(number) in streams {
             parts(&mut self.streams.entries[number]).0.tie = Some(self.followed.ties.len());
         }
         self.followed.ties.push(Tie::new(streams.iter().map(|it| it.0)));
         Ok(())
+    }
+
+    /// One of a port's steps, and those that the fields of scanned records join to it.
+    fn joined_by_scans(
+        &self,
+        port: &Port,
+        step: Option<u32>,
+        is_scanned: impl Fn(&str) -> bool,
+    ) -> BTreeSet<u32> {
+        let mut records = BTreeMap::<_, BTreeSet<_>>::new();
+        for (&input, &step) in port.inputs.iter().zip(&port.input_steps) {
+            let name = &self.host.catalogue().inputs[input].column.name;
+            if let Some((record, _)) = name.split_once('.').filter(|_| is_scanned(name)) {
+                records.entry(record).or_default().insert(step);
+            }
+        }
+        let mut steps = BTreeSet::from_iter(step);
+        while let Some(more) =
+            records.values().find(|it| !it.is_disjoint(&steps) && !it.is_subset(&steps))
+        {
+            steps.extend(more);
+        }
+        steps
     }
 
     /// Whether it is not live although a stream of its tie has a young value.

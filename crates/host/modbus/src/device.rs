@@ -11,11 +11,12 @@ use crate::lamps::Lamps;
 use crate::layout::Layout;
 use crate::link::{Failed, Link};
 use crate::map::{Mapped, Row, fault};
+use crate::margins::{self, Verdict};
 use crate::outputs::Outputs;
 use crate::requests::{self, Point, Span};
 use field::{Driver, LEASE, MAX_DRIVERS, since_boot};
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
@@ -41,6 +42,8 @@ pub struct Setup<'a> {
     pub first: &'a Driver,
     pub period: Duration,
     pub tell: fn(String),
+    /// All that the map names.
+    pub signals: HashSet<String>,
     /// The line of each input that any device has so far.
     pub input_lines: HashMap<String, u64>,
     /// How many units have inputs of each controller.
@@ -59,6 +62,7 @@ impl Device {
         let is_output = |row: &Row| first.has_stream(&row.signal);
         let (mut lamps, mut units) = (Lamps::new(another(&is_output)?), BTreeMap::new());
         let link = Link::new(&mapped, tell);
+        let mut ages = Vec::new();
         let mut last: Option<(Span, u64)> = None;
         for row in &mapped.rows {
             let refuse = |cause| fault(map, row.line, cause);
@@ -68,6 +72,7 @@ impl Device {
                 // Each host may have a port of its own at the device. It must doubt the other's writes for as long.
                 let host = mapped.server.rsplit_once(':').map(|it| it.0);
                 lamps.driver.wire(stream, (host, row.place, link.delivery().takes))?;
+                ages.push((lamps.driver.planned_age(stream), row));
                 let span = lamps.add(row, stream, mapped.limits).map_err(refuse)?;
                 (span, mapped.limits.most_written(table))
             } else if let Err(no_input) = first.input(name).map_err(|cause| unknown(first, cause)) {
@@ -99,7 +104,7 @@ impl Device {
                 )));
             }
         }
-        lamps.arrange(layout).map_err(|(line, cause)| fault(map, line, cause))?;
+        lamps.arrange(layout, &setup.signals).map_err(|(line, cause)| fault(map, line, cause))?;
         let units = Vec::from_iter(units.into_values());
         units.iter().flat_map(|it| &it.requests).for_each(|points| layout.add_request(points));
         for (controller, line) in units.iter().flat_map(Inputs::controllers) {
@@ -114,8 +119,15 @@ impl Device {
             }
         }
         let outputs = Outputs::new(lamps, period);
-        if let Some(row) = mapped.rows.iter().find(|row| is_output(row)) {
-            outputs.check_age(&link).map_err(|cause| fault(map, row.line, cause))?;
+        if let Some((age, row)) = ages.into_iter().rev().max_by_key(|it| it.0) {
+            let (max_age, margin, answer) =
+                (first.max_age(), outputs.margin(&link), link.longest());
+            let times = margins::Times { age, max_age, margin, answer };
+            match times.judge(&row.signal, mapped.limits.answer_ms.is_some()) {
+                Verdict::Enough => {}
+                Verdict::Short(cause) => tell(fault(map, row.line, cause).to_string()),
+                Verdict::Refused(cause) => return Err(fault(map, row.line, cause)),
+            }
         }
         Ok(Self { link, outputs, units, period })
     }
@@ -241,7 +253,7 @@ impl Device {
                 match inputs.read(request, &mut reading, &mut self.link, limit).await {
                     Ok(()) => request += 1,
                     Err(Failed::Doubted) => is_doubted = true,
-                    Err(Failed::Noted | Failed::Late) => continue 'units,
+                    Err(Failed::Noted | Failed::Refused | Failed::Late) => continue 'units,
                 }
             }
             inputs.finish(reading, &mut self.link)?;

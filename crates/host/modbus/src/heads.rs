@@ -18,6 +18,10 @@ pub struct Setting {
     pub wanted: Option<Words>,
     /// None unless the device has acknowledged its last write.
     pub shown: Option<Words>,
+    /// Whether it is [cut](crate::cuts) from the point before it.
+    pub is_cut: bool,
+    /// When its last write began.
+    pub tried: Duration,
 }
 
 impl Setting {

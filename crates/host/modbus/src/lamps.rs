@@ -1,6 +1,7 @@
 //! One device's lamps: what each point is due to show, and by when it must be safe again.
 
 use crate::coding::Coding;
+use crate::cuts;
 use crate::doubts::{Delivery, Write};
 use crate::heads::{At, Head, Setting};
 use crate::layout::{Fault, Layout};
@@ -9,7 +10,7 @@ use crate::map::{Limits, Row};
 use crate::requests::{self, Point, Span, record};
 use crate::troubles::Troubles;
 use field::{Driver, Output, Stream, since_boot};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -73,8 +74,8 @@ impl Lamps {
         Ok(span)
     }
 
-    /// Finds the heads, once all rows have been added.
-    pub fn arrange(&mut self, layout: &mut Layout) -> Result<(), Fault> {
+    /// Finds the heads, once all rows have been added. `mapped` has the signals of all devices.
+    pub fn arrange(&mut self, layout: &mut Layout, mapped: &HashSet<String>) -> Result<(), Fault> {
         let mut streams = BTreeMap::<_, Vec<_>>::new();
         for (request, points) in self.requests.iter().enumerate() {
             let fields = points.chunk_by(|a, b| record(&a.name) == record(&b.name));
@@ -92,10 +93,10 @@ impl Lamps {
             self.groups.push(first..first + group.len());
             if group.len() > 1 {
                 let fields = Vec::from_iter(group.iter().map(|it| it.0));
-                let remedy = "compute them on one controller from a signal that they share, or make \
-                              them variables of their own";
+                let remedy = "compute them on one controller from a signal that they share, or from \
+                              an input record that this map reads, or make them variables of their own";
                 let refuse = |cause| (group[0].1[0].1.line, format!("{cause}: {remedy}"));
-                self.driver.tie(&fields).map_err(refuse)?;
+                self.driver.tie(&fields, |input| mapped.contains(input)).map_err(refuse)?;
             }
         }
         for (stream, points) in streams {
@@ -343,6 +344,7 @@ impl Lamps {
                 head.lit_until = head.aim_until;
             }
         }
+        self.requests.iter_mut().for_each(|points| cuts::mend(points, &self.heads));
         let now = since_boot();
         let ahead = |head: &Head| head.lit_until.filter(|&until| now < until);
         self.deadline = self.heads.iter().filter_map(ahead).min();

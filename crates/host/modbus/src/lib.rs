@@ -5,15 +5,18 @@
 //! | `map`, `coding` | the map file, and a value as bits or registers |
 //! | `requests` | neighbouring addresses, joined within a device's limits |
 //! | `layout` | maps on which a lamp or a record could be seen in parts |
+//! | `margins` | lamps whose age leaves too little time for their device |
 //! | `connection`, `link`, `peak` | the one connection to a device, and how long its answers take |
 //! | `units` | which units are silent, and when they are asked |
 //! | `inputs` | a unit's scans |
 //! | `heads`, `lamps`, `outputs` | what a device's lamps are to show, and the writes for that |
+//! | `cuts` | a refused write in parts |
 //! | `doubts` | writes that a device may still carry out, after later ones |
 //! | `device` | the cycle that takes turns between inputs and outputs |
 
 mod coding;
 mod connection;
+mod cuts;
 mod device;
 mod doubts;
 mod heads;
@@ -22,6 +25,7 @@ mod lamps;
 mod layout;
 mod link;
 mod map;
+mod margins;
 mod outputs;
 mod peak;
 mod requests;
@@ -62,8 +66,10 @@ impl Gateway {
         tell: fn(String),
     ) -> Result<Self, Error> {
         let (input_lines, units, layout) = Default::default();
-        let mut setup = Setup { map, first, period, tell, input_lines, units, layout };
-        let devices = map::read(map)?.into_iter().map(|mapped| Device::new(mapped, &mut setup));
+        let devices = map::read(map)?;
+        let signals = devices.iter().flat_map(|it| &it.rows).map(|it| it.signal.clone()).collect();
+        let mut setup = Setup { map, first, period, tell, signals, input_lines, units, layout };
+        let devices = devices.into_iter().map(|mapped| Device::new(mapped, &mut setup));
         let devices = devices.collect::<Result<_, _>>()?;
         setup.layout.check().map_err(|(line, cause)| map::fault(map, line, cause))?;
         Ok(Self(devices))

@@ -27,6 +27,7 @@ const EXCEPTION: u8 = 0x80;
 const ABSENT: [u8; 2] = [0x0a, 0x0b];
 /// The one by which a device says that it is still at work on the request.
 const NOT_DONE_YET: u8 = 5;
+const BUSY: u8 = 6;
 
 pub struct Link {
     server: String,
@@ -57,6 +58,8 @@ pub struct Link {
 pub enum Failed {
     /// [`Link::troubles`] has the cause.
     Noted,
+    /// The same, for what the request asks of the device.
+    Refused,
     /// The answer may be an old one, and the true one may follow.
     Doubted,
     /// A write was not sent, since its time had passed.
@@ -311,7 +314,9 @@ impl Link {
         self.abandoned.retain(|it| kind(it.1) != kind(request));
         match exception {
             Some(it) => {
-                Err(self.fail(Some(unit), &format!("it refuses {span}"), &explain(function, it)))
+                let noted =
+                    self.fail(Some(unit), &format!("it refuses {span}"), &explain(function, it));
+                Err(if matches!(it, NOT_DONE_YET | BUSY) { noted } else { Failed::Refused })
             }
             None if is_believed => Ok(answer),
             None => Err(Failed::Doubted),
@@ -415,7 +420,7 @@ fn explain(function: u8, exception: u8) -> String {
         3 => "illegal data value; set `max_registers` or `max_bits`, if it takes fewer at once",
         4 => "server device failure",
         NOT_DONE_YET => "acknowledged, but not done yet",
-        6 => "server device busy",
+        BUSY => "server device busy",
         _ => "not a standard one",
     };
     format!("exception {exception} to function {function}, {meaning}")

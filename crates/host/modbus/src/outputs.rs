@@ -1,9 +1,10 @@
 //! The writes that bring one device's lamps to what is due, and how long they take.
 
 use crate::coding::Words;
+use crate::cuts::{self, Rank};
 use crate::doubts::Write;
 use crate::heads::{At, Setting};
-use crate::lamps::{HYSTERESIS, Lamps};
+use crate::lamps::Lamps;
 use crate::link::{Failed, Link, Perishable};
 use crate::requests::Span;
 use field::since_boot;
@@ -36,7 +37,7 @@ struct Pace {
     writes: [Duration; 2],
     /// Its last two that changed something. A relay may answer only once it has moved.
     changes: [Duration; 2],
-    /// Whether its last write of all its points failed.
+    /// Whether its last write failed.
     has_failed: bool,
 }
 
@@ -95,22 +96,8 @@ impl Outputs {
     }
 
     /// How long a value must have left, to be written.
-    fn margin(&self, link: &Link) -> Duration {
+    pub fn margin(&self, link: &Link) -> Duration {
         link.longest() + self.round[0] + self.round[1] + link.hold_up() + self.period + SLACK
-    }
-
-    /// Refuses a device on which no value could ever be young enough.
-    pub fn check_age(&self, link: &Link) -> Result<(), String> {
-        let [margin, longest, max_age] =
-            [self.margin(link) + HYSTERESIS, link.longest(), self.lamps.driver.max_age()]
-                .map(|it| it.as_millis());
-        if margin < max_age {
-            return Ok(());
-        }
-        Err(format!(
-            "a value needs {margin} ms in hand, since an answer may take {longest} ms, and \
-             --max-age-ms is {max_age}: raise that, or give `answer_ms` if the device is never so slow"
-        ))
     }
 
     pub fn plan(&mut self, link: &mut Link) -> Result<(), field::Error> {
@@ -185,8 +172,11 @@ impl Outputs {
         sweep: Sweep,
         link: &mut Link,
     ) -> Result<bool, Outdated> {
-        let mut has_written = false;
-        for run in self.runs(request, sweep) {
+        let (mut has_written, mut failed) = (false, None);
+        for (rank, run) in self.runs(request, sweep) {
+            if rank != Rank::Sound && failed == Some(rank) {
+                continue;
+            }
             let values = Vec::from_iter(run.clone().map(|at| self.value((request, at), &run)));
             let Lamps { requests, heads, .. } = &self.lamps;
             let points = &requests[request][run.clone()];
@@ -240,8 +230,12 @@ impl Outputs {
             let limit = if puts_out { Duration::MAX } else { self.limit(link) };
             let outcome = link.write(span, &words, limit, times).await;
             let (is_acknowledged, took) = (outcome.is_ok(), since_boot() - began);
-            for (point, value) in self.lamps.requests[request][run].iter_mut().zip(values) {
-                point.state.shown = is_acknowledged.then_some(value);
+            let points = &mut self.lamps.requests[request][run.clone()];
+            if let Err(Failed::Refused) = outcome {
+                cuts::halve(points);
+            }
+            for (point, value) in points.iter_mut().zip(values) {
+                (point.state.shown, point.state.tried) = (is_acknowledged.then_some(value), began);
                 let head = &mut self.lamps.heads[point.state.head];
                 head.lit_until = head.lit_until.or(head.aim_until);
                 head.has_failed |= !is_acknowledged;
@@ -266,14 +260,15 @@ impl Outputs {
                 has_written = true;
             } else {
                 self.first = (request + 1) % self.paces.len();
+                failed = Some(rank);
             }
             self.written = checked + self.paces[request].times()[0];
         }
         Ok(has_written)
     }
 
-    /// The parts of a request that may be written.
-    fn runs(&self, request: usize, sweep: Sweep) -> Vec<Range<usize>> {
+    /// The parts of a request that may be written, in the order in which to try them.
+    fn runs(&self, request: usize, sweep: Sweep) -> Vec<(Rank, Range<usize>)> {
         let (points, mut runs) = (&self.lamps.requests[request], Vec::<Range<usize>>::new());
         for (at, point) in points.iter().enumerate() {
             let (setting, head) = (&point.state, &self.lamps.heads[point.state.head]);
@@ -290,11 +285,14 @@ impl Outputs {
             {
                 continue;
             }
-            match runs.last_mut().filter(|run| run.end == at) {
+            match runs.last_mut().filter(|run| run.end == at && !setting.is_cut) {
                 Some(run) => run.end += 1,
                 None => runs.push(at..at + 1),
             }
         }
+        let ranked = |run| (cuts::rank(points, &run, &self.lamps.heads), run);
+        let mut runs = Vec::from_iter(runs.into_iter().map(ranked));
+        runs.sort_by_key(|(rank, run)| (*rank, points[run.start].state.tried));
         runs
     }
 

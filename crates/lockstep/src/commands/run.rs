@@ -161,12 +161,12 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
                     "a resume takes no input out of the field; resume, and do it with `change --no-field {name}`"
                 );
             }
-            let run_options = launch.options_to_resume(
+            let mut run_options = launch.options_to_resume(
                 cluster.settings.field.clone(),
                 (&model.0, &model.1),
                 &origin.placement,
             )?;
-            check_ages(&cluster.settings, (&origin, &model.1), &run_options)?;
+            run_options.ages_ms = ages_ms(&cluster.settings, (&origin, &model.1), &run_options)?;
             ("resuming", dir.resume(&cluster, &run_options)?)
         }
     };
@@ -180,17 +180,23 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
 }
 
 /// The plan has to be made again for that, so it is done only if a start changes what ages depend on.
-fn check_ages(last: &Settings, (origin, graph): (&Origin, &Graph), new: &RunOptions) -> Result<()> {
+fn ages_ms(
+    last: &Settings,
+    (origin, graph): (&Origin, &Graph),
+    new: &RunOptions,
+) -> Result<Vec<u64>> {
     let Conditions { drift_ppm, jitter_ms, medium_ms, .. } = new.conditions;
     let is_same = last.field == new.field
         && [last.drift_ppm, last.jitter_ms, last.medium_ms] == [drift_ppm, jitter_ms, medium_ms];
-    if !is_same && !new.field.safe.is_empty() {
-        let options = origin.options().unwrap_or_default();
-        let plan = planner::plan(graph, &origin.placement, &options)?;
-        let conditions = Conditions { drift_ppm, jitter_ms, medium_ms, ..options.conditions };
-        declarations::ages(&new.field, graph, &plan, &conditions)?;
+    if new.field.safe.is_empty() {
+        return Ok(Vec::new());
+    } else if is_same {
+        return Ok(last.ages_ms.clone());
     }
-    Ok(())
+    let options = origin.options().unwrap_or_default();
+    let plan = planner::plan(graph, &origin.placement, &options)?;
+    let conditions = Conditions { drift_ppm, jitter_ms, medium_ms, ..options.conditions };
+    declarations::ages_ms(&new.field, graph, &plan, &conditions)
 }
 
 fn check_same(

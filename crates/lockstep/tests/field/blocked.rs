@@ -7,7 +7,7 @@ use remote_io::{Device, Limits, Table};
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::process::Signal;
 use std::collections::HashSet;
-use std::io::{BufRead, BufReader, PipeReader, PipeWriter, Read, Write};
+use std::io::{BufRead, BufReader, PipeWriter, Read, Write};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -40,17 +40,16 @@ impl Drop for Process {
     }
 }
 
-fn full_pipe() -> (PipeReader, PipeWriter) {
-    let (reader, mut writer) = std::io::pipe().unwrap();
-    fcntl_setfl(&writer, OFlags::NONBLOCK).unwrap();
-    while writer.write(&[b'\n'; 4_096]).is_ok() {}
-    fcntl_setfl(&writer, OFlags::empty()).unwrap();
-    (reader, writer)
+fn fill(mut pipe: &PipeWriter) {
+    fcntl_setfl(pipe, OFlags::NONBLOCK).unwrap();
+    while pipe.write(&[b'\n'; 4_096]).is_ok() {}
+    fcntl_setfl(pipe, OFlags::empty()).unwrap();
 }
 
 #[test]
 fn a_full_stderr_holds_up_neither_scans_nor_a_drivers_end() {
-    let (site, (_unread, stderr)) = (sandbox(""), full_pipe());
+    let (site, (_unread, stderr)) = (sandbox(""), std::io::pipe().unwrap());
+    fill(&stderr);
     let _run = site.spawn(&format!("{RUN} {DECLARED}"));
     await_start(&site);
     let mut field = site.command("field --dir run");
@@ -87,13 +86,13 @@ fn nor_does_a_terminal_that_nobody_reads() {
 }
 
 /// A run with so many lamps, which are lit while the field input `a` is true.
-fn lamps(count: usize) -> (Sandbox, Background) {
+fn lamps(count: usize, options: &str) -> (Sandbox, Background) {
     let site = Sandbox::new();
     let model = format!("node main(a: bool) returns (x: bool^{count}); let x = a^{count}; tel");
     site.write("model.lus", &model);
     site.write("placement.csv", "signal,controller\na,hut\nx,hut\n");
     site.write("safe.csv", "signal,value\nx,false\n");
-    let run = site.spawn(&format!("{RUN} --field a --safe safe.csv"));
+    let run = site.spawn(&format!("{RUN} --field a --safe safe.csv {options}"));
     await_start(&site);
     (site, run)
 }
@@ -116,7 +115,7 @@ fn printed(site: &Sandbox, stdin: Stdio) -> (Process, impl Iterator<Item = Strin
 
 #[test]
 fn a_slow_reader_is_left_with_no_lamp_lit() {
-    let (site, _run) = lamps(200);
+    let (site, _run) = lamps(200, "");
     let sensors = Field::start(&site, "");
     sensors.scan(r#"{"a": true}"#);
     let ((_field, mut lines), mut lit) = (printed(&site, Stdio::null()), HashSet::new());
@@ -135,15 +134,53 @@ fn a_slow_reader_is_left_with_no_lamp_lit() {
 
 #[test]
 fn it_gets_all_of_the_last_lines_too() {
-    let (site, _run) = lamps(3_000);
+    let (site, _run) = lamps(3_000, "");
     let (mut field, lines) = printed(&site, Stdio::piped());
     drop(field.0.stdin.take());
     assert_eq!(HashSet::<_>::from_iter(slowly(lines)).len(), 3_000);
 }
 
 #[test]
+fn and_the_safe_values_that_still_waited_when_its_instance_led_no_more() {
+    let (site, _run) = lamps(1, "--standby --max-age-ms 3000");
+    let (sensors, (mut reader, writer)) = (Field::start(&site, ""), std::io::pipe().unwrap());
+    sensors.scan(r#"{"a": true}"#);
+    let mut field = site.command("field --dir run x --instance home --lamps west");
+    let field = field.stdin(Stdio::null()).stdout(writer.try_clone().unwrap());
+    let (mut field, mut text) = (Process(field.spawn().unwrap()), Vec::new());
+    fcntl_setfl(&reader, OFlags::NONBLOCK).unwrap();
+    let mut is_lit = || {
+        reader.read_to_end(&mut text).expect_err("the pipe stays open");
+        String::from_utf8_lossy(&text)
+            .rsplit_once(r#""value": "#)
+            .is_some_and(|it| it.1.starts_with("true"))
+    };
+    eventually("it is lit", || is_lit().then_some(()));
+    crate::modbus::pause(&site, ["hut", "hut+standby"]);
+    std::thread::sleep(Duration::from_millis(300));
+    is_lit();
+    fill(&writer);
+    std::thread::sleep(Duration::from_millis(3_000));
+    signal(field.0.id(), Signal::TERM);
+    std::thread::sleep(Duration::from_millis(100));
+    let status = eventually("it ends", || (is_lit(), field.0.try_wait().unwrap()).1);
+    assert!(!is_lit() || status.code() == Some(1));
+}
+
+#[test]
+fn a_reader_that_dies_is_a_failure() {
+    let (site, _run) = lamps(1, "");
+    let sensors = Field::start(&site, "");
+    sensors.scan(r#"{"a": true}"#);
+    let (mut field, mut lines) = printed(&site, Stdio::null());
+    lines.find(|line| line.contains(r#""value": true"#)).unwrap();
+    drop(lines);
+    assert_eq!(eventually("it ends", || field.0.try_wait().unwrap()).code(), Some(1));
+}
+
+#[test]
 fn a_pipe_that_it_shares_stays_a_blocking_one_for_the_others() {
-    let (site, _run) = lamps(200);
+    let (site, _run) = lamps(200, "");
     let (sensors, (mut reader, writer)) = (Field::start(&site, ""), std::io::pipe().unwrap());
     sensors.scan(r#"{"a": true}"#);
     let mut field = site.command("field --dir run x");

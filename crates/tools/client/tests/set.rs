@@ -39,6 +39,7 @@ fn error_after(status: StatusCode) -> Error {
         jitter_ms: 0.0,
         medium_ms: 2.0,
         field: Default::default(),
+        ages_ms: Vec::new(),
     };
     let cluster = Cluster {
         dir: Default::default(),

@@ -4,7 +4,8 @@
 
 use crate::error::{At, Error};
 use crate::share::Job;
-use crate::{HostBundle, InputMode, steps};
+use crate::steps::Steps;
+use crate::{HostBundle, InputMode};
 use field::catalogue::{self, Catalogue, Signal};
 use field::owners;
 use protocol::field::{Declared, FieldImage, Shape, feeder_lease};
@@ -157,6 +158,11 @@ impl HostBundle {
             let Job::Controller { image, outputs, .. } = &member.job else { continue };
             let driven = self.field_image(&image.program, &columns).inputs;
             let saved = image.program.streams.iter().zip(outputs);
+            let mut steps = Steps::new(&image.program, |input| {
+                Some(columns[&input].name.as_str()).filter(|name| !field.is_field(name))
+            });
+            let age_ms =
+                |output: u32| self.settings.ages_ms.get(output as usize).map_or(0, |&it| it);
             let port = catalogue::Port {
                 controller: member.node.name.clone(),
                 path: port_path(memory, &member.node.name),
@@ -168,7 +174,9 @@ impl HostBundle {
                 streams: saved
                     .map(|(it, column)| streams.position(it.output, column, field))
                     .collect(),
-                steps: steps::of_streams(&image.program, |input| &columns[&input].name),
+                steps: image.program.streams.iter().map(|it| steps.of_stream(it.buffer)).collect(),
+                input_steps: driven.iter().map(|it| steps.of(it.buffer)).collect(),
+                ages_ms: image.program.streams.iter().map(|it| age_ms(it.output)).collect(),
             };
             cells::Observer::open(&port.path, &port.shape().layout())
                 .map_err(std::io::Error::other)

@@ -16,6 +16,9 @@ pub struct Settings {
     pub medium_ms: f64,
     #[serde(default)]
     pub field: FieldSettings,
+    /// Each output's planned age. Empty if nothing has a safe value, or release 0.4.0 made the plan.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ages_ms: Vec<u64>,
     /// History is dropped once it is older than this.
     #[serde(default)]
     pub keep_seconds: Option<u64>,

@@ -12,6 +12,7 @@ pub struct RunOptions {
     pub seed: u64,
     pub conditions: Conditions,
     pub field: FieldSettings,
+    pub ages_ms: Vec<u64>,
     /// Whether a new run on one machine gives every controller a standby.
     pub standby: bool,
     pub keep_seconds: Option<u64>,
@@ -41,6 +42,7 @@ impl RunOptions {
             jitter_ms,
             medium_ms,
             field: self.field.clone(),
+            ages_ms: self.ages_ms.clone(),
             keep_seconds: self.keep_seconds,
         }
     }

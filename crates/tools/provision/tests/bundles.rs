@@ -42,6 +42,7 @@ fn bundle_line(hosts: u32) -> TempDir {
         ticks: None,
         seed: 1,
         field: Default::default(),
+        ages_ms: Vec::new(),
         conditions: options.conditions,
         standby: false,
     };

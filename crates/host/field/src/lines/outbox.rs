@@ -60,6 +60,7 @@ impl<'a> Outbox<'a> {
             }
             match self.sink.write(&self.text.as_bytes()[self.sent..]) {
                 Err(Errno::AGAIN | Errno::INTR) => break,
+                Err(Errno::PIPE) => return Err(unread()),
                 written => self.sent += written?,
             }
         }
@@ -79,17 +80,18 @@ impl<'a> Outbox<'a> {
 
     /// Says of each stream that it is not live.
     pub fn close(&mut self, driver: &mut Driver, streams: &[Stream]) -> io::Result<()> {
-        self.queue.clear();
+        // The driver counts what still waits here as told.
+        let unsent = HashSet::<_>::from_iter(
+            self.queue.drain(..).filter_map(|it| it.output.map(|_| it.stream)),
+        );
         driver.put_out();
-        self.queue.extend(streams.iter().map(|&it| driver.farewell(it)));
+        self.queue.extend(streams.iter().map(|&it| driver.farewell(it, unsent.contains(&it))));
         let (mut left, mut moved) = (self.queue.len(), Instant::now());
         while !self.send(driver)? {
             if std::mem::replace(&mut left, self.queue.len()) != self.queue.len() {
                 moved = Instant::now();
             } else if moved.elapsed() >= PATIENCE {
-                return Err(io::Error::other(
-                    "stdout is not being read, so a lamp may still be lit",
-                ));
+                return Err(unread());
             }
             std::thread::sleep(Duration::from_millis(1));
         }
@@ -140,4 +142,8 @@ impl<'a> Outbox<'a> {
         };
         written.expect("a String takes any text");
     }
+}
+
+fn unread() -> io::Error {
+    io::Error::other("stdout is not being read, so a lamp may still be lit")
 }

@@ -35,7 +35,10 @@ fn a_map_on_which_they_could_be_is_refused() {
         ),
         ("1,train.head,input,0\n1,train.tail,input,2", "map.csv:3: the record `train` takes"),
         ("1,train.head,input,0\n2,train.tail,input,1", "so it could be torn"),
-        ("1,board.head,holding,0\n1,dial,holding,1\n1,board.tail,holding,2", "the record `board`"),
+        (
+            "1,board.head,holding,0\n1,dial,holding,1\n1,board.tail,holding,2\n1,train.head,input,0\n1,train.tail,input,1",
+            "the record `board`",
+        ),
     ];
     for (rows, cause) in cases {
         let rows = String::from_iter(rows.lines().map(|row| format!("\n127.0.0.1:{row}")));

@@ -1,7 +1,6 @@
 //! What is left of some bugs, each with a test of the promise that it breaks. `--ignored` runs them.
 
 use super::*;
-use crate::Field;
 use field::{Driver, Output};
 
 #[test]
@@ -48,23 +47,16 @@ fn a_write_that_the_device_has_held_back_lights_no_coil_beside_its_watchdogs() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-output-record-of-two-ticks.md"]
-fn a_record_that_copies_one_with_two_drivers_is_lit_again_after_a_pause_of_one() {
-    let model = "type Head = struct { green: bool; odd: bool };
-        node main(wanted: Head) returns (head: Head);
-        let head = Head { green = wanted.green; odd = wanted.odd xor (false -> not pre head.odd) }; tel";
-    let (site, _run) = hut(model, "wanted head", "head,false", "--field wanted --max-age-ms 1000");
-    let (one, other) = (Field::start(&site, ""), Field::start(&site, ""));
-    other.scan(r#"{"wanted.odd": false}"#);
-    one.scan(r#"{"wanted.green": true}"#);
-    let (device, address) = device(Limits::default());
-    let map = "signal,table,address\nhead.green,coil,0\nhead.odd,coil,1";
-    let _gateway = gateway(&site, address, map);
+#[ignore = "expected to fail: journal/bugs/n-answer-ms-takes-the-spare-time.md"]
+fn at_the_defaults_a_lamp_outlasts_a_gap_of_200_ms() {
+    let (site, (device, address)) = (near_and_far(), device(Limits::default()));
+    let _run = site.spawn(&format!("{RUN} --safe safe.csv --field a"));
+    let _gateway = gateway(&site, address, "signal,table,address\na,discrete,0\nfar,coil,0");
     await_words(&device, RED, &[1]);
-    drop(one);
-    await_words(&device, RED, &[0]);
-    std::thread::sleep(ms(2_000));
-    let one = Field::start(&site, "");
-    one.scan(r#"{"wanted.green": true}"#);
-    await_words(&device, RED, &[1]);
+    site.signal("post", Signal::STOP);
+    let paused = field::since_boot();
+    let fall = eventually("it falls", || {
+        take_writes(&device).into_iter().find(|it| it.at > paused && it.words == [0])
+    });
+    assert!(fall.at > paused + ms(200), "{:?}", fall.at - paused);
 }

@@ -7,6 +7,7 @@ mod heads;
 mod known_issues;
 mod lost_writes;
 mod maps;
+mod margins;
 mod pairs;
 mod random;
 mod records;
@@ -46,12 +47,24 @@ fn hut(model: &str, variables: &str, safe: &str, options: &str) -> (Sandbox, Bac
     (site, run)
 }
 
+/// Both lamps are lit while `a` is false. Their planned ages are 129 and 169 ms.
+fn near_and_far() -> Sandbox {
+    let site = Sandbox::new();
+    site.write(
+        "model.lus",
+        "node main(a: bool) returns (near, far: bool); let near = not a; far = false -> pre near; tel",
+    );
+    site.write("placement.csv", "signal,controller\na,hut\nnear,hut\nfar,post\n");
+    site.write("safe.csv", "signal,value\nnear,false\nfar,false\n");
+    site
+}
+
 pub fn await_start(site: &Sandbox) {
     crate::await_catalogue(site, "run");
 }
 
 /// Gives their ids, from one look at the run: two instances swap their names when the lead moves.
-fn pause(site: &Sandbox, names: [&str; 2]) -> [u32; 2] {
+pub fn pause(site: &Sandbox, names: [&str; 2]) -> [u32; 2] {
     let pids = eventually("both are up", || {
         let status = site.status()?;
         let pid = |name| {

@@ -137,3 +137,39 @@ fn one_whose_fields_a_change_has_let_drift_apart_is_safe_and_named() {
     let next = eventually("it writes", || take_writes(&device).pop());
     assert_eq!(next.words, [1, 0, 0]);
 }
+
+/// Two other drivers could each have one field, and a stall of one would part them for good.
+#[test]
+fn a_record_that_copies_an_input_record_is_shown_only_by_the_gateway_that_reads_all_of_that() {
+    let model = "type Head = struct { green: bool; odd: bool };
+        node main(wanted: Head) returns (head: Head);
+        let head = Head { green = wanted.green; odd = wanted.odd xor (false -> not pre head.odd) }; tel";
+    let lamps = "signal,table,address\nhead.green,coil,0\nhead.odd,coil,1";
+    let half = format!("{lamps}\nwanted.green,discrete,3");
+    let start =
+        |field| hut(model, "wanted head", "head,false", &format!("{field} --max-age-ms 1000"));
+    let (device, address) = device(Limits::default());
+    let (site, _run) = start("--field wanted.green");
+    gateway(&site, address, &half).expect(2, "do not keep step");
+
+    let (site, _run) = start("--field wanted");
+    for map in [lamps, &half] {
+        gateway(&site, address, map).expect(2, "do not keep step");
+    }
+    let whole = gateway(&site, address, &format!("{half}\nwanted.odd,discrete,4"));
+    device.set(CLEAR, &[1]);
+    await_words(&device, RED, &[1]);
+    device.misbehave(|it| (!it.is_write).then_some(Fault::Refused(4)));
+    await_words(&device, RED, &[0]);
+    std::thread::sleep(ms(2_000));
+    device.misbehave(|_| None);
+    await_words(&device, RED, &[1]);
+    drop(whole);
+
+    device.set(RED, &[0]);
+    let (site, _run) = start("");
+    let _gateway = gateway(&site, address, lamps);
+    site.await_saved(1);
+    site.ok("set --dir run wanted.green true");
+    await_words(&device, RED, &[1]);
+}

@@ -89,17 +89,6 @@ fn nor_behind_one_request_that_is_suddenly_slow_on_a_serial_line() {
 }
 
 #[test]
-fn an_age_limit_that_leaves_no_time_for_such_a_request_is_refused() {
-    let model = "node main() returns (x: bool); let x = true; tel";
-    let (site, _run) = hut(model, "x", "x,false", "--max-age-ms 300");
-    let (device, address) = device(Limits::default());
-    let map = "signal,table,address,answer_ms\nx,coil,0,";
-    gateway(&site, address, map).expect(2, ".csv:2: a value needs 310 ms in hand");
-    let _gateway = gateway(&site, address, &format!("{map}20"));
-    await_words(&device, RED, &[1]);
-}
-
-#[test]
 fn a_device_that_is_too_slow_is_named() {
     let (site, (device, address)) = (sandbox("track,true\n"), device(Limits::default()));
     let _run = site.spawn(&format!("{RUN} {DECLARED}"));

@@ -81,18 +81,50 @@ fn a_value_that_is_refused_leaves_neither_the_last_one_nor_its_neighbours_lit() 
 }
 
 #[test]
+fn addresses_that_are_refused_keep_no_neighbour_from_its_values() {
+    let model = "type Aspect = enum { Red, Green };
+        node main(a: bool) returns (x: Aspect^40); let x = (if a then Green else Red)^40; tel";
+    let (site, _run) = hut(model, "a x", "x,Red", "--field a --max-age-ms 1500");
+    let ((device, address), sensors) = (device(Limits::default()), Field::start(&site, ""));
+    let rows =
+        (0..40).map(|n| format!("\nx[{n}],coil,{},Red\nx[{n}],coil,{},Green", 2 * n, 2 * n + 1));
+    let _gateway =
+        gateway(&site, address, &format!("signal,table,address,on{}", String::from_iter(rows)));
+    sensors.scan(r#"{"a": true}"#);
+    await_words(&device, RED, &[0, 1].repeat(40));
+    device.misbehave(|it| {
+        (26..42).find_map(|at| it.word(Table::Coil.at(at))).map(|_| Fault::Refused(2))
+    });
+    for (a, head) in [(false, [1, 0]), (true, [0, 1]), (false, [1, 0])] {
+        sensors.scan(&format!(r#"{{"a": {a}}}"#));
+        await_words(&device, RED, &head.repeat(13));
+        await_words(&device, Table::Coil.at(42), &head.repeat(19));
+    }
+    for write in take_writes(&device) {
+        assert!(write.first.address % 2 == 0 && write.words.len() % 2 == 0, "{write:?}");
+    }
+    device.misbehave(|_| None);
+    eventually("they share a request again", || {
+        take_writes(&device).pop().filter(|it| it.words == [1, 0].repeat(40))
+    });
+}
+
+#[test]
 fn a_new_gateway_lights_no_more_lamps_than_it_can_put_out_in_time() {
     let model = "node main() returns (lit: bool^40); let lit = true^40; tel";
     let (site, _run) = hut(model, "lit", "lit,false", "--max-age-ms 1200");
     let rows = String::from_iter((0..40).map(|at| format!("\nlit[{at}],coil,{at},single,1")));
     eventually("it is paused while it lights them", || {
-        // A gateway that begins with safe values has timed them before it lights any.
         site.await_more("run", 20);
         let (device, address) = device(Limits::default());
         device.delay(Delays { write: RELAY, ..Delays::default() });
-        let _gateway =
+        let gateway =
             gateway(&site, address, &format!("signal,table,address,writes,answer_ms{rows}"));
-        eventually("one is lit", || device.get(RED, 40).contains(&1).then_some(()));
+        // One that began with safe values has timed them, and lights none.
+        eventually("one is lit, or none will be", || match device.get(RED, 40).contains(&1) {
+            true => Some(Some(())),
+            false => gateway.stderr().contains("too slow for its outputs").then_some(None),
+        })?;
         assert_falls_in_time(&site, &device, &mut [0; 40])
     });
 }
