@@ -47,13 +47,21 @@ The cost is that refusal after a power cut. `backup` has no `--to`, so it then n
 To show the lone ends instead is the first bug again. To trust a copy that lacks only the last moments before the cut would spare most refusals, but it is a guess:
 the disks of the case above, where two hosts went half a second early, are also those of a copy that was taken in a stall.
 
-What is left: 0.4.0 marked no stop. We first refused its disks too, and a deployment that it had recorded then no longer opened. Three stores with no room for a mark are now read as before,
-until their hosts have started under this version. A test is expected to fail.
+Release 0.4.0 marked no stop, so the lone ends on its disks are always in doubt. For a while we exempted those disks, so that a plain `export` of a deployment that it had recorded would exit 0. That was the
+short answer again. Every value that a client of that deployment saw is still read with `--to`, and the upgrade test now asks for them so.
 
-A run on one machine is not asked for marks either, when it is read from stand-ins. We tried that, and a run that had filled its own disk could not be read or backed up, which is H20 again.
-Carrying the mark through the failed starts of its recorders mended one run of two. We did not find why the other had no mark that held.
-So such a run, if it was killed and has one disk put back, is read short there. A test in `cluster/rollback.rs` is expected to fail.
+## A run on one machine that is read from stand-ins
+
+It was read short if it had been killed and one disk was put back. To ask it for marks refused a run that had filled its own disk, which is H20 again. A killed run has no mark, and one lapses with a failed start or a reader's
+half-done recovery.
+
+Each of its stores now has a *trail* in `witness/`: a second footprint, which every commit moves on, a reader's too. A store to which it leads is the last. It is not synced, so it is tied to the machine's boot.
+The peers' count of starts was the other idea, but it misses a copy that was taken during the last start. At first a stand-in moved the true trail on, so that a second reader was refused. It now has a copy.
+
+The cost is two writes of 16 bytes for each commit of such a run, which we did not time. After a power cut, its lone ends are in doubt until there is room, or its owner reads it.
+
+The test that was expected to fail took a reading of the true disks for what was saved. Journals have room to spare, so that reading can commit lone ends even on a full disk. It now compares with what outlasts the loss of any disk.
 
 ## Tests
 
-`lockstep/tests/cluster/copies.rs`.
+`lockstep/tests/cluster/copies.rs`, and the two that call `assert_whole_or_refused` in `rollback.rs` beside it.

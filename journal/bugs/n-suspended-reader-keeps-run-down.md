@@ -12,7 +12,11 @@ looks only when it asks for counts, or a read has failed, and a journal whose la
 of a zone's three locks, and read those stores before it gave up on the others. They now take all three first, in order.
 
 A reader that is suspended while it opens the disks still holds them, and may be in the midst of a write, so its lock cannot be broken. A run or a recorder that finds such a holder now wakes it
-until it has let go, and then suspends it again. One that cannot be woken, since it is another user's or a debugger has it, is named in each recorder's error.
-The run then stays down. That has no test, since it takes root to be two users.
+until it has let go, and then suspends it again. One that a debugger has stopped is named in each recorder's error.
 
-Tests: `a_run_resumes_beside_a_reader_that_is_suspended` and the three after it, in `lockstep/tests/service/readers.rs`.
+Another user's reader cannot be woken, and kept the run down. But it only copies the disks, so it now takes no lock. It compares all its copies with the files once it has made the last, and begins again if any differs.
+That reads each journal three times instead of once.
+
+The test of a reader that holds the disks used to look for it in `/proc/locks`, and missed it for a minute in two of four runs on a busy machine. It now steps the reader until that has a store open.
+
+Tests: `a_run_resumes_beside_a_reader_that_is_suspended` and the four after it, in `lockstep/tests/service/readers.rs`.

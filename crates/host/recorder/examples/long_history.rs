@@ -104,6 +104,7 @@ fn main() -> Result<()> {
         origins: Default::default(),
         inherited: Vec::new(),
         earlier_plans: Vec::new(),
+        trail: None,
         checkpoint_bytes: CHECKPOINT_BYTES,
     };
     let mut store = timed("open", || Ok(Store::open(&settings)?))?;

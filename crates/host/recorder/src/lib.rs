@@ -45,6 +45,8 @@ pub struct Config {
     pub may_be_copy: bool,
     /// Whether the operator has said that its host's earlier machines have no data left.
     pub is_sole: bool,
+    /// See [`store::Settings::trail`].
+    pub trail: Option<PathBuf>,
     /// This machine's, which may have volumes that it lacks.
     pub shelves: Vec<Shelf>,
     pub clock: node::clock::Clock,
@@ -122,6 +124,7 @@ impl Config {
     fn settings(&self) -> store::Settings {
         store::Settings {
             dir: self.data_dir.clone(),
+            trail: self.trail.clone(),
             identity: store::Identity {
                 run: self.run,
                 zone: self.image.zone,

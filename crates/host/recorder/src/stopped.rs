@@ -6,7 +6,6 @@ use crate::error::{Error, Result};
 use crate::store::{Reach, Reader, Readiness, Settings, Stamp, StandIn, Store, SureLengths};
 use quorum::{Audit, Claim, RecoverError, SEATS, StoppedZone, Store as _};
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use volumes::{Shelf, Sources, Volume};
@@ -43,9 +42,6 @@ struct Zone {
     shelves: Vec<Shelf>,
     /// Whether someone may have copied the disks, at any time.
     may_be_copies: bool,
-    has_stand_ins: bool,
-    /// Where the disks are, also if `settings` has stand-ins.
-    dirs: [PathBuf; SEATS],
 }
 
 impl Zone {
@@ -60,8 +56,6 @@ impl Zone {
             name: configs[0].name_zone(configs[0].image.zone),
             shelves: configs.iter().flat_map(|it| it.shelves.clone()).collect(),
             may_be_copies: configs.iter().any(|it| it.may_be_copy),
-            has_stand_ins: false,
-            dirs: configs.each_ref().map(|it| it.data_dir.clone()),
         }
     }
 
@@ -108,14 +102,12 @@ impl Stopped {
         let name = format!("zone {}", settings[0].identity.zone);
         let (audit, shelves, may_be_copies) = Default::default();
         Ok(to_read(vec![Zone {
-            dirs: settings.each_ref().map(|it| it.dir.clone()),
             settings,
             committed: committed.into(),
             audit,
             name,
             shelves,
             may_be_copies,
-            has_stand_ins: false,
         }])?
         .remove(0))
     }
@@ -173,20 +165,23 @@ fn linked(zones: &[[Config; SEATS]]) -> Vec<Vec<Zone>> {
 
 /// Recovers linked zones: in stand-ins if a disk is full, or if its owner could not read what this wrote.
 fn to_read(mut linked: Vec<Zone>) -> Result<Vec<Stopped>> {
-    if linked.iter().flat_map(|it| &it.dirs).all(|dir| crate::require_owner(dir).is_ok()) {
+    if linked.iter().flat_map(|it| &it.settings).all(|it| crate::require_owner(&it.dir).is_ok()) {
         match recover(&linked) {
             Err(Error::Full(_)) => {}
             opened => return opened,
         }
     }
-    let stand_in = |zone: &mut Zone| {
-        zone.has_stand_ins = true;
-        zone.settings.iter_mut().map(StandIn::new).collect::<Result<(Vec<_>, Vec<_>)>>()
+    linked.iter_mut().for_each(|zone| zone.may_be_copies = true);
+    let mut stand_ins = StandIn::for_each(linked.iter_mut().flat_map(|zone| &mut zone.settings))?;
+    let keep = |zone| {
+        let own = Vec::from_iter(stand_ins.drain(..SEATS));
+        Stopped {
+            stamps: std::array::from_fn(|seat| own[seat].stamp.clone()),
+            _stand_ins: own,
+            ..zone
+        }
     };
-    let (stand_ins, _locks): (Vec<_>, Vec<_>) =
-        linked.iter_mut().map(stand_in).collect::<Result<_>>()?;
-    let zones = recover(&linked)?.into_iter().zip(stand_ins);
-    Ok(zones.map(|(zone, _stand_ins)| Stopped { _stand_ins, ..zone }).collect())
+    Ok(recover(&linked)?.into_iter().map(keep).collect())
 }
 
 /// Sets a damaged store aside only if the other two are whole, and so can fill its place.
@@ -249,8 +244,7 @@ fn try_recover(linked: &[Zone]) -> Result<Vec<Stopped>> {
     let opened = each(linked, |it| {
         let mut stores = open(&it.settings)?;
         mend(&mut stores, it)?;
-        let sure = (it.may_be_copies || it.has_stand_ins)
-            .then(|| SureLengths::note(&mut stores, &it.committed, it.may_be_copies));
+        let sure = it.may_be_copies.then(|| SureLengths::note(&mut stores, &it.committed));
         Ok((stores, sure.transpose()?.flatten()))
     });
     let mut opened: Vec<_> = opened.into_iter().collect::<Result<_>>()?;
@@ -293,7 +287,7 @@ fn try_recover(linked: &[Zone]) -> Result<Vec<Stopped>> {
         number: zone.number(),
         readers: stores.each_ref().map(|store| store.reader().clone()),
         _stand_ins: Vec::new(),
-        stamps: zone.dirs.clone().map(Stamp::of),
+        stamps: zone.settings.each_ref().map(|it| Stamp::of(it.dir.clone())),
         sure,
     };
     Ok(each(opened.into_iter().zip(linked), close))

@@ -23,20 +23,36 @@ fn nor_do_those_of_only_two_hosts() {
 
 #[test]
 fn after_an_orderly_stop_such_ticks_are_left_out_unless_a_copy_is_from_the_stop_before() {
-    tell_an_old_copy(|_| {});
+    let site = stopped_with_lone_ends();
+    let shown = site.ok("export --dir gathered --inputs");
+    site.ok("backup --dir gathered --out copy");
+    assert_eq!(site.ok("export --dir copy --inputs"), shown);
+    if has_more_than(&site, &shown) {
+        site.expect(0, "left out as not saved", "export --dir gathered --inputs");
+        gather(&site, &site.path("earlier"));
+        site.expect(1, IN_DOUBT, "export --dir gathered --inputs");
+    }
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/h13-copies-show-unsaved-ticks.md"]
-fn so_it_is_for_disks_that_the_last_release_has_left() {
-    tell_an_old_copy(|data| {
-        let mut disks = fs::read_dir(data.join("recorders")).unwrap().flatten();
-        disks.try_for_each(|disk| fs::remove_file(disk.path().join("store/left"))).unwrap()
-    });
+fn they_are_in_doubt_on_disks_that_the_last_release_has_left() {
+    let site = stopped_with_lone_ends();
+    let shown = site.ok("export --dir gathered --inputs");
+    for north in [data(&site, "bundles", "north"), site.path("earlier")] {
+        gather(&site, &north);
+        for name in HOSTS {
+            let mut disks = fs::read_dir(data(&site, "gathered", name).join("recorders")).unwrap();
+            disks.try_for_each(|disk| fs::remove_file(disk?.path().join("store/left"))).unwrap()
+        }
+        assert!(shown.starts_with(&certain(&site, "gathered")));
+        if has_more_than(&site, &shown) {
+            site.expect(1, IN_DOUBT, "export --dir gathered --inputs");
+        }
+    }
 }
 
-/// `alter` gets each copy of a host's data.
-fn tell_an_old_copy(alter: impl Fn(&Path)) {
+/// Its data has been gathered, and `earlier` has north's from the stop before.
+fn stopped_with_lone_ends() -> Sandbox {
     let site = bundled();
     let machines = start(&site);
     site.ok("begin --bundles bundles");
@@ -48,24 +64,21 @@ fn tell_an_old_copy(alter: impl Fn(&Path)) {
     site.await_more("bundles/client", 20);
     leave_the_third_alone(&site);
     stop(machines);
-    let gather = |north: &Path| {
-        for name in HOSTS {
-            let (from, to) = (data(&site, "bundles", name), data(&site, "gathered", name));
-            let _ = fs::remove_dir_all(&to);
-            copy(if name == "north" { north } else { &from }, &to);
-            alter(&to);
-        }
-    };
-    gather(&data(&site, "bundles", "north"));
-    let shown = site.ok("export --dir gathered --inputs");
-    site.ok("backup --dir gathered --out copy");
-    assert_eq!(site.ok("export --dir copy --inputs"), shown);
-    // A controller that was starved may have latched nothing more.
-    if whole(&site, "gathered")[0].len() + 1 > shown.lines().count() {
-        site.expect(0, "left out as not saved", "export --dir gathered --inputs");
-        gather(&site.path("earlier"));
-        site.expect(1, IN_DOUBT, "export --dir gathered --inputs");
+    gather(&site, &data(&site, "bundles", "north"));
+    site
+}
+
+fn gather(site: &Sandbox, north: &Path) {
+    for name in HOSTS {
+        let (from, to) = (data(site, "bundles", name), data(site, "gathered", name));
+        let _ = fs::remove_dir_all(&to);
+        copy(if name == "north" { north } else { &from }, &to);
     }
+}
+
+/// A controller that was starved may have latched nothing more.
+fn has_more_than(site: &Sandbox, shown: &str) -> bool {
+    whole(site, "gathered")[0].len() + 1 > shown.lines().count()
 }
 
 fn bundled() -> Sandbox {

@@ -5,6 +5,7 @@ use crate::support::{Background, Sandbox, eventually};
 use deploy::api::Action;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Output;
 
 const RECORDERS: [&str; 3] = ["rec-0a", "rec-0b", "rec-0c"];
 
@@ -21,6 +22,14 @@ fn start(site: &Sandbox) -> Background {
 fn stop(site: &Sandbox, run: Background) {
     site.ok("stop --dir run");
     run.expect(0, "");
+}
+
+fn kill(run: Background) {
+    let nodes = run.children();
+    drop(run);
+    eventually("its nodes are dead", || {
+        (!nodes.iter().any(|&pid| crate::support::is_alive(pid))).then_some(())
+    });
 }
 
 /// Copies each stopped recorder's disk to `name`.
@@ -126,43 +135,59 @@ fn a_killed_run_with_two_old_disks_and_one_that_was_down_is_refused() {
     site.order("run", Action::Hold, "rec-0c");
     site.await_more("run", 100);
     let saved = site.ok("export --dir run c");
-    let nodes = run.children();
-    drop(run);
-    eventually("its nodes are dead", || {
-        (!nodes.iter().any(|&pid| crate::support::is_alive(pid))).then_some(())
-    });
+    kill(run);
     back_up(&site, "new");
     restore(&site, "old", &RECORDERS[..2]);
     assert_refused(&site, &saved);
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/h13-copies-show-unsaved-ticks.md"]
 fn a_killed_run_with_one_old_disk_is_read_whole_or_refused_on_a_full_disk() {
+    assert_whole_or_refused("old", |site| {
+        site.on_a_full_disk("run", "$0 export --dir small/run --inputs")
+    });
+}
+
+#[test]
+fn so_is_one_that_another_user_reads_and_whose_old_disk_is_from_its_last_start() {
+    assert_whole_or_refused("recent", |site| {
+        site.give_away("run/recorders").then(|| site.output("export --dir run --inputs"))
+    });
+}
+
+fn assert_whole_or_refused(backup: &str, export: impl Fn(&Sandbox) -> Option<Output>) {
     // A kill may come just after the last saved tick has been noted as such.
     for _ in 0..5 {
         let (site, run) = backed_up();
         RECORDERS.iter().for_each(|it| await_serving(&site, it));
+        RECORDERS.iter().for_each(|it| site.order("run", Action::Pause, it));
+        back_up(&site, "recent");
+        RECORDERS.iter().for_each(|it| site.order("run", Action::Resume, it));
         site.order("run", Action::Hold, "rec-0a");
         site.await_more("run", 10);
-        let nodes = run.children();
-        drop(run);
-        eventually("its nodes are dead", || {
-            (!nodes.iter().any(|&pid| crate::support::is_alive(pid))).then_some(())
-        });
-        let export = || site.on_a_full_disk("run", "$0 export --dir small/run --inputs");
-        let Some(saved) = export() else { return };
-        assert!(saved.status.success(), "{saved:?}");
-        restore(&site, "old", &["rec-0b"]);
-        let shown = export().unwrap();
-        let said = String::from_utf8_lossy(&shown.stderr);
-        if shown.status.success() {
-            let [had, has] = [&saved, &shown].map(|it| it.stdout.split(|&it| it == b'\n').count());
-            assert!(shown.stdout.starts_with(&saved.stdout), "{has} lines of {had}: {said}");
-        } else {
-            assert!(said.contains("may or may not have been saved"), "{said}");
+        kill(run);
+        let saved = inputs_on_two_disks(&site);
+        let is_whole = |it: &Output| it.status.success() && it.stdout.starts_with(saved.as_bytes());
+        for _ in 0..2 {
+            let Some(shown) = export(&site) else { return };
+            assert!(is_whole(&shown), "{shown:?}");
         }
+        restore(&site, backup, &["rec-0b"]);
+        let shown = export(&site).unwrap();
+        let said = String::from_utf8_lossy(&shown.stderr);
+        let is_refused = !shown.status.success() && said.contains("may or may not have been saved");
+        assert!(is_whole(&shown) || is_refused, "{said}");
     }
+}
+
+/// Those that outlast the loss of any one.
+fn inputs_on_two_disks(site: &Sandbox) -> String {
+    let without = |lost| {
+        copy(&site.path("run"), &site.path(lost));
+        fs::remove_dir_all(site.path(lost).join("recorders").join(lost)).unwrap();
+        site.ok(&format!("export --dir {lost} --inputs"))
+    };
+    RECORDERS.map(without).into_iter().min_by_key(String::len).unwrap()
 }
 
 #[test]

@@ -1,9 +1,8 @@
 //! Readers beside recorders that are slow, or that are yet to resume.
 
-use crate::support::{Sandbox, eventually, signal};
+use crate::support::{Background, Sandbox, eventually, signal};
 use rustix::process::Signal;
 use std::io::Read;
-use std::os::unix::fs::MetadataExt;
 use std::process::{Command, Stdio};
 
 const RUN: &str = "run m.lus --controllers 1 --dir run";
@@ -35,28 +34,58 @@ fn a_run_resumes_beside_a_reader_that_is_suspended() {
 fn and_beside_one_that_is_suspended_while_it_opens_the_disks() {
     let site = stopped_run();
     let whole = site.ok("export --dir run");
-    let lock = site.path("run/recorders/rec-0c/lock").metadata().unwrap().ino();
-    let holds = |pid: u32| {
-        let is_its =
-            |line: &str| line.contains(&format!(" {pid} ")) && line.contains(&format!(":{lock} "));
-        std::fs::read_to_string("/proc/locks").unwrap().lines().any(is_its)
-    };
-    let is_suspended =
-        |pid: u32| std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(") T ");
-    let export = eventually("a reader is caught with a disk", || {
-        let mut export = site.spawn("export --dir run --to 50");
-        while !holds(export.pid()) {
-            export.child.try_wait().unwrap().is_none().then_some(())?;
-        }
-        signal(export.pid(), Signal::STOP);
-        while !is_suspended(export.pid()) {
-            export.child.try_wait().unwrap().is_none().then_some(())?;
-        }
-        holds(export.pid()).then_some(export)
+    let export = eventually("it has all three", || {
+        Some(export_suspended_in_a_store(&site)).filter(|_| locked_disks(&site) == 3)
     });
     site.expect(0, "", &format!("{RUN} --ticks 60"));
     signal(export.pid(), Signal::CONT);
     assert!(export.expect(0, "") == whole);
+}
+
+/// The owner could not wake it, so it must hold no disk.
+#[test]
+fn and_beside_another_users_that_is_suspended_while_it_copies_them() {
+    let site = stopped_run();
+    let whole = site.ok("export --dir run");
+    if !site.give_away("run/recorders") {
+        return;
+    }
+    let export = export_suspended_in_a_store(&site);
+    assert_eq!(locked_disks(&site), 0);
+    site.expect(0, "", &format!("{RUN} --ticks 60"));
+    signal(export.pid(), Signal::CONT);
+    assert!(export.expect(0, "") == whole);
+}
+
+fn locked_disks(site: &Sandbox) -> usize {
+    let disks = std::fs::read_dir(site.path("run/recorders")).unwrap().flatten();
+    let locks = disks.map(|disk| std::fs::File::open(disk.path().join("lock")).unwrap());
+    locks.filter(|lock| lock.try_lock().map(|()| lock.unlock()).is_err()).count()
+}
+
+/// It runs in short steps, until it has a file of one open.
+fn export_suspended_in_a_store(site: &Sandbox) -> Background {
+    let store = site.path("run/recorders/rec-0b/store").canonicalize().unwrap();
+    eventually("a reader is caught with a disk", || {
+        let mut export = site.spawn("export --dir run --to 50");
+        let pid = export.pid();
+        let all =
+            |dir| std::fs::read_dir(format!("/proc/{pid}/{dir}")).into_iter().flatten().flatten();
+        let runs = |thread: std::fs::DirEntry| {
+            std::fs::read_to_string(thread.path().join("stat")).is_ok_and(|it| !it.contains(") T "))
+        };
+        loop {
+            signal(pid, Signal::STOP);
+            while all("task").any(runs) {
+                export.child.try_wait().unwrap().is_none().then_some(())?;
+            }
+            if all("fd").any(|it| it.path().read_link().is_ok_and(|it| it.starts_with(&store))) {
+                return Some(export);
+            }
+            signal(pid, Signal::CONT);
+            std::thread::sleep(std::time::Duration::from_micros(200));
+        }
+    })
 }
 
 #[test]
@@ -90,9 +119,8 @@ fn a_reader_who_does_not_own_the_disks_leaves_no_file_of_its_own_there() {
     let whole = site.ok("export --dir run");
     std::fs::remove_dir_all(site.path("run/recorders/rec-0b")).unwrap();
     let disks = site.path("run/recorders");
-    Command::new("chown").args(["-R", "65534"]).arg(&disks).output().unwrap();
-    if disks.metadata().unwrap().uid() != 65_534 {
-        return crate::support::skip("only root can give a file away");
+    if !site.give_away("run/recorders") {
+        return;
     }
     assert!(site.ok("export --dir run") == whole);
     site.ok("backup --dir run --out copy");

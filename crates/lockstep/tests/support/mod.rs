@@ -88,6 +88,16 @@ impl Sandbox {
         deploy::inventory::tie(&dir).unwrap();
     }
 
+    /// Makes a directory another user's. Returns whether that can be done here.
+    pub fn give_away(&self, dir: &str) -> bool {
+        let chown = Command::new("chown").args(["-R", "65534"]).arg(self.path(dir)).output();
+        let is_given = chown.unwrap().status.success();
+        if !is_given {
+            skip("only root can give a file away");
+        }
+        is_given
+    }
+
     /// Starts a command while a recorder's disk is in use, and frees that once the command has tried it.
     pub fn spawn_with_busy_disk(&self, disk: &str, arguments: &str) -> Background {
         let lock = fs::File::create(self.path(disk).join("lock")).unwrap();

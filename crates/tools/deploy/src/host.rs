@@ -392,6 +392,7 @@ impl HostBundle {
                 data_dir: self.disk_of(&node.name),
                 may_be_copy: !self.is_local(),
                 is_sole: self.is_sole(),
+                trail: self.is_local().then(|| self.data.join(names::WITNESS).join(&node.name)),
                 shelves: self.shelves(),
                 clock: Clock { period: recorder::STEP, ..clock(0.0, 0.0) },
                 tuning: Tuning::for_clocks(trigger.period, trigger.jitter, refresh.period),

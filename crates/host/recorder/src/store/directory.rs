@@ -158,9 +158,9 @@ impl Directory {
 }
 
 /// Tells whether a data directory's store, or its prune, has been written since.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct Stamp {
-    root: PathBuf,
+    pub(super) root: PathBuf,
     written: BTreeMap<PathBuf, Option<SystemTime>>,
     pruned: u64,
 }

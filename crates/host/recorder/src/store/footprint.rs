@@ -34,11 +34,6 @@ pub fn note_start(store: &Path) {
     leave(store, &[0; 16]);
 }
 
-/// Whether a recorder has done that.
-pub fn has_room(store: &Path) -> bool {
-    store.join(LEFT).exists()
-}
-
 fn leave(store: &Path, digests: &[u8]) {
     let mut options = File::options();
     let file = options.write(true).create(true).mode(0o600).open(store.join(LEFT));
@@ -65,7 +60,7 @@ impl Footprint {
     /// It is kept if it was of the store with this digest.
     pub fn open(path: &Path, digest: u64) -> Result<Self> {
         let mut options = File::options();
-        let file = options.read(true).write(true).create(true).open(path).at(path)?;
+        let file = options.read(true).write(true).create(true).mode(0o600).open(path).at(path)?;
         let mut found = [0; 16];
         file.read_at(&mut found, 0).at(path)?;
         let is_kept = names(&found, digest);
@@ -89,7 +84,11 @@ impl Footprint {
         self.write([to; 2])
     }
 
-    fn write(&self, digests: [u64; 2]) -> Result<()> {
+    pub fn erase(self) {
+        let _ = fs::remove_file(self.path);
+    }
+
+    pub fn write(&self, digests: [u64; 2]) -> Result<()> {
         let bytes = digests.map(|it| if self.is_kept { it.to_le_bytes() } else { [0; 8] });
         self.file.write_all_at(bytes.as_flattened(), 0).at(&self.path)
     }

@@ -5,8 +5,8 @@
 //! out the difference, so it is noted in each store beforehand.
 //!
 //! A disk that is missing may have had those ends too, and so may one of which this is an old copy. They
-//! are then *in doubt*: neither to be shown, nor to be passed over. Only a store that its host has marked
-//! at an orderly stop, and whose peers know of no later start, is known to be no old copy.
+//! are then *in doubt*: neither to be shown, nor to be passed over. A store is known to be no old copy only
+//! if its trail leads to it, or its host has marked it at an orderly stop and its peers know of no later start.
 
 use super::state::Log;
 use super::{Reader, Store, checked, footprint};
@@ -27,18 +27,10 @@ pub struct SureLengths {
 
 impl SureLengths {
     /// Before the stores are recovered. None if all is sure.
-    pub fn note(
-        stores: &mut [Store; SEATS],
-        committed: &[Claim],
-        may_be_old: bool,
-    ) -> Result<Option<Self>> {
+    pub fn note(stores: &mut [Store; SEATS], committed: &[Claim]) -> Result<Option<Self>> {
         stores.iter_mut().for_each(|store| store.state.catch_up());
         let has_all = stores.iter().all(|it| it.state.disk.whole);
-        // Release 0.4.0 marked no stop, and what it left must open.
-        let asks_marks =
-            may_be_old && stores.iter().any(|it| footprint::has_room(&it.directory.store()));
-        let mut is_in_doubt =
-            !has_all || asks_marks && !(0..SEATS).all(|seat| is_last(stores, seat));
+        let mut is_in_doubt = !has_all || !(0..SEATS).all(|seat| is_last(stores, seat));
         let of_log =
             |log: usize| survey(stores.each_ref().map(|store| &store.state.logs[log]), has_all);
         let (ends, mut sure): (Vec<_>, Vec<_>) = (0..committed.len()).map(of_log).unzip();
@@ -89,12 +81,13 @@ impl SureLengths {
 
 /// Whether this store has all that its recorder ever stored.
 fn is_last(stores: &[Store; SEATS], seat: usize) -> bool {
-    let Store { state, directory, .. } = &stores[seat];
+    let Store { state, directory, trail, .. } = &stores[seat];
     let own = state.disk.starts[seat];
     let knows_no_later = |Store { state, .. }: &Store| {
         state.disk.starts[seat] <= own || state.disk.has_written_off(seat as u8, own)
     };
-    footprint::was_left(&directory.store(), state.digest) && stores.iter().all(knows_no_later)
+    let was_left = footprint::was_left(&directory.store(), state.digest);
+    trail.is_kept() || (was_left && stores.iter().all(knows_no_later))
 }
 
 /// The end of the best copy of a log, and how much of it any two of the disks would go on with.

@@ -27,6 +27,7 @@ mod state;
 mod stopwatch;
 mod tally;
 mod times;
+mod trail;
 mod unsealed;
 mod usage;
 
@@ -58,6 +59,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
+use trail::Trail;
 use volumes::{Name, Sources};
 
 /// Journal bytes between volumes. More gives larger volumes, and takes more memory.
@@ -78,6 +80,8 @@ enum Report {
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub dir: PathBuf,
+    /// A file outside `dir`, which shows whether the store has been put back.
+    pub trail: Option<PathBuf>,
     pub identity: Identity,
     /// By log.
     pub columns: Vec<Vec<Column>>,
@@ -98,6 +102,7 @@ pub struct Store {
     checkpoint: Arc<CheckpointFile>,
     custody: Custody,
     footprint: Option<Footprint>,
+    trail: Trail,
     state: State,
     sealed: Arc<Sealed>,
     /// By log, the most entries that any chain on the shelf has.
@@ -199,6 +204,7 @@ impl Store {
             checkpoint,
             custody,
             footprint: None,
+            trail: Trail::open(settings.trail.as_deref(), state.digest),
             state,
             sealed,
             updates,
@@ -231,6 +237,7 @@ impl Store {
 
     /// Tells the next start, through the footprint, whether the store is known not to be old.
     pub fn set_current(&mut self, is_current: bool) -> Result<()> {
+        is_current.then(|| self.trail.keep(self.state.digest));
         self.footprint.iter_mut().try_for_each(|it| it.keep(is_current, self.state.digest))
     }
 
@@ -430,11 +437,13 @@ impl quorum::Store for Store {
         let (record, before) = (self.state.record(batch, crate::unix_ms()), self.state.digest);
         // A record that could not be replayed must not reach the disk.
         self.state.stage(&record).expect("a batch keeps every settled entry and leaves no gap");
+        self.trail.lead_to([before, self.state.digest]);
         let mut append = || self.reader.stopwatch.time(|| self.journal.append(&record));
         match &self.footprint {
             Some(footprint) => footprint.follow([before, self.state.digest], append)?,
             None => append()?,
         }
+        self.trail.lead_to([self.state.digest; 2]);
         self.check_files(true)?;
         self.exposed = Some(Instant::now());
         self.send(Update::Record(record));
