@@ -156,11 +156,14 @@ const IN_DOUBT: &str = "may or may not have been saved";
 /// The inputs and outputs that the hosts would go on with, on these disks.
 fn whole(site: &Sandbox, dir: &str) -> [Vec<u64>; 2] {
     let cluster = deploy::Cluster::open(&site.path(dir)).unwrap();
-    let mut archive = client::Archive::new(&cluster);
-    archive.counts_lone_ends = true;
+    let mut archive = client::Archive::thorough(&cluster);
     [Column::Input(0), Column::Output(0)].map(|column| {
         let to = archive.progress(&[column]).unwrap()[0].next;
-        archive.read(&[Span { column, from: 0, to }], false).unwrap().remove(0).values
+        archive
+            .read(&[Span { column, from: 0, to }], client::Detail::None)
+            .unwrap()
+            .remove(0)
+            .values
     })
 }
 

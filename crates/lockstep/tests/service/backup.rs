@@ -126,7 +126,7 @@ fn a_reader_that_has_begun_before_a_change_gets_the_same_after_it() {
     let mut timeline = client::timeline::Timeline::new(&cluster);
     let tracks = timeline.both().unwrap().concat();
     let mut read = || {
-        let all = timeline.read(&tracks, 3..u64::MAX, false).unwrap().concat();
+        let all = timeline.read(&tracks, 3..u64::MAX, client::Detail::None).unwrap().concat();
         Vec::from_iter(all.into_iter().map(|it| (it.column, it.first, it.values)))
     };
     let before = read();

@@ -108,7 +108,8 @@ fn a_reader_goes_on_while_another_opens_the_disks() {
     site.ok("export --dir run --to 1");
     let lock = std::fs::File::open(site.path("run/recorders/rec-0a/lock")).unwrap();
     lock.lock().unwrap();
-    let series = archive.read(&[recorder::api::Span { column, from: 0, to: Some(50) }], false);
+    let series = archive
+        .read(&[recorder::api::Span { column, from: 0, to: Some(50) }], client::Detail::None);
     assert_eq!(series.unwrap()[0].values, [1_000_000; 50]);
     assert_eq!(archive.progress(&[column]).unwrap()[0].next, Some(50));
 }

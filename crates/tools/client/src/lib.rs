@@ -19,7 +19,7 @@ pub mod timeline;
 pub mod verify;
 pub mod watch;
 
-pub use archive::Archive;
+pub use archive::{Archive, Detail};
 pub use columns::{describe_stop, find_input, find_stream};
 pub use error::Error;
 pub use furthest::{Furthest, WITNESSES};

@@ -1,7 +1,7 @@
 //! From a date and time to a tick, by the times at which recorders stored the values.
 
-use crate::Error;
 use crate::timeline::{Side, Timeline, Track};
+use crate::{Detail, Error};
 
 /// Where a window begins or ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,8 +17,9 @@ fn find(timeline: &mut Timeline, track: &Track, wanted: u64) -> Result<(Found, b
     let mut end = 0;
     for piece in track.pieces.iter().filter(|piece| !piece.ticks.is_empty()) {
         let alone = [track.only(piece)];
-        let mut time =
-            |tick| Ok::<_, Error>(timeline.read(&alone, tick..tick + 1, true)?[0][0].times_ms[0]);
+        let mut time = |tick| {
+            Ok::<_, Error>(timeline.read(&alone, tick..tick + 1, Detail::Times)?[0][0].times_ms[0])
+        };
         let (mut low, mut high) = (piece.ticks.start, piece.ticks.end - 1);
         if time(high)? >= wanted {
             while low < high {

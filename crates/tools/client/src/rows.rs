@@ -3,8 +3,8 @@
 //! Recorders answer by column. A page holds the same ticks of every column. One thread fetches the
 //! next page, while another turns this one into rows, a strip at a time.
 
-use crate::Error;
 use crate::timeline::{Timeline, Track};
+use crate::{Detail, Error};
 use recorder::api::{Progress, Series};
 use std::ops::Range;
 use std::sync::mpsc::sync_channel;
@@ -92,11 +92,12 @@ pub fn for_each<E: From<Error>>(
     let wide = TICKS_A_WIDE_PAGE.min(VALUES_A_WIDE_PAGE / columns.len().max(1) as u64);
     let step = page_ticks(columns.len()).max(wide);
     let strip_ticks = (VALUES_A_STRIP / columns.len().max(1) as u64).max(8);
+    let detail = if times { Detail::Times } else { Detail::None };
     thread::scope(|scope| {
         let ((fetched, pages), (turned, strips)) = (sync_channel(0), sync_channel(1));
         let fetcher = scope.spawn(move || {
             for ticks in pieces(ticks, step) {
-                let page = timeline.read(columns, ticks.clone(), times)?;
+                let page = timeline.read(columns, ticks.clone(), detail)?;
                 if fetched.send((ticks, page)).is_err() {
                     break;
                 }

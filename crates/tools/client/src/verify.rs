@@ -5,7 +5,7 @@
 
 use crate::replay::Replay;
 use crate::timeline::{Side, Timeline};
-use crate::{Error, describe_stop, rows};
+use crate::{Archive, Error, Libraries, describe_stop, rows};
 use deploy::Cluster;
 use protocol::entry::StopCause;
 use recorder::api::Stop;
@@ -95,11 +95,10 @@ fn held(stop: Option<Stop>, tick: u64, saved: Option<u64>) -> Option<Held> {
 /// Each model is replayed from its first tick, and must end in the state from which the next one's was
 /// carried. No other checkpoint is used, but for the base of any floor.
 pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
-    let (editions, mut timeline) = (cluster.editions()?, Timeline::new(cluster));
-    let (mut report, mut before) = (Report::default(), None::<Replay>);
+    let editions = cluster.editions()?;
     // A value that two disks have may rest on an input that has lost one of its two.
-    timeline.archive.counts_lone_ends = true;
-    timeline.archive.waits_for_slow_zones = true;
+    let mut timeline = Timeline::with(Archive::thorough(cluster), Libraries::new(cluster).into());
+    let (mut report, mut before) = (Report::default(), None::<Replay>);
     if !cluster.has_logs() {
         timeline.libraries.read_all(&cluster.past)?;
     }

@@ -83,7 +83,8 @@ pub(crate) fn compare(
     let (end, step) =
         (tracks.iter().map(Track::end).max().unwrap_or(0), client::rows::page_ticks(tracks.len()));
     for from in (cluster.edition().1..end).step_by(step as usize) {
-        let page = timeline.read(&tracks, from..from + step, false).map_err(unreadable)?;
+        let page =
+            timeline.read(&tracks, from..from + step, client::Detail::None).map_err(unreadable)?;
         for (spool, inputs) in &mut spools {
             for (input, trace::Column { name, kind }) in inputs {
                 let committed =

@@ -13,8 +13,9 @@ use trace::Column;
 /// A cell is empty where its value is undefined, needs an input that is not committed, or is not in
 /// the model of that tick. With no names, it gives the main node's variables.
 pub fn replay(cluster: &Cluster, options: &Options, out: impl Write) -> Result<(), Error> {
-    let (editions, mut timeline) = (cluster.editions()?, Timeline::new(cluster));
-    let floor = timeline.ask_floor()?;
+    // Once rows are out, it cannot begin again on the next plan.
+    let (editions, mut timeline) = (cluster.editions()?, Timeline::frozen(cluster)?);
+    let floor = timeline.floor();
     let from = options.from.unwrap_or(floor);
     let last = options.to.and_then(|to| to.checked_sub(1)).filter(|_| options.from.is_none());
     if let Some(wanted) = last.into_iter().chain([from]).find(|&it| it < floor) {
@@ -36,10 +37,6 @@ pub fn replay(cluster: &Cluster, options: &Options, out: impl Write) -> Result<(
         select_merged("variable", &all, &options.columns)?.into_iter().unzip();
     let titles = names.into_iter().zip(&heads).map(|(name, it)| Column { name, ..it.clone() });
 
-    // Once rows are out, it cannot begin again on the next plan.
-    if cluster.has_logs() {
-        timeline.archive.freeze()?;
-    }
     let mut sheet = Sheet::new(out, &Vec::from_iter(titles), from, options.format == Format::Vcd)?;
     for ((number, model), variables) in numbers.zip(models).zip(&variables) {
         let places: HashMap<_, _> = variables.iter().map(|it| &it.name).zip(0..).collect();

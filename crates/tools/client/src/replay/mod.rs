@@ -6,7 +6,7 @@ mod checkpoints;
 pub use checkpoints::{Envelope, INTERVAL, base_before};
 
 use crate::timeline::{Side, Timeline, Track};
-use crate::{Error, rows};
+use crate::{Detail, Error, rows};
 use checkpoints::Found;
 use deploy::InputMode;
 use deploy::events::Finding;
@@ -186,7 +186,8 @@ fn held(
         let (ticks, tracks) =
             (to.saturating_sub(step).max(*from)..to, unsure.iter().map(|it| it.1.clone()));
         unsure.iter().try_for_each(|it| it.1.require(ticks.start))?;
-        let mut all = timeline.read(&Vec::from_iter(tracks), ticks.clone(), true)?.into_iter();
+        let mut all =
+            timeline.read(&Vec::from_iter(tracks), ticks.clone(), Detail::Times)?.into_iter();
         unsure.retain(|&(input, _)| {
             let given = all.next().into_iter().flatten().flat_map(|series| {
                 let values = (series.first..).zip(series.values);

@@ -4,7 +4,7 @@ use super::Legend;
 use super::cursors::Cursors;
 use crate::columns::DROPPED;
 use crate::timeline::{Piece, Side, Timeline, Track};
-use crate::{Error, Libraries, rows};
+use crate::{Archive, Detail, Error, Libraries, rows};
 use deploy::Cluster;
 use recorder::api::{Column, Series, Stop};
 use std::sync::Arc;
@@ -86,9 +86,8 @@ impl Earlier {
         let Some(least) = wanted.iter().map(next).min() else { return Ok(None) };
         let ticks = least..least.saturating_add(rows::page_ticks(wanted.len()));
         let (streams, tracks): (Vec<_>, Vec<_>) = wanted.into_iter().unzip();
-        let mut timeline = Timeline::with(cluster, self.libraries.clone());
-        timeline.archive.traces = true;
-        let all = match timeline.read(&tracks, ticks.clone(), false) {
+        let mut timeline = Timeline::with(Archive::new(cluster), self.libraries.clone());
+        let all = match timeline.read(&tracks, ticks.clone(), Detail::Pedigrees) {
             Err(Error::Dropped { floor, .. }) => {
                 self.drop_below(floor);
                 return self.read(cluster, cursors);

@@ -6,7 +6,7 @@
 use super::cursors::Cursors;
 use super::endings::Endings;
 use super::{POLL, lock};
-use crate::{Archive, Error, rows};
+use crate::{Archive, Detail, Error, rows};
 use deploy::Cluster;
 use recorder::api::{Column, Progress, Series, Span};
 use std::collections::{HashMap, HashSet};
@@ -35,8 +35,7 @@ impl Rest {
         let ((asks, asked), (answers, pages)) = (channel(), channel());
         let (cluster, cursors) = (cluster.clone(), cursors.clone());
         thread::Builder::new().name("rest".into()).spawn(move || {
-            let mut archive = Archive::new(&cluster);
-            archive.traces = true;
+            let archive = Archive::new(&cluster);
             let mut reader = Reader { cluster: &cluster, cursors, endings, archive, ends: None };
             asked.into_iter().try_for_each(|()| answers.send(reader.read_page()).ok())
         })?;
@@ -119,7 +118,7 @@ impl Reader<'_> {
             })
         };
         let spans: Vec<_> = lock(&self.cursors).open().filter_map(span).collect();
-        let mut all = self.archive.read(&spans, false)?;
+        let mut all = self.archive.read(&spans, Detail::Pedigrees)?;
         for series in &mut all {
             let end = ends[&series.column];
             (series.next, series.stop) = (end.next, end.stop);

@@ -3,6 +3,7 @@
 use super::{Refusal, refusal, site::Current};
 use axum::Json;
 use axum::extract::{Path, Query};
+use client::Detail;
 use client::timeline::{Side, Timeline};
 use deploy::Cluster;
 use serde::{Deserialize, Serialize};
@@ -71,7 +72,7 @@ fn read(cluster: &Cluster, name: &str, to: Option<u64>) -> Result<Page, client::
     let mut from = to.saturating_sub(TICKS).max(first);
     let (mut changes, mut last) = (Vec::new(), None::<(u64, &trace::Kind, u64)>);
     for piece in &tracks[0].pieces {
-        for series in timeline.read(&[tracks[0].only(piece)], from..to, true)?.concat() {
+        for series in timeline.read(&[tracks[0].only(piece)], from..to, Detail::Times)?.concat() {
             for ((tick, &bits), at) in (series.first..).zip(&series.values).zip(0..) {
                 let before = last.replace((tick, &piece.kind, bits)).filter(|it| it.0 + 1 == tick);
                 if before.and_then(|(_, kind, bits)| kind.convert(bits, &piece.kind)) != Some(bits)

@@ -1,8 +1,12 @@
 //! A column's whole history: its part in each chapter of the [past](deploy::past), and then the
 //! recorders'. Columns are matched by name, so they may come and go with the model, and change their types.
 
+mod track;
+
+pub use track::{Piece, Track};
+
 use crate::columns::{look_up, merge};
-use crate::{Archive, Error, Libraries, at_once, rows};
+use crate::{Archive, Detail, Error, Libraries, at_once, rows};
 use deploy::Cluster;
 use deploy::past::{Base, Chapter, Ended, Kept, Past};
 use protocol::entry::StopCause;
@@ -11,137 +15,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use trace::Kind;
+use track::Source;
 use volumes::{Library, Name, Run, Shelf};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
     Inputs,
     Streams,
-}
-
-#[derive(Clone, Debug)]
-pub struct Track {
-    pub column: trace::Column,
-    /// In order of their ticks. A stream that has stopped, or that a model lacked, has gaps.
-    pub pieces: Vec<Piece>,
-    /// Whether the ticks before the first piece were deleted.
-    pub is_pruned: bool,
-}
-
-#[derive(Clone, Debug)]
-pub struct Piece {
-    pub ticks: Range<u64>,
-    pub stop: Option<Stop>,
-    pub edition: usize,
-    /// Of its values, as they were saved.
-    pub kind: Kind,
-    source: Source,
-}
-
-#[derive(Clone, Debug)]
-enum Source {
-    /// `first` is where it would begin without a floor.
-    Recorders {
-        column: Column,
-        first: u64,
-    },
-    Chapter {
-        chapter: usize,
-        zone: u32,
-        column: Column,
-    },
-}
-
-impl Piece {
-    /// None for the present plan's.
-    pub fn chapter(&self) -> Option<usize> {
-        let Source::Chapter { chapter, .. } = self.source else { return None };
-        Some(chapter)
-    }
-}
-
-impl Track {
-    /// The first tick that it has, or would have.
-    pub fn first(&self) -> u64 {
-        self.pieces.first().map_or(0, |piece| piece.ticks.start)
-    }
-
-    /// The tick after its last value.
-    pub fn end(&self) -> u64 {
-        self.pieces.last().map_or(0, |piece| piece.ticks.end)
-    }
-
-    /// How it has ended, if it has not been taken up again.
-    pub fn stop(&self) -> Option<Stop> {
-        self.pieces.last()?.stop
-    }
-
-    /// Whether the present plan may still add to it.
-    pub fn goes_on(&self) -> bool {
-        self.pieces.last().is_some_and(|it| it.chapter().is_none() && it.stop.is_none())
-    }
-
-    /// One of its pieces, in that one's own type.
-    pub fn only(&self, piece: &Piece) -> Self {
-        let column = trace::Column { name: self.column.name.clone(), kind: piece.kind.clone() };
-        Self { column, pieces: vec![piece.clone()], is_pruned: self.is_pruned }
-    }
-
-    /// Empties the pieces that its type does not hold, for one who shows those in another column.
-    pub(crate) fn leave_other_types(&mut self) {
-        for piece in self.pieces.iter_mut().filter(|it| !it.kind.fits(&self.column.kind)) {
-            piece.ticks.end = piece.ticks.start;
-        }
-    }
-
-    /// The ticks that the present plan's logs have of it, or had before the floor passed them.
-    pub fn logged(&self) -> Range<u64> {
-        match self.pieces.last().map(|piece| &piece.source) {
-            Some(&Source::Recorders { first, .. }) => first..self.end(),
-            _ => self.end()..self.end(),
-        }
-    }
-
-    /// Where the next plan takes it up, if that plan's model holds from tick `from`.
-    pub fn origin(&self, from: u64) -> u64 {
-        self.end().max(from)
-    }
-
-    /// Its last piece that begins by the floor stays, to say how it has ended.
-    pub(crate) fn drop_below(&mut self, floor: u64) {
-        self.is_pruned |= !self.pieces.is_empty() && self.first() < floor;
-        let gone = self.pieces.iter().skip(1).take_while(|next| next.ticks.start <= floor);
-        let gone = gone.zip(&self.pieces).take_while(|it| it.1.ticks.start < floor).count();
-        // An empty piece has lost no tick, so the one before it says where the last was.
-        let gone = self.pieces.iter().take(gone + 1).rposition(|it| !it.ticks.is_empty());
-        self.pieces.drain(..gone.unwrap_or(0));
-        for Piece { ticks, .. } in &mut self.pieces {
-            ticks.start = floor.clamp(ticks.start, ticks.end);
-        }
-    }
-
-    /// Fails if it has had `tick`, and has it no longer.
-    pub fn require(&self, tick: u64) -> Result<(), Error> {
-        if self.is_pruned && tick < self.first() {
-            return Err(Error::Pruned {
-                name: self.column.name.clone(),
-                wanted: tick,
-                first: self.first(),
-            });
-        }
-        Ok(())
-    }
-
-    fn add(&mut self, piece: Piece, edition_from: u64) {
-        if piece.ticks.start > self.origin(edition_from) {
-            (self.is_pruned, self.pieces) = (true, Vec::new());
-        }
-        // The next plan of the same model begins with the stream's end, and tells of it.
-        if let Some(last) = self.pieces.last_mut().filter(|it| it.edition == piece.edition) {
-            last.stop = None;
-        }
-        self.pieces.push(piece);
-    }
 }
 
 pub struct Timeline<'a> {
@@ -156,11 +36,20 @@ pub struct Timeline<'a> {
 
 impl<'a> Timeline<'a> {
     pub fn new(cluster: &'a Cluster) -> Self {
-        Self::with(cluster, Libraries::new(cluster).into())
+        Self::with(Archive::new(cluster), Libraries::new(cluster).into())
     }
 
-    pub fn with(cluster: &'a Cluster, libraries: Arc<Libraries>) -> Self {
-        Self { cluster, archive: Archive::new(cluster), libraries, pinned: None, ended: None }
+    pub fn with(archive: Archive<'a>, libraries: Arc<Libraries>) -> Self {
+        Self { cluster: archive.cluster, archive, libraries, pinned: None, ended: None }
+    }
+
+    /// One whose tracks always have the floor and the ends of this moment, also after a change.
+    pub fn frozen(cluster: &'a Cluster) -> Result<Self, Error> {
+        let mut this = Self::new(cluster);
+        if cluster.has_logs() {
+            this.archive = Archive::frozen(cluster)?;
+        }
+        Ok(Self { pinned: Some(this.known_base()), ..this })
     }
 
     /// What stands for the ticks that have been dropped. From this call on, tracks begin at its floor,
@@ -386,7 +275,7 @@ impl<'a> Timeline<'a> {
         &mut self,
         tracks: &[Track],
         ticks: Range<u64>,
-        times: bool,
+        detail: Detail,
     ) -> Result<Vec<Vec<Series>>, Error> {
         let (mut spans, mut wanted) = (Vec::new(), BTreeMap::<_, (Vec<_>, Vec<_>)>::new());
         for (number, track) in tracks.iter().enumerate() {
@@ -412,11 +301,9 @@ impl<'a> Timeline<'a> {
             }
         }
         let (chapters, libraries) = (&self.cluster.past.chapters, &self.libraries);
-        let traces = self.archive.traces;
         let runs = at_once(&wanted, |(&(chapter, zone), (_, spans))| {
             let Chapter { plan, heads, .. } = &chapters[chapter];
-            let plan = traces.then_some(*plan);
-            read_chain(libraries.of(zone), heads[zone as usize], spans, times, plan)
+            read_chain(libraries.of(zone), heads[zone as usize], spans, detail, *plan)
         });
         let runs = match runs.into_iter().collect::<Result<Vec<_>, _>>() {
             Ok(runs) => runs,
@@ -439,17 +326,17 @@ impl<'a> Timeline<'a> {
             takers.into_iter().zip(series).for_each(|(taker, series)| give(taker, series));
         }
         let (takers, spans): (Vec<_>, Vec<_>) = spans.into_iter().unzip();
-        for (taker, series) in takers.into_iter().zip(self.read_logged(&spans, times)?) {
+        for (taker, series) in takers.into_iter().zip(self.read_logged(&spans, detail)?) {
             give(taker, series);
         }
         Ok(all)
     }
 
     /// From the recorders, or from the chapter that a change has since made of their logs.
-    fn read_logged(&mut self, spans: &[Span], times: bool) -> Result<Vec<Series>, Error> {
+    fn read_logged(&mut self, spans: &[Span], detail: Detail) -> Result<Vec<Series>, Error> {
         let cluster = self.cluster;
         if self.ended.is_none() {
-            let failure = match self.archive.read(spans, times) {
+            let failure = match self.archive.read(spans, detail) {
                 Err(failure) if cluster.has_changed() => failure,
                 outcome => return outcome,
             };
@@ -466,8 +353,8 @@ impl<'a> Timeline<'a> {
         }
         let mut all = Vec::from_iter(spans.iter().map(|it| Series::empty(it.column, it.from)));
         for (zone, (places, spans)) in zones {
-            let plan = self.archive.traces.then_some(cluster.manifest.run);
-            let read = read_chain(libraries.of(zone), heads[zone as usize], &spans, times, plan)?;
+            let plan = cluster.manifest.run;
+            let read = read_chain(libraries.of(zone), heads[zone as usize], &spans, detail, plan)?;
             places.into_iter().zip(read).for_each(|(place, series)| all[place] = series);
         }
         Ok(all)
@@ -480,20 +367,18 @@ impl<'a> Timeline<'a> {
     }
 }
 
-/// With the chain's `plan`, streams have their pedigrees.
 fn read_chain(
     library: &Library,
     head: Name,
     spans: &[(Column, Range<u64>)],
-    times: bool,
-    plan: Option<u64>,
+    detail: Detail,
+    plan: u64,
 ) -> Result<Vec<Series>, volumes::Error> {
     let series = |((column, ticks), run): (&(Column, Range<u64>), Run)| {
         let Run { values, times_ms, substitutes } = run;
-        let trace =
-            |plan| Ok(Pedigree { plan, sum: library.sum_before(head, *column, ticks.start)? });
-        let pedigree =
-            plan.filter(|_| !column.is_input() && !ticks.is_empty()).map(trace).transpose()?;
+        let is_traced = detail == Detail::Pedigrees && !column.is_input() && !ticks.is_empty();
+        let sum = is_traced.then(|| library.sum_before(head, *column, ticks.start));
+        let pedigree = sum.transpose()?.map(|sum| Pedigree { plan, sum });
         Ok(Series {
             values,
             times_ms,
@@ -502,7 +387,7 @@ fn read_chain(
             ..Series::empty(*column, ticks.start)
         })
     };
-    spans.iter().zip(library.read(head, spans, times)?).map(series).collect()
+    spans.iter().zip(library.read(head, spans, detail == Detail::Times)?).map(series).collect()
 }
 
 impl Side {

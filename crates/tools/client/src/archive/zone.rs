@@ -1,0 +1,150 @@
+//! One zone, which is asked until it answers: over HTTP while it runs, and on its disks once it has stopped.
+
+use super::Detail;
+use super::recorders::{PATIENCE, Recorders, useful, vouched};
+use crate::Error;
+use crate::columns::look_up;
+use crate::disks::{Configs, Disks};
+use crate::furthest::Furthest;
+use deploy::Cluster;
+use recorder::Stopped;
+use recorder::api::{self, Column, History, Progress, Read, Series, Span};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+use volumes::Name;
+
+/// How long another client may keep a stopped zone's disks.
+const DISK_PATIENCE: Duration = Duration::from_secs(120);
+const RETRY: Duration = Duration::from_millis(25);
+/// Time limits double at each time-out, up to this many times their length.
+const MOST_SLOWNESS: u32 = 16;
+
+pub struct Zone<'a> {
+    cluster: &'a Cluster,
+    number: u32,
+    pub recorders: Recorders,
+    configs: Arc<Configs>,
+    pub disks: Option<Disks>,
+    pub base: Option<Name>,
+    pub pruned: Option<u64>,
+    is_thorough: bool,
+}
+
+impl<'a> Zone<'a> {
+    pub fn new(
+        cluster: &'a Cluster,
+        number: u32,
+        configs: Arc<Configs>,
+        is_thorough: bool,
+    ) -> Result<Self, Error> {
+        Ok(Self {
+            cluster,
+            number,
+            recorders: Recorders::new(cluster, number)?,
+            configs,
+            disks: None,
+            base: None,
+            pruned: None,
+            is_thorough,
+        })
+    }
+
+    pub fn progress(&mut self, columns: &[Column]) -> Result<Vec<Progress>, Error> {
+        self.disks.as_mut().map(Disks::refresh);
+        let is_whole = self.is_thorough;
+        let (progress, base, pruned) = self.ask(
+            |recorders| recorders.progress(columns),
+            |disks| {
+                let status = if is_whole { disks.whole_status() } else { disks.status() }?;
+                let mut known = Furthest::default();
+                known.add(status.columns);
+                Ok(vouched(&known, columns, 1).map(|it| (it, status.base, status.pruned)))
+            },
+        )?;
+        (self.base, self.pruned) = (self.base.max(base), self.pruned.max(Some(pruned)));
+        Ok(progress)
+    }
+
+    pub fn read(&mut self, spans: &[Span], detail: Detail) -> Result<Vec<Series>, Error> {
+        let (times, pedigrees) = (detail == Detail::Times, detail == Detail::Pedigrees);
+        let mut whole: Vec<_> =
+            spans.iter().map(|span| Series::empty(span.column, span.from)).collect();
+        loop {
+            let rest =
+                whole.iter_mut().zip(spans).filter(|(series, span)| Some(series.end()) < span.to);
+            let (unfinished, spans): (Vec<_>, Vec<_>) = rest
+                .map(|(series, span)| {
+                    let from = series.end();
+                    (series, Span { from, ..*span })
+                })
+                .take(api::MAX_SPANS)
+                .unzip();
+            if spans.is_empty() {
+                return Ok(whole);
+            }
+            let request = Read { spans, times, pedigrees };
+            let batch = self.ask(
+                |recorders| recorders.read(&request),
+                |disks| Ok(useful(&request, disks.read(&request)?)),
+            )?;
+            for (series, more) in unfinished.into_iter().zip(batch.series) {
+                if more.first != series.end() {
+                    let name = look_up(&self.cluster.manifest, series.column).0.name.clone();
+                    return Err(Error::Pruned { name, wanted: series.end(), first: more.first });
+                } else if series.values.is_empty() {
+                    *series = more;
+                } else {
+                    series.values.extend(more.values);
+                    series.times_ms.extend(more.times_ms);
+                    series.substitutes.extend(more.substitutes);
+                }
+            }
+        }
+    }
+
+    /// Asks the running recorders until one answers, or the disks if the run has ended.
+    pub fn ask<T>(
+        &mut self,
+        mut running: impl FnMut(&mut Recorders) -> Result<T, String>,
+        stopped: impl Fn(&Stopped) -> Result<Result<T, String>, recorder::Error>,
+    ) -> Result<T, Error> {
+        let (zone, started) = (self.number, Instant::now());
+        loop {
+            if self.cluster.is_stopped() {
+                let disks = match &mut self.disks {
+                    Some(disks) => disks,
+                    None => self.disks.insert(Disks::new(self.configs.of(self.cluster, zone)?)),
+                };
+                match disks.with(&stopped) {
+                    Ok(answer) => {
+                        return answer.map_err(|cause| Error::Unavailable { zone, cause });
+                    }
+                    Err(recorder::Error::InUse(_)) if started.elapsed() < DISK_PATIENCE => {}
+                    Err(cause) => return Err(Error::Disks { zone, cause }),
+                }
+            } else {
+                self.disks = None;
+                self.configs.forget();
+                let (asked, slowness) = (Instant::now(), self.recorders.slowness);
+                match running(&mut self.recorders) {
+                    Ok(answer) => return Ok(answer),
+                    Err(_) if self.cluster.has_changed() => {
+                        return Err(deploy::Error::Changed(self.cluster.dir.clone()).into());
+                    }
+                    // Those that refuse do so at once.
+                    Err(_)
+                        if asked.elapsed() >= PATIENCE * slowness
+                            && self.is_thorough
+                            && slowness < MOST_SLOWNESS =>
+                    {
+                        self.recorders.slowness *= 2
+                    }
+                    Err(_) if started.elapsed() < PATIENCE || self.cluster.is_stopped() => {}
+                    Err(cause) => return Err(Error::Unavailable { zone, cause }),
+                }
+            }
+            thread::sleep(RETRY);
+        }
+    }
+}
