@@ -2,7 +2,8 @@
 
 use crate::change::{OLD, site_with_new_model};
 use crate::column;
-use crate::support::{Sandbox, eventually};
+use crate::support::{Background, Sandbox, eventually, signal};
+use rustix::process::Signal;
 use std::fs;
 
 fn run_to(site: &Sandbox, ticks: u64) {
@@ -153,4 +154,42 @@ fn but_not_from_another_history() {
         run("run", 1, 40);
         site.expect(2, "does not go on from", "backup --dir run --out copy");
     }
+}
+
+/// A backup of `run` that has been suspended while it waited for the lock of `copy`.
+fn waiting_backup(site: &Sandbox) -> Background {
+    let copy = site.path("copy").canonicalize().unwrap();
+    let _lock = deploy::DirLock::take(&copy).unwrap();
+    eventually("a backup is caught as it waits", || {
+        let mut backup = site.spawn("backup --dir run --out copy");
+        let process = std::path::PathBuf::from(format!("/proc/{}", backup.pid()));
+        while backup.child.try_wait().unwrap().is_none() {
+            let mut files = fs::read_dir(process.join("fd")).ok()?.flatten();
+            if files.any(|it| it.path().read_link().is_ok_and(|it| it == copy)) {
+                signal(backup.pid(), Signal::STOP);
+                return Some(backup);
+            }
+        }
+        None
+    })
+}
+
+#[test]
+fn a_backup_that_has_waited_for_another_goes_by_what_that_one_has_left() {
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(x: int) returns (y: int); let y = x; tel");
+    let run_to = |dir: &str, ticks: u64| {
+        site.ok(&format!("run m.lus --controllers 1 --random-inputs --ticks {ticks} --dir {dir}"));
+    };
+    run_to("run", 10);
+    site.ok("backup --dir run --out copy");
+    site.ok("backup --dir copy --out restored");
+    run_to("run", 20);
+    run_to("restored", 30);
+
+    let mut second = waiting_backup(&site);
+    site.ok("backup --dir restored --out copy");
+    signal(second.pid(), Signal::CONT);
+    assert_ne!(second.exit_code(), Some(0));
+    assert_eq!(site.ok("export --dir copy"), site.ok("export --dir restored"));
 }

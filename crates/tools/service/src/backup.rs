@@ -17,12 +17,14 @@ const PAGE_TICKS: u64 = 256;
 
 /// Writes all of `out` or nothing. Returns how many ticks it has of every column that has not stopped.
 pub fn backup(cluster: &Cluster, out: &Path, tell: Tell) -> Result<u64, Error> {
-    let earlier = Cluster::read(out).ok().filter(|it| it.form != Form::Planned);
+    let read = || Cluster::read(out).ok().filter(|it| it.form != Form::Planned);
+    let lock = read().map(|_| DirLock::take(out)).transpose()?;
+    // The last holder of the lock may have left another.
+    let earlier = lock.as_ref().and_then(|_| read());
     if earlier.as_ref().is_some_and(|it| it.form == Form::Released) {
         let cause = "is an earlier release's, and cannot be added to; choose another directory";
         return Err(deploy::Error::Refused(format!("{} {cause}", out.display())).into());
     }
-    let _lock = earlier.is_some().then(|| DirLock::take(out)).transpose()?;
     if earlier.is_none() {
         bundles::scratch(out)?;
     }
