@@ -17,7 +17,6 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - A change of a state over 8 MiB is untried: such a model ran too slowly on a loaded machine to be changed.
 - Adding to a backup of 0.4.0 was once refused for pruned outputs, with no prune since that backup. The run had an ended stream. 45 sequences of runs, prunes,
   changes and restores with such a stream did not show it.
-- A `set` over a slow link may never get in while another client sets the same input many times a second, since each later ticket voids its own. It then says `was not set`.
 - Once, `export` of a stopped deployment's copies found one usable disk of three. The zone had been healthy five seconds before, so its own disks were whole. The copies were made in 0.17 s and not kept.
   Six more runs of that seed did not show it.
 - By reading, a leader that is killed again and again may never be deposed. On real hosts it was deposed in each of four trials of 5 s, with a kill every 5, 30, 60 or 150 ms. They saved 183 to 248 ticks.

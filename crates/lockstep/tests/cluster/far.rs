@@ -1,24 +1,29 @@
-//! A client that learns of a change over slow links.
+//! Clients behind slow links.
 
 use crate::hosts::Deployment;
-use crate::support::eventually;
+use crate::support::{PATIENCE, Sandbox, eventually};
+use client::Setter;
 use deploy::Cluster;
 use deploy::moves::{Whom, follow};
+use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::thread;
 use std::time::Duration;
-use std::{io, thread};
 
-/// Passes on connections to a host's supervisor, each after this long. Gives its own address.
-fn slow_way(host: &net::Host, (subnet, number): (&str, u32), delay: Duration) -> String {
-    let (own, target) =
-        (format!("{subnet}.{}", 100 + number), (host.address.clone(), host.base_port));
-    let listener = TcpListener::bind((&*own, host.base_port)).unwrap();
+const DELAY: Duration = Duration::from_millis(300);
+
+/// Passes on connections to `target`, each after the first delay, and each request in them after the second.
+fn slow_way(listener: TcpListener, target: String, [to_connect, to_send]: [Duration; 2]) {
     let pass = move |near: TcpStream| {
-        thread::sleep(delay);
-        let far = TcpStream::connect(&target)?;
+        thread::sleep(to_connect);
+        let (far, mut bytes) = (TcpStream::connect(&target)?, [0; 4096]);
         thread::scope(|scope| {
             scope.spawn(|| io::copy(&mut &far, &mut &near));
-            io::copy(&mut &near, &mut &far).and(far.shutdown(std::net::Shutdown::Both))
+            while let Ok(count @ 1..) = (&near).read(&mut bytes) {
+                thread::sleep(to_send);
+                (&far).write_all(&bytes[..count])?;
+            }
+            far.shutdown(std::net::Shutdown::Both)
         })
     };
     thread::spawn(move || {
@@ -26,7 +31,6 @@ fn slow_way(host: &net::Host, (subnet, number): (&str, u32), delay: Duration) ->
             listener.incoming().flatten().for_each(|near| drop(scope.spawn(|| pass(near))))
         })
     });
-    own
 }
 
 #[test]
@@ -36,11 +40,36 @@ fn a_client_that_no_host_answers_in_a_quarter_of_a_second_still_gets_the_next_pl
     site.await_more("client", 5);
     let mut cluster = Cluster::read(&site.path("client")).unwrap();
     for (&number, host) in &mut cluster.network.directory.hosts {
-        host.address = slow_way(host, (site.subnet(), number), Duration::from_millis(300));
+        let target = host.authority(0);
+        host.address = format!("{}.{}", site.subnet(), 100 + number);
+        slow_way(TcpListener::bind(host.authority(0)).unwrap(), target, [DELAY, Duration::ZERO]);
     }
     follow(&mut cluster, Whom::Most).unwrap();
     site.ok(
         "change --bundles bundles model.lus --placement placement.csv --hosts hosts.toml --yes",
     );
     eventually("its bundle has the new plan", || cluster.has_changed().then_some(()));
+}
+
+#[test]
+fn a_far_set_gets_in_while_a_near_client_keeps_setting_the_same_input() {
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(x: int) returns (y: int); let y = x; tel");
+    let _run = site.start("m.lus --controllers 1");
+    let near = Cluster::open(&site.path("run")).unwrap();
+    let (mut far, port) = (near.clone(), near.manifest.feeders[0].endpoint.port);
+    let host = far.network.directory.hosts.get_mut(&0).unwrap();
+    let (listener, target) = (TcpListener::bind("127.0.0.1:0").unwrap(), host.authority(port));
+    host.base_port = listener.local_addr().unwrap().port() - port;
+    slow_way(listener, target, [Duration::ZERO, DELAY]);
+
+    let near = Setter::new(&near).unwrap();
+    let far = thread::spawn(move || Setter::new(&far)?.set("x", "7", PATIENCE));
+    while !far.is_finished() {
+        near.set("x", "1", PATIENCE).unwrap();
+    }
+    let tick = far.join().unwrap().unwrap();
+    site.await_saved(tick + 1);
+    let saved = site.ok("export --dir run");
+    assert!(saved.contains(&format!(",1\n{tick},7\n")), "{saved}");
 }

@@ -108,17 +108,20 @@ impl<'a> Setter<'a> {
 
         let started = Instant::now();
         let left = || limit.saturating_sub(started.elapsed());
+        let mut hold = Duration::ZERO;
         loop {
             if cluster.has_changed() {
                 return Ok(None);
             } else if cluster.is_stopped() {
                 return Err(not_set("the run is stopped".into()));
             }
+            // A ticket gives a request its place among those for its input.
+            let path = format!("{LEAD_PATH}?hold_ms={}", hold.as_millis());
+            let ticket =
+                async |it: &Service| client.post_json(it.endpoint, &path, &input, left()).await;
             let leader = match spare {
-                None => Some((home, self.runtime.block_on(ticket(client, home, input, left())))),
-                Some(spare) => {
-                    self.runtime.block_on(Self::leader(client, [home, spare], input, left()))
-                }
+                None => Some((home, self.runtime.block_on(ticket(home)))),
+                Some(spare) => self.runtime.block_on(Self::leader([home, spare], ticket, left())),
             };
             // Only now that it has its ticket: any value that is set after this look gets a later one.
             if (self.is_given_up)() {
@@ -145,7 +148,10 @@ impl<'a> Setter<'a> {
                         };
                         tokio::select! { biased; reply = reply => reply, never = overdue => never }
                     };
-                    match self.runtime.block_on(reply) {
+                    let (sent, reply) = (Instant::now(), self.runtime.block_on(reply));
+                    // If it has been overtaken, its next ticket has precedence for as long as it may need.
+                    hold = 2 * sent.elapsed();
+                    match reply {
                         Ok(SetReply { tick }) => {
                             let done = format!("{what} at tick {tick}");
                             self.runtime.block_on(self.record(cluster, host, done));
@@ -190,13 +196,12 @@ impl<'a> Setter<'a> {
     /// The feeder that says first that its instance leads, with its ticket. Both are asked, since a request sent to
     /// a dead machine could not be taken back.
     async fn leader<'f>(
-        client: &net::Client,
         feeders: [&'f Service; 2],
-        input: u32,
+        ticket: impl AsyncFn(&Service) -> Result<u64, net::Error>,
         left: Duration,
     ) -> Option<(&'f Service, Result<u64, net::Error>)> {
         let ask = async |feeder| loop {
-            let reply = ticket(client, feeder, input, left).await;
+            let reply = ticket(feeder).await;
             if let Ok(_) | Err(net::Error::Refused { status: 401 | 403, .. }) = reply {
                 break (feeder, reply);
             }
@@ -208,14 +213,4 @@ impl<'a> Setter<'a> {
             () = tokio::time::sleep(left.min(SEARCH)) => None,
         }
     }
-}
-
-/// Gives a request its place among those for its input.
-async fn ticket(
-    client: &net::Client,
-    feeder: &Service,
-    input: u32,
-    left: Duration,
-) -> Result<u64, net::Error> {
-    client.post_json(feeder.endpoint, LEAD_PATH, &input, left).await
 }

@@ -8,7 +8,8 @@
 //! | 421 | its instance of the controller does not lead, or the ticket is void; nothing was offered |
 //! | 429 | the queue is full; nothing was queued |
 //!
-//! `POST /lead` with an input's number gives 421 or 400 as a `set` would, and otherwise a ticket.
+//! `POST /lead` with an input's number gives 421 or 400 as a `set` would, and otherwise a ticket. Its query
+//! is a [`Precedence`].
 
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU64;
@@ -36,4 +37,12 @@ pub struct SetRequest {
 pub struct SetReply {
     /// The tick at which the value was latched.
     pub tick: u64,
+}
+
+/// For a client that has been overtaken, and might be again and again by one that is nearer.
+#[derive(Deserialize)]
+pub struct Precedence {
+    /// No later ticket is given until this one is used, or for so long.
+    #[serde(default)]
+    pub hold_ms: u64,
 }

@@ -1,8 +1,8 @@
 //! Takes `set` requests, and answers each once its value is latched and committed.
 
-use super::api::{LEAD_PATH, SET_PATH, SetReply, SetRequest};
+use super::api::{LEAD_PATH, Precedence, SET_PATH, SetReply, SetRequest};
 use crate::clock::since_boot;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::{Json, Router, routing::post};
 use cells::NodeSide;
@@ -11,8 +11,13 @@ use protocol::{Feeder, Refused, SetOutcome, Supply, Term};
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use trace::Column;
+
+/// The longest that a ticket holds up later ones, and how often those look whether it still does.
+const LONGEST_HOLD: Duration = Duration::from_secs(3);
+const POLL: Duration = Duration::from_millis(2);
 
 type Refusal = (StatusCode, String);
 
@@ -34,6 +39,18 @@ struct Queues {
 struct Tickets {
     open: Range<u64>,
     term: Option<Term>,
+    /// Until when the last one has precedence, unless it is used.
+    held: Instant,
+}
+
+impl Tickets {
+    fn take(&mut self, hold: Duration) -> Option<u64> {
+        let now = Instant::now();
+        (self.open.is_empty() || now >= self.held).then(|| {
+            (self.open.end, self.held) = (self.open.end + 1, now + hold.min(LONGEST_HOLD));
+            self.open.end - 1
+        })
+    }
 }
 
 struct Waiting {
@@ -79,14 +96,14 @@ impl Queues {
     }
 
     /// The tickets that hold now. They begin at random, so that no other boot's or term's are among them.
-    fn tickets(&mut self, input: u32) -> &mut Range<u64> {
+    fn tickets(&mut self, input: u32) -> &mut Tickets {
         let (first, term) = (rand::random::<u64>() >> 1, self.feeder.term(input));
-        let fresh = || Tickets { open: first..first, term };
+        let fresh = || Tickets { open: first..first, term, held: Instant::now() };
         let tickets = self.tickets.entry(input).or_insert_with(fresh);
         if tickets.term != term {
             *tickets = fresh();
         }
-        &mut tickets.open
+        tickets
     }
 
     fn submit(
@@ -103,11 +120,11 @@ impl Queues {
         if self.waiting.get(&id).is_some_and(|waiting| waiting.request != request) {
             return Err(bad(format!("another request with the id {id} is waiting")));
         }
-        if ticket.is_some_and(|ticket| !self.tickets(input).contains(&ticket)) {
+        if ticket.is_some_and(|ticket| !self.tickets(input).open.contains(&ticket)) {
             return Err((StatusCode::MISDIRECTED_REQUEST, "a later request has come first".into()));
         }
         self.feeder.submit(input, id, bits).map_err(refusal)?;
-        ticket.inspect(|ticket| self.tickets(input).start = ticket + 1);
+        ticket.inspect(|ticket| self.tickets(input).open.start = ticket + 1);
         let new = || Waiting { request, outcome: watch::Sender::new(None) };
         let outcome = self.waiting.entry(id).or_insert_with(new).outcome.subscribe();
         // The sensor changes now, not at the feeder's next trigger.
@@ -131,13 +148,20 @@ async fn set(
 
 async fn lead(
     State(service): State<SetService>,
+    Query(Precedence { hold_ms }): Query<Precedence>,
     Json(input): Json<u32>,
 ) -> Result<Json<u64>, Refusal> {
-    let mut queues = service.queues();
-    queues.feeder.vouch_for_lead(input).map_err(refusal)?;
-    let tickets = queues.tickets(input);
-    tickets.end += 1;
-    Ok(Json(tickets.end - 1))
+    let take = || {
+        let mut queues = service.queues();
+        queues.feeder.vouch_for_lead(input)?;
+        Ok(queues.tickets(input).take(Duration::from_millis(hold_ms)))
+    };
+    loop {
+        match take().map_err(refusal)? {
+            Some(ticket) => return Ok(Json(ticket)),
+            None => tokio::time::sleep(POLL).await,
+        }
+    }
 }
 
 fn refusal(refused: Refused) -> Refusal {
