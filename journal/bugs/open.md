@@ -24,5 +24,4 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - `switch` once handed over to a standby that was cut off from its neighbours, and streams stood for 3 s until the lead came back.
 - The pause at a `change` seemed to grow with `past.bin`, from 0.7 s to 2 or 3 s at 40 MB, on a loaded machine. `--keep` across tick 250,000 is untried.
 - `status` was two ticks behind what a `watch` had shown, three times.
-- By reading: a restore over old files can leave a foreign disk that blocks its peers' repair; a recorder may miss a short freeze of its clock after both peers were paused for longer; and `/v1/values` gives 404 for
-  the unread tail of a stream that has been dropped.
+- By reading: a restore over old files can leave a foreign disk that blocks its peers' repair; a recorder may miss a short freeze of its clock after both peers were paused for longer.

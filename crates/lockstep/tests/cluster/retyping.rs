@@ -1,7 +1,7 @@
 //! Every client, across changes that add, drop, rename and retype streams at random.
 
 use crate::console::Console;
-use crate::support::{Sandbox, eventually, signal};
+use crate::support::{Sandbox, signal};
 use rand::prelude::*;
 use rustix::process::Signal;
 use serde_json::Value;
@@ -142,6 +142,19 @@ fn assert_watched(
     streams.into_keys().collect()
 }
 
+/// Gives the new edition, once it has saved five ticks.
+fn change(site: &Sandbox, streams: Streams) -> (u64, Streams) {
+    site.write("model.lus", &text(&streams));
+    let tick = site.ok("change --dir run model.lus --controllers 1 --yes").trim().parse().unwrap();
+    site.await_saved(tick + 5);
+    (tick, streams)
+}
+
+/// The lines of JSON among server-sent events.
+fn messages(sent: &str) -> String {
+    sent.lines().filter_map(|it| Some(format!("{{{}\n", it.strip_prefix("data: {")?))).collect()
+}
+
 /// Makes the changes, checks each client, and then has `cut` remove old ticks and checks again.
 fn check(seed: u64, cut: impl Fn(&Sandbox, u64) -> u64) {
     let (site, mut rng) = (Sandbox::new(), StdRng::seed_from_u64(seed));
@@ -159,22 +172,15 @@ fn check(seed: u64, cut: impl Fn(&Sandbox, u64) -> u64) {
         }
         signal(lagging.pid(), if round == 3 { Signal::CONT } else { Signal::STOP });
         let streams = vary(&editions[round].1, &mut rng);
-        site.write("model.lus", &text(&streams));
-        let tick =
-            site.ok("change --dir run model.lus --controllers 1 --yes").trim().parse().unwrap();
-        editions.push((tick, streams));
-        site.await_saved(tick + 5);
+        editions.push(change(&site, streams));
     }
     signal(lagging.pid(), Signal::CONT);
     let end = editions[6].0 + 5;
     let all = expected(&editions, 0..end);
     let console = Console::of(&site, &run);
-    let (_, sent) = console.get(&format!("/v1/values?from=0&to={end}"));
-    let sent = String::from_iter(
-        sent.lines().filter_map(|it| Some(format!("{{{}\n", it.strip_prefix("data: {")?))),
-    );
+    let sent = messages(&console.get(&format!("/v1/values?from=0&to={end}")).1);
     let present = editions[6].1.len() + 1;
-    assert_eq!(assert_watched(&sent, &all, (0, end), false).len(), present);
+    assert_eq!(assert_watched(&sent, &all, (0, end), false).len(), all.len());
     for name in editions[6].1.keys().map(char::to_string) {
         let page: Value =
             serde_json::from_str(&console.get(&format!("/v1/past/{name}?to={end}")).1).unwrap();
@@ -214,8 +220,17 @@ fn check(seed: u64, cut: impl Fn(&Sandbox, u64) -> u64) {
 
     let first = cut(&site, seen + 1);
     assert_shown_from(first, end.max(first + 5));
-    for command in ["export", "watch", "watch --cursor earlier"] {
-        site.expect(2, "is gone", &format!("{command} --dir run --from {}", first - 1));
+    let below = |command| format!("{command} --dir run --from {}", first - 1);
+    site.expect(2, "is gone", &below("export"));
+    // An earlier plan's volume goes only as a whole, and until then a watch that asks for its ticks gets them.
+    let is_still_there = (1..editions[6].0).contains(&site.floor("run").unwrap());
+    for command in ["watch --json", "watch --json --cursor earlier"].map(below) {
+        if is_still_there {
+            let watched = assert_watched(&site.ok(&command), &all, (first - 1, end), false);
+            assert!(expected(&editions, first - 1..end).keys().all(|it| watched.contains(it)));
+        } else {
+            site.expect(2, "is gone", &command);
+        }
     }
 }
 
@@ -230,11 +245,7 @@ fn a_cursor_gets_the_ticks_between_a_change_of_type_and_its_undoing() {
     let live = site.spawn(watch);
     let first = live.line().unwrap() + "\n";
     for streams in [streams(&['R', 'Y', 'G']), streams(&['R', 'G'])] {
-        site.write("model.lus", &text(&streams));
-        let tick =
-            site.ok("change --dir run model.lus --controllers 1 --yes").trim().parse().unwrap();
-        editions.push((tick, streams));
-        site.await_saved(tick + 5);
+        editions.push(change(&site, streams));
     }
     site.ok("stop --dir run");
     run.expect(0, "");
@@ -254,15 +265,49 @@ fn each_client_gives_every_saved_tick_and_says_which_are_pruned() {
 fn each_client_gives_every_saved_tick_and_says_which_are_dropped() {
     check(2, |site, beyond| {
         let run = site.start("model.lus --controllers 1 --keep 1s");
-        let floor = || {
-            let cluster = deploy::Cluster::open(&site.path("run")).ok()?;
-            client::timeline::Timeline::new(&cluster).ask_floor().ok()
-        };
-        // A watch that names a tick of an earlier plan still gets it, while that plan's last volume is there.
         let beyond = beyond.max(deploy::Cluster::open(&site.path("run")).unwrap().edition().1);
-        eventually("the floor moves", || floor().filter(|&it| it > beyond));
+        site.await_floor("run", beyond);
         site.ok("stop --dir run");
         run.expect(0, "");
-        floor().unwrap()
+        site.floor("run").unwrap()
     });
+}
+
+#[test]
+fn so_it_does_with_a_floor_inside_an_earlier_plan() {
+    check(2, |site, tick| {
+        let run = site.start("model.lus --controllers 1");
+        site.await_more("run", 10);
+        site.set_floor(tick);
+        site.ok("stop --dir run");
+        run.expect(0, "");
+        tick
+    });
+}
+
+#[test]
+fn a_client_that_comes_back_gets_the_unread_tail_of_a_stream_that_has_been_dropped() {
+    let site = Sandbox::new();
+    let streams = Streams::from([('a', Type::UpTo(9))]);
+    site.write("model.lus", &text(&streams));
+    let run = site.start("model.lus --controllers 1");
+    let console = Console::of(&site, &run);
+    let (_, sent) = console.get("/v1/values?streams=a&from=0&to=3");
+    let id = sent.lines().filter_map(|it| it.strip_prefix("id: ")).next_back().unwrap();
+    let editions = [(0, streams), change(&site, Streams::new())];
+    let end = editions[1].0 + 5;
+    let all = expected(&editions, 0..end);
+    for (query, headers, count) in
+        [("a", &*format!("last-event-id: {id}\r\n"), 1), ("a,n&from=3", "", 2)]
+    {
+        let request = format!("GET /v1/values?to={end}&streams={query}");
+        let (status, lines) = console.send(&request, headers, "");
+        assert_eq!(status, 200);
+        let sent = messages(&Vec::from_iter(lines).join("\n"));
+        assert_eq!(assert_watched(&sent, &all, (3, end), false).len(), count);
+        assert!(sent.contains("has no such stream now"), "{sent}");
+    }
+    let watched = site.ok("watch --dir run --json a --from 3");
+    assert_eq!(assert_watched(&watched, &all, (3, end), false), ["a"]);
+    assert_eq!(console.get("/v1/values?streams=a").0, 404);
 }

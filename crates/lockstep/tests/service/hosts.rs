@@ -2,7 +2,7 @@
 
 use crate::await_more;
 use crate::change::*;
-use crate::keep::{assert_begins_at, await_floor, oldest};
+use crate::keep::{assert_begins_at, oldest};
 use crate::support::{Background, Sandbox, eventually, signal};
 use rustix::process::Signal;
 use std::fs;
@@ -436,13 +436,13 @@ fn the_readers_bundle_reads_everything_through_a_change_and_the_hosts_refuse_all
 fn recorders_that_were_down_or_wiped_while_the_floor_moved_each_serve_all_above_it() {
     let mut it = Deployment::new(3, true);
     let tick = it.ok(&format!("{CHANGE} --keep 1s")).trim().parse().unwrap();
-    let mut floor = await_floor(&it, "client", tick);
+    let mut floor = it.await_floor("client", tick);
     let [first, second, third] = it.seats();
     for (host, take_down) in
         [(second, Deployment::kill as fn(&mut _, _)), (third, Deployment::wipe)]
     {
         take_down(&mut it, host);
-        floor = await_floor(&it, "client", floor + 200);
+        floor = it.await_floor("client", floor + 200);
         it.install(host);
         it.await_health();
     }
@@ -455,7 +455,7 @@ fn recorders_that_were_down_or_wiped_while_the_floor_moved_each_serve_all_above_
         it.output(&format!("{CHANGE} --keep all")).status.success().then_some(())
     });
     it.await_more(25);
-    assert_begins_at(&it, "client", await_floor(&it, "client", floor));
+    assert_begins_at(&it, "client", it.await_floor("client", floor));
 }
 
 #[test]

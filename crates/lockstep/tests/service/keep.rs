@@ -4,18 +4,8 @@ use crate::change::{NEW, OLD, site_with_new_model};
 use crate::hosts::{CHANGE, Deployment};
 use crate::support::{Background, Sandbox, eventually, signal};
 use crate::{await_more, column};
-use client::timeline::Timeline;
-use recorder::api::Seal;
 use rustix::process::Signal;
 use std::fs;
-
-pub fn floor(site: &Sandbox, dir: &str) -> Option<u64> {
-    Timeline::new(&deploy::Cluster::open(&site.path(dir)).ok()?).ask_floor().ok()
-}
-
-pub fn await_floor(site: &Sandbox, dir: &str, beyond: u64) -> u64 {
-    eventually("the floor moves", || floor(site, dir).filter(|&it| it > beyond))
-}
 
 /// The least tick that any volume on a recorder's shelf reaches.
 pub fn oldest(site: &Sandbox, disk: &str) -> Option<u64> {
@@ -35,24 +25,11 @@ pub fn pause_checker(host: &Background) -> u32 {
 fn stop(site: &Sandbox, mut run: Background) -> u64 {
     site.ok("stop --dir run");
     run.exit_code();
-    floor(site, "run").unwrap()
+    site.floor("run").unwrap()
 }
 
 fn tick_of(site: &Sandbox, change: &str) -> u64 {
     site.ok(change).trim().parse().unwrap()
-}
-
-/// As the checker would.
-fn set_floor(site: &Sandbox, base: &volumes::Volume) {
-    await_more(site, "run", "sum", 10);
-    let network = deploy::stored::read_json(&site.path("run/network.json")).unwrap();
-    let cluster = deploy::Cluster::of_host(&site.path("run"), network).unwrap();
-    let mut archive = client::Archive::new(&cluster);
-    eventually("the floor is set", || {
-        let eras = archive.standings().ok()?.iter().map(|it| it.era).collect();
-        archive.seal(0.., &Seal::Floor { base: base.bytes().into(), eras }).ok()?;
-        floor(site, "run").filter(|&it| it == base.name().reach)
-    });
 }
 
 /// Inputs, outputs and a replay begin at the floor, and agree.
@@ -77,7 +54,7 @@ pub fn assert_begins_at(site: &Sandbox, dir: &str, floor: u64) {
 fn old_ticks_go_and_the_rest_outlives_a_wiped_disk_and_a_restore() {
     let site = site_with_new_model();
     let run = site.spawn(&format!("run {OLD} --random-inputs --keep 1s --dir run"));
-    let passed = await_floor(&site, "run", 50);
+    let passed = site.await_floor("run", 50);
     eventually("the volumes are deleted", || {
         let mut disks = ["a", "b", "c"].map(|it| format!("run/recorders/rec-0{it}")).into_iter();
         disks.all(|disk| oldest(&site, &disk) >= Some(passed)).then_some(())
@@ -88,7 +65,7 @@ fn old_ticks_go_and_the_rest_outlives_a_wiped_disk_and_a_restore() {
     eventually("it serves", || {
         site.node("run", "rec-0a").filter(|it| it["disk"].is_object() && it["starting"].is_null())
     });
-    await_floor(&site, "run", passed + 100);
+    site.await_floor("run", passed + 100);
     let floor = stop(&site, run);
     fs::remove_dir_all(site.path("run/recorders/rec-0b")).unwrap();
     assert_begins_at(&site, "run", floor);
@@ -113,7 +90,7 @@ fn the_floor_passes_a_change_and_a_client_that_it_has_overtaken_is_told() {
     change("--keep 1h");
     change("");
     let settings = || deploy::Cluster::open(&site.path("run")).unwrap().settings;
-    assert_eq!((settings().keep_seconds, floor(&site, "run")), (Some(3600), Some(0)));
+    assert_eq!((settings().keep_seconds, site.floor("run")), (Some(3600), Some(0)));
     let last: u64 = change("--keep 1s").trim().parse().unwrap();
     eventually("the earlier plans' volumes are deleted", || {
         oldest(&site, "run/recorders/rec-0c").filter(|&it| it > last + 150)
@@ -146,10 +123,9 @@ fn a_backup_keeps_what_the_run_drops_and_a_cursor_above_the_floor_goes_on() {
     let kept = site.ok("export --dir copy sum");
 
     // The test moves the floor itself, so that it makes just one step.
-    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
-    let base = client::replay::base_before(&mut Timeline::new(&cluster), tick).unwrap().unwrap();
     let run = site.spawn(&format!("run {NEW} --random-inputs --dir run"));
-    set_floor(&site, &base);
+    await_more(&site, "run", "sum", 10);
+    site.set_floor(tick);
     assert_begins_at(&site, "run", tick);
     stop(&site, run);
     let next = site.ok("watch --dir run sum --cursor seen");
@@ -182,11 +158,9 @@ fn plans_below_the_floor_leave_only_their_names_and_a_backup_keeps_them() {
     let before = changes();
 
     // The test moves the floor itself at first, so that the backup can follow.
-    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
-    let base =
-        client::replay::base_before(&mut Timeline::new(&cluster), ticks[3]).unwrap().unwrap();
     let run = site.spawn(&format!("run {NEW} --random-inputs --dir run"));
-    set_floor(&site, &base);
+    await_more(&site, "run", "sum", 10);
+    site.set_floor(ticks[3]);
     change(4, "");
     site.ok("backup --dir run --out copy");
     let whole = site.ok("export --dir copy --to 60");
@@ -195,7 +169,7 @@ fn plans_below_the_floor_leave_only_their_names_and_a_backup_keeps_them() {
     assert_begins_at(&site, "run", ticks[3]);
 
     let last = change(5, "--keep 1s");
-    await_floor(&site, "run", last + 100);
+    site.await_floor("run", last + 100);
     let plans = || fs::read_dir(site.path("run/recorders/rec-0a/volumes/plans")).unwrap().count();
     eventually("only the present plan's files are left", || (plans() <= 4).then_some(()));
     change(6, "--keep all");
@@ -218,7 +192,7 @@ fn so_they_do_with_no_further_change() {
     let _run = site.spawn(&format!("run {OLD} --random-inputs --dir run"));
     await_more(&site, "run", "sum", 5);
     let tick = tick_of(&site, &format!("change --dir run {NEW} --keep 1s --yes"));
-    await_floor(&site, "run", await_floor(&site, "run", tick));
+    site.await_floor("run", site.await_floor("run", tick));
     assert!(site.path("run/past.bin").metadata().unwrap().len() < 16_000);
 }
 
@@ -229,7 +203,7 @@ fn a_host_that_is_late_by_plans_which_have_been_dropped_follows_the_last() {
     it.kill(late);
     for _ in 0..3 {
         let tick = tick_of(&it, &format!("{CHANGE} --keep 1s"));
-        await_floor(&it, "client", tick + 200);
+        it.await_floor("client", tick + 200);
     }
     it.start(late);
     it.await_health();
@@ -253,14 +227,14 @@ fn old_ticks_go_from_the_disk_of_a_recorder_that_its_host_no_longer_has() {
 fn a_change_whose_replay_the_floor_overtakes_begins_at_a_later_checkpoint() {
     let site = site_with_new_model();
     let _run = site.spawn(&format!("run {OLD} --random-inputs --keep 1s --dir run"));
-    await_floor(&site, "run", 0);
+    site.await_floor("run", 0);
     let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
     let (text, overtaken) = (cluster.model().unwrap(), std::sync::Once::new());
     let dawdle = |what: &str, tick, _| {
         if what == "replaying" {
             // Recorders go on serving for one step of the floor.
             overtaken
-                .call_once(|| _ = await_floor(&site, "run", await_floor(&site, "run", tick) + 100));
+                .call_once(|| _ = site.await_floor("run", site.await_floor("run", tick) + 100));
         }
     };
     // One that begins just at a checkpoint replays nothing.

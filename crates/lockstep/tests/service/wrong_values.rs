@@ -1,6 +1,5 @@
 //! A controller that has computed wrongly: its values are evidence, and the run can be mended.
 
-use crate::keep::{await_floor, floor};
 use crate::support::{Background, Sandbox, eventually};
 use crate::{await_more, column};
 
@@ -67,7 +66,7 @@ fn outlasts_changes_until_it_is_pruned(keep: &str) {
     site.ok(&format!("change --dir run {MODEL} --keep 1s --yes"));
     await_more(&site, "run", "y", 250);
     await_alarm(&site, tick);
-    assert!(floor(&site, "run").unwrap() <= tick);
+    assert!(site.floor("run").unwrap() <= tick);
     let evidence = site.ok(&format!("export --dir run --from {tick} --to {}", tick + 1));
     assert_eq!(column(&evidence, "y"), ["1000010"]);
 
@@ -77,7 +76,7 @@ fn outlasts_changes_until_it_is_pruned(keep: &str) {
         site.ok("export --dir run y").lines().last().unwrap().split_once(',').unwrap().0.to_owned();
     site.ok(&format!("prune --dir run --before {end}"));
     let _run = site.spawn(&format!("run {MODEL} --dir run --keep 1s"));
-    await_floor(&site, "run", end.parse().unwrap());
+    site.await_floor("run", end.parse().unwrap());
 }
 
 #[test]

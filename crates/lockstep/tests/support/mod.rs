@@ -1,6 +1,7 @@
 //! Drives the binary as a user would. Waits have a generous limit, which is no claim about speed.
 #![allow(dead_code, reason = "each test file uses a part of this")]
 
+mod floor;
 mod full_disk;
 mod process;
 

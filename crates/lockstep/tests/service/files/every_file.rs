@@ -2,7 +2,6 @@
 //! that was saved is still given, or the command is refused with the file's name.
 
 use super::{MODEL, PLAN, copy, site};
-use crate::keep::await_floor;
 use crate::support::Sandbox;
 use std::collections::BTreeSet;
 use std::fs;
@@ -134,10 +133,10 @@ fn no_one_file_of_a_run_or_its_backup_loses_or_changes_a_saved_value() {
         let run = site.spawn(&format!("run {PLAN} --random-inputs --dir {dir}"));
         site.await_more(dir, 5);
         site.ok(&format!("change --dir {dir} {dir}.lus --controllers 1 --keep 1s --yes"));
-        await_floor(&site, dir, floor);
+        site.await_floor(dir, floor);
         site.ok(&format!("stop --dir {dir}"));
         run.expect(0, "");
-        floor = crate::keep::floor(&site, dir).unwrap();
+        floor = site.floor(dir).unwrap();
         site.ok(&format!("prune --dir {dir} --before {}", floor + 10));
         site.ok(&format!("backup --dir {dir} --out backup-{dir}"));
     }

@@ -1,6 +1,6 @@
 //! The streams of a watch, by number: the model's, and then those that only earlier models had.
 
-use super::Bookmark;
+use super::{Bookmark, Options, Start};
 use crate::Error;
 use crate::columns::select;
 use deploy::{Cluster, Manifest};
@@ -9,16 +9,11 @@ use trace::{Column, Kind};
 
 #[derive(Clone, Copy)]
 pub struct Legend<'a> {
-    pub(super) manifest: &'a Manifest,
-    pub(super) former: &'a [Column],
+    pub manifest: &'a Manifest,
+    pub former: &'a [Column],
 }
 
 impl<'a> Legend<'a> {
-    /// For a watch with no bookmark of a stream that the model lacks.
-    pub fn of(manifest: &'a Manifest) -> Self {
-        Self { manifest, former: &[] }
-    }
-
     pub fn column(self, stream: u32) -> &'a Column {
         let (streams, number) = (&self.manifest.streams, stream as usize);
         streams.get(number).map_or_else(|| &self.former[number - streams.len()], |it| &it.column)
@@ -31,6 +26,11 @@ fn ever(cluster: &Cluster) -> impl Iterator<Item = &Column> {
     cluster.manifest.streams.iter().map(|it| &it.column).chain(past)
 }
 
+/// Whether any of a run's models has had a stream of exactly this name.
+pub fn has_had(cluster: &Cluster, name: &str) -> bool {
+    ever(cluster).any(|it| it.name == name)
+}
+
 /// Every type that each stream has had.
 pub fn kinds(cluster: &Cluster) -> HashMap<&str, Vec<Kind>> {
     let mut all = HashMap::<_, Vec<_>>::new();
@@ -41,16 +41,19 @@ pub fn kinds(cluster: &Cluster) -> HashMap<&str, Vec<Kind>> {
     all
 }
 
-/// The numbers of the streams that `patterns` name, among the model's and those with a bookmark, and the
-/// former streams to which any of those numbers refer.
+/// The numbers of the streams that are named, and the former streams to which any of those refer. A former
+/// stream counts if it has a bookmark, or had not ended before the tick that is asked for.
 pub fn choose(
     cluster: &Cluster,
-    patterns: &[String],
+    Options { streams: patterns, from, .. }: &Options,
     bookmarks: &BTreeMap<String, Bookmark>,
 ) -> Result<(Vec<u32>, Vec<Column>), Error> {
     let present = cluster.manifest.streams.iter().map(|it| it.column.name.as_str());
     let mut known = HashSet::<_>::from_iter(present.clone());
-    let is_former = |it: &&Column| bookmarks.contains_key(&it.name);
+    let kept = cluster.past.chapters.iter().flat_map(|it| &it.streams);
+    let unread = kept.filter(|it| matches!(*from, Start::Tick(tick) if tick <= it.ticks.end));
+    let unread = HashSet::<_>::from_iter(unread.map(|it| &it.column.name));
+    let is_former = |it: &&Column| bookmarks.contains_key(&it.name) || unread.contains(&it.name);
     let former = ever(cluster).filter(is_former).filter(|it| known.insert(&it.name));
     let former = Vec::from_iter(former.cloned());
     let names = Vec::from_iter(present.chain(former.iter().map(|it| it.name.as_str())));

@@ -20,7 +20,7 @@ mod successor;
 
 pub use ages::Ages;
 pub use bookmark::Bookmark;
-pub use legend::Legend;
+pub use legend::{Legend, has_had};
 pub use lines::{print, print_all};
 
 use crate::Error;
@@ -171,7 +171,7 @@ impl<'a> Watch<'a> {
         options: &Options,
         bookmarks: &BTreeMap<String, Bookmark>,
     ) -> Result<Self, Error> {
-        let (streams, former) = legend::choose(cluster, &options.streams, bookmarks)?;
+        let (streams, former) = legend::choose(cluster, options, bookmarks)?;
         let legend = Legend { manifest: &cluster.manifest, former: &former };
         let mut starts = match options.from {
             Start::Oldest => vec![None; streams.len()],

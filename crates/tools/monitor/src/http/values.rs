@@ -45,8 +45,7 @@ pub async fn follow(
     let streams: Vec<String> =
         streams.iter().flat_map(|it| it.split(',')).map(Into::into).collect();
     // One number can say where to resume only if there is one stream.
-    let manifest = &site.cluster.manifest;
-    let numbered = matches!(&streams[..], [name] if client::find_stream(manifest, name).is_ok());
+    let numbered = matches!(&streams[..], [name] if watch::has_had(&site.cluster, name));
     let last_seen = headers.get("last-event-id").filter(|_| numbered);
     let (resumed, bookmark) =
         place_after(&site.cluster, last_seen.map_or("", |id| id.to_str().unwrap_or("?")))?;
@@ -64,7 +63,7 @@ pub async fn follow(
         move |cluster| match Watch::resuming(cluster, &options, &bookmarks) {
             Err(error) => drop(accept.send(Err(error))),
             Ok(watch) => {
-                let _ = accept.send(Ok(()));
+                let _ = accept.send(Ok(watch.legend().former.to_vec()));
                 let last = changes.then(HashMap::new);
                 Relay {
                     sender,
@@ -75,9 +74,9 @@ pub async fn follow(
             }
         },
     )?;
-    accepted.await.expect("the thread answers").map_err(refusal)?;
+    let former = accepted.await.expect("the thread answers").map_err(refusal)?;
     let messages = stream::poll_fn(move |context| messages.poll_recv(context));
-    let write = move |it: Message| Ok::<_, Infallible>(it.write(&site.cluster));
+    let write = move |it: Message| Ok::<_, Infallible>(it.write(&site.cluster, &former));
     let response = Sse::new(messages.map(write)).keep_alive(KeepAlive::default()).into_response();
     let unsent = guarded.sites.unsent.subscribe();
     let hold = move |bytes| Bytes::from_owner(Unsent { bytes, _hold: unsent.clone() });
@@ -103,13 +102,13 @@ enum Message {
 }
 
 impl Message {
-    fn write(self, cluster: &Cluster) -> sse::Event {
+    fn write(self, cluster: &Cluster, former: &[trace::Column]) -> sse::Event {
         let (event, id) = match self {
             Self::Line { event, id } => (event, id),
             Self::Last { name, text } => return sse::Event::default().event(name).data(text),
         };
         let mut line = Vec::new();
-        watch::print(&mut line, Legend::of(&cluster.manifest), &event, true)
+        watch::print(&mut line, Legend { manifest: &cluster.manifest, former }, &event, true)
             .expect("a vector takes any bytes");
         let message = sse::Event::default().data(String::from_utf8_lossy(&line).trim_end());
         let (run, plan) = (crate::map::run_id(&cluster.manifest), cluster.past.chapters.len());
