@@ -18,4 +18,4 @@ I did not make recorders pass their marks on by another path. That would shorten
 It costs `export` one more question to each zone, and `status` another while a recorder is away. With all three up, `status` may be a tick lower than
 before. While one recorder alone knows of the last ticks, `export` fails where it used to answer.
 
-`tests/cluster/counts.rs` shows it.
+`tests/cluster/counts.rs` shows it. These counts could still be [behind a `watch`](n-counts-behind-a-watch.md), whose fix has replaced the first two rules.

@@ -219,6 +219,7 @@ mod tests {
                 column: Column::Output(0),
                 first: 0,
                 next: Some(count),
+                stored: None,
                 last_ms: None,
                 stop: None,
             };

@@ -179,6 +179,8 @@ pub struct Progress {
     pub first: u64,
     /// How many ticks are committed (for an output: saved). None while the recorder cannot vouch.
     pub next: Option<u64>,
+    /// How many it has on disk, of which a peer may know more to be committed. None while it copies the log.
+    pub stored: Option<u64>,
     /// When this recorder stored tick `next - 1`, in Unix milliseconds.
     pub last_ms: Option<u64>,
     pub stop: Option<Stop>,

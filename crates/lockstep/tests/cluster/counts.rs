@@ -1,39 +1,48 @@
-//! A count of saved ticks never falls.
+//! A count of saved ticks is never below what any client has been shown.
 
-use crate::fixture::await_standstill;
 use crate::support::{Sandbox, eventually};
 use deploy::api::Action;
 
-/// Ticks that only one recorder knows to be saved are not counted, and not taken for lost, while that one is down
-/// and once these orders have brought a second back.
+/// Ticks that only one recorder knows to be saved are not left out, and not taken for lost, also while that one is
+/// down and once these orders have brought a second back.
 fn assert_lone_ticks_last(orders: &[(Action, &str)]) {
     let site = Sandbox::new();
     site.write("model.lus", "node main(x: int) returns (y: int); let y = 0 -> pre y + 1; tel");
     let _run = site.start("model.lus --controllers 1 --random-inputs");
-    let exported = || {
-        let output = site.output("export --dir run");
-        output
-            .status
-            .success()
-            .then(|| output.stdout.iter().filter(|&&it| it == b'\n').count() as u64 - 1)
+    let counts = || {
+        let stdout = |command: &str| {
+            let output = site.output(&format!("{command} --dir run"));
+            output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+        };
+        let rows = |command| Some(stdout(command)?.lines().count() as u64 - 1);
+        let backed_up = || {
+            stdout("backup --out copy")?;
+            Some(site.ok("export --dir copy").lines().count() as u64 - 1)
+        };
+        [site.saved("run"), rows("export"), rows("replay"), backed_up()]
     };
     // The first recorder alone hears both receipts of the commits that it makes with the second.
     site.order("run", Action::Cut { outgoing: true, incoming: true }, "rec-0c");
     site.order("run", Action::Cut { outgoing: true, incoming: false }, "rec-0a");
-    await_standstill(&site);
-    let watch = site.spawn("watch --dir run --cursor cursor --latest");
-    eventually("the watch has noted its place", || {
-        let cursor = std::fs::read_to_string(site.path("cursor")).ok()?;
-        cursor.contains('-').then_some(())
-    });
-    drop(watch);
-    let before = site.saved("run").max(exported());
+    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
+    let furthest =
+        || client::Archive::new(&cluster).count_by_all(volumes::Column::Output(0)).unwrap();
+    let shared = eventually("all three answer", furthest);
+    let shown = eventually("there are lone ticks", || furthest().filter(|&it| it > shared + 10));
+    let watched = site.ok(&format!("watch --dir run --cursor cursor --to {shown}"));
+    assert!(watched.ends_with(&format!("y {0} {0}\n", shown - 1)), "{watched}");
+    let before = Some(shown);
+    let assert_no_fewer = || {
+        let counts = counts();
+        assert!(counts.iter().flatten().all(|&it| it >= shown), "{counts:?} after {shown}");
+        counts
+    };
+    eventually("all give a count", || assert_no_fewer().into_iter().min().flatten());
 
     site.order("run", Action::Hold, "rec-0a");
     let watch = site.spawn("watch --dir run --cursor cursor");
-    for after in [site.saved("run"), exported()] {
-        assert!(after.is_none() || after >= before, "{after:?} after {before:?}");
-    }
+    assert_no_fewer();
+    site.ok("export --dir run --to 1");
     assert!(
         std::iter::from_fn(|| watch.line()).any(|it| it.contains("stalled")),
         "{}",
@@ -60,4 +69,15 @@ fn lone_ticks_last_when_the_recorder_that_knew_of_them_comes_back() {
 #[test]
 fn lone_ticks_last_when_only_a_recorder_that_is_behind_comes_back() {
     assert_lone_ticks_last(&[(Action::Heal, "rec-0c")]);
+}
+
+#[test]
+fn two_recorders_give_counts_while_streams_move_and_once_their_controller_has_died() {
+    let site = crate::fixture::sandbox();
+    let _run = site.start("model.lus --placement placement.csv --random-inputs");
+    for node in ["rec-0a", "c0"] {
+        site.order("run", Action::Hold, node);
+        let saved = eventually("status counts", || site.saved("run"));
+        assert!(site.ok("export --dir run").lines().count() as u64 > saved);
+    }
 }

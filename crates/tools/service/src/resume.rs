@@ -52,13 +52,13 @@ impl Resumption {
     fn with(cluster: &Cluster, purpose: Purpose, tell: Tell) -> Result<Self, Error> {
         let scratch = Arc::new(tempfile::tempdir().at(&std::env::temp_dir())?);
         let (mut timeline, began) = (Timeline::new(cluster), Instant::now());
-        let saved = Ends::ask(&mut timeline)?;
+        let mut saved = Ends::ask(&mut timeline)?;
         let (restated, is_backup) = match purpose {
             Purpose::GoingOn(restated) => (restated, false),
             Purpose::Backup => (None, true),
         };
         if is_backup {
-            timeline.require_certain(saved.all(), u64::MAX)?;
+            timeline.confirm(saved.inputs.iter_mut().chain(&mut saved.streams), u64::MAX)?;
         }
         // A stopped zone's later inputs were not saved, or else are needed only to go on.
         let takes_later_inputs = !(is_backup && cluster.is_stopped());

@@ -72,6 +72,7 @@ impl SureLengths {
                 column,
                 first: progress.first.min(next),
                 next: Some(next),
+                stored: Some(next),
                 last_ms,
                 stop,
             };

@@ -186,6 +186,16 @@ impl Mirror {
         all
     }
 
+    /// A log's tally with its unsettled entries too. None if it may lack some for which it has given a receipt.
+    pub fn stored(&self, log: usize) -> Option<Tally> {
+        let (log, view) = (&self.state.logs[log], &self.views[log]);
+        let mut tally = (!view.has_gap && !log.meta.partial).then(|| view.tally.clone())?;
+        let end = if view.stuck { view.counted } else { log.meta.length.max(view.counted) };
+        // Nobody serves what follows an unsound entry.
+        let _ = log.entries(view.counted..end).try_for_each(|it| tally.add(it, |_, _| {}));
+        Some(tally)
+    }
+
     /// How many of a log's entries are known to be settled.
     fn settled(&self, log: usize) -> u64 {
         let Log { meta, first, .. } = self.state.logs[log];

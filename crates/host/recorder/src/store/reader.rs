@@ -312,10 +312,12 @@ impl api::History for Reader {
         for (log, (view, reach)) in mirror.views.iter().zip(&mirror.readiness.logs).enumerate() {
             let &Reach { vouches, .. } = reach;
             let vouches = vouches && !view.has_gap;
+            let stored = mirror.stored(log);
             columns.extend(view.tally.extents.iter().enumerate().map(|(slot, it)| Progress {
                 column: it.column,
                 first: self.first(&mirror, (log, slot), self.floor.served()),
                 next: vouches.then_some(it.next),
+                stored: stored.as_ref().map(|it| it.extents[slot].next),
                 last_ms: it.last_ms.filter(|_| vouches),
                 stop: it.stop,
             }));

@@ -10,7 +10,6 @@ mod zone;
 use crate::Error;
 use crate::columns::look_up;
 use crate::disks::{Configs, Disks};
-use crate::furthest::Furthest;
 use deploy::Cluster;
 use deploy::past::Base;
 use quorum::Epoch;
@@ -65,13 +64,15 @@ impl<'a> Archive<'a> {
     }
 
     /// One that always gives the progress and the standings of this moment, which a change cannot take away.
-    pub(crate) fn frozen(cluster: &'a Cluster) -> Result<Self, Error> {
+    /// The progress is [sure](Self::sure_progress) below `to`.
+    pub(crate) fn frozen(cluster: &'a Cluster, to: u64) -> Result<Self, Error> {
         let (mut live, manifest) = (Self::new(cluster), &cluster.manifest);
         live.ask_bases()?;
         let inputs = (0..manifest.inputs.len() as u32).map(Column::Input);
         let all =
             Vec::from_iter(inputs.chain((0..manifest.streams.len() as u32).map(Column::Output)));
-        let progress = live.progress(&all)?.into_iter().map(|it| (it.column, it)).collect();
+        let progress =
+            live.sure_progress(&all, to)?.into_iter().map(|it| (it.column, it)).collect();
         Ok(Self { frozen: Some((progress, live.standings()?)), ..live })
     }
 
@@ -80,12 +81,13 @@ impl<'a> Archive<'a> {
         if let Some((progress, _)) = &self.frozen {
             return Ok(columns.iter().map(|column| progress[column]).collect());
         }
+        self.sure_progress(columns, 0)
+    }
+
+    /// The same, once that has every tick below `to` which a client had been shown.
+    pub fn sure_progress(&mut self, columns: &[Column], to: u64) -> Result<Vec<Progress>, Error> {
         let manifest = &self.cluster.manifest;
-        self.by_zone(
-            columns,
-            |&column| look_up(manifest, column).1,
-            |zone, columns| zone.progress(columns),
-        )
+        self.by_zone(columns, |&it| look_up(manifest, it).1, |zone, it| zone.progress(it, to))
     }
 
     /// Fails if the progress that it has given of a `wanted` column may be short of what was saved below
@@ -111,25 +113,7 @@ impl<'a> Archive<'a> {
     /// The furthest count of a running column, if all three of its recorders vouch for one just now.
     pub fn count_by_all(&mut self, column: Column) -> Result<Option<u64>, Error> {
         let zone = look_up(&self.cluster.manifest, column).1;
-        let count = |known: &Furthest| known.get(column, quorum::SEATS)?.next;
-        Ok(self.in_each(zone..zone + 1, |zone| Ok(zone.recorders.ask_until(count)))?[0])
-    }
-
-    /// Waits until two recorders have each of these counts.
-    pub fn confirm(&mut self, counts: &[(Column, u64)]) -> Result<(), Error> {
-        let manifest = &self.cluster.manifest;
-        let confirm = |zone: &mut Zone, counts: &[(Column, u64)]| {
-            let is_shared = |known: &Furthest| {
-                counts
-                    .iter()
-                    .all(|&(column, count)| known.shared(column) >= Some(count))
-                    .then_some(())
-            };
-            let alone = || "only one of them knows of the last ticks that are saved".to_owned();
-            zone.ask(|recorders| recorders.ask_until(is_shared).ok_or_else(alone), |_| Ok(Ok(())))?;
-            Ok(vec![(); counts.len()])
-        };
-        self.by_zone(counts, |it| look_up(manifest, it.0).1, confirm).map(drop)
+        Ok(self.in_each(zone..zone + 1, |zone| Ok(zone.recorders.count_by_all(column)))?[0])
     }
 
     /// The latest that any recorder has told of, along with the progress of columns.
@@ -139,7 +123,7 @@ impl<'a> Archive<'a> {
 
     /// Brings [`Self::base`] up to date for all zones.
     pub fn ask_bases(&mut self) -> Result<(), Error> {
-        self.in_each(0.., |zone| zone.progress(&[])).map(drop)
+        self.in_each(0.., |zone| zone.progress(&[], 0)).map(drop)
     }
 
     /// For each of these zones, the tick below which it has no outputs. It asks only those that have
@@ -147,7 +131,7 @@ impl<'a> Archive<'a> {
     pub fn pruned(&mut self, zones: &[u32]) -> Result<Vec<u64>, Error> {
         let ask = |zone: &mut Zone, asked: &[u32]| {
             if zone.pruned.is_none() {
-                zone.progress(&[])?;
+                zone.progress(&[], 0)?;
             }
             Ok(vec![zone.pruned.unwrap_or(0); asked.len()])
         };

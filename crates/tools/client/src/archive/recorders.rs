@@ -68,8 +68,7 @@ impl Recorders {
         })
     }
 
-    /// Asks each once for its counts, until those so far give an `answer`.
-    pub fn ask_until<T>(&self, answer: impl Fn(&Furthest) -> Option<T>) -> Option<T> {
+    pub fn count_by_all(&self, column: Column) -> Option<u64> {
         self.runtime.block_on(async {
             let (mut asked, mut known) = (self.ask_all(), Furthest::default());
             loop {
@@ -80,8 +79,8 @@ impl Recorders {
                 {
                     known.add(columns);
                 }
-                if let Some(answer) = answer(&known) {
-                    return Some(answer);
+                if let Some(progress) = known.get(column, quorum::SEATS) {
+                    return progress.next;
                 }
             }
         })

@@ -50,11 +50,21 @@ impl<'a> Zone<'a> {
         })
     }
 
-    pub fn progress(&mut self, columns: &[Column]) -> Result<Vec<Progress>, Error> {
+    /// That of a running zone is [sure](Furthest::is_sure) below `to`.
+    pub fn progress(&mut self, columns: &[Column], to: u64) -> Result<Vec<Progress>, Error> {
         self.disks.as_mut().map(Disks::refresh);
         let is_whole = self.is_thorough;
+        let mut known = Vec::new();
         let (progress, base, pruned) = self.ask(
-            |recorders| recorders.progress(columns),
+            |recorders| {
+                let (mut progress, base, pruned) = recorders.progress(columns)?;
+                progress.iter_mut().zip(&known).for_each(|(it, &known)| Furthest::renew(it, known));
+                if progress.iter().all(|it| Furthest::is_sure(it, to)) {
+                    return Ok((progress, base, pruned));
+                }
+                known = progress;
+                Err("those that answer cannot tell whether their last ticks are saved".into())
+            },
             |disks| {
                 let status = if is_whole { disks.whole_status() } else { disks.status() }?;
                 let mut known = Furthest::default();

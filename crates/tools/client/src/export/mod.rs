@@ -72,7 +72,7 @@ fn write(
     let from = options.from.unwrap_or(oldest);
     let last = options.to.and_then(|to| to.checked_sub(1)).filter(|_| options.from.is_none());
     tracks.iter().try_for_each(|track| track.require(last.map_or(from, |last| last.min(from))))?;
-    timeline.confirm(&tracks, options.to.unwrap_or(u64::MAX))?;
+    timeline.confirm(tracks.iter_mut(), options.to.unwrap_or(u64::MAX))?;
     // A model without inputs still has an input trace: one row for each tick, to drive the reference.
     let longest = if columns.is_empty() {
         timeline.present(Side::Streams)?.iter().map(Track::end).max()

@@ -14,7 +14,8 @@ use trace::Column;
 /// the model of that tick. With no names, it gives the main node's variables.
 pub fn replay(cluster: &Cluster, options: &Options, out: impl Write) -> Result<(), Error> {
     // Once rows are out, it cannot begin again on the next plan.
-    let (editions, mut timeline) = (cluster.editions()?, Timeline::frozen(cluster)?);
+    let (editions, mut timeline) =
+        (cluster.editions()?, Timeline::frozen(cluster, options.to.unwrap_or(u64::MAX))?);
     let floor = timeline.floor();
     let from = options.from.unwrap_or(floor);
     let last = options.to.and_then(|to| to.checked_sub(1)).filter(|_| options.from.is_none());

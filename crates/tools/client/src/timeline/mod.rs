@@ -44,10 +44,11 @@ impl<'a> Timeline<'a> {
     }
 
     /// One whose tracks always have the floor and the ends of this moment, also after a change.
-    pub fn frozen(cluster: &'a Cluster) -> Result<Self, Error> {
+    /// They have every tick below `to` that a running recorder has shown.
+    pub fn frozen(cluster: &'a Cluster, to: u64) -> Result<Self, Error> {
         let mut this = Self::new(cluster);
         if cluster.has_logs() {
-            this.archive = Archive::frozen(cluster)?;
+            this.archive = Archive::frozen(cluster, to)?;
         }
         Ok(Self { pinned: Some(this.known_base()), ..this })
     }
@@ -229,13 +230,32 @@ impl<'a> Timeline<'a> {
         &mut self,
         tracks: impl Iterator<Item = &'t mut Track>,
     ) -> Result<(), Error> {
+        self.move_on(tracks, 0)
+    }
+
+    /// The same, once they have every tick below `to` that a client has been shown.
+    pub fn confirm<'t>(
+        &mut self,
+        tracks: impl Iterator<Item = &'t mut Track>,
+        to: u64,
+    ) -> Result<(), Error> {
+        let mut tracks = Vec::from_iter(tracks);
+        self.move_on(tracks.iter_mut().map(|it| &mut **it), to)?;
+        self.require_certain(tracks.iter().map(|it| &**it), to)
+    }
+
+    fn move_on<'t>(
+        &mut self,
+        tracks: impl Iterator<Item = &'t mut Track>,
+        to: u64,
+    ) -> Result<(), Error> {
         let live = tracks.filter_map(|track| {
             let piece = track.pieces.last_mut()?;
             let Source::Recorders { column, .. } = piece.source else { return None };
             Some((piece, column))
         });
         let (pieces, columns): (Vec<_>, Vec<_>) = live.unzip();
-        for (piece, progress) in pieces.into_iter().zip(self.archive.progress(&columns)?) {
+        for (piece, progress) in pieces.into_iter().zip(self.archive.sure_progress(&columns, to)?) {
             (piece.ticks.end, piece.stop) = (rows::length(&progress), progress.stop);
         }
         Ok(())
@@ -253,20 +273,6 @@ impl<'a> Timeline<'a> {
         };
         let columns = BTreeSet::from_iter(tracks.into_iter().filter_map(column));
         self.archive.require_certain(|it| columns.contains(&it), to)
-    }
-
-    /// Waits until no later client can be told that these tracks end sooner, as far as they are below `to`.
-    pub fn confirm(&mut self, tracks: &[Track], to: u64) -> Result<(), Error> {
-        self.require_certain(tracks, to)?;
-        let end = |track: &Track| match track.pieces.last()?.source {
-            Source::Recorders { column, .. } => Some((column, track.end().min(to))),
-            Source::Chapter { .. } => None,
-        };
-        match self.archive.confirm(&Vec::from_iter(tracks.iter().filter_map(end))) {
-            // Its chapter has them all.
-            Err(_) if self.cluster.has_changed() => Ok(()),
-            outcome => outcome,
-        }
     }
 
     /// The values that each track has within `ticks`, in its type: a series for each piece, in order. It

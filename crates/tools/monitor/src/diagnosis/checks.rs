@@ -88,7 +88,8 @@ mod tests {
         let mut survey = healthy();
         for (stream, next) in [(0, Some(100)), (1, Some(20_100))] {
             let column = Column::Output(stream);
-            let progress = Progress { column, first: 0, next, last_ms: None, stop: None };
+            let progress =
+                Progress { column, first: 0, next, stored: None, last_ms: None, stop: None };
             survey.saved.streams[stream as usize] = Some(progress);
         }
         assert!(raised(&survey).is_empty());
@@ -100,8 +101,14 @@ mod tests {
             ["--keep cannot drop the 20000 ticks by which s1 is ahead of s0"]
         );
         let column = Column::Input(0);
-        survey.saved.inputs[0] =
-            Some(Progress { column, first: 0, next: Some(0), last_ms: None, stop: None });
+        survey.saved.inputs[0] = Some(Progress {
+            column,
+            first: 0,
+            next: Some(0),
+            stored: None,
+            last_ms: None,
+            stop: None,
+        });
         assert_eq!(
             raised(&survey),
             ["--keep cannot drop the 20100 ticks by which s1 is ahead of track"]

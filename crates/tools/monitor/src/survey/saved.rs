@@ -16,7 +16,7 @@ use tokio::time::timeout;
 const DISK_LIMIT: Duration = Duration::from_millis(750);
 /// How long a zone's other recorders get once enough have vouched for everything.
 const STRAGGLERS: Duration = Duration::from_millis(40);
-/// How long the second recorder gets to reach the first one's counts, and the pause before each question.
+/// How long two recorders get to commit what they have stored, and the pause before each question.
 const CONFIRMATION: Duration = Duration::from_millis(400);
 const ASK_AGAIN: Duration = Duration::from_millis(10);
 
@@ -31,9 +31,6 @@ pub struct Saved {
     pub(crate) silent: Vec<String>,
     /// By zone and seat: the ticks that each of them vouches for, summed over its columns.
     pub(crate) reach: HashMap<(u32, u8), u64>,
-    /// For each stream, a count that is no lower than any that was published, if there is one. With it,
-    /// whether two recorders have reached it, so that no later one is lower.
-    counts: Vec<Option<(u64, bool)>>,
     /// A stream that has had no value since its gap counts as it did before.
     gaps: BTreeMap<usize, Range<u64>>,
 }
@@ -50,12 +47,9 @@ impl Saved {
         }
         let streams = (0..manifest.streams.len() as u32).map(Column::Output);
         let inputs = (0..manifest.inputs.len() as u32).map(Column::Input);
-        let count =
-            |column| known.shared_at_most(column).map(|it| (it, known.shared(column) >= Some(it)));
         Self {
-            streams: streams.clone().map(|column| known.get(column, 1)).collect(),
+            streams: streams.map(|column| known.get(column, 1)).collect(),
             inputs: inputs.map(|column| known.get(column, 1)).collect(),
-            counts: streams.map(count).collect(),
             gaps: manifest.gaps.clone(),
             recorders,
             silent: Vec::new(),
@@ -74,16 +68,16 @@ impl Saved {
             HashSet::<_>::from_iter(saved.recorders.iter().map(|it| recorder_name(manifest, it)));
         let names = manifest.zones.iter().flatten().map(|seat| &seat.name);
         saved.silent = names.filter(|name| !answered.contains(name.as_str())).cloned().collect();
-        // Two that answer alone are seldom at the very same tick.
+        // Two that answer alone have seldom committed all that they have stored.
         let _ = timeout(CONFIRMATION, saved.confirm(client, manifest)).await;
         saved
     }
 
-    /// Asks again those that have answered, until two have reached each count.
+    /// Asks again those that have answered, until each count that has a bound has reached it.
     async fn confirm(&mut self, client: &Client, manifest: &Manifest) {
         loop {
-            let open = self.counts.iter().zip(&manifest.streams);
-            let open = open.filter(|it| matches!(it.0, Some((_, false))));
+            let open = self.streams.iter().zip(&manifest.streams);
+            let open = open.filter(|it| it.0.is_some_and(|it| it.next < it.stored));
             let zones = HashSet::<_>::from_iter(open.map(|it| it.1.zone));
             if zones.is_empty() {
                 return;
@@ -97,9 +91,8 @@ impl Saved {
             let answers = join_all(self.recorders.iter().filter(is_asked).map(ask)).await;
             let mut known = Furthest::default();
             answers.into_iter().flatten().for_each(|status| known.add(status.columns));
-            for (stream, count) in (0..).zip(&mut self.counts) {
-                let Some((count, is_shared)) = count else { continue };
-                *is_shared |= known.shared(Column::Output(stream)) >= Some(*count);
+            for it in self.streams.iter_mut().flatten() {
+                known.get(it.column, 1).inspect(|&later| Furthest::renew(it, later));
             }
         }
     }
@@ -138,9 +131,9 @@ impl Saved {
     }
 
     /// A stopped run's disks have the last word.
-    fn for_good(self) -> Self {
-        let counts = self.streams.iter().map(|it| Some(((*it)?.next?, true))).collect();
-        Self { counts, ..self }
+    fn for_good(mut self) -> Self {
+        self.streams.iter_mut().flatten().for_each(|it| it.stored = it.next);
+        self
     }
 
     /// Of a run that an earlier release made.
@@ -148,7 +141,14 @@ impl Saved {
         let progress = |kept: &[deploy::past::Kept], column: fn(u32) -> Column| {
             let progress = |(number, kept): (u32, &deploy::past::Kept)| {
                 let (first, next) = (kept.ticks.start, Some(kept.ticks.end));
-                Some(Progress { column: column(number), first, next, last_ms: None, stop: None })
+                Some(Progress {
+                    column: column(number),
+                    first,
+                    next,
+                    stored: None,
+                    last_ms: None,
+                    stop: None,
+                })
             };
             Vec::from_iter((0..).zip(kept).map(progress))
         };
@@ -158,7 +158,6 @@ impl Saved {
             recorders: Vec::new(),
             silent: Vec::new(),
             reach: HashMap::new(),
-            counts: Vec::new(),
             gaps: BTreeMap::new(),
         }
         .for_good()
@@ -169,9 +168,9 @@ impl Saved {
         self.streams[stream]?.next
     }
 
-    /// The count to publish, which never falls.
+    /// The count to publish, which is never below what a client has been shown.
     pub(crate) fn sure_count(&self, stream: usize) -> Option<u64> {
-        let count = self.counts[stream].filter(|it| it.1)?.0;
+        let count = self.streams[stream].filter(|it| Furthest::is_sure(it, u64::MAX))?.next?;
         Some(self.gaps.get(&stream).filter(|gap| gap.end == count).map_or(count, |gap| gap.start))
     }
 
