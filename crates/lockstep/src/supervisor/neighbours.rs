@@ -109,6 +109,10 @@ impl NeighbourHosts {
         if host.succession() != other.succession {
             return is_stranger || own.starts.are_behind(&other.met);
         }
+        let is_current = host.succession() == host.bundle.opening.succession;
+        if is_current && other.plans == own.plans && other.zones.is_empty() {
+            self.disk().forget_disk(neighbour);
+        }
         if self.disk().meet(neighbour, &other.starts, &other.met) {
             self.greet_all();
         }

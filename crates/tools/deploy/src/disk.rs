@@ -65,7 +65,7 @@ struct Record {
     /// By neighbour, its starts when it last had this host's plan.
     #[serde(default)]
     met: BTreeMap<u32, Starts>,
-    /// Whether it has begun a plan with no recorder here, and since then has neither had a store nor been copied.
+    /// Whether it has begun a plan with no recorder here, and has had no store since.
     #[serde(default)]
     is_unused: bool,
 }
@@ -81,7 +81,7 @@ pub struct Disk {
     path: PathBuf,
     record: Record,
     invited: bool,
-    /// Whether the record has notes of starts that its file lacks.
+    /// Whether the record has notes of neighbours that its file lacks.
     has_met_more: bool,
     foreign: Foreign,
     awaits_stores: bool,
@@ -144,7 +144,8 @@ impl Disk {
             [&bundle.data, &bundle.original].into_iter().filter(|it| path.starts_with(it));
         let is_copy =
             |it: Birth| !it.is_of(&path) || around.any(|dir| Birth::is_displaced(dir, &path));
-        record.is_put_back |= has_gone_back || record.birth.is_some_and(is_copy);
+        let is_copied = has_gone_back || record.birth.is_some_and(is_copy);
+        record.is_put_back |= is_copied;
         if has_changed && record.standing == DiskStanding::Unknown {
             record.standing = DiskStanding::Later;
         }
@@ -162,20 +163,19 @@ impl Disk {
             return Err(replaced(bundle));
         }
         let has_recorders = bundle.share.has_recorders();
-        // A copy may be from before its recorders ran, whoever vouches for it later.
-        record.is_unused = !record.is_put_back
-            && match has_recorders {
-                true => {
-                    record.is_unused
-                        && bundle.opening.was_absent
-                        && !bundle.recorders().any(|(_, it)| it.has_store())
-                }
-                false => record.is_unused || is_new_plan,
-            };
+        record.is_unused = !has_recorders
+            || record.is_unused
+                && bundle.opening.was_absent
+                && !bundle.recorders().any(|(_, it)| it.has_store());
+        // Its recorders may have run on the original, whose number their peers then know.
+        if record.is_unused && is_copied {
+            record.number = rand::random();
+        }
         // A full disk must not keep the controllers down, and the next start works these out again.
         let is_known = found.as_ref().is_some_and(|it| {
             let is_unused = if has_recorders { it.is_unused } else { record.is_unused };
             Record {
+                number: record.number,
                 latest: record.latest,
                 is_put_back: record.is_put_back,
                 is_unused,
@@ -337,6 +337,11 @@ impl Disk {
             self.update(|record| record.neighbours.extend([(neighbour, number)]))?;
         }
         Ok(self.record.neighbours[&neighbour] == number)
+    }
+
+    /// For a neighbour that has no recorder under the present plan, and so no disk to lose.
+    pub fn forget_disk(&mut self, neighbour: u32) {
+        self.has_met_more |= self.record.neighbours.remove(&neighbour).is_some();
     }
 
     /// Takes the neighbours' verdict on a disk whose standing is unknown.

@@ -50,6 +50,8 @@ fn with_a_first_recorder_after(first: impl FnOnce(&mut Deployment)) -> Deploymen
     let [without, with] =
         ["recorders = false", ""].map(|it| host(4, &format!("controllers = []\n{it}")));
     site.write("hosts.toml", &format!("{one}{two}{three}{without}"));
+    let spare = host(3, "controllers = []\nrecorders = false");
+    site.write("swapped.toml", &format!("{one}{two}{spare}{with}"));
     site.write("moved.toml", &format!("{one}{two}{with}"));
     let mut it = Deployment::begin(site, 4, PLAN);
     first(&mut it);
@@ -65,15 +67,32 @@ fn a_host_that_misses_the_change_which_gives_it_a_recorder_is_no_lost_disk() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-first-recorder-counts-as-lost.md"]
 fn nor_is_one_whose_data_was_once_moved() {
+    assert_outlives_a_lost_disk(with_a_first_recorder_after(move_spare_host));
+}
+
+#[test]
+fn even_if_it_had_a_recorder_before_that() {
     assert_outlives_a_lost_disk(with_a_first_recorder_after(|it| {
-        cut_power(it, [4]);
-        copy(it, "data-h4", "moved");
-        copy(it, "moved", "data-h4");
-        it.start(4);
-        it.await_health();
+        for hosts in ["swapped", "hosts"] {
+            it.ok(&format!("change --bundles bundles {PLAN} --hosts {hosts}.toml --yes"));
+            it.await_health();
+        }
+        move_spare_host(it);
     }));
+}
+
+fn move_spare_host(it: &mut Deployment) {
+    cut_power(it, [4]);
+    copy(it, "data-h4", "moved");
+    copy(it, "moved", "data-h4");
+    it.start(4);
+    it.await_health();
+    let is_forgotten = |host| {
+        let record = fs::read(it.path(&format!("data-h{host}/disk.json"))).unwrap();
+        serde_json::from_slice::<serde_json::Value>(&record).unwrap()["neighbours"]["3"].is_null()
+    };
+    eventually("it has greeted the others", || [1, 2].into_iter().all(is_forgotten).then_some(()));
 }
 
 fn assert_outlives_a_lost_disk(mut it: Deployment) {
