@@ -1,6 +1,6 @@
 # D9: with one recorder's host dead, a second recorder could not restart
 
-Known before as K24, and shown by model-run outside testing of 0.4.0. It is fixed but for a host that dies in the power cut itself, and for a long sleeper in a zone with no witness. Three hosts allow no safe fix for either. [Two shorter waits](#two-waits-whose-fixes-were-taken-back) are open too.
+Known before as K24, and shown by model-run outside testing of 0.4.0. It is fixed but for a host that dies in the power cut itself, and for a long sleeper in a zone with no witness. Three hosts allow no safe fix for either.
 
 With standbys, every stream went on without a dead host. A restart of a second recorder, on its own sound disk, then stopped the zone until the dead host was back
 or replaced. So did a power cut, however long after. Every start asked both peers, since a recorder cannot tell that its disk is old.
@@ -64,21 +64,27 @@ Three things nearly went wrong. We first held back only C's "go", but A alone se
 keep its write-off, so a mark now ends any write-off that two disks do not share. And a storm had an old pair named as outdated, for a claim that it lacked, where it should wait for the third.
 
 What is left is a whole machine that is frozen or cut off, in a zone that is linked to none, or only to zones with the same trouble. `status` then says which peer wrote the recorder off, and to start or replace its host. In a zone of four
-hosts or more, the fourth could be the witness. That needs a protocol between supervisors, and was not tried.
+hosts or more, a fourth seems a witness, but it is one disk, and not one of the zone's. An image of it beside that of A gives the same three disks as the power cut again. It takes a quorum that the pair must hear, which is a linked zone.
 
-## Two waits whose fixes were taken back
+## Two waits whose first fixes were taken back
 
-Model-run outside testing found both, and then broke both fixes. Each wait is only a stall, in the seconds before a write-off.
+Model-run outside testing found both, and then broke both fixes. Each wait was only a stall, in the seconds before a write-off.
 
-| Open | What we tried | What that caused |
+| Wait | What we tried first | What that caused |
 |---|---|---|
 | A recorder that is killed between its new number and its opening is no longer sure of its disk, and waits for the dead host. | It stayed sure, and could be ahead of its peer's number for it. | Two killed starts reached the number of its own write-off. Its survey ended that at one peer unseen, and one old disk then made about 155 saved ticks anew. |
 | Each restart or era counts the 5 s anew. | A peer that a start had done without was missed at once. | If both others restarted, a cut of under 3 s had the third written off. |
 
-The skipped number of a write-off rests on a sure start being at most one ahead of its peer. The storms passed with the first fix, since it takes two starts whose surveys are all lost. Not tried: a survey that ends a write-off
-only if its start has seen it, and a write-off that needs the whole 5 s from only one of the two.
+The skipped number of a write-off rests on a sure start being at most one ahead of its peer. The storms passed with the first fix, since it takes two starts whose surveys are all lost.
 
-Expected to fail: `a_recorder_restarts_twice_beside_a_host_that_has_just_died` and `a_restart_does_not_delay_the_write_off`. Against the fixes' faults: `rule_20_killed_starts_do_not_count_their_way_past_a_write_off` and
+What holds now:
+
+- A sure start beside one peer takes no new number. A number voids the receipts of a lost disk, and this disk has them all, so to its peers the restart is a pause. No count of kills gets it nearer to a write-off's number.
+- One of the two must have counted the whole 5 s. The other takes its word if it has not heard the third since its boot. Our first version took the receipts left in its cells for a sign of life. An era no longer begins the count anew.
+
+If both restart, nobody knows how long the third has been silent, and the count does begin anew.
+
+Tests: `a_recorder_restarts_twice_beside_a_host_that_has_just_died` and `a_restart_does_not_delay_the_write_off`, each also without its rule, and `nor_does_an_era`. The model check now kills a sure start at any step. Against the fixes' faults: `rule_20_killed_starts_do_not_count_their_way_past_a_write_off` and
 `rule_19_restarts_do_not_hasten_a_write_off`.
 
 ## Cost

@@ -24,20 +24,22 @@ its data and in a bundle around that. A new owner or mode looks the same. Renami
 
 The time of the last change of the record's own inode was tried first, on paper. A file cannot hold its own, and a second file leaves a moment at which a power cut looks like a restore.
 
-## Still open: one copy beside a dead host
+## One copy beside a dead host
 
-That rule stalls a zone when one host's data is moved, or gets a new mode, while another host is dead, until that is replaced. The copy may be from before a change that it and the dead host decided.
+That rule stalled a zone when one host's data was moved, or got a new mode, while another host was dead. The copy may be from before a change that it and the dead host decided.
 
 | Idea | Why not |
 |---|---|
 | Store the directory's mode and owner, and excuse a new one | A restore that also sets the owner would pass for none. |
 | Take any one host's word while the other is silent | Two copies would each take the word of a third that slept through the change. |
 | Take it if its disk has written the dead one off | That disk may be old too, with a write-off that has ended. |
-| Take it if its recorder also serves | This was made, and taken back. Model-run outside testing had that host sleep through its own `replace`, which ends a write-off without it. One restored host had forgotten the replacement, joined the old machine, and made 454 saved ticks anew. |
+| Take it if its recorder also serves | This was made, and at first taken back. Model-run outside testing had that host sleep through its own `replace`, which ended a write-off without it. One restored host had forgotten the replacement, joined the old machine, and made 454 saved ticks anew. |
 
-No other word of the third can do. To it and to the copy, that case is the same as a long stop of the moved host beside a dead one.
+The last is back (`supervisor/partners.rs`), since [a replacement no longer ends a write-off](n-replaced-host-pairs-with-an-image.md). A recall still does, but the copy's recorder must then ask the linked zones.
 
-`service/files/dead_host.rs` has a test of the stall, which is expected to fail, and one for each of the last three rows.
+It stays open if the third was stopped too. That one then cannot know that its disk is not old, and the two have the same files as after the restore of the third row.
+
+`service/files/dead_host.rs` has a test of the start, one for each of the two middle rows, and `so_it_is_while_the_third_is_stopped_too`, which is expected to fail. `replaced.rs` has the host that sleeps through its `replace`.
 
 ## What no node can tell
 

@@ -12,7 +12,7 @@ A host that was down at a change founds an empty store that counts as whole, unl
 ## Fix
 
 `disk.json` notes that no recorder has run on this data. Such a host's new recorders wait until both other hosts of their zone have answered, as they must anyway. Those keep the first disk number that they hear from
-a host with recorders, before they answer. If the host's recorder had ever run on other data, they know another number, and it counts as lost. So does data that is a copy.
+a host with recorders, before they answer. If the host's recorder had ever run on other data, they know another number, and it counts as lost.
 
 | Idea | Why not |
 |---|---|
@@ -22,12 +22,17 @@ a host with recorders, before they answer. If the host's recorder had ever run o
 
 ## Cost
 
-None for other hosts. One whose data was moved under the old plan, or that had a recorder under an earlier one and has been wiped since, still counts as lost in this case. If it gets recorders
-in several zones, all wait for the peers of each.
+If it gets recorders in several zones, all wait for the peers of each.
 
 Tests, in `service/files/copies.rs`: `a_host_that_misses_the_change_which_gives_it_a_recorder_is_no_lost_disk`, and its mirror, which follows it.
 
-## Still open
+## Data that was moved
 
-Outside testing of the fix moved the host's data once, earlier in the same plan. Its disk then no longer counts as unused, even after all its neighbours have confirmed the plan, and one real loss ends the zone as before.
-No fix has been tried. `nor_is_one_whose_data_was_once_moved` is expected to fail.
+Model-run outside testing of the fix moved the host's data once, earlier in the same plan, and one real loss ended the zone as before. A copy had never counted as unused, since its recorder might have run on the original.
+
+A copy now draws a new disk number, and so is judged like a wiped disk: both peers stored the original's before its recorder could run. To wait until all neighbours had confirmed the plan would have rested on hosts that may be wiped.
+
+A host that had a recorder under an earlier plan was still known by its old number. Its neighbours now forget that when both run a plan in which it has none. The test of this then found that its old store made it wait for both
+peers to follow the change, while the wiped one waited for it. That wait is now only for hosts that have recorders, or took part in the change.
+
+Tests: `nor_is_one_whose_data_was_once_moved` and `even_if_it_had_a_recorder_before_that`.

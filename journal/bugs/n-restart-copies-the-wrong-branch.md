@@ -31,7 +31,7 @@ run, and left it. That was the wrong choice, since a stall is only a cost. There
 Cost: a zone can be refused although neither branch was committed, if the third recorder's host was down, or the recorder was killed in a start, and no claim decides. No rule can tell that from an old disk, since the three disks are the same.
 It takes a controller that goes back by less than its uncommitted entries, of which the two recorders have got different ones. One of 8,000 storms of controllers' images ended so (seed 11,293).
 At first any restart of the third did too, in 3 of 600 seeds of the simulator, so its footprint now counts, and the simulator keeps one for this purpose. One is left (`seeds 800385 --images`). An
-operator must then give up one branch. The logs downstream could often tell which, but the audit does not try both. A survey's reply grows by 8 bytes a log, and a start's request for entries by about 25.
+operator must then give up one branch. The logs downstream cannot decide it in general: a client may have been shown a tick that no other log has used. A survey's reply grows by 8 bytes a log, and a start's request for entries by about 25.
 
 Tests, in `quorum`: `a_controller_that_goes_back_just_as_a_disk_is_lost_loses_nothing`, `rule_16_a_disk_from_before_its_last_start_makes_no_majority` and `rule_16_no_branch_wins_by_its_length`, each also without its
 rule, and a new kind of storm. The model check used to lose no disk beside an image, and now does. It and the storms of images allow the refusal only where `is_even_fork`, which reads the entries themselves, finds such a fork.

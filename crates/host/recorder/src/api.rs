@@ -14,7 +14,7 @@ use volumes::{Name, Sum};
 pub const STATUS: &str = "/v1/status";
 /// `GET`: the same, [`net::Packed`].
 pub const PACKED_STATUS: &str = "/v1/status.packed";
-/// `GET`: answers with a [`quorum::Standing`], in every phase.
+/// `GET`: answers with a [`quorum::Standing`], in every phase, and also [`FOR_HOSTS`].
 pub const STANDING: &str = "/v1/standing";
 /// `POST` a [`Read`]: answers with one [`Batch`], or 503 while the recorder starts.
 pub const READ: &str = "/v1/read";

@@ -52,8 +52,10 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let mender = mender::spawn(&config, reader.clone(), runtime.handle().clone())?;
     let hosts = config.zones.values().flatten().map(|seat| seat.host).collect();
     let (standing, shown) = tokio::sync::watch::channel(core.standing());
+    let show = get(async move || Json(*shown.borrow()));
     let routes = http::routes(reader.clone(), hosts)
-        .route(api::STANDING, get(async move || Json(*shown.borrow())))
+        .route(api::STANDING, show.clone())
+        .route(&format!("{}{}", api::FOR_HOSTS, api::STANDING), show)
         .merge(peers.routes())
         .merge(mender::routes(reader.clone()));
     let server = net::Server::bind(&config.network, config.listen)?;

@@ -374,8 +374,10 @@ impl Host {
             }
         };
         lock(&self.prospect.leases).room = None;
+        // Any store that such a host still has is no recorder's under either plan.
+        let is_unused = arrival.opening.was_absent && !self.bundle.share.has_recorders();
+        let ready = if is_unused { Ok(()) } else { bundle.check_peers(succession.turn) };
         // A full disk must not end the host, and the next look tries again.
-        let ready = bundle.check_peers(succession.turn);
         if let Err(error) = ready.and_then(|()| bundle.complete(arrival)) {
             *next = Next::Staged(bundle);
             return Err(error.into());

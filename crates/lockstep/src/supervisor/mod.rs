@@ -11,6 +11,7 @@ mod former;
 mod instruments;
 pub mod memory;
 pub mod neighbours;
+mod partners;
 mod processes;
 pub mod quarters;
 mod relief;

@@ -10,6 +10,7 @@
 //! [`deploy::starts`]. That one gives up its plan once two hosts of a zone have said so.
 
 use super::accord::{Accord, Answer, Seats};
+use super::partners::Partners;
 use super::{Footing, Host};
 use anyhow::ensure;
 use axum::{Extension, Json, Router, http::StatusCode, routing::post};
@@ -227,7 +228,8 @@ impl NeighbourHosts {
         let mut reminders = time::interval_at(time::Instant::now() + REMINDER, REMINDER);
         let mut has_had_another_disk = false;
         let (mut denied, seats, mut accord) = (false, bundle.seats(), Accord::default());
-        let mut was_dismissed = false;
+        let (mut was_dismissed, mut partners) = (false, Partners::Lacking);
+        let mut next_partners = Box::pin(partners.advance(host, &client));
         loop {
             let first = unheard.is_empty() && self.disk().is_invited();
             if self.disk().standing() == DiskStanding::Unknown && (denied || first) {
@@ -240,7 +242,8 @@ impl NeighbourHosts {
             // Two of a zone's recorders decide each change, so one of any two knows of it.
             let is_vouched_for = accord.vouches(&bundle.opening.succession, &seats);
             let is_current = host.succession() == bundle.opening.succession;
-            let has_asked_enough = unheard.is_empty() || is_vouched_for;
+            let has_asked_enough =
+                unheard.is_empty() || is_vouched_for || partners == Partners::Joined;
             if is_current && (has_asked_enough || is_announced == Some(true)) {
                 self.disk().confirm();
             }
@@ -261,7 +264,8 @@ impl NeighbourHosts {
                 Some(disk) => Some(format!("this host's other files have not had the change that {} is from, so its recorder waits to hear that the zone's two other disks have not had it either", disk.display())),
                 None => awaits_stores.then(|| "this host has missed the change that gave it recorders, so they wait to hear from the two other hosts of their zone".into()),
             };
-            let waiting = is_put_back || self.disk().standing() == DiskStanding::Unknown;
+            let is_alone = is_put_back && partners == Partners::Lacking;
+            let waiting = is_alone || self.disk().standing() == DiskStanding::Unknown;
             if !waiting && !awaits_stores && awaited.is_empty() {
                 host.release(|node| !abandoned.iter().any(|it| it.ends_with(&node.name)));
             }
@@ -296,6 +300,10 @@ impl NeighbourHosts {
                     };
                     accord.note(neighbour, answer);
                     replaced |= accord.dismissals() >= self.prompts.len().min(2);
+                }
+                next = &mut next_partners, if is_put_back && is_current && !seats.is_empty() => {
+                    partners = next;
+                    next_partners.set(partners.advance(host, &client));
                 }
                 () = self.invitation.notified() => self.prompt(host, &unheard),
                 _ = rounds.tick() => {

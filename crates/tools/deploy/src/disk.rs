@@ -137,7 +137,6 @@ impl Disk {
                 is_unused: false,
             }
         };
-        let is_new_plan = record.latest != Some(run);
         let has_gone_back =
             record.latest.replace(run).is_some_and(|it| it != run && !earlier.contains(&it));
         let mut around =

@@ -234,7 +234,7 @@ impl Recorder {
             }
             let note = |peer| {
                 if !without!(SignsOfLife) {
-                    this.heard.note(peer, now)
+                    this.heard.note_receipt(peer, now)
                 }
             };
             if this.membership.is_open()
@@ -294,7 +294,8 @@ impl Recorder {
         let disk = &mut self.ledger.disk;
         (disk.has_served, disk.was_put_back, disk.is_recalled) = (true, false, false);
         self.ledger.machine.into_iter().for_each(|it| disk.machines[self.ledger.seat] = it.id);
-        (self.heard, self.is_intact) = (Heard::since(self.now), true);
+        self.heard.listen(self.now);
+        self.is_intact = true;
         self.membership.open(self.ledger.lineage().opened);
         self.catch_up = CatchUp::new(self.ledger.replicas.len());
         self.cells.revisit_all();

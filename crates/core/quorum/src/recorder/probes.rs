@@ -29,6 +29,7 @@ impl Recorder {
     pub(crate) fn forget_polls(&mut self) {
         self.membership.forget_polls();
         self.replies.clear();
+        self.heard = Default::default();
     }
 
     /// Drops what the next step can sample or ask afresh, so that the model check meets fewer

@@ -140,8 +140,13 @@ impl Start {
                 ledger.disk.is_recalled = self.is_written_off(ledger) && !without!(Recalled);
                 ledger.remember_receipts();
                 ledger.disk.was_put_back |= known_start > ledger.disk.starts[seat] && !*is_current;
-                let own = &mut ledger.disk.starts[seat];
-                (*own, ledger.disk.has_served) = (known_start.max(*own).saturating_add(1), false);
+                // Its disk has all that it has ever said, so to its peers it has only paused.
+                let has_paused = was_current && self.skipped.is_some() && !ledger.disk.is_recalled;
+                if !has_paused || without!(SureStartKeepsNumber) {
+                    let own = &mut ledger.disk.starts[seat];
+                    (*own, ledger.disk.has_served) =
+                        (known_start.max(*own).saturating_add(1), false);
+                }
                 *self = Self {
                     round: Round::Survey,
                     skipped: self.skipped,
@@ -171,7 +176,7 @@ impl Start {
                 if *is_current && is_complete && lineage == *ledger.lineage() {
                     return Progress::Rejoined;
                 }
-                *is_current = false;
+                (*is_current, ledger.disk.has_served) = (false, false);
                 ledger.set_lineage(lineage);
                 self.begin_copy(ledger, catch_up);
             }

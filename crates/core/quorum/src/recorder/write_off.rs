@@ -16,22 +16,35 @@ use core::time::Duration;
 /// A start beside one peer takes the next number, which must not pass for the end of a write-off.
 const GAP: u64 = 2;
 
-/// When it last heard from each peer, or began to listen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Heard([Duration; 2]);
+pub(super) struct Heard {
+    /// When this boot first served.
+    since: Option<Duration>,
+    /// When it last heard from each peer.
+    last: [Option<Duration>; 2],
+}
 
 impl Heard {
-    pub fn since(now: Duration) -> Self {
-        Self([now; 2])
+    pub fn listen(&mut self, now: Duration) {
+        self.since.get_or_insert(now);
     }
 
     pub fn note(&mut self, peer: usize, now: Duration) {
-        self.0[peer] = now;
+        self.last[peer] = Some(now);
+    }
+
+    /// One that it finds as it first serves may be of any age.
+    pub fn note_receipt(&mut self, peer: usize, now: Duration) {
+        if self.since != Some(now) {
+            self.note(peer, now);
+        }
     }
 
     /// The seat of a peer that has been silent for long enough.
     pub fn missed(&self, ledger: &Ledger, tuning: &Tuning, now: Duration) -> Option<u8> {
-        let peer = self.0.iter().position(|&at| now >= at + tuning.write_off)?;
+        let since = self.since?;
+        let silent_from = self.last.map(|at| at.unwrap_or(since).max(since));
+        let peer = silent_from.iter().position(|&at| now >= at + tuning.write_off)?;
         Some(ledger.peers[peer] as u8)
     }
 }
@@ -56,7 +69,13 @@ impl Recorder {
             && theirs.stage == self.membership.stage
             && partner.starts[seat] == self.ledger.disk.starts[seat];
         let missed = self.heard.missed(&self.ledger, &self.tuning, self.now);
-        if let Some(gone) = missed.filter(|_| are_serving && missed == theirs.missed) {
+        let gone = self.ledger.peers[1 - peer] as u8;
+        // A boot that has never heard it takes its partner's word for how long that has been.
+        let is_unheard = self.heard.last[1 - peer].is_none() && !without!(OneCountsTheSilence);
+        let is_missed = missed == Some(gone);
+        let is_due = theirs.missed == Some(gone) && (is_missed || is_unheard)
+            || is_missed && partner.written_off == Some(gone);
+        if are_serving && is_due {
             self.ledger.write_off(gone, seat, &theirs.standing);
         }
     }

@@ -105,6 +105,8 @@ pub enum Rule {
     BarredIsUnheard,
     OnlyAReturnEnds,
     StartNotesHolder,
+    SureStartKeepsNumber,
+    OneCountsTheSilence,
 }
 
 thread_local! {

@@ -1,6 +1,6 @@
 //! Hosts whose data is wiped or put back, and a `begin` from a copy of the bundles.
 
-use super::{PLAN, await_word, change, copy, cut_power, deployment, site, write_hosts};
+use super::{PLAN, await_word, change, copy, cut_power, deployment, move_data, site, write_hosts};
 use crate::hosts::Deployment;
 use crate::support::eventually;
 use std::fs;
@@ -84,8 +84,7 @@ fn even_if_it_had_a_recorder_before_that() {
 
 fn move_spare_host(it: &mut Deployment) {
     cut_power(it, [4]);
-    copy(it, "data-h4", "moved");
-    copy(it, "moved", "data-h4");
+    move_data(it, 4);
     it.start(4);
     it.await_health();
     let is_forgotten = |host| {
@@ -224,10 +223,7 @@ fn a_power_cut_with_a_dead_host_holds_up_no_recorder_even_if_one_host_is_put_bac
     let mut it = deployment();
     for put_back in [None, Some(1), Some(2)] {
         cut_power(&mut it, 1..=4);
-        if let Some(data) = put_back.map(|host| format!("data-h{host}")) {
-            copy(&it, &data, "old");
-            copy(&it, "old", &data);
-        }
+        put_back.into_iter().for_each(|host| move_data(&it, host));
         (1..=3).for_each(|host| it.start(host));
         eventually("the recorders vouch", || it.saved("client"));
     }

@@ -1,6 +1,6 @@
 //! Recorders start again while the host of the third is dead.
 
-use super::{PLAN, change, copy, cut_power, deployment};
+use super::{PLAN, change, copy, cut_power, deployment, move_data};
 use crate::hosts::Deployment;
 use crate::interruptions::signal_host;
 use crate::support::{eventually, signal};
@@ -11,6 +11,12 @@ use std::fs;
 fn recorder(it: &Deployment) -> String {
     let seat = it.seats().iter().position(|&host| host == 1).unwrap();
     format!("rec-0{}", ["a", "b", "c"][seat])
+}
+
+fn pause_recorder(it: &Deployment) -> u32 {
+    let pid = eventually("it runs", || it.pid("client", &recorder(it)));
+    signal(pid, Signal::STOP);
+    pid
 }
 
 /// Up to a tick that is saved, on the inputs that were committed.
@@ -35,14 +41,23 @@ pub fn write_off(it: &mut Deployment) {
     });
 }
 
-#[test]
-fn a_zone_starts_after_each_power_cut_while_a_recorders_host_is_dead() {
+pub fn with_a_dead_host() -> Deployment {
     let mut it = deployment();
     write_off(&mut it);
+    it
+}
+
+fn restart_the_living(it: &mut Deployment) {
+    cut_power(it, 1..=4);
+    [1, 2, 4].into_iter().for_each(|host| it.start(host));
+}
+
+#[test]
+fn a_zone_starts_after_each_power_cut_while_a_recorders_host_is_dead() {
+    let mut it = with_a_dead_host();
     for _ in 0..2 {
         let saved = eventually("it counts", || it.saved("client"));
-        cut_power(&mut it, 1..=4);
-        [1, 2, 4].into_iter().for_each(|host| it.start(host));
+        restart_the_living(&mut it);
         assert!(eventually("it counts again", || it.saved("client")) >= saved);
         it.await_more(5);
     }
@@ -55,9 +70,8 @@ fn a_zone_starts_after_each_power_cut_while_a_recorders_host_is_dead() {
 fn a_recorder_restarts_although_another_ones_host_has_only_just_died() {
     let mut it = deployment();
     let name = recorder(&it);
-    let pid = eventually("it runs", || it.pid("client", &name));
     // So it never writes the third off.
-    signal(pid, Signal::STOP);
+    let pid = pause_recorder(&it);
     cut_power(&mut it, [3]);
     signal(pid, Signal::KILL);
     eventually("it has restarted", || it.pid("client", &name).filter(|&it| it != pid));
@@ -75,8 +89,7 @@ fn a_store_from_before_the_write_off_waits_for_the_third_recorder() {
     it.start(1);
     it.await_health();
     write_off(&mut it);
-    let pid = eventually("it runs", || it.pid("client", &name));
-    signal(pid, Signal::STOP);
+    let pid = pause_recorder(&it);
     copy(&it, "old", &store);
     signal(pid, Signal::KILL);
     let waits = || it.node("client", &name)?["starting"].as_str()?.contains("seat").then_some(());
@@ -90,10 +103,8 @@ fn a_store_from_before_the_write_off_waits_for_the_third_recorder() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/h14-put-back-hosts-and-a-second-begin.md"]
 fn a_hosts_data_gets_a_new_mode_or_is_moved_while_another_host_is_dead() {
-    let mut it = deployment();
-    write_off(&mut it);
+    let mut it = with_a_dead_host();
     let is_confirmed = |it: &Deployment| {
         let record = fs::read_to_string(it.path("data-h2/disk.json")).unwrap();
         record.contains("\"is_put_back\": false").then_some(())
@@ -102,8 +113,7 @@ fn a_hosts_data_gets_a_new_mode_or_is_moved_while_another_host_is_dead() {
         let saved = eventually("it counts", || it.saved("client"));
         cut_power(&mut it, [2]);
         if is_moved {
-            copy(&it, "data-h2", "moved");
-            copy(&it, "moved", "data-h2");
+            move_data(&it, 2);
         } else {
             let mode = std::os::unix::fs::PermissionsExt::from_mode(0o750);
             fs::set_permissions(it.path("data-h2"), mode).unwrap();
@@ -113,10 +123,19 @@ fn a_hosts_data_gets_a_new_mode_or_is_moved_while_another_host_is_dead() {
         it.await_more(5);
         eventually("it no longer doubts", || is_confirmed(&it));
     }
-    cut_power(&mut it, 1..=4);
-    [1, 2, 4].into_iter().for_each(|host| it.start(host));
+    restart_the_living(&mut it);
     it.await_more(5);
     assert_equals_reference(&it);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/h14-put-back-hosts-and-a-second-begin.md"]
+fn so_it_is_while_the_third_is_stopped_too() {
+    let mut it = with_a_dead_host();
+    cut_power(&mut it, 1..=4);
+    move_data(&it, 2);
+    restart_the_living(&mut it);
+    it.await_more(5);
 }
 
 /// Its reminders come five seconds apart.
@@ -149,8 +168,7 @@ fn a_host_that_is_put_back_waits_beside_one_that_has_slept_through_a_change() {
 
 #[test]
 fn so_it_does_beside_an_old_disk_whose_write_off_had_ended_before_the_change() {
-    let mut it = deployment();
-    write_off(&mut it);
+    let mut it = with_a_dead_host();
     cut_power(&mut it, 1..=4);
     copy(&it, "data-h1/recorders", "old-recorders");
     copy(&it, "data-h2", "old-h2");
@@ -170,8 +188,7 @@ fn a_zone_starts_after_a_power_cut_that_follows_a_change_at_once() {
     let mut it = deployment();
     cut_power(&mut it, [3]);
     it.ok(&format!("change --bundles bundles {PLAN} --hosts hosts.toml --yes"));
-    cut_power(&mut it, 1..=4);
-    [1, 2, 4].into_iter().for_each(|host| it.start(host));
+    restart_the_living(&mut it);
     it.await_more(5);
     it.start(3);
     it.await_health();
@@ -181,8 +198,7 @@ fn a_zone_starts_after_a_power_cut_that_follows_a_change_at_once() {
 #[test]
 fn a_recorder_that_was_long_paused_takes_the_place_of_one_that_has_died() {
     let mut it = deployment();
-    let pid = eventually("it runs", || it.pid("client", &recorder(&it)));
-    signal(pid, Signal::STOP);
+    let pid = pause_recorder(&it);
     // A slow machine can only hide a fault here.
     std::thread::sleep(2 * quorum::Tuning::default().write_off);
     cut_power(&mut it, [3]);
@@ -195,7 +211,7 @@ fn a_recorder_that_was_long_paused_takes_the_place_of_one_that_has_died() {
 #[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]
 fn a_host_restarts_while_another_ones_recorder_has_long_hung() {
     let mut it = deployment();
-    signal(eventually("it runs", || it.pid("client", &recorder(&it))), Signal::STOP);
+    pause_recorder(&it);
     std::thread::sleep(2 * quorum::Tuning::default().write_off);
     cut_power(&mut it, [2]);
     it.start(2);

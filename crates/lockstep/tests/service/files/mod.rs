@@ -40,6 +40,12 @@ pub fn copy(site: &Sandbox, from: &str, to: &str) {
     assert!(copied.unwrap().success());
 }
 
+/// As to another file system, and back.
+fn move_data(site: &Sandbox, host: usize) {
+    copy(site, &format!("data-h{host}"), "moved");
+    copy(site, "moved", &format!("data-h{host}"));
+}
+
 /// h1 to h3 have the recorders, and h4 has the controller.
 fn write_hosts(site: &Sandbox) {
     let host = |n| {

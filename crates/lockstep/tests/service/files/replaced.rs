@@ -1,9 +1,11 @@
 //! Host 1 is replaced, after it and host 2 have gone on without host 3.
 
-use super::dead_host::{assert_equals_reference, write_off};
+use super::dead_host::{assert_equals_reference, with_a_dead_host, write_off};
 use super::{change, copy, cut_power, deployment};
 use crate::hosts::Deployment;
+use crate::interruptions::signal_host;
 use crate::support::eventually;
+use rustix::process::Signal;
 use std::fs;
 
 const REPLACE: &str = "replace h1 --bundles bundles";
@@ -17,11 +19,12 @@ fn start_new_machine(it: &mut Deployment, generation: u32) {
 
 #[test]
 fn replace_refuses_until_the_old_machine_is_wiped() {
-    let mut it = deployment();
-    write_off(&mut it);
+    let mut it = with_a_dead_host();
     it.expect(2, "still answers", &format!("{REPLACE} --wiped"));
-    cut_power(&mut it, [1]);
+    signal_host(&it, 1, Signal::STOP);
     it.start(3);
+    it.expect(2, "`h1` went on without `h3`", REPLACE);
+    cut_power(&mut it, [1]);
     it.expect(2, "`h1` went on without `h3`", REPLACE);
     assert!(!it.path("bundles/hosts/h1@1").exists());
     it.expect(0, "will wait", &format!("{REPLACE} --now"));
@@ -33,8 +36,7 @@ fn replace_refuses_until_the_old_machine_is_wiped() {
 
 #[test]
 fn a_replaced_machine_beside_an_image_of_its_partner_makes_no_tick_anew() {
-    let mut it = deployment();
-    write_off(&mut it);
+    let mut it = with_a_dead_host();
     cut_power(&mut it, 1..=4);
     let images = ["h1", "data-h1", "data-h2", "data-h4", "client"];
     images.iter().for_each(|dir| copy(&it, dir, &format!("old-{dir}")));

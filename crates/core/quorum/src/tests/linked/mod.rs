@@ -456,15 +456,20 @@ fn rule_20_recorders_that_know_their_disks_restart_beside_a_host_that_has_just_d
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]
 fn a_recorder_restarts_twice_beside_a_host_that_has_just_died() {
-    assert_eq!(a_recorder_is_killed_in_its_start(), Ok(()));
+    script_shows(Harm::Stuck, SureStartKeepsNumber, a_recorder_is_killed_in_its_start);
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]
 fn a_restart_does_not_delay_the_write_off() {
-    assert_eq!(a_recorder_restarts_before_the_write_off(), Ok(()));
+    script_shows(Harm::Stuck, OneCountsTheSilence, || {
+        the_wait_for_a_write_off_is_upset(|it| it.continue_recorder(0, 0))
+    });
+}
+
+#[test]
+fn nor_does_an_era() {
+    assert_eq!(the_wait_for_a_write_off_is_upset(|it| it.cut_power(1)), Ok(()));
 }
 
 /// To the other two, it is just as if one of them had been put back.

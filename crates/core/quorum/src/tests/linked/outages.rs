@@ -18,6 +18,15 @@ impl World {
         self.run(self.tuning.write_off.div_duration_f32(ROUND) as usize + 60)
     }
 
+    /// Runs until the start of this seat has sent its survey.
+    pub(super) fn await_survey(&mut self, seat: usize) -> Outcome {
+        let is_survey = |it: &Message| asks(it, |it| matches!(it, Question::Survey { .. }));
+        while !self.messages.iter().any(|it| is_survey(it) && it.seats()[0] == seat) {
+            self.run(1)?;
+        }
+        Ok(())
+    }
+
     pub(super) fn mend_host(&mut self) -> Outcome {
         self.zones[0].dead = None;
         self.heal()?;
@@ -227,10 +236,7 @@ pub fn the_third_answers_once(was_dead: bool) -> Outcome {
     } else {
         world.continue_recorder(0, 0);
     }
-    let is_survey = |it: &Message| asks(it, |question| matches!(question, Question::Survey { .. }));
-    while !world.messages.iter().any(|it| is_survey(it) && it.seats()[0] == 0) {
-        world.run(1)?;
-    }
+    world.await_survey(0)?;
     world.kill_host(0, 2);
     world.messages.retain(|it| it.seats()[0] != 2);
     world.heal()
@@ -270,15 +276,13 @@ pub fn a_recorder_that_gives_receipts_is_not_asked() -> Outcome {
     if is_written_off { Err(Harm::Stuck) } else { Ok(()) }
 }
 
-/// Seat 0 is killed again at each moment from its new number on. The third's host has only just died.
+/// Seat 0 is killed again at each moment from its survey on. The third's host has only just died.
 pub fn a_recorder_is_killed_in_its_start() -> Outcome {
     (0..6).try_for_each(|rounds| {
         let mut world = World::sound()?;
         world.kill_host(0, 2);
         (0..2).for_each(|seat| world.continue_recorder(0, seat));
-        while world.zones[0].disks[0].disk().unwrap().has_served {
-            world.run(1)?;
-        }
+        world.await_survey(0)?;
         world.run(rounds)?;
         world.messages.retain(|it| it.seats()[0] != 0);
         world.continue_recorder(0, 0);
@@ -286,12 +290,12 @@ pub fn a_recorder_is_killed_in_its_start() -> Outcome {
     })
 }
 
-/// The power is cut 6.5 s after the third's death, and seat 0 has restarted in between.
-pub fn a_recorder_restarts_before_the_write_off() -> Outcome {
+/// The power is cut 6.5 s after the third's death, and this has happened in between.
+pub fn the_wait_for_a_write_off_is_upset(upset: fn(&mut World)) -> Outcome {
     let mut world = World::sound()?;
     world.kill_host(0, 2);
     world.run(120)?;
-    world.continue_recorder(0, 0);
+    upset(&mut world);
     world.run(140)?;
     world.restart()
 }

@@ -78,10 +78,7 @@ pub fn a_peer_dies_in_the_sleepers_start() -> Outcome {
     let mut world = World::lone()?;
     let Before { first_disk, second } = world.wake_too_late()?;
     world.zones[0].recorders[1] = second;
-    let is_survey = |it: &Message| asks(it, |it| matches!(it, Question::Survey { .. }));
-    while !world.messages.iter().any(is_survey) {
-        world.run(1)?;
-    }
+    world.await_survey(2)?;
     world.kill_host(0, 1);
     world.sense(200, |_| true)?;
     world.start_alone_on(first_disk)

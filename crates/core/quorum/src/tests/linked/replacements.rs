@@ -78,9 +78,7 @@ fn nor_if_only_its_partner_has_ended_the_write_off() {
     script_shows(Harm::Lost, OnlyAReturnEnds, || {
         let mut it = Scene::new()?;
         it.world.boot_recorder(0, 2);
-        while it.world.zones[0].disks[2].disk().unwrap().has_served {
-            it.world.run(1)?;
-        }
+        it.world.await_survey(2)?;
         it.world.zones[0].recorders[1] = None;
         it.world.run(40)?;
         assert_eq!(it.world.zones[0].disks[0].disk().unwrap().written_off, None);

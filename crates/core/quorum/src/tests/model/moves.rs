@@ -512,6 +512,10 @@ impl Node {
         matches!(self, Self::Recorder { recorder, .. } if recorder.phase() == RecorderPhase::Serving)
     }
 
+    pub fn is_current(&self) -> bool {
+        matches!(self, Self::Recorder { recorder, .. } if recorder.is_current())
+    }
+
     pub fn refuses(&self) -> bool {
         matches!(self, Self::Recorder { recorder, .. } if matches!(recorder.phase(), RecorderPhase::Outdated { .. }))
     }

@@ -99,6 +99,13 @@ fn nor_once_the_third_is_back() {
 }
 
 #[test]
+#[ignore = "deep"]
+fn nor_if_it_is_killed_and_starts_again() {
+    holds(Scenario::of(&[1]).with(&[Continue, Continue]));
+    holds(Scenario::of(&[1]).with(&[WriteOff, WriteOff, Continue, Continue]));
+}
+
+#[test]
 fn a_replaced_machine_loses_nothing_beside_an_old_disk() {
     holds(Scenario::of(&[1]).with(&[WriteOff, WriteOff, Replace]));
 }

@@ -208,7 +208,7 @@ impl Search {
                 let node = |seat: usize| &self.nodes[state.core.nodes[seat] as usize];
                 let next = match fault {
                     Fault::WriteOff if seat < 2 => self.rules.write_off(node(seat), node(1 - seat)),
-                    Fault::Continue if node(seat).is_serving() => {
+                    Fault::Continue if node(seat).is_current() => {
                         Some(self.rules.continue_recorder(seat, nonce, store.clone()))
                     }
                     _ => None,
