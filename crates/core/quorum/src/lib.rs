@@ -8,6 +8,8 @@
 #![cfg_attr(not(test), no_std)]
 
 extern crate alloc;
+#[cfg(test)]
+extern crate self as quorum;
 
 #[macro_use]
 mod rules;
@@ -41,7 +43,7 @@ pub use epoch::{Epoch, EraTag, Instance};
 pub use era::auditor::{Audit, Auditor, Findings, LogEnd};
 pub use era::ending::{Setback, settle_ending};
 pub use lineage::{Ending, Lineage};
-pub use memory::{DiskFault, MemoryStore, is_even_fork};
+pub use memory::{DiskFault, MemoryStore};
 pub use message::{Address, MAX_MESSAGE, Reply, Request};
 pub use note::{Lacks, Lamps, Note, Timing, Unheard};
 pub use recorder::{ABSENCE, Recorder, RecorderPhase, Tuning, longest_time_out};

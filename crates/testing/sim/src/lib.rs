@@ -23,6 +23,8 @@ mod boot;
 mod carrier;
 mod changes;
 mod cluster;
+#[path = "../../../core/quorum/src/tests/even_fork.rs"]
+mod even_fork;
 mod faults;
 mod field;
 mod images;

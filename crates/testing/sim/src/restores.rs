@@ -78,7 +78,7 @@ impl Cluster {
     fn has_even_fork(&mut self, zone: u32) -> bool {
         let (logs, disks) =
             (self.wiring.recorders[SEATS * zone as usize].logs.len(), self.back_up(zone));
-        (0..logs).any(|log| quorum::is_even_fork(&disks, log))
+        (0..logs).any(|log| crate::even_fork::is_even_fork(&disks, log))
     }
 
     /// What the run would hold if it were stopped now and read, or None if that is refused. It fails

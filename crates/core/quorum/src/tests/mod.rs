@@ -4,6 +4,7 @@ mod decoding;
 mod disk;
 mod endings;
 mod eras_and_standbys;
+mod even_fork;
 mod linked;
 mod model;
 mod recorder;

@@ -1,8 +1,7 @@
 //! Orders of events in which the counts of entries agree, and their contents do not.
 
-use super::scripts::{Outcome, asks};
+use super::scripts::{Outcome, is_fetch, is_mark};
 use super::world::{Harm, REPLAYS, ROUND, World, ZONES};
-use crate::message::Question;
 use crate::tests::wires::End;
 use crate::tests::zone::Message;
 use crate::{Claim, MemoryStore, SEATS};
@@ -30,11 +29,38 @@ impl World {
         Ok(())
     }
 
-    /// These recorders take the sensor's entries, and nobody else hears of it.
-    fn store_on(&mut self, seats: &[usize]) -> Outcome {
+    fn offer_to(&mut self, seats: &[usize]) -> Outcome {
         let is_meant = |to| matches!(to, End::Recorder(seat) if seats.contains(&seat));
         self.zones[0].refresh(|from, to| from == SENSOR && is_meant(to));
-        seats.iter().try_for_each(|&seat| self.step(0, seat))?;
+        seats.iter().try_for_each(|&seat| self.step(0, seat))
+    }
+
+    /// The sensor latches one input with these recorders, and every log saves it.
+    fn save_on(&mut self, seats: &[usize]) -> Outcome {
+        self.trigger(0, &[], true)?;
+        self.rest(seats)
+    }
+
+    /// Seats 1 and 2 each get an input for one tick, and neither is committed.
+    fn evenly_forked() -> Result<Self, Harm> {
+        let mut world = Self::at_rest()?;
+        world.is_sound = true;
+        let image = world.image();
+        world.latch_on(&[1])?;
+        world.roll_back_controller(0, &image);
+        world.latch_on(&[2]).map(|()| world)
+    }
+
+    /// Seat 0 loses its disk, and has time to catch up.
+    fn wipe_first(&mut self) -> Outcome {
+        self.zones[0].disks[0] = MemoryStore::default();
+        self.boot_recorder(0, 0);
+        self.run(60)
+    }
+
+    /// These recorders take the sensor's entries, and nobody else hears of it.
+    fn store_on(&mut self, seats: &[usize]) -> Outcome {
+        self.offer_to(seats)?;
         self.zones[0].wipe_cells();
         self.messages.clear();
         Ok(())
@@ -48,19 +74,16 @@ impl World {
     /// The sensor hears their receipts, and they do not hear each other's.
     pub(super) fn commit_on(&mut self, seats: &[usize]) -> Outcome {
         self.trigger(0, &[], true)?;
-        let is_meant = |to| matches!(to, End::Recorder(seat) if seats.contains(&seat));
-        self.zones[0].refresh(|from, to| from == SENSOR && is_meant(to));
-        seats.iter().try_for_each(|&seat| self.step(0, seat))?;
+        self.offer_to(seats)?;
         self.zones[0].refresh(|_, to| to == SENSOR);
         self.trigger(0, &[], false)
     }
 
-    /// A new boot of the sensor latches one input with these recorders, and every log saves it.
+    /// A new boot of the sensor saves one input.
     fn latch_again_on(&mut self, seats: &[usize]) -> Outcome {
         self.boot_controller(0);
         self.rest(seats)?;
-        self.trigger(0, &[], true)?;
-        self.rest(seats)
+        self.save_on(seats)
     }
 
     fn is_refused_with(&mut self, disks: [MemoryStore; SEATS]) -> Outcome {
@@ -94,8 +117,7 @@ pub fn a_backup_revives_an_input_that_a_peer_has_fetched() -> Outcome {
         if world.controllers[0].as_ref().unwrap().writer.room() > 0 {
             break;
         }
-        world.zones[0].refresh(|from, to| from == SENSOR && to != End::Recorder(0));
-        (1..SEATS).try_for_each(|seat| world.step(0, seat))?;
+        world.offer_to(&[1, 2])?;
     }
     let (sensor, third) = (world.controllers[0].take(), world.zones[0].recorders[2].take());
     world.zones[0].wipe_cells();
@@ -107,8 +129,7 @@ pub fn a_backup_revives_an_input_that_a_peer_has_fetched() -> Outcome {
     world.controllers[0] = sensor;
     world.zones[0].recorders[0] = None;
     world.rest(&[1, 2])?;
-    world.trigger(0, &[], true)?;
-    world.rest(&[1, 2])?;
+    world.save_on(&[1, 2])?;
     world.is_refused_with([first, second, third])
 }
 
@@ -118,9 +139,7 @@ pub fn two_receipts_that_never_counted_together_come_back() -> Outcome {
     let mut world = World::at_rest()?;
     world.latch_on(&[0])?;
     let ([[first, _, third], ..], old_boot) = (world.disks(), world.controllers[0].take());
-    world.zones[0].disks[0] = MemoryStore::default();
-    world.boot_recorder(0, 0);
-    world.run(60)?;
+    world.wipe_first()?;
     let asleep_since = world.now;
     world.latch_again_on(&[0, 2])?;
     // Its clock stands still too, or it would ask its peers before it took an entry.
@@ -155,8 +174,7 @@ pub fn a_fork_is_found_while_the_third_recorder_sleeps() -> Outcome {
     (0..2).try_for_each(|_| world.latch_on(&[0]))?;
     world.roll_back_controller(0, &image);
     world.trigger(0, &[], true)?;
-    world.zones[0].refresh(|from, to| from == SENSOR && to != End::Recorder(0));
-    (1..SEATS).try_for_each(|seat| world.step(0, seat))?;
+    world.offer_to(&[1, 2])?;
     world.zones[0].refresh(|from, to| to == SENSOR && from != End::Recorder(0));
     world.is_sound = true;
     world.trigger(0, &[], false)?;
@@ -193,16 +211,14 @@ pub fn a_disk_of_a_longer_branch_of_the_same_epoch_rejoins() -> Outcome {
 pub fn a_recorder_that_doubts_reports_late() -> Outcome {
     let mut world = World::at_rest()?;
     let image = world.image();
-    world.trigger(0, &[], true)?;
-    world.rest(&[0, 1, 2])?;
+    world.save_on(&[0, 1, 2])?;
     let others = [1, 2].map(|zone| std::mem::take(&mut world.zones[zone].recorders));
     (0..SEATS).for_each(|seat| world.roll_back_recorder(0, seat, &image));
     world.roll_back_controller(0, &image);
     world.controllers[1..].fill(None);
     world.zones[0].wipe_cells();
     world.has_images = true;
-    world.trigger(0, &[], true)?;
-    world.rest(&[0, 1, 2])?;
+    world.save_on(&[0, 1, 2])?;
     let [second, third] = others;
     (world.zones[1].recorders, world.zones[2].recorders) = (second, third);
     world.cut_power(0);
@@ -210,7 +226,6 @@ pub fn a_recorder_that_doubts_reports_late() -> Outcome {
     world.run_without(&[0, 1, 2, 3], 0)?;
     let mut is_audited = false;
     for _ in 0..100 {
-        let is_mark = |it: &Message| matches!(it, Message::Request(it) if matches!(it.question, Question::Mark { .. }));
         is_audited |= world.messages.iter().any(is_mark);
         world.round_with(|it| {
             let is_doubter = it.zones()[0] == 2 && it.seats()[0] == 2;
@@ -225,8 +240,7 @@ pub fn a_recorder_that_doubts_reports_late() -> Outcome {
 pub fn replays_after_a_power_cut(is_a_disk_lost: bool) -> Result<usize, Harm> {
     let mut world = World::at_rest()?;
     world.is_sound = true;
-    world.trigger(0, &[], true)?;
-    world.rest(&[0, 1])?;
+    world.save_on(&[0, 1])?;
     (0..ZONES).for_each(|zone| world.cut_power(zone));
     if is_a_disk_lost {
         world.zones[0].disks[1] = MemoryStore::default();
@@ -242,8 +256,7 @@ pub fn a_recorder_restarts_beside_a_fork(is_emptied: bool) -> Result<bool, Harm>
     world.is_sound = true;
     let (image, saved) = (world.image(), world.committed[0]);
     for _ in 0..2 {
-        world.trigger(0, &[], true)?;
-        world.rest(&[0, 1])?;
+        world.save_on(&[0, 1])?;
     }
     world.roll_back_controller(0, &image);
     world.zones[0].wipe_cells();
@@ -258,7 +271,6 @@ pub fn a_recorder_restarts_beside_a_fork(is_emptied: bool) -> Result<bool, Harm>
     world.boot_recorder(0, 0);
     let mut has_kept_it = true;
     for _ in 0..400 {
-        let is_fetch = |it: &Message| asks(it, |question| matches!(question, Question::Fetch(_)));
         let is_open = world.zones[0].era(1).is_some();
         world.round_with(|it| !(is_fetch(it) && it.seats()[0] == 1 && is_open))?;
         has_kept_it &= !world.zones[0].disks[0].entries(0).is_empty();
@@ -311,9 +323,7 @@ pub fn a_disk_comes_back_with_the_other_branch() -> Outcome {
     let image = world.image();
     world.latch_on(&[0])?;
     let ([[backup, ..], ..], first_run) = (world.disks(), world.controllers[0].take());
-    world.zones[0].disks[0] = MemoryStore::default();
-    world.boot_recorder(0, 0);
-    world.run(60)?;
+    world.wipe_first()?;
     world.roll_back_controller(0, &image);
     world.commit_on(&[0, 1])?;
     world.zones[0].wipe_cells();
@@ -325,12 +335,7 @@ pub fn a_disk_comes_back_with_the_other_branch() -> Outcome {
 
 /// Neither branch was committed, and seat 0 restarts on its own disk, which its host may remember.
 pub fn a_recorder_restarts_beside_an_even_fork(is_remembered: bool) -> Outcome {
-    let mut world = World::at_rest()?;
-    world.is_sound = true;
-    let image = world.image();
-    world.latch_on(&[1])?;
-    world.roll_back_controller(0, &image);
-    world.latch_on(&[2])?;
+    let mut world = World::evenly_forked()?;
     world.controllers[0] = None;
     match is_remembered {
         true => world.continue_recorder(0, 0),
@@ -342,12 +347,7 @@ pub fn a_recorder_restarts_beside_an_even_fork(is_remembered: bool) -> Outcome {
 
 /// Seat 0 is sure of its disk, or a host's note has the input that was saved, or an operator wipes seat 2.
 pub fn an_even_fork_is_decided() -> Outcome {
-    let mut world = World::at_rest()?;
-    world.is_sound = true;
-    let image = world.image();
-    world.latch_on(&[1])?;
-    world.roll_back_controller(0, &image);
-    world.latch_on(&[2])?;
+    let mut world = World::evenly_forked()?;
     world.zones[0].recorders[0].as_mut().unwrap().doubt();
     world.heal()?;
 

@@ -1,6 +1,6 @@
 //! Starts that meet a dead host, a dead writer or a slow auditor.
 
-use super::scripts::{Outcome, asks};
+use super::scripts::{Outcome, asks, is_fetch};
 use super::world::{AUDITOR_CALLS, Harm, ROUND, World, ZONES, recorders};
 use crate::message::Question;
 use crate::tests::zone::Message;
@@ -144,7 +144,6 @@ pub fn a_recorder_that_is_behind_takes_a_writers_place() -> Outcome {
     world.boot_controller(0);
     world.trigger(0, &[], false)?;
     (world.controllers[0], world.carries_receipts) = (None, true);
-    let is_fetch = |it: &Message| asks(it, |question| matches!(question, Question::Fetch(_)));
     (0..200).try_for_each(|_| world.round_with(|it| !is_fetch(it)))?;
     world.heal()
 }

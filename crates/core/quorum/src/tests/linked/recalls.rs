@@ -1,8 +1,7 @@
 //! Seat 2 of zone 0 is written off, and wakes when seat 1 has gone.
 
-use super::scripts::{Outcome, asks};
+use super::scripts::{Outcome, is_go, is_mark};
 use super::world::{Harm, World, ZONES};
-use crate::message::Question;
 use crate::tests::zone::Message;
 use crate::{MemoryStore, Recorder, RecorderPhase, Tuning};
 
@@ -13,14 +12,14 @@ struct Before {
 }
 
 impl World {
-    fn wake_too_late(&mut self) -> Result<Before, Harm> {
+    fn wake_too_late(mut self) -> Result<(Self, Before), Harm> {
         let (sleeper, _) = self.sleeper();
         self.write_off()?;
         let [[first_disk, ..], ..] = self.disks();
         let second = self.zones[0].recorders[1].take();
         self.kill_host(0, 1);
         self.zones[0].recorders[2] = sleeper;
-        Ok(Before { first_disk, second })
+        Ok((self, Before { first_disk, second }))
     }
 
     /// Only the sensor runs, so no other log rests on what it saves or has been written in its era.
@@ -58,15 +57,13 @@ impl World {
 }
 
 pub fn a_sleeper_wakes_after_another_host_has_died() -> Outcome {
-    let mut world = World::with_quick_copies()?;
-    world.wake_too_late()?;
+    let (mut world, _) = World::with_quick_copies()?.wake_too_late()?;
     world.heal()?;
     world.mend_host()
 }
 
 pub fn it_does_in_a_zone_that_is_linked_to_none() -> Outcome {
-    let mut world = World::lone()?;
-    world.wake_too_late()?;
+    let (mut world, _) = World::lone()?.wake_too_late()?;
     let outcome = world.goes_on();
     let waits = world.zones[0].phase(2) == Some(RecorderPhase::WrittenOff { seat: 1 });
     assert_eq!(waits, outcome.is_err());
@@ -75,8 +72,7 @@ pub fn it_does_in_a_zone_that_is_linked_to_none() -> Outcome {
 
 /// Seat 1 has said which starts it knows, and dies before it can end the write-off.
 pub fn a_peer_dies_in_the_sleepers_start() -> Outcome {
-    let mut world = World::lone()?;
-    let Before { first_disk, second } = world.wake_too_late()?;
+    let (mut world, Before { first_disk, second }) = World::lone()?.wake_too_late()?;
     world.zones[0].recorders[1] = second;
     world.await_survey(2)?;
     world.kill_host(0, 1);
@@ -86,9 +82,7 @@ pub fn a_peer_dies_in_the_sleepers_start() -> Outcome {
 
 /// As soon as the two have saved more, seat 0 is put back. Other zones may not have been told to go.
 pub fn the_write_off_comes_back_after_a_recall(is_told: bool) -> Outcome {
-    let mut world = World::with_quick_copies()?;
-    let before = world.wake_too_late()?;
-    let is_go = |it: &Message| asks(it, |it| matches!(it, Question::Go { .. }));
+    let (mut world, before) = World::with_quick_copies()?.wake_too_late()?;
     let (saved, mut rounds) = (world.committed[0], 0..400);
     while world.committed[0] < saved + 4 && rounds.next().is_some() {
         world.sense(1, |it| is_told || !(is_go(it) && it.zones()[1] != 0))?;
@@ -98,8 +92,7 @@ pub fn the_write_off_comes_back_after_a_recall(is_told: bool) -> Outcome {
 
 /// Seat 1 was only cut off, and still serves the era before.
 pub fn it_comes_back_beside_a_peer_that_has_heard_of_nothing() -> Outcome {
-    let mut world = World::with_quick_copies()?;
-    let Before { first_disk, second } = world.wake_too_late()?;
+    let (mut world, Before { first_disk, second }) = World::with_quick_copies()?.wake_too_late()?;
     world.goes_on()?;
     world.kill_host(0, 2);
     world.cut_power(0);
@@ -111,10 +104,7 @@ pub fn it_comes_back_beside_a_peer_that_has_heard_of_nothing() -> Outcome {
 
 /// Seat 1 comes back just in time to be marked for the recall's era, and dies.
 pub fn a_peer_is_marked_after_a_recall() -> Outcome {
-    let mut world = World::with_quick_copies()?;
-    let Before { first_disk, second } = world.wake_too_late()?;
-    let is_go = |it: &Message| asks(it, |it| matches!(it, Question::Go { .. }));
-    let is_mark = |it: &Message| asks(it, |it| matches!(it, Question::Mark { .. }));
+    let (mut world, Before { first_disk, second }) = World::with_quick_copies()?.wake_too_late()?;
     while !world.messages.iter().any(is_mark) {
         world.sense(1, |_| true)?;
     }

@@ -12,6 +12,18 @@ pub fn asks(message: &Message, kind: impl Fn(&Question) -> bool) -> bool {
     matches!(message, Message::Request(request) if kind(&request.question))
 }
 
+pub fn is_fetch(message: &Message) -> bool {
+    asks(message, |it| matches!(it, Question::Fetch(_)))
+}
+
+pub fn is_mark(message: &Message) -> bool {
+    asks(message, |it| matches!(it, Question::Mark { .. }))
+}
+
+pub fn is_go(message: &Message) -> bool {
+    asks(message, |it| matches!(it, Question::Go { .. }))
+}
+
 impl World {
     pub(super) fn running() -> Result<Self, Harm> {
         let mut world = Self::new();
@@ -219,7 +231,6 @@ fn an_opening_is_repeated(kind: impl Fn(&Question) -> bool) -> Outcome {
     world.run(40)?;
     world.cut_power(1);
     world.boot_the_stopped();
-    let is_go = |it: &Message| asks(it, |question| matches!(question, Question::Go { .. }));
     while !world.messages.iter().any(is_go) {
         world.run(1)?;
         sent.extend(world.messages.iter().filter(|it| asks(it, &kind)).cloned());

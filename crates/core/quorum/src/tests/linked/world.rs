@@ -7,7 +7,7 @@
 //! Entry k of every log is the sensor's value at tick k, and no two latches give the same. The sensor
 //! passes on what is committed, and the others whatever they have heard, logged or not.
 
-use crate::is_even_fork;
+use crate::tests::even_fork::is_even_fork;
 use crate::tests::wires::{End, Wires};
 use crate::tests::zone::Message;
 use crate::{

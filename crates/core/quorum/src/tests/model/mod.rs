@@ -89,6 +89,13 @@ impl Scenario {
         matches!(self.faults, [Fault::Restore(..)])
     }
 
+    /// Whether a past disk may still matter, after so many faults.
+    fn uses_backups(&self, faults: u8) -> bool {
+        let mut to_come = self.faults[faults.into()..].iter();
+        to_come.any(|it| matches!(it, Fault::Old | Fault::Restore(..)))
+            || self.faults.contains(&Fault::Replace)
+    }
+
     /// Whether a start may do with one peer.
     fn skips_peers(&self) -> bool {
         self.faults.iter().any(|it| matches!(it, Fault::Continue | Fault::WriteOff))

@@ -348,10 +348,6 @@ impl Rules {
                 let better = suffixes[0].meta.rank() > store.clone().meta(0).unwrap().rank();
                 current && self.may_fetch(recorder) && (better || !node.is_serving())
             }
-            // A restore comes only once, and gives its recorders the nonce 1.
-            (Node::Recorder { recorder, .. }, Message::Backup(..)) if self.scenario.restores() => {
-                recorder.attempt().nonce == 0
-            }
             _ => true,
         }
     }

@@ -28,7 +28,7 @@ pub struct Evidence {
     witness: Witness,
     /// What it shows to have been committed.
     pub claim: Claim,
-    cells: Vec<Message>,
+    pub cells: Vec<Message>,
 }
 
 impl Evidence {

@@ -4,14 +4,18 @@
 //! More messages never take a choice away. So a step that only sends is taken at once, and a state
 //! is skipped if another has the same nodes and all of its messages.
 
+mod faults;
+mod sets;
+
+use super::Scenario;
 use super::moves::{Message, Move, Node, Rules, Said, claims_of};
-use super::restore::Evidence;
-use super::{Fault, Scenario, Witness};
-use crate::is_even_fork;
+use crate::tests::even_fork::is_even_fork;
 use crate::tests::rules::{Rule::*, is_any_removed, is_removed, removing};
 use crate::tests::wires::End;
 use crate::{Claim, MemoryStore, RecoverError, SEATS, Standing, Store, recover};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use faults::Restored;
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use sets::{Inboxes, Outline, Sets};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fmt;
@@ -47,8 +51,6 @@ impl Core {
     }
 }
 
-type Inboxes = [u32; SEATS + 1];
-
 #[derive(Clone, Copy, Default)]
 struct State {
     core: Core,
@@ -67,6 +69,18 @@ struct Edges {
     /// All that the node can send without changing.
     quiet: Inboxes,
     changes: Vec<Rc<Edge>>,
+}
+
+/// What has been worked out for one node.
+#[derive(Default)]
+struct Memo {
+    /// The most steps known to lead to it.
+    depth: u32,
+    /// By what it takes in.
+    steps: FxHashMap<[Option<u32>; 2], Option<u32>>,
+    /// These two go by inbox.
+    edges: FxHashMap<u32, Rc<Edges>>,
+    useful: FxHashMap<u32, u32>,
 }
 
 #[derive(Debug, Default)]
@@ -110,20 +124,17 @@ struct Search {
     nodes: Numbered<Node>,
     messages: Numbered<Message>,
     known: Numbered<Claim>,
-    /// Sorted message numbers. Set 0 is empty.
-    sets: Numbered<Vec<u32>>,
-    unions: FxHashMap<(u32, u32), u32>,
-    useful: FxHashMap<(u32, u32), u32>,
+    sets: Sets,
+    /// By node.
+    memos: Vec<Memo>,
+    without_backups: FxHashMap<u32, u32>,
+    restored: FxHashSet<Restored>,
     distinct_edges: Numbered<Rc<Edge>>,
-    steps: FxHashMap<(u32, [Option<u32>; 2]), Option<u32>>,
-    /// For each node, the most steps known to lead to it.
-    depths: Vec<u32>,
-    edges: FxHashMap<(u32, u32), Rc<Edges>>,
     recovered: FxHashMap<([u32; SEATS], [bool; 2], u8), Recovered>,
     /// Each state that was kept, and the one before it.
     states: Vec<(State, u32)>,
     /// For each core, the states whose messages no other's include.
-    fullest: FxHashMap<Core, Vec<u32>>,
+    fullest: FxHashMap<Core, Vec<(Outline, u32)>>,
     /// Shallow states first, so that most of a core's variants are known before it is searched.
     queue: BinaryHeap<Reverse<(u32, u32)>>,
     summary: Summary,
@@ -140,13 +151,11 @@ pub fn search(scenario: Scenario) -> (Result<(), Violation>, Summary) {
         nodes: Default::default(),
         messages: Default::default(),
         known: Numbered::from_iter([Claim::default()]),
-        sets: Numbered::from_iter([Vec::new()]),
-        unions: Default::default(),
-        useful: Default::default(),
+        sets: Sets::new(),
+        memos: Default::default(),
+        without_backups: Default::default(),
+        restored: Default::default(),
         distinct_edges: Default::default(),
-        steps: Default::default(),
-        depths: Default::default(),
-        edges: Default::default(),
         recovered: Default::default(),
         states: Default::default(),
         fullest: Default::default(),
@@ -167,7 +176,7 @@ impl Search {
         self.make_moves(State::default(), first, 0)?;
         while let Some(Reverse((_, number))) = self.queue.pop() {
             let state = self.states[number as usize].0;
-            if !self.fullest[&state.core].contains(&number) {
+            if !self.fullest[&state.core].iter().any(|it| it.1 == number) {
                 continue;
             }
             self.summary.states += 1;
@@ -186,103 +195,12 @@ impl Search {
         (0..SEATS).chain(self.rules.scenario.live_boots(core.faults).map(|boot| SEATS + boot))
     }
 
-    fn inject_fault(&mut self, mut state: State, number: u32) -> Result<(), Violation> {
-        let Some(&fault) = self.rules.scenario.faults.get(usize::from(state.core.faults)) else {
-            return Ok(());
-        };
-        state.core.faults += 1;
-        let nonce = state.core.faults.into();
-        let mut stores = self.stores(&state.core);
-        if let Fault::Restore(disks, witness) = fault {
-            return self.restore(&state, disks, witness, number);
-        }
-        if fault == Fault::Recover {
-            let length = recover(stores.each_mut(), &[Claim::default()], 100 + nonce).unwrap()[0];
-            let claims = claims_of(&stores[0].entries(0)[..length as usize]);
-            let mut zone = self.rules.cold_start(nonce, stores);
-            zone[0].claims = claims;
-            return self.make_moves(state, zone.into_iter().enumerate().collect(), number);
-        }
-        for (seat, store) in stores.iter().enumerate().take(if nonce == 1 { 1 } else { SEATS }) {
-            if matches!(fault, Fault::WriteOff | Fault::Continue) {
-                let node = |seat: usize| &self.nodes[state.core.nodes[seat] as usize];
-                let next = match fault {
-                    Fault::WriteOff if seat < 2 => self.rules.write_off(node(seat), node(1 - seat)),
-                    Fault::Continue if node(seat).is_current() => {
-                        Some(self.rules.continue_recorder(seat, nonce, store.clone()))
-                    }
-                    _ => None,
-                };
-                next.map_or(Ok(()), |it| self.make_moves(state, vec![(seat, it)], number))?;
-                continue;
-            }
-            let others_lost = (0..SEATS).any(|other| other != seat && state.core.lost[other]);
-            let disks = match fault {
-                Fault::Restart => vec![store.clone()],
-                Fault::Empty | Fault::Old | Fault::Replace if others_lost => continue,
-                Fault::Replace if seat != 1 => continue,
-                Fault::Old => self.backups(&state, seat),
-                _ => vec![MemoryStore::default()],
-            };
-            let mut next = state;
-            next.core.lost[seat] |= fault != Fault::Restart;
-            if fault == Fault::Replace {
-                next.core.replaced = Some(state.core.nodes[seat]);
-            }
-            for disk in disks {
-                let boot = self.rules.boot_recorder(seat, nonce, disk);
-                self.make_moves(next, vec![(seat, boot)], number)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn restore(
-        &mut self,
-        before: &State,
-        disks: usize,
-        witness: Witness,
-        number: u32,
-    ) -> Result<(), Violation> {
-        let node = |place: usize| &self.nodes[before.core.nodes[place] as usize];
-        let last_boot = SEATS + self.rules.scenario.live_boots(1).start;
-        let evidence = Evidence::of(witness, &self.rules, [0, 1, 2].map(node), node(last_boot - 1));
-        let [first, second, mut third] = [0, 1, 2].map(|seat| self.backups(before, seat));
-        let third_node = node(2).clone();
-        if disks < SEATS {
-            third = vec![third_node.store().clone()];
-        }
-        let claim = self.known.insert_full(evidence.claim).0 as u8;
-        let mut core = Core { faults: 1, claim, ..Core::default() };
-        let known = ..evidence.claim.length as usize;
-        core.committed[known].copy_from_slice(&before.core.committed[known]);
-        core.lost[..disks].fill(true);
-        let pairs = first.iter().flat_map(|a| second.iter().map(move |b| (a, b)));
-        for stores in pairs.flat_map(|(a, b)| third.iter().map(move |c| [a, b, c])) {
-            core.may_refuse = stores.iter().all(|&store| falls_short(store, evidence.claim));
-            let may_run_on = disks < SEATS && !evidence.needs_a_start();
-            for runs_on in [false, true].into_iter().filter(|&runs_on| may_run_on || !runs_on) {
-                let recorder = |seat: usize| match seat {
-                    2 if runs_on => self.rules.apply(&third_node, &[]),
-                    _ => evidence.boot_recorder(&self.rules, seat, stores[seat].clone()),
-                };
-                let mut zone = std::array::from_fn(recorder);
-                self.rules.open_era(&mut zone);
-                let writer = evidence.boot_writer(&self.rules, &zone);
-                let mut moves = Vec::from_iter(zone.into_iter().enumerate());
-                moves.push((last_boot, writer));
-                self.make_moves(State { core, ..State::default() }, moves, number)?;
-            }
-        }
-        Ok(())
-    }
-
     fn stores(&self, core: &Core) -> [MemoryStore; SEATS] {
         std::array::from_fn(|seat| self.nodes[core.nodes[seat] as usize].store().clone())
     }
 
     fn inbox(&self, set: u32) -> impl Iterator<Item = &Message> {
-        self.sets[set as usize].iter().map(|&message| &self.messages[message as usize])
+        self.sets.get(set).iter().map(|&message| &self.messages[message as usize])
     }
 
     fn backups(&self, state: &State, seat: usize) -> Vec<MemoryStore> {
@@ -314,7 +232,7 @@ impl Search {
         let mut harm = None;
         for &(place, edge) in edges {
             state.core.nodes[place] = edge.node;
-            state.inboxes = self.join(state.inboxes, edge.sent);
+            state.inboxes = self.sets.join(state.inboxes, edge.sent);
             for &(index, payload) in &edge.claims {
                 let before = std::mem::replace(&mut state.core.committed[index], payload);
                 harm = harm.or((before != 0 && before != payload).then_some(Harm::Changed));
@@ -329,35 +247,29 @@ impl Search {
                 state.core.lost[place] = !self.nodes[edge.node as usize].is_serving();
             }
         }
-        if !self.fullest.contains_key(&state.core) {
-            harm = harm.or_else(|| self.try_recovery(&state.core));
-        }
         if let Some(harm) = harm.or_else(|| self.try_replaced(&state)) {
             return Err(Violation { harm, trace: self.trace(state, parent) });
         }
         self.tidy(&mut state);
-        if self.is_covered(&state) {
-            return Ok(());
+        let own = self.sets.outline(state.inboxes);
+        if let Some(variants) = self.fullest.get(&state.core) {
+            if variants.iter().rev().any(|(it, _)| self.sets.includes(it, &own)) {
+                return Ok(());
+            }
+        } else if let Some(harm) = self.try_recovery(&state.core) {
+            return Err(Violation { harm, trace: self.trace(state, parent) });
         }
         self.send_quietly(&mut state);
         self.tidy(&mut state);
-        let number = self.states.len() as u32;
+        let (number, own) = (self.states.len() as u32, self.sets.outline(state.inboxes));
         self.states.push((state, parent));
-        let mut variants = self.fullest.remove(&state.core).unwrap_or_default();
-        variants.retain(|&variant| {
-            !self.includes(state.inboxes, self.states[variant as usize].0.inboxes)
-        });
-        variants.push(number);
-        self.fullest.insert(state.core, variants);
-        let depth: u32 = state.core.nodes.iter().map(|&node| self.depths[node as usize]).sum();
+        let variants = self.fullest.entry(state.core).or_default();
+        variants.retain(|(it, _)| !self.sets.includes(&own, it));
+        variants.reserve_exact(1);
+        variants.push((own, number));
+        let depth: u32 = state.core.nodes.iter().map(|&node| self.memos[node as usize].depth).sum();
         self.queue.push(Reverse((depth + 1_000 * u32::from(state.core.faults), number)));
         Ok(())
-    }
-
-    fn is_covered(&self, state: &State) -> bool {
-        let mut variants = self.fullest.get(&state.core).into_iter().flatten();
-        variants
-            .any(|&variant| self.includes(self.states[variant as usize].0.inboxes, state.inboxes))
     }
 
     fn send_quietly(&mut self, state: &mut State) {
@@ -365,7 +277,7 @@ impl Search {
             let before = state.inboxes;
             for place in self.places(&state.core) {
                 let quiet = self.edges_from(state, place).quiet;
-                state.inboxes = self.join(state.inboxes, quiet);
+                state.inboxes = self.sets.join(state.inboxes, quiet);
             }
             if state.inboxes == before {
                 return;
@@ -425,10 +337,10 @@ impl Search {
 
     fn edges_from(&mut self, state: &State, place: usize) -> Rc<Edges> {
         let (node, inbox) = (state.core.nodes[place], state.inboxes[place.min(WRITERS)]);
-        if let Some(edges) = self.edges.get(&(node, inbox)) {
+        if let Some(edges) = self.memos[node as usize].edges.get(&inbox) {
             return edges.clone();
         }
-        let messages = self.sets[inbox as usize].clone();
+        let messages = self.sets.get(inbox).to_vec();
         let choices =
             self.rules.choices(&self.nodes[node as usize], &Vec::from_iter(self.inbox(inbox)));
         let inputs = choices.into_iter().map(|choice| choice.map(|place| Some(messages[place?])));
@@ -439,15 +351,16 @@ impl Search {
             .into_iter()
             .map(|edge| self.distinct_edges[edge as usize].clone())
             .partition(|edge| edge.node == node);
-        let quiet = quiet.iter().fold(Inboxes::default(), |all, edge| self.join(all, edge.sent));
+        let quiet =
+            quiet.iter().fold(Inboxes::default(), |all, edge| self.sets.join(all, edge.sent));
         let edges = Rc::new(Edges { quiet, changes });
-        self.edges.insert((node, inbox), edges.clone());
+        self.memos[node as usize].edges.insert(inbox, edges.clone());
         edges
     }
 
     /// The one place where a step of the real code is run.
     fn edge(&mut self, node: u32, input: [Option<u32>; 2]) -> Option<u32> {
-        if let Some(&edge) = self.steps.get(&(node, input)) {
+        if let Some(&edge) = self.memos[node as usize].steps.get(&input) {
             return edge;
         }
         let messages = input.iter().flatten().map(|&message| &self.messages[message as usize]);
@@ -455,12 +368,13 @@ impl Search {
         let edge = self.rules.is_in_bounds(&next.node).then(|| {
             let edge = self.number(next);
             if edge.node != node {
-                let depth = self.depths[node as usize] + 1;
-                self.depths[edge.node as usize] = depth.max(self.depths[edge.node as usize]);
+                let depth = self.memos[node as usize].depth + 1;
+                self.memos[edge.node as usize].depth =
+                    depth.max(self.memos[edge.node as usize].depth);
             }
             self.distinct_edges.insert_full(Rc::new(edge)).0 as u32
         });
-        self.steps.insert((node, input), edge);
+        self.memos[node as usize].steps.insert(input, edge);
         edge
     }
 
@@ -468,26 +382,35 @@ impl Search {
     /// their replies, and a writer's sample stays while any boot has a use for it.
     fn tidy(&mut self, state: &mut State) {
         let (recorders, writers) = state.core.nodes.split_at(SEATS);
+        let scenario = self.rules.scenario;
+        let are_backups_spent =
+            scenario.uses_backups(0) && !scenario.uses_backups(state.core.faults);
         for inbox in &mut state.inboxes[..SEATS] {
             *inbox = recorders.iter().fold(*inbox, |set, &node| self.useful(node, set));
+            if are_backups_spent {
+                *inbox = self.drop_backups(*inbox);
+            }
         }
         let all = std::mem::take(&mut state.inboxes[WRITERS]);
         for &node in &writers[self.rules.scenario.live_boots(state.core.faults)] {
             let useful = self.useful(node, all);
-            state.inboxes[WRITERS] = self.union(state.inboxes[WRITERS], useful);
+            state.inboxes[WRITERS] = self.sets.union(state.inboxes[WRITERS], useful);
         }
     }
 
+    fn drop_backups(&mut self, set: u32) -> u32 {
+        let is_kept = |it: u32| !matches!(self.messages[it as usize], Message::Backup(..));
+        *self.without_backups.entry(set).or_insert_with(|| self.sets.filter(set, is_kept))
+    }
+
     fn useful(&mut self, node: u32, set: u32) -> u32 {
-        if let Some(&useful) = self.useful.get(&(node, set)) {
+        if let Some(&useful) = self.memos[node as usize].useful.get(&set) {
             return useful;
         }
-        let mut messages = self.sets[set as usize].clone();
-        messages.retain(|&message| {
+        let useful = self.sets.filter(set, |message| {
             self.rules.has_use(&self.nodes[node as usize], &self.messages[message as usize])
         });
-        let useful = self.set(messages);
-        self.useful.insert((node, set), useful);
+        self.memos[node as usize].useful.insert(set, useful);
         useful
     }
 
@@ -501,39 +424,10 @@ impl Search {
             };
             sets[inbox].push(self.messages.insert_full(message).0 as u32);
         }
-        let sent = sets.map(|set| self.set(set));
+        let sent = sets.map(|set| self.sets.of(set));
         let node = self.nodes.insert_full(node).0 as u32;
-        self.depths.resize(self.nodes.len(), 0);
+        self.memos.resize_with(self.nodes.len(), Memo::default);
         Edge { node, sent, claims }
-    }
-
-    fn set(&mut self, mut messages: Vec<u32>) -> u32 {
-        messages.sort_unstable();
-        messages.dedup();
-        self.sets.insert_full(messages).0 as u32
-    }
-
-    fn join(&mut self, a: Inboxes, b: Inboxes) -> Inboxes {
-        std::array::from_fn(|inbox| self.union(a[inbox], b[inbox]))
-    }
-
-    fn union(&mut self, a: u32, b: u32) -> u32 {
-        if b == 0 {
-            return a;
-        }
-        self.unions.get(&(a, b)).copied().unwrap_or_else(|| {
-            let union = self.set([a, b].map(|set| &self.sets[set as usize][..]).concat());
-            self.unions.insert((a, b), union);
-            union
-        })
-    }
-
-    fn includes(&self, larger: Inboxes, smaller: Inboxes) -> bool {
-        larger.into_iter().zip(smaller).all(|(larger, smaller)| {
-            let mut rest = self.sets[larger as usize].iter();
-            larger == smaller
-                || self.sets[smaller as usize].iter().all(|x| rest.find(|y| *y >= x) == Some(x))
-        })
     }
 
     fn trace(&self, mut state: State, mut parent: u32) -> Vec<String> {
