@@ -10,9 +10,12 @@ A client must close the connection that it gives up. A proxy that keeps it open 
 
 Test: `a_set_is_not_tried_again_once_its_client_has_hung_up`, in `lockstep/tests/cluster/console.rs`.
 
-## Still open
+## The first fix asked the wrong party
 
-Outside testing of the fix paused the console, and the abandoned value won in 2 of 100 tries, or in 15 of 15 with a line break after the body. The look asks the server's task, which may not have read the close yet, and does
-not read while it holds unread bytes. Asking the socket itself would close both, and needs a second descriptor for each connection, which the server's count of files does not allow for. That was not tried.
+Outside testing of the fix paused the console, and the abandoned value won in 2 of 100 tries, or in 15 of 15 with a line break after the body. The look asked the server's task, which may not have read the close yet, and does
+not read while it holds unread bytes.
 
-`nor_if_the_server_has_yet_to_read_that` is expected to fail.
+It now polls the socket for the peer's close. We had taken that to need a second descriptor for each connection, which the server's count of files does not allow for. The server shares its one instead (`net/src/line.rs`), for a
+lock at each read and write. A close that a cut keeps from the console cannot be seen, and such a request is one that was not confirmed.
+
+Test: `nor_if_the_server_has_yet_to_read_that`, which failed before. The paused console has no test of its own.

@@ -2,6 +2,7 @@
 
 use crate::guard::{self, Caller, Refusal};
 use crate::identity::Holder;
+use crate::line::{Line, Socket};
 use crate::room::{Kind, Room, Seat};
 use crate::{Error, Network};
 use axum::Router;
@@ -120,15 +121,16 @@ impl Site {
             .set_tcp_keepalive(&TcpKeepalive::new().with_time(PATIENCE).with_interval(PATIENCE))?;
         let mut first = [0];
         timeout(PATIENCE, stream.peek(&mut first)).await??;
+        let (stream, line) = Socket::new(stream);
         match &self.tls {
             Some(tls) if first == [TLS_HANDSHAKE] => {
                 let stream = timeout(PATIENCE, tls.accept(stream)).await??;
                 let shown = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first());
                 let holder = shown.and_then(Holder::of);
-                self.converse(stream, Caller { address, holder }, seat).await
+                self.converse(stream, &line, Caller { address, holder }, seat).await
             }
             _ if address.is_loopback() => {
-                self.converse(stream, Caller { address, holder: None }, seat).await
+                self.converse(stream, &line, Caller { address, holder: None }, seat).await
             }
             _ => Ok(()),
         }
@@ -137,10 +139,12 @@ impl Site {
     async fn converse(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
+        line: &Line,
         caller: Caller,
         seat: &Arc<Seat>,
     ) -> io::Result<()> {
-        let answer = |request| async move {
+        let answer = |mut request: Request<Incoming>| async move {
+            request.extensions_mut().insert(line.clone());
             let close = |refusal| ([(header::CONNECTION, "close")], refusal).into_response();
             Ok::<_, Infallible>(self.answer(request, caller, seat).await.unwrap_or_else(close))
         };

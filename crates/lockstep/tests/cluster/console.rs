@@ -224,7 +224,6 @@ fn a_set_is_not_tried_again_once_its_client_has_hung_up() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-http-set-outlives-its-client.md"]
 fn nor_if_the_server_has_yet_to_read_that() {
     let (site, console, _run) = start();
     let cluster = deploy::Cluster::open(&site.path("run")).unwrap();

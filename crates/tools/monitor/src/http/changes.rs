@@ -1,9 +1,9 @@
 //! The requests that change something, and so need the token.
 
 use super::{Refusal, refusal, site::Current};
-use axum::Json;
 use axum::extract::Path;
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use deploy::api::{Action, NodeStatus};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -51,13 +51,14 @@ pub async fn order(
 pub async fn set(
     Current(site): Current,
     Path(input): Path<String>,
+    Extension(line): Extension<net::Line>,
     value: String,
 ) -> Result<Json<Value>, Refusal> {
     let (sender, outcome) = oneshot::channel();
     site.spawn(
         |it| &it.sets,
         move |cluster| {
-            let has_hung_up = || sender.is_closed();
+            let has_hung_up = || line.has_hung_up();
             let outcome = client::Setter::new(cluster).and_then(|setter| {
                 setter.recorded().unless(&has_hung_up).set(&input, value.trim(), SET_LIMIT)
             });
