@@ -154,19 +154,21 @@ impl Resolved {
         self.of_leaves.get(&leaf).map(|told| told.answer)
     }
 
-    /// A variable's value is that of its plain copies too, unless they have a more exact row. It never goes the
-    /// other way, or a row for a new copy of a lock would free the lock.
+    /// A variable's value is that of its plain copies and of the parameters that it is passed to, unless they have a
+    /// more exact row. It never goes the other way, or a row for a new copy of a lock would free the lock.
     fn share_values(&mut self, graph: &Graph) {
+        // A clocked call remembers its last active tick, which may be long ago.
+        let is_current = |it: &&Variable| !(it.is_input && graph.is_clocked(it.instance));
         let inherited = |copy: &Variable| {
             let copied = graph.copied(copy.leaf).filter_map(|leaf| graph.variable(leaf));
             let mut rows =
-                copied.take_while(|it| !it.is_input).filter_map(|it| self.of_leaves.get(&it.leaf));
+                copied.take_while(is_current).filter_map(|it| self.of_leaves.get(&it.leaf));
             let told = *rows.find(|it| matches!(it.answer, Answer::Value(_)))?;
             let own = self.of_leaves.get(&copy.leaf);
             own.is_none_or(|own| !own.is_exact && own.rank < told.rank).then_some((copy.leaf, told))
         };
         let copies =
-            Vec::from_iter(graph.variables.iter().filter(|it| !it.is_input).filter_map(inherited));
+            Vec::from_iter(graph.variables.iter().filter(is_current).filter_map(inherited));
         self.of_leaves.extend(copies);
     }
 

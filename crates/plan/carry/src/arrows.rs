@@ -115,6 +115,41 @@ impl Mapping {
         both.guards.new.all().map(|it| it.1).filter(is_open).filter(sees_edge).map(ask).collect()
     }
 
+    /// In `Latch(true -> fault, release)`, the lock is set by a first tick that it will not get, since its
+    /// arrow runs. That of a delay or an edge detector only stands in for a past that is now known.
+    pub fn missed_starts(&self) -> Vec<Question> {
+        let (both, graph, guards) = (&self.both, &self.both.graphs.new, &self.both.guards.new);
+        let hidden = self.hidden_by_arrows();
+        let is_delay = |leaf| {
+            let source = &graph.rules[graph.copied(leaf).last().unwrap_or(leaf)];
+            matches!(source, Rule::Memory(_))
+        };
+        let may_set = |Guard { arrow, left, right }| {
+            !hidden[arrow].carried_memory
+                || !hidden[arrow].new_memory && hidden[arrow].has_new_below
+                || left.and_then(|it| graph.constant(it)).is_some_and(|bits| bits != 0)
+                    && !is_delay(right)
+        };
+        let mut is_set = Numbered::new(graph.rules.len(), false);
+        for &leaf in &graph.order {
+            is_set[leaf] = match (guards.flags[leaf], guards.at[leaf]) {
+                (Some((arrow, _)), _) if graph.variable(leaf).is_some() => !self.is_new(arrow),
+                _ if both.pairs.atoms.new[leaf].is_some() => false,
+                (_, Some(it)) if self.is_new(it.arrow) => it.left.is_some_and(|it| is_set[it]),
+                (_, Some(it)) if may_set(it) => true,
+                _ => graph.rules[leaf].operands().iter().any(|&it| is_set[it]),
+            };
+        }
+        let is_open = |&memory: &u32| {
+            self.sources[memory] == Source::Afresh
+                && is_set[graph.memories[memory].of]
+                && self.is_live(memory)
+                && !(graph.remembered(memory).is_none() && self.is_accepted_as_new(memory))
+        };
+        let ask = |it| Question { name: graph.name_of_memory(it), reason: Reason::MissesStart };
+        self.pres().filter(is_open).map(ask).collect()
+    }
+
     /// What the right sides of each arrow read.
     fn hidden_by_arrows(&self) -> Numbered<Reads> {
         let graph = &self.both.graphs.new;

@@ -85,7 +85,7 @@ impl Constants {
 
     fn of(graph: &Graph, atoms: &Atoms, loose: &Numbered<Class>, memory: u32) -> Self {
         let mut all = Self::default();
-        for leaf in origins(graph, memory) {
+        for leaf in origins(graph, graph.leaf_of(memory)) {
             let constants = passed_on(graph, leaf).iter().filter_map(|&it| graph.constant(it));
             match graph.rules[leaf] {
                 Rule::Const(_) | Rule::Copy(_) | Rule::Memory(_) => {}
@@ -97,7 +97,7 @@ impl Constants {
             }
         }
         let readers = |leaf: Leaf| graph.readers(leaf).iter().copied();
-        for test in holders(graph, memory).into_iter().flat_map(readers) {
+        for test in holders(graph, graph.memories[memory].of).into_iter().flat_map(readers) {
             if let Rule::Binary(Eq(_) | Ne(_) | Lt(_) | Le(_) | Gt(_) | Ge(_), sides) =
                 graph.rules[test]
                 && let Some(constant) = sides.into_iter().find_map(|it| graph.constant(it))
@@ -115,7 +115,7 @@ impl Constants {
 pub fn accumulates(graph: &Graph, memory: u32) -> bool {
     let sums = |memory| {
         let is_sum = |&it: &Leaf| matches!(graph.rules[it], Rule::Binary(Add(_) | Sub(_), _));
-        origins(graph, memory).into_iter().filter(is_sum)
+        origins(graph, graph.leaf_of(memory)).into_iter().filter(is_sum)
     };
     let summed = nearest(sums(memory), NEAREST, |leaf| passed_on(graph, leaf).iter().copied());
     summed
@@ -123,20 +123,20 @@ pub fn accumulates(graph: &Graph, memory: u32) -> bool {
         .any(|it| matches!(graph.rules[it], Rule::Memory(it) if sums(it).next().is_some()))
 }
 
-/// The leaves from which a memory may have its number.
-fn origins(graph: &Graph, memory: u32) -> Vec<Leaf> {
-    nearest([graph.leaf_of(memory)], NEAREST, |leaf| passed_on(graph, leaf).iter().copied())
+/// The leaves from which a leaf may have its number.
+pub fn origins(graph: &Graph, leaf: Leaf) -> Vec<Leaf> {
+    nearest([leaf], NEAREST, |leaf| passed_on(graph, leaf).iter().copied())
 }
 
-/// The leaves that may hold the number that a memory keeps.
-pub fn holders(graph: &Graph, memory: u32) -> Vec<Leaf> {
-    nearest([graph.memories[memory].of], NEAREST, |leaf| {
+/// The leaves that may hold a leaf's number.
+pub fn holders(graph: &Graph, leaf: Leaf) -> Vec<Leaf> {
+    nearest([leaf], NEAREST, |leaf| {
         graph.readers(leaf).iter().copied().filter(move |&it| passed_on(graph, it).contains(&leaf))
     })
 }
 
 /// The leaves whose numbers a leaf passes on in the same code or unit.
-fn passed_on(graph: &Graph, leaf: Leaf) -> &[Leaf] {
+pub fn passed_on(graph: &Graph, leaf: Leaf) -> &[Leaf] {
     match &graph.rules[leaf] {
         Rule::Copy(_) | Rule::Memory(_) | Rule::Binary(Add(_) | Sub(_), _) => graph.reads(leaf),
         Rule::If([_, arms @ ..]) => arms,

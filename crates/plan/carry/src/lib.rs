@@ -16,6 +16,7 @@
 //! delays       refuses a new `pre` of old variables that cannot be worked out
 //! codes        refuses a number whose constants have changed with its meaning
 //! bench        both models on the same random inputs
+//! rewrites     finds state that is both given and read in another way
 //! translations refuses state that the new model keeps in other values
 //! trial        refuses state whose old value would alter a stream that the edit has not
 //! values       the new state from the old
@@ -42,6 +43,7 @@ mod numbered;
 mod pairs;
 mod refusal;
 mod rehearsal;
+mod rewrites;
 mod rivals;
 mod translations;
 mod trial;
@@ -113,7 +115,7 @@ impl Carry {
             both.disputed_calls(|memory| matches.is_certain(both, memory)).into_iter().unzip();
         let disputed = [of_calls, matches.disputed(both), mapping.moves(&calls)];
         let unfit = mapping.apply(now).err().unwrap_or_default();
-        let losses = mapping.losses(&dropped);
+        let losses = [mapping.losses(&dropped), mapping.borrowed_counts()].concat();
         let delays = [mapping.unknown_delays(), mapping.unknown_holds()].concat();
         Refusal::check([disputed.concat(), losses, exposed, delays, unfit].concat())?;
         let (tried, translated) = rayon::join(|| mapping.trial(), || mapping.translations());

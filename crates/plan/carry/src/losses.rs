@@ -240,6 +240,28 @@ impl Mapping {
         let used = FxHashSet::from_iter(used.map(|(_, told)| told.line));
         values.map(|(_, told)| told.line).filter(|line| !used.contains(line)).min()
     }
+
+    /// A new stream's count of ticks begins at zero, and a renamed one's goes on. Beside a dropped stream that
+    /// behaved otherwise, it could be either.
+    pub fn borrowed_counts(&self) -> Vec<Question> {
+        let (both, graphs) = (&self.both, &self.both.graphs);
+        let kept = graphs.new.outputs.iter().filter(|&&it| both.pairs.variables[it].is_some());
+        let feeds_kept = graphs.new.upstream(kept.copied(), |_| true);
+        let reads_input = graphs.new.downstream(0..graphs.new.input_count);
+        let is_open = |&memory: &u32| {
+            let leaf = graphs.new.leaf_of(memory);
+            !(reads_input[leaf] || feeds_kept[leaf] || both.is_pinned[leaf])
+                && self.is_live(memory)
+                && !self.is_ordered[memory]
+                && !both.is_named(memory)
+        };
+        let ask = |memory| {
+            let old = graphs.old.name_of_memory(self.matches.old(memory)?);
+            let name = graphs.new.name_of_memory(memory);
+            (name != old).then(|| Question { name, reason: Reason::MayReplace(format!("`{old}`")) })
+        };
+        self.pres().filter(is_open).filter_map(ask).collect()
+    }
 }
 
 /// The other atoms that a variable's equation reads, in any tick, and its memories.

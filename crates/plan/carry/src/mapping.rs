@@ -52,6 +52,7 @@ impl Mapping {
         let mut questions = mapping.choose_for_arrows(now.last_inputs.is_some());
         questions.extend(mapping.begin_exposed());
         questions.extend(mapping.false_edges());
+        questions.extend(mapping.missed_starts());
         (mapping, questions)
     }
 

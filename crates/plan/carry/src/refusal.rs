@@ -61,6 +61,10 @@ pub enum Reason {
         "is new, and its `->` would hide a last value that is known, so it may see a false edge"
     )]
     FalseEdge,
+    #[error("is new, and may be set by a `->` whose first tick is past, so give it a value")]
+    MissesStart,
+    #[error("may have another meaning: it is both defined and read in another way")]
+    Rewritten,
     #[error("is new, but starting it afresh gives streams that neither model gives")]
     StartsOutOfStep,
 }

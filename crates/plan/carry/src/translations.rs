@@ -4,14 +4,10 @@
 //! trial, this needs no stream that stays the same. It misses what its inputs do not reach.
 
 use crate::bench::Bench;
-use crate::classes::Class;
-use crate::codes::{accumulates, holders};
-use crate::graph::Graph;
+use crate::codes::accumulates;
 use crate::mapping::Mapping;
 use crate::numbered::{Both, Numbered};
 use crate::{Question, Reason};
-use reference::rule::Rule;
-use rustc_hash::FxHashSet;
 use std::collections::{BTreeMap, BTreeSet};
 use trace::Kind;
 
@@ -27,7 +23,7 @@ impl Mapping {
         let graph = &self.both.graphs.new;
         let doubted = self.pres().filter(|&it| self.is_doubted(it) && !self.is_new(it));
         // A new length is one to one with the old, and is no code.
-        let doubted = doubted.filter(|&it| !accumulates(graph, it));
+        let doubted = doubted.filter(|&it| !accumulates(graph, it) || self.is_rewritten(it));
         let mut all = Vec::from_iter(doubted.map(|it| (it, Meetings::default())));
         if all.is_empty() {
             return Vec::new();
@@ -35,51 +31,23 @@ impl Mapping {
         Bench::new(self).compare_states(&mut all);
         let ask = |(memory, met): (u32, Meetings)| {
             let kind = &graph.memory_kinds[memory];
+            // A new `pre` has nothing to go by.
+            let is_read_otherwise =
+                || self.operands(memory).is_none_or(|it| self.is_read_otherwise(it));
             let is_translated = match kind {
                 Kind::Bool => met.is_inverse(),
                 // A new setting is one to one as well, but what reads it stays the same.
-                _ => met.is_one_to_one() && (met.is_permuted() || self.is_read_otherwise(memory)),
+                _ => met.is_one_to_one() && (met.is_permuted() || is_read_otherwise()),
             };
-            let &(old, new) = met.0.keys().find(|(old, new)| is_translated && old != new)?;
-            let reason = Reason::Translated(kind.format(old), kind.format(new));
+            let &(old, new) = met.0.keys().find(|(old, new)| old != new)?;
+            let reason = match is_translated {
+                true => Reason::Translated(kind.format(old), kind.format(new)),
+                false => self.is_rewritten(memory).then_some(Reason::Rewritten)?,
+            };
             Some(Question { name: graph.name_of_memory(memory), reason })
         };
         all.into_iter().filter_map(ask).collect()
     }
-
-    /// Whether a number meets other operands or tables than it did. A new `pre` has nothing to go by.
-    fn is_read_otherwise(&self, new: u32) -> bool {
-        let Some(old) = self.matches.old(new) else { return true };
-        let sides = self.both.graphs.each_ref().zip(self.both.behaviours.each_ref());
-        let Both { old, new } = (sides.zip(Both { old, new }))
-            .map(|((graph, behaviours), memory)| company(graph, behaviours, memory));
-        !old.is_subset(&new) && !new.is_subset(&old)
-    }
-}
-
-/// What a number is combined with, or picks.
-#[derive(PartialEq, Eq, Hash)]
-enum Company {
-    Operand(Class),
-    Element(usize, Class),
-    Entries(Vec<u64>),
-}
-
-fn company(graph: &Graph, behaviours: &Numbered<Class>, memory: u32) -> FxHashSet<Company> {
-    let (holders, mut all) = (FxHashSet::from_iter(holders(graph, memory)), FxHashSet::default());
-    let readers = holders.iter().flat_map(|&it| graph.readers(it));
-    for &reader in readers.filter(|it| !holders.contains(it)) {
-        let operands = graph.rules[reader].operands().iter().enumerate();
-        let others = operands.filter(|(_, it)| !holders.contains(it));
-        match &graph.rules[reader] {
-            Rule::Lookup { table, .. } => all.extend([Company::Entries(table.0.to_vec())]),
-            Rule::Index(_) => {
-                all.extend(others.map(|(at, &it)| Company::Element(at, behaviours[it])))
-            }
-            _ => all.extend(others.map(|(_, &it)| Company::Operand(behaviours[it]))),
-        }
-    }
-    all
 }
 
 impl Bench<'_> {

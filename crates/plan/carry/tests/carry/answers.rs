@@ -96,8 +96,15 @@ fn a_value_holds_for_the_copies_of_a_lock_and_not_for_what_it_copies() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-carried-value-misses-a-copy.md"]
 fn and_for_a_call_that_it_is_passed_to() {
     let text = main_of("lock, rises: bool", "let lock = Latch(a, rel); rises = Edge(lock); tel");
     assert_eq!(after(&text, "").changed(&text, "lock,true").ticks(""), "lock=true rises=false");
+}
+
+#[test]
+fn but_not_for_one_that_was_idle() {
+    let body = "let lock = Latch(a, rel); rises = condact(b, Edge(lock), false); tel";
+    let text = main_of("lock, rises: bool", body);
+    let mut changed = after(&text, "b=true; b=false").changed(&text, "lock,true");
+    assert_eq!(changed.ticks("b=true"), "lock=true rises=true");
 }

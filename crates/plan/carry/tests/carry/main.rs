@@ -9,4 +9,5 @@ mod random;
 mod refusals;
 mod rehearsal;
 mod run;
+mod starts;
 mod translations;

@@ -114,9 +114,24 @@ fn a_much_shorter_timer_before_a_lock_needs_no_row() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/m4-what-cannot-be-known.md"]
 fn a_computed_code_is_refused_if_its_conditions_change_too() {
     let old = "s = 10 * (if a then 1 else 2); x = false -> pre s div 10 = 1;";
     let new = "s = 16 * (if a and not b then 1 else 2); x = false -> pre s div 16 = 1;";
     assert_asked("int", [old, new], "a=true", "s,16");
+}
+
+#[test]
+fn so_is_a_flag() {
+    let old = "s = a; x = false -> pre s;";
+    assert_asked("bool", [old, "s = not (a and b); x = false -> not pre s;"], "a=false", "s,true");
+}
+
+#[test]
+fn and_a_measured_number_in_a_new_unit() {
+    let old = "s = v; x = false -> pre s > 50;";
+    let new = "s = 10 * v; x = false -> pre s > 500 and not rel;";
+    assert_asked("int", [old, new], "v=60", "s,600");
+    let old = "s = (0 -> pre s) + v; x = s > 100;";
+    let new = "s = (0 -> pre s) + 10 * v; x = s > 1000 and not rel;";
+    assert_asked("int", [old, new], "v=60", "s,600");
 }
