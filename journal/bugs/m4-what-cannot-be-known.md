@@ -47,8 +47,14 @@ An edit that only inverts a remembered flag now takes a row, where 0.4.0 carried
 Of 20,000 random edits of meaning, 5.4% are now refused, where 1.5% were; among three other edits, 8.8% for 5.6%. Nearly all of the latter rise is this net's. Edits that only rename or reorder gained no refusal.
 On one core, comparing 3,200 blocks after a new limit took 3.0, 3.1 and 3.9 s, in turn with 0.4.0's 1.0, 1.0 and 1.0. That includes the other new nets, and is over before the railway is touched.
 
-Still open: a recoding beside an edit of when the value is set, and a measured number in a new unit beside an edit of its stream. Old and new are then no function of each other, or never repeat.
-Only asking about every redefined variable closes that, which is the first failed idea above.
+## A recoding beside an edit of its conditions
+
+Old and new values are then no function of each other, and a measured number in a new unit never repeats. We had thought that only asking about every redefined variable could close that.
+
+Every recoding edits both what gives a value and what reads it, so we first asked whenever both were edited. That refused what 0.4.0's manual promises needs no help, in six tests: one limit that is both stored and compared,
+a slower flasher, a call that gains a clock. `rewrites.rs` therefore wants a sign at the reading end too. A flag is read with the other polarity, an enum against other constructors, or a number with other factors against other operands.
+
+Still open: constructors that change places while all of them are read, beside an edit of their conditions. The sets that we compare are then the same at both ends.
 
 Tests, in `crates/plan/carry/tests/carry`: `a_code_that_is_renumbered_beside_another_edit_of_its_stream_is_refused`, and `translations.rs`, whose last test is the open case and is expected to fail.
 

@@ -42,6 +42,13 @@ pub struct Told {
     rank: usize,
 }
 
+impl Told {
+    /// Whether it keeps an old variable, and is not merely a wider row than the other.
+    pub fn keeps_against(&self, other: &Self) -> bool {
+        matches!(self.answer, Answer::From(_)) && (self.is_exact || self.rank > other.rank)
+    }
+}
+
 /// All that the rows say of the new model.
 pub struct Resolved {
     pub of_leaves: FxHashMap<Leaf, Told>,

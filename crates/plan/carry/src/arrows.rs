@@ -4,19 +4,17 @@
 //! how old state would be lost. So it does that only if nothing old is hidden by it.
 
 use crate::answers::Answer;
-use crate::guards::Guard;
 use crate::mapping::{Mapping, Source};
 use crate::numbered::Numbered;
 use crate::{Question, Reason};
 use reference::Undefined;
 use reference::rule::{Leaf, Rule};
 use rustc_hash::FxHashMap;
-use trace::Kind;
 
 /// What a leaf reads within a tick. Only `has_new_below` looks past another arrow, and only that stops
 /// at an old variable.
 #[derive(Clone, Copy, Default)]
-struct Reads {
+pub struct Reads {
     new_memory: bool,
     /// One that starts afresh on the user's word.
     ordered_memory: bool,
@@ -28,6 +26,11 @@ struct Reads {
 }
 
 impl Reads {
+    /// Whether an arrow that hides this only stands in for a past that is now known.
+    pub fn is_known_past(self) -> bool {
+        self.carried_memory && (self.new_memory || !self.has_new_below)
+    }
+
     fn and(self, other: Self) -> Self {
         Self {
             new_memory: self.new_memory || other.new_memory,
@@ -87,71 +90,8 @@ impl Mapping {
         questions
     }
 
-    /// In `a -> a and not pre a or pre lock`, the left side stands for an edge because `a` has no past at
-    /// tick 0. At K it has one, but the new lock beside it has none, so neither side is right.
-    pub fn false_edges(&self) -> Vec<Question> {
-        let (both, graph) = (&self.both, &self.both.graphs.new);
-        let read = |leaf: Leaf| graph.reach(vec![leaf], |it| both.pairs.atoms.new[it].map(|_| it));
-        let sees_edge = |guard: &Guard| {
-            let Some(left) = guard.left.map(|it| read(it).atoms) else { return false };
-            let is_edge = |&it: &u32| {
-                graph.memory_kinds[it] == Kind::Bool
-                    && !graph.is_arrow(it)
-                    && !self.is_new(it)
-                    && !read(self.operand(it)).atoms.is_disjoint(&left)
-            };
-            read(guard.right).memories.iter().any(is_edge)
-        };
-        let is_open = |guard: &Guard| {
-            self.is_new(guard.arrow)
-                && !self.is_ordered[guard.arrow]
-                && !both.is_named(guard.arrow)
-                && self.is_live(guard.arrow)
-        };
-        let ask = |guard: Guard| Question {
-            name: graph.name_of(graph.home_of_memory(guard.arrow)),
-            reason: Reason::FalseEdge,
-        };
-        both.guards.new.all().map(|it| it.1).filter(is_open).filter(sees_edge).map(ask).collect()
-    }
-
-    /// In `Latch(true -> fault, release)`, the lock is set by a first tick that it will not get, since its
-    /// arrow runs. That of a delay or an edge detector only stands in for a past that is now known.
-    pub fn missed_starts(&self) -> Vec<Question> {
-        let (both, graph, guards) = (&self.both, &self.both.graphs.new, &self.both.guards.new);
-        let hidden = self.hidden_by_arrows();
-        let is_delay = |leaf| {
-            let source = &graph.rules[graph.copied(leaf).last().unwrap_or(leaf)];
-            matches!(source, Rule::Memory(_))
-        };
-        let may_set = |Guard { arrow, left, right }| {
-            !hidden[arrow].carried_memory
-                || !hidden[arrow].new_memory && hidden[arrow].has_new_below
-                || left.and_then(|it| graph.constant(it)).is_some_and(|bits| bits != 0)
-                    && !is_delay(right)
-        };
-        let mut is_set = Numbered::new(graph.rules.len(), false);
-        for &leaf in &graph.order {
-            is_set[leaf] = match (guards.flags[leaf], guards.at[leaf]) {
-                (Some((arrow, _)), _) if graph.variable(leaf).is_some() => !self.is_new(arrow),
-                _ if both.pairs.atoms.new[leaf].is_some() => false,
-                (_, Some(it)) if self.is_new(it.arrow) => it.left.is_some_and(|it| is_set[it]),
-                (_, Some(it)) if may_set(it) => true,
-                _ => graph.rules[leaf].operands().iter().any(|&it| is_set[it]),
-            };
-        }
-        let is_open = |&memory: &u32| {
-            self.sources[memory] == Source::Afresh
-                && is_set[graph.memories[memory].of]
-                && self.is_live(memory)
-                && !(graph.remembered(memory).is_none() && self.is_accepted_as_new(memory))
-        };
-        let ask = |it| Question { name: graph.name_of_memory(it), reason: Reason::MissesStart };
-        self.pres().filter(is_open).map(ask).collect()
-    }
-
     /// What the right sides of each arrow read.
-    fn hidden_by_arrows(&self) -> Numbered<Reads> {
+    pub fn hidden_by_arrows(&self) -> Numbered<Reads> {
         let graph = &self.both.graphs.new;
         let mut all = Numbered::new(graph.rules.len(), Reads::default());
         let mut hidden = Numbered::new(graph.memories.len(), Reads::default());

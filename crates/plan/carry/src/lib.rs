@@ -10,6 +10,7 @@
 //! matches      which old memories each new one is
 //! mapping      each `pre`'s source: an old memory, its operand at K - 1, or none
 //! arrows       which side each `->` takes
+//! starts       refuses a first tick that is missing, or that frees a lock
 //! rivals       finds state whose place says one thing and whose sources say another
 //! moves        refuses such memories
 //! losses       refuses lost state, and new state that may stand in for it
@@ -45,6 +46,7 @@ mod refusal;
 mod rehearsal;
 mod rewrites;
 mod rivals;
+mod starts;
 mod translations;
 mod trial;
 mod values;

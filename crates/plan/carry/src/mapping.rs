@@ -51,8 +51,7 @@ impl Mapping {
         mapping.cure_ended_streams(now);
         let mut questions = mapping.choose_for_arrows(now.last_inputs.is_some());
         questions.extend(mapping.begin_exposed());
-        questions.extend(mapping.false_edges());
-        questions.extend(mapping.missed_starts());
+        questions.extend(mapping.false_starts());
         (mapping, questions)
     }
 

@@ -63,6 +63,8 @@ pub enum Reason {
     FalseEdge,
     #[error("is new, and may be set by a `->` whose first tick is past, so give it a value")]
     MissesStart,
+    #[error("would lose its state to another name's `afresh`, so give that name a value instead")]
+    SharesRestart,
     #[error("may have another meaning: it is both defined and read in another way")]
     Rewritten,
     #[error("is new, but starting it afresh gives streams that neither model gives")]

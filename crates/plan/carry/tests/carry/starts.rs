@@ -65,3 +65,34 @@ fn a_new_streams_timer_does_not_take_an_old_count_because_a_stream_is_dropped() 
     let renamed = after(&text("spare", "Count(1) > 2"), ";;;");
     assert_eq!(renamed.changed(&new, "").ticks(""), "ready=true up=5");
 }
+
+#[test]
+fn afresh_frees_no_lock_whose_arrow_it_shares() {
+    let body = "var was: bool; n: int; let n = if rel then (0 -> pre n) + 1 else 0;
+        was = false -> pre lock; lock = false -> a or was and pre n < 50; tel";
+    let text = main_of("lock: bool", body);
+    let run = after(&text, ";a=true; a=false");
+    for rows in ["n,afresh", "n,afresh lock,lock"] {
+        assert_eq!(run.questions(&text, rows), "lock");
+    }
+    assert_eq!(run.changed(&text, "n,0").ticks(""), "lock=true");
+    assert_eq!(run.changed(&text, "n,afresh lock,afresh").ticks(""), "lock=false");
+}
+
+#[test]
+fn nor_one_of_its_equation_that_a_row_keeps() {
+    let two =
+        "node Two(s, t, r: bool) returns (x, y: bool); let x = Latch(s, r); y = Latch(t, r); tel";
+    for (equation, row) in [
+        ("(alarm, lock) = (false, false) -> (b or pre alarm, a or pre lock);", "lock,lock"),
+        ("alarm, lock = Two(b, a, rel);", "lock,lock"),
+        ("alarm, lock = Two(b, a, rel);", "alarm/y*,alarm/y*"),
+    ] {
+        let text =
+            format!("{two} {}", main_of("alarm, lock: bool", &format!("let {equation} tel")));
+        let run = after(&text, ";a=true b=true; a=false b=false");
+        assert!(!run.questions(&text, &format!("alarm,afresh {row}")).is_empty());
+        assert_eq!(run.changed(&text, "alarm,false").ticks(""), "alarm=false lock=true");
+        assert_eq!(run.changed(&text, "*,* alarm,afresh").ticks(""), "alarm=false lock=false");
+    }
+}

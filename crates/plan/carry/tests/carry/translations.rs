@@ -135,3 +135,12 @@ fn and_a_measured_number_in_a_new_unit() {
     let new = "s = (0 -> pre s) + 10 * v; x = s > 1000 and not rel;";
     assert_asked("int", [old, new], "v=60", "s,600");
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/m4-what-cannot-be-known.md"]
+fn and_constructors_that_change_places_where_both_are_read() {
+    let old =
+        "s = if a then Main else Branch; x = false -> pre s = Main or pre s = Branch and rel;";
+    let new = "s = if a and not b then Branch else Main; x = false -> pre s = Branch or pre s = Main and rel;";
+    assert_asked("Route", [old, new], "a=true", "s,Branch");
+}
