@@ -9,4 +9,4 @@ Found by model-run outside testing, in four forms. 0.4.0 has it. `change` listed
 
 To let the arrow run instead would show `pre n` as its type's zero, which no run of the model gives.
 
-Tests: the last two of `carry/tests/carry/starts.rs`.
+Tests: `afresh_frees_no_lock_whose_arrow_it_shares` and the next, in `carry/tests/carry/starts.rs`.

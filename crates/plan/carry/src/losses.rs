@@ -250,7 +250,8 @@ impl Mapping {
         let reads_input = graphs.new.downstream(0..graphs.new.input_count);
         let is_open = |&memory: &u32| {
             let leaf = graphs.new.leaf_of(memory);
-            !(reads_input[leaf] || feeds_kept[leaf] || both.is_pinned[leaf])
+            let is_new_count = !(reads_input[leaf] || feeds_kept[leaf] || both.is_pinned[leaf]);
+            is_new_count
                 && self.is_live(memory)
                 && !self.is_ordered[memory]
                 && !both.is_named(memory)

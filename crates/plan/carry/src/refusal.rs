@@ -65,6 +65,10 @@ pub enum Reason {
     MissesStart,
     #[error("would lose its state to another name's `afresh`, so give that name a value instead")]
     SharesRestart,
+    #[error(
+        "would free an old lock, as its `->` also hides a `pre` that starts afresh; give that a value"
+    )]
+    HidesLock,
     #[error("may have another meaning: it is both defined and read in another way")]
     Rewritten,
     #[error("is new, but starting it afresh gives streams that neither model gives")]

@@ -77,20 +77,19 @@ impl Mapping {
         self.pres().filter(is_open).map(ask).collect()
     }
 
-    /// An arrow starts again for a `pre` that the user starts afresh. That would free a lock which holds itself
+    /// An arrow starts again for a `pre` that starts afresh. That would free a lock which holds itself
     /// through the same arrow.
     fn cut_locks(&self) -> Vec<Question> {
         let (graph, loops) = (&self.both.graphs.new, LazyCell::new(|| self.carried_loops()));
         let is_cut = |&(leaf, Guard { arrow, right, .. }): &(Leaf, Guard)| {
             self.is_new(arrow)
-                && self.is_ordered[arrow]
                 && !self.is_restarted(arrow)
                 && self.both.is_live.new[leaf]
                 && loops[leaf] == loops[right]
         };
         let ask = |(_, guard): (Leaf, Guard)| Question {
             name: graph.name_of(graph.home_of_memory(guard.arrow)),
-            reason: Reason::SharesRestart,
+            reason: Reason::HidesLock,
         };
         self.both.guards.new.all().filter(is_cut).map(ask).collect()
     }

@@ -96,3 +96,13 @@ fn nor_one_of_its_equation_that_a_row_keeps() {
         assert_eq!(run.changed(&text, "*,* alarm,afresh").ticks(""), "alarm=false lock=false");
     }
 }
+
+#[test]
+fn a_new_call_frees_no_lock_that_holds_itself_through_it() {
+    let old = "node m(a: bool) returns (lock: bool); let lock = a or (false -> pre lock); tel";
+    let new = "node Unless(x, d: bool) returns (y: bool); let y = false -> x and not (d and not pre d); tel
+        node m(a, cancel: bool) returns (lock: bool); let lock = a or Unless(false -> pre lock, cancel); tel";
+    let run = after(old, "a=true; a=false");
+    assert_eq!(run.questions(new, ""), "lock/y");
+    assert_eq!(run.changed(new, "cancel,false").ticks(""), "lock=true");
+}
