@@ -139,6 +139,33 @@ fn an_input_that_comes_late_catches_up_with_its_scan() {
     assert_eq!(latched(&cluster, 0)[100..150], latched(&cluster, 1)[100..150]);
 }
 
+/// Only the first input has a safe value, so it runs on alone until the driver starts.
+fn assert_whole_after_an_outage(is_record: bool) {
+    let declared = |input| Declared {
+        continues: is_record && input == 1,
+        ..field((input == 0).then_some(SAFE))(input)
+    };
+    let mut cluster = cluster(MODEL, 1, false, declared);
+    cluster.run_for(3 * SECOND).unwrap();
+    let substitutes = latched(&cluster, 0).len();
+    assert!(substitutes > 100 && latched(&cluster, 1).is_empty());
+    let mut driver = cluster.driver(HOME, 0);
+    (1..400).for_each(|scan| drive(&mut cluster, &mut driver, 20, |_| Some(scan)));
+    let read = substitutes + 10..substitutes + 110;
+    assert_eq!(latched(&cluster, 0)[read.clone()], latched(&cluster, 1)[read]);
+}
+
+#[test]
+fn a_record_is_whole_again_however_far_a_field_has_run_ahead() {
+    assert_whole_after_an_outage(true);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-outage-tears-scans.md"]
+fn so_is_a_scan_of_inputs_that_no_equation_joins() {
+    assert_whole_after_an_outage(false);
+}
+
 #[test]
 fn no_reading_is_a_stall_and_a_pause_does_not_lengthen_a_lease() {
     let mut cluster = cluster(MODEL, 1, false, field(None));
