@@ -84,11 +84,13 @@ impl CursorFile {
     /// Once the events have been printed.
     fn note(&mut self, watch: &Watch, events: &[Event]) -> anyhow::Result<()> {
         for event in events {
-            let Event::Values { stream, first, values, pedigree, .. } = event else { continue };
+            let Event::Values { stream, first, values, kind, pedigree, .. } = event else {
+                continue;
+            };
             let bookmark = self.bookmarks.get_mut(&watch.legend().column(*stream).name);
             let bookmark = bookmark.expect("the stream has begun");
             bookmark.turn_to(*first, *pedigree);
-            (*first..).zip(values).for_each(|(tick, &bits)| bookmark.push(tick, bits));
+            bookmark.push(*first, values, kind);
             self.is_behind = true;
         }
         if self.written.elapsed() >= PERIOD { self.write() } else { Ok(()) }

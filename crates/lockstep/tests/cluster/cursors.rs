@@ -105,6 +105,54 @@ fn so_is_one_that_watched_a_live_run_from_its_latest_tick_and_through_a_change()
     assert_eq!(resume("cursor").expect(1, "has another history"), "");
 }
 
+/// A cursor reads `s` through a change to each of the later `models`. It goes on in that history, and not in
+/// one in which the first model has stayed.
+fn assert_told_of_undone_changes(models: &[String]) {
+    let site = Sandbox::new();
+    let run_to = |ticks| {
+        site.write("model.lus", &models[0]);
+        site.ok(&format!("run model.lus --controllers 1 --dir run --ticks {ticks}"))
+    };
+    run_to(5);
+    copy(&site.path("run"), &site.path("earlier"));
+    let (run, mut seen) = (site.start("model.lus --controllers 1"), 0);
+    for model in &models[1..] {
+        site.write("model.lus", model);
+        let first = site.ok("change --dir run model.lus --controllers 1 --yes");
+        seen = first.trim().parse::<u64>().unwrap() + 5;
+        site.await_saved(seen + 1);
+    }
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    site.ok(&format!("watch --dir run s --cursor cursor --to {seen}"));
+    fs::copy(site.path("cursor"), site.path("same")).unwrap();
+    let rest = site.ok("watch --dir run s --cursor same");
+    assert!(rest.starts_with(&format!("s {seen} ")), "{rest}");
+
+    fs::remove_dir_all(site.path("run")).unwrap();
+    fs::rename(site.path("earlier"), site.path("run")).unwrap();
+    run_to(seen + 5);
+    let watch = site.spawn("watch --dir run s --cursor cursor");
+    assert_eq!(watch.expect(1, "s now has other values"), "");
+}
+
+#[test]
+fn so_is_one_whose_values_now_have_the_same_bits_and_another_meaning() {
+    let model = |(all, shown)| {
+        format!("type A = enum {{ {all} }}; node m(x: bool) returns (s: A); let s = {shown}; tel")
+    };
+    assert_told_of_undone_changes(
+        &[("Red, Green", "Green"), ("Red, Yellow, Green", "Yellow")].map(model),
+    );
+}
+
+#[test]
+fn so_is_one_whose_history_differs_only_before_a_gap_in_its_stream() {
+    let model =
+        |(name, value)| format!("node m(x: bool) returns ({name}: int); let {name} = {value}; tel");
+    assert_told_of_undone_changes(&[("s", 0), ("s", 7), ("t", 0), ("s", 0)].map(model));
+}
+
 #[test]
 fn the_ticks_of_an_earlier_plan_need_no_sum() {
     let site = sandbox();

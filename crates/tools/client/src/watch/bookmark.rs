@@ -3,13 +3,15 @@
 //! If every copy of some ticks is gone, the run makes them again and no node can tell. A watch that
 //! resumes from a bookmark reads the ticks that it covers once more, and compares. The oldest may have
 //! been pruned or dropped by then, so there is a digest for each of many *tails*, of doubling lengths.
-//! They are of the bits as they were saved, which no later change of a type alters. For the ticks that no
-//! whole tail covers, it has the stream's [`Pedigree`], which the recorders keep after the values are gone.
+//! They are of each value's text: no later change of a type alters that, and the same bits may have another
+//! meaning in another history. For the ticks that no whole tail covers, it has the stream's [`Pedigree`],
+//! which the recorders keep after the values are gone.
 
 use recorder::api::Pedigree;
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
+use trace::Kind;
 use volumes::Sum;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -20,7 +22,7 @@ const TAILS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Bookmark {
-    /// It has seen `since..next`.
+    /// It has seen all that the stream has of `since..next`.
     since: u64,
     next: u64,
     digests: Digests,
@@ -70,29 +72,42 @@ impl Bookmark {
         (self.next - self.next % step).saturating_sub(back).max(self.since)
     }
 
-    /// Makes ready for an event's values. After ticks at which the model lacked the stream, it begins afresh.
+    /// Makes ready for an event's values. Ticks at which the stream had none add nothing to a digest.
     pub fn turn_to(&mut self, first: u64, pedigree: Option<Pedigree>) {
-        if self.is_chain() || first != self.next {
+        if self.is_chain() || self.since == self.next || first < self.next {
             *self = Self::before(first);
         }
+        self.move_to(first);
         self.pedigree = pedigree;
     }
 
-    /// Takes in the next value.
-    pub fn push(&mut self, tick: u64, bits: u64) {
-        let (Digests::Tails(sums), true) = (&mut self.digests, tick == self.next) else {
-            self.turn_to(tick, None);
-            return self.push(tick, bits);
-        };
-        let hash = Sum::term(tick, bits);
-        sums.iter_mut().for_each(|sum| *sum = sum.wrapping_add(hash));
-        (self.next, self.pedigree) = (tick + 1, self.pedigree.map(|it| it.with(tick, &[bits])));
-        if self.next.is_multiple_of(STEP) {
-            // Each tail whose step has ended now begins where the next shorter one did.
-            let ended = (self.next / STEP).trailing_zeros() as usize + 1;
-            sums.copy_within(..ended.min(TAILS - 1), 1);
-            sums[0] = 0;
+    /// Takes in the values from tick `first` on.
+    pub fn push(&mut self, first: u64, values: &[u64], kind: &Kind) {
+        self.turn_to(first, self.pedigree.filter(|_| first == self.next));
+        self.pedigree = self.pedigree.map(|it| it.with(first, values));
+        let mut text = String::new();
+        for (tick, &bits) in (first..).zip(values) {
+            text.clear();
+            kind.format_into(bits, &mut text);
+            let hash = xxh3_64_with_seed(text.as_bytes(), tick) as u32;
+            if let Digests::Tails(sums) = &mut self.digests {
+                sums.iter_mut().for_each(|sum| *sum = sum.wrapping_add(hash));
+            }
+            self.move_to(tick + 1);
         }
+    }
+
+    /// Each tail then begins where one did before, or after all that it has seen.
+    fn move_to(&mut self, next: u64) {
+        if next / STEP != self.next / STEP
+            && let Digests::Tails(sums) = self.digests
+        {
+            let starts = |it: Self| std::array::from_fn::<_, TAILS, _>(|tail| it.start(tail));
+            let before = starts(*self);
+            let sum = |start| before.iter().position(|&it| it == start).map_or(0, |at| sums[at]);
+            self.digests = Digests::Tails(starts(Self { next, ..*self }).map(sum));
+        }
+        self.next = next;
     }
 
     /// Compares it with one that was made `again` of the ticks from `kept` on, and with the `chains` of

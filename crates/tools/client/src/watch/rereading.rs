@@ -66,6 +66,11 @@ impl Rereading {
         if self.open.is_empty() && self.gone.is_empty() {
             return Ok(());
         }
+        // A stream that has stopped before the client's last value has since been taken up again.
+        let is_old = |stream, tick| self.open.get(&stream).is_some_and(|it| tick < it.seen.next());
+        events.retain(
+            |it| !matches!(*it, Event::Stopped { stream, stop } if is_old(stream, stop.tick)),
+        );
         let mut uncompared = Vec::new();
         for event in &mut *events {
             // What the client waits for is the tick after those that it has seen.
@@ -90,15 +95,13 @@ impl Rereading {
                     *plan_from = *first;
                 }
                 again.turn_to(*first, *pedigree);
+                again.push(*first, &values[..known], kind);
+                (*first, *pedigree) = (again.next(), again.pedigree());
             }
-            for (tick, bits) in (*first..).zip(values.drain(..known)) {
-                again.push(tick, bits);
+            for bits in values.drain(..known) {
                 for (then, digest) in chains.iter_mut() {
                     *digest = chain(*digest, kind.convert(bits, then).unwrap_or(bits));
                 }
-            }
-            if known > 0 {
-                (*first, *pedigree) = (again.next(), again.pedigree());
             }
             if *first >= seen.next() {
                 let chains = Vec::from_iter(chains.iter().map(|it| it.1));
@@ -145,7 +148,7 @@ mod tests {
     fn seen_with(pedigree: Option<Pedigree>, ticks: Range<u64>) -> Bookmark {
         let mut bookmark = Bookmark::before(ticks.start);
         bookmark.turn_to(ticks.start, pedigree);
-        ticks.for_each(|tick| bookmark.push(tick, tick % 3));
+        bookmark.push(ticks.start, &history(ticks, u64::MAX), &Kind::INT);
         bookmark.to_string().parse().unwrap()
     }
 
@@ -189,6 +192,19 @@ mod tests {
             assert!((HOUR.min(next - ticks.start)..=360_448).contains(&(next - first)));
             assert!(resumes(bookmark, first, next));
             assert!(!resumes(bookmark, first, first) && !resumes(bookmark, first, next - 1));
+        }
+    }
+
+    #[test]
+    fn so_it_is_for_the_values_before_a_gap_of_any_length() {
+        for gap in (1..200).chain([HOUR - 100]) {
+            let pieces = [5..47, 47 + gap..60 + gap];
+            let mut bookmark = seen(pieces[0].clone());
+            bookmark.push(47 + gap, &history(pieces[1].clone(), 0), &Kind::INT);
+            for changed in [0, 5, 46, 47 + gap] {
+                let mut events = Vec::from(pieces.clone().map(|ticks| values(ticks, changed)));
+                assert_eq!(rereading(bookmark).compare(&mut events).is_ok(), changed == 0);
+            }
         }
     }
 

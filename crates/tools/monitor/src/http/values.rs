@@ -165,7 +165,7 @@ impl Relay {
         self.bookmark = watch.take_bookmark(stream).or(self.bookmark);
         self.bookmark.iter_mut().for_each(|it| it.turn_to(first, pedigree));
         for (tick, bits) in (first..).zip(values) {
-            self.bookmark.iter_mut().for_each(|it| it.push(tick, bits));
+            self.bookmark.iter_mut().for_each(|it| it.push(tick, &[bits], &kind));
             let last =
                 self.last.as_mut().and_then(|last| last.insert(stream, (kind.clone(), bits)));
             if last.and_then(|(then, last)| then.convert(last, &kind)) != Some(bits) {
