@@ -2,8 +2,9 @@
 
 use crate::console::Console;
 use crate::hosts::Deployment;
-use crate::support::{Background, PATIENCE, Sandbox, eventually};
+use crate::support::{Background, PATIENCE, Sandbox, eventually, signal};
 use deploy::api;
+use rustix::process::Signal;
 
 /// What a `stop` does that misses all other hosts.
 fn stop_only(site: &Sandbox, hosts: &[u32]) {
@@ -35,6 +36,24 @@ fn a_watch_outlives_a_stop_that_missed_a_host_and_a_later_restart_of_that_host()
     drop(west);
     let _west = deployment.boot("west");
     assert_goes_on(site, &watch);
+}
+
+#[test]
+fn a_watch_that_has_slept_through_a_stop_goes_on_with_the_next_start() {
+    let deployment = Deployment::new(" --random-inputs");
+    let (site, hosts) = (&deployment.site, deployment.begin());
+    let watches = [(); 4].map(|()| site.spawn("watch --dir client c"));
+    watches.iter().for_each(|watch| assert_goes_on(site, watch));
+    watches.iter().for_each(|watch| signal(watch.pid(), Signal::STOP));
+    site.ok("stop --dir client");
+    hosts.into_iter().for_each(|host| drop(host.expect(0, "")));
+    let _back = ["east", "north", "west"].map(|name| deployment.boot(name));
+    site.await_more("client", 10);
+    watches.iter().for_each(|watch| signal(watch.pid(), Signal::CONT));
+    // The first time, a watch that is slow to wake may still be reading what it takes for the rest.
+    watches.iter().chain(&watches).for_each(|watch| assert_goes_on(site, watch));
+    site.ok("stop --dir client");
+    watches.into_iter().for_each(|watch| drop(watch.expect(0, "")));
 }
 
 #[test]

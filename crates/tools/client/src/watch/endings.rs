@@ -15,8 +15,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
-use tokio::task::JoinHandle;
-use tokio::time::sleep;
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::{sleep, timeout};
 
 /// By then, each host that does not answer has been asked anew.
 const ASKED_AGAIN: Duration = Duration::from_secs(4);
@@ -72,11 +72,30 @@ impl Endings {
         Ok(())
     }
 
+    /// Takes back the farewell of each host that runs now. One may be heard long after it was said, and
+    /// the end of its connection later still, or never.
+    pub fn ask_again(&mut self, cluster: &Cluster, cursors: &Mutex<Cursors>) -> Result<(), Error> {
+        let (client, hosts) = (cluster.client()?, lock(&self.heard).hosts.hosts());
+        let ended = hosts.into_iter().filter(|&host| lock(&self.heard).hosts.has_ended(host));
+        let asked = ended.map(|host| if_running(client.clone(), host));
+        let answers =
+            net::runtime()?.block_on(async { JoinSet::from_iter(asked).join_all().await });
+        let running = Vec::from_iter(answers.into_iter().flatten());
+        running.iter().for_each(|&host| lock(&self.heard).hosts.hear(host, Word::Running));
+        if running.is_empty() { Ok(()) } else { self.turn_to(cluster, &super::lock(cursors)) }
+    }
+
     pub fn run_is_over(&self, cluster: &Cluster) -> bool {
         let heard = lock(&self.heard);
         heard.over.is_some_and(|at| at <= Instant::now())
             || !heard.hosts.any_runs() && cluster.is_stopped()
     }
+}
+
+/// A host that is ending says so at once.
+async fn if_running(client: Client, host: u32) -> Option<u32> {
+    let mut reply = client.stream(supervisor(host), ENDING, SILENCE).await.ok()?;
+    timeout(SILENCE, reply.chunk()).await.is_err().then_some(host)
 }
 
 /// After a host's ending, the open connection keeps its recorders up for a while.

@@ -147,7 +147,7 @@ pub struct Watch<'a> {
     earlier: Option<Earlier>,
     /// From then until the run is over.
     followers: Option<Followers>,
-    /// From then on.
+    /// While it is over.
     rest: Option<Rest>,
     /// A run that had ended before the watch began has no stalls.
     was_live: bool,
@@ -350,8 +350,7 @@ impl<'a> Watch<'a> {
             if self.endings.is_none() {
                 self.endings = Some(Endings::start(cluster, &lock(&self.cursors))?);
             }
-            let followers = Followers::start(cluster, &self.cursors, self.to)?;
-            (self.followers, self.was_live) = (Some(followers), true);
+            self.was_live = true;
         }
         Ok(events)
     }
@@ -369,11 +368,24 @@ impl<'a> Watch<'a> {
         }
         if self.run_is_over() {
             self.followers = None;
+        } else if self.endings.is_some() && self.followers.is_none() {
+            // Also if the hosts have been started again.
+            self.rest = None;
+            self.followers = Some(Followers::start(cluster, &self.cursors, self.to)?);
         }
         let series = match (&mut self.followers, &mut self.rest) {
             (Some(followers), _) => followers.receive(cluster, POLL)?,
             (_, Some(rest)) => {
-                let Some(page) = rest.receive(POLL)? else { return Ok(None) };
+                let page = rest.receive(POLL);
+                if let (Ok(None) | Err(_), Some(endings)) = (&page, &mut self.endings) {
+                    // The recorders that it has asked may be those of a later start.
+                    endings.ask_again(cluster, &self.cursors)?;
+                    if !endings.run_is_over(cluster) {
+                        self.rest = None;
+                        return Ok(Some(Vec::new()));
+                    }
+                }
+                let Some(page) = page? else { return Ok(None) };
                 // History has no known age.
                 page.into_iter().map(|series| (series, Ages::default())).collect()
             }
