@@ -233,6 +233,23 @@ fn a_watch_that_is_killed_at_its_first_line_leaves_no_gap() {
 }
 
 #[test]
+fn a_cursor_that_began_at_the_latest_tick_resumes_in_an_outage() {
+    let site = sandbox();
+    let _run = site.start("model.lus --placement placement.csv");
+    let command = "watch --dir run c --latest --cursor cursor";
+    let has_value =
+        |watch: &Background| std::iter::from_fn(|| watch.line()).any(|it| it.starts_with("c "));
+    assert!(has_value(&site.spawn(command)));
+    let recorders = ["rec-0a", "rec-0b", "rec-0c"]
+        .map(|name| eventually("it has a process", || site.pid("run", name)));
+    recorders.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    let watch = site.spawn(command);
+    assert!(watch.line().is_some_and(|it| it.ends_with("stalled")), "{}", watch.stderr());
+    recorders.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    assert!(has_value(&watch));
+}
+
+#[test]
 fn a_cursor_keeps_up_with_a_reader_that_is_far_behind() {
     let site = Sandbox::new();
     site.write("model.lus", "node main(x: int) returns (y: int^900); let y = x^900; tel");

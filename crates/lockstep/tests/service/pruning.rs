@@ -2,6 +2,8 @@
 
 use crate::await_more;
 use crate::change::{OLD, site_with_new_model};
+use crate::hosts::Deployment;
+use crate::support::Sandbox;
 use rustix::process::Signal;
 use std::os::unix::fs::chown;
 
@@ -40,4 +42,31 @@ fn a_prune_by_another_user_than_the_owner_of_the_data_is_refused() {
     }
     site.expect(2, "belongs to user 65534", "prune --dir run --before 2");
     assert_eq!(site.ok("export --dir run sum").lines().count(), 6);
+}
+
+#[test]
+fn a_watch_begins_after_what_is_pruned_of_the_zone_that_its_stream_has_moved_to() {
+    let site = Sandbox::new();
+    let host = |(n, homes)| {
+        let address = format!("{}.{n}", site.subnet());
+        format!("[[host]]\nname = 'h{n}'\naddress = '{address}'\ncontrollers = [{homes}]\n")
+    };
+    let hosts = (1..).zip(["'near'", "", "", "'far'", "", ""]).map(host);
+    site.write("hosts.toml", &String::from_iter(hosts));
+    site.write("m.lus", "node m(x: int) returns (sum, y: int); let sum = x + 1; y = x + 2; tel");
+    site.write("old.csv", "signal,controller\nx,near\nsum,near\ny,far\n");
+    site.write("new.csv", "signal,controller\nx,near\nsum,far\ny,near\n");
+    let mut it = Deployment::begin(site, 6, "m.lus --placement old.csv --no-shadows");
+    let change = "change --bundles bundles m.lus --placement new.csv --hosts hosts.toml --yes";
+    let first = it.ok(change).trim().parse::<u64>().unwrap() + 5;
+    it.await_more(25);
+    it.ok("stop --dir client");
+    it.hosts.iter_mut().filter_map(Option::take).for_each(|host| drop(host.expect(0, "")));
+    for host in 4..=6 {
+        it.ok(&format!("prune --dir h{host} --data data-h{host} --before {first}"));
+    }
+    (1..=6).for_each(|host| it.start(host));
+    ["sum", "y"].into_iter().for_each(|name| _ = await_more(&it, "client", name, 5));
+    let watched = it.ok(&format!("watch --dir client sum --to {} --stall-ms 600000", first + 1));
+    assert_eq!(watched, format!("sum {first} 1\n"));
 }

@@ -30,10 +30,8 @@ impl Earlier {
         let mut timeline = Timeline::new(cluster);
         let mut tracks =
             Vec::from_iter(numbers.into_iter().zip(timeline.past(Side::Streams, &columns)));
-        let wanted =
-            tracks.iter_mut().filter(|(stream, track)| cursors.next(*stream) < track.end());
         // Without the recorders' word, it reads the volumes that are left, and fails at any that is pruned.
-        let _ = timeline.leave_out_pruned(wanted.map(|it| &mut it.1));
+        let _ = leave_out_pruned(&mut timeline, cursors, &mut tracks);
         for (stream, track) in &mut tracks {
             track.pieces.retain(|it| it.chapter().is_none_or(|at| is_shown(*stream, at)));
             let is_present = (*stream as usize) < cluster.manifest.streams.len();
@@ -107,6 +105,25 @@ impl Earlier {
         };
         Ok(Some(streams.into_iter().zip(tracks).zip(all).filter_map(series).collect()))
     }
+}
+
+/// A stream that may begin anywhere begins after the last tick that is pruned. That may be one of the
+/// present plan, in another zone than its earlier ticks.
+fn leave_out_pruned(
+    timeline: &mut Timeline,
+    cursors: &Cursors,
+    tracks: &mut [(u32, Track)],
+) -> Result<(), Error> {
+    let wanted = tracks.iter_mut().filter(|(stream, track)| cursors.next(*stream) < track.end());
+    let (free, bound): (Vec<_>, Vec<_>) = wanted.partition(|it| cursors.is_floating(it.0));
+    timeline.leave_out_pruned(bound.into_iter().map(|it| &mut it.1))?;
+    if !free.is_empty() {
+        let columns = Vec::from_iter(free.iter().map(|it| it.1.column.clone()));
+        for ((_, track), whole) in free.into_iter().zip(timeline.tracks(Side::Streams, &columns)?) {
+            track.drop_below(whole.first());
+        }
+    }
+    Ok(())
 }
 
 /// No tick is passed over without a word. `present` is the first tick of the present model, if that has

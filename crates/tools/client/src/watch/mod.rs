@@ -173,15 +173,12 @@ impl<'a> Watch<'a> {
     ) -> Result<Self, Error> {
         let (streams, former) = legend::choose(cluster, options, bookmarks)?;
         let legend = Legend { manifest: &cluster.manifest, former: &former };
-        let mut starts = match options.from {
-            Start::Oldest => vec![None; streams.len()],
-            Start::Tick(tick) => vec![Some(tick); streams.len()],
-            Start::Latest => {
-                let columns = Vec::from_iter(streams.iter().map(|&it| legend.column(it).clone()));
-                let tracks = Timeline::new(cluster).tracks(Side::Streams, &columns)?;
-                tracks.iter().map(|it| Some(it.end().saturating_sub(1).max(it.first()))).collect()
-            }
-        };
+        let from = if let Start::Tick(tick) = options.from { Some(tick) } else { None };
+        let mut starts = vec![from; streams.len()];
+        if let Start::Latest = options.from {
+            let all = streams.iter().map(|&it| legend.column(it).clone()).zip(&mut starts);
+            start_at_latest(cluster, all.filter(|it| !bookmarks.contains_key(&it.0.name)))?;
+        }
         let (to, mut rereading) = (options.to.unwrap_or(u64::MAX), Rereading::default());
         let kinds = std::cell::LazyCell::new(|| legend::kinds(cluster));
         for (&stream, start) in streams.iter().zip(&mut starts) {
@@ -435,6 +432,21 @@ impl<'a> Watch<'a> {
         }
         Ok(events)
     }
+}
+
+/// It asks only the zones of these streams.
+fn start_at_latest<'s>(
+    cluster: &Cluster,
+    streams: impl Iterator<Item = (trace::Column, &'s mut Option<u64>)>,
+) -> Result<(), Error> {
+    let (columns, starts): (Vec<_>, Vec<_>) = streams.unzip();
+    if !columns.is_empty() {
+        let tracks = Timeline::new(cluster).tracks(Side::Streams, &columns)?;
+        for (start, track) in starts.into_iter().zip(tracks) {
+            *start = Some(track.end().saturating_sub(1).max(track.first()));
+        }
+    }
+    Ok(())
 }
 
 fn lock(cursors: &Mutex<Cursors>) -> MutexGuard<'_, Cursors> {
