@@ -13,6 +13,11 @@ fn tick(line: &str) -> u64 {
     line.split(' ').nth(1).unwrap().parse().unwrap()
 }
 
+fn last_id(console: &Console, query: &str) -> String {
+    let (_, lines) = console.send(&format!("GET /v1/values?streams={query}"), "", "");
+    lines.filter_map(|line| Some(line.strip_prefix("id: ")?.to_owned())).last().unwrap()
+}
+
 #[test]
 fn a_cursor_is_told_of_another_history_although_its_oldest_ticks_are_pruned() {
     let site = sandbox();
@@ -181,8 +186,7 @@ fn a_cursor_and_an_id_are_each_told_of_the_kept_ticks_that_they_cannot_be_compar
     site.ok(&format!("{RUN} --inputs inputs.csv"));
     let process = site.spawn("console --dir run --controls");
     let console = Console::at(&process.line().unwrap());
-    let (_, lines) = console.send("GET /v1/values?streams=c&from=0&to=59", "", "");
-    let id = lines.filter_map(|line| Some(line.strip_prefix("id: ")?.to_owned())).last().unwrap();
+    let id = last_id(&console, "c&from=0&to=59");
     site.ok("watch --dir run c --cursor cursor --to 59");
     site.ok("prune --dir run --before 10");
     site.write("bare", &without_pedigree(&fs::read_to_string(site.path("cursor")).unwrap()));
@@ -271,11 +275,8 @@ fn an_id_of_another_run_is_refused_after_a_change_too() {
     let (ours, other) = (sandbox(), sandbox());
     let runs = [&ours, &other].map(|it| it.start("model.lus --placement placement.csv"));
     let [console, others] = [Console::of(&ours, &runs[0]), Console::of(&other, &runs[1])];
-    let last_id = |console: &Console| {
-        let (_, lines) = console.send("GET /v1/values?streams=c&from=0&to=5", "", "");
-        lines.filter_map(|line| Some(line.strip_prefix("id: ")?.to_owned())).last().unwrap()
-    };
-    let ids = [last_id(&console), last_id(&others), "41x".into()];
+    let [own, foreign] = [&console, &others].map(|it| last_id(it, "c&from=0&to=5"));
+    let ids = [own, foreign, "41x".into()];
     ours.ok("change --dir run model.lus --controllers 1 --yes");
     let resume = |id: &String| {
         let header = format!("last-event-id: {id}\r\n");
@@ -284,4 +285,30 @@ fn an_id_of_another_run_is_refused_after_a_change_too() {
         })
     };
     assert_eq!(ids.each_ref().map(resume), [200, 409, 400]);
+}
+
+#[test]
+fn an_id_stays_with_its_stream_when_the_name_becomes_an_arrays() {
+    let site = Sandbox::new();
+    site.write("model.lus", "node m(x: int) returns (s: int); let s = x; tel");
+    let run = site.start("model.lus --controllers 1");
+    let console = Console::of(&site, &run);
+    let id = last_id(&console, "s&from=0&to=3");
+    site.await_saved(5);
+    site.write("model.lus", "node m(x: int) returns (s: int^2); let s = [x, x + 1]; tel");
+    let change = site.ok("change --dir run model.lus --controllers 1 --yes");
+    let end: u64 = change.trim().parse().unwrap();
+    let get = |streams: &str, id: &str| {
+        let request = format!("GET /v1/values?to={}&streams={streams}", end + 5);
+        let (status, lines) = console.send(&request, &format!("last-event-id: {id}\r\n"), "");
+        (status, Vec::from_iter(lines).join("\n"))
+    };
+    for id in [&id, "2"] {
+        let (_, sent) = get("s", id);
+        assert_eq!(sent.matches(r#""value""#).count() as u64, end - 3, "{sent}");
+        assert!(sent.contains("no such stream now") && sent.contains("event: end"), "{sent}");
+    }
+    let (_, sent) = get("s&from=0", "");
+    assert!(sent.contains("s[1]") && !sent.contains("id: "), "{sent}");
+    assert_eq!(get("s*", &id).0, 400);
 }

@@ -16,8 +16,17 @@ const MODEL: &str = "model.lus --placement placement.csv";
 #[test]
 fn no_reader_fails_because_the_plan_is_changed() {
     let (site, is_done) = (&sandbox(), &AtomicBool::new(false));
-    let _run = site.start(MODEL);
+    let run = site.start(MODEL);
+    let console = &Console::of(site, &run);
     thread::scope(|scope| {
+        for path in ["/v1/past/c", "/v1/values?to=1"] {
+            scope.spawn(move || {
+                while !is_done.load(Relaxed) {
+                    let (status, said) = console.get(path);
+                    assert!(status == 200 || said.contains("cannot answer"), "{path}: {said}");
+                }
+            });
+        }
         for command in ["export", "replay", "verify", "watch --latest --to 1", "backup --out copy"]
         {
             scope.spawn(move || {

@@ -171,7 +171,29 @@ impl<'a> Watch<'a> {
         options: &Options,
         bookmarks: &BTreeMap<String, Bookmark>,
     ) -> Result<Self, Error> {
-        let (streams, former) = legend::choose(cluster, options, bookmarks)?;
+        Self::of(cluster, legend::choose(cluster, options, bookmarks)?, options, bookmarks)
+    }
+
+    /// The same for one stream, without the elements or fields that its name has in another model.
+    pub fn resuming_one(
+        cluster: &'a Cluster,
+        options: &Options,
+        name: &str,
+        bookmark: Bookmark,
+    ) -> Result<Self, Error> {
+        let bookmarks = BTreeMap::from([(name.to_owned(), bookmark)]);
+        let (mut streams, former) = legend::choose(cluster, options, &bookmarks)?;
+        let legend = Legend { manifest: &cluster.manifest, former: &former };
+        streams.retain(|&it| legend.column(it).name == name);
+        Self::of(cluster, (streams, former), options, &bookmarks)
+    }
+
+    fn of(
+        cluster: &'a Cluster,
+        (streams, former): (Vec<u32>, Vec<trace::Column>),
+        options: &Options,
+        bookmarks: &BTreeMap<String, Bookmark>,
+    ) -> Result<Self, Error> {
         let legend = Legend { manifest: &cluster.manifest, former: &former };
         let from = if let Start::Tick(tick) = options.from { Some(tick) } else { None };
         let mut starts = vec![from; streams.len()];
@@ -214,6 +236,11 @@ impl<'a> Watch<'a> {
         Legend { manifest: &self.cluster.manifest, former: &self.former }
     }
 
+    /// Of the streams that it follows.
+    pub fn names(&self) -> Vec<String> {
+        lock(&self.cursors).all().map(|it| self.name(self.first_number(it))).collect()
+    }
+
     /// What a stream's bookmark has become by being compared, before the values that follow it. That
     /// one covers only what is kept.
     pub fn take_bookmark(&mut self, stream: u32) -> Option<Bookmark> {
@@ -226,6 +253,11 @@ impl<'a> Watch<'a> {
 
     fn run_is_over(&self) -> bool {
         self.endings.as_ref().is_some_and(|it| it.run_is_over(self.cluster()))
+    }
+
+    /// The legend's number for a cursor's.
+    fn first_number(&self, stream: u32) -> u32 {
+        self.successor.as_ref().map_or(stream, |it| it.first_number(stream))
     }
 
     fn name(&self, stream: u32) -> String {
@@ -412,20 +444,18 @@ impl<'a> Watch<'a> {
         let manifest = &self.successor.as_ref().map_or(self.cluster, |it| &it.cluster).manifest;
         for (series, ages, kind) in all {
             let kind = kind.as_ref().unwrap_or_else(|| &look_up(manifest, series.column).0.kind);
-            let number =
-                |stream| self.successor.as_ref().map_or(stream, |it| it.first_number(stream));
             if let Some((stream, tick)) = cursors.contradiction(&series) {
-                return Err(Error::Remade { name: self.name(number(stream)), tick });
+                return Err(Error::Remade { name: self.name(self.first_number(stream)), tick });
             }
             if let Some(Gap { stream, first, .. }) = cursors.gap(&series)
-                && self.rereading.excuse(number(stream), first)
+                && self.rereading.excuse(self.first_number(stream), first)
             {
                 cursors.take_up(stream, first);
             }
             cursors.accept(series, (kind, ages), now, &mut events).map_err(
                 |Gap { stream, wanted, first }| {
-                    let name = self.name(number(stream));
-                    let seen = self.rereading.open().find(|it| it.0 == number(stream));
+                    let name = self.name(self.first_number(stream));
+                    let seen = self.rereading.open().find(|it| it.0 == self.first_number(stream));
                     Error::Pruned { name, wanted: seen.map_or(wanted, |it| it.1), first }
                 },
             )?;

@@ -1,12 +1,14 @@
 //! A page of a stream's or an input's past: the ticks at which its value changed, with their times.
 
-use super::{Refusal, refusal, site::Current};
+use super::site::{Current, Guarded, Site};
+use super::{Refusal, refusal};
 use axum::Json;
-use axum::extract::{Path, Query};
+use axum::extract::{Path, Query, State};
 use client::Detail;
 use client::timeline::{Side, Timeline};
 use deploy::Cluster;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use tokio::sync::oneshot;
 
 /// The most ticks that a page covers, which is ten minutes, and the most changes in it.
@@ -48,13 +50,18 @@ struct Change {
 }
 
 pub async fn changes(
+    State(guarded): State<Guarded>,
     Current(site): Current,
     Path(name): Path<String>,
     Query(Parameters { to }): Query<Parameters>,
 ) -> Result<Json<Page>, Refusal> {
+    guarded.on_latest_plan(site, |site| page(site, name.clone(), to)).await.map(Json)
+}
+
+async fn page(site: Arc<Site>, name: String, to: Option<u64>) -> Result<Page, Refusal> {
     let (sender, page) = oneshot::channel();
     site.spawn(|it| &it.readers, move |cluster| drop(sender.send(read(cluster, &name, to))))?;
-    page.await.expect("the thread answers").map(Json).map_err(refusal)
+    page.await.expect("the thread answers").map_err(refusal)
 }
 
 fn read(cluster: &Cluster, name: &str, to: Option<u64>) -> Result<Page, client::Error> {

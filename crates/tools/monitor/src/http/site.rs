@@ -177,6 +177,21 @@ impl Guarded {
         let is_known = *site.token() == *self.token;
         is_known.then_some(site).ok_or_else(|| "the run has a new token; ask again".into())
     }
+
+    /// For a request that only reads. It begins again if the plan is changed under it.
+    pub async fn on_latest_plan<T, F: Future<Output = Result<T, Refusal>>>(
+        &self,
+        mut site: Arc<Site>,
+        answer: impl Fn(Arc<Site>) -> F,
+    ) -> Result<T, Refusal> {
+        loop {
+            match answer(site.clone()).await {
+                Err(_) if site.cluster.has_changed() => {}
+                outcome => return outcome,
+            }
+            site = self.current().await.map_err(|why| (StatusCode::SERVICE_UNAVAILABLE, why))?;
+        }
+    }
 }
 
 /// Extracts the site for a request.

@@ -2,27 +2,28 @@
 //!
 //! A client that reads slowly holds up its own follower and nothing else.
 
-use super::site::{Current, Guarded};
+use super::site::{Current, Guarded, Site};
 use super::{Refusal, refusal};
 use axum::body::{Body, Bytes};
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode};
-use axum::response::IntoResponse;
 use axum::response::sse::{self, KeepAlive, Sse};
+use axum::response::{IntoResponse, Response};
 use client::watch::{self, Bookmark, Event, Legend, Options, Start, Watch};
 use deploy::Cluster;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::num::NonZeroU64;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch::Receiver};
 
 /// Messages that wait for a client.
 const BACKLOG: usize = 4096;
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     /// Names or patterns, with commas between. None means every stream.
@@ -41,46 +42,53 @@ pub async fn follow(
     Query(parameters): Query<Parameters>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Refusal> {
+    let id = headers.get("last-event-id").map_or("", |id| id.to_str().unwrap_or("?"));
+    let response = guarded.on_latest_plan(site, |site| begin(site, parameters.clone(), id)).await?;
+    let unsent = guarded.sites.unsent.subscribe();
+    let hold = move |bytes| Bytes::from_owner(Unsent { bytes, _hold: unsent.clone() });
+    Ok(response.map(|body| Body::from_stream(body.into_data_stream().map_ok(hold))))
+}
+
+async fn begin(site: Arc<Site>, parameters: Parameters, id: &str) -> Result<Response, Refusal> {
     let Parameters { streams, from, to, stall_ms, changes } = parameters;
     let streams: Vec<String> =
         streams.iter().flat_map(|it| it.split(',')).map(Into::into).collect();
-    // One number can say where to resume only if there is one stream.
-    let numbered = matches!(&streams[..], [name] if watch::has_had(&site.cluster, name));
-    let last_seen = headers.get("last-event-id").filter(|_| numbered);
-    let (resumed, bookmark) =
-        place_after(&site.cluster, last_seen.map_or("", |id| id.to_str().unwrap_or("?")))?;
+    let bookmark = place_after(&site.cluster, id)?;
+    if bookmark.is_some() && !matches!(&streams[..], [name] if watch::has_had(&site.cluster, name))
+    {
+        let why = "`Last-Event-ID` needs the name of one stream; resume several with `from`";
+        return Err((StatusCode::BAD_REQUEST, why.into()));
+    }
     if to.is_some() && from > to {
         return Err((StatusCode::BAD_REQUEST, "`from` is after `to`".into()));
     }
     let stall_after = Duration::from_millis(stall_ms.map_or(Options::STALL_AFTER_MS, Into::into));
-    let from = resumed.or(from).map_or(Start::Latest, Start::Tick);
-    let bookmarks = BTreeMap::from_iter(streams.first().cloned().zip(bookmark));
+    let from = from.map_or(Start::Latest, Start::Tick);
     let options = Options { streams, from, to, stall_after };
 
     let ((accept, accepted), (sender, mut messages)) = (oneshot::channel(), mpsc::channel(BACKLOG));
     site.clone().spawn(
         |it| &it.followers,
-        move |cluster| match Watch::resuming(cluster, &options, &bookmarks) {
-            Err(error) => drop(accept.send(Err(error))),
-            Ok(watch) => {
-                let _ = accept.send(Ok(watch.legend().former.to_vec()));
-                let last = changes.then(HashMap::new);
-                Relay {
-                    sender,
-                    bookmark: numbered.then(|| bookmark.unwrap_or(Bookmark::before(0))),
-                    last,
-                }
-                .run(watch);
-            }
+        move |cluster| {
+            let watch = match bookmark {
+                Some(it) => Watch::resuming_one(cluster, &options, &options.streams[0], it),
+                None => Watch::new(cluster, &options),
+            };
+            let watch = match watch {
+                Ok(watch) => watch,
+                Err(error) => return drop(accept.send(Err(error))),
+            };
+            let _ = accept.send(Ok(watch.legend().former.to_vec()));
+            // One id can say where to resume only if there is one stream.
+            let has_ids = options.streams.len() == 1 && watch.names() == options.streams;
+            let bookmark = has_ids.then(|| bookmark.unwrap_or(Bookmark::before(0)));
+            Relay { sender, bookmark, last: changes.then(HashMap::new) }.run(watch);
         },
     )?;
     let former = accepted.await.expect("the thread answers").map_err(refusal)?;
     let messages = stream::poll_fn(move |context| messages.poll_recv(context));
     let write = move |it: Message| Ok::<_, Infallible>(it.write(&site.cluster, &former));
-    let response = Sse::new(messages.map(write)).keep_alive(KeepAlive::default()).into_response();
-    let unsent = guarded.sites.unsent.subscribe();
-    let hold = move |bytes| Bytes::from_owner(Unsent { bytes, _hold: unsent.clone() });
-    Ok(response.map(|body| Body::from_stream(body.into_data_stream().map_ok(hold))))
+    Ok(Sse::new(messages.map(write)).keep_alive(KeepAlive::default()).into_response())
 }
 
 /// The server drops it once the socket has it, which may be well after the body has ended.
@@ -116,20 +124,18 @@ impl Message {
     }
 }
 
-/// The tick after an event's id, and its bookmark. A bare tick is taken to be of this run.
-fn place_after(cluster: &Cluster, id: &str) -> Result<(Option<u64>, Option<Bookmark>), Refusal> {
+/// The bookmark in an event's id. A bare tick is taken to be of this run.
+fn place_after(cluster: &Cluster, id: &str) -> Result<Option<Bookmark>, Refusal> {
     let is_ours = |plan| plan == cluster.manifest.run || cluster.past.plans().contains(&plan);
     let place = match Vec::from_iter(id.splitn(3, '-'))[..] {
-        [""] => return Ok((None, None)),
+        [""] => return Ok(None),
         [plan, _, place] if u64::from_str_radix(plan, 16).is_ok_and(is_ours) => place,
         [_, _, _] => return Err((StatusCode::CONFLICT, format!("event {id} is another run's"))),
         _ => id,
     };
-    let bookmark = place.parse::<Bookmark>().ok();
-    let next =
-        bookmark.map(|it| it.next()).or(place.parse::<u64>().ok().and_then(|it| it.checked_add(1)));
-    let next = next.ok_or_else(|| (StatusCode::BAD_REQUEST, format!("`{id}` is no event's id")))?;
-    Ok((Some(next), bookmark))
+    let bare = || place.parse::<u64>().ok()?.checked_add(1).map(Bookmark::before);
+    let bookmark = place.parse().ok().or_else(bare);
+    bookmark.map(Some).ok_or_else(|| (StatusCode::BAD_REQUEST, format!("`{id}` is no event's id")))
 }
 
 struct Relay {
