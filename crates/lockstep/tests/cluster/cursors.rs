@@ -121,6 +121,7 @@ fn assert_told_of_undone_changes(models: &[String]) {
     run_to(5);
     copy(&site.path("run"), &site.path("earlier"));
     let (run, mut seen) = (site.start("model.lus --controllers 1"), 0);
+    site.await_more("run", 1);
     for model in &models[1..] {
         site.write("model.lus", model);
         let first = site.ok("change --dir run model.lus --controllers 1 --yes");
@@ -248,7 +249,8 @@ fn a_cursor_that_began_at_the_latest_tick_resumes_in_an_outage() {
         .map(|name| eventually("it has a process", || site.pid("run", name)));
     recorders.iter().for_each(|&pid| signal(pid, Signal::STOP));
     let watch = site.spawn(command);
-    assert!(watch.line().is_some_and(|it| it.ends_with("stalled")), "{}", watch.stderr());
+    let has_stalled = std::iter::from_fn(|| watch.line()).any(|it| it.ends_with("stalled"));
+    assert!(has_stalled, "{}", watch.stderr());
     recorders.iter().for_each(|&pid| signal(pid, Signal::CONT));
     assert!(has_value(&watch));
 }

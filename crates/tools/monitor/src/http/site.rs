@@ -185,11 +185,11 @@ impl Guarded {
         answer: impl Fn(Arc<Site>) -> F,
     ) -> Result<T, Refusal> {
         loop {
-            match answer(site.clone()).await {
-                Err(_) if site.cluster.has_changed() => {}
+            let refusal = match answer(site.clone()).await {
+                Err(refusal) if site.cluster.has_changed() => refusal,
                 outcome => return outcome,
-            }
-            site = self.current().await.map_err(|why| (StatusCode::SERVICE_UNAVAILABLE, why))?;
+            };
+            site = self.current().await.ok().filter(|it| !Arc::ptr_eq(it, &site)).ok_or(refusal)?;
         }
     }
 }
