@@ -9,4 +9,4 @@ The fix is part of [W5's](w5-green-outlasts-its-limit.md). Each write that light
 out. If not, it plans anew. A device that is too slow therefore shows some true Greens for a moment at the start, and then stays safe.
 
 The first test counted the lamps that were lit, and failed with the fix: while the stream is live, each new plan has more time. What matters is when the last one falls.
-The test is `a_new_gateway_lights_no_more_lamps_than_it_can_put_out_in_time` in `crates/lockstep/tests/field/modbus/units.rs`.
+The test is `a_new_gateway_lights_no_more_lamps_than_it_can_put_out_in_time` in `crates/lockstep/tests/field/modbus/slow_writes.rs`.

@@ -48,3 +48,6 @@ A device that drops requests while it is busy may lose more scans to a hiccup of
 `a_unit_that_is_off_from_the_start_costs_the_others_no_connection` and `an_input_that_a_change_has_dropped_may_read_anything_or_nothing` in
 `crates/lockstep/tests/field/modbus/units.rs`, and `silences.rs` beside it. There, the test of one lost answer passed on any of ten tries. It now loses only answers that are provably
 a unit's first miss, and judges ten, each of which must hold.
+
+The test of many silent units failed whenever the machine stalled, which is a true break in the watch. A second, sound device now measures such stalls. With none, no train is allowed, and otherwise only in proportion.
+The sum of the waits has a test with no clock, in `crates/host/modbus/src/units.rs`.

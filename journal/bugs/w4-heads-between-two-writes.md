@@ -49,6 +49,9 @@ We weighed refusing every head that takes several requests. That would shut out 
 A write that has left the machine cannot be called back. If the device or the network holds it until the watchdog has tripped, it lights its coil beside the safe
 value's. On a head that takes one request, the same write would show its aspect alone, which is no safer. `known_issues.rs` shows it.
 
+Modbus has no conditional write of a coil, and no standard way to read a watchdog. Not repeating a coil that is on would make it rarer, but leave its first write, and a head dark for good after a unit's unseen restart.
+A write is sent within 100 ms of the last, so a watchdog that is longer than that and `answer_ms` never trips ahead of it. The manual now says so.
+
 ## Cost
 
 Some maps that started are refused, with the remedy. With standbys, that includes every head of several aspects on a device that has `writes=single`. A device that refuses to turn a coil off keeps the head at its old value, or dark.

@@ -52,6 +52,9 @@ A device may fall behind by more than `answer_ms` in all, as when every request 
 further write adds as much. A map can give a larger figure. `known_issues.rs` beside the tests shows it. A serial gateway that keeps old answers for ever, and so stays one behind, is not noticed if all
 answers have one shape.
 
+We worked through two rules that allow `answer_ms` for every request, and built neither. As a refusal, it needs a limit of 720 ms above the planned age for one write, and 10 s for forty. Taking only what the limit leaves would pass
+that test, whose limit is 1,000, but gains nothing at the default one. It would also drop lamps at every change, on a railway that has raised its limit to ride those out.
+
 ## Cost
 
 Every Modbus lamp falls `answer_ms` earlier, and 30 ms earlier still on a device with several units. After each time-out, one more request. A dead unit with a lamp takes up to a fifth of its connection's time.
@@ -68,11 +71,12 @@ The other was on a neighbour, behind a `pre`, with an estimated age of 149 ms. T
 
 Each fall lasted 10 to 190 ms. Under the 33 faults of a trial of `chaos --trains`, lamps blinked 28 to 41 times, against 6 to 9 without the allowance or with a limit of 750. On a device with two units, model-run outside testing saw 1 to 4 falls in 20 s with no fault. We saw none in three runs of a minute. The manual's example starts and lights its lamp.
 
-So 0.4.0's "200 ms to spare" no longer keeps a Modbus lamp, and nothing can keep both that and the limit. A lamp that is lit at an age of 250 ms is lit until 500 if its safe write is the slow one, and a lamp that is to ride out
+So 0.4.0's "200 ms to spare" [no longer keeps a Modbus lamp](n-answer-ms-takes-the-spare-time.md), and nothing can keep both that and the limit. A lamp that is lit at an age of 250 ms is lit until 500 if its safe write is the slow one, and a lamp that is to ride out
 a gap of 200 ms from an age of 149 must be lit at 349. A higher default limit would only rename the late Green, and a lower default allowance would bring it back. Only the user knows whether the railway or the device has the time to give.
 
 ## Tests
 
-`crates/lockstep/tests/field/modbus/units.rs`, and `timing.rs` beside it. Those that judge how the gateway times a device give an `answer_ms` of 1, or the allowance would hide their faults.
+`crates/lockstep/tests/field/modbus/units.rs`, and `timing.rs` and `slow_writes.rs` beside it. Those that judge how the gateway times a device run with the default `answer_ms`, and with 1, since the allowance could hide their faults.
+Those of silent connections count time in the reads of a second, sound device, which stand still when the machine does. So each try must hold.
 
 `a_safe_value_that_is_slow_at_the_last_moment_is_waited_for` passed if any of six tries kept its connection. It now judges four waits, each of which must hold.

@@ -1,6 +1,5 @@
 //! Many units and devices on one gateway.
 
-use super::pairs::Pair;
 use super::*;
 use crate::Field;
 use std::process::Command;
@@ -45,17 +44,17 @@ fn a_gateway_raises_its_limit_of_open_files_before_it_opens_them() {
 
 #[test]
 fn a_gateway_that_waits_for_a_device_still_counts_as_its_lamps_driver() {
-    let pair = Pair::new(Limits::default());
-    let map = "signal,table,address,on,connect_wait_ms\naspect,coil,1,Green,10000";
+    // A driver counts as gone after half the age limit, which is longer than a stall of this machine.
+    let model = "node main() returns (x: bool); let x = true; tel";
+    let (site, _run) = hut(model, "x", "x,false", "--standby --max-age-ms 8000");
+    let (_device, address) = device(Limits::default());
+    let map = write_map(&site, address, "signal,table,address,connect_wait_ms\nx,coil,1,10000");
+    let _gateway = site.spawn(&format!("modbus --dir run --map {map} --instance home"));
     let is_only_driver = || {
-        let status = pair.site.output("status --dir run").stdout;
+        let status = site.output("status --dir run").stdout;
         String::from_utf8_lossy(&status).contains("no driver serves 1 lamp of hut+standby")
     };
-    // A stall of this machine may silence it, or outlast the wait.
-    eventually("it outlasts its first pulse", || {
-        let _gateway = pair.gateway_of(0, map);
-        eventually("it is seen", || is_only_driver().then_some(()));
-        pair.site.await_more("run", 100);
-        (is_only_driver() && take_writes(&pair.device).is_empty()).then_some(())
-    });
+    eventually("it is seen", || is_only_driver().then_some(()));
+    site.await_more("run", 250);
+    assert!(is_only_driver());
 }

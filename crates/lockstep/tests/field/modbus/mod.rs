@@ -12,6 +12,7 @@ mod pairs;
 mod random;
 mod records;
 mod silences;
+mod slow_writes;
 mod timing;
 mod units;
 
@@ -20,6 +21,7 @@ use crate::{DECLARED, RUN, sandbox};
 use remote_io::{Access, Delays, Device, Fault, Limits, Place, Table};
 use rustix::process::Signal;
 use std::net::{SocketAddr, TcpListener};
+use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 /// Where [`STATION`] has them. The track relay is up while the track is clear.
@@ -110,6 +112,21 @@ fn gateway(site: &Sandbox, device: SocketAddr, map: &str) -> Background {
     site.spawn(&format!("modbus --dir run --map {}", write_map(site, device, map)))
 }
 
+/// Its reads count time in steps of 10 ms, but none in which the gateway or the device stands still.
+const CLOCK: Place = Table::Discrete.at(99);
+
+/// It also reads the input `clock`, through a port and so a connection of its own.
+fn clocked_gateway(site: &Sandbox, device: &Device, address: SocketAddr, map: &str) -> Background {
+    await_start(site);
+    let (name, port) = (write_map(site, address, map), device.listen(0).unwrap());
+    let map = std::fs::read_to_string(site.path(&name)).unwrap();
+    site.write(&name, &format!("{map}{port},clock,discrete,{}\n", CLOCK.address));
+    site.spawn(&format!("modbus --dir run --map {name}"))
+}
+
+/// The default `answer_ms`, and one that hides no fault in the timing of a device.
+const ALLOWANCES: [&str; 2] = ["", "1"];
+
 fn await_told(gateway: &Background, text: &str) {
     eventually(text, || gateway.stderr().contains(text).then_some(()));
 }
@@ -122,6 +139,10 @@ fn await_words(device: &Device, first: Place, wanted: &[u16]) {
 
 fn await_late_writes(device: &Device) {
     eventually("they are carried out", || (!device.holds_a_write()).then_some(()));
+}
+
+fn next(requests: &Receiver<Access>, is_wanted: impl Fn(&Access) -> bool) -> Access {
+    eventually("the request comes", || requests.try_iter().find(&is_wanted))
 }
 
 fn take_writes(device: &Device) -> Vec<Access> {

@@ -55,7 +55,7 @@ struct Station {
 }
 
 impl Station {
-    fn new(seed: u64, sides: usize, faults: &[Fault]) -> Self {
+    fn new(seed: u64, sides: usize, may_split: bool, faults: &[Fault]) -> Self {
         let lamps = (0..LAMPS).map(|n| format!("if track[{n}] then Red else wanted[{n}]"));
         let model = format!(
             "type Aspect = enum {{ Red, Yellow, Green }};
@@ -67,9 +67,9 @@ impl Station {
         let (site, run) = hut(&model, "track wanted aspect", "track,true\naspect,Red", &options);
         let (mut random, ailing) = (SmallRng::seed_from_u64(seed), Arc::default());
         let devices = [0, 1].map(|number| misbehaving(number, random.random(), faults, &ailing));
-        let (tracks, heads) = draw_heads(&mut random, sides == 1);
+        let (tracks, heads) = draw_heads(&mut random, may_split);
         let writes = [0, 1].map(|_| *["single", "multiple"].choose(&mut random).unwrap());
-        let writes = writes.map(|it| if sides == 1 { it } else { "multiple" });
+        let writes = writes.map(|it| if may_split { it } else { "multiple" });
         for side in 0..sides {
             let at = devices.each_ref().map(|device| device.listen(0).unwrap());
             let row = |signal: String, (device, unit): Unit, place: String| {
@@ -235,7 +235,7 @@ fn misbehaving(
 }
 
 fn trial(seed: u64, sides: usize, faults: &[Fault]) {
-    let mut station = Station::new(seed, sides, faults);
+    let mut station = Station::new(seed, sides, sides == 1, faults);
     let sensors = Field::start(&station.site, "");
     station.start_gateways();
     for step in 0..8 {
@@ -273,6 +273,19 @@ fn no_head_shows_two_aspects_or_stays_lit_and_no_sound_unit_suffers_for_another(
 #[test]
 fn nor_with_a_gateway_on_each_host() {
     trials(2, &FAULTS);
+}
+
+/// The maps are those that one gateway is tried on.
+#[test]
+fn two_gateways_refuse_heads_that_take_several_writes_before_they_write_any() {
+    for seed in 0..3 {
+        let mut station = Station::new(seed, 2, true, &FAULTS);
+        station.start_gateways();
+        for gateway in station.gateways.drain(..).flatten() {
+            gateway.expect(2, "the other host's gateway could light a second coil");
+        }
+        assert!(station.devices.iter().all(|it| it.take_record().is_empty()));
+    }
 }
 
 #[test]

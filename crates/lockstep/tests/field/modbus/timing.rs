@@ -6,7 +6,7 @@ use field::{Driver, Output};
 
 /// Four reads, of inputs on which the lamp does not depend.
 const BUSY: &str = "signal,table,address,on,answer_ms
-a[0],discrete,0,,1
+a[0],discrete,0,
 a[1],discrete,2,
 a[2],discrete,4,
 a[3],discrete,6,
@@ -15,6 +15,10 @@ aspect,coil,1,Green";
 
 #[test]
 fn a_green_never_outlives_its_time_behind_slow_reads() {
+    ALLOWANCES.into_iter().for_each(stall_behind_slow_reads);
+}
+
+fn stall_behind_slow_reads(answer_ms: &str) {
     let site = Sandbox::new();
     let model = "type Aspect = enum { Red, Green };
         node main(a: bool^4) returns (b: bool^4; aspect: Aspect); let b = a; aspect = Green; tel";
@@ -23,7 +27,7 @@ fn a_green_never_outlives_its_time_behind_slow_reads() {
     site.write("safe.csv", "signal,value\naspect,Red\n");
     let _run = site.spawn(&format!("{RUN} --field a --safe safe.csv --max-age-ms 1000"));
     let (device, address) = device(Limits::default());
-    let _gateway = gateway(&site, address, BUSY);
+    let _gateway = gateway(&site, address, &format!("{BUSY},{answer_ms}"));
     let mut observer = eventually("the run starts", || Driver::open(&site.path("run")).ok());
     let aspect = observer.listen("aspect").unwrap();
     let slow = |read, is_shared| Delays { read: ms(read), write: ms(0), is_shared };

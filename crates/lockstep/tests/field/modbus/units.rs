@@ -2,11 +2,10 @@
 
 use super::*;
 use crate::Field;
-use field::{Driver, Output};
-use std::sync::mpsc::{Receiver, channel};
+use std::sync::mpsc::channel;
 
 const MODEL: &str = "type Aspect = enum { Red, Green };
-node main(track: bool) returns (aspect, other: Aspect);
+node main(track, clock: bool) returns (aspect, other: Aspect);
 let aspect = if track then Red else Green; other = Green; tel";
 /// Unit 1 has a lamp, and unit 2 a track and its signal.
 const MAP: &str = "signal,table,address,on,unit
@@ -22,7 +21,8 @@ struct Site {
 impl Site {
     fn new() -> Self {
         let safe = "track,true\naspect,Red\nother,Red";
-        let (site, run) = hut(MODEL, "track aspect other", safe, "--field track --max-age-ms 1500");
+        let (site, run) =
+            hut(MODEL, "track clock aspect other", safe, "--field * --max-age-ms 1500");
         let (device, address) = device(Limits { units: vec![1, 2], ..Limits::default() });
         device.set(CLEAR.of_unit(2), &[1]);
         Self { site, device, address, _run: run }
@@ -44,14 +44,10 @@ impl Site {
         let (sender, requests) = channel();
         self.device.misbehave(move |request| {
             let _ = sender.send(request.clone());
-            units.contains(&request.first.unit).then_some(fault)
+            (units.contains(&request.first.unit) && request.first != CLOCK).then_some(fault)
         });
         requests
     }
-}
-
-fn next(requests: &Receiver<Access>, is_wanted: impl Fn(&Access) -> bool) -> Access {
-    eventually("the request comes", || requests.try_iter().find(&is_wanted))
 }
 
 #[test]
@@ -110,59 +106,6 @@ fn addresses_that_are_refused_keep_no_neighbour_from_its_values() {
 }
 
 #[test]
-fn a_new_gateway_lights_no_more_lamps_than_it_can_put_out_in_time() {
-    let model = "node main() returns (lit: bool^40); let lit = true^40; tel";
-    let (site, _run) = hut(model, "lit", "lit,false", "--max-age-ms 1200");
-    let rows = String::from_iter((0..40).map(|at| format!("\nlit[{at}],coil,{at},single,1")));
-    eventually("it is paused while it lights them", || {
-        site.await_more("run", 20);
-        let (device, address) = device(Limits::default());
-        device.delay(Delays { write: RELAY, ..Delays::default() });
-        let gateway =
-            gateway(&site, address, &format!("signal,table,address,writes,answer_ms{rows}"));
-        // One that began with safe values has timed them, and lights none.
-        eventually("one is lit, or none will be", || match device.get(RED, 40).contains(&1) {
-            true => Some(Some(())),
-            false => gateway.stderr().contains("too slow for its outputs").then_some(None),
-        })?;
-        assert_falls_in_time(&site, &device, &mut [0; 40])
-    });
-}
-
-const RELAY: Duration = ms(40);
-
-/// Pauses the controller, and waits for these coils to go off. None if no value was live by then.
-///
-/// A gateway decides on a write after the last was served. Whenever it chose to light or to repeat a
-/// lamp, there must have been time to put out all that were lit, and once it stops it must do little
-/// else. No stall of this machine changes either.
-fn assert_falls_in_time(site: &Sandbox, device: &Device, coils: &mut [u16]) -> Option<()> {
-    let mut observer = Driver::open(&site.path("run")).unwrap();
-    let (lamp, mut limit) = (observer.listen("lit[0]").unwrap(), None);
-    site.signal("hut", Signal::STOP);
-    eventually("all are off for good", || {
-        observer.sample().unwrap();
-        if let Output::Live { until, .. } = observer.output(lamp) {
-            limit = Some(until);
-            return None;
-        }
-        (!device.get(RED, coils.len()).contains(&1)).then_some(())
-    });
-    let (mut served, mut since_lit) = (Duration::ZERO, 0);
-    for write in take_writes(device) {
-        let lit = u32::from(coils.iter().sum::<u16>());
-        since_lit = if write.words == [1] || lit == 0 { 0 } else { since_lit + 1 };
-        assert!(since_lit <= 3 * coils.len(), "{lit} are left lit");
-        if let (Some(limit), [1]) = (limit, &write.words[..]) {
-            assert!(served + lit * RELAY <= limit, "{lit} lit at {served:?}, to fall by {limit:?}");
-        }
-        (coils[usize::from(write.first.address)], served) = (write.words[0], write.at);
-    }
-    site.signal("hut", Signal::CONT);
-    limit.map(drop)
-}
-
-#[test]
 fn a_silent_unit_that_is_lit_is_asked_for_its_safe_value_again_and_again() {
     let site = Site::new();
     let _gateway = site.light();
@@ -196,42 +139,6 @@ fn a_gateway_that_ends_tries_until_its_lamps_are_safe_or_else_fails() {
 }
 
 #[test]
-fn a_safe_value_that_is_slow_at_the_last_moment_is_waited_for() {
-    let (site, _run) = hut("node main() returns (x: bool); let x = true; tel", "x", "x,false", "");
-    let (device, address) = device(Limits::default());
-    let (sender, requests) = channel();
-    device.misbehave(move |write| {
-        let _ = sender.send(write.clone());
-        (write.words == [0]).then_some(Fault::Slow(ms(80)))
-    });
-    // Each new gateway knows only quick answers. None if the safe value began a connection, since
-    // nothing then shows when it was sent.
-    let wait_is_judged = || {
-        site.await_more("run", 20);
-        device.set(RED, &[0]);
-        let _gateway = gateway(&site, address, "signal,table,address,answer_ms\nx,coil,0,1");
-        await_words(&device, RED, &[1]);
-        requests.try_iter().for_each(drop);
-        let mut before = next(&requests, |it| it.words == [1]);
-        site.signal("hut", Signal::STOP);
-        let safe = loop {
-            match next(&requests, |_| true) {
-                safe if safe.words == [0] => break safe,
-                lit => before = lit,
-            }
-        };
-        let after = next(&requests, |it| it.connection >= safe.connection);
-        site.signal("hut", Signal::CONT);
-        // A write is sent after the one before was answered, so no stall makes its wait look shorter.
-        (before.connection == safe.connection).then(|| {
-            let is_given_up = after.connection > safe.connection;
-            assert!(!is_given_up || after.at >= before.at + ms(200), "{after:?} after {before:?}");
-        })
-    };
-    (0..4).for_each(|_| eventually("a wait is judged", wait_is_judged));
-}
-
-#[test]
 fn units_that_come_back_together_are_soon_all_asked_again() {
     let model = "node main(a: bool^16) returns (x: bool); let x = a[0]; tel";
     let (site, _run) = hut(model, "a x", "a,true", "--field a");
@@ -256,48 +163,49 @@ fn units_that_come_back_together_are_soon_all_asked_again() {
 #[test]
 fn a_connection_that_has_fallen_silent_is_not_kept_with_a_green_in_it() {
     let site = Site::new();
-    let _gateway = site.light();
-    // A stall of this machine can only make it seem to be kept longer.
-    eventually("it is reset in time", || {
-        site.afflict(&[], Fault::Ignored);
-        site.await_lit(1);
+    let _gateway = clocked_gateway(&site.site, &site.device, site.address, MAP);
+    for _ in 0..3 {
+        let requests = site.afflict(&[], Fault::Ignored);
+        next(&requests, |it| it.word(GREEN) == Some(1));
         let requests = site.afflict(&[1, 2], Fault::Ignored);
-        let first = next(&requests, |_| true);
-        let later = next(&requests, |it| it.connection != first.connection);
-        (later.at < first.at + ms(700)).then_some(())
-    });
+        let first = next(&requests, |it| it.first != CLOCK);
+        let (kept, _) = clocked(&requests, |it| it.connection != first.connection);
+        assert!(kept < ms(700), "{kept:?}");
+    }
+}
+
+/// The next request that is wanted, and the time until then by the [`CLOCK`].
+fn clocked(requests: &Receiver<Access>, is_wanted: impl Fn(&Access) -> bool) -> (Duration, Access) {
+    let mut time = Duration::ZERO;
+    loop {
+        assert!(time < crate::support::PATIENCE);
+        match next(requests, |it| it.first == CLOCK || is_wanted(it)) {
+            tick if tick.first == CLOCK => time += ms(10),
+            wanted => return (time, wanted),
+        }
+    }
 }
 
 #[test]
 fn a_unit_that_is_off_from_the_start_costs_the_others_no_connection() {
     let site = Site::new();
     let requests = site.afflict(&[1], Fault::Ignored);
-    let map = MAP.replace("other,coil,1,Green,1", "track,discrete,3,false,1");
-    let _gateway =
-        gateway(&site.site, site.address, &map.replace("track,discrete,3,false,2\n", ""));
-    let mut probes = Vec::new();
-    eventually("it is asked thrice on one connection", || {
-        probes.extend(requests.try_iter().filter(|it| it.first.unit == 1).map(|it| it.connection));
-        probes.windows(3).any(|it| it[0] == it[2]).then_some(())
-    });
-}
-
-#[test]
-fn relays_that_are_slow_only_when_they_move_all_fall_in_time() {
-    let model = "node main() returns (lit: bool^16); let lit = true^16; tel";
-    let (site, _run) = hut(model, "lit", "lit,false", "--max-age-ms 3000");
-    let ((device, address), mut relays) = (device(Limits::default()), [0; 16]);
-    device.misbehave(move |write| {
-        let last = std::mem::replace(&mut relays[usize::from(write.first.address)], write.words[0]);
-        (last != write.words[0]).then_some(Fault::Slow(RELAY))
-    });
-    let rows = String::from_iter((0..16).map(|at| format!("\nlit[{at}],coil,{at},single,1")));
-    let _gateway = gateway(&site, address, &format!("signal,table,address,writes,answer_ms{rows}"));
-    let mut coils = [0; 16];
-    eventually("it is paused with all of them lit", || {
-        await_words(&device, RED, &[1; 16]);
-        assert_falls_in_time(&site, &device, &mut coils)
-    });
+    let map = "signal,table,address,on,unit\ntrack,discrete,3,false,1\naspect,coil,1,Green,2";
+    let _gateway = clocked_gateway(&site.site, &site.device, site.address, map);
+    let (mut seen, mut judged, began) = (Vec::new(), 0, std::time::Instant::now());
+    while judged < 3 {
+        assert!(began.elapsed() < crate::support::PATIENCE, "{judged} were judged");
+        seen.push(clocked(&requests, |_| true));
+        // The sound unit is not given up so soon, so it has answered.
+        if let [.., (_, before), (_, sound), (_, probe), (wait, after)] = &seen[..]
+            && [before, sound, probe].map(|it| it.first.unit) == [2, 2, 1]
+            && probe.at < before.at + ms(30)
+        {
+            assert!(*wait < field::LEASE, "{wait:?}");
+            assert!(after.connection == probe.connection || after.at >= sound.at + ms(250));
+            judged += 1;
+        }
+    }
 }
 
 #[test]
