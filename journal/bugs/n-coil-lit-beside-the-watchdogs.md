@@ -20,6 +20,9 @@ A second reading of that code found nothing unsound. The handler stores only to 
 never restored, since another thread's timer may be set. But a timer that could not be made, as under `ulimit -i 0`, passed for a lost connection: the gateway reset it at each try, took the unit for silent and blamed the device. It is now made
 ahead of the request, and a failure is named and fails only that write. `a_gateway_that_can_make_no_timer_says_so_and_reads_on_with_its_lamps_safe` shows it.
 
+The test then failed once on a busy machine. Reading showed that two pauses in a row, within the same request, made a pause that request's usual time, and so hid the second. A time that is longer than any answer is waited for now
+excuses nothing. `nor_if_two_pauses_in_a_row_make_one_write_seem_slow` shows it. Two shorter pauses still pass for a slow device, so the manual asks for a watchdog of 350 ms above `answer_ms`.
+
 ## Cost
 
 One more round of such heads' writes after a pause. Two more system calls for each write of an unsafe value, and some `unsafe` code. A watchdog of under 100 ms is not allowed for, nor a pause of the whole machine inside the kernel's send.

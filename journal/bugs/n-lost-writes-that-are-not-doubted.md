@@ -28,6 +28,15 @@ That covers two cases that reading found: a lost write of *Red*, which came on b
 - Reporting a lamp as written only after the doubt would delay each handover by 500 ms, and blink it. A safe value now stays due although it has been reported.
 - A late answer does not end a doubt, since a serial gateway may have mixed it up.
 
+## Two faults of the fix
+
+Model-run outside testing found both. No release has them.
+
+| Seen | Cause | Now |
+|---|---|---|
+| A late Green stayed for 350 ms, and past its limit | A gateway that was ending, or did not lead, wrote Red once and again only when the doubt was over. | It repeats that throughout. One that does not lead does so only for its own lost writes, or it would fight the next leader after two quick takeovers. |
+| Trains were invented on a device that closes each connection | Every head with a lost write was repeated in every cycle. | They get every other turn of the time that repeats have. |
+
 ## Cost
 
 A head of several requests is dark for up to `answer_ms` and 250 ms, if its value changes after a lost write, and for `answer_ms` at a gateway's start. One more round of writes follows each start and takeover, and a gateway that is ended just then waits for it.

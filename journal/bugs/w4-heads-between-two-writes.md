@@ -50,7 +50,7 @@ A write that has left the machine cannot be called back. If the device or the ne
 value's. On a head that takes one request, the same write would show its aspect alone, which is no safer. `known_issues.rs` shows it.
 
 Modbus has no conditional write of a coil, and no standard way to read a watchdog. Not repeating a coil that is on would make it rarer, but leave its first write, and a head dark for good after a unit's unseen restart.
-A write is sent within 100 ms of the last, so a watchdog that is longer than that and `answer_ms` never trips ahead of it. The manual now says so.
+A write is sent within 350 ms of the last, so a watchdog that is longer than that and `answer_ms` never trips ahead of it. The manual now says so.
 
 ## Cost
 

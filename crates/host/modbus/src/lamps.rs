@@ -173,8 +173,9 @@ impl Lamps {
     }
 
     /// A head is written anew when the other host may have written it, and when a doubt is over.
+    /// A gateway that ends then writes them all.
     fn follow_doubts(&mut self, delivery: Delivery) {
-        let now = since_boot();
+        let (now, mut has_any) = (since_boot(), false);
         for lamp in &mut self.lamps {
             let epoch = self.driver.tenure(lamp.stream).epoch;
             let is_taken_over = std::mem::replace(&mut lamp.epoch, epoch) != epoch;
@@ -184,12 +185,16 @@ impl Lamps {
                     head.doubts.add(Write::Foreign, now + ANSWER);
                 }
                 if head.doubts.end(head.aim, delivery, now) || is_taken_over {
-                    head.is_done = false;
+                    (head.is_done, has_any) = (false, true);
                     for &(request, at) in &head.points {
                         self.requests[request][at].state.shown = None;
                     }
                 }
             }
+        }
+        if has_any && self.is_ending {
+            self.forget();
+            self.heads.iter_mut().for_each(|head| head.is_done = false);
         }
     }
 
@@ -268,7 +273,8 @@ impl Lamps {
                 let last = head.aim.replace(lit.map_or(lamp.safe, |it| it[field]));
                 head.aim_until = lit.and(until(due));
                 head.is_done &= last == head.aim;
-                if !head.is_done || leads && !may_fight && !self.is_ending {
+                let is_guarded = head.has_lost_a_write() || self.is_ending && head.is_in_doubt();
+                if !head.is_done || is_guarded || leads && !may_fight && !self.is_ending {
                     written.extend(head.points.iter().map(|it| it.0));
                 }
             }

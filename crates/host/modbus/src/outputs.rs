@@ -5,7 +5,7 @@ use crate::cuts::{self, Rank};
 use crate::doubts::Write;
 use crate::heads::{At, Setting};
 use crate::lamps::Lamps;
-use crate::link::{Failed, Link, Perishable};
+use crate::link::{ANSWER, Failed, Link, Perishable};
 use crate::requests::Span;
 use field::since_boot;
 use std::ops::Range;
@@ -22,8 +22,8 @@ pub struct Outputs {
     /// One for each request, with the sums of their usual times and of their longest.
     paces: Vec<Pace>,
     round: [Duration; 2],
-    /// The request that was repeated last.
-    cursor: usize,
+    /// The two kinds of repeat take turns to go first. Each has the request that it wrote last.
+    repeats: [(Sweep, usize); 2],
     /// Where a sweep begins: after the last request that failed, so that it starves no other.
     first: usize,
     /// When the last write would have ended, if nothing had held it up.
@@ -71,7 +71,7 @@ impl Outputs {
             period,
             paces,
             round: Default::default(),
-            cursor: 0,
+            repeats: [(Sweep::Repeat, 0), (Sweep::Guard, 0)],
             first: 0,
             written: since_boot(),
         }
@@ -150,16 +150,17 @@ impl Outputs {
             }
         }
         let Some(repeat_until) = repeat_until else { return Ok(()) };
-        for (request, is_written) in is_written.iter_mut().enumerate() {
-            *is_written = *is_written || self.send(request, Sweep::Guard, link).await?;
-        }
-        for _ in 0..count {
-            self.cursor = (self.cursor + 1) % count;
-            if !is_written[self.cursor]
-                && self.send(self.cursor, Sweep::Repeat, link).await?
-                && since_boot() >= repeat_until
-            {
-                break;
+        self.repeats.reverse();
+        for turn in 0..self.repeats.len() {
+            let (sweep, last) = self.repeats[turn];
+            for request in (1..=count).map(|step| (last + step) % count) {
+                self.repeats[turn].1 = request;
+                if !is_written[request] && self.send(request, sweep, link).await? {
+                    is_written[request] = true;
+                    if since_boot() >= repeat_until {
+                        return Ok(());
+                    }
+                }
             }
         }
         Ok(())
@@ -262,7 +263,9 @@ impl Outputs {
                 self.first = (request + 1) % self.paces.len();
                 failed = Some(rank);
             }
-            self.written = checked + self.paces[request].times()[0];
+            // No answer is waited for as long, so such a time is that of two pauses.
+            let usual = Some(self.paces[request].times()[0]).filter(|&it| it < ANSWER);
+            self.written = checked + usual.unwrap_or_default();
         }
         Ok(has_written)
     }

@@ -4,6 +4,7 @@ use super::pairs::Pair;
 use super::*;
 use crate::Field;
 use crate::tracks::{PLAN, list_hosts};
+use std::io::{Read, Write};
 
 const MODEL: &str = "type Aspect = enum { Red, Yellow, Green };
 type Train = struct { head: subrange [0, 99] of int; tail: subrange [0, 99] of int };
@@ -189,6 +190,28 @@ aspect[0],coil,0,Green,{answer_ms}\naspect[0],coil,8,Yellow\naspect[0],coil,16,R
 
 #[test]
 fn no_coil_goes_on_beside_one_that_the_watchdog_has_lit() {
+    trip_the_watchdog(|gateway, _| signal(gateway, Signal::STOP));
+}
+
+#[test]
+fn nor_if_two_pauses_in_a_row_make_one_write_seem_slow() {
+    trip_the_watchdog(|gateway, device| {
+        let ((sender, paused), mut pauses) = (std::sync::mpsc::channel(), 0..2);
+        device.misbehave(move |write| {
+            if write.first.address == 16 && pauses.next().is_some() {
+                signal(gateway, Signal::STOP);
+                sender.send(write.clone()).unwrap();
+            }
+            None
+        });
+        next(&paused, |_| true);
+        std::thread::sleep(ms(1_000));
+        signal(gateway, Signal::CONT);
+        next(&paused, |_| true);
+    });
+}
+
+fn trip_the_watchdog(pause: impl Fn(u32, &Device)) {
     let ((site, _run), (device, address)) = (station(), device(Limits::default()));
     let (sensors, coil) = (Field::start(&site, "aspect"), |address| Table::Coil.at(address));
     sensors.scan(r#"{"wanted": ["Green", "Red"], "gauge": 0, "train": {"head": 0, "tail": 0}}"#);
@@ -197,8 +220,12 @@ aspect[0],coil,0,Green\naspect[0],coil,8,Yellow\naspect[0],coil,16,Red";
     let gateway = gateway(&site, address, map);
     for (now, next, at) in [(0, "Yellow", 8), (8, "Green", 0), (0, "Yellow", 8)] {
         await_words(&device, coil(now), &[1]);
-        signal(gateway.pid(), Signal::STOP);
+        pause(gateway.pid(), &device);
         std::thread::sleep(ms(400));
+        // Once it has answered a read, the device has served the gateway's last write too.
+        let mut probe = std::net::TcpStream::connect(address).unwrap();
+        probe.write_all(&[0, 0, 0, 0, 0, 6, 1, 1, 0, 0, 0, 1]).unwrap();
+        probe.read_exact(&mut [0]).unwrap();
         let mut lit = [0, 0, 1];
         (0..).step_by(8).zip(lit).for_each(|(at, word)| device.set(coil(at), &[word]));
         device.take_record();

@@ -4,12 +4,12 @@ use super::pairs::Pair;
 use super::*;
 use crate::Field;
 
-const LATE: Duration = ms(1_400);
+const LATE: Duration = ms(2_900);
 const YELLOW: Place = Table::Coil.at(8);
 const TOGETHER: &str =
-    "signal,table,address,on,unit,answer_ms\naspect,coil,0,Red,1,1500\naspect,coil,1,Green,1";
+    "signal,table,address,on,unit,answer_ms\naspect,coil,0,Red,1,3000\naspect,coil,1,Green,1";
 const APART: &str = "signal,table,address,on,unit,answer_ms
-aspect,coil,1,Green,1,1500\naspect,coil,8,Yellow,1\naspect,coil,16,Red,1";
+aspect,coil,1,Green,1,3000\naspect,coil,8,Yellow,1\naspect,coil,16,Red,1";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Loss {
@@ -18,13 +18,13 @@ enum Loss {
     Gateway,
 }
 
-/// Gives the next write that turns this coil on, once that has met the fault.
-fn lose(device: &Device, coil: Place, fault: Fault) -> Access {
+/// Returns once the next write that turns this coil on has met the fault.
+fn lose(device: &Device, coil: Place, fault: Fault) {
     let ((sender, lost), mut fault) = (std::sync::mpsc::channel(), Some(fault));
     device.misbehave(move |it| {
         fault.take_if(|_| it.word(coil) == Some(1)).inspect(|_| sender.send(it.clone()).unwrap())
     });
-    lost.recv_timeout(crate::support::PATIENCE).unwrap()
+    next(&lost, |_| true);
 }
 
 fn assert_left_safe<const N: usize>(device: &Device, gateways: [Background; N]) {
@@ -32,6 +32,16 @@ fn assert_left_safe<const N: usize>(device: &Device, gateways: [Background; N]) 
     gateways.into_iter().for_each(|gateway| drop(gateway.expect(0, "")));
     await_late_writes(device);
     assert_eq!(device.get(RED, 2), [1, 0]);
+    assert_guarded(device);
+}
+
+/// The late Green may come at any moment, so Red must be repeated, and not only written when the doubt is over.
+fn assert_guarded(device: &Device) {
+    let mut writes = take_writes(device);
+    writes.remove(writes.iter().rposition(|it| it.word(GREEN) == Some(1)).unwrap());
+    for [red, next] in writes.array_windows().filter(|[it, _]| it.word(RED) == Some(1)) {
+        assert!(next.at < red.at + ms(2_000), "nothing came between {red:?} and {next:?}");
+    }
 }
 
 struct Head {
@@ -105,9 +115,9 @@ fn and_one_of_a_gateway_that_was_killed() {
 #[test]
 fn and_one_before_a_switch() {
     let pair = Pair::new(Limits::default());
-    let gateways = [0, 1].map(|side| pair.gateway_of(side, TOGETHER));
+    let gateways = [0, 1].map(|side| pair.gateway_of(side, &TOGETHER.replace("3000", "1500")));
     let old = pair.settle().last().unwrap().port;
-    lose(&pair.device, GREEN, Fault::Held(LATE));
+    lose(&pair.device, GREEN, Fault::Held(ms(1_400)));
     pair.switch();
     // By then, the old gateway has given its write up and heard of the new one's.
     let mut writes = 0;
@@ -129,15 +139,59 @@ fn a_gateway_that_ends_writes_each_lamp_anew_once_no_lost_write_can_be_carried_o
     let rows = String::from_iter((0..4).map(|n| format!("\nx[{n}],coil,{},3500", 2 * n)));
     let gateway = gateway(&site, address, &format!("signal,table,address,answer_ms{rows}"));
     await_words(&device, RED, &[1, 0, 1, 0, 1, 0, 1]);
-    let coils = [0, 2, 4, 6].map(|at| Table::Coil.at(at));
-    let lost = coils.map(|coil| lose(&device, coil, Fault::Ignored));
+    let ((sender, lost), mut first) = (std::sync::mpsc::channel(), None);
+    device.misbehave(move |it| {
+        let is_lost = *first.get_or_insert(it.connection) == it.connection;
+        is_lost.then(|| sender.send(it.connection)).map(|_| Fault::Ignored)
+    });
+    let reset = eventually("a write is lost", || lost.try_recv().ok());
     signal(gateway.pid(), Signal::TERM);
     gateway.expect(0, "");
     let writes = take_writes(&device);
+    let answered = writes.iter().rfind(|it| it.connection <= reset).unwrap();
     // The reset comes after 250 ms.
-    for lost in lost {
-        let answered = writes.iter().rfind(|it| it.at < lost.at).unwrap();
-        let last = writes.iter().rfind(|it| it.first == lost.first).unwrap();
+    for coil in [0, 2, 4, 6].map(|at| Table::Coil.at(at)) {
+        let last = writes.iter().rfind(|it| it.first == coil).unwrap();
         assert!(last.words == [0] && last.at > answered.at + ms(3_750), "{last:?}, {answered:?}");
     }
+}
+
+#[test]
+fn a_late_green_is_put_out_at_once_although_no_instance_leads() {
+    let model = "type Aspect = enum { Red, Green };
+        node main() returns (aspect: Aspect); let aspect = Green; tel";
+    let (site, _run) = hut(model, "aspect", "aspect,Red", "--standby --max-age-ms 4000");
+    let (device, address) = device(Limits::default());
+    let map = write_map(&site, address, TOGETHER);
+    let _gateway = site.spawn(&format!("modbus --dir run --map {map} --instance home"));
+    lose(&device, GREEN, Fault::Held(LATE));
+    pause(&site, ["hut", "hut+standby"]);
+    await_late_writes(&device);
+    await_words(&device, RED, &[1, 0]);
+    assert_guarded(&device);
+}
+
+/// Each write to a device that closes its connections is sent twice, and so is in doubt.
+#[test]
+fn many_writes_in_doubt_hold_up_no_scan() {
+    let model = "node main(a: bool) returns (x: bool^16); let x = a^16; tel";
+    let (site, _run) = hut(model, "a x", "x,false", "--field a --max-age-ms 600000");
+    let (device, address) = device(Limits::default());
+    device.delay(Delays { write: ms(6), ..Delays::default() });
+    let rows = String::from_iter((0..16).map(|n| format!("\nx[{n}],coil,{n},single,10000")));
+    let map = format!("signal,table,address,writes,answer_ms\na,discrete,3{rows}");
+    let _gateway = gateway(&site, devices::relay(address, |_, _, answer| (answer, false)), &map);
+    for word in [1, 0] {
+        device.set(CLEAR, &[word]);
+        await_words(&device, RED, &[word; 16]);
+    }
+    device.take_record();
+    let mut record = Vec::new();
+    eventually("it scans on", || {
+        record.extend(device.take_record());
+        record.iter().filter(|it| !it.is_write).nth(20).map(drop)
+    });
+    // A connection that a stall has reset is followed by a whole round.
+    let rounds = record.split(|it| !it.is_write).take(20).filter(|writes| writes.len() > 1);
+    assert!(rounds.count() < 10);
 }
