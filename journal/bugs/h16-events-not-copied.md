@@ -17,7 +17,27 @@ A host that does not take the `stop`, which names it, still has the only copy of
 The test that was expected to fail asked for just that, and the present one has a host that is 2 s late.
 
 Nor can a host that dies pass on its last moment. `events` warned of that only while the host was silent. A start now says whether its disk had a logbook, and one with none that follows no stop
-leaves a `gap` event. Among a stopped deployment's bundles, a host is named whose data and stop are both missing. A disk that is put back shows only as a start after a crash, and a backup does not know who was silent.
-A test of the disk that is put back is expected to fail.
+leaves a `gap` event. Among a stopped deployment's bundles, a host is named whose data and stop are both missing.
 
-Tests: `crates/lockstep/tests/service/outposts.rs`.
+## Lists that passed for whole ones
+
+Outside testing found the first three of these, and reading the others.
+
+| Case | Now |
+|---|---|
+| A silent host or a `gap` left the exit code at 0. | It is 1, after the list. |
+| A disk that was put back showed only as a crash. | A start says whether its data is a copy, and which was its last observation there. Either can show a `gap`. |
+| A backup did not know who had been silent. | It notes the host as unheard, which is a `gap` until a later backup hears it. |
+| Nor did a change that retired a dead host. | The hosts that stage it note the same. |
+| A host that could not write its events answered without them. | It answers from memory too, and gives them to its keepers. |
+| An old copy among gathered bundles passed for the host's last data. | It must have the last observation that any host has of it. |
+| `--from` missed a `gap` that began on an earlier day. | Earlier days are then read too. |
+
+The cost: after a lost disk, `events` exits 1 for good unless `--from` is after the gap. Data that is only moved after a crash leaves a gap too.
+
+## Still open
+
+No gap follows a known stop. So a start after it is lost in silence, if the host passes nothing on and its disk is then lost or put back. No other host has a trace of that start. To list a gap there all the same would
+fail `events` for good after every planned replacement and every restore. `so_does_one_from_a_stop_after_which_its_host_ran_unheard` is expected to fail. Nor can an image of a whole disk be told from a crash, if it has all that was passed on.
+
+Tests: `crates/lockstep/tests/service/outposts.rs`, and the first of `retiring.rs`.

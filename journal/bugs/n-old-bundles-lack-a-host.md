@@ -4,16 +4,13 @@ Found by model-run outside testing. 0.4.0 has it too.
 
 `change` read each host's token from its bundle, and `replace` built on the host's last bundle. An old copy has neither.
 
-A host's token now follows from the authority's private key and the machine's public key, so every copy can tell it. That gives nobody more power, since the authority could always replace a host.
-`replace` fetches the host's part of the plan from the running hosts.
+`change` now shows each host the authority's signature of that machine's public key, which every copy can make. That gives nobody more power, since the authority could always replace a host.
+`replace` fetches the host's part of the plan from the running hosts. A later host's gathered data is read without its bundle, since it has the whole plan, and may be missing like any other's.
 
-A host that 0.4.0 admitted has a random token. With no bundle for it, `change` takes it for down. It can be replaced, or retired once it is off.
+The first fix derived each token from the authority's key. Outside testing showed that this missed hosts that 0.4.0 had admitted, whose tokens are random, and that the token of a given-up bundle of the same name was
+preferred. `change` no longer reads a host's bundle, and writes no plan into a given-up one.
 
-Test: `a_copy_of_the_bundles_from_before_a_host_came_changes_replaces_and_retires_it`, in `lockstep/tests/service/additions.rs`.
+On a busy machine, an old copy's `change` once ended with "the plan has just been changed; try again". It gave the hosts 250 ms to tell of a later plan, and now gives them 2 s. The tests also wait until the first change has settled.
 
-## Still open
-
-Outside testing of the fix found these, and no fix has been tried.
-
-- A copy that holds a given-up bundle of that name takes the token from it, so `change` takes a sound host for absent. `so_does_a_copy_with_a_bundle_for_it_that_was_given_up` is expected to fail.
-- Seen once each: a host that 0.4.0 admitted refuses the derived token, and a copy with no bundle for a later host cannot read the gathered data.
+Tests: `a_copy_of_the_bundles_from_before_a_host_came_changes_replaces_and_retires_it` and the two after it, in `lockstep/tests/service/additions.rs`. For hosts of 0.4.0,
+`deployments_go_on_with_their_bundles_and_through_a_change`, in `upgrade/same_plan.rs`.

@@ -13,7 +13,9 @@ Test: `old_copies_do_not_answer_for_hosts_that_run`, in `lockstep/tests/service/
 
 ## What the fix broke
 
-Outside testing found both, and no fix has been tried. The fix stays, as the old bug gave a stale backup with exit 0. Each has a test that is expected to fail.
+Outside testing found both.
 
-- A host whose addition was given up still waits after `stop`. It is asked as a hint, and answers, so the gathered copies are not read. No message names it.
-- `status --dir bundles` takes 5 s if one host is silent and no other answers.
+- A host whose addition was given up still waits after `stop`. It was asked as a hint, and answered, so the gathered copies were not read. A host that is not in the plan now counts only if it has another plan,
+  and the one that counts is named. Test: `one_that_was_given_up_and_still_waits_does_not_hide_a_stopped_deployment`, in `additions.rs`.
+- `status --dir bundles` took 5 s if one host was silent and no other answered. Hosts are now asked only if there are copies to read. With copies the wait stays, since a shorter one would take a far host that runs for one that is off.
+  Test: `status_of_the_bundles_does_not_wait_for_a_silent_host`.

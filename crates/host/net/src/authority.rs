@@ -60,15 +60,13 @@ impl Authority {
             token: fresh_token(),
             certificate: Some(self.certificate.clone()),
             identity: Some(self.certify(names)?),
-            member: Some(Member { host: number, token: self.token_of(host), clients, key }.into()),
+            member: Some(Member { host: number, token: fresh_token(), clients, key }.into()),
         })
     }
 
-    /// A machine's own token. It follows from the private key, so that every copy of the bundles can tell it.
-    /// One that 0.4.0 admitted has a random one instead.
-    pub fn token_of(&self, host: &Host) -> String {
-        let secret = blake3::derive_key("lockstep hosts' tokens", self.private_key.as_bytes());
-        blake3::keyed_hash(&secret, &host.key.0).to_hex().to_string()
+    /// Stands for a machine's own token at a change, since this copy of the bundles may lack that.
+    pub fn warrant(&self, host: &Host) -> Result<String, Error> {
+        self.sign(&host.key.warrant_statement()).map(hex::encode)
     }
 
     /// For [`Credentials::is_signed`].

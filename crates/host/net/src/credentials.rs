@@ -54,6 +54,11 @@ impl Key {
         Self(MontgomeryPoint::mul_base_clamped(self.0).to_bytes())
     }
 
+    /// Of a machine's public key.
+    pub(crate) fn warrant_statement(&self) -> Vec<u8> {
+        [b"lockstep warrant", &self.0[..]].concat()
+    }
+
     /// The secret that a private key has in common with the holder of a public one.
     pub fn shared_with(&self, public: &Self) -> [u8; 32] {
         MontgomeryPoint(public.0).mul_clamped(self.0).to_bytes()
@@ -69,9 +74,11 @@ impl Credentials {
         Self { token, certificate: None, identity: None, member: Some(member.into()) }
     }
 
-    /// Whether this is the token that only this host's own bundle has.
-    pub fn is_own_token(&self, token: &str) -> bool {
-        self.member.as_ref().is_some_and(|own| digest(&own.token) == digest(token))
+    /// Whether this is the token that only this host's own bundle has, or the authority's warrant for this machine.
+    pub fn allow_change(&self, shown: &str) -> bool {
+        let Some(own) = &self.member else { return false };
+        let is_warrant = |it: Vec<u8>| self.is_signed(&own.key.public().warrant_statement(), &it);
+        digest(&own.token) == digest(shown) || hex::decode(shown).is_ok_and(is_warrant)
     }
 
     /// The same without what makes them a host's of a local run.

@@ -1,7 +1,7 @@
 use crate::arguments::DirArgs;
 use crate::exit::refuse;
 use crate::window;
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use deploy::Cluster;
 use monitor::Events;
 use std::io::{self, BufWriter, Write};
@@ -48,7 +48,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         );
     }
     let mut stdout = BufWriter::new(io::stdout().lock());
-    for event in events {
+    for event in &events {
         let line = if args.json { serde_json::to_string(&event)? } else { event.to_string() };
         writeln!(stdout, "{line}")?;
     }
@@ -59,5 +59,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let more @ 1.. = silent.len().saturating_sub(LISTED) {
         eprintln!("warning: the same for {more} more");
     }
+    ensure!(silent.is_empty(), "the list may lack the last events of those hosts");
+    ensure!(
+        !events.iter().any(|it| it.is_gap()),
+        "the list has a gap, where events may be missing"
+    );
     Ok(())
 }

@@ -68,6 +68,7 @@ fn run_plan(args: &Args, (bundle, is_announced, relief): Plan) -> anyhow::Result
         deploy::Error::InUse(_) => anyhow::anyhow!("{error}"),
         error => error.into(),
     })?;
+    let is_put_back = disk.is_put_back();
     let neighbours = NeighbourHosts::new(disk, &bundle);
     let net::Host { name, generation, .. } = bundle.host();
     tracing::info!(
@@ -79,8 +80,9 @@ fn run_plan(args: &Args, (bundle, is_announced, relief): Plan) -> anyhow::Result
     let runtime = net::runtime()?;
     let outcome = runtime.block_on(async {
         let policy = Policy { restart: !args.no_restart, fail_fast: false };
-        let mut supervisor =
-            Supervisor::new(bundle, (policy, relief), |host| neighbours.routes(host))?;
+        let mut supervisor = Supervisor::new((bundle, is_put_back), (policy, relief), |host| {
+            neighbours.routes(host)
+        })?;
         let host = supervisor.host();
         let end = match supervisor.during(neighbours.keep_in_touch(&host, is_announced)).await {
             Err(error) if error.is::<Overruled>() => {

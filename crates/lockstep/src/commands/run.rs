@@ -97,7 +97,7 @@ fn run_plan(
     crate::supervisor::neighbours::tell_of(&deploy::abandoned::sift_run(&bundle)?);
     net::runtime()?.block_on(async {
         let policy = Policy { restart: !args.no_restart, fail_fast: true };
-        let mut supervisor = Supervisor::new(bundle, (policy, relief), |_| axum::Router::new())?;
+        let mut supervisor = Supervisor::new((bundle, false), (policy, relief), |_| axum::Router::new())?;
         if console.is_none() {
             *console = args.console.attach(&args.dir)?;
         }

@@ -112,8 +112,8 @@ impl Prospect {
 }
 
 pub fn authorize(host: &Host, token: &str) -> Result<(), (StatusCode, String)> {
-    let is_own = host.bundle.network.credentials.is_own_token(token);
-    is_own
+    let is_allowed = host.bundle.network.credentials.allow_change(token);
+    is_allowed
         .then_some(())
         .ok_or((StatusCode::FORBIDDEN, "a change needs the host's own token".into()))
 }
@@ -204,6 +204,9 @@ async fn take(host: &Arc<Host>, step: Step) -> Result<()> {
         Step::Stage { turn, next, files, hosts, absent } => {
             host.make_way(turn, next).await?;
             lock(&host.prospect.leases).hosts = hosts;
+            for gone in absent.iter().filter_map(|&it| host.bundle.network.directory.find(it)) {
+                host.events.note(deploy::events::Fact::Unheard { host: gone.name });
+            }
             spawn_blocking(move || own.stage(files, next, &absent)).await??;
             while !host.processes().relief.is_ready() {
                 sleep(POLL).await;

@@ -160,7 +160,7 @@ impl Host {
 impl Supervisor {
     /// No node starts before [`Host::release`]. `more_routes` are served beside the usual ones.
     pub fn new(
-        bundle: HostBundle,
+        (bundle, is_put_back): (HostBundle, bool),
         (policy, mut relief): (Policy, Relief),
         more_routes: impl FnOnce(&Arc<Host>) -> axum::Router,
     ) -> anyhow::Result<Self> {
@@ -172,7 +172,7 @@ impl Supervisor {
         )?;
         let (quarters, seat) = (relief.take_quarters(), bundle.share.first_zone_seat());
         let host = Arc::new(Host {
-            events: EventLog::of(&bundle)?,
+            events: EventLog::of(&bundle, is_put_back)?,
             footing: watch::Sender::new(if bundle.is_local() {
                 Footing::Firm
             } else {

@@ -255,7 +255,7 @@ fn what_a_host_saw_outlives_its_disk_and_those_of_its_keepers_one_after_another(
         *machine = None;
         eventually("its nodes have ended", || fs::remove_dir_all(data(host)).ok());
         site.expect(
-            0,
+            1,
             &format!("what host h{host} saw last may be missing"),
             "events --dir b/client",
         );

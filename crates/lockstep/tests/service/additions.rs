@@ -1,5 +1,6 @@
 //! A host that a change adds, after a try that was given up or with an old copy of the bundles.
 
+use crate::files::gathered::{gather, stop};
 use crate::hosts::{CHANGE, Deployment};
 use crate::support::{Background, eventually};
 use std::fs;
@@ -58,6 +59,7 @@ fn complete(it: &Deployment, address: usize) -> Background {
     it.copy(&bundle, "added");
     let added = it.spawn("host added");
     change.expect(0, "");
+    it.await_health();
     added
 }
 
@@ -107,7 +109,6 @@ fn a_copy_of_the_bundles_from_before_a_host_came_changes_replaces_and_retires_it
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-old-bundles-lack-a-host.md"]
 fn so_does_a_copy_with_a_bundle_for_it_that_was_given_up() {
     let it = Deployment::new(3, false);
     let (_, bundle) = add(&it, 4);
@@ -119,13 +120,32 @@ fn so_does_a_copy_with_a_bundle_for_it_that_was_given_up() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-old-copies-answer-for-running-hosts.md"]
+fn an_old_copy_reads_the_gathered_data_with_that_hosts_or_without() {
+    let mut it = Deployment::new(2, false);
+    it.copy("bundles", "old");
+    let (change, bundle) = add(&it, 3);
+    it.copy(&bundle, "h3");
+    it.start(3);
+    change.expect(0, "");
+    it.await_health();
+    assert!(it.seats().contains(&3));
+    let saved = it.ok("export --dir client sum");
+    stop(&mut it);
+    for hosts in [[1, 3], [1, 2]] {
+        it.copy("old", "bundles");
+        gather(&it, &hosts, "data");
+        let export = format!("export --dir bundles sum --to {}", saved.lines().count() - 1);
+        (0..2).for_each(|_| assert_eq!(it.ok(&export), saved));
+    }
+}
+
+#[test]
 fn one_that_was_given_up_and_still_waits_does_not_hide_a_stopped_deployment() {
     let mut it = Deployment::new(3, false);
     let (_, bundle) = add(&it, 4);
     it.copy(&bundle, "abandoned");
     let _waiting = it.spawn("host abandoned");
-    crate::files::gathered::stop(&mut it);
-    crate::files::gathered::gather(&it, &[1, 2, 3], "data");
+    stop(&mut it);
+    gather(&it, &[1, 2, 3], "data");
     it.ok("export --dir bundles");
 }

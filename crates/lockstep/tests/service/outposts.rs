@@ -113,11 +113,21 @@ fn a_host_that_has_lost_its_disk_leaves_a_gap_and_one_that_has_only_crashed_none
     it.await_health();
     let gap = it.await_event("client", "gap", &["host h4", "may be missing"]);
     assert!(it.events("client").iter().filter(|it| it["kind"] == "gap").eq([&gap]));
+    it.expect(1, "the list has a gap", "events --dir client");
+}
+
+#[test]
+fn a_disk_that_is_put_back_leaves_a_gap_too() {
+    assert_a_lost_start_is_told(|it| crate::files::cut_power(it, 1..=5));
 }
 
 #[test]
 #[ignore = "expected to fail: journal/bugs/h16-events-not-copied.md"]
-fn a_disk_that_is_put_back_leaves_a_gap_too() {
+fn so_does_one_from_a_stop_after_which_its_host_ran_unheard() {
+    assert_a_lost_start_is_told(crate::files::gathered::stop);
+}
+
+fn assert_a_lost_start_is_told(end: impl Fn(&mut Deployment)) {
     let mut it = deployment();
     let starts = |it: &Deployment, at| {
         let all = Logbook::within(&it.path(&format!("data-h{at}"))).latest(usize::MAX);
@@ -126,7 +136,7 @@ fn a_disk_that_is_put_back_leaves_a_gap_too() {
         Vec::from_iter(all.into_iter().filter(is_start))
     };
     eventually("its start is kept", || starts(&it, 1).pop());
-    crate::files::cut_power(&mut it, 1..=5);
+    end(&mut it);
     crate::files::copy(&it, "data-h4", "old");
     let known = starts(&it, 4);
     it.start(4);
@@ -148,17 +158,75 @@ fn a_disk_that_is_put_back_leaves_a_gap_too() {
 #[test]
 fn a_host_that_has_missed_a_stop_is_named_unless_its_data_is_gathered_too() {
     let mut it = deployment();
+    crate::files::cut_power(&mut it, [4]);
+    crate::files::copy(&it, "data-h4", "old");
+    it.start(4);
+    it.await_health();
+    it.ok("restart --dir client west");
+    eventually("a keeper has it", || (keeps(&it, 1, RESTART) > 0).then_some(()));
     it.kill(4);
     it.expect(1, "did not confirm", "stop --dir client");
     it.hosts.iter_mut().flatten().for_each(|host| assert_eq!(host.exit_code(), Some(0)));
-    let said = |hosts: &[u8]| {
+    let said = |code, hosts: &[u8]| {
         let gather =
             |n| crate::files::copy(&it, &format!("data-h{n}"), &format!("bundles/hosts/h{n}/data"));
         hosts.iter().for_each(gather);
-        it.stderr(0, "events --dir bundles")
+        it.stderr(code, "events --dir bundles")
     };
-    assert!(said(&[1, 2, 3, 5]).contains("what host h4 saw last may be missing"));
-    assert_eq!(said(&[4]), "");
+    assert!(said(1, &[1, 2, 3, 5]).contains(LACKS_H4));
+    crate::files::copy(&it, "old", "bundles/hosts/h4/data");
+    assert!(said(1, &[]).contains(LACKS_H4));
+    assert_eq!(said(0, &[4]), "");
+}
+
+const RESTART: &str = r#""verb":"restart""#;
+const LACKS_H4: &str = "what host h4 saw last may be missing";
+
+#[test]
+fn a_backup_names_a_host_that_was_silent_until_it_has_heard_from_that() {
+    let mut it = deployment();
+    it.kill(4);
+    it.ok("backup --dir client --out copy");
+    assert!(it.spawn("events --dir copy").expect(1, "gap").contains("what host h4 saw"));
+    it.start(4);
+    it.await_health();
+    eventually("the backup lacks nothing", || {
+        it.ok("backup --dir client --out copy");
+        it.output("events --dir copy").status.success().then_some(())
+    });
+}
+
+#[test]
+fn a_gap_that_began_days_before_a_window_is_in_it() {
+    let site = crate::site();
+    site.ok(&format!("run {} --random-inputs --dir run --ticks 1", crate::RUN));
+    let fact = Fact::Started {
+        version: "1".into(),
+        generation: 0,
+        is_blank: true,
+        is_put_back: false,
+        last_ms: None,
+    };
+    for day in [0, 9] {
+        let start =
+            Observation { time_ms: day * 86_400_000, host: "h4".into(), fact: fact.clone() };
+        Logbook::within(&site.path("run")).append(Page { day, writer: 1 }, &start.line()).unwrap();
+    }
+    site.expect(1, "the list has a gap", "events --dir run --from 1970-01-05T00:00");
+    site.ok("events --dir run --from 1970-01-15T00:00");
+}
+
+#[test]
+fn events_that_a_host_cannot_write_are_listed_and_reach_the_keepers() {
+    let mut it = deployment();
+    crate::files::cut_power(&mut it, [4]);
+    std::fs::remove_dir_all(it.path("data-h4/events")).unwrap();
+    it.write("data-h4/events", "");
+    it.start(4);
+    it.await_health();
+    it.ok("restart --dir client west");
+    it.await_event("client", "command", &["restart west"]);
+    eventually("a keeper has it", || (keeps(&it, 1, RESTART) > 0).then_some(()));
 }
 
 /// Those of h4, once all hosts have ended.

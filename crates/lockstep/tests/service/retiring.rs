@@ -53,12 +53,14 @@ fn hosts_are_retired_until_none_of_the_first_is_left_and_every_tick_keeps_three_
     }
     assert_eq!(host_names(&it), ["h4", "h5", "h6"]);
     eventually("the events of the hosts that ran to the end have been handed on", || {
-        let events = it.ok("events --dir client --json");
+        let events = it.spawn("events --dir client --json").expect(1, "");
         let starts = Vec::from_iter(events.lines().filter(|it| it.contains(r#""kind":"start""#)));
         let has_start = |host| starts.iter().any(|it| it.contains(host));
         (events.matches(r#""kind":"change""#).count() == 3 && has_start("h2") && has_start("h3"))
             .then_some(())
     });
+    let gap = it.await_event("client", "gap", &["what host h1 saw"]);
+    assert!(it.events("client").iter().filter(|it| it["kind"] == "gap").eq([&gap]));
     it.ok("stop --dir client");
     it.hosts.iter_mut().flatten().for_each(|host| assert_eq!(host.exit_code(), Some(0)));
 

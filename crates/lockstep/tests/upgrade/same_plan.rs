@@ -104,8 +104,16 @@ fn deployments_go_on_with_their_bundles_and_through_a_change() {
         let reader = format!("{name}/reader");
         site.await_more(&reader, 10);
         if name == "bundles-changed" {
-            site.ok(&format!("change --bundles {name} {SECOND} --hosts hosts.toml --yes"));
-            site.await_more(&reader, 10);
+            // A copy with no host's bundle, and so with none of their tokens.
+            fs::create_dir_all(site.path("copy/hosts")).unwrap();
+            for part in ["client", deploy::names::AUTHORITY] {
+                let [from, to] = [name, "copy"].map(|it| site.path(it).join(part));
+                std::os::unix::fs::symlink(from, to).unwrap();
+            }
+            for bundles in ["copy", name] {
+                site.ok(&format!("change --bundles {bundles} {SECOND} --hosts hosts.toml --yes"));
+                site.await_more(&reader, 10);
+            }
             assert_adds_seven(&site, &reader);
         }
         assert_whole(&site, name, &reader);

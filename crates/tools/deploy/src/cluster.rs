@@ -70,7 +70,13 @@ impl Cluster {
     ) -> Result<Self, Error> {
         if dir.join(names::HOSTS).is_dir() && !dir.join(names::MANIFEST).exists() {
             let all = Self { bundles: Some(dir.into()), ..Self::read(&names::client_dir(dir))? };
-            if all.has_logs() && all.any_host_answers()? {
+            if all.has_logs() && !all.is_stopped() {
+                return Self::open_for_zone(&all.dir, zone);
+            } else if all.has_logs()
+                && let Some(host) = all.running_host()?
+            {
+                let note = format!("note: host {host} runs, so the copies of data are not read");
+                node::stderr::say(note, Duration::from_secs(1));
                 return Self::open_for_zone(&all.dir, zone);
             }
             return all.check_gathered().and_then(|()| all.made_readable());

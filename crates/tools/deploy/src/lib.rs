@@ -14,6 +14,7 @@ mod disk;
 mod error;
 pub mod events;
 mod field;
+pub mod gathered;
 pub mod handover;
 pub mod host;
 mod imprint;

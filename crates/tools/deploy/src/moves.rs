@@ -17,7 +17,7 @@ use tokio::{task::JoinSet, time::timeout};
 
 /// How long a client waits for silent hosts before it goes on with the addresses that it has.
 const LIMIT: Duration = Duration::from_millis(250);
-/// The same for later rounds, which nobody waits for. A new connection takes three round trips.
+/// The same for later rounds, which nobody waits for, and for [`Whom::All`]. A new connection takes three round trips.
 const LATER_LIMIT: Duration = Duration::from_secs(2);
 /// Once most hosts have answered, the rest get this, and as long again as those took.
 const STRAGGLERS: Duration = Duration::from_millis(20);
@@ -70,7 +70,7 @@ pub fn follow(cluster: &mut Cluster, whom: Whom) -> Result<(), Error> {
                 answered => answered,
             };
             let moves = match whom {
-                Whom::All => ask(&hosts, (LIMIT, LIMIT)).await.0,
+                Whom::All => ask(&hosts, (LATER_LIMIT, LIMIT)).await.0,
                 Whom::Most => ask(&hosts, (LIMIT, STRAGGLERS)).await.0,
                 Whom::Near(near) => match ask(&near, (LIMIT, STRAGGLERS)).await {
                     (moves, answers) if answers > near.len() / 2 => moves,
@@ -130,13 +130,19 @@ pub fn merge(hosts: &mut Moves, more: impl IntoIterator<Item = (u32, net::Host)>
     }
 }
 
-/// A hint is only an address. What the host there says is checked like any other's word.
-async fn ask_by_hints(cluster: &Cluster) -> Option<Moves> {
+/// Those of machines that a client's plan does not have, and may yet get.
+pub(crate) fn open_hints(cluster: &Cluster) -> Moves {
     let mut hints = hints(&cluster.dir);
     let directory = &cluster.network.directory;
     let known = directory.all();
     hints.retain(|number, _| !directory.retired.contains(number));
     hints.retain(|number, hint| known.get(number).is_none_or(|it| it.tenure() < hint.tenure()));
+    hints
+}
+
+/// A hint is only an address. What the host there says is checked like any other's word.
+async fn ask_by_hints(cluster: &Cluster) -> Option<Moves> {
+    let hints = open_hints(cluster);
     let mut hosts = Vec::from_iter(hints.keys().copied());
     hosts.shuffle(&mut rand::rng());
     hosts.truncate(HOSTS_AT_A_TIME);

@@ -1,22 +1,16 @@
-//! Finding the disks of a cluster that does not run: a run's own, or those of a deployment's hosts,
-//! in `hosts/NAME/data` among its bundles.
+//! Opening the disks of a cluster that does not run: a run's own, or those that are [gathered](crate::gathered).
 
-use crate::change::{Succession, install_client, reaching};
-use crate::{At, Cluster, DirLock, Error, HostBundle, Opening, Witness};
-use crate::{api, litter, moves, names, stored};
-use futures_util::stream::{FuturesUnordered, StreamExt};
+use crate::change::{Succession, install_client};
+use crate::{Cluster, DirLock, Error, HostBundle, Opening, Witness, names};
 use recorder::Error::{InUse, NotOwner, Outdated};
 use recorder::{Config, Stopped};
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use volumes::Shelf;
 
 /// How long a client, or a recorder that is still dying, may keep a zone's disks from us.
 const DISK_PATIENCE: Duration = Duration::from_secs(30);
-
-/// A host that is silent for this long is taken to be off.
-const HOST_PATIENCE: Duration = Duration::from_secs(5);
 
 /// One zone's, by seat.
 #[derive(Clone)]
@@ -45,76 +39,7 @@ pub(crate) fn shelves<'a>(roots: impl IntoIterator<Item = &'a PathBuf>) -> Vec<S
     dirs.iter().map(|dir| Shelf::within(dir)).collect()
 }
 
-/// The bundle of each host's latest generation, by the host's name. Another host may have had that name, or
-/// have been about to get it.
-pub fn host_dirs(out: &Path, cluster: &Cluster) -> BTreeMap<String, PathBuf> {
-    let hosts = cluster.network.directory.hosts.iter().filter(|_| cluster.has_logs());
-    let numbers = BTreeMap::from_iter(hosts.map(|(&number, host)| (host.name.as_str(), number)));
-    let is_anothers = |name: &str, dir: &Path| {
-        let network = stored::read_json::<net::Network>(&dir.join(names::NETWORK)).ok();
-        let own = network.and_then(|it| it.credentials.member);
-        own.zip(numbers.get(name)).is_some_and(|(own, &number)| own.host != number)
-    };
-    let entries = std::fs::read_dir(out.join(names::HOSTS)).into_iter().flatten().flatten();
-    let mut dirs = Vec::from_iter(entries.filter_map(|entry| {
-        let name = entry.file_name().into_string().ok().filter(|it| !litter::is_draft(it))?;
-        let (name, generation) = name.split_once('@').unwrap_or((&name, "0"));
-        Some((generation.parse::<u32>().ok()?, name.to_owned(), entry.path()))
-    }));
-    dirs.retain(|(_, name, dir)| !is_anothers(name, dir));
-    dirs.sort();
-    dirs.into_iter().map(|(_, name, dir)| (name, dir)).collect()
-}
-
 impl Cluster {
-    /// Each host's bundle and data, as far as they are on this machine.
-    pub(crate) fn hosts_here(&self) -> Vec<(PathBuf, PathBuf)> {
-        match &self.bundles {
-            Some(out) => host_dirs(out, self)
-                .into_values()
-                .map(|it| (it.clone(), it.join(names::DATA)))
-                .collect(),
-            None => {
-                Vec::from_iter(self.manifest.local.then(|| (self.dir.clone(), self.dir.clone())))
-            }
-        }
-    }
-
-    /// Copies of their data cannot show that the hosts have been started again since.
-    pub(crate) fn any_host_answers(&self) -> Result<bool, Error> {
-        let (known, mut hints) = (self.network.directory.all(), moves::hints(&self.dir));
-        hints.retain(|number, hint| known.get(number).is_none_or(|it| it.tenure() < hint.tenure()));
-        let mut asked = Vec::new();
-        for hosts in [&known, &hints] {
-            let client = net::Client::new(&reaching(&self.network, hosts))?;
-            asked.extend(hosts.keys().map(|&host| (client.clone(), host)));
-        }
-        let ask = async |(client, host): (net::Client, u32)| {
-            let answer = client.get(api::supervisor(host), api::MOVES, HOST_PATIENCE).await;
-            matches!(answer, Ok(_) | Err(net::Error::Refused { .. }))
-        };
-        let runtime = net::runtime_for(asked.len()).at(&self.dir)?;
-        let answers = FuturesUnordered::from_iter(asked.into_iter().map(ask));
-        let any = runtime.block_on(answers.any(std::future::ready));
-        runtime.shutdown_background();
-        Ok(any)
-    }
-
-    /// A copy into a directory that is there lands inside it, and the earlier copy would be read.
-    pub(crate) fn check_gathered(&self) -> Result<(), Error> {
-        for (_, data) in self.hosts_here() {
-            let mut inside = std::fs::read_dir(&data).into_iter().flatten().flatten();
-            if let Some(copy) = inside.find(|it| it.path().join(names::DISK).exists()) {
-                return Err(Error::Refused(format!(
-                    "{} is a second copy of a host's data; delete {}, and copy the data there again",
-                    copy.path().display(),
-                    data.display(),
-                )));
-            }
-        }
-        Ok(())
-    }
-
     /// By zone.
     pub fn disks(&self) -> Result<Vec<ZoneDisks>, Error> {
         Ok(if self.has_logs() { self.audited(self.recorders()?)? } else { Vec::new() })
@@ -176,7 +101,10 @@ impl Cluster {
             let [a, b, c] = [0, 1, 2].map(|seat| {
                 let crate::Service { name, endpoint } = &seats[usize::from(seat)];
                 configs.remove(name).map(Ok).unwrap_or_else(|| {
-                    let data = data_of.get(&endpoint.host).ok_or_else(|| missing(name))?;
+                    let data = data_of.get(&endpoint.host).cloned();
+                    let data = data
+                        .or_else(|| self.place_for(endpoint.host))
+                        .ok_or_else(|| missing(name))?;
                     let data_dir = data.join(names::RECORDERS).join(name);
                     let mut config = Config { data_dir, ..any.clone() };
                     config.image.wiring.seat = seat;

@@ -188,7 +188,7 @@ pub fn replace(
     };
     let parting = net::runtime().at(out)?.block_on(old_machine.judge(&cluster, number))?;
     let scratch = tempfile::tempdir_in(out).at(out)?;
-    let first = match deploy::stopped::host_dirs(out, &cluster).remove(name) {
+    let first = match deploy::gathered::host_dirs(out, &cluster).remove(name) {
         Some(dir) => dir,
         None if cluster.past.chapters.is_empty() => host_dir(out, old),
         // It was added from another copy, and the hosts have its part of the plan.

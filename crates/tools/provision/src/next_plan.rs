@@ -31,17 +31,9 @@ pub struct NextPlan {
 pub struct Site {
     pub name: String,
     pub token: String,
-    /// Its latest one. It is not there if another copy of the bundles made it.
+    /// Its latest one. If another copy of the bundles made it, nothing is there, or a given-up host's.
     pub bundle: PathBuf,
     pub is_new: bool,
-}
-
-impl Site {
-    fn new(number: u32, network: &Network, bundle: PathBuf, is_new: bool) -> Self {
-        let token = network.credentials.member.as_ref().map(|own| own.token.clone());
-        let name = network.directory.hosts.get(&number).map(|it| it.name.clone());
-        Self { name: name.unwrap_or_default(), token: token.unwrap_or_default(), bundle, is_new }
-    }
 }
 
 /// Those in a directory and in its `feed/`.
@@ -70,13 +62,19 @@ impl NextPlan {
         let mut files = files_in(scratch.path())?;
         files.insert(names::MANIFEST.into(), stored::encode(&manifest));
         files.insert(names::SETTINGS.into(), stored::json(&settings));
-        let own = stored::read_json(&cluster.dir.join(names::NETWORK))?;
+        let own: Network = stored::read_json(&cluster.dir.join(names::NETWORK))?;
+        let site = Site {
+            name: own.directory.find(0).unwrap_or_default().name,
+            token: own.credentials.member.map(|it| it.token).unwrap_or_default(),
+            bundle: cluster.dir.clone(),
+            is_new: false,
+        };
         Ok(Self {
             manifest,
             shares: vec![share],
             tick_limit: settings.tick_limit,
             network: cluster.network.clone(),
-            sites: [(0, Site::new(0, &own, cluster.dir.clone(), false))].into(),
+            sites: [(0, site)].into(),
             hosts: [(0, files)].into(),
             client: Files::new(),
             bundles: None,
@@ -102,22 +100,18 @@ impl NextPlan {
         let spool = |file: &Path| feed::spool(file, feed::checksum(file)?, &manifest, &spooled);
         let settings = run_options.settle(run_options.file.as_deref().map(spool).transpose()?);
 
+        let site = |host: &Host, is_new| {
+            let (name, bundle) = (host.name.clone(), host_dir(root, host));
+            authority.warrant(host).map(|token| Site { name, token, bundle, is_new })
+        };
         let mut sites = BTreeMap::new();
         for (&number, host) in &known {
-            let bundle = host_dir(root, host);
-            let site = if bundle.exists() {
-                Site::new(number, &stored::read_json(&bundle.join(names::NETWORK))?, bundle, false)
-            } else {
-                let (name, token) = (host.name.clone(), authority.token_of(host));
-                Site { name, token, bundle, is_new: false }
-            };
-            sites.insert(number, site);
+            sites.insert(number, site(host, false)?);
         }
         for (host, share) in hosts.values_mut().zip(&shares) {
             if !known.contains_key(&share.host) {
-                let network = admit(root, &authority, cluster, host, share)?;
-                let site = Site::new(share.host, &network, host_dir(root, host), true);
-                sites.insert(share.host, site);
+                admit(root, &authority, cluster, host, share)?;
+                sites.insert(share.host, site(host, true)?);
             }
         }
         let directory = Directory { retired: roster.retired, ..Directory::of(hosts) };
@@ -184,8 +178,10 @@ impl NextPlan {
         here.try_for_each(|(&host, files)| {
             let bundle = &self.sites[&host].bundle;
             let old = HostBundle::open(bundle, bundle)?;
-            old.stage(files.clone())?.switch(arrival(host))?;
-            deploy::litter::tidy(bundle, false);
+            if old.number() == host {
+                old.stage(files.clone())?.switch(arrival(host))?;
+                deploy::litter::tidy(bundle, false);
+            }
             Ok(())
         })
     }
@@ -198,7 +194,7 @@ fn admit(
     cluster: &Cluster,
     host: &mut Host,
     share: &Share,
-) -> Result<Network, Error> {
+) -> Result<(), Error> {
     // Only the host of an earlier attempt has a key.
     if host.key == Default::default() {
         // Another host may have had the name, and its bundles stay.
@@ -213,5 +209,5 @@ fn admit(
         known.insert(number, host.clone());
         bundles::write_idle(&dir, cluster, idle, keys, known)?;
     }
-    stored::read_json(&host_dir(root, host).join(names::NETWORK))
+    Ok(())
 }

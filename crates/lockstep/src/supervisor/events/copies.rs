@@ -91,15 +91,15 @@ pub async fn copy(host: &Host) -> bool {
 pub async fn copy_to(host: &Host, network: &net::Network, keepers: BTreeSet<u32>) -> bool {
     let (log, keep_seconds) = (host.events, host.bundle.settings.keep_seconds);
     let pages = spawn_blocking(move || {
-        log.flush();
+        let unwritten = log.flush();
         let kept_from = keep_seconds.map(|it| unix_ms().saturating_sub(it.saturating_mul(1000)));
         kept_from.into_iter().for_each(|time| log.logbook.drop_before(time));
-        log.logbook.pages()
+        (log.logbook.pages(), unwritten)
     });
-    let (Ok(pages), Ok(client)) = (pages.await, net::Client::new(network)) else {
+    let (Ok((pages, unwritten)), Ok(client)) = (pages.await, net::Client::new(network)) else {
         return false;
     };
-    let give = |keeper| give(log, &client, keeper, &pages);
+    let give = |keeper| give(log, &client, keeper, &pages, &unwritten);
     join_all(keepers.into_iter().map(give)).await.iter().all(Option::is_some)
 }
 
@@ -108,6 +108,7 @@ async fn give(
     client: &net::Client,
     keeper: u32,
     pages: &Lengths,
+    unwritten: &Excerpts,
 ) -> Option<()> {
     let send = async |excerpts: &Excerpts| {
         let body = postcard::to_stdvec(excerpts).expect("a vector has room");
@@ -126,7 +127,7 @@ async fn give(
         let lacking = pages.iter().map(|(page, &end)| (*page, *known.get(page).unwrap_or(&0)..end));
         let lacking = Vec::from_iter(lacking.filter(|(_, bytes)| !bytes.is_empty()));
         if lacking.is_empty() {
-            return Some(());
+            return if unwritten.is_empty() { Some(()) } else { send(unwritten).await.map(drop) };
         }
         let (excerpts, ends) = spawn_blocking(move || cut(&log.logbook, lacking)).await.ok()?;
         send(&excerpts).await?;

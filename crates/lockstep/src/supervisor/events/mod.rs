@@ -13,7 +13,7 @@ use copies::Copies;
 pub use copies::{copy, copy_to, keep_copying};
 use deploy::HostBundle;
 use deploy::api::{self, ControllerHealth};
-use deploy::events::{Fact, Logbook, Observation, Page, Recent, unix_ms};
+use deploy::events::{Excerpts, Fact, Logbook, Observation, Page, Recent, unix_ms};
 use lookout::Lookout;
 use std::collections::BTreeMap;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
@@ -44,7 +44,7 @@ pub struct EventLog {
 
 enum Job {
     Write(Vec<u8>),
-    Flush(SyncSender<()>),
+    Flush(SyncSender<Excerpts>),
 }
 
 struct Latest {
@@ -78,7 +78,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl EventLog {
     /// The process's, since each plan has a supervisor of its own.
-    pub fn of(bundle: &HostBundle) -> std::io::Result<&'static Self> {
+    pub fn of(bundle: &HostBundle, is_put_back: bool) -> std::io::Result<&'static Self> {
         static LOG: OnceLock<EventLog> = OnceLock::new();
         let room = ROOM
             + ROOM_FOR_NODE * bundle.share.members.len()
@@ -99,6 +99,7 @@ impl EventLog {
             copies: Copies::default(),
         });
         let is_blank = log.logbook.pages().is_empty();
+        let last_ms = log.logbook.last_of(&log.host);
         let inherited = bundle.inherited_logbook();
         let work = move || {
             let pages = inherited.iter().flat_map(|it| it.since(0, u64::MAX));
@@ -109,7 +110,7 @@ impl EventLog {
         };
         std::thread::Builder::new().name("events".into()).spawn(work)?;
         let (version, generation) = (env!("CARGO_PKG_VERSION").into(), bundle.host().generation);
-        log.note(Fact::Started { version, generation, is_blank });
+        log.note(Fact::Started { version, generation, is_blank, is_put_back, last_ms });
         Ok(log)
     }
 
@@ -134,11 +135,11 @@ impl EventLog {
         self.note(Fact::Stopped)
     }
 
-    /// Waits until all that is noted is on disk, or cannot be written.
-    pub fn flush(&self) {
+    /// Waits until all that is noted is on disk, and gives what cannot be written.
+    pub fn flush(&self) -> Excerpts {
         let (asker, done) = mpsc::sync_channel(1);
         let _ = self.jobs.send(Job::Flush(asker));
-        let _ = done.recv();
+        done.recv().unwrap_or_default()
     }
 
     /// From now on, reports are of new instances, whose ports are in `memory`.
@@ -183,8 +184,8 @@ impl EventLog {
                     Job::Flush(asker) => askers.push(asker),
                 }
             }
+            let page = Page { day: Page::day_of(unix_ms()), writer };
             if !unwritten.is_empty() {
-                let page = Page { day: Page::day_of(unix_ms()), writer };
                 let failure = self.logbook.append(page, &unwritten).err();
                 match &failure {
                     None => unwritten.clear(),
@@ -194,7 +195,8 @@ impl EventLog {
                 is_failing = failure.is_some();
                 self.copies.prompt();
             }
-            askers.into_iter().for_each(|asker| _ = asker.send(()));
+            let rest = || Vec::from_iter(is_failing.then(|| (page, unwritten.clone())));
+            askers.into_iter().for_each(|asker| _ = asker.send(rest()));
         }
     }
 }
@@ -202,8 +204,13 @@ impl EventLog {
 pub fn routes(host: Arc<Host>) -> Router {
     type Log = State<&'static EventLog>;
     let pages = async |State(log): Log, Path(day): Path<u64>| {
-        let read = move || net::Packed(log.logbook.since(day, api::LOGBOOK_BYTES)).bytes();
-        spawn_blocking(move || (log.flush(), read()).1).await.or(Err(StatusCode::GONE))
+        let read = move || {
+            let (unwritten, mut all) = (log.flush(), log.logbook.since(day, api::LOGBOOK_BYTES));
+            // The asker goes on from the day of the last.
+            all.splice(..0, unwritten.into_iter().filter(|it| it.0.day >= day));
+            net::Packed(all).bytes()
+        };
+        spawn_blocking(read).await.or(Err(StatusCode::GONE))
     };
     let command = async |State(log): Log, Json(command)| {
         log.note(Fact::Command(command));

@@ -12,6 +12,7 @@ pub fn stop(it: &mut Deployment) {
 
 pub fn gather(it: &Deployment, hosts: &[usize], place: &str) {
     for host in hosts {
+        fs::create_dir_all(it.path(&format!("bundles/hosts/h{host}"))).unwrap();
         copy(it, &format!("data-h{host}"), &format!("bundles/hosts/h{host}/{place}"));
     }
 }
@@ -77,7 +78,6 @@ fn old_copies_do_not_answer_for_hosts_that_run() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-old-copies-answer-for-running-hosts.md"]
 fn status_of_the_bundles_does_not_wait_for_a_silent_host() {
     let mut it = deployment();
     super::cut_power(&mut it, 2..=4);

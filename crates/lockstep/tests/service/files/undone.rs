@@ -239,7 +239,6 @@ fn nor_are_the_true_disks_of_hosts_whose_other_files_are_put_back() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-run-sets-true-disks-aside.md"]
 fn nor_is_a_true_disk_beside_two_lost_ones() {
     let mut it = deployment();
     cut_power(&mut it, 1..=4);

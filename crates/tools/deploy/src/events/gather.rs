@@ -1,8 +1,8 @@
 //! Reading the logbooks of all hosts.
 
-use super::{Excerpts, Logbook, Observation};
-use crate::stopped::host_dirs;
-use crate::{Cluster, Error, api, names};
+use super::{Excerpts, Fact, Logbook, Observation, Page, unheard, unix_ms};
+use crate::gathered;
+use crate::{Cluster, Error, api};
 use futures_util::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -16,17 +16,20 @@ const OVERLAP_DAYS: u64 = 7;
 pub struct Gathered {
     /// A page may be there several times.
     pub excerpts: Excerpts,
-    /// The hosts that did not answer, with the cause. Others have copies of most that they saw.
-    pub silent: BTreeMap<String, net::Error>,
-    /// The hosts of a stopped deployment whose own logbooks are not among its bundles.
-    pub absent: Vec<String>,
+    /// The hosts that did not answer, or whose last logbooks are not among a stopped deployment's bundles, with
+    /// the cause. Others have copies of most that they saw.
+    pub lacking: BTreeMap<String, String>,
 }
 
 impl Gathered {
     pub fn observations(&self) -> BTreeSet<Observation> {
-        let texts = BTreeSet::from_iter(self.excerpts.iter().map(|it| &it.1));
-        texts.into_iter().flat_map(|text| Observation::all_in(text)).collect()
+        observations(&self.excerpts)
     }
+}
+
+fn observations(excerpts: &Excerpts) -> BTreeSet<Observation> {
+    let texts = BTreeSet::from_iter(excerpts.iter().map(|it| &it.1));
+    texts.into_iter().flat_map(|text| Observation::all_in(text)).collect()
 }
 
 impl Cluster {
@@ -39,14 +42,28 @@ impl Cluster {
     /// The pages from `day` on: from its hosts, or else from the files of a local or a stopped run.
     pub fn gather_events(&self, day: u64) -> Result<Gathered, Error> {
         let asked = (!self.is_stopped()).then(|| self.ask_hosts(day)).transpose()?;
-        Ok(asked.filter(|it| it.silent.is_empty() || !self.manifest.local).unwrap_or_else(|| {
+        Ok(asked.filter(|it| it.lacking.is_empty() || !self.manifest.local).unwrap_or_else(|| {
             let logbooks = self.logbooks();
             let excerpts = logbooks.iter().flat_map(|it| it.since(day, u64::MAX)).collect();
-            let hosts = self.bundles.iter().flat_map(|out| host_dirs(out, self));
-            let absent =
-                hosts.filter(|(_, dir)| Logbook::within(&dir.join(names::DATA)).pages().is_empty());
-            Gathered { excerpts, silent: BTreeMap::new(), absent: absent.map(|it| it.0).collect() }
+            Gathered { excerpts, lacking: self.ungathered(&logbooks) }
         }))
+    }
+
+    /// A host passes on what it sees in order, so all is there if its stop is.
+    fn ungathered(&self, logbooks: &[Logbook]) -> BTreeMap<String, String> {
+        let Some(out) = &self.bundles else { return BTreeMap::new() };
+        let all = observations(&logbooks.iter().flat_map(|it| it.since(0, u64::MAX)).collect());
+        let mut last = BTreeMap::new();
+        last.extend(all.iter().map(|it| (&it.host, it)));
+        let homes = gathered::homes(out, self);
+        let is_whole = |name: &String| {
+            let own = || Logbook::within(&homes.get(name)?.data).last_of(name);
+            last.get(name).is_some_and(|it| it.fact == Fact::Stopped || own() == Some(it.time_ms))
+        };
+        // Releases before 0.4.0 wrote no events.
+        let hosts = self.network.directory.all().into_values().filter(|_| !all.is_empty());
+        let cause = "its last data is not here, and no other host saw it stop";
+        hosts.filter(|it| !is_whole(&it.name)).map(|it| (it.name, cause.into())).collect()
     }
 
     fn ask_hosts(&self, day: u64) -> Result<Gathered, Error> {
@@ -59,17 +76,34 @@ impl Cluster {
         for (host, answer) in hosts.into_values().zip(answers) {
             match answer {
                 Ok(excerpts) => all.excerpts.extend(excerpts),
-                Err(error) => drop(all.silent.insert(host.name, error)),
+                Err(error) => drop(all.lacking.insert(host.name, error.to_string())),
             }
         }
         Ok(all)
     }
 
-    /// Gives the logbook of a backup or a bundle all that it lacks.
+    /// Gives the logbook of a backup or a bundle all that it lacks, and notes there whose last it may lack still.
     pub fn back_up_events(&self, dir: &Path) -> Result<(), Error> {
         let logbook = Logbook::within(dir);
         let last = logbook.pages().into_keys().next_back().map_or(0, |page| page.day);
-        logbook.merge_all(&self.gather_events(last.saturating_sub(OVERLAP_DAYS))?.excerpts)
+        let day = last.saturating_sub(OVERLAP_DAYS);
+        let recent = observations(&logbook.since(day, u64::MAX));
+        let unheard = unheard(&recent);
+        let Gathered { excerpts, lacking } =
+            self.gather_events(if unheard.is_empty() { day } else { 0 })?;
+        let note = |net::Host { name: host, .. }| match lacking.contains_key(&host) {
+            true => Some(Fact::Unheard { host }),
+            false => unheard.contains_key(&host).then_some(Fact::Heard { host }),
+        };
+        // This machine's clock may be behind the hosts'.
+        let times = [recent.last(), observations(&excerpts).last()].map(|it| Some(it?.time_ms + 1));
+        let time_ms = times.into_iter().flatten().fold(unix_ms(), u64::max);
+        let notes = self.network.directory.all().into_values().filter_map(note);
+        let lines =
+            notes.flat_map(|fact| Observation { time_ms, host: String::new(), fact }.line());
+        logbook.merge_all(&excerpts)?;
+        let page = Page { day: Page::day_of(time_ms), writer: rand::random() };
+        logbook.merge(page, &Vec::from_iter(lines)).map(drop)
     }
 }
 

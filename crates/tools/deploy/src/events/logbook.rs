@@ -110,6 +110,19 @@ impl Logbook {
         all.into_iter().rev().take(count).collect()
     }
 
+    /// The time of a host's last observation. It reads no earlier day than that.
+    pub fn last_of(&self, host: &str) -> Option<u64> {
+        let pages = Vec::from_iter(self.pages().into_keys());
+        let last = |&page| {
+            let text = self.read(page);
+            Observation::all_in(&text).filter(|it| it.host == host).map(|it| it.time_ms).max()
+        };
+        pages
+            .chunk_by(|a, b| a.day == b.day)
+            .rev()
+            .find_map(|day| day.iter().filter_map(last).max())
+    }
+
     /// Adds lines that the page lacks, durably. After a failure, they may be added again.
     pub fn append(&self, page: Page, lines: &[u8]) -> Result<(), Error> {
         let path = self.path(page);

@@ -8,6 +8,7 @@ pub use logbook::{Excerpts, Logbook, Page};
 pub use protocol::health::Failing;
 
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
 /// A shorter standstill is no stall.
@@ -102,6 +103,12 @@ pub enum Fact {
         /// Whether its disk had no logbook.
         #[serde(default)]
         is_blank: bool,
+        /// Whether its data was a copy.
+        #[serde(default)]
+        is_put_back: bool,
+        /// The time of the host's last observation that its disk had.
+        #[serde(default)]
+        last_ms: Option<u64>,
     },
     /// It has ended all nodes of its last plan.
     Replanned,
@@ -163,6 +170,28 @@ pub enum Fact {
         count: u64,
     },
     Stopped,
+    /// A change or a backup has gone on without a host, which may have seen more than it has passed on.
+    Unheard {
+        host: String,
+    },
+    /// That backup now has all that the host has seen.
+    Heard {
+        host: String,
+    },
+}
+
+/// The hosts of which nothing has been heard since they were found unheard, with the last time of that.
+pub fn unheard(observations: &BTreeSet<Observation>) -> BTreeMap<&String, u64> {
+    let mut all = BTreeMap::new();
+    for Observation { time_ms, host, fact } in observations {
+        all.remove(host);
+        match fact {
+            Fact::Unheard { host } => all.insert(host, *time_ms),
+            Fact::Heard { host } => all.remove(host),
+            _ => None,
+        };
+    }
+    all
 }
 
 impl Fact {

@@ -101,11 +101,14 @@ impl Events {
         cluster: &Cluster,
         span: Range<u64>,
     ) -> Result<(Self, BTreeMap<String, String>), deploy::Error> {
-        let gathered =
-            cluster.gather_events(Page::day_of(span.start.saturating_sub(LEAD_IN_MS)))?;
+        let day = Page::day_of(span.start.saturating_sub(LEAD_IN_MS));
+        let mut gathered = cluster.gather_events(day)?;
+        if day > 0 && gaps::may_begin_before(&gathered.observations()) {
+            gathered = cluster.gather_events(0)?;
+        }
         let hosts = cluster.network.directory.all().into_iter().map(|(at, it)| (at, it.name));
         let (hosts, is_stopped) = (BTreeMap::from_iter(hosts), cluster.is_stopped());
-        let runs = |name: &&str| !is_stopped && !gathered.silent.contains_key(*name);
+        let runs = |name: &&str| !is_stopped && !gathered.lacking.contains_key(*name);
         let context = Context {
             manifest: &cluster.manifest,
             hosts: &hosts,
@@ -116,11 +119,7 @@ impl Events {
         let observations = gathered.observations();
         let Self(mut all) = Self::of(&observations, &context);
         all.retain(|event| span.contains(&event.time_ms) || gaps::is_open_at(event, span.start));
-        let silent = gathered.silent.into_iter().map(|(host, error)| (host, error.to_string()));
-        let absent = gathered.absent.into_iter().filter(|it| !gaps::has_stopped(&observations, it));
-        let absent =
-            absent.map(|host| (host, "its data is not here, and no other host saw it stop".into()));
-        Ok((Self(all), silent.chain(absent).collect()))
+        Ok((Self(all), gathered.lacking))
     }
 
     pub(crate) fn of(observations: &BTreeSet<Observation>, context: &Context) -> Self {
@@ -128,7 +127,7 @@ impl Events {
         let mut all = Vec::from_iter(context.models.changes(observations));
         all.extend(commands(observations));
         all.extend(starts_and_stops(observations, context));
-        all.extend(gaps::events(observations));
+        all.extend(gaps::events(observations, context));
         all.extend(faults.events());
         all.extend(takeovers::events(observations, &mut faults, context));
         all.extend(spells::events(observations, &faults, context));

@@ -30,7 +30,13 @@ fn moved(node: &str) -> Fact {
 }
 
 fn started() -> Fact {
-    Fact::Started { version: "1".into(), generation: 0, is_blank: false }
+    Fact::Started {
+        version: "1".into(),
+        generation: 0,
+        is_blank: false,
+        is_put_back: false,
+        last_ms: None,
+    }
 }
 
 /// The texts of one kind of event.
