@@ -20,9 +20,11 @@ The zone's other disks must bear the files out.
 The first version judged whole hosts, and counted only neighbours. Model-run outside testing showed that one such disk then stalled a host with two seats of its zone, and that two hosts with one each in
 different zones waited for each other. The last two tests of `undone.rs` are those cases.
 
+An empty disk then still counted as one of the two, so a true disk beside two lost ones was moved. A disk now bears the files out only with a store of their plan. A recorder makes an empty one at once, so that has a
+mark until it is filled. `nor_is_a_true_disk_beside_two_lost_ones` failed before.
+
 ## Cost
 
-None that was seen: an empty disk needs both peers anyway. On hosts, an empty disk counts as one of the two. So a true disk beside two lost ones is still moved, if its host's files are put back too. The zone refuses either way.
-`nor_is_a_true_disk_beside_two_lost_ones` shows that, and is expected to fail.
+None that was seen: an empty disk needs both peers anyway.
 
 Tests: `the_true_disks_stay_when_a_runs_other_files_are_put_back_from_before_a_change` in `service/change.rs`, and `nor_are_the_true_disks_of_hosts_whose_other_files_are_put_back` in `service/files/undone.rs`. Both failed before.

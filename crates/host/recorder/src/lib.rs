@@ -97,7 +97,12 @@ impl Config {
 
     /// Whether its disk has a store of this plan.
     pub fn has_store(&self) -> bool {
-        self.settings().identity.is_in(&self.data_dir)
+        self.identity().is_in(&self.data_dir)
+    }
+
+    /// Whether it has none, or one that is marked as yet to be filled. The recorder may be running.
+    pub fn has_lost_store(&self) -> bool {
+        !self.identity().is_filled_in(&self.data_dir)
     }
 
     /// Whether that store counts, unlike one that has yet to be filled after a loss. It is for a recorder
@@ -121,15 +126,15 @@ impl Config {
         Sources::new(self.shelves.iter().cloned())
     }
 
+    fn identity(&self) -> store::Identity {
+        store::Identity { run: self.run, zone: self.image.zone, seat: self.image.wiring.seat }
+    }
+
     fn settings(&self) -> store::Settings {
         store::Settings {
             dir: self.data_dir.clone(),
             trail: self.trail.clone(),
-            identity: store::Identity {
-                run: self.run,
-                zone: self.image.zone,
-                seat: self.image.wiring.seat,
-            },
+            identity: self.identity(),
             columns: self.image.logs.iter().map(|log| columns(log).collect()).collect(),
             origins: self.origins.clone(),
             inherited: self.inherited.clone(),

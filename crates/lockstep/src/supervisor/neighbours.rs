@@ -39,6 +39,7 @@ pub struct Overruled;
 #[derive(Clone)]
 pub struct NeighbourHosts {
     disk: Arc<Mutex<Disk>>,
+    recorders: Arc<[recorder::Config]>,
     invitation: Arc<Notify>,
     /// For each, what makes this host greet it again.
     prompts: Arc<BTreeMap<u32, Arc<Notify>>>,
@@ -53,7 +54,12 @@ impl NeighbourHosts {
         neighbours.extend(&bundle.share.informants);
         neighbours.remove(&bundle.number());
         let prompts = Arc::new(neighbours.into_iter().map(|it| (it, Arc::default())).collect());
-        Self { disk: Arc::new(Mutex::new(disk)), invitation: Arc::default(), prompts }
+        Self {
+            disk: Arc::new(Mutex::new(disk)),
+            recorders: bundle.recorders().map(|it| it.1).collect(),
+            invitation: Arc::default(),
+            prompts,
+        }
     }
 
     pub fn disk(&self) -> MutexGuard<'_, Disk> {
@@ -83,6 +89,10 @@ impl NeighbourHosts {
             .route(api::MOVES, post(moves))
     }
 
+    fn lost_seats(&self) -> Vec<u32> {
+        self.recorders.iter().filter(|it| it.has_lost_store()).map(|it| it.image.zone).collect()
+    }
+
     fn standpoint(&self, host: &Host, neighbour: u32) -> Standpoint {
         let (succession, disk) = (host.succession(), self.disk());
         Standpoint {
@@ -91,7 +101,7 @@ impl NeighbourHosts {
             plans: host.bundle.plans(),
             zones: host.bundle.seats().into_keys().collect(),
             is_put_back: disk.is_put_back(),
-            foreign_seats: disk.foreign_seats(&host.bundle),
+            lost_seats: self.lost_seats(),
             starts: disk.starts().clone(),
             met: disk.met(neighbour),
         }
@@ -179,9 +189,9 @@ impl NeighbourHosts {
     /// those for which a recorder still waits.
     fn sift(&self, host: &Host, accord: &Accord, seats: &Seats) -> Vec<PathBuf> {
         let (bundle, mut disk) = (&host.bundle, self.disk());
-        let (succession, own) = (&bundle.opening.succession, disk.foreign_seats(bundle));
+        let (succession, own) = (&bundle.opening.succession, self.lost_seats());
         let has_two = |zone: &u32| {
-            let others = accord.vouching(succession).map(|it| (it.0, &it.1.foreign_seats));
+            let others = accord.vouching(succession).map(|it| (it.0, &it.1.lost_seats));
             let sound = others.chain([(bundle.number(), &own)]).map(|(host, foreign)| {
                 let all = seats[zone].iter().filter(|&&it| it == host).count();
                 all.saturating_sub(foreign.iter().filter(|&it| it == zone).count())
@@ -191,7 +201,7 @@ impl NeighbourHosts {
         let is_borne_out = |disk: &Path| match bundle.zone_on(disk) {
             Some(zone) => has_two(&zone),
             None if seats.is_empty() => {
-                accord.vouching(succession).any(|it| it.1.foreign_seats.is_empty())
+                accord.vouching(succession).any(|it| it.1.lost_seats.is_empty())
             }
             None => seats.keys().all(has_two),
         };

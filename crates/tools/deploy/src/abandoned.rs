@@ -77,10 +77,6 @@ impl Foreign {
         self.abandoned.is_empty() && self.others.is_empty()
     }
 
-    pub fn all(&self) -> impl Iterator<Item = &PathBuf> {
-        self.abandoned.iter().chain(&self.others)
-    }
-
     /// Returns where the chosen abandoned ones are now. One that cannot be moved is left to be refused.
     pub fn set_aside(&mut self, chosen: impl Fn(&Path) -> bool) -> Vec<PathBuf> {
         let set_aside = |disk: PathBuf| empty(&disk).map_err(|_| self.others.push(disk)).ok();
@@ -132,7 +128,7 @@ fn is_borne_out(bundle: &HostBundle, starts: &Starts) -> bool {
     for (_, recorder) in bundle.recorders() {
         let is_old = read_stamp(&recorder.data_dir).is_some_and(|it| it.starts.are_behind(starts));
         *counts.entry(recorder.image.zone).or_default() +=
-            usize::from(recorder.has_store() && !is_old);
+            usize::from(!recorder.has_lost_store() && !is_old);
     }
     counts.values().all(|&count| count > 1)
 }

@@ -201,8 +201,8 @@ pub struct Standpoint {
     pub zones: BTreeSet<u32>,
     /// Whether its data is a copy, so that it may have forgotten a change, or have one that was undone.
     pub is_put_back: bool,
-    /// The zone of each of its recorders whose disk is of a plan that it has never had.
-    pub foreign_seats: Vec<u32>,
+    /// The zone of each of its recorders whose disk is empty, or of another plan.
+    pub lost_seats: Vec<u32>,
     pub starts: Starts,
     /// Those of the neighbour's that it has noted.
     pub met: Starts,

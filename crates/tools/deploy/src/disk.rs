@@ -260,12 +260,7 @@ impl Disk {
             && self.update(|record| record.starts.take_back(met)).is_ok()
     }
 
-    /// The zone of each recorder whose disk is of a plan that this host has never had.
-    pub fn foreign_seats(&self, bundle: &HostBundle) -> Vec<u32> {
-        self.foreign.all().filter_map(|disk| bundle.zone_on(disk)).collect()
-    }
-
-    /// Those of such disks that are from a change that was undone, unless the host's other files are.
+    /// The recorders' disks that are from a change that was undone, unless the host's other files are.
     pub fn abandoned(&self) -> &[PathBuf] {
         &self.foreign.abandoned
     }

@@ -16,6 +16,8 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const LOCK: &str = "lock";
 pub const STORE: &str = "store";
 pub const IDENTITY: &str = "identity";
+/// In a store that is not whole yet, for its host, which cannot open it.
+pub const UNFILLED: &str = "unfilled";
 /// The stores of plans that have yet to start here, and that of the plan before the present one.
 pub const NEXT: &str = "next-";
 const EARLIER: &str = "earlier";
@@ -42,6 +44,12 @@ impl Identity {
     /// Whether a data directory has its store, in use or furnished.
     pub(crate) fn is_in(&self, root: &Path) -> bool {
         [root.join(STORE), self.furnished_in(root)].iter().any(|dir| self.is_of(dir))
+    }
+
+    /// The same, unless that has yet to be filled after a loss.
+    pub(crate) fn is_filled_in(&self, root: &Path) -> bool {
+        let store = root.join(STORE);
+        self.is_in(root) && !(self.is_of(&store) && store.join(UNFILLED).exists())
     }
 
     fn is_of(&self, store: &Path) -> bool {
@@ -78,6 +86,11 @@ impl Directory {
 
     pub fn identity(&self) -> PathBuf {
         self.store().join(IDENTITY)
+    }
+
+    /// A mark that stays is taken away at the next start.
+    pub fn note_filled(&self) {
+        let _ = fs::remove_file(self.store().join(UNFILLED));
     }
 
     pub fn has_store(&self) -> Result<bool> {

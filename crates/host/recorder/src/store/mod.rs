@@ -43,10 +43,10 @@ pub use stand_in::StandIn;
 pub use times::{Answers, Question};
 
 use crate::api::{Column, Phase, Seal};
-use crate::error::{Error, Result};
+use crate::error::{At, Error, Result};
 use checkpoint::{Checkpoint, CheckpointFile};
 use custody::Custody;
-use directory::Directory;
+use directory::{Directory, UNFILLED};
 use footprint::Footprint;
 use mirror::{Mirror, Update};
 use quorum::{Batch, DiskMeta, Entry, Lineage, LogMeta, Prefix};
@@ -128,6 +128,9 @@ fn fill(dir: &Path, settings: &Settings, batch: &Batch) -> Result<()> {
     Journal::create(dir, seed)?;
     let mut state = State { logs, ..State::default() };
     state.apply(&state.record(batch, 0))?;
+    if !state.disk.whole {
+        net::files::write_private(&dir.join(UNFILLED), &[]).at(dir)?;
+    }
     CheckpointFile::new(dir, seed)?.write(&Checkpoint { state, head: None })
 }
 
@@ -182,6 +185,7 @@ impl Store {
         let Checkpoint { mut state, head } = checkpoint.read()?;
         let journal = Journal::open(&dir, seed, state.record, |record| state.apply(record))?;
         journal.check_marks()?;
+        state.disk.whole.then(|| directory.note_filled());
         let [one, other] = journal.paths().map(PathBuf::from);
         custody.keep(&[one, other, directory.identity()])?;
 
@@ -445,6 +449,7 @@ impl quorum::Store for Store {
         }
         self.trail.lead_to([self.state.digest; 2]);
         self.check_files(true)?;
+        batch.disk.filter(|it| it.whole).inspect(|_| self.directory.note_filled());
         self.exposed = Some(Instant::now());
         self.send(Update::Record(record));
         Ok(())
