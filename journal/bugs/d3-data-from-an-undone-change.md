@@ -49,6 +49,7 @@ disks are then as after a power cut at the moment of that death. If the first ca
 Within one plan the log runs that risk, since it cannot tell an old disk from a true one. Here it knows that two disks have lost all that they had of the plan, which is no covered fault.
 
 After a `stop`, the three could tell each other that they have ended alike, and a third with such a note could be believed. That would be a new exchange, for only a part of an uncovered fault, and has not been tried.
+Nor would the note be enough: a host from an undone change has one too if that history ended with a `stop`, so the two would also have to show that their stores end before the change.
 
 **A host that the undone change had added stops the others.** Putting back all hosts but that one is the very thing that H14 guards against, and only the operator's wish differs. They keep their data, and one now
 names the host. They go on once it is gone and they have been restarted. If it keeps the new plan's files, a host with no recorder follows it, and has to be wiped.

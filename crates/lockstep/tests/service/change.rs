@@ -363,11 +363,7 @@ fn the_true_disks_stay_when_a_runs_other_files_are_put_back_from_before_a_change
 fn two_disks_of_a_run_from_before_a_change_are_repaired_by_the_third() {
     let site = site_with_new_model();
     site.output(&format!("run {OLD} --random-inputs --dir run --ticks 10"));
-    let disks = ["rec-0a", "rec-0b"].map(|it| (site.path("run/recorders").join(it), site.path(it)));
-    for (disk, old) in &disks {
-        let mut copy = std::process::Command::new("cp");
-        assert!(copy.arg("-r").args([disk, old]).status().unwrap().success());
-    }
+    crate::files::copy(&site, "run/recorders", "old");
     let mut run = site.spawn(&format!("run {OLD} --random-inputs --dir run"));
     await_more(&site, "run", "sum", 10);
     let tick = site.ok(&format!("change --dir run {NEW} --yes")).trim().parse().ok();
@@ -375,8 +371,8 @@ fn two_disks_of_a_run_from_before_a_change_are_repaired_by_the_third() {
     site.ok("stop --dir run");
     run.exit_code();
     let saved = assert_sums(&site, "run", tick);
-    for (disk, old) in &disks {
-        fs::remove_dir_all(disk).and_then(|()| fs::rename(old, disk)).unwrap();
+    for disk in ["rec-0a", "rec-0b"] {
+        crate::files::copy(&site, &format!("old/{disk}"), &format!("run/recorders/{disk}"));
     }
     let _run = site.spawn(&format!("run {NEW} --random-inputs --dir run"));
     await_more(&site, "run", "sum", 5);

@@ -46,6 +46,24 @@ pub fn await_hold(host: &Background, change: &Background) {
     eventually("it holds", || is_over().then_some(()));
 }
 
+/// With a `change` that is paused in its hold.
+fn held_with_a_host_down() -> (Deployment, Background) {
+    let mut it = Deployment::new(3, true);
+    it.kill(it.seats()[2]);
+    it.await_more(10);
+    let change = it.spawn(CHANGE);
+    pause_in_hold(&it, &change, 1);
+    (it, change)
+}
+
+/// Gives the first tick of the new plan, if that has taken over.
+fn assert_goes_on(it: &Deployment) -> Option<usize> {
+    it.await_more(150);
+    let tick = changed_at(it, "client");
+    assert_sums(it, "client", tick);
+    tick
+}
+
 #[test]
 fn a_recorder_that_was_too_late_for_the_last_volumes_serves_without_a_host_that_then_dies() {
     let mut it = Deployment::new(3, true);
@@ -59,20 +77,13 @@ fn a_recorder_that_was_too_late_for_the_last_volumes_serves_without_a_host_that_
     drop(change);
     it.kill(dying);
     signal(late, Signal::CONT);
-    it.await_more(150);
-    let tick = changed_at(&it, "client");
-    assert!(tick.is_some());
-    assert_sums(&it, "client", tick);
+    assert!(assert_goes_on(&it).is_some());
 }
 
 /// The steps are those of another `change`, which is to find the first one's plan in its way.
 #[test]
 fn a_change_that_gives_up_leaves_the_waiting_nodes_of_another() {
-    let mut it = Deployment::new(3, true);
-    it.kill(it.seats()[2]);
-    it.await_more(10);
-    let change = it.spawn(CHANGE);
-    pause_in_hold(&it, &change, 1);
+    let (it, _change) = held_with_a_host_down();
     let cluster = deploy::Cluster::read(&it.path("client")).unwrap();
     let bundle = deploy::HostBundle::open(&it.path("h1"), &it.path("nothing")).unwrap();
     let path =
@@ -87,11 +98,7 @@ fn a_change_that_gives_up_leaves_the_waiting_nodes_of_another() {
 
 #[test]
 fn of_changes_that_overlap_while_a_host_is_down_none_stops_the_streams() {
-    let mut it = Deployment::new(3, true);
-    it.kill(it.seats()[2]);
-    it.await_more(10);
-    let mut first = it.spawn(CHANGE);
-    pause_in_hold(&it, &first, 1);
+    let (it, mut first) = held_with_a_host_down();
     let before = waiting(it.hosts[0].as_ref().unwrap());
     let second = it.spawn(CHANGE);
     // Its nodes may take the first one's place only once that one's hold has lapsed.
@@ -103,23 +110,17 @@ fn of_changes_that_overlap_while_a_host_is_down_none_stops_the_streams() {
     drop(second);
     signal(first.pid(), Signal::CONT);
     first.exit_code();
-    it.await_more(150);
-    assert_sums(&it, "client", changed_at(&it, "client"));
+    assert_goes_on(&it);
 }
 
 #[test]
 fn a_change_is_given_up_if_too_few_of_its_recorders_still_wait() {
-    let mut it = Deployment::new(3, true);
-    it.kill(it.seats()[2]);
-    it.await_more(10);
-    let mut change = it.spawn(CHANGE);
-    pause_in_hold(&it, &change, 1);
+    let (it, mut change) = held_with_a_host_down();
     let waiting = waiting(it.hosts[0].as_ref().unwrap());
     signal(waiting.iter().find(|it| it.1.contains("\0recorder\0")).unwrap().0, Signal::KILL);
     signal(change.pid(), Signal::CONT);
     change.exit_code();
-    it.await_more(150);
-    assert_sums(&it, "client", changed_at(&it, "client"));
+    assert_goes_on(&it);
 }
 
 #[test]

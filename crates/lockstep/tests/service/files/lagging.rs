@@ -26,8 +26,7 @@ fn a_replacement_follows_a_change_whose_files_name_the_machine_before_it() {
     let mut it = deployment();
     copy(&it, "bundles", "unchanged");
     change(&it);
-    it.ok("stop --dir client");
-    it.hosts.iter_mut().filter_map(Option::take).for_each(|host| drop(host.expect(0, "")));
+    super::gathered::stop(&mut it);
     it.ok("replace h4 --bundles unchanged");
     (1..=3).for_each(|host| it.start(host));
     let _new = it.spawn("host unchanged/hosts/h4@1");

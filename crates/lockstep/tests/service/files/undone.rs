@@ -5,9 +5,12 @@ use crate::hosts::Deployment;
 use crate::support::{Sandbox, eventually};
 use std::fs;
 
-/// Keeps the data of the four hosts and the operator's files under this name. The hosts must be down.
+/// The data of the four hosts, and the operator's files.
+const ALL: [&str; 6] = ["data-h1", "data-h2", "data-h3", "data-h4", "bundles", "client"];
+
+/// Keeps those under this name. The hosts must be down.
 fn back_up(it: &Deployment, name: &str) {
-    for dir in ["data-h1", "data-h2", "data-h3", "data-h4", "bundles", "client"] {
+    for dir in ALL {
         copy(it, dir, &format!("{name}-{dir}"));
     }
 }
@@ -19,6 +22,21 @@ fn put_back(it: &Deployment, name: &str, dirs: &[&str]) {
 fn start_all(it: &mut Deployment) {
     (1..=4).for_each(|host| it.start(host));
     it.await_health();
+}
+
+/// It runs again, with a backup called `before`.
+fn backed_up(mut it: Deployment) -> Deployment {
+    cut_power(&mut it, 1..=4);
+    back_up(&it, "before");
+    start_all(&mut it);
+    it
+}
+
+/// It runs, and has had a change since that backup.
+fn changed() -> Deployment {
+    let mut it = backed_up(deployment());
+    plain_change(&mut it);
+    it
 }
 
 fn await_notes(it: &Deployment) {
@@ -37,13 +55,10 @@ fn await_notes(it: &Deployment) {
 /// It runs its first plan. `after-data-hN` is the very directory that a host had after `change`, and the
 /// string has what has been saved since that was undone.
 fn undone(change: impl FnOnce(&mut Deployment)) -> (Deployment, String) {
-    let mut it = deployment();
-    cut_power(&mut it, 1..=4);
-    back_up(&it, "before");
-    start_all(&mut it);
+    let mut it = backed_up(deployment());
     change(&mut it);
     cut_power(&mut it, 1..=4);
-    for dir in ["data-h1", "data-h2", "data-h3", "data-h4", "bundles", "client"] {
+    for dir in ALL {
         fs::rename(it.path(dir), it.path(&format!("after-{dir}"))).unwrap();
         put_back(&it, "before", &[dir]);
     }
@@ -141,15 +156,10 @@ fn a_host_that_an_undone_change_had_retired_outlives_one_from_that_change() {
 #[test]
 #[ignore = "expected to fail: journal/bugs/d3-data-from-an-undone-change.md"]
 fn two_hosts_or_disks_from_before_a_change_are_repaired_by_the_third() {
-    let mut it = deployment();
-    cut_power(&mut it, 1..=4);
-    back_up(&it, "before");
-    start_all(&mut it);
-    plain_change(&mut it);
+    let mut it = changed();
     for dirs in [["data-h2", "data-h3"], ["data-h1/recorders", "data-h2/recorders"]] {
         let saved = it.ok("export --dir client");
-        it.ok("stop --dir client");
-        it.hosts.iter_mut().flatten().for_each(|host| assert_eq!(host.exit_code(), Some(0)));
+        super::gathered::stop(&mut it);
         put_back(&it, "before", &dirs);
         start_all(&mut it);
         assert_goes_on(&it, &saved, 1);
@@ -159,11 +169,7 @@ fn two_hosts_or_disks_from_before_a_change_are_repaired_by_the_third() {
 /// The mirror of that. Its disks are those of a power cut at the moment that the third host died.
 #[test]
 fn a_third_that_died_before_the_other_two_never_makes_their_ticks_anew() {
-    let mut it = deployment();
-    cut_power(&mut it, 1..=4);
-    back_up(&it, "before");
-    start_all(&mut it);
-    plain_change(&mut it);
+    let mut it = changed();
     cut_power(&mut it, [1]);
     it.await_more(100);
     cut_power(&mut it, 2..=4);
@@ -182,11 +188,7 @@ fn a_third_that_died_before_the_other_two_never_makes_their_ticks_anew() {
 
 #[test]
 fn the_one_true_disk_in_hosts_that_are_put_back_is_never_set_aside() {
-    let mut it = deployment();
-    cut_power(&mut it, 1..=4);
-    back_up(&it, "before");
-    start_all(&mut it);
-    plain_change(&mut it);
+    let mut it = changed();
     cut_power(&mut it, 1..=4);
     back_up(&it, "true");
     put_back(&it, "before", &["data-h1", "data-h2", "data-h3", "data-h4"]);
@@ -199,68 +201,56 @@ fn the_one_true_disk_in_hosts_that_are_put_back_is_never_set_aside() {
     assert!(!it.path("data-h1/recorders/rec-0a/abandoned-1").exists());
 }
 
-#[test]
-fn nor_are_the_true_disks_of_hosts_whose_other_files_are_put_back() {
-    let mut it = deployment();
-    cut_power(&mut it, 1..=4);
-    back_up(&it, "before");
-    start_all(&mut it);
-    plain_change(&mut it);
+/// All hosts are down, and have been started once on the backup from before a change. The backup `true` is from
+/// after it, with these values.
+fn tried_on_old_data() -> (Deployment, String) {
+    let mut it = changed();
     let saved = it.ok("export --dir client");
     cut_power(&mut it, 1..=4);
     back_up(&it, "true");
-    let all = ["data-h1", "data-h2", "data-h3", "data-h4", "client"];
-    put_back(&it, "before", &all);
+    put_back(&it, "before", &ALL);
     start_all(&mut it);
+    cut_power(&mut it, 1..=4);
+    (it, saved)
+}
+
+fn assert_keeps_its_disk(it: &Deployment, host: usize) {
+    let is_moved = || {
+        let disks = fs::read_dir(it.path(&format!("data-h{host}/recorders"))).unwrap();
+        disks.flatten().any(|it| it.path().join("abandoned-1").exists())
+    };
+    let said = || it.hosts[host - 1].as_ref().unwrap().stderr();
+    // The first may come before any answer.
+    let waits = || said().matches("other files have not had the change").count() > 1;
+    eventually("it waits, or moves its disk", || (waits() || is_moved()).then_some(()));
+    assert!(!is_moved(), "{}", said());
+}
+
+#[test]
+fn nor_are_the_true_disks_of_hosts_whose_other_files_are_put_back() {
+    let (mut it, saved) = tried_on_old_data();
+    back_up(&it, "tried");
     for hosts in [1..=3, 1..=2] {
-        cut_power(&mut it, 1..=4);
-        if !it.path("tried-client").exists() {
-            back_up(&it, "tried");
-        }
-        put_back(&it, "tried", &all);
+        put_back(&it, "tried", &ALL);
         hosts.clone().for_each(|host| put_back(&it, "true", &[&format!("data-h{host}/recorders")]));
         (1..=4).for_each(|host| it.start(host));
-        for host in hosts {
-            let is_moved = || {
-                let disks = fs::read_dir(it.path(&format!("data-h{host}/recorders"))).unwrap();
-                disks.flatten().any(|it| it.path().join("abandoned-1").exists())
-            };
-            let said = || it.hosts[host - 1].as_ref().unwrap().stderr();
-            // The first may come before any answer.
-            let waits = || said().matches("other files have not had the change").count() > 1;
-            eventually("it waits, or moves its disk", || (waits() || is_moved()).then_some(()));
-            assert!(!is_moved());
-        }
+        hosts.for_each(|host| assert_keeps_its_disk(&it, host));
+        cut_power(&mut it, 1..=4);
     }
-    cut_power(&mut it, 1..=4);
-    put_back(&it, "true", &all);
+    put_back(&it, "true", &ALL);
     start_all(&mut it);
     assert_goes_on(&it, &saved, 1);
 }
 
 #[test]
 fn nor_is_a_true_disk_beside_two_lost_ones() {
-    let mut it = deployment();
-    cut_power(&mut it, 1..=4);
-    back_up(&it, "before");
-    start_all(&mut it);
-    plain_change(&mut it);
-    cut_power(&mut it, 1..=4);
-    back_up(&it, "true");
-    put_back(&it, "before", &["data-h1", "data-h2", "data-h3", "data-h4", "client"]);
-    start_all(&mut it);
-    cut_power(&mut it, 1..=4);
+    let (mut it, _) = tried_on_old_data();
     put_back(&it, "true", &["data-h1/recorders"]);
     for lost in ["data-h2/recorders", "data-h3/recorders"] {
         fs::remove_dir_all(it.path(lost)).unwrap();
     }
     (1..=4).for_each(|host| it.start(host));
-    let is_moved = || it.path("data-h1/recorders/rec-0a/abandoned-1").exists();
-    let said = || it.hosts[0].as_ref().unwrap().stderr();
-    // The first may come before any answer.
-    let waits = || said().matches("other files have not had the change").count() > 1;
-    eventually("it waits, or moves its disk", || (waits() || is_moved()).then_some(()));
-    assert!(!is_moved(), "{}", said());
+    assert_keeps_its_disk(&it, 1);
 }
 
 fn repair(it: &mut Deployment, host: usize) {
@@ -364,11 +354,9 @@ fn images_from_before_a_change_never_overrule_a_host_that_was_repaired_after_it(
 
 /// The four have been put back and started. h5, which the change had added, has been left running.
 fn with_an_added_host_left_running() -> (Deployment, String) {
-    let mut it = deployment();
+    let it = deployment();
     let saved = it.ok("export --dir client");
-    cut_power(&mut it, 1..=4);
-    back_up(&it, "before");
-    start_all(&mut it);
+    let mut it = backed_up(it);
     let hosts = fs::read_to_string(it.path("hosts.toml")).unwrap();
     let fifth = format!("[[host]]\nname = 'h5'\naddress = '{}.5'\n", it.subnet());
     it.write("five.toml", &format!("{hosts}{fifth}controllers = []\nrecorders = false\n"));
@@ -378,7 +366,7 @@ fn with_an_added_host_left_running() -> (Deployment, String) {
     change.expect(0, "");
     it.await_health();
     cut_power(&mut it, 1..=4);
-    put_back(&it, "before", &["data-h1", "data-h2", "data-h3", "data-h4", "bundles", "client"]);
+    put_back(&it, "before", &ALL);
     (1..=4).for_each(|host| it.start(host));
     (it, saved)
 }
