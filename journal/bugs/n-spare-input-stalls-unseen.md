@@ -4,15 +4,22 @@ Found by model-run outside testing. 0.4.0 refuses such a change too.
 
 A field input with no driver and no safe value has no ticks. A change of model and the floor wait for every input, but `status` followed only the waits of streams, and `keep_exceeded` compared only streams.
 
-`status` now names such an input as `no_reading`, and the alarm counts inputs. The wait itself stays, since no value may be made up for it. Give it a driver or a safe value.
+`status` now names such an input as `no_reading`, and the alarm counts inputs.
 
-Tests: `an_input_with_no_reading_is_named_although_no_stream_needs_it`, in `lockstep/tests/service/checker.rs`, and `monitor/src/diagnosis/checks.rs`.
+## A change ends the plan without it
+
+A change of model takes such an input for *idle* if it stands still for 2 s while all other columns move. Its replay then takes the input as unknown, as the checker's scouts do.
+
+- No value is made up, and no analysis says that nothing reads it. If any of the old state comes out unknown, the change fails and names the input. If any of the new state does, it asks for `--carry`.
+- The input keeps a gap up to the change's tick. We had guessed that readers could not take that. They can, since an input that a change adds has the same gap.
+- If a reading comes during the change, that is given up, since its replay has passed those ticks. The recorders' tally covers the last moment.
+
+We did not latch a zero for it: the next model might read that as a clear track. To refuse such an input at the start would refuse a spare that a driver does supply.
+
+Cost: such a change takes 2 s longer, and replays all ticks since the input's last, since the checker leaves no checkpoint beyond that.
+
+Tests: `lockstep/tests/service/spares.rs`, and `monitor/src/diagnosis/checks.rs`.
 
 ## Still open
 
-`nor_does_it_hold_up_a_change_of_model` is expected to fail. We read the code for two fixes, and tried neither:
-
-- **To refuse such an input at the start** would refuse a spare that a driver does supply, which works.
-- **To end the plan without it** needs a gap in an input's ticks. Only streams have gaps today, and the replay, the checker and `export` all take an input's next tick to follow its last.
-
-A `change` that keeps the model is made all the same, and can give the input a safe value. The input then begins at its own tick, and a change of model waits until it has caught up.
+`--keep` waits for it, until a change takes it out or it gets a reading. A driver that came later would fill its ticks from where it stopped, so it is [a region that is down](a4-checker-stands-still.md).

@@ -85,28 +85,6 @@ fn a_zone_that_is_down_does_not_keep_the_others_from_being_checked() {
 }
 
 #[test]
-fn an_input_with_no_reading_is_named_although_no_stream_needs_it() {
-    let site = Sandbox::new();
-    site.write("m.lus", "node m(x, spare: bool) returns (y: bool); let y = x; tel");
-    let _run = site.start("m.lus --controllers 1 --field spare");
-    eventually("status names it", || {
-        let status = site.status().filter(|it| it["state"] == "degraded")?;
-        status["causes"].to_string().contains("a reading of spare").then_some(())
-    });
-}
-
-#[test]
-#[ignore = "expected to fail: journal/bugs/n-spare-input-stalls-unseen.md"]
-fn nor_does_it_hold_up_a_change_of_model() {
-    let site = Sandbox::new();
-    let model = |y| format!("node m(x, spare: bool) returns (y: bool); let y = {y}; tel");
-    site.write("m.lus", &model("x"));
-    site.write("n.lus", &model("not x"));
-    let _run = site.start("m.lus --controllers 1 --field spare");
-    site.ok("change --dir run n.lus --controllers 1 --yes");
-}
-
-#[test]
 fn a_checkpoint_is_stored_whatever_its_size() {
     let site = stations();
     let _run = site.start(MODEL);

@@ -21,6 +21,7 @@ mod repeated_backup;
 mod replay;
 mod retiring;
 mod safe_values;
+mod spares;
 mod stopping;
 #[path = "../support/mod.rs"]
 mod support;

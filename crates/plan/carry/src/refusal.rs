@@ -47,7 +47,7 @@ pub enum Reason {
     DoesNotFit(String),
     #[error("could be the old `{}` or `{}`, whose values differ", .0[0], .0[1])]
     EitherOf([String; 2]),
-    #[error("needs the old model's last tick, which has not run yet")]
+    #[error("needs the old model's last tick, which has not run yet or lacks a reading")]
     NotYetKnown,
     #[error("has another meaning: its old value gives streams that neither model gives")]
     Recoded,

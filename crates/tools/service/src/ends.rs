@@ -7,6 +7,7 @@ use client::timeline::{Timeline, Track};
 use deploy::Cluster;
 use flatten::Begins;
 use reference::{Step, Undefined};
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use volumes::{Column, Head};
 
@@ -15,6 +16,8 @@ pub struct Ends {
     pub streams: Vec<Track>,
     /// None if a wrong value is an error. Otherwise it gets the first.
     passed: Option<OnceLock<WrongValue>>,
+    /// The inputs that it does not wait for, each with its end.
+    idle: BTreeMap<usize, u64>,
 }
 
 /// A saved value that is not the reference's.
@@ -28,12 +31,17 @@ pub struct WrongValue {
 impl Ends {
     pub fn ask(timeline: &mut Timeline) -> Result<Self, Error> {
         let [inputs, streams] = timeline.both()?;
-        Ok(Self { inputs, streams, passed: None })
+        Ok(Self { inputs, streams, passed: None, idle: BTreeMap::new() })
     }
 
     /// Whether its comparisons go on after a wrong value. A replay's state is right all the same.
     pub fn passing_wrong_values(self, passes: bool) -> Self {
         Self { passed: passes.then(|| self.passed.unwrap_or_default()), ..self }
+    }
+
+    /// A replay takes these inputs to be unknown from these ticks on, so they must not move again.
+    pub fn without(self, idle: BTreeMap<usize, u64>) -> Self {
+        Self { idle, ..self }
     }
 
     /// The first that it has passed.
@@ -42,7 +50,11 @@ impl Ends {
     }
 
     pub fn refresh(&mut self, timeline: &mut Timeline) -> Result<(), Error> {
-        Ok(timeline.refresh(self.inputs.iter_mut().chain(&mut self.streams))?)
+        timeline.refresh(self.inputs.iter_mut().chain(&mut self.streams))?;
+        match self.idle.iter().find(|&(&input, &end)| self.inputs[input].end() != end) {
+            Some((&input, _)) => Err(Error::Woken(self.inputs[input].column.name.clone())),
+            None => Ok(()),
+        }
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Track> {
@@ -56,12 +68,17 @@ impl Ends {
         }
     }
 
-    /// The column that has come least far, of those that have not stopped.
-    pub fn last(&self) -> Option<&Track> {
-        self.all().filter(|it| it.stop().is_none()).min_by_key(|it| it.end())
+    /// The columns that are not idle.
+    pub fn awaited(&self) -> impl Iterator<Item = &Track> {
+        self.all().enumerate().filter(|it| !self.idle.contains_key(&it.0)).map(|it| it.1)
     }
 
-    /// The ticks below this are committed in every column that has not stopped.
+    /// The one of those that has come least far, and has not stopped.
+    pub fn last(&self) -> Option<&Track> {
+        self.awaited().filter(|it| it.stop().is_none()).min_by_key(|it| it.end())
+    }
+
+    /// The ticks below this are committed in every column that is neither idle nor has stopped.
     pub fn least(&self) -> u64 {
         self.last().map_or_else(|| self.most(), Track::end)
     }

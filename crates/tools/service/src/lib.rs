@@ -41,6 +41,8 @@ pub enum Error {
         "{name} stands still at tick {tick}, and `lockstep status` says what for. Until it moves, a change must keep the model and have no --carry"
     )]
     Stalled { name: String, tick: u64 },
+    #[error("{0} had no reading when the change began, and has one now")]
+    Woken(String),
     #[error(
         "the streams went past tick {0}, because a host was restarted or did not hear from `change`"
     )]

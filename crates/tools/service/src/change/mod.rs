@@ -5,6 +5,7 @@
 
 mod hosts;
 mod pacing;
+mod standstill;
 mod watches;
 
 use crate::draft::Draft;
@@ -22,6 +23,8 @@ use hosts::Hosts;
 use provision::{NextPlan, Planned};
 use quorum::Epoch;
 use recorder::api::Seal;
+use standstill::{await_movement, find_idle};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant, SystemTime};
 use volumes::{Shelf, Volume};
 use watches::Movers;
@@ -49,6 +52,8 @@ pub struct Change<'a> {
     old: Replay,
     new: Replay,
     ends: Ends,
+    /// The inputs without which the old plan ends, each with its own end.
+    idle: BTreeMap<usize, u64>,
     plan: PlanInfo,
     pub course: Course,
     /// The new model's streams that would have no value if it took over now, with the inputs as they are.
@@ -123,11 +128,12 @@ fn by_zone(eras: impl Iterator<Item = Option<Epoch>>) -> Result<Vec<Epoch>, Erro
 fn read(
     timeline: &mut Timeline,
     may_differ: bool,
+    idle: &BTreeMap<usize, u64>,
     tell: Tell,
 ) -> Result<(Vec<Epoch>, Ends, Replay), Error> {
     timeline.release_base();
     let (cluster, eras) = (timeline.cluster, ask_eras(timeline)?);
-    let ends = Ends::ask(timeline)?.passing_wrong_values(may_differ);
+    let ends = Ends::ask(timeline)?.passing_wrong_values(may_differ).without(idle.clone());
     let mut old = Replay::at(timeline, &cluster.editions()?, cluster.edition().0, ends.least())?;
     while old.tick() < ends.least() {
         tell("replaying", old.tick(), ends.least());
@@ -151,8 +157,18 @@ impl<'a> Change<'a> {
         tell: Tell,
     ) -> Result<Self, Error> {
         let mut timeline = Timeline::new(cluster);
+        let keeps_state = answers.is_empty() && text.is_same(&cluster.model()?);
+        let idle =
+            if keeps_state { BTreeMap::new() } else { find_idle(&mut timeline, STANDSTILL)? };
+        // Its state may need them, although no stream does.
+        let blame_idle = |error| match (error, idle.first_key_value()) {
+            (Error::Client(client::Error::UnknownState(_)), Some((&input, &tick))) => {
+                Error::Stalled { name: cluster.manifest.inputs[input].column.name.clone(), tick }
+            }
+            (error, _) => error,
+        };
         let (eras, ends, old, now) = outrun_floor(&mut timeline, |timeline| {
-            let (eras, ends, mut old) = read(timeline, true, tell)?;
+            let (eras, ends, mut old) = read(timeline, true, &idle, tell)?;
             match old.checkpoint(timeline).map_err(Error::from) {
                 Err(error) if is_gone(&error) => Err(error),
                 now => Ok((eras, ends, old, now)),
@@ -161,13 +177,12 @@ impl<'a> Change<'a> {
         // It goes on over wrong values only if it can tell of one beforehand.
         let wrong_value = ends.wrong_value().cloned();
         let mut ends = ends.passing_wrong_values(wrong_value.is_some());
-        let keeps_state = answers.is_empty() && text.is_same(&cluster.model()?);
         let movement = keeps_state.then(|| await_movement(&mut timeline, &mut ends, STANDSTILL));
         let (mut new, mut undefined) = (Replay::new(model, None, 0, None)?, Vec::new());
         let course = match movement.transpose() {
             Err(Error::Stalled { name, tick }) => Course::Uneven { name, tick },
             outcome => {
-                let now = outcome.and(now)?;
+                let now = outcome.and(now).map_err(blame_idle)?;
                 let carry = Carry::new(&old.model, &new.model, answers, &now)?;
                 undefined = first_undefined(&mut new, &carry.apply(&now)?);
                 Course::Even(carry.into())
@@ -180,6 +195,7 @@ impl<'a> Change<'a> {
             old,
             new,
             ends,
+            idle,
             plan,
             course,
             undefined,
@@ -297,10 +313,10 @@ impl<'a> Change<'a> {
 
     /// Replays to the present, and afresh if a new era may have another history, or the floor has overtaken it.
     fn keep_up(&mut self, tell: Tell) -> Result<(), Error> {
-        let Self { timeline, eras, ends, old, wrong_value, .. } = self;
+        let Self { timeline, eras, ends, idle, old, wrong_value, .. } = self;
         outrun_floor(timeline, |timeline| {
             if ask_eras(timeline)? != *eras || timeline.floor() > old.tick() {
-                (*eras, *ends, *old) = read(timeline, wrong_value.is_some(), tell)?;
+                (*eras, *ends, *old) = read(timeline, wrong_value.is_some(), idle, tell)?;
             }
             // The first pass may take long, and the second then replays what was saved meanwhile.
             (0..2).try_for_each(|_| catch_up(timeline, ends, old))
@@ -461,26 +477,6 @@ fn first_undefined(replay: &mut Replay, state: &reference::Checkpoint) -> Vec<St
     replay.jump(0, state);
     let values = streams.into_iter().zip(replay.step(&Vec::from_iter(held)).outputs);
     values.filter(|it| it.1.is_err()).map(|it| it.0.name).collect()
-}
-
-/// Fails if a column stands still for this long. Leaves `ends` at the last look.
-fn await_movement(timeline: &mut Timeline, ends: &mut Ends, limit: Duration) -> Result<(), Error> {
-    ends.refresh(timeline)?;
-    let (began, firsts) = (Instant::now(), Vec::from_iter(ends.all().map(Track::end)));
-    let last_tick = timeline.cluster.settings.tick_limit.unwrap_or(u64::MAX);
-    loop {
-        let is_still = |(it, first): &(&Track, &u64)| {
-            it.stop().is_none() && it.end() == **first && it.end() < last_tick
-        };
-        match ends.all().zip(&firsts).filter(is_still).min_by_key(|it| it.1) {
-            None => return Ok(()),
-            Some((track, &tick)) if began.elapsed() >= limit => {
-                return Err(Error::Stalled { name: track.column.name.clone(), tick });
-            }
-            Some(_) => std::thread::sleep(POLL),
-        }
-        ends.refresh(timeline)?;
-    }
 }
 
 #[cfg(test)]

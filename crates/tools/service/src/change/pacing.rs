@@ -3,7 +3,8 @@
 //! Those that are ahead run at half the rate of the last, until that has caught up.
 
 use super::hosts::Hosts;
-use super::{Change, NOTICE_TICKS, PATIENCE, await_movement};
+use super::standstill::await_movement;
+use super::{Change, NOTICE_TICKS, PATIENCE};
 use crate::ends::Ends;
 use crate::{Error, Tell};
 use deploy::PlanInfo;
