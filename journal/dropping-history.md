@@ -38,3 +38,6 @@ everything older, as a side effect. It keeps all, and is refused once there is a
   floor the same would have replayed the whole run since.
 - A cursor's digest covers its last one to two hours. With a shorter `--keep`, every resumed `watch` would have failed for ticks
   that it had seen. It now goes on without that comparison.
+
+A real run with `--keep 20s` crossed tick 250,000, where volumes get a new directory, and nothing went wrong. A `watch` missed no tick, a backup followed every 4 s, the old directory was deleted,
+a disk that was wiped afterwards was filled, and `verify` passed on the run and the backup.

@@ -48,6 +48,9 @@ Let one region stand at tick s, and another be at t, far beyond. `status` raises
 - Without those inputs, or a state of its own, nothing could `verify`, `replay` or `change` the second region again.
 - A volume is deleted by its name, which has one reach for all columns of its zone. One that goes at t may hold the first region's last ticks, which are above s.
 
+We tried the smallest case, in which the first region has no memory, so that the whole state at t is known. With that region paused at tick 9, we set the floor to 811, and let it go on.
+Its new ticks were then gone as they were saved: `export` exited 0 with none of them, and `backup` and `change` failed with `tick 71 is gone` and `tick 74 is gone`. So one floor cannot serve.
+
 A prune of the second region's outputs needs no base. But its mark has one tick for a zone, so it would hide the first region's outputs as they come, and the inputs would
 still fill the disk. So a fix takes a base with a tick for each region, and a reach for each in every name. `old_ticks_of_one_region_are_dropped_while_another_is_down` is expected to fail.
 

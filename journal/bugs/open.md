@@ -22,5 +22,5 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - By reading, a leader that is killed again and again may never be deposed. On real hosts it was deposed in each of four trials of 5 s, with a kill every 5, 30, 60 or 150 ms. They saved 183 to 248 ticks.
 - Under load, an era once took 17 to 26 s to open after hosts had started one by one. An opener's patience doubles up to 11 s, which may be the cause. A recorder that is away for over 256 eras is untried.
 - `switch` once handed over to a standby that was cut off from its neighbours, and streams stood for 3 s until the lead came back.
-- The pause at a `change` seemed to grow with `past.bin`, from 0.7 s to 2 or 3 s at 40 MB, on a loaded machine. `--keep` across tick 250,000 is untried.
+- The pause at a `change` seemed to grow with `past.bin`, from 0.7 s to 2 or 3 s at 40 MB, on a loaded machine.
 - By reading: a restore over old files can leave a foreign disk that blocks its peers' repair; a recorder may miss a short freeze of its clock after both peers were paused for longer.
