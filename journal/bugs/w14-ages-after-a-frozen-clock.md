@@ -25,17 +25,33 @@ whose gain is under the limit. No real clock was frozen for this fix.
 A frozen recorder told its clients ages that were too low for as long as it held those values. It now follows the clocks in the other recorders' requests, which come five times a second even while every stream stalls, and changes its
 zero at a leap. We first meant to use the times in the log's entries. But those are read only when a client asks, and a controller's backlog after each restart would have passed for a freeze.
 
+## Short freezes, and early ones
+
+A controller now adds a gain of 3 to 100 ms to every age that it shows in the next 2 s. It had also counted a reader's clock only when that bettered its echo, so its five first samples could take seconds.
+
+Simulated, 30 freezes each, those that left an age too low:
+
+| Freeze | Before | With a limit of 10 ms | Now |
+|---|---|---|---|
+| 20, 50 and 90 ms | 5, 19 and 20 | 0 | 0 |
+| 700 ms, half a second after the first tick, with an fsync of 90 ms | 7 | 0 | 0 |
+
+We tried the lower limit first. In 300 calm seconds it left 5 to 172 values with no age, each of which would drop a lamp.
+
 ## What is left
 
 - A driver on the frozen machine goes on showing its last value, for the rest of the age limit. Before its first message, a thawed machine is in the very state of one that never stopped. Only a round trip before each write would
   show it, so the lamp's own time-out must cover the freeze. A reading may likewise be latched after its lease.
-- A freeze of under 100 ms, or in the first seconds of a boot, is not noticed. With an fsync of 90 ms, one at 3 s left an age 676 ms too low.
+- A freeze within a boot's first five samples is not noticed. It looks just like a first sample that has waited in its cell, as one does at each restart.
+- A short freeze is forgotten after 2 s, so a value that is held for longer is too young by under 100 ms. A recorder does not allow for one.
 - A thawed recorder tells ages that are too low until a peer's next request, within 200 ms. No lamp depends on those. Only a round trip to a peer for each answer would close that, and we did not build it: a recorder could then give no age alone.
 
 ## Cost
+
+Over three controllers, the mean age rose by 2 to 3 ms in the simulator, with an fsync of 1, 40 or 90 ms.
 
 If a delay of over 100 ms that has lasted for a minute ends, or one that all of a boot's first samples had, a few ticks have no known age. At a recorder, that lasts until its clients have asked for its clock again, within 750 ms.
 
 ## Tests
 
-`crates/testing/sim/tests/thaws.rs`. Its second test is expected to fail, and shows the lamp. The recorder's is in `crates/host/recorder/src/store/ages.rs`.
+`crates/testing/sim/tests/thaws.rs`. Its second test and its last two are expected to fail, and show the lamp, the very start and the long stall. The two before those failed without the added gains. The recorder's is in `crates/host/recorder/src/store/ages.rs`.

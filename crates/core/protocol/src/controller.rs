@@ -98,11 +98,17 @@ impl Witnessed {
 
 impl Running {
     #[inline]
-    fn sample(&mut self, port: &mut impl Port, clock: impl Fn() -> Duration) -> bool {
+    fn sample(
+        &mut self,
+        port: &mut impl Port,
+        leads: &[Lead],
+        clock: impl Fn() -> Duration,
+    ) -> bool {
         let rows_left = self.receivers.sample(&mut self.engine, &mut self.ages, port, &clock);
         if self.ages.has_thawed {
             self.thaw(clock());
         }
+        self.engine.slip_ms = self.ages.slip(leads);
         rows_left
     }
 
@@ -119,17 +125,18 @@ impl Running {
         log: &mut Appender,
         port: &mut Routed<impl Port>,
         (count, now): (u64, Duration),
+        leads: &[Lead],
         clock: impl Fn() -> Duration,
     ) {
         self.ages.begin_trigger(now);
-        let mut rows_left = self.sample(port, &clock);
+        let mut rows_left = self.sample(port, leads, &clock);
         self.engine.begin_trigger(log, count, now);
         // In a replay, a cell holds more rows than a mirror does.
         for _ in 0..MAX_REFILLS {
             if !self.engine.advance(log) || !rows_left {
                 break;
             }
-            rows_left = self.sample(port, &clock);
+            rows_left = self.sample(port, leads, &clock);
         }
         self.snapshots.note_commit(&mut self.engine, log);
         for &invitation in port.invitations() {
@@ -255,6 +262,7 @@ impl Controller {
                 &mut self.log,
                 &mut routes.follow(&self.image.routes, port),
                 (count, now),
+                &self.leads,
                 &clock,
             );
             self.io.date_trains(&mut running.engine, &mut self.log, now);

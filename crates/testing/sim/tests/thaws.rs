@@ -62,3 +62,51 @@ fn a_lamp_on_the_machine_itself_drops_its_value_from_before_the_freeze() {
     let now = driver.clock(cluster.now_ns() - 3 * SECOND);
     assert!(lamp.value(now).is_none(), "it is still lit");
 }
+
+/// Each controller in turn is frozen so long after the first tick. Gives the seeds in which an age is too low.
+fn understated(fsync_ms: u64, after_ms: u64, frozen_ms: u64) -> Vec<u64> {
+    Vec::from_iter((0..30).filter(|&seed| {
+        let (mut cluster, graph) = start(seed);
+        cluster.set_fsync(fsync_ms * MILLISECOND);
+        cluster.run_to(1, 20 * SECOND).unwrap();
+        cluster.run_for((after_ms + seed) * MILLISECOND).unwrap();
+        freeze(&mut cluster, NodeId::Controller(seed as u32 % 3), frozen_ms * MILLISECOND);
+        cluster.run_for(3 * SECOND).unwrap();
+        check::ages_are_never_understated(&cluster, &graph).is_err()
+    }))
+}
+
+#[test]
+fn a_short_freeze_makes_no_age_too_low() {
+    for frozen_ms in [20, 50, 90] {
+        assert_eq!(understated(1, 5_000, frozen_ms), [0; 0], "{frozen_ms} ms");
+    }
+}
+
+#[test]
+fn nor_does_a_long_one_soon_after_a_start_on_slow_disks() {
+    for after_ms in [500, 3_000] {
+        assert_eq!(understated(90, after_ms, 700), [0; 0], "after {after_ms} ms");
+    }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/w14-ages-after-a-frozen-clock.md"]
+fn nor_does_one_at_the_very_start() {
+    assert!(understated(1, 0, 700).is_empty(), "an age is too low");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/w14-ages-after-a-frozen-clock.md"]
+fn nor_does_a_short_one_in_a_long_stall() {
+    let ((mut cluster, graph), reader) = (start(1), NodeId::Controller(1));
+    cluster.run_for(5 * SECOND).unwrap();
+    cluster.pause(reader, true);
+    cluster.run_for(40 * MILLISECOND).unwrap();
+    freeze(&mut cluster, NodeId::Controller(0), 90 * MILLISECOND);
+    cluster.run_for(3 * SECOND).unwrap();
+    cluster.kill(reader);
+    cluster.start(reader);
+    cluster.run_for(2 * SECOND).unwrap();
+    assert!(check::ages_are_never_understated(&cluster, &graph).is_ok(), "an age is too low");
+}

@@ -25,6 +25,12 @@ impl Stamp {
         Self(time.as_secs() as i64 * 1_000 + i64::from(time.subsec_millis()))
     }
 
+    /// An unknown one stays so.
+    #[inline]
+    pub fn earlier_by(self, ms: i64) -> Self {
+        Self(self.0.saturating_sub(ms))
+    }
+
     /// `None` if it is unknown, or before the clock began.
     #[inline]
     pub fn time(self) -> Option<Duration> {

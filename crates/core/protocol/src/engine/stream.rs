@@ -71,7 +71,8 @@ impl Engine {
         let Uncommitted { is_wanted, values } = &mut self.uncommitted;
         *is_wanted = true;
         while let Some((_, stream, saved)) = values.pop_front_if(|it| it.0 < committed) {
-            take(stream, saved);
+            let slip = Duration::from_millis(self.slip_ms as u64);
+            take(stream, Saved { born: saved.born.and_then(|it| it.checked_sub(slip)), ..saved });
         }
     }
 
@@ -94,7 +95,8 @@ impl Engine {
                     None if value.is_defined() => {
                         let bits = value.bits;
                         let born = self.rings.stamps(buffer, stream.next).oldest;
-                        let entry = log.output(Record::Output { output, tick, bits }, born);
+                        let record = Record::Output { output, tick, bits };
+                        let entry = log.output(record, born.earlier_by(self.slip_ms));
                         let Uncommitted { is_wanted, values } = &mut self.uncommitted;
                         if *is_wanted && values.len() < values.capacity() {
                             let born = born.time();

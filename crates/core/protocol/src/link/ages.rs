@@ -39,6 +39,8 @@ pub struct LinkAges {
     leads: Box<[Lead]>,
     /// Whether one of those has shown that its own clock has stood still.
     pub has_thawed: bool,
+    /// What it adds to the ages that it shows.
+    slip_ms: i64,
     /// For each incoming cell, a position in `echoes`.
     incoming: Box<[u32]>,
     outgoing: Box<[Outgoing]>,
@@ -73,12 +75,14 @@ impl LinkAges {
             echoes: vec![None; readers.len()].into(),
             leads: vec![Lead::default(); readers.len()].into(),
             has_thawed: false,
+            slip_ms: 0,
         }
     }
 
     #[inline]
     pub fn warm(&self) {
         warm(&self.echoes);
+        warm(&self.leads);
         warm(&self.incoming);
         warm(&self.outgoing);
     }
@@ -114,9 +118,16 @@ impl LinkAges {
     pub fn hear_clock(&mut self, link: usize, theirs: Code, clock: impl Fn() -> Duration) {
         let (now, dial) = (self.now(), self.dial);
         let reader = self.incoming[link] as usize;
-        if Echo::hear(&mut self.echoes[reader], theirs, now, || dial.at(clock())) {
-            self.has_thawed |= self.leads[reader].has_leapt(theirs, clock(), clock);
-        }
+        Echo::hear(&mut self.echoes[reader], theirs, now, || dial.at(clock()));
+        let now = self.now.time().expect("a trigger has begun");
+        self.has_thawed |= self.leads[reader].has_leapt(theirs, now, clock);
+    }
+
+    /// Takes on the longest [slip](Lead::slip_ms) that its readers or the `recorders` have shown, and returns it.
+    #[inline]
+    pub fn slip(&mut self, recorders: &[Lead]) -> i64 {
+        self.slip_ms = Lead::slip_ms(&self.leads, self.now).max(Lead::slip_ms(recorders, self.now));
+        self.slip_ms
     }
 
     /// `last` is the code before, in this cell.
@@ -131,7 +142,9 @@ impl LinkAges {
         let (count_at, mut count) = (out.at, 0);
         out.at += 1;
         if let Some(echo) = self.echoes[self.outgoing[link].echo as usize] {
-            let translate = |stamp| Some(echo.translate(self.dial.code(stamp)?));
+            let translate = |stamp: Stamp| {
+                Some(echo.translate(self.dial.code(stamp.earlier_by(self.slip_ms))?))
+            };
             for tick in rows.rev() {
                 if out.at + LONGEST_ROW > count_at + STAMPS_BYTES {
                     break;
