@@ -81,8 +81,10 @@ pub(crate) struct Promise {
     /// The era in which the recorder is open.
     pub era: EraTag,
     /// Where a replay of the recorder's log begins.
+    #[serde(with = "postcard::fixint::le")]
     pub replay_from: u64,
     /// How many entries it knows to be committed.
+    #[serde(with = "postcard::fixint::le")]
     pub settled: u64,
     /// How much of the promised epoch's log it has gathered.
     pub gathered: u64,
@@ -96,6 +98,11 @@ impl Promise {
 }
 
 impl Status {
+    /// For the instance that stands by. Nothing of its log is gathered, which leaves room for the call.
+    pub fn calling(self, call: Call, note: Note) -> Self {
+        Self { call, note, promise: self.promise.map(|it| Promise { gathered: 0, ..it }), ..self }
+    }
+
     pub fn alert(&self) -> Option<(u8, EraTag)> {
         if let Call::Alert(nonce, era) = self.call { Some((nonce, era)) } else { None }
     }

@@ -422,7 +422,7 @@ impl LogCells {
         {
             let era = ledger.lineage().opened.tag();
             let call = alert.map_or(Call::Rest(era), |nonce| Call::Alert(nonce, era));
-            encoder.put(&Status { call, note, ..status }).show(port, other);
+            encoder.put(&status.calling(call, note)).show(port, other);
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use super::zone::{Message, Zone};
 use crate::epoch::{Epoch, Rank};
-use crate::frames::{Control, Demand, Holding, Promise, RUN_HEAD, Rest, Run, Status};
+use crate::frames::{Call, Control, Demand, Holding, Promise, RUN_HEAD, Rest, Run, Status};
 use crate::message::{Answer, Route, Source, Suffix};
 use crate::wiring::LOGS_PER_CELL;
 use crate::{
@@ -22,9 +22,7 @@ fn size(value: &impl serde::Serialize) -> usize {
 fn the_largest_of_everything_fits() {
     let most = u64::MAX;
     let epoch = Epoch { counter: most, nonce: most };
-    // A million entries a second would take 17 years.
-    let length = (1 << 49) - 1;
-    let (rank, starts) = (Rank { epoch, length }, [most; SEATS]);
+    let (rank, starts) = (Rank { epoch, length: most }, [most; SEATS]);
     let era = epoch.tag();
     let digest = Digest(most);
     let before = Prefix { length: most, digest };
@@ -52,20 +50,12 @@ fn the_largest_of_everything_fits() {
                 <= crate::CONTROL_BYTES
         );
     }
-    let promise =
-        Some(Promise { epoch, era, replay_from: length, settled: length, gathered: length });
-    assert!(
-        size(&Status {
-            call: crate::frames::Call::Alert(u8::MAX, epoch.tag()),
-            note,
-            starts,
-            rank,
-            digest,
-            promise,
-            clock: Some(1 << 47),
-            echo: u8::MAX
-        }) <= crate::STATUS_BYTES
-    );
+    let promise = Some(Promise { epoch, era, replay_from: most, settled: most, gathered: most });
+    let (clock, echo) = (Some(1 << 47), u8::MAX);
+    let status = Status { call: Call::None, note, starts, rank, digest, promise, clock, echo };
+    for status in [status, status.calling(Call::Alert(u8::MAX, era), note)] {
+        assert!(size(&status) <= crate::STATUS_BYTES);
+    }
     assert!(
         size(&Run {
             epoch,
