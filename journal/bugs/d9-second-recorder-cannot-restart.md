@@ -111,4 +111,5 @@ The first three tests on real processes were seen to fail: with no write-off or 
 A recall was run once on six hosts with 250 controllers in two zones, where every stream had moved again 5 s after the second death. A full disk was run once, and was written off after 6.4 s.
 
 These changes moved the random draws of `a_host_that_dies_leaves_no_gap_over_200_ms_and_a_shorter_one_as_it_is_switched_back_to`, which then found 83 ms at one start in the ring, over its 70. That limit held by chance. Over 12 seeds,
-5 of 48 starts exceeded it before the changes and 3 of 48 after, and seconds with no start had gaps of up to 84 ms. One start in the ring may now have a gap as long as a calm minute's longest, and at most 84 ms. All others keep the limit.
+5 of 48 starts exceeded it before the changes and 3 of 48 after, and seconds with no start had gaps of up to 84 ms. The timers' jitter is the cause. In six seeds three starts had 80, 80 and 83 ms, and the very same seconds with no start had 80, 79 and 83. With no jitter no start had over 40.
+So one start in the ring may exceed the limit only if that second does without it, and another test holds a ring with no jitter to it.

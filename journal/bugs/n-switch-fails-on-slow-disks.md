@@ -18,6 +18,6 @@ In the simulator, with an fsync of 95 ms, 4 of 12 leaders that resign still lead
 A resignation now lasts 3 s. The leader goes on counting its beats meanwhile, since its drivers' hold on their lamps hangs on the echoes. The test is
 `a_leader_that_resigns_is_replaced_on_slow_disks`, in `crates/testing/sim/tests/takeover.rs`.
 
-Counting a recorder's usual step in full does not shorten the gap much, by our reading. On such disks a sound leader is seven beats ahead for half of the time, and is then silent for up to two
+We tried counting up to 100 ms of each step. In eight seeds the gap fell from 665 to 760 ms, to 475 to 570, and a recorder that stalls would then blame its writers. So we left it. On such disks a sound leader is seven beats ahead for half of the time, and is then silent for up to two
 steps, so its patience would have to grow by as much. `slow_disks_do_not_stretch_the_time_out_for_a_paused_leader`, in `known_issues.rs` there, is expected to fail. Its limit of 510 ms is no
 documented figure: it is the longest time-out on quick disks, 130 ms, and four commits.
