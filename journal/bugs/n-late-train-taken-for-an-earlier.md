@@ -45,7 +45,7 @@ Two drivers' reports count as one train within 100 ms, the network's delay, 25 m
 
 ## Cost
 
-A question holds about ten scattered trains, where a digest held any number. A standby that was away needs a round trip for each ten. A move repeats a train that is logged if its standby has no receipt.
+A question holds about ten scattered trains, where a digest held any number. A standby that was away needs a round trip for each ten.
 
 A status fits its cell at any length of the log only since two of a promise's counts have a fixed size, and a standby's has no third.
 

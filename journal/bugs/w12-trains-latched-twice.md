@@ -42,13 +42,14 @@ These other ways to decide may miss a train, which is worse:
 
 ## Long trains, and changes
 
-These were known from reading. Each now has a test in the simulator, which failed.
+These were known from reading. Each now has a test, which failed.
 
 | Case | Cause | Fix |
 |---|---|---|
 | Only the old leader's driver saw a train of over 100 ms, and the lead changed before its receipt. | The log had the train's start, and the question its end. | A question gives the start. |
 | The new leader's driver had reported a train over 100 ms late, or it had been away for over 35 s, so that the allowance for drift used those up. | The log had only the start. | It has the last tick too, which stands for all that came before it. A train of a second now covers eight minutes of absence. |
 | A change gave the lead to a home that had been down. | The new log has no times. | The home [doubts](n-resume-replays-trains.md) its trains, however recent. |
+| A change moved a controller whose standby had no receipt. | Any held train was raised anew, and a standby's host that became the home kept its own. | The hosts give their trains' ages, and one that the leader has had since does not count. A host that keeps the input gets the receipt. |
 
 ## What is left
 
@@ -67,5 +68,5 @@ holds 15 inputs, where it held 18.
 `a_restart_at_any_moment_of_a_trains_commit_latches_it_once` and `a_takeover_soon_after_two_trains_repeats_neither` in `crates/testing/sim/tests/watches`, and the test in
 `crates/core/protocol/src/field/driver.rs`. `a_standby_that_was_away_does_not_repeat_a_train_that_is_logged`, `a_takeover_at_any_moment_of_a_trains_commit_latches_it_once` and the three after it each failed without their part of the dating.
 So did `a_leader_waits_for_the_takeover_although_its_two_recorders_hand_on_notes_at_different_times`.
-The three later cases have `a_long_train_that_only_the_old_leaders_driver_saw_is_latched_once` and the next, and `a_home_that_gets_the_lead_with_a_new_log_repeats_no_train_of_the_old_one` in `changes.rs`.
+The move's are the last two in `crates/lockstep/tests/field/moves.rs`. The other three later cases have `a_long_train_that_only_the_old_leaders_driver_saw_is_latched_once` and the next, and `a_home_that_gets_the_lead_with_a_new_log_repeats_no_train_of_the_old_one` in `changes.rs`.
 `nor_does_one_that_was_away_for_minutes_before_it` and `so_is_one_that_has_left_by_then` are expected to fail, and show what is left.

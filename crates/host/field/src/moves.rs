@@ -44,14 +44,17 @@ impl Move {
         self.next.run == plan
     }
 
-    /// Takes what the old plan's hosts have said of some inputs, at a time after `mark`.
+    /// Takes what the old plan's hosts have said of some inputs, at a time after `mark`. If this one
+    /// `was_heard`, that is also the receipt for those that it keeps.
     pub fn settle(
         &self,
         mark: Option<Duration>,
         is_held: &BTreeMap<String, bool>,
+        was_heard: bool,
     ) -> Result<(), cells::Error> {
         let owed = Watch::owing(since_boot());
-        show(&self.next, 0, |name| (is_held.get(name) == Some(&true)).then_some(owed))?;
+        let receipt = mark.filter(|_| was_heard).map(|mark| Watch::taken_over(mark, true));
+        show(&self.next, 0, |name| if *is_held.get(name)? { Some(owed) } else { receipt })?;
         let Some((prospect, mark)) = self.prospect.as_ref().zip(mark) else { return Ok(()) };
         let watch = |name: &str| Some(Watch::taken_over(mark, is_held.get(name) == Some(&false)));
         show(&prospect.catalogue, prospect.first_port, watch)

@@ -55,19 +55,22 @@ impl Host {
                 // A host that retires has staged nothing, and loses all.
                 let moved =
                     moves::moved(&self.bundle.data, own.as_ref().filter(|it| it.is_of(staged)))?;
-                let mark = Mark { time: field::since_boot(), moved };
-                return Ok(json!(Some(mark).filter(|it| !it.moved.is_empty())));
+                return Ok(json!(Mark { time: field::since_boot(), moved }));
             }
-            (Request::Settle { staged, mark, is_held }, Some(own)) if own.is_of(staged) => {
-                own.settle(mark, &is_held)?;
+            (Request::Settle { staged, mark, is_held, was_heard }, Some(own))
+                if own.is_of(staged) =>
+            {
+                own.settle(mark, &is_held, was_heard)?;
             }
             (Request::Survey { plan, inputs }, _) if plan == self.bundle.plan() => {
                 let (instances, mut reports) = (self.instruments().health(), Vec::new());
                 moves::survey(&self.bundle.data, &inputs, |input, port, found| {
                     let health = instances.get(port).and_then(|it| it.health.as_ref());
                     let leads = health.filter(|it| it.summary.running).map(|it| it.summary.latest);
-                    let (is_held, has_train) = (found.is_held(), found.has_train());
-                    reports.push(Report { input: input.into(), leads, is_held, has_train });
+                    let (is_held, now) = (found.is_held(), field::since_boot());
+                    let [train, logged] =
+                        [found.train(), found.logged()].map(|it| Some(now.saturating_sub(it?)));
+                    reports.push(Report { input: input.into(), leads, is_held, train, logged });
                 })?;
                 return Ok(json!(reports));
             }

@@ -1,8 +1,9 @@
 //! A change that moves a controller to another host, whose drivers are wired to the same tracks.
 
 use crate::sensors::Sensors;
-use crate::support::Sandbox;
+use crate::support::{Sandbox, eventually};
 use crate::tracks::{self, PLAN, list_hosts};
+use deploy::api::Action;
 use field::LEASE;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,4 +37,37 @@ fn so_it_does_to_the_host_of_a_standby_whose_driver_has_missed_it() {
 #[test]
 fn so_does_one_that_a_standby_has_not_told_its_leader_of() {
     move_with_a_held_train("['hut']\nstandby = 'h3'", &["hut+standby", "post"], "h3");
+}
+
+/// The standby on h3 is paused while both drivers see a train, which is logged. Then `hut` goes to h2 or h3.
+fn move_after_a_logged_train(keys_of_h2: &str, keys_of_h3: &str) {
+    let site = Sandbox::new();
+    let _hosts = tracks::start(&site, "['hut']\nstandby = 'h3'");
+    let sensors = ["h2", "h3", "h4"].map(|host| tracks::drivers(&site, host));
+    let before = tracks::stall(&site, &["hut+standby", "post"]);
+    // To the leader it is one train of three seconds, so that a slow survey still finds it.
+    [1, 2].into_iter().for_each(|host| sensors[host][0].see_train());
+    std::thread::sleep(30 * LEASE);
+    sensors[2][0].see_train();
+    std::thread::sleep(LEASE);
+    site.order("b/client", Action::Resume, "post");
+    let logged = eventually("the train is logged", || {
+        Some(tracks::occupied_since(&site, before)).filter(|it| it[0] > 0)
+    });
+
+    list_hosts(&site, &["['post']", keys_of_h2, keys_of_h3]);
+    site.ok(&format!("change --bundles b {PLAN} --yes"));
+    let occupied = tracks::occupied_since(&site, before);
+    let longest = sensors.into_iter().flatten().map(Sensors::end).max().unwrap();
+    assert!(occupied == logged || longest > LEASE, "{logged:?} ticks, and then {occupied:?}");
+}
+
+#[test]
+fn a_move_repeats_no_logged_train_for_which_the_standby_has_no_receipt() {
+    move_after_a_logged_train("['hut']", "[]");
+}
+
+#[test]
+fn nor_does_one_to_that_standbys_host() {
+    move_after_a_logged_train("[]", "['hut']");
 }

@@ -47,8 +47,14 @@ impl Survey {
         !self.watch.alarm().is_zero()
     }
 
-    pub fn has_train(self) -> bool {
-        !self.watch.train.is_zero()
+    /// When the train that it holds came.
+    pub fn train(self) -> Option<Duration> {
+        Some(self.watch.train).filter(|it| !it.is_zero())
+    }
+
+    /// When it last had the safe value, if it holds nothing.
+    pub fn logged(self) -> Option<Duration> {
+        Some(self.watch.last_safe()).filter(|it| !it.is_zero() && !self.is_held())
     }
 }
 

@@ -45,7 +45,7 @@ use serde::{Deserialize, Serialize};
 /// A reading may be latched for this long after it was taken.
 pub const LEASE: Duration = Duration::from_millis(100);
 /// Two drivers that read the safe value this close together have seen one train.
-const SAME_TRAIN: Duration = LEASE;
+pub const SAME_TRAIN: Duration = LEASE;
 /// A standby counts on a driver only this long after it was silent. So a driver that falters, or
 /// that the leader shares, never wins it the lead.
 const PROBATION: Duration = LEASE.saturating_mul(2);

@@ -236,3 +236,16 @@ fn a_leader_waits_for_the_takeover_although_its_two_recorders_hand_on_notes_at_d
         assert!(track.leads(STANDBY), "seed {seed}");
     }
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-trains-in-one-stall-merge.md"]
+fn each_of_several_trains_in_one_pause_is_latched() {
+    let mut track = Track::new(1, false, 0.0);
+    track.cluster.pause(HOME, true);
+    for _ in 0..3 {
+        track.train(300);
+        track.run(1_000);
+    }
+    track.cluster.wake_all();
+    assert_eq!(track.trains(), [3, 0]);
+}

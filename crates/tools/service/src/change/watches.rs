@@ -6,23 +6,33 @@ use super::hosts::Hosts;
 use deploy::Cluster;
 use deploy::change::watches::{Mark, Report, Request};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
-/// The hosts that gain or lose inputs by the new plan.
+/// Whether any host gains or loses inputs by the new plan.
 pub struct Movers {
-    hosts: Vec<u32>,
+    are_any: bool,
     staged: u64,
+}
+
+fn mark(hosts: &Hosts, staged: u64) -> BTreeMap<u32, Mark> {
+    let asked = hosts.up().into_iter().map(|host| (host, Request::Mark { staged }));
+    hosts.consult(asked).into_iter().collect()
+}
+
+/// Whether each input holds anything, by reports that were all made `within` so long.
+fn judge(reports: &mut [Report], within: Duration) -> BTreeMap<&String, bool> {
+    reports.sort_by(|a, b| a.input.cmp(&b.input));
+    BTreeMap::from_iter(reports.chunk_by(|a, b| a.input == b.input).map(|all| {
+        let is_unlogged = |age| !all.iter().any(|it| it.covers(age, within));
+        let words = all.iter().map(|it| (it.train.is_some_and(is_unlogged), it.leads, it.is_held));
+        (&all[0].input, words.max().is_none_or(|(.., is_held)| is_held))
+    }))
 }
 
 impl Movers {
     /// Call it once the plan is staged, so that a change that moves no input has no longer a gap.
     pub fn find(hosts: &Hosts, staged: u64) -> Self {
-        let all = Self { hosts: hosts.up(), staged };
-        Self { hosts: all.mark(hosts).into_keys().collect(), staged }
-    }
-
-    fn mark(&self, hosts: &Hosts) -> BTreeMap<u32, Mark> {
-        let asked = self.hosts.iter().map(|&host| (host, Request::Mark { staged: self.staged }));
-        hosts.consult(asked).into_iter().collect()
+        Self { are_any: mark(hosts, staged).values().any(|it| !it.moved.is_empty()), staged }
     }
 
     /// Call it once the `old` plan has saved all that it will. `inputs` has the name of each new input, and
@@ -33,11 +43,11 @@ impl Movers {
         old: &Cluster,
         inputs: impl Iterator<Item = (&'a String, Option<usize>)>,
     ) {
-        let marks = self.mark(hosts);
-        let moved = BTreeSet::from_iter(marks.values().flat_map(|it| &it.moved));
-        if moved.is_empty() {
+        if !self.are_any {
             return;
         }
+        let marks = mark(hosts, self.staged);
+        let moved = BTreeSet::from_iter(marks.values().flat_map(|it| &it.moved));
         let (plan, field, columns) = (old.manifest.run, &old.settings.field, &old.manifest.inputs);
         let watched = columns.iter().map(|it| &it.column);
         let watched =
@@ -49,20 +59,22 @@ impl Movers {
             }));
         let inputs = BTreeSet::from_iter(sources.iter().filter_map(|it| it.1.cloned()));
         let survey = |host| (host, Request::Survey { plan, inputs: inputs.clone() });
+        let began = Instant::now();
         let reports = hosts.consult::<Vec<Report>>(hosts.up().into_iter().map(survey));
-        let mut verdicts = BTreeMap::new();
-        for Report { input, leads, is_held, has_train } in reports.into_iter().flat_map(|it| it.1) {
-            let word = ((has_train, leads), is_held);
-            let verdict = verdicts.entry(input).or_insert(word);
-            *verdict = word.max(*verdict);
-        }
+        let within = began.elapsed();
+        let heard = BTreeSet::from_iter(reports.iter().map(|it| it.0));
+        let mut reports = Vec::from_iter(reports.into_iter().flat_map(|it| it.1));
+        let verdicts = judge(&mut reports, within);
         // Nothing is held for an input that no driver was to watch.
         let is_held = BTreeMap::from_iter(sources.into_iter().filter_map(|(name, source)| {
-            Some((name.clone(), source.map_or(Some(false), |it| Some(verdicts.get(it)?.1))?))
+            Some((name.clone(), source.map_or(Some(false), |it| verdicts.get(it).copied())?))
         }));
         hosts.consult::<()>(hosts.up().into_iter().map(|host| {
-            let mark = marks.get(&host).map(|it| it.time);
-            (host, Request::Settle { staged: self.staged, mark, is_held: is_held.clone() })
+            let (mark, was_heard) = (marks.get(&host).map(|it| it.time), heard.contains(&host));
+            (
+                host,
+                Request::Settle { staged: self.staged, mark, is_held: is_held.clone(), was_heard },
+            )
         }));
     }
 }
