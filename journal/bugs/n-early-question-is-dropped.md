@@ -12,16 +12,16 @@ We found the second and third by reading, and showed them in the simulator.
 
 | Case | Cause | Fix |
 |---|---|---|
-| Just after a resume | The leader dated no question until two readings of the standby's clock had had about the same delay. It waited for a repeat that never came. | It goes by the quickest reading that it has, even the question's own. That errs towards a repeat. An instance shows a new reading in each epoch, since its first has waited for the recorders. |
+| Just after a resume | The leader dated no question until two readings of the standby's clock had had about the same delay. It waited for a repeat that never came. | The standby [dates its question on the leader's clock](n-slow-disks-repeat-trains.md). A leader takes one with no date for as late as it can be, which errs towards a repeat. An instance shows a new reading in each epoch, since its first has waited for the recorders. |
 | The leader restarts within 400 ms of the question | The same: the new boot has heard only that note. | The same. |
 | The standby boots again within those 400 ms, with nothing held | The leader looked only at the question in the present note. | A question stands until it is taken. |
 
-The recorders keep a dead standby's last question, so each later boot of the leader would latch it again. But the question has a time on the standby's clock, and so has the log's last train. Those two are compared, which needs no echo.
+The recorders keep a dead standby's last question, so each later boot of the leader would latch it again. But its date is on the clock of the leader's machine, which each boot has.
 A note also stops dating its question as soon as that is answered.
 
 ## Cost
 
-A train that both drivers saw is repeated if the standby dies within a round trip of asking, and every note that the leader had had from it was over 100 ms late.
+A train that both drivers saw is repeated if the standby dies within a round trip of asking, and its date means nothing to the leader, whose machine has since rebooted or been frozen.
 
 ## Tests
 

@@ -8,7 +8,7 @@ Found by model-run outside testing of [the fix](w9-train-seen-only-by-standby.md
 | A train was logged, the standby died seconds later, and two recorders restarted. The train was latched again. | The last question stays in the note, whose clock went on. In a new era the leader heard it anew, and dated it by that clock. | A note says whether its reading is that of its question, and keeps that one until the question is answered. |
 | In one of 1,200 simulated seeds, a repeat was held up until just after the leader had given up on it. | It was counted from that second answer. | Only the first answer counts. |
 
-We had used one echo for two ends that err in opposite ways: a late one is safe for the log, and invents trains here.
+We had used one echo for two ends that err in opposite ways: a late one is safe for the log, and invents trains here. The quickest echo [had that fault too](n-slow-disks-repeat-trains.md), and is gone.
 
 ## Cost
 

@@ -8,14 +8,14 @@ In 600 simulated rounds with one train in the stall, none was repeated. With an 
 
 ## Cause
 
-A standby keeps its reading of the clock while its question is open, so the first reading after the stall was seconds late. The leader's echo was over 4 s old by then, and gave way to it. So [the log's time](w12-trains-latched-twice.md) of the train was
+A standby kept its reading of the clock while its question was open, so the first reading after the stall was seconds late. The leader's echo was over 4 s old by then, and gave way to it. So [the log's time](w12-trains-latched-twice.md) of the train was
 seconds too early on the standby's clock.
 
 Our suspect had been `log_train`, which left a time out when the log had little room. 200 of those 600 rounds had 512 inputs, and did not show that. But it could happen, and a time also went into the entry after its tick's.
 
 ## Fix
 
-An old echo gives way only to a quicker one, or to the second of two in a row that are about as quick.
+An old echo gives way only to a quicker one, or to the second of two in a row that are about as quick. Most questions now [have a date](n-slow-disks-repeat-trains.md) in place of the reading.
 
 A time that finds no room is logged later, and always before the input's next other value. It shares its tick's entry where that has room.
 
@@ -25,4 +25,4 @@ A controller that has answered an alarm with a substitute makes up that driver's
 
 ## Test
 
-`a_takeover_just_after_a_stall_of_two_recorders_repeats_no_train_from_it`, in `crates/testing/sim/tests/watches/dates.rs`, fails without the first fix.
+`a_takeover_just_after_a_stall_of_two_recorders_repeats_no_train_from_it`, in `crates/testing/sim/tests/watches/dates.rs`, failed without the first fix.

@@ -3,6 +3,8 @@
 //! Each shows its own in its note. That reading came before the other has seen it, so from then on the other
 //! can tell the earliest that this clock has read at any time. A delay only makes a logged train seem older, and so
 //! at worst has it repeated.
+//!
+//! A standby dates its questions on the leader's clock in the same way, so no delay makes their trains seem new.
 
 use super::SAME_TRAIN;
 use crate::age::{Code, HORIZON_MS, PARTING_MS};
@@ -12,21 +14,26 @@ use core::time::Duration;
 const RENEWAL: Duration = Duration::from_secs(1);
 /// Trains are not dated by an echo of this age while there is a timely one, since the other clock may have stood still.
 const KEPT: Duration = RENEWAL.saturating_mul(4);
-const ZERO_BITS: u32 = 54;
-/// About a year. Times that are further apart are of two clocks.
-const LIFE_MS: i64 = 1 << 35;
+const ZERO_BITS: u32 = 53;
+/// After so many questions in a row, one has a reading in place of its date.
+const MOST_QUESTIONS: u32 = 16;
+/// Beside a time, a note says whether its question is open, and whether the time is that one's date.
+const FLAG_BITS: u32 = 2;
+const OPEN: u64 = 1;
+const YOURS: u64 = 2;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Clocks {
     /// What it adds to its milliseconds, so that no other clock's time passes for one of its own.
     zero: Code,
-    /// With whether the note's question was asked then.
-    shown: Option<(Duration, bool)>,
-    /// The same from the other's note.
-    heard: (Code, bool),
-    /// The best of the last seconds, and of all.
-    recent: Option<Echo>,
-    quickest: Option<Echo>,
+    /// What its note has, and the other's.
+    shown: u64,
+    heard: u64,
+    /// When its next reading is due, and the questions since its last.
+    due: Duration,
+    questions: u32,
+    /// The quickest of the last seconds, and the latest.
+    best: Option<Echo>,
     last: Option<Echo>,
 }
 
@@ -42,16 +49,15 @@ fn ms(time: Duration) -> i64 {
 }
 
 impl Echo {
-    /// What the other clock has read at a time, less the echo's own delay: at the slowest rate, and at the fastest.
-    fn translate(self, time: Duration) -> [Code; 2] {
+    /// The least that the other clock has read at a time.
+    fn translate(self, time: Duration) -> Code {
         let since = ms(time) - ms(self.at);
-        let drift = since.abs() / PARTING_MS + 2;
-        [-drift, drift].map(|it| self.reading + since + it)
+        self.reading + since - (since.abs() / PARTING_MS + 2)
     }
 
     /// By how much it is quicker than an `earlier` one. None if they are not of one clock.
     fn gain(self, earlier: Option<Self>) -> Option<i64> {
-        Some(self.reading - earlier?.translate(self.at)[0]).filter(|it| it.abs() < HORIZON_MS)
+        Some(self.reading - earlier?.translate(self.at)).filter(|it| it.abs() < HORIZON_MS)
     }
 }
 
@@ -78,59 +84,65 @@ impl Clocks {
 
     /// For a note with no open question. A reading that `may_have_waited` is replaced at once.
     pub fn renew(&mut self, now: Duration, may_have_waited: bool) {
-        if may_have_waited || self.shown.is_none_or(|(last, dates)| dates || now >= last + RENEWAL)
-        {
-            self.shown = Some((now, false));
+        if may_have_waited || self.shown & OPEN != 0 || now >= self.due {
+            self.show_own(now);
         }
     }
 
-    /// For the note that has a new question.
-    pub fn date_question(&mut self, now: Duration) {
-        self.shown = Some((now, true));
+    fn show_own(&mut self, now: Duration) {
+        self.shown = (self.own(now) as u64) << FLAG_BITS;
+        (self.due, self.questions) = (now + RENEWAL, 0);
+    }
+
+    /// For the note that has a new question. One that has no date is asked again if that matters.
+    pub fn date_question(&mut self, now: Duration, is_repeat: bool) {
+        self.questions += 1;
+        match self.others(now).filter(|_| is_repeat || self.questions <= MOST_QUESTIONS) {
+            Some(date) => self.shown = (date.max(0) as u64) << FLAG_BITS | YOURS,
+            None => self.show_own(now),
+        }
+        self.shown |= OPEN;
     }
 
     pub fn shown(&self) -> u64 {
-        self.shown.map_or(0, |(time, dates)| (self.own(time) as u64) << 1 | u64::from(dates))
+        self.shown
     }
 
     /// The process may have been paused since its trigger began, so it asks its `clock`.
     pub fn hear(&mut self, shown: u64, clock: impl Fn() -> Duration) {
-        let reading = (shown >> 1) as Code;
-        let (last, _) = core::mem::replace(&mut self.heard, (reading, shown & 1 == 1));
-        if reading == 0 || reading == last {
+        if core::mem::replace(&mut self.heard, shown) == shown || shown == 0 || shown & YOURS != 0 {
             return;
         }
-        let echo = Echo { reading, at: clock() };
-        if echo.gain(self.quickest).is_none_or(|it| it > 0) {
-            self.quickest = Some(echo);
-        }
+        let echo = Echo { reading: self.heard_time(), at: clock() };
         // One alone may have waited for any time, but two that are about as quick have not.
         let is_timely =
             echo.gain(self.last.replace(echo)).is_some_and(|it| it.abs() < ms(SAME_TRAIN) / 2);
-        let recent = self.recent.filter(|it| !is_timely || echo.at <= it.at + KEPT);
-        if echo.gain(recent).is_none_or(|it| it > 0) {
-            self.recent = Some(echo);
+        let best = self.best.filter(|it| !is_timely || echo.at <= it.at + KEPT);
+        if echo.gain(best).is_none_or(|it| it > 0) {
+            self.best = Some(echo);
         }
     }
 
     /// The earliest that the other clock can have read at a time on this one.
     pub fn others(&self, time: Duration) -> Option<Code> {
-        Some(self.recent?.translate(time)[0])
+        Some(self.best?.translate(time))
     }
 
-    /// What the other clock read when the question in its note was asked, if the note says.
-    pub fn asked(&self) -> Option<Code> {
-        self.heard.1.then_some(self.heard.0)
+    /// The earliest that the other can have asked the question in its note, if that has a date.
+    pub fn asked(&self, now: Duration) -> Option<Duration> {
+        self.time_of(self.heard_time(), now).filter(|_| self.heard & YOURS != 0)
     }
 
-    /// For how much longer than the quickest note that question may have been on its way.
-    pub fn delay(&self, now: Duration) -> Option<Duration> {
-        let late = self.quickest?.translate(now)[1] - self.asked()?;
-        Some(Duration::from_millis(late.max(0) as u64))
+    /// The same, or else a guess that is never too early. None if it has had an answer.
+    pub fn guess_asked(&self, now: Duration) -> Option<Duration> {
+        let by_reading = || {
+            let late = self.others(now).filter(|_| self.heard & YOURS == 0)? - self.heard_time();
+            now.checked_sub(Duration::from_millis(late.try_into().ok()?))
+        };
+        (self.heard & OPEN != 0).then(|| self.asked(now).or_else(by_reading).unwrap_or(now))
     }
 
-    /// Whether a time is on the same clock as a `reading`, and at most so long `before` it.
-    pub fn is_since(time: Code, reading: Code, before: Duration) -> bool {
-        (-ms(before)..LIFE_MS).contains(&(time - reading))
+    fn heard_time(&self) -> Code {
+        (self.heard >> FLAG_BITS) as Code
     }
 }

@@ -229,7 +229,7 @@ impl Inputs {
             }
             line.take_back();
             let [told, own] = sensor.trains.map(|at| self.clocks.time_of(at, now));
-            (line.dates, line.logged) = (sensor.trains, told.max(own).unwrap_or_default());
+            line.logged = told.max(own).unwrap_or_default();
             (line.latched, line.dated) = Default::default();
             let is_covered =
                 line.logged.as_millis() >= line.watch.same_from.max(line.watch.gap).as_millis();
@@ -338,8 +338,9 @@ impl Inputs {
             self.has_new_receipt |= self.questions.hear(answer, &mut self.lines);
         }
         self.has_new_receipt |= self.questions.share(log, &mut self.lines, now);
+        let is_repeat = self.questions.must_repeat();
         if self.questions.ask(&mut self.lines, now) {
-            self.clocks.date_question(now);
+            self.clocks.date_question(now, is_repeat);
         }
         let is_whole = |it: &Line| it.blind > 0 || it.watch.gap.is_zero();
         self.word = self.questions.word(self.lines.iter().all(is_whole));

@@ -2,7 +2,6 @@
 
 use super::cells::{Point, Receipt};
 use super::{FieldInput, LEASE, MAX_DRIVERS, Watch};
-use crate::age::Code;
 use core::time::Duration;
 
 /// The seat of the inputs that no driver has.
@@ -35,8 +34,7 @@ pub(super) struct Line {
     pub untold: Duration,
     /// A train that the other instance may have logged while this one was down, until either has told of it.
     pub doubted: Option<Duration>,
-    /// The times of the last train in the log that it has taken over, and what they mean here, or zero.
-    pub dates: [Code; 2],
+    /// The time of the last train in the log that it has taken over, or zero.
     pub logged: Duration,
     /// The ticks that it has latched stand for all trains before the first time. The log has the second.
     pub latched: Duration,

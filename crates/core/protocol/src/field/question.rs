@@ -13,14 +13,13 @@
 //!
 //! No clocks are compared. A question may be slow to arrive, which makes its train seem later than one
 //! that the leader has logged. So the leader has it asked *again* before it raises an alarm, and
-//! counts the age from its own request, or from later if the [clock](Clocks) that comes with the question says so. A
-//! question that follows any answer at once needs no such repeat. If none comes, it goes by that clock alone,
-//! however little it has heard of it, and by the log's times on it.
+//! counts the age from its own request, or from later if the question's [date](Clocks) says so. A
+//! question that follows any answer at once needs no such repeat. If none comes, it goes by that date alone,
+//! or else takes the question for new.
 
 use super::line::{LONG_AGO, Line};
 use super::trains::{Train, Trains, cut};
-use super::{Clocks, LEASE, MAX_INPUTS, SAME_TRAIN};
-use crate::age::Code;
+use super::{Clocks, MAX_INPUTS, SAME_TRAIN};
 use alloc::vec::Vec;
 use core::time::Duration;
 use quorum::{Epoch, Note, Writer};
@@ -209,6 +208,10 @@ impl Questions {
         self.is_open
     }
 
+    pub fn must_repeat(&self) -> bool {
+        self.must_repeat
+    }
+
     pub fn word(&self, is_whole: bool) -> Word {
         Word::of_standby(self.shown, is_whole)
     }
@@ -287,9 +290,10 @@ pub(super) struct Answers {
     feeder_lease: Duration,
     /// The latest question, and a time at which it had been asked.
     heard: Option<(Question, Duration)>,
-    /// What the standby's clock read when it asked, and about when that was.
-    reading: Option<Code>,
+    /// The earliest that it can have been, by its date.
     asked: Option<Duration>,
+    /// What it goes by if no repeat comes.
+    guess: Option<Duration>,
     /// None until that is decided.
     is_taken: Option<bool>,
     /// When it last gave an answer. A prompt question is no older.
@@ -313,11 +317,6 @@ impl Answers {
         Word::of_leader(answer, Held::of(lines, epoch))
     }
 
-    /// No echo shows the two hops that the quickest note takes, which the lease allows for.
-    fn hops(&self) -> Duration {
-        self.feeder_lease.saturating_sub(LEASE)
-    }
-
     /// The last question, unless it is taken. It stands although the standby's next boot shows none.
     pub fn open(&self) -> Option<Question> {
         Some(self.heard?.0).filter(|_| self.is_taken != Some(true))
@@ -338,9 +337,9 @@ impl Answers {
                 if last.is_none_or(|(last, _)| wrapped(last.number + 1) != question.number) {
                     (self.answered, self.awaited, self.logged) = (None, None, None);
                 }
-                let (now, hops) = (clock(), self.hops());
-                self.asked = clocks.delay(now).map(|delay| now.saturating_sub(delay + hops));
-                (self.reading, self.is_taken) = (clocks.asked(), None);
+                let now = clock();
+                (self.asked, self.is_taken) = (clocks.asked(now), None);
+                self.guess = clocks.guess_asked(now);
                 self.heard.insert((question, now)).1
             }
         };
@@ -350,10 +349,10 @@ impl Answers {
                 let is_prompt = question.is_prompt && Some(heard) <= overdue;
                 // Most of a slow round trip may have passed before it was asked.
                 let asked = self.answered.max(self.asked).filter(|_| is_prompt);
-                self.decide(question, (heard, asked), lines, None, clock)
+                self.decide(question, (heard, asked), lines, clock)
             }
-            Some(false) if self.asked.is_some() && Some(clock()) > overdue => {
-                self.decide(question, (heard, self.asked), lines, self.reading, clock)
+            Some(false) if self.guess.is_some() && Some(clock()) > overdue => {
+                self.decide(question, (heard, self.guess), lines, clock)
             }
             Some(_) => false,
         };
@@ -370,25 +369,20 @@ impl Answers {
         has_raised
     }
 
-    /// It raises an alarm only by a time near which the question is known to have been `asked`. If that rests
-    /// on a `reading` of the standby's clock alone, which may be from before this boot, the log's times count too.
+    /// It raises an alarm only by a time near which the question is known to have been `asked`.
     fn decide(
         &mut self,
         question: Question,
         (heard, asked): (Duration, Option<Duration>),
         lines: &mut [Line],
-        reading: Option<Code>,
         clock: impl Fn() -> Duration,
     ) -> bool {
         let passed = asked.unwrap_or(heard).saturating_sub(question.age());
-        let (count, lease) = (lines.len(), self.feeder_lease);
+        let count = lines.len();
         let trains = || question.trains.iter().filter(move |it| it.input < count);
         let is_missed = |train: Train, line: &Line| {
             let last_safe = line.watch.last_safe().max(line.logged);
-            let before = question.age().saturating_sub(train.time) + lease;
-            let covers = |at| reading.is_some_and(|it| Clocks::is_since(at, it, before));
-            let is_dated = line.dates.into_iter().any(covers);
-            line.safe.is_some() && last_safe + SAME_TRAIN < passed + train.time && !is_dated
+            line.safe.is_some() && last_safe + SAME_TRAIN < passed + train.time
         };
         let missed = || trains().filter(|&it| is_missed(it, &lines[it.input]));
         // Its own driver may be about to report them.

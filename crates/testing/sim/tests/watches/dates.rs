@@ -190,7 +190,7 @@ fn a_takeover_just_after_a_stall_of_two_recorders_repeats_no_train_from_it() {
     for seed in 0..60 {
         let mut track = Track::new(seed, true, 0.0);
         (0..2).for_each(|seat| track.cluster.pause(recorder(seat), true));
-        // The standby's question about this one keeps its reading of the clock through the stall.
+        // The standby's question about this one stays open through the stall.
         report(&mut track, &[0, 1], |input| input == 1);
         track.run(4_000);
         track.train(30);
@@ -200,4 +200,22 @@ fn a_takeover_just_after_a_stall_of_two_recorders_repeats_no_train_from_it() {
         track.cluster.kill(HOME);
         assert_eq!(track.trains(), [1, 1], "seed {seed}");
     }
+}
+
+#[test]
+fn a_standby_that_never_stops_asking_still_shows_its_clock() {
+    let mut track = Track::new(1, true, 0.0);
+    for step in 0..400 {
+        report(&mut track, &[0, 1], |input| input == 1);
+        if step == 50 {
+            (0..3).map(recorder).chain([HOME]).for_each(|node| track.restart(node));
+        }
+    }
+    assert!(track.leads(HOME));
+    track.cluster.pause(STANDBY, true);
+    track.train(30);
+    track.run(500);
+    track.cluster.kill(HOME);
+    track.cluster.wake_all();
+    assert_eq!(track.trains()[0], 1);
 }

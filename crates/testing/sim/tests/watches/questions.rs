@@ -228,7 +228,7 @@ fn through_any_faults_a_train_is_latched_whichever_drivers_report_it() {
 
 #[test]
 fn through_any_faults_of_the_standby_and_the_recorders_a_train_that_both_report_is_latched_once() {
-    for seed in (0..16).chain([91]) {
+    for seed in (0..16).chain([91, 95, 120]) {
         let mut track = Track::new(seed, true, [0.0, 15.0][seed as usize % 2]);
         let mut random = SmallRng::seed_from_u64(seed);
         for round in 1..=4 {
@@ -365,5 +365,24 @@ fn a_standby_with_many_trains_to_tell_of_keeps_two_apart_that_are_close() {
         track.cluster.wake_all();
         assert_eq!(track.trains()[0], 2, "seed {seed}");
         assert!((1..trains).all(|it| track.arrivals((it * apart) as _) == 1), "seed {seed}");
+    }
+}
+
+#[test]
+fn slow_disks_make_the_leader_repeat_no_train_and_miss_none() {
+    for (seed, fsync_ms) in (0..).zip([80, 100, 150, 200].repeat(2)) {
+        let mut track = Track::new(seed, true, 0.0);
+        track.cluster.set_fsync(fsync_ms * MILLISECOND);
+        // Neither has ever had a quick note from the other.
+        [HOME, STANDBY].into_iter().for_each(|node| track.restart(node));
+        track.run(5_000);
+        for passed in 1..=8 {
+            match passed % 4 {
+                0 => train_for_one(&mut track, passed / 8, false),
+                length => track.train(20 << length),
+            }
+            track.run(1_000);
+            assert_eq!(track.trains(), [passed, 0], "seed {seed}");
+        }
     }
 }

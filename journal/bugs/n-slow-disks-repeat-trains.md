@@ -1,0 +1,33 @@
+# New: on slow disks, a leader with a standby latched trains twice
+
+Found by model-run outside testing. No release has it: it came with [the fix for a slow round trip](n-late-train-taken-for-an-earlier.md).
+
+## How it showed
+
+Each fsync of the recorders took 100 ms, from before the standby's start. One driver served both instances, and there was no takeover. 10 to 17 of 40 trains came again, 0.15 to 2.2 s after they had left, in 3 of 3 runs.
+
+## Cause
+
+The leader dated a question by how much slower it was than the standby's quickest note, and took that one's delay from the plan. But a note waits for a recorder's commit. Once even the quickest took over 100 ms, the standby's report of a
+logged train passed for a later train.
+
+## Fix
+
+The standby dates its question, as the earliest that the leader's clock can have read. No delay can make that too late. The leader's quickest echo is gone, and so is its guess at the hops.
+
+The note has room for one time, and the leader needs the standby's own clock for the log. So after 16 questions in a row one has that instead, as has any before the standby has heard the leader's clock.
+
+We first took a question with no date for new, if it was never repeated. That repeated a train in at least 6 of 1,100 simulated seeds of faults, so the leader now goes by the reading that comes with it.
+
+## What is left
+
+One of those 1,100 seeds still repeats a train. A recorder's restart passed for a [freeze](w14-ages-after-a-frozen-clock.md) of the leader's clock, which voided the date of a paused standby's open question. By our reading, that
+takes a new random zero within a year after the old one, as at one restart in 2,000.
+
+## Cost
+
+Two drivers' reports count as one train within 100 ms and the delay of the leader's quickest recent note, which includes a recorder's fsync.
+
+## Tests
+
+`slow_disks_make_the_leader_repeat_no_train_and_miss_none`, in `crates/testing/sim/tests/watches`, failed before. `a_standby_that_never_stops_asking_still_shows_its_clock` guards the log's times.
