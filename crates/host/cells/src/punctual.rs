@@ -8,11 +8,15 @@
 #![allow(unsafe_code)]
 
 use nix::libc;
+use rustix::time::{ClockId, clock_gettime};
 use std::cell::OnceCell;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 use std::{io, mem, ptr};
+
+/// The kernel has no timer on the raw clock of leases and ages, so a deadline comes as the time that is left.
+const CLOCK: ClockId = ClockId::Boottime;
 
 /// Laid out as an `iovec`.
 #[repr(C)]
@@ -35,7 +39,7 @@ pub fn send(socket: BorrowedFd, bytes: &[u8], left: impl Fn() -> Duration) -> io
         vector.bytes.store(bytes.as_ptr().cast_mut(), SeqCst);
         vector.length.store(bytes.len(), SeqCst);
         // In this order, a pause can only bring the timer forward.
-        set(timer, now()? + left())?;
+        set(timer, Duration::try_from(clock_gettime(CLOCK)).map_err(io::Error::other)? + left())?;
         // One that is set to the past takes a moment to go off.
         let sent = if left().is_zero() { Ok(0) } else { send_vector(socket, vector) };
         set(timer, Duration::ZERO).and(sent)
@@ -85,7 +89,7 @@ impl Timer {
             check(libc::sigprocmask(libc::SIG_UNBLOCK, &action.sa_mask, ptr::null_mut()))?;
             (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_THREAD_ID, signal);
             event.sigev_notify_thread_id = libc::gettid();
-            check(libc::timer_create(libc::CLOCK_BOOTTIME, &mut event, &mut timer))?;
+            check(libc::timer_create(CLOCK as _, &mut event, &mut timer))?;
         }
         Ok(Self(timer))
     }
@@ -107,15 +111,6 @@ fn set(timer: libc::timer_t, at: Duration) -> io::Result<()> {
         setting.it_value.tv_nsec = at.subsec_nanos() as _;
         libc::timer_settime(timer, libc::TIMER_ABSTIME, &setting, ptr::null_mut())
     })
-}
-
-fn now() -> io::Result<Duration> {
-    // SAFETY: all zeros is a valid time, and the pointer is to a local.
-    unsafe {
-        let mut time = mem::zeroed();
-        check(libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time))?;
-        Ok(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
-    }
 }
 
 fn check(outcome: libc::c_int) -> io::Result<()> {
