@@ -120,7 +120,10 @@ fn a_green_is_not_left_to_a_leader_whose_gateway_cannot_reach_the_lamp() {
 fn a_lamp_follows_the_lead_on_a_device_that_takes_one_connection() {
     let pair = Pair::new(Limits { connections: 1, ..Limits::default() });
     let _gateways = [0, 1].map(|side| pair.gateway(side));
-    let takeovers = || pair.site.events("run").iter().filter(|it| it["kind"] == "takeover").count();
+    let takeovers = || {
+        let events = pair.site.events("run").into_iter().filter(|it| it["kind"] == "takeover");
+        Vec::from_iter(events.map(|it| it["text"].to_string()))
+    };
     let writer = || {
         // A switch that is slow leaves enough of the old gateway's writes to pass for settled.
         pair.device.take_record();
@@ -128,10 +131,12 @@ fn a_lamp_follows_the_lead_on_a_device_that_takes_one_connection() {
     };
     // A busy machine may cause takeovers of its own, and the lamp must follow those too.
     eventually("the switch is the only takeover", || {
-        let (before, old) = (takeovers(), writer());
+        let (before, old) = (takeovers().len(), writer());
         pair.switch();
-        let new = writer();
-        (takeovers() == before + 1).then(|| assert_ne!(new, old))
+        let (new, all) = (writer(), takeovers());
+        let mut later = all.iter().rev().take_while(|it| !it.contains("switched on purpose"));
+        assert!(!later.any(|it| it.contains("lacked a driver")), "a gateway gave the lead back");
+        (all.len() == before + 1).then(|| assert_ne!(new, old))
     });
 }
 
