@@ -45,11 +45,11 @@ fn move_after_a_logged_train(keys_of_h2: &str, keys_of_h3: &str) {
     let _hosts = tracks::start(&site, "['hut']\nstandby = 'h3'");
     let sensors = ["h2", "h3", "h4"].map(|host| tracks::drivers(&site, host));
     let before = tracks::stall(&site, &["hut+standby", "post"]);
-    // To the leader it is one train of three seconds, so that a slow survey still finds it.
+    // The leader's driver sees it again three seconds later, so that a slow survey still finds it logged.
     [1, 2].into_iter().for_each(|host| sensors[host][0].see_train());
     std::thread::sleep(30 * LEASE);
-    sensors[2][0].see_train();
-    std::thread::sleep(LEASE);
+    let leader = eventually("one leads", || site.node("b/client", "hut"));
+    sensors[if leader["host"] == "h3" { 1 } else { 2 }][0].see_train();
     site.order("b/client", Action::Resume, "post");
     let logged = eventually("the train is logged", || {
         Some(tracks::occupied_since(&site, before)).filter(|it| it[0] > 0)
