@@ -278,7 +278,7 @@ impl Writer {
         let was_running = self.phase == WriterPhase::Running;
         let promised = self.statuses.iter().flatten().map(Status::promised);
         let highest = promised.fold(self.epoch, Epoch::max);
-        let is_outdated = highest > self.epoch || self.is_rolled_back();
+        let is_outdated = highest > self.epoch || self.is_rolled_back() || self.has_lost_era();
         if is_outdated || self.epoch.counter == 0 || self.out_of_patience() {
             self.doubts = false;
             self.epoch = highest.next(self.epoch.nonce);
@@ -379,6 +379,15 @@ impl Writer {
             is_receipt && (!has_offered || self.lacks(it.tip(), without!(ReceiptDigest)))
         };
         !self.doubts && self.statuses.iter().flatten().any(is_foreign) && !without!(WriterImage)
+    }
+
+    /// Whether two recorders are in another era than the log that it has adopted. One alone may have been left
+    /// behind (rule 12).
+    #[inline]
+    fn has_lost_era(&self) -> bool {
+        let promises = self.statuses.iter().flatten().filter_map(|it| it.promise.as_ref());
+        let mut others = promises.filter(|it| it.epoch == self.epoch && it.era != self.adopted.era);
+        self.phase != WriterPhase::Electing && others.nth(1).is_some()
     }
 
     /// Whether its log is seen not to begin with `prefix`.

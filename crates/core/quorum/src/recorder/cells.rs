@@ -337,10 +337,8 @@ impl LogCells {
                     (self.read_from, self.watched) = (Some(from), (0, 0));
                     return settled_part(committed, replica).map(Lack::Unsure);
                 }
-                // What it adopted may be of another history. A higher promise has it start again.
-                Demand::Write { era, .. } if era != open_era.tag() && !without!(WriterEra) => {
-                    replica.promise(epoch.next(open_era.nonce));
-                }
+                // What it adopted may be of another history. It starts again once two show it another era.
+                Demand::Write { era, .. } if era != open_era.tag() && !without!(WriterEra) => {}
                 Demand::Write { adopted, digest, settled, .. } => {
                     let adoption = *offer.insert(Offer { epoch, covers: adopted.length, settled });
                     let adopted = Prefix { length: adopted.length, digest };

@@ -167,6 +167,8 @@ impl Start {
                 ledger.disk.is_recalled &= self.skipped.is_some();
                 let may_rejoin = !ledger.disk.doubts && !self.needs_witness(ledger, own);
                 let Some(lineage) = self.peers_era(ledger).filter(|_| may_rejoin) else {
+                    // A peer that cannot reach the third may need it to be sure.
+                    *is_current |= self.was_current && !without!(ClosedStaysSure);
                     return Progress::Closed;
                 };
                 if let Some(objection) = self.objection(ledger, &lineage) {

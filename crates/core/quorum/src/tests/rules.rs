@@ -107,6 +107,7 @@ pub enum Rule {
     StartNotesHolder,
     SureStartKeepsNumber,
     OneCountsTheSilence,
+    ClosedStaysSure,
 }
 
 thread_local! {

@@ -3,6 +3,7 @@
 
 mod absences;
 mod contents;
+mod cuts;
 mod openings;
 mod outages;
 mod recalls;

@@ -1,0 +1,44 @@
+//! Recorders that restart while a link between two of them is down.
+
+use super::script_shows;
+use super::scripts::Outcome;
+use super::world::{Harm, World};
+use crate::tests::rules::Rule::ClosedStaysSure;
+use crate::tests::zone::Message;
+
+/// Seats 0 and 1 restart in a cut that lasts, and the sensor must then save at its full rate.
+fn restart_in_a_cut(
+    passes: fn(&Message) -> bool,
+    restart: fn(&mut World, usize, usize),
+) -> Outcome {
+    let mut world = World::lone()?;
+    world.carries_receipts = false;
+    world.sense(300, passes)?;
+    (0..2).for_each(|seat| restart(&mut world, 0, seat));
+    world.sense(400, passes)?;
+    let saved = world.committed[0];
+    world.sense(400, passes)?;
+    if world.committed[0] >= saved + 400 { Ok(()) } else { Err(Harm::Stuck) }
+}
+
+fn avoids_one_link(message: &Message) -> bool {
+    message.seats().contains(&1)
+}
+
+#[test]
+fn a_recorder_that_is_left_in_an_old_era_deposes_no_writer() -> Outcome {
+    restart_in_a_cut(|it| !it.seats().contains(&2), World::continue_recorder)
+}
+
+#[test]
+fn two_recorders_restart_although_one_cannot_reach_the_third() {
+    script_shows(Harm::Stuck, ClosedStaysSure, || {
+        restart_in_a_cut(avoids_one_link, World::continue_recorder)
+    });
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-one-cut-link-blocks-restarts.md"]
+fn so_they_do_after_their_hosts_have_lost_power() -> Outcome {
+    restart_in_a_cut(avoids_one_link, World::boot_recorder)
+}

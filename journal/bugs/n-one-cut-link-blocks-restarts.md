@@ -1,0 +1,16 @@
+# New: with one link down, two recorders could not restart
+
+Found by model-run outside testing, in 3 runs of 3. It was a stall. In 0.4.0 every start needed both peers.
+
+Only A and C were cut from each other, so nobody was written off. The recorders A and B were killed once, and the zone stood until the link was mended.
+
+- **Cause.** B heard both peers, and so gave up being sure of its disk, as it had no need of that. But A could do without C only beside a B that was sure.
+- **Fix.** A start that was sure of its disk, and ends closed without copying, stays sure.
+- **Test.** `two_recorders_restart_although_one_cannot_reach_the_third`, in `quorum`, also without its rule.
+
+## Still open
+
+If both hosts reboot, neither is sure, and A waits for the link. It cannot go on with B alone: B's disk may be old, and lack what it committed with C. Nor can B's word for C do, since only C may know the number of an earlier
+start of A. B would have to carry A's questions to C, which was not tried.
+
+`so_they_do_after_their_hosts_have_lost_power` is expected to fail.
