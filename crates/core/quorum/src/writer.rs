@@ -528,5 +528,6 @@ impl Writer {
     /// Drops what the next trigger can sample afresh, so that the model check meets fewer states.
     pub(crate) fn forget_samples(&mut self) {
         (self.statuses, self.other_note, self.entry_cells) = Default::default();
+        self.adopted.includes.take_if(|_| self.phase != WriterPhase::Reading);
     }
 }

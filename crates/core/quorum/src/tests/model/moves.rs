@@ -331,7 +331,7 @@ impl Rules {
             ) if usize::from(route.from.seat) == *seat => {
                 let current = route.attempt == recorder.attempt();
                 match question {
-                    Question::Starts => current && !node.is_serving(),
+                    Question::Starts => current && recorder.rounds_to_end()[0],
                     Question::Survey { .. } => !current || !node.is_serving(),
                     Question::Fetch(_) => current && self.may_fetch(recorder),
                     _ => false,
@@ -343,7 +343,9 @@ impl Rules {
                 let current = route.attempt == recorder.attempt();
                 let Answer::Fetch { suffixes, .. } = answer else {
                     // The first start's replies stay, as stale ones for later starts to meet.
-                    return route.attempt.nonce == 0 || (current && !node.is_serving());
+                    let round = usize::from(!matches!(answer, Answer::Starts(_)));
+                    return route.attempt.nonce == 0
+                        || (current && recorder.rounds_to_end()[round]);
                 };
                 let better = suffixes[0].meta.rank() > store.clone().meta(0).unwrap().rank();
                 current && self.may_fetch(recorder) && (better || !node.is_serving())
@@ -471,7 +473,7 @@ impl Rules {
         let claims = claims_of(&store.entries(0)[..recorder.servable(0).unwrap_or(0) as usize]);
         recorder.forget_samples(&self.wires.recorders[seat]);
         if !self.scenario.restores() {
-            recorder.forget_heard_claims();
+            recorder.forget_evidence();
         }
         Move { node: Node::Recorder { seat, recorder, store }, sent, claims }
     }
