@@ -24,12 +24,19 @@ Rule 23. A stores which machine holds the write-off beside it, until it hears C 
 | Only the new machine waits | With a copy of the old disk it answers a C that has slept, and A and C go on. |
 | Bar any replacement with an empty disk | It may have lost that disk itself, with the write-off on it. That is a covered fault, and must heal by itself. |
 | Put the generation into the start numbers | A new plan's stores must begin with the same numbers, and hosts may not yet know the same generations. |
-| Take it from C's disk that it has served | Reading stopped data sets that too, perhaps beside a stand-in for B. |
 | Other hosts store the replacement, and a pair must hear one | Three hosts have none, and a pair would wait whenever its other neighbours died with C. |
+
+Model-run outside testing found three faults in the first version:
+
+| Fault | Now |
+|---|---|
+| The new machine had a copy of B's data, and A had lost its disk, so no peer knew of the write-off. A confirmed `set` was lost. | The new machine's own disk counts too. |
+| `replace` let B pass while it still ran. Its successor was then barred, and we advised wiping one of the last two disks. | It is refused, and the advice is to move the data. |
+| A power cut just after C's return, before A had polled it, barred a replacement for nothing. | C's disk tells that it has served, unless that was in a reading of stopped data, perhaps beside a stand-in for B. |
 
 ## Cost
 
-After two deaths in a row, someone must start the second host again, or say that its data is gone. The same holds if a power cut kills B within 0.6 s of C's return, before A has polled C. If that word is untrue, the bug is back.
+After two deaths in a row, someone must start the second host again, or say that its data is gone. If that word is untrue, the bug is back.
 A store's flags grow from one byte to at most 15.
 
 ## Tests

@@ -80,6 +80,8 @@ pub(crate) enum Question {
     /// settled.
     Survey {
         start: u64,
+        /// As in its [`Standing`].
+        served: u64,
         settled: Vec<Prefix>,
     },
     Fetch(Vec<Want>),

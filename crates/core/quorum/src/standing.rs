@@ -20,6 +20,8 @@ pub struct Standing {
     pub disk: DiskMeta,
     /// Whether its disk is known not to be an old one: it has served on it, and has not lost sight of it since.
     pub is_current: bool,
+    /// The start number with which it is last known to have served, outside a recovery.
+    pub served: u64,
     /// None in a recovery, whose disks may be copies or stand-ins.
     pub machine: Option<Machine>,
 }
@@ -35,24 +37,25 @@ impl Standing {
         number(self).is_some() && number(self) == number(other)
     }
 
-    /// Whether it has served in `seat` since any write-off of it that `disk` has known. Both peers have then
-    /// ended that, or other zones bear witness.
-    pub(crate) fn has_returned(&self, seat: usize, disk: &DiskMeta) -> bool {
-        let has_served = self.is_current && self.disk.has_served && self.machine.is_some();
-        (has_served || without!(OnlyAReturnEnds)) && self.disk.starts[seat] >= disk.starts[seat]
-    }
-
     /// Whether it may not take `seat` yet, as the machine before it may hold a write-off (rule 23).
     pub(crate) fn is_barred(&self, seat: usize, zone: [Option<Self>; SEATS]) -> bool {
         let is_new = |it: &Machine| !it.is_sole && it.id != self.disk.machines[seat];
         let machine = self.machine.filter(|it| is_new(it) && !without!(HolderKeepsSeat));
-        machine.is_some_and(|it| write_off_holders(zone, seat).any(|(_, holder)| holder != it.id))
+        // Its disk may be a copy of that one's.
+        let has_copied_one = (0..SEATS).any(|third| is_unended(&self.disk, third, zone));
+        machine.is_some_and(|it| {
+            has_copied_one || write_off_holders(zone, seat).any(|(_, holder)| holder != it.id)
+        })
     }
 
     /// Whether the two need not hear the third.
     pub(crate) fn suffices_with(&self, other: &Self) -> bool {
         (self.is_current && other.is_current) || self.is_paired_with(other)
     }
+}
+
+fn is_unended(disk: &DiskMeta, third: usize, zone: [Option<Standing>; SEATS]) -> bool {
+    disk.unended[third] && !zone[third].is_some_and(|it| disk.is_return(third, it.served))
 }
 
 /// By the word of its peers, each write-off that a machine in `seat` may hold: of which seat, and which machine.
@@ -63,8 +66,7 @@ pub fn write_off_holders(
     let [one, other] = [1, 2].map(|step| (seat + step) % SEATS);
     [(one, other), (other, one)].into_iter().filter_map(move |(partner, third)| {
         let disk = zone[partner]?.disk;
-        let has_returned = zone[third].is_some_and(|it| it.has_returned(third, &disk));
-        (disk.unended[third] && !has_returned).then_some((third, disk.machines[seat]))
+        is_unended(&disk, third, zone).then_some((third, disk.machines[seat]))
     })
 }
 

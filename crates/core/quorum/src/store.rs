@@ -101,9 +101,11 @@ pub struct DiskMeta {
     pub was_put_back: bool,
     /// It has been written off, and a peer may not yet have ended that (rule 22).
     pub is_recalled: bool,
+    /// It last served in a recovery, perhaps beside a stand-in for a peer's disk.
+    pub was_recovered: bool,
     /// By seat, whether the other peer may still hold a write-off of it (rule 23).
     pub unended: [bool; SEATS],
-    /// By seat, the [machine](crate::Machine) that may. Its own is the last on which it has served.
+    /// By seat, the [machine](crate::Machine) that may. Its own is the last that was let into its seat.
     pub machines: [u32; SEATS],
 }
 
@@ -111,7 +113,7 @@ pub struct DiskMeta {
 type PackedDisk = (bool, [u64; SEATS], bool, u128);
 
 const UNENDED_AT: [u32; SEATS] = [5, 6, 7];
-const MACHINES_AT: [u32; SEATS] = [8, 40, 72];
+const MACHINES_AT: [u32; SEATS] = [9, 41, 73];
 
 impl From<PackedDisk> for DiskMeta {
     fn from((whole, starts, has_served, last): PackedDisk) -> Self {
@@ -124,6 +126,7 @@ impl From<PackedDisk> for DiskMeta {
             written_off: (last as u8 >> 1 & 3).checked_sub(1),
             was_put_back: flag(3),
             is_recalled: flag(4),
+            was_recovered: flag(8),
             unended: UNENDED_AT.map(flag),
             machines: MACHINES_AT.map(|bit| (last >> bit) as u32),
         }
@@ -132,7 +135,12 @@ impl From<PackedDisk> for DiskMeta {
 
 impl From<DiskMeta> for PackedDisk {
     fn from(disk: DiskMeta) -> Self {
-        let flags = [(0, disk.doubts), (3, disk.was_put_back), (4, disk.is_recalled)];
+        let flags = [
+            (0, disk.doubts),
+            (3, disk.was_put_back),
+            (4, disk.is_recalled),
+            (8, disk.was_recovered),
+        ];
         let flags = flags.into_iter().chain(UNENDED_AT.into_iter().zip(disk.unended));
         let fields = flags
             .map(|(bit, flag)| (bit, u32::from(flag)))

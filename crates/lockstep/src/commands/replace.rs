@@ -22,7 +22,7 @@ pub struct Args {
     /// Revoke the old key at once, even if its machine still answers.
     #[arg(long)]
     now: bool,
-    /// Say that the old machine's data is gone for good. If that is untrue, saved ticks can be lost.
+    /// Say that the old machine's data is lost, or has been moved to the new one.
     #[arg(long)]
     wiped: bool,
 }

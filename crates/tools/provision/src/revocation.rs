@@ -12,7 +12,7 @@ const LIMIT: Duration = Duration::from_secs(2);
 /// What the operator says of the machine that is replaced.
 #[derive(Clone, Copy, Default)]
 pub struct OldMachine {
-    /// Its data is gone for good.
+    /// It has no data left.
     pub is_wiped: bool,
     /// Its key must be revoked, whatever comes of that.
     pub is_distrusted: bool,
@@ -35,26 +35,28 @@ impl OldMachine {
             client.get(api::supervisor(host), api::MOVES, LIMIT),
             written_off_by(&client, cluster, host)
         );
-        let name = &hosts[&host].name;
-        if self.is_wiped && answer.is_ok() {
+        let (Host { name, generation, .. }, answers) = (&hosts[&host], answer.is_ok());
+        if self.is_wiped && answers {
             return Err(Error::Refused(format!(
-                "the old machine of `{name}` still answers; end it and wipe its data first"
+                "generation {generation} of `{name}` still answers; end it before you give --wiped"
             )));
         }
-        if answer.is_ok() && !self.is_distrusted {
-            return Ok(Parting::Later);
-        }
-        let Some(gone) = gone.filter(|_| !self.is_wiped) else { return Ok(Parting::Now) };
+        let Some(gone) = gone.filter(|_| !self.is_wiped) else {
+            return Ok(if answers && !self.is_distrusted { Parting::Later } else { Parting::Now });
+        };
         let gone = &hosts[&gone].name;
         let why = format!(
             "`{name}` went on without `{gone}`, so its data could still start their zone beside an old disk, and make saved ticks anew"
         );
-        match self.is_distrusted {
-            true => Ok(Parting::Barred(why)),
-            false => Err(Error::Refused(format!(
-                "{why}; start both hosts again first, or wipe or destroy the data of `{name}` and add --wiped"
-            ))),
+        if self.is_distrusted {
+            return Ok(Parting::Barred(why));
         }
+        Err(Error::Refused(match answers {
+            true => format!("{why}; start or replace `{gone}` first, and wait until it serves"),
+            false => format!(
+                "{why}; start `{name}` again until `{gone}` serves, or move any data that it still has to the new machine and add --wiped"
+            ),
+        }))
     }
 }
 

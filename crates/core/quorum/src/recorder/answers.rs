@@ -39,7 +39,8 @@ impl Recorder {
                     return Ok(None);
                 }
                 Question::Starts => Some(Answer::Starts(standing)),
-                Question::Survey { start, ref settled } => {
+                Question::Survey { start, served, ref settled } => {
+                    ledger.disk.note_return(route.from.seat.into(), served);
                     ledger.disk.note_start(route.from.seat, start);
                     let standing = Standing { disk: ledger.disk, ..standing };
                     let open = this.membership.is_open().then(|| open_peer(ledger, store, settled));

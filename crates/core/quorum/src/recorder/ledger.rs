@@ -22,6 +22,8 @@ pub(super) struct Ledger {
     /// Whether other zones take part in its eras.
     pub is_linked: bool,
     pub machine: Option<Machine>,
+    /// As in its [`Standing`].
+    pub served: u64,
     pub disk: DiskMeta,
     stored_disk: DiskMeta,
     lineage: Lineage,
@@ -57,12 +59,13 @@ impl HeardClaims {
 
 impl Ledger {
     pub fn read<S: Store>(wiring: &RecorderWiring, store: &mut S) -> Result<Self, S::Error> {
+        let disk = store.disk()?;
         let mut ledger = Self {
             zone: wiring.zone,
             seat: wiring.seat.into(),
             peers: wiring.peers.each_ref().map(|peer| peer.seat.into()),
             is_linked: wiring.linked.len() > 1,
-            disk: store.disk()?,
+            disk,
             stored_disk: DiskMeta::default(),
             lineage: Lineage::default(),
             is_lineage_stored: true,
@@ -71,6 +74,11 @@ impl Ledger {
             touched: FixedBitSet::with_capacity(wiring.logs.len()),
             clock: None,
             machine: None,
+            served: if disk.has_served && !disk.was_recovered {
+                disk.starts[usize::from(wiring.seat)]
+            } else {
+                0
+            },
         };
         ledger.load(store)?;
         Ok(ledger)
@@ -145,7 +153,22 @@ impl Ledger {
     }
 
     pub fn standing(&self, is_current: bool) -> Standing {
-        Standing { disk: self.disk, is_current, machine: self.machine }
+        Standing { disk: self.disk, is_current, served: self.served, machine: self.machine }
+    }
+
+    /// From here on its machine is never barred (rule 23).
+    pub fn take_seat(&mut self) {
+        self.machine.into_iter().for_each(|it| self.disk.machines[self.seat] = it.id);
+    }
+
+    pub fn note_serving(&mut self) {
+        self.take_seat();
+        let disk = &mut self.disk;
+        (disk.has_served, disk.was_put_back, disk.is_recalled) = (true, false, false);
+        disk.was_recovered = self.machine.is_none();
+        if !disk.was_recovered {
+            self.served = disk.starts[self.seat];
+        }
     }
 
     pub fn metas(&self) -> Vec<LogMeta> {

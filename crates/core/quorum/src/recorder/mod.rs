@@ -291,9 +291,7 @@ impl Recorder {
 
     fn open(&mut self) {
         (self.start, self.has_read_cells, self.caretaker, self.summaries) = Default::default();
-        let disk = &mut self.ledger.disk;
-        (disk.has_served, disk.was_put_back, disk.is_recalled) = (true, false, false);
-        self.ledger.machine.into_iter().for_each(|it| disk.machines[self.ledger.seat] = it.id);
+        self.ledger.note_serving();
         self.heard.listen(self.now);
         self.is_intact = true;
         self.membership.open(self.ledger.lineage().opened);

@@ -58,9 +58,9 @@ impl RecorderPhase {
                 format!("waiting for {who} of its zone, on an empty disk if need be")
             }
             Self::WrittenOff { seat } => format!(
-                "waiting for the recorder in seat {seat} of its zone, which wrote it off while it was away: start that one's host, or wipe and `replace` it"
+                "waiting for the recorder in seat {seat} of its zone, which wrote it off while it was away: start that one's host, or `replace` it"
             ),
-            Self::Barred => "refusing to start: the machine before this one went on without a third recorder, and its data could still start the zone: wipe that, and run `replace` again with --wiped".into(),
+            Self::Barred => "refusing to start: the machine before this one went on without a third recorder, and its data could still start the zone: once that data is nowhere but here, end this host and run `replace` again with --wiped".into(),
             Self::Refused { whole } => {
                 format!("refusing to start: {} of its zone's 3 disks are lost", 3 - whole.len())
             }

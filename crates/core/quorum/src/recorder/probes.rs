@@ -28,7 +28,8 @@ impl Recorder {
 
     /// As if it had just heard that its partner misses that seat too.
     pub(crate) fn write_off(&mut self, seat: u8, partner: &crate::DiskMeta) {
-        let partner = crate::Standing { disk: *partner, is_current: true, machine: None };
+        let partner =
+            crate::Standing { disk: *partner, is_current: true, served: 0, machine: None };
         let partners_seat = crate::SEATS - self.ledger.seat - usize::from(seat);
         self.ledger.write_off(seat, partners_seat, &partner);
     }

@@ -3,7 +3,7 @@
 use super::Recorder;
 use super::membership::Verdict;
 use super::start::{self, Start};
-use crate::message::{Answer, Reply, Route, Stage};
+use crate::message::{Answer, EraStatus, Reply, Route, Stage};
 use crate::store::Store;
 
 impl Recorder {
@@ -66,6 +66,13 @@ impl Recorder {
             Answer::EraStatus(status) if status.stage == Stage::Starting => {}
             _ => self.note_life(route.to),
         }
+        if let Answer::Starts(standing)
+        | Answer::Survey(standing, ..)
+        | Answer::EraStatus(EraStatus { standing, .. }) = &answer
+            && peer.is_some()
+        {
+            self.ledger.disk.note_return(route.to.seat.into(), standing.served);
+        }
         match (answer, peer) {
             (Answer::Fetch { era, has_opened, suffixes }, Some(peer)) => {
                 // Ranks compare only within one history, and a closed recorder's logs stand still.
@@ -99,7 +106,6 @@ impl Recorder {
                 self.obey(verdict);
                 if let (Some(peer), Answer::EraStatus(status)) = (peer, &answer) {
                     self.fetch_bases(peer);
-                    self.note_return(peer, &status.standing);
                     self.write_off_with(peer, status);
                 }
             }

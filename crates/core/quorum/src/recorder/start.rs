@@ -168,6 +168,7 @@ impl Start {
                 (self.heard, self.open) = Default::default()
             }
             Round::Survey => {
+                ledger.take_seat();
                 self.take_promises(ledger, own);
                 ledger.disk.is_recalled &= self.skipped.is_some();
                 let may_rejoin = !ledger.disk.doubts && !self.needs_witness(ledger, own);
@@ -404,6 +405,7 @@ impl Start {
             Round::Starts => Question::Starts,
             _ => Question::Survey {
                 start: ledger.disk.starts[ledger.seat],
+                served: ledger.served,
                 settled: ledger.settled(),
             },
         };

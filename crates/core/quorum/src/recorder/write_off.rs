@@ -56,12 +56,6 @@ impl Recorder {
         self.ledger.peer(of).into_iter().for_each(|peer| self.heard.note(peer, self.now));
     }
 
-    /// Takes note if this peer is back for good.
-    pub(super) fn note_return(&mut self, peer: usize, theirs: &Standing) {
-        let (seat, disk) = (self.ledger.peers[peer], &mut self.ledger.disk);
-        disk.unended[seat] &= !theirs.has_returned(seat, disk);
-    }
-
     /// Writes off the other peer, if that is silent to both while they serve together.
     pub(super) fn write_off_with(&mut self, peer: usize, theirs: &EraStatus) {
         let (seat, partner) = (self.ledger.peers[peer], &theirs.standing.disk);
@@ -112,6 +106,16 @@ impl DiskMeta {
     pub fn has_written_off(&self, seat: u8, start: u64) -> bool {
         let is_next = self.starts[usize::from(seat)].checked_sub(GAP) == Some(start);
         self.written_off == Some(seat) && (is_next || without!(NoStartSince))
+    }
+
+    /// Whether a start of `seat` that has `served` came after any write-off of it. Both peers have then ended
+    /// that, or other zones bear witness.
+    pub(crate) fn is_return(&self, seat: usize, served: u64) -> bool {
+        served >= self.starts[seat] || without!(OnlyAReturnEnds) && self.written_off.is_none()
+    }
+
+    pub(super) fn note_return(&mut self, seat: usize, served: u64) {
+        self.unended[seat] &= !self.is_return(seat, served);
     }
 
     /// Rule 8: from here on, no word of this recorder counts with one of an earlier start of `seat`.

@@ -48,8 +48,10 @@ impl Scene {
     fn bring_back(self) -> Outcome {
         let Self { mut world, after: [image, old, _], .. } = self;
         world.sense(600, |_| true)?;
+        world.messages.clear();
         world.replace(0, false, old);
-        world.start_alone_on(image)
+        world.start_alone_on(image)?;
+        world.goes_on()
     }
 }
 
@@ -105,6 +107,37 @@ fn nor_if_its_partner_has_caught_up_on_a_disk_from_before_the_write_off() {
         it.world.restart_alone()?;
         it.bring_back()
     });
+}
+
+#[test]
+fn nor_if_only_a_copy_of_its_disk_knows_of_the_write_off() -> Outcome {
+    let mut it = Scene::new()?;
+    it.replace(it.after[1].clone());
+    it.world.zones[0].disks[0] = MemoryStore::default();
+    it.world.restart_alone()?;
+    it.bring_back()
+}
+
+#[test]
+fn nor_if_the_other_two_disks_were_read_beside_a_stand_in() -> Outcome {
+    let mut it = Scene::new()?;
+    it.replace(MemoryStore::default());
+    let [first, _, third] = &mut it.world.zones[0].disks;
+    crate::recover([first, &mut MemoryStore::default(), third], &[Default::default(); 2], 7)
+        .unwrap();
+    it.world.restart_alone()?;
+    it.bring_back()
+}
+
+#[test]
+fn a_power_cut_just_as_the_third_serves_again_bars_nobody() -> Outcome {
+    let Scene { mut world, .. } = Scene::new()?;
+    while world.zones[0].era(2).is_none() {
+        world.run_without(&[1, 2, 3], 1)?;
+    }
+    world.replace(1, false, MemoryStore::default());
+    world.restart_alone()?;
+    world.goes_on()
 }
 
 #[test]

@@ -327,6 +327,7 @@ impl Search {
         let standing = |it: &MemoryStore| Standing {
             disk: it.clone().disk().unwrap(),
             is_current: false,
+            served: 0,
             machine: None,
         };
         let lacks = |it: &MemoryStore| state.core.is_lacking_in(&claims_of(it.entries(0)));
