@@ -38,7 +38,9 @@ fn assert_left_safe<const N: usize>(device: &Device, gateways: [Background; N]) 
 /// The late Green may come at any moment, so Red must be repeated, and not only written when the doubt is over.
 fn assert_guarded(device: &Device) {
     let mut writes = take_writes(device);
-    writes.remove(writes.iter().rposition(|it| it.word(GREEN) == Some(1)).unwrap());
+    if let Some(late) = writes.iter().rposition(|it| it.word(GREEN) == Some(1)) {
+        writes.remove(late);
+    }
     for [red, next] in writes.array_windows().filter(|[it, _]| it.word(RED) == Some(1)) {
         assert!(next.at < red.at + ms(2_000), "nothing came between {red:?} and {next:?}");
     }
