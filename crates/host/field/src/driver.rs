@@ -158,6 +158,12 @@ impl Driver {
         Ok(())
     }
 
+    /// The inputs that it has given a reading.
+    pub(crate) fn supplied(&self) -> impl Iterator<Item = Input> {
+        let entries = self.inputs.entries.iter().enumerate();
+        entries.filter(|(_, entry)| entry.state.is_some()).map(|(number, _)| Input(number))
+    }
+
     fn read(&mut self, number: usize, bits: u64) {
         let entry = &mut self.inputs.entries[number];
         entry.state = Some(bits);

@@ -42,7 +42,7 @@ fn scans_come_back_as_saved_outputs_and_a_bad_one_changes_nothing() {
         field.scan(line);
         field.await_refusal(cause);
     }
-    field.scan("\u{feff}{\"train\": {\"speed\": 20, \"place\": -1}}\r");
+    field.scan("\u{feff}{\"track\": false, \"train\": {\"speed\": 20, \"place\": -1}}\r");
     field.until(is_live(19));
     site.expect(2, "only its driver sets", "set --dir run track true");
     assert!(!site.ok("export --dir run --inputs track").contains("true"));
@@ -54,6 +54,23 @@ fn scans_come_back_as_saved_outputs_and_a_bad_one_changes_nothing() {
     let rest = process.expect(2, "refused 6 scans");
     assert!(rest.lines().rev().take(2).all(|line| !line.contains("tick")), "it ends safe");
     site.ok("verify --dir run");
+}
+
+#[test]
+fn a_reading_that_a_refused_line_may_have_changed_is_not_renewed() {
+    let site = sandbox("");
+    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    let field = Field::start(&site, "");
+    let lacks_reading = || site.ok("status --dir run").contains("no driver gives hut a reading of");
+    for lost in [r#"{"train.speed": 201, "track": true}"#, r#"{"track": tr"#] {
+        field.scan(r#"{"track": false}"#);
+        field.scan(r#"{"train": {"speed": 10, "place": 5}}"#);
+        site.await_more("run", 25);
+        eventually("it is read", || (!lacks_reading()).then_some(()));
+        field.scan(lost);
+        eventually("the clear track is no longer latched", || lacks_reading().then_some(()));
+    }
+    field.await_refusal("until `track` has been named again");
 }
 
 #[test]

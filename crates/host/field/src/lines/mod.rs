@@ -3,6 +3,7 @@
 //! Neither direction waits for the other, so a program that is slow to read its outputs still has
 //! its scans taken, and then gets only values that are still young.
 
+mod doubts;
 mod inbox;
 mod outbox;
 mod scan;
@@ -60,14 +61,18 @@ fn exchange(
     stop: &AtomicBool,
 ) -> Result<(), Error> {
     let mut inbox = program.scans.map(Inbox::new);
-    let mut parser = scan::Parser::default();
+    let (mut parser, mut doubts) = (scan::Parser::default(), doubts::Doubts::default());
     while !stop.load(Ordering::Relaxed) {
         if let Some(inbox) = &mut inbox {
             let is_open = inbox.receive(|number, line, taken| {
-                let written = line.and_then(|line| {
-                    driver.write(parser.parse(driver, line, taken)?).map_err(|it| it.to_string())
-                });
-                written.unwrap_or_else(|cause| (program.refused)(number, &cause));
+                let parsed = parser.parse(driver, line, taken);
+                let write = |scan| doubts.write(driver, scan).map_err(|it| it.to_string());
+                if let Err(cause) = parsed.and_then(write) {
+                    (program.refused)(
+                        number,
+                        &(cause + &doubts.add(driver, parser.named(), taken)),
+                    );
+                }
             })?;
             if !is_open {
                 break;

@@ -12,12 +12,13 @@ const MAX_DEPTH: usize = 32;
 
 pub struct Parser {
     scan: Scan,
-    sorted: Vec<Input>,
+    named: Vec<Input>,
+    is_object: bool,
 }
 
 impl Default for Parser {
     fn default() -> Self {
-        Self { scan: Scan::begin(), sorted: Vec::new() }
+        Self { scan: Scan::begin(), named: Vec::new(), is_object: false }
     }
 }
 
@@ -26,24 +27,43 @@ impl Parser {
     pub fn parse(
         &mut self,
         driver: &Driver,
-        line: &[u8],
+        line: Result<&[u8], String>,
         taken: Duration,
-    ) -> Result<&Scan, String> {
+    ) -> Result<&mut Scan, String> {
         self.scan.taken = taken;
         self.scan.readings.clear();
-        let Members(members) = serde_json::from_slice(line).map_err(malformed)?;
-        for (Name(name), value) in members {
-            self.add(driver, &name, value.get(), 0)?;
-        }
-        self.sorted.clear();
-        self.sorted.extend(self.scan.readings.iter().map(|&(input, _)| input));
-        self.sorted.sort_unstable();
-        match self.sorted.windows(2).find(|pair| pair[0] == pair[1]) {
+        self.named.clear();
+        self.is_object = false;
+        let Members(members) = serde_json::from_slice(line?).map_err(malformed)?;
+        self.is_object = true;
+        let added = self.add_all(driver, members.iter().map(|(Name(name), it)| (&**name, *it)), 0);
+        self.named.sort_unstable();
+        added?;
+        match self.named.windows(2).find(|pair| pair[0] == pair[1]) {
             Some(pair) => {
                 Err(format!("`{}` is named twice", driver.input_signal(pair[0]).column.name))
             }
-            None => Ok(&self.scan),
+            None => Ok(&mut self.scan),
         }
+    }
+
+    /// The inputs of the last line, sorted, even if it was refused. None if it was no JSON object.
+    pub fn named(&self) -> Option<&[Input]> {
+        self.is_object.then_some(&self.named)
+    }
+
+    /// It goes on after an error, to see every name.
+    fn add_all<'a>(
+        &mut self,
+        driver: &Driver,
+        parts: impl Iterator<Item = (&'a str, &'a RawValue)>,
+        depth: usize,
+    ) -> Result<(), String> {
+        let mut outcome = Ok(());
+        for (name, value) in parts {
+            outcome = outcome.and(self.add(driver, name, value.get(), depth));
+        }
+        outcome
     }
 
     fn add(&mut self, driver: &Driver, name: &str, json: &str, depth: usize) -> Result<(), String> {
@@ -59,14 +79,13 @@ impl Parser {
             _ => Vec::new(),
         };
         if !parts.is_empty() {
-            return parts
-                .iter()
-                .try_for_each(|(name, it)| self.add(driver, name, it.get(), depth + 1));
+            return self.add_all(driver, parts.iter().map(|(name, it)| (&**name, *it)), depth + 1);
         }
         let input = driver.input(name).map_err(|error| error.to_string())?;
         if driver.is_dropped(input) {
             return Ok(());
         }
+        self.named.push(input);
         let text = match json.starts_with('"') {
             true => serde_json::from_str::<Name>(json).map_err(malformed)?.0,
             false => Cow::Borrowed(json),
