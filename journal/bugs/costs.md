@@ -12,4 +12,6 @@ value equalled the reference. Each cell has all three runs.
 
 A later commit, `41bda84`, gave 49.87, 49.81 and 49.84 Hz with `FIELD=1` over 12 s, and 75.8, 73.5 and 75.7 us. In turn with it, 0.4.0 gave 49.92, 49.79 and 49.79 Hz, and 71.6, 75.2 and 68.9 us.
 
-So the rate holds, for 4 to 5% more CPU at the median. Standbys, a change's gap, separate machines and the bytes written were not timed. Each bug's account has its own cost.
+In the same way, `164cd25` gave 49.95, 49.96 and 49.79 Hz, and 81.1, 81.8 and 79.4 us, against 49.87, 49.86 and 49.72 Hz, and 79.4, 81.5 and 76.4 us.
+
+So the rate holds, for 2 to 6% more CPU at the median. Standbys, a change's gap, separate machines and the bytes written were not timed. Each bug's account has its own cost.

@@ -10,3 +10,7 @@ Found by model-run outside testing, in four forms. 0.4.0 has it. `change` listed
 To let the arrow run instead would show `pre n` as its type's zero, which no run of the model gives.
 
 Tests: `afresh_frees_no_lock_whose_arrow_it_shares` and the next, in `carry/tests/carry/starts.rs`.
+
+Outside testing of the fix freed a lock with `first,afresh`, since we had exempted every arrow whose own equation a row restarts. None is exempt now: `a_flag_that_starts_afresh_frees_no_old_lock`.
+
+Still open, with no fix tried: the row that keeps the lock names only a copy of it. `afresh_is_refused_if_a_row_keeps_a_copy_of_its_equations_lock` is expected to fail.

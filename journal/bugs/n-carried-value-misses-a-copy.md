@@ -10,3 +10,5 @@ Model-run outside testing saw it once, and a test then showed it.
 - **Calls.** That fix stopped at a call's parameter, so an edge detector that is a call still fired. A parameter is now a copy like any other, unless its call has a clock: that remembers its last active tick.
 
 Test: `a_value_holds_for_the_copies_of_a_lock_and_not_for_what_it_copies`. Then `and_for_a_call_that_it_is_passed_to`, and `but_not_for_one_that_was_idle`.
+
+Outside testing showed that the step to calls had freed new locks: a value that was passed in counted as the call's own, which makes its `->` run. It no longer does: `a_value_for_an_argument_leaves_a_new_call_its_first_tick`.

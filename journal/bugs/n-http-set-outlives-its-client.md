@@ -19,3 +19,5 @@ It now polls the socket for the peer's close. We had taken that to need a second
 lock at each read and write. A close that a cut keeps from the console cannot be seen, and such a request is one that was not confirmed.
 
 Test: `nor_if_the_server_has_yet_to_read_that`, which failed before. The paused console has no test of its own.
+
+Still open: with 2 MB after the body, the close waits behind bytes that nobody reads, in 3 of 3 outside runs. No fix was tried. `nor_if_that_waits_behind_megabytes` is expected to fail.

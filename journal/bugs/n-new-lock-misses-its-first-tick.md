@@ -12,3 +12,10 @@ Found by model-run outside testing, in four forms. 0.4.0 has it.
 Tests: the first two of `carry/tests/carry/starts.rs`.
 
 With this, the two fixes beside it in `starts.rs`, and M4's `rewrites.rs`, refusals of 3,000 seeds of each kind of random edit rose by 0.2 points at most. Edits that only rename or reorder gained none.
+
+## Outside testing of the fix
+
+Any row for a lock that is written `pre (q and not r)` counted as consent, and it began free. None does now, but a value.
+
+Still open: a lock that only the first tick of a delay would set, or a negated edge detector. That is the exemption above, and nothing in the text tells it from a new section's.
+`a_new_lock_that_the_first_tick_of_a_delay_would_set_is_asked_about` is expected to fail.

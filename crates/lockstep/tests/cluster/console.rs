@@ -225,6 +225,16 @@ fn a_set_is_not_tried_again_once_its_client_has_hung_up() {
 
 #[test]
 fn nor_if_the_server_has_yet_to_read_that() {
+    assert_not_set_after_a_close_behind(1);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-http-set-outlives-its-client.md"]
+fn nor_if_that_waits_behind_megabytes() {
+    assert_not_set_after_a_close_behind(1 << 20);
+}
+
+fn assert_not_set_after_a_close_behind(line_breaks: usize) {
     let (site, console, _run) = start();
     let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
     let feeder = &cluster.manifest.feeders[cluster.manifest.inputs[0].feeder as usize].name;
@@ -232,8 +242,8 @@ fn nor_if_the_server_has_yet_to_read_that() {
     let (host, token) = (&console.authority, &console.token);
     let head = format!("host: {host}\r\ncontent-length: 1\r\nauthorization: Bearer {token}");
     let mut stream = TcpStream::connect(host).unwrap();
-    let request = format!("POST /v1/inputs/step HTTP/1.1\r\n{head}\r\n\r\n3\r\n");
-    stream.write_all(request.as_bytes()).unwrap();
+    let request = format!("POST /v1/inputs/step HTTP/1.1\r\n{head}\r\n\r\n3");
+    stream.write_all((request + &"\r\n".repeat(line_breaks)).as_bytes()).unwrap();
     stream.shutdown(std::net::Shutdown::Write).unwrap();
     site.order("run", deploy::api::Action::Restart, feeder);
     std::io::copy(&mut stream, &mut std::io::sink()).unwrap();

@@ -70,7 +70,7 @@ fn a_reading_that_a_refused_line_may_have_changed_is_not_renewed() {
         field.scan(lost);
         eventually("the clear track is no longer latched", || lacks_reading().then_some(()));
     }
-    field.await_refusal("until `track` has been named again");
+    field.await_refusal("later lines renew nothing until each input has been named again");
 }
 
 #[test]

@@ -38,6 +38,8 @@ pub struct Told {
     /// The row has no `*`.
     pub is_exact: bool,
     pub line: u64,
+    /// The row is about an argument of the call that the variable is in.
+    pub is_passed: bool,
     /// Of two rows, the one with the higher rank counts.
     rank: usize,
 }
@@ -168,9 +170,12 @@ impl Resolved {
         let is_current = |it: &&Variable| !(it.is_input && graph.is_clocked(it.instance));
         let inherited = |copy: &Variable| {
             let copied = graph.copied(copy.leaf).filter_map(|leaf| graph.variable(leaf));
-            let mut rows =
-                copied.take_while(is_current).filter_map(|it| self.of_leaves.get(&it.leaf));
-            let told = *rows.find(|it| matches!(it.answer, Answer::Value(_)))?;
+            let is_given = |it: &&Variable| matches!(self.answer(it.leaf), Some(Answer::Value(_)));
+            let given = copied.take_while(is_current).find(is_given)?;
+            let told = Told {
+                is_passed: copy.is_input || given.instance < copy.instance,
+                ..self.of_leaves[&given.leaf]
+            };
             let own = self.of_leaves.get(&copy.leaf);
             own.is_none_or(|own| !own.is_exact && own.rank < told.rank).then_some((copy.leaf, told))
         };
@@ -227,7 +232,10 @@ impl Resolved {
                 self.of_leaves.remove(&variable.leaf);
                 continue;
             };
-            self.of_leaves.insert(variable.leaf, Told { answer, is_exact, line: row.line, rank });
+            self.of_leaves.insert(
+                variable.leaf,
+                Told { answer, is_exact, line: row.line, is_passed: false, rank },
+            );
             is_used = true;
         }
         let unlike =

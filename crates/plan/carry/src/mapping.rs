@@ -1,10 +1,10 @@
 //! Where each new memory gets its first value.
 
-use crate::Question;
 use crate::answers::Answer;
 use crate::comparison::Comparison;
 use crate::matches::{Group, Key, Match, Matches};
 use crate::numbered::{Both, Numbered};
+use crate::{Question, Reason};
 use reference::rule::{Leaf, Rule};
 use reference::{Checkpoint, Undefined, Value};
 
@@ -40,6 +40,14 @@ enum Basis {
     Unknown,
 }
 
+/// How the user overrules the past of what a leaf reads. The last of these counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Order {
+    None,
+    Value,
+    Afresh,
+}
+
 impl Mapping {
     /// Also gives the memories that cannot start under their `->`. `now` is a recent old state.
     pub fn new(both: Comparison, now: &Checkpoint) -> (Self, Vec<Question>) {
@@ -47,9 +55,9 @@ impl Mapping {
         let (sources, is_ordered) =
             (Numbered::new(count, Source::Afresh), Numbered::new(count, false));
         let mut mapping = Self { both, matches, sources, is_ordered };
-        mapping.choose_for_pres();
+        let mut questions = mapping.choose_for_pres();
         mapping.cure_ended_streams(now);
-        let mut questions = mapping.choose_for_arrows(now.last_inputs.is_some());
+        questions.extend(mapping.choose_for_arrows(now.last_inputs.is_some()));
         questions.extend(mapping.begin_exposed());
         questions.extend(mapping.false_starts());
         (mapping, questions)
@@ -83,9 +91,11 @@ impl Mapping {
     pub fn is_given(&self, memory: u32) -> bool {
         let is_paired =
             self.matches.of_new[memory].is_some_and(|it| matches!(it.key, Key::Operand(_)));
+        let remembered = self.both.graphs.new.remembered(memory);
+        let told = remembered.and_then(|it| self.both.answers.of_leaves.get(&it.leaf));
         is_paired
             || self.holds_given(memory)
-            || matches!(self.both.answer_for(memory), Some(Answer::Value(_)))
+            || told.is_some_and(|it| matches!(it.answer, Answer::Value(_)) && !it.is_passed)
     }
 
     /// Whether a memory is in an equation that the user starts afresh, or in one of its calls.
@@ -128,12 +138,14 @@ impl Mapping {
         output.is_some_and(|it| !old.is_clocked(it.instance))
     }
 
-    fn choose_for_pres(&mut self) {
-        let bases = self.bases();
+    /// Asks about each that a given value should decide, and cannot.
+    fn choose_for_pres(&mut self) -> Vec<Question> {
+        let (bases, mut questions) = (self.bases(), Vec::new());
         let (graph, mut open) = (&self.both.graphs.new, Vec::new());
         for memory in Vec::from_iter(self.pres()) {
             let (of, instance) = (graph.memories[memory].of, graph.memories[memory].place.instance);
-            let (mut basis, is_overruled) = bases[of];
+            let (mut basis, order) = bases[of];
+            let is_overruled = order != Order::None;
             if self.holds_given(memory)
                 || self.matches.of_new[memory].is_none() && self.holds_unclocked(memory)
             {
@@ -143,7 +155,8 @@ impl Mapping {
             let is_known =
                 basis <= if graph.is_clocked(instance) { Basis::Given } else { Basis::Old };
             let is_restarted = self.is_restarted(memory);
-            self.is_ordered[memory] = is_restarted || is_overruled;
+            self.is_ordered[memory] =
+                is_restarted || order == Order::Afresh || is_overruled && is_known;
             self.sources[memory] = match self.matches.of_new[memory] {
                 _ if is_restarted => Source::Afresh,
                 Some(found) if !(is_overruled || is_known && self.has_own_past(memory, found)) => {
@@ -153,11 +166,19 @@ impl Mapping {
                 _ => Source::Afresh,
             };
             let is_open = self.is_new(memory) && !self.is_ordered[memory];
-            open.extend(is_open.then_some(memory));
+            let has_past = self.matches.of_new[memory].is_some() || graph.is_clocked(instance);
+            if is_open && is_overruled && has_past && self.is_live(memory) {
+                questions.push(Question {
+                    name: graph.name_of_memory(memory),
+                    reason: Reason::PartlyGiven,
+                });
+            }
+            open.extend((is_open && !is_overruled).then_some(memory));
         }
         if !open.is_empty() {
             self.match_loosely(open);
         }
+        questions
     }
 
     /// Whether a memory that only has a twin should rather be worked out from the variables that it reads.
@@ -208,21 +229,21 @@ impl Mapping {
         }
     }
 
-    /// For each new leaf, its basis, and whether it reads a variable whose past the user overrules.
-    fn bases(&self) -> Numbered<(Basis, bool)> {
+    /// For each new leaf, its basis and its order.
+    fn bases(&self) -> Numbered<(Basis, Order)> {
         let graph = &self.both.graphs.new;
-        let mut bases = Numbered::new(graph.rules.len(), (Basis::Given, false));
+        let mut bases = Numbered::new(graph.rules.len(), (Basis::Given, Order::None));
         for &leaf in &graph.order {
             bases[leaf] = match (self.both.answers.answer(leaf), &graph.rules[leaf]) {
-                (Some(Answer::Value(_)), _) => (Basis::Given, true),
-                (Some(Answer::Afresh), _) => (Basis::Unknown, true),
-                _ if self.old_value(leaf).is_some() => (Basis::Old, false),
+                (Some(Answer::Value(_)), _) => (Basis::Given, Order::Value),
+                (Some(Answer::Afresh), _) => (Basis::Unknown, Order::Afresh),
+                _ if self.old_value(leaf).is_some() => (Basis::Old, Order::None),
                 (_, &Rule::Memory(memory)) if self.earlier_group(memory).is_some() => {
-                    (Basis::Old, false)
+                    (Basis::Old, Order::None)
                 }
-                (_, Rule::Input(_) | Rule::Memory(_)) => (Basis::Unknown, false),
+                (_, Rule::Input(_) | Rule::Memory(_)) => (Basis::Unknown, Order::None),
                 (_, rule) => rule.operands().iter().fold(bases[leaf], |all, &operand| {
-                    (all.0.max(bases[operand].0), all.1 || bases[operand].1)
+                    (all.0.max(bases[operand].0), all.1.max(bases[operand].1))
                 }),
             };
         }

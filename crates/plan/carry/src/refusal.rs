@@ -66,9 +66,11 @@ pub enum Reason {
     #[error("would lose its state to another name's `afresh`, so give that name a value instead")]
     SharesRestart,
     #[error(
-        "would free an old lock, as its `->` also hides a `pre` that starts afresh; give that a value"
+        "would free an old lock, as its `->` starts again; give a value to what is new or `afresh` there"
     )]
     HidesLock,
+    #[error("has a `pre` that reads a given value and unknown ones, so give those values too")]
+    PartlyGiven,
     #[error("may have another meaning: it is both defined and read in another way")]
     Rewritten,
     #[error("is new, but starting it afresh gives streams that neither model gives")]

@@ -8,7 +8,7 @@ use crate::codes::{accumulates, holders, origins};
 use crate::graph::Graph;
 use crate::mapping::{Mapping, Source};
 use crate::numbered::{Both, Numbered};
-use lustre::Binary::{Add, And, Div, Mul, Or, Shl, Shr, Sub};
+use lustre::Binary::{Add, And, Div, Eq, Mul, Ne, Or, Shl, Shr, Sub};
 use lustre::Unary::Not;
 use reference::rule::{Leaf, Rule};
 use rustc_hash::FxHashSet;
@@ -102,6 +102,14 @@ fn effects(graph: &Graph, classes: &Numbered<Class>, flag: Leaf) -> FxHashSet<(E
                 Rule::If([condition, then, otherwise]) if condition == leaf => {
                     all.insert((Effect::Picks(classes[then]), when));
                     all.insert((Effect::Picks(classes[otherwise]), !when));
+                }
+                Rule::Binary(test @ (Eq(_) | Ne(_)), [a, b]) => {
+                    let (other, when) =
+                        (if a == leaf { b } else { a }, when == matches!(test, Eq(_)));
+                    match graph.constant(other) {
+                        Some(bits) => waiting.push((reader, when == (bits != 0))),
+                        None => _ = all.insert((Effect::Picks(classes[other]), when)),
+                    }
                 }
                 Rule::Unary(Not, _) => waiting.push((reader, !when)),
                 Rule::Copy(_) | Rule::Memory(_) | Rule::If(_) | Rule::Binary(And | Or, _) => {

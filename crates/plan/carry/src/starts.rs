@@ -69,23 +69,20 @@ impl Mapping {
         }
         let is_open = |&memory: &u32| {
             self.sources[memory] == Source::Afresh
+                && !graph.is_hold(memory)
                 && is_set[graph.memories[memory].of]
                 && self.is_live(memory)
-                && !(graph.remembered(memory).is_none() && self.is_accepted_as_new(memory))
         };
         let ask = |it| Question { name: graph.name_of_memory(it), reason: Reason::MissesStart };
         self.pres().filter(is_open).map(ask).collect()
     }
 
-    /// An arrow starts again for a `pre` that starts afresh. That would free a lock which holds itself
+    /// An arrow starts again with its equation, or for a `pre` that does. That would free a lock which holds itself
     /// through the same arrow.
     fn cut_locks(&self) -> Vec<Question> {
         let (graph, loops) = (&self.both.graphs.new, LazyCell::new(|| self.carried_loops()));
         let is_cut = |&(leaf, Guard { arrow, right, .. }): &(Leaf, Guard)| {
-            self.is_new(arrow)
-                && !self.is_restarted(arrow)
-                && self.both.is_live.new[leaf]
-                && loops[leaf] == loops[right]
+            self.is_new(arrow) && self.both.is_live.new[leaf] && loops[leaf] == loops[right]
         };
         let ask = |(_, guard): (Leaf, Guard)| Question {
             name: graph.name_of(graph.home_of_memory(guard.arrow)),

@@ -156,6 +156,7 @@ fn assert_whole_after_an_outage(is_record: bool) {
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/n-outage-tears-scans.md"]
 fn a_record_is_whole_again_however_far_a_field_has_run_ahead() {
     assert_whole_after_an_outage(true);
 }

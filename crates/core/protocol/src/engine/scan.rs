@@ -8,7 +8,6 @@ use crate::appender::Appender;
 use crate::health::Wait;
 use crate::ring::Tick;
 use alloc::vec::Vec;
-use core::ops::Range;
 
 /// A field input.
 #[derive(Clone, Copy, Debug)]
@@ -47,8 +46,7 @@ impl Engine {
                 let unready = scans.cohort.iter().find(|it| !self.may_make_row(it.buffer, log));
                 let waits_for = unready.map(|it| it.buffer);
                 // An input that is further ahead than a buffer is long meets these in no stage.
-                let near = tick..tick + 1 + self.rings[last].capacity();
-                from = self.past_records(&scans.inputs, seat, near);
+                from = tick + 1 + self.rings[last].capacity();
                 for &Scanned { buffer, .. } in &scans.inputs {
                     let place = self.place_in_scan(buffer);
                     if place.is_some_and(|it| it.0 == seat && (tick..from).contains(&it.1)) {
@@ -75,20 +73,6 @@ impl Engine {
         let Source::Sensor(sensor) = &self.sources[buffer] else { return None };
         let tick = sensor.logged(&self.rings[buffer]);
         Some((sensor.seat?, tick)).filter(|_| sensor.reading(tick).is_some())
-    }
-
-    /// Lengthens `ticks` until none of a seat's records and arrays has parts both in them and beyond. Gives the end.
-    fn past_records(&self, inputs: &[Scanned], seat: u8, ticks: Range<Tick>) -> Tick {
-        let records = inputs.chunk_by(|_, next| next.continues).filter(|it| it.len() > 1);
-        let furthest = records.filter_map(|record| {
-            let places = record.iter().filter_map(|it| self.place_in_scan(it.buffer));
-            let parts = places.filter(|it| it.0 == seat).map(|it| it.1);
-            parts.clone().find(|it| ticks.contains(it)).and(parts.max())
-        });
-        match furthest.max().filter(|&it| it >= ticks.end) {
-            Some(tick) => self.past_records(inputs, seat, ticks.start..tick + 1),
-            None => ticks.end,
-        }
     }
 
     /// Makes a cohort of a seat's inputs that are furthest behind, of those at `from` or later.

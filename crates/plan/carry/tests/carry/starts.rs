@@ -93,7 +93,10 @@ fn nor_one_of_its_equation_that_a_row_keeps() {
         let run = after(&text, ";a=true b=true; a=false b=false");
         assert!(!run.questions(&text, &format!("alarm,afresh {row}")).is_empty());
         assert_eq!(run.changed(&text, "alarm,false").ticks(""), "alarm=false lock=true");
-        assert_eq!(run.changed(&text, "*,* alarm,afresh").ticks(""), "alarm=false lock=false");
+        assert_eq!(
+            run.changed(&text, "*,* alarm,afresh lock,afresh").ticks(""),
+            "alarm=false lock=false"
+        );
     }
 }
 
@@ -105,4 +108,56 @@ fn a_new_call_frees_no_lock_that_holds_itself_through_it() {
     let run = after(old, "a=true; a=false");
     assert_eq!(run.questions(new, ""), "lock/y");
     assert_eq!(run.changed(new, "cancel,false").ticks(""), "lock=true");
+}
+
+#[test]
+fn a_value_for_an_argument_leaves_a_new_call_its_first_tick() {
+    let boot = "node Boot(s, r: bool) returns (q: bool); let q = s -> pre q and not (r and not pre r); tel";
+    let new = format!("{boot} {}", main_of("x, lock: bool", "let x = b; lock = Boot(a, rel); tel"));
+    let run = after(&main_of("x: bool", "let x = b; tel"), "a=true");
+    for rows in ["rel,false", "rel,false lock,afresh"] {
+        assert_eq!(run.changed(&new, rows).ticks(""), "lock=true x=false", "{rows}");
+    }
+}
+
+#[test]
+fn a_flag_that_starts_afresh_frees_no_old_lock() {
+    let body = "var first: bool; let first = true -> false; lock = if first then false else a or pre lock; tel";
+    let text = main_of("lock: bool", body);
+    assert_eq!(after(&text, ";a=true; a=false").questions(&text, "first,afresh"), "first");
+}
+
+#[test]
+fn a_lock_that_remembers_an_expression_is_not_freed_by_a_row() {
+    let text = |lock| {
+        let hold = "node Hold(s, r: bool) returns (q: bool); let q = s or (false -> pre (q and not r)); tel";
+        format!(
+            "{hold} {}",
+            main_of("x: bool", &format!("var lock: bool; let lock = {lock}; x = not lock; tel"))
+        )
+    };
+    let (run, new) =
+        (after(&main_of("x: bool", "let x = b; tel"), ""), text("Hold(true -> a, rel)"));
+    assert_eq!(run.questions(&new, "rel,false"), "lock/q");
+    assert_eq!(run.changed(&new, "lock,true").ticks(""), "x=false");
+    let clocked = text("condact(b, Hold(a, rel), true)");
+    let run = after(&clocked, "b=true");
+    assert!(run.carry(&run.model, "lock,true").is_err());
+    assert_eq!(run.changed(&clocked, "lock,true lock/r,false").ticks(""), "x=false");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-new-lock-misses-its-first-tick.md"]
+fn a_new_lock_that_the_first_tick_of_a_delay_would_set_is_asked_about() {
+    let new = main_of("x: bool", "let x = not Latch(true -> pre b, rel); tel");
+    after(&main_of("x: bool", "let x = a; tel"), "").questions(&new, "");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-afresh-frees-another-lock.md"]
+fn afresh_is_refused_if_a_row_keeps_a_copy_of_its_equations_lock() {
+    let two = "node Two(s, t: bool) returns (x, y: bool); let x = s; y = Latch(t, false); tel";
+    let body = "var l: bool; let alarm, l = Two(b, a); lock = l; tel";
+    let text = format!("{two} {}", main_of("alarm, lock: bool", body));
+    after(&text, "a=true; a=false").questions(&text, "alarm,afresh lock,lock");
 }

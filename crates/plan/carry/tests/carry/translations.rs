@@ -144,3 +144,12 @@ fn and_constructors_that_change_places_where_both_are_read() {
     let new = "s = if a and not b then Branch else Main; x = false -> pre s = Branch or pre s = Main and rel;";
     assert_asked("Route", [old, new], "a=true", "s,Branch");
 }
+
+#[test]
+fn a_flag_that_is_compared_is_refused_like_one_that_is_negated() {
+    for [old, new] in [["s = true", "s = false"], ["(v > 0) xor s", "(v > 0) xor not s"]] {
+        let old = format!("s = false -> a or pre s and not rel; x = {old};");
+        let new = format!("s = true -> not (a or b) and (pre s or rel); x = {new};");
+        assert_asked("bool", [&old, &new], ";a=true; a=false", "s,false");
+    }
+}
