@@ -15,12 +15,14 @@ To ride out a takeover, a lamp must be lit at its planned age and 200 ms: 269 ms
 
 ## What was done
 
-The run's settings keep each output's planned age, and the catalogue gives it to the gateway. That refuses a lamp that would fall with no fault, and a stated `answer_ms` that takes a takeover's time if a lower one would not.
+The run's settings keep each output's planned age, and the catalogue gives it to the gateway. That refuses a lamp that could never be lit, and a stated `answer_ms` that would drop a lamp with no fault, or at a takeover if a lower one would not.
 Any other lamp that lacks the time is named at the start, with its line, and with the limit or the `answer_ms` that would do. A plan that 0.4.0 made has no ages until its next change, and is judged as if they were 40 ms.
+
+At first it also refused the default `answer_ms` where a lamp's planned age said that it would fall with no fault. That refused the gateways of `chaos --trains`, whose lamps do light: the planned age is only an estimate of the peak.
 
 ## Cost
 
-At the default limit and `answer_ms`, lamps with a planned age of 230 ms or more are refused, or of 200 on a device with several units. The generated ring of 640 controllers has some of up to 284 ms, and the junctions and the mesh of 209.
+Some maps with an `answer_ms` are refused, which no release has.
 
 ## Tests
 

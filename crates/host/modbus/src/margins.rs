@@ -31,22 +31,22 @@ impl Times {
                 .map(|it| it.as_millis());
         let enough = age + takeover + margin;
         let most = (limit + answer).saturating_sub(enough);
-        let cause = |what| {
+        let cause = |when| {
             let other =
                 format!(", or give an `answer_ms` of up to {most} if the device is never slower");
             format!(
-                "`{name}` {what}: it gets {age} ms old, and must fall {margin} ms early, since an answer \
-                 may take {answer} ms. Raise --max-age-ms from {limit} to {enough}{}",
+                "`{name}` may fall to its safe value {when}: it gets {age} ms old, and must fall {margin} ms \
+                 early, since an answer may take {answer} ms. Raise --max-age-ms from {limit} to {enough}{}",
                 if most > 0 { &other } else { "" }
             )
         };
         if enough <= limit {
-            Verdict::Enough
-        } else if age + margin >= limit {
-            Verdict::Refused(cause("would fall to its safe value with no fault"))
-        } else {
-            let verdict = if has_stated && most > 0 { Verdict::Refused } else { Verdict::Short };
-            verdict(cause("may fall to its safe value at a takeover"))
+            return Verdict::Enough;
         }
+        let is_calm_fall = age + margin >= limit;
+        let is_never_lit = self.margin + HYSTERESIS >= self.max_age;
+        let is_refused = is_never_lit || has_stated && (is_calm_fall || most > 0);
+        let verdict = if is_refused { Verdict::Refused } else { Verdict::Short };
+        verdict(cause(if is_calm_fall { "with no fault" } else { "at a takeover" }))
     }
 }

@@ -8,8 +8,7 @@ fn an_age_limit_that_leaves_no_time_for_a_slow_request_is_refused() {
     let (site, _run) = hut(model, "x", "x,false", "--max-age-ms 300");
     let (device, address) = device(Limits::default());
     let map = "signal,table,address,answer_ms\nx,coil,0,";
-    gateway(&site, address, map)
-        .expect(2, ".csv:2: `x` would fall to its safe value with no fault");
+    gateway(&site, address, map).expect(2, ".csv:2: `x` may fall to its safe value with no fault");
     let _gateway = gateway(&site, address, &format!("{map}10"));
     await_words(&device, RED, &[1]);
 }
@@ -21,14 +20,19 @@ fn each_lamp_is_judged_by_its_own_planned_age_also_after_a_resume() {
     for _ in 0..2 {
         let run = site.spawn(&format!("{RUN} --safe safe.csv --field a --max-age-ms 430"));
         eventually("it runs", || site.pid("run", "hut"));
-        start("near,coil,0\nfar,coil,1")
-            .expect(2, ":3: `far` would fall to its safe value with no fault");
+        start("near,coil,0,250\nfar,coil,1")
+            .expect(2, ":3: `far` may fall to its safe value with no fault");
         start("near,coil,0,60\nfar,coil,1")
             .expect(2, ":3: `far` may fall to its safe value at a takeover");
-        let told = start("near,coil,0\na,discrete,0");
-        await_told(&told, ":2: `near` may fall to its safe value at a takeover");
-        site.await_more("run", 20);
-        drop(told);
+        for (lamp, when) in [("near", "at a takeover"), ("far", "with no fault")] {
+            let told = gateway(
+                &site,
+                address,
+                &format!("signal,table,address\n{lamp},coil,0\na,discrete,0"),
+            );
+            await_told(&told, &format!(":2: `{lamp}` may fall to its safe value {when}"));
+            site.await_more("run", 20);
+        }
         let sound = start("near,coil,1,60\na,discrete,0");
         await_words(&device, GREEN, &[1]);
         assert!(!sound.stderr().contains("may fall"));
