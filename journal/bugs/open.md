@@ -14,7 +14,8 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
   if it has been away for 6 s. Why the one stayed down is not known.
 - In one of nine such runs, at a load of 300, one substitute was latched at the tick of a change that moved 22 instances while two media were killed. In another, `unchecked` was raised.
 - `a_host_with_nothing_to_run_follows_a_change_that_it_has_missed` failed once, and passed in all later runs, 18 of them at a load of 300. Reading found no race.
-- A change of a state over 8 MiB is untried: such a model ran too slowly on a loaded machine to be changed.
+- At a load of over 200, a `change` of a plan of 288 MB on one host failed twice with `no answer in time`, and the old plan went on. The new plan had 1 GB, and a host gets 30 s to stage, whatever the size.
+  A small plan with a state of 9 MB was changed on three hosts, and verified.
 - Adding to a backup of 0.4.0 was once refused for pruned outputs, with no prune since that backup. The run had an ended stream. 45 sequences of runs, prunes,
   changes and restores with such a stream did not show it.
 - Once, `export` of a stopped deployment's copies found one usable disk of three. The zone had been healthy five seconds before, so its own disks were whole. The copies were made in 0.17 s and not kept.
@@ -23,4 +24,4 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - Under load, an era once took 17 to 26 s to open after hosts had started one by one. An opener's patience doubles up to 11 s, which may be the cause. A recorder that is away for over 256 eras is untried.
 - `switch` once handed over to a standby that was cut off from its neighbours, and streams stood for 3 s until the lead came back.
 - The pause at a `change` seemed to grow with `past.bin`, from 0.7 s to 2 or 3 s at 40 MB, on a loaded machine.
-- By reading: a restore over old files can leave a foreign disk that blocks its peers' repair; a recorder may miss a short freeze of its clock after both peers were paused for longer.
+- By reading, a recorder may miss a short freeze of its clock after both peers were paused for longer.

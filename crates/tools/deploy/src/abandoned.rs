@@ -53,17 +53,27 @@ impl HostBundle {
 /// A host's disks of plans that it has never had.
 #[derive(Default)]
 pub(crate) struct Foreign {
-    /// Of its own deployment, and without the start at which it last ran.
+    /// Of its own deployment, and without the start at which it last ran. Or of one that it was restored from.
     pub abandoned: Vec<PathBuf>,
     others: Vec<PathBuf>,
 }
 
 impl Foreign {
-    pub fn find(bundle: &HostBundle, first_plan: u64, last: Option<Start>) -> Self {
+    /// Until its recorders `have_begun`, `begin` may yet make them new stores beside any others.
+    pub fn find(
+        bundle: &HostBundle,
+        first_plan: u64,
+        last: Option<Start>,
+        have_begun: bool,
+    ) -> Self {
         let mut found = Self::default();
         for disk in disks(bundle) {
             let Some(stamp) = foreign_stamp(bundle, &disk) else { continue };
-            if stamp.first_plan == first_plan && last.is_some_and(|it| stamp.starts.lack(it)) {
+            let is_abandoned = match stamp.first_plan == first_plan {
+                true => last.is_some_and(|it| stamp.starts.lack(it)),
+                false => have_begun && bundle.plans().contains(&stamp.first_plan),
+            };
+            if is_abandoned {
                 found.abandoned.push(disk);
             } else {
                 found.others.push(disk);
@@ -103,7 +113,7 @@ pub fn sift_run(bundle: &HostBundle) -> Result<Vec<PathBuf>, Error> {
     let path = bundle.data.join(names::STARTS);
     let mut record: Record = stored::read_checked_json(&path).unwrap_or_default();
     let first_plan = bundle.opening.earlier_plans.first().copied().unwrap_or(bundle.plan());
-    let mut foreign = Foreign::find(bundle, first_plan, record.starts.last());
+    let mut foreign = Foreign::find(bundle, first_plan, record.starts.last(), false);
     if !foreign.abandoned.is_empty() && !is_borne_out(bundle, &record.starts) {
         let disks = Vec::from_iter(foreign.abandoned.iter().map(|it| it.display().to_string()));
         return Err(Error::Refused(format!(

@@ -181,7 +181,8 @@ impl Disk {
                 ..it.clone()
             } == record
         });
-        let foreign = Foreign::find(bundle, record.run, record.stamped);
+        let have_begun = has_recorders && record.standing != DiskStanding::Unknown;
+        let foreign = Foreign::find(bundle, record.run, record.stamped, have_begun);
         let mut started = record.clone();
         started.starts.add();
         started.succession = bundle.opening.succession.clone().or(started.succession);

@@ -10,6 +10,7 @@ pub mod gathered;
 mod lagging;
 mod little_room;
 mod replaced;
+mod restored;
 mod strays;
 mod undone;
 
