@@ -82,7 +82,7 @@ What holds now:
 - A sure start beside one peer takes no new number. A number voids the receipts of a lost disk, and this disk has them all, so to its peers the restart is a pause. No count of kills gets it nearer to a write-off's number.
 - One of the two must have counted the whole 5 s. The other takes its word if it has not heard the third since its boot. Our first version took the receipts left in its cells for a sign of life. An era no longer begins the count anew.
 
-If both restart, nobody knows how long the third has been silent, and the count does begin anew.
+If both restart, nobody knows how long the third has been silent, and the count does begin anew. Model-run outside testing showed that one restart near the end still delays the write-off, by the 2 s for which that start waits for the third. That wait lets a living third repair two old disks, so it stays.
 
 Tests: `a_recorder_restarts_twice_beside_a_host_that_has_just_died` and `a_restart_does_not_delay_the_write_off`, each also without its rule, and `nor_does_an_era`. The model check now kills a sure start at any step. Against the fixes' faults: `rule_20_killed_starts_do_not_count_their_way_past_a_write_off` and
 `rule_19_restarts_do_not_hasten_a_write_off`.

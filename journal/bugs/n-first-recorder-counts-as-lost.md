@@ -35,4 +35,8 @@ A copy now draws a new disk number, and so is judged like a wiped disk: both pee
 A host that had a recorder under an earlier plan was still known by its old number. Its neighbours now forget that when both run a plan in which it has none. The test of this then found that its old store made it wait for both
 peers to follow the change, while the wiped one waited for it. That wait is now only for hosts that have recorders, or took part in the change.
 
+Model-run outside testing then found that a host with only controllers, which is no neighbour of a spare, kept the old number. Only the word of the zone's own hosts now counts.
+
+By reading, it is still open in other zones than the first, whose hosts a spare does not greet. They could forget the numbers of all that a change leaves as no neighbours. That was not tried.
+
 Tests: `nor_is_one_whose_data_was_once_moved` and `even_if_it_had_a_recorder_before_that`.

@@ -294,8 +294,8 @@ impl NeighbourHosts {
                             let is_disputed = self.weigh(host, neighbour, &standpoint);
                             // A full disk must not end the host, and the next greeting tries again.
                             let witnessed = disk.map(|number| self.disk().witness(neighbour, number));
+                            has_had_another_disk |= !first_disk && seats.values().any(|it| it.contains(&neighbour));
                             // A first disk that has not begun, in a zone that has, is from before `begin`.
-                            has_had_another_disk |= !first_disk;
                             denied |= !first_disk || begun.iter().any(|zone| seats.contains_key(zone));
                             if self.learn(host, moves).is_ok() && witnessed.transpose().is_ok() && !is_disputed {
                                 unheard.remove(&neighbour);

@@ -50,11 +50,14 @@ impl Partners {
 
 async fn has_partner(client: &net::Client, zone: [Endpoint; quorum::SEATS], seat: usize) -> bool {
     let [one, other] = [1, 2].map(|step| (seat + step) % quorum::SEATS);
-    let is_partner = async |peer: usize, third: usize| {
-        sure_disk(client, zone[peer]).await.is_some_and(|it| it.written_off == Some(third as u8))
-    };
-    let (first, second) = tokio::join!(is_partner(one, other), is_partner(other, one));
-    first || second
+    let disks = tokio::join!(sure_disk(client, zone[one]), sure_disk(client, zone[other]));
+    match disks {
+        // In another of its host's zones, all may be well. One of any two knows of a change.
+        (Some(_), Some(_)) => true,
+        (Some(disk), None) => disk.written_off == Some(other as u8),
+        (None, Some(disk)) => disk.written_off == Some(one as u8),
+        (None, None) => false,
+    }
 }
 
 /// None unless that recorder has served under this host's plan, on a disk that it knows not to be old.

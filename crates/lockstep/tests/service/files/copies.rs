@@ -38,22 +38,28 @@ fn a_wiped_host_that_had_missed_the_last_change_counts_as_a_lost_disk() {
 
 /// h1, h2 and h4 have the recorders, by a change that h4 has missed, and h4 is still down.
 fn with_a_first_recorder_for_an_absent_host() -> Deployment {
-    with_a_first_recorder_after(|_| ())
+    with_a_first_recorder_after(4, |_| ())
 }
 
-fn with_a_first_recorder_after(first: impl FnOnce(&mut Deployment)) -> Deployment {
+/// The controller is on h5, if there are so many hosts.
+fn with_a_first_recorder_after(count: usize, first: impl FnOnce(&mut Deployment)) -> Deployment {
     let site = site();
     let host = |n, part: &str| {
         format!("[[host]]\nname = 'h{n}'\naddress = '{}.{n}'\n{part}\n", site.subnet())
     };
-    let [one, two, three] = [host(1, ""), host(2, "controllers = []"), host(3, "controllers = []")];
+    let [idle, two, three] = [1, 2, 3].map(|n| host(n, "controllers = []"));
+    let (one, five) = if count == 5 {
+        (idle, host(5, "recorders = false"))
+    } else {
+        (host(1, ""), String::new())
+    };
     let [without, with] =
-        ["recorders = false", ""].map(|it| host(4, &format!("controllers = []\n{it}")));
+        ["recorders = false", ""].map(|it| host(4, &format!("controllers = []\n{it}")) + &five);
     site.write("hosts.toml", &format!("{one}{two}{three}{without}"));
     let spare = host(3, "controllers = []\nrecorders = false");
     site.write("swapped.toml", &format!("{one}{two}{spare}{with}"));
     site.write("moved.toml", &format!("{one}{two}{with}"));
-    let mut it = Deployment::begin(site, 4, PLAN);
+    let mut it = Deployment::begin(site, count, PLAN);
     first(&mut it);
     cut_power(&mut it, [4]);
     it.ok(&format!("change --bundles bundles {PLAN} --hosts moved.toml --yes"));
@@ -68,12 +74,12 @@ fn a_host_that_misses_the_change_which_gives_it_a_recorder_is_no_lost_disk() {
 
 #[test]
 fn nor_is_one_whose_data_was_once_moved() {
-    assert_outlives_a_lost_disk(with_a_first_recorder_after(move_spare_host));
+    assert_outlives_a_lost_disk(with_a_first_recorder_after(4, move_spare_host));
 }
 
 #[test]
 fn even_if_it_had_a_recorder_before_that() {
-    assert_outlives_a_lost_disk(with_a_first_recorder_after(|it| {
+    assert_outlives_a_lost_disk(with_a_first_recorder_after(5, |it| {
         for hosts in ["swapped", "hosts"] {
             it.ok(&format!("change --bundles bundles {PLAN} --hosts {hosts}.toml --yes"));
             it.await_health();
@@ -87,10 +93,12 @@ fn move_spare_host(it: &mut Deployment) {
     move_data(it, 4);
     it.start(4);
     it.await_health();
-    let is_forgotten = |host| {
+    let record = |host| {
         let record = fs::read(it.path(&format!("data-h{host}/disk.json"))).unwrap();
-        serde_json::from_slice::<serde_json::Value>(&record).unwrap()["neighbours"]["3"].is_null()
+        serde_json::from_slice::<serde_json::Value>(&record).unwrap()
     };
+    eventually("it no longer doubts", || (record(4)["is_put_back"] == false).then_some(()));
+    let is_forgotten = |host| record(host)["neighbours"]["3"].is_null();
     eventually("it has greeted the others", || [1, 2].into_iter().all(is_forgotten).then_some(()));
 }
 

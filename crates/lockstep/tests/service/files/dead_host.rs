@@ -29,16 +29,19 @@ pub fn assert_equals_reference(it: &Deployment) {
     assert_eq!(saved, it.ok("reference model.lus --inputs inputs.csv"));
 }
 
-/// Cuts the power of host 3, and waits until the other two have stored that.
 pub fn write_off(it: &mut Deployment) {
+    write_off_among(it, 3, [1, 2, 3]);
+}
+
+/// Cuts the power of one of a zone's hosts, and waits until the other two have stored that.
+fn write_off_among(it: &mut Deployment, dead: usize, zone: [usize; 3]) {
     let count = |it: &Deployment, host: usize| {
-        it.hosts[host].as_ref().unwrap().stderr().matches("has written off").count()
+        it.hosts[host - 1].as_ref().unwrap().stderr().matches("has written off").count()
     };
-    let before = [0, 1].map(|host| count(it, host));
-    cut_power(it, [3]);
-    eventually("it is written off", || {
-        (0..2).all(|host| count(it, host) > before[host]).then_some(())
-    });
+    let before = zone.map(|host| (host, count(it, host)));
+    cut_power(it, [dead]);
+    let has_stored = |&(host, before): &_| host == dead || count(it, host) > before;
+    eventually("it is written off", || before.iter().all(has_stored).then_some(()));
 }
 
 pub fn with_a_dead_host() -> Deployment {
@@ -126,6 +129,33 @@ fn a_hosts_data_gets_a_new_mode_or_is_moved_while_another_host_is_dead() {
     restart_the_living(&mut it);
     it.await_more(5);
     assert_equals_reference(&it);
+}
+
+#[test]
+fn so_is_that_of_a_host_whose_other_zone_is_sound() {
+    let site = super::site();
+    site.ok("generate junctions --controllers 12 --out rail");
+    super::undone::write_plain_hosts(&site, 4, "datagram_us = 1200", "cores = 1");
+    let plan = "rail/model.lus --placement rail/placement.csv --random-inputs";
+    let mut it = Deployment::launch(site, 4, plan);
+    let cluster = deploy::Cluster::read(&it.path("client")).unwrap();
+    let [first, second] = [0, 1].map(|zone| cluster.keepers(zone).map(|host| host as usize + 1));
+    let (shared, own): (Vec<usize>, _) = first.into_iter().partition(|it| second.contains(it));
+    let (moved, dead) = (shared[0], own[0]);
+    let await_service = |it: &Deployment| {
+        let serves = |it: &&serde_json::Value| {
+            it["host"] == format!("h{moved}") && it["disk"].is_object() && it["starting"].is_null()
+        };
+        let count =
+            || Some(it.status_of("client")?["nodes"].as_array()?.iter().filter(serves).count());
+        eventually("both its recorders serve", || count().filter(|&it| it == 2));
+    };
+    crate::support::Sandbox::await_more(&it, "client", 5);
+    write_off_among(&mut it, dead, first);
+    cut_power(&mut it, [moved]);
+    move_data(&it, moved);
+    it.start(moved);
+    await_service(&it);
 }
 
 #[test]

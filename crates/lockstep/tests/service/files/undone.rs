@@ -440,7 +440,7 @@ fn assert_repairs_disks(site: Sandbox, count: usize, plan: &str, zones: u32) {
     assert!(disks.iter().all(|disk| it.path(disk).join("abandoned-1").exists()));
 }
 
-fn write_plain_hosts(site: &Sandbox, count: usize, head: &str, each: &str) {
+pub fn write_plain_hosts(site: &Sandbox, count: usize, head: &str, each: &str) {
     let host = |n| format!("[[host]]\nname = 'h{n}'\naddress = '{}.{n}'\n{each}\n", site.subnet());
     site.write("hosts.toml", &format!("{head}\n{}", String::from_iter((1..=count).map(host))));
 }
