@@ -3,7 +3,24 @@
 Known before, as K41.
 
 The log's deep checks were `#[ignore]`d, since together they take hours of CPU. `.ci/run` now runs them beside everything else, in the scheduler's idle class, so that they take nothing from the tests on real processes.
-Six are left out: one took 952 s of CPU on its one thread, and five were stopped unfinished, with no violation, after about as long.
+Six were at first left out, and five of those had never finished. The search told apart states that differed only in what nothing reads again:
+
+| Now dropped | Gain by itself |
+|---|---|
+| past disks, after the last fault that can use one; with it came a faster test for covered states | two checks that had not ended in 20 minutes took 1 and 5 |
+| a restore whose disks and witness have been tried | 220,314 steps for 1,732,651, with the same 75,763 states |
+| the other promiser's log, once a writer has read back | 6,765 states for 12,058, with two boots |
+| answers to a round that a start has ended, and receipts that only an audit reads | 2,265 states for 4,925, with an old disk |
+
+None of these has a violation:
+
+| Check | States | CPU |
+|---|---|---|
+| `nor_if_a_disk_is_put_back_next` | 165,153 | 22 s |
+| `nor_does_it_under_two_boots` | 1,355,162 | 168 s |
+| `old_disks_with_entries_that_were_never_committed_are_still_old` | seven searches | 169 s |
+| `nor_once_the_third_is_back` | 4,142,700 | 490 s |
+| `three_boots_agree_with_marks_and_catch_up` | 2,660,410 | 492 s |
 
 Some tests pass without running if they lack a tool, a namespace, a high file limit or root. Five said so with `eprintln!`, which the harness hides for a test that passes. All now write to stderr itself, and
 `.ci/run` fails if it finds such a line. The provers' traces are the exception, since they are not part of the project.
