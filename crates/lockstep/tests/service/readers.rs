@@ -34,10 +34,18 @@ fn a_run_resumes_beside_a_reader_that_is_suspended() {
 fn and_beside_one_that_is_suspended_while_it_opens_the_disks() {
     let site = stopped_run();
     let whole = site.ok("export --dir run");
-    let export = eventually("it has all three", || {
-        Some(export_suspended_in_a_store(&site)).filter(|_| locked_disks(&site) == 3)
-    });
+    let export = export_suspended_with_all_disks(&site);
     site.expect(0, "", &format!("{RUN} --ticks 60"));
+    signal(export.pid(), Signal::CONT);
+    assert!(export.expect(0, "") == whole);
+}
+
+#[test]
+fn a_reader_that_has_opened_the_disks_needs_nothing_of_a_run_that_is_slow_to_start() {
+    let site = stopped_run();
+    let whole = site.ok("export --dir run");
+    let export = export_suspended_with_all_disks(&site);
+    let _starting = deploy::DirLock::take(&site.path("run")).unwrap();
     signal(export.pid(), Signal::CONT);
     assert!(export.expect(0, "") == whole);
 }
@@ -61,6 +69,12 @@ fn locked_disks(site: &Sandbox) -> usize {
     let disks = std::fs::read_dir(site.path("run/recorders")).unwrap().flatten();
     let locks = disks.map(|disk| std::fs::File::open(disk.path().join("lock")).unwrap());
     locks.filter(|lock| lock.try_lock().map(|()| lock.unlock()).is_err()).count()
+}
+
+fn export_suspended_with_all_disks(site: &Sandbox) -> Background {
+    eventually("it has all three", || {
+        Some(export_suspended_in_a_store(site)).filter(|_| locked_disks(site) == 3)
+    })
 }
 
 /// It runs in short steps, until it has a file of one open.

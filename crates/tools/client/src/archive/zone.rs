@@ -50,10 +50,22 @@ impl<'a> Zone<'a> {
         })
     }
 
-    /// That of a running zone is [sure](Furthest::is_sure) below `to`.
+    /// That of a running zone is [sure](Furthest::is_sure) below `to`. Any count from disks is sure, so with a
+    /// `to` it goes by those that it last read.
     pub fn progress(&mut self, columns: &[Column], to: u64) -> Result<Vec<Progress>, Error> {
-        self.disks.as_mut().map(Disks::refresh);
         let is_whole = self.is_thorough;
+        let stopped = |disks: &Stopped| {
+            let status = if is_whole { disks.whole_status() } else { disks.status() }?;
+            let mut known = Furthest::default();
+            known.add(status.columns);
+            Ok(vouched(&known, columns, 1).map(|it| (it, status.base, status.pruned)))
+        };
+        if to > 0
+            && let Some((progress, ..)) = self.recall(stopped)
+        {
+            return Ok(progress);
+        }
+        self.disks.as_mut().map(Disks::refresh);
         let mut known = Vec::new();
         let (progress, base, pruned) = self.ask(
             |recorders| {
@@ -65,12 +77,7 @@ impl<'a> Zone<'a> {
                 known = progress;
                 Err("those that answer cannot tell whether their last ticks are saved".into())
             },
-            |disks| {
-                let status = if is_whole { disks.whole_status() } else { disks.status() }?;
-                let mut known = Furthest::default();
-                known.add(status.columns);
-                Ok(vouched(&known, columns, 1).map(|it| (it, status.base, status.pruned)))
-            },
+            stopped,
         )?;
         (self.base, self.pruned) = (self.base.max(base), self.pruned.max(Some(pruned)));
         Ok(progress)
@@ -94,10 +101,11 @@ impl<'a> Zone<'a> {
                 return Ok(whole);
             }
             let request = Read { spans, times, pedigrees };
-            let batch = self.ask(
-                |recorders| recorders.read(&request),
-                |disks| Ok(useful(&request, disks.read(&request)?)),
-            )?;
+            let stopped = |disks: &Stopped| Ok(useful(&request, disks.read(&request)?));
+            let batch = match self.recall(stopped) {
+                Some(batch) => batch,
+                None => self.ask(|recorders| recorders.read(&request), stopped)?,
+            };
             for (series, more) in unfinished.into_iter().zip(batch.series) {
                 if more.first != series.end() {
                     let name = look_up(&self.cluster.manifest, series.column).0.name.clone();
@@ -111,6 +119,14 @@ impl<'a> Zone<'a> {
                 }
             }
         }
+    }
+
+    /// Any answer of the disks as they were last read. It needs nothing of a run that has resumed since.
+    fn recall<T>(
+        &self,
+        stopped: impl Fn(&Stopped) -> Result<Result<T, String>, recorder::Error>,
+    ) -> Option<T> {
+        stopped(self.disks.as_ref()?.opened()?).ok()?.ok()
     }
 
     /// Asks the running recorders until one answers, or the disks if the run has ended.
