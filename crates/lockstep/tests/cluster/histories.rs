@@ -347,9 +347,9 @@ fn a_client_that_resumes_with_its_cursor_is_told_when_the_whole_run_has_gone_bac
     let mut railway = Railway::begin();
     railway.back_up_running(&ALL, "old");
     railway.set_occupied();
-    let shown = railway.site.saved("client").unwrap();
+    let shown = railway.site.count("client");
     railway.await_more(150);
-    let seen = railway.site.saved("client").unwrap();
+    let seen = railway.site.count("client");
     let watch = |to| format!("watch --dir client green --cursor cursor --to {to}");
     assert_eq!(railway.site.ok(&watch(seen - 1)).lines().count() as u64, seen - 1);
     assert_eq!(railway.site.ok(&watch(seen)), format!("green {} false\n", seen - 1));

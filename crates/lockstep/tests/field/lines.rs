@@ -137,10 +137,8 @@ fn a_dead_drivers_input_is_substituted_and_shown_as_that() {
         })
     });
     site.await_more("run", 10);
-    let export = format!(
-        "export --dir run --inputs --substitutes track --to {}",
-        site.saved("run").unwrap()
-    );
+    let export =
+        format!("export --dir run --inputs --substitutes track --to {}", site.count("run"));
     let trace = site.ok(&export);
     let rows = Vec::from_iter(trace.lines());
     assert_eq!(rows[0], "tick,track,track@substitute");

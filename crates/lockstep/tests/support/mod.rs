@@ -138,10 +138,14 @@ impl Sandbox {
         Background::spawn(self.command(arguments))
     }
 
-    /// Starts `run` in the directory `run`, and waits until every stream has saved a tick.
+    /// Starts `run` in the directory `run`, and waits until it is up and every stream has saved a tick.
     pub fn start(&self, arguments: &str) -> Background {
         let run = self.spawn(&format!("run {arguments} --dir run --seed 1"));
-        self.await_saved(1);
+        eventually("the run has saved a tick", || {
+            let (has_ended, status) = (!is_alive(run.pid()), self.status()?);
+            // Until it has taken the directory, the counts are those of the last start.
+            least_saved(&status).filter(|&it| it > 0 && (has_ended || status["state"] != "stopped"))
+        });
         run
     }
 
@@ -170,7 +174,19 @@ impl Sandbox {
 
     /// The least that any stream has saved.
     pub fn saved(&self, dir: &str) -> Option<u64> {
-        self.status_of(dir)?["streams"].as_array()?.iter().map(|it| it["saved"].as_u64()).min()?
+        least_saved(&self.status_of(dir)?)
+    }
+
+    /// The first status that has every count. One leaves out those that it cannot get within its second.
+    pub fn counted_status(&self, dir: &str) -> Value {
+        eventually("every stream has a count", || {
+            self.status_of(dir).filter(|it| least_saved(it).is_some())
+        })
+    }
+
+    /// The least of those counts.
+    pub fn count(&self, dir: &str) -> u64 {
+        least_saved(&self.counted_status(dir)).unwrap()
     }
 
     pub fn await_saved(&self, ticks: u64) {
@@ -181,7 +197,7 @@ impl Sandbox {
 
     /// Waits until every stream has saved `more` ticks beyond the present.
     pub fn await_more(&self, dir: &str, more: u64) {
-        let before = eventually("the recorders vouch", || self.saved(dir));
+        let before = self.count(dir);
         eventually("more ticks are saved", || {
             self.saved(dir).filter(|&saved| saved >= before + more)
         });
@@ -221,6 +237,10 @@ impl Sandbox {
             self.ok("reference model.lus --inputs inputs.csv")
         );
     }
+}
+
+fn least_saved(status: &Value) -> Option<u64> {
+    status["streams"].as_array()?.iter().map(|it| it["saved"].as_u64()).min()?
 }
 
 pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {

@@ -59,7 +59,7 @@ fn many_units_that_fall_silent_at_once_invent_no_train_on_another() {
             device.take_record().into_iter().find(|it| it.first.unit == 16)
         });
         site.await_more("run", 100);
-        let (first, blip) = (site.saved("run").unwrap(), field::since_boot());
+        let (first, blip) = (site.count("run"), field::since_boot());
         device.misbehave(move |it| {
             (it.first.unit != sound && it.first != CLOCK).then_some(Fault::Ignored)
         });
