@@ -214,3 +214,22 @@ fn a_host_that_cannot_write_at_the_switch_follows_once_it_can() {
     let _ = is_blocked.then(|| fs::remove_dir(in_the_way));
     it.await_health();
 }
+
+#[test]
+fn a_change_that_has_read_the_last_starts_options_says_so() {
+    let (site, run) = (crate::support::Sandbox::new(), "m.lus --controllers 1");
+    let model = |sum| format!("node m(x: int) returns (y: int); let y = {sum}; tel");
+    site.write("m.lus", &model("x"));
+    site.ok(&format!("run {run} --dir run --ticks 5"));
+    let fifo = site.path("new.lus");
+    assert!(std::process::Command::new("mkfifo").arg(&fifo).status().unwrap().success());
+    let starting = deploy::DirLock::take(&site.path("run")).unwrap();
+    let change = site.spawn("change --dir run new.lus --controllers 1 --yes");
+    // It opens its model once it has read the run's files.
+    let opening = std::thread::spawn(|| std::fs::File::create(fifo).unwrap());
+    eventually("it opens its model", || opening.is_finished().then_some(()));
+    drop(starting);
+    let _run = site.start(run);
+    std::io::Write::write_all(&mut opening.join().unwrap(), model("x + 1").as_bytes()).unwrap();
+    change.expect(1, "the run was started again meanwhile");
+}

@@ -239,11 +239,11 @@ impl<'a> Change<'a> {
         loop {
             attempts -= 1;
             let mut hosts = Hosts::new(cluster, next)?;
+            let ending = self.prepare(planned, next, &mut hosts, tell);
             // A still later start opens another era, in which the recorders refuse the ending.
-            let ending = self
-                .prepare(planned, next, &mut hosts, tell)
-                .and_then(|it| is_same_start().then_some(it).ok_or(Error::Restarted))
-                .map_err(|it| hosts.give_up(it));
+            let is_restarted = ending.as_ref().err().is_none_or(may_pass) && !is_same_start();
+            let ending = if is_restarted { Err(Error::Restarted) } else { ending };
+            let ending = ending.map_err(|it| hosts.give_up(it));
             match ending.and_then(|it| hosts.decide(it, self.eras.clone(), tell)) {
                 Err(Error::Abandoned(cause))
                     if attempts > 0 && may_pass(&cause) && is_same_start() =>
