@@ -167,6 +167,7 @@ fn a_late_green_is_put_out_at_once_although_no_instance_leads() {
     let map = write_map(&site, address, TOGETHER);
     let _gateway = site.spawn(&format!("modbus --dir run --map {map} --instance home"));
     lose(&device, GREEN, Fault::Held(LATE));
+    device.take_record();
     pause(&site, ["hut", "hut+standby"]);
     await_late_writes(&device);
     await_words(&device, RED, &[1, 0]);
