@@ -19,14 +19,22 @@ fn mark(hosts: &Hosts, staged: u64) -> BTreeMap<u32, Mark> {
     hosts.consult(asked).into_iter().collect()
 }
 
-/// Whether each input holds anything, by reports that were all made `within` so long.
-fn judge(reports: &mut [Report], within: Duration) -> BTreeMap<&String, bool> {
+/// Whether each input holds anything, by reports that were all made `within` so long. One that has an
+/// `unheard` instance may hold a train of which the other knows nothing.
+fn judge<'a>(
+    reports: &'a mut [Report],
+    within: Duration,
+    unheard: impl Iterator<Item = &'a String>,
+) -> BTreeMap<&'a String, bool> {
     reports.sort_by(|a, b| a.input.cmp(&b.input));
-    BTreeMap::from_iter(reports.chunk_by(|a, b| a.input == b.input).map(|all| {
+    let verdicts = reports.chunk_by(|a, b| a.input == b.input).map(|all| {
         let is_unlogged = |age| !all.iter().any(|it| it.covers(age, within));
         let words = all.iter().map(|it| (it.train.is_some_and(is_unlogged), it.leads, it.is_held));
         (&all[0].input, words.max().is_none_or(|(.., is_held)| is_held))
-    }))
+    });
+    let mut verdicts = BTreeMap::from_iter(verdicts);
+    verdicts.extend(unheard.map(|input| (input, true)));
+    verdicts
 }
 
 impl Movers {
@@ -64,7 +72,12 @@ impl Movers {
         let within = began.elapsed();
         let heard = BTreeSet::from_iter(reports.iter().map(|it| it.0));
         let mut reports = Vec::from_iter(reports.into_iter().flat_map(|it| it.1));
-        let verdicts = judge(&mut reports, within);
+        let silent = &BTreeSet::from_iter(hosts.up()) - &heard;
+        let unheard = columns.iter().filter(|input| {
+            let mut instances = old.manifest.instances(input.controller).into_iter().flatten();
+            instances.any(|it| silent.contains(&old.manifest.nodes[it].host))
+        });
+        let verdicts = judge(&mut reports, within, unheard.map(|it| &it.column.name));
         // Nothing is held for an input that no driver was to watch.
         let is_held = BTreeMap::from_iter(sources.into_iter().filter_map(|(name, source)| {
             Some((name.clone(), source.map_or(Some(false), |it| verdicts.get(it).copied())?))
@@ -76,5 +89,21 @@ impl Movers {
                 Request::Settle { staged: self.staged, mark, is_held: is_held.clone(), was_heard },
             )
         }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leader_that_holds_nothing_does_not_speak_for_a_standby_that_has_not_answered() {
+        let (input, leads) = (String::from("track"), Some(Default::default()));
+        let mut reports =
+            [Report { input: input.clone(), leads, is_held: false, train: None, logged: None }];
+        for unheard in [None, Some(&input)] {
+            let verdicts = judge(&mut reports, Duration::ZERO, unheard.into_iter());
+            assert_eq!(verdicts[&input], unheard.is_some());
+        }
     }
 }
