@@ -9,7 +9,7 @@ mod support;
 use rustix::process::Signal;
 use std::fs::{self, File};
 use std::path::Path;
-use std::process::{Command, Output};
+use std::process::Command;
 use std::time::Instant;
 use support::{Sandbox, eventually};
 use volumes::Shelf;
@@ -35,30 +35,11 @@ fn unpack(release: &str) -> Sandbox {
 fn assert_whole(site: &Sandbox, name: &str, dir: &str) {
     for (columns, option) in [("outputs", ""), ("inputs", "--inputs")] {
         let then = fs::read_to_string(site.path(&format!("{name}.{columns}.csv"))).unwrap();
-        assert!(then.lines().count() > 130);
-        let export = format!("export --dir {dir} {option}");
-        let Output { status, stdout, stderr } = site.output(&export);
-        let [now, said] = [stdout, stderr].map(|it| String::from_utf8(it).unwrap());
-        // Copies of hosts' disks from a power cut vouch only for what two of them have.
-        if site.path(dir).join("hosts").exists() && said.contains("may or may not have been saved")
-        {
-            assert_has_each_column(site, &export, &then);
-            continue;
-        }
-        assert!(status.success() && now.lines().count() >= then.lines().count(), "{said}");
+        let now = site.ok(&format!("export --dir {dir} {option}"));
+        assert!(then.lines().count() > 130 && now.lines().count() >= then.lines().count());
         then.lines().zip(now.lines()).for_each(|(then, now)| assert_has(now, then));
     }
     site.ok(&format!("verify --dir {dir}"));
-}
-
-/// Asks for each column of a trace as far as it goes there.
-fn assert_has_each_column(site: &Sandbox, export: &str, trace: &str) {
-    for (place, name) in trace.lines().next().unwrap().split(',').enumerate().skip(1) {
-        let cells = trace.lines().map(|row| row.split(',').nth(place).unwrap());
-        let then = Vec::from_iter(cells.filter(|it| !it.is_empty()));
-        let now = site.ok(&format!("{export} {name} --to {}", then.len() - 1));
-        assert!(now.lines().map(|row| row.split_once(',').unwrap().1).eq(then), "{name}");
-    }
 }
 
 /// For two rows of a trace.

@@ -98,7 +98,10 @@ fn a_copy_of_the_bundles_from_before_a_host_came_changes_replaces_and_retires_it
     it.copy("bundles", "old");
     let added = complete(&it, 4);
     it.copy("old", "bundles");
-    assert!(!it.stderr(0, &with_host(&it, 4, 4)).contains("host h4"));
+    // As a reader of gathered data leaves it.
+    fs::create_dir_all(it.path("bundles/hosts/h4/data")).unwrap();
+    let said = it.stderr(0, &with_host(&it, 4, 4));
+    assert!(!said.contains("host h4") && !said.contains("keep the old plan"), "{said}");
     it.await_more(5);
     drop(added);
     let successor = replace(&it, 4);

@@ -93,13 +93,31 @@ fn a_run_that_has_dropped_or_pruned_ticks_keeps_the_others_and_its_field() {
     assert!(settings.field.is_field("step"));
 }
 
+/// Its power cut left a last tick on one disk. Each column is asked for as far as a client of the release saw it.
+fn assert_whole_below_its_doubt(site: &Sandbox, dir: &str) {
+    site.expect(1, "only one has occupied_4 from tick 131 on", &format!("export --dir {dir}"));
+    for (columns, option) in [("outputs", ""), ("inputs", "--inputs")] {
+        let trace = fs::read_to_string(site.path(&format!("{dir}.{columns}.csv"))).unwrap();
+        assert!(trace.lines().count() > 130);
+        for (place, name) in trace.lines().next().unwrap().split(',').enumerate().skip(1) {
+            let cells = trace.lines().map(|row| row.split(',').nth(place).unwrap());
+            let then = Vec::from_iter(cells.filter(|it| !it.is_empty()));
+            let now =
+                site.ok(&format!("export --dir {dir} {option} {name} --to {}", then.len() - 1));
+            assert!(now.lines().map(|row| row.split_once(',').unwrap().1).eq(then), "{name}");
+        }
+    }
+    site.ok(&format!("verify --dir {dir}"));
+}
+
 /// One test has them all, since the hosts' addresses are signed.
 #[test]
 fn deployments_go_on_with_their_bundles_and_through_a_change() {
     let _addresses = eventually("they are free", || UdpSocket::bind("127.255.0.254:7400").ok());
     let site = unpack();
+    assert_whole_below_its_doubt(&site, "bundles-shadows");
+    assert_whole(&site, "bundles-changed", "bundles-changed");
     for name in ["bundles-shadows", "bundles-changed"] {
-        assert_whole(&site, name, name);
         let _hosts = HOSTS.map(|host| site.spawn(&format!("host {name}/hosts/{host}")));
         let reader = format!("{name}/reader");
         site.await_more(&reader, 10);

@@ -174,7 +174,10 @@ impl NextPlan {
         {
             write_client(dir, self.client.clone(), past, turn)?;
         }
-        let here = self.hosts.par_iter().filter(|(host, _)| self.sites[host].bundle.exists());
+        let here = self
+            .hosts
+            .par_iter()
+            .filter(|(host, _)| self.sites[host].bundle.join(names::SHARE).exists());
         here.try_for_each(|(&host, files)| {
             let bundle = &self.sites[&host].bundle;
             let old = HostBundle::open(bundle, bundle)?;
