@@ -42,3 +42,32 @@ fn a_request_that_arrives_after_a_later_one_was_confirmed_is_refused() {
     site.await_more("run", 10);
     assert!(!site.ok("export --dir run y").contains(",1\n"));
 }
+
+/// That one would have precedence, and so hold up all others.
+#[test]
+fn a_refused_request_that_has_been_given_up_takes_no_further_ticket() {
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(x: int) returns (y: int); let y = x; tel");
+    let _run = site.start("m.lus --controllers 1");
+    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
+    let ticket = || {
+        let (client, feeder) = (cluster.client().unwrap(), cluster.manifest.feeders[0].endpoint);
+        net::runtime()
+            .unwrap()
+            .block_on(client.post_json::<u64>(feeder, LEAD_PATH, &0, PATIENCE))
+            .unwrap()
+    };
+    let last = std::sync::OnceLock::new();
+    let is_given_up = || {
+        let was_overtaken = last.get().is_some();
+        last.get_or_init(|| {
+            site.ok("set --dir run x 2");
+            ticket()
+        });
+        was_overtaken
+    };
+    let outcome =
+        client::Setter::new(&cluster).unwrap().unless(&is_given_up).set("x", "1", PATIENCE);
+    assert!(matches!(outcome, Err(client::Error::NotSet { .. })), "{outcome:?}");
+    assert_eq!(ticket(), last.get().unwrap() + 1);
+}

@@ -6,7 +6,9 @@ use crate::{Error, find_input};
 use deploy::events::Command;
 use deploy::{Cluster, InputMode, Service};
 use futures_util::future::{FusedFuture, FutureExt};
-use node::feeder::api::{LEAD_PATH, NOT_LEADING, OUTCOME_UNKNOWN, SET_PATH, SetReply, SetRequest};
+use node::feeder::api::{
+    LEAD_PATH, NOT_LEADING, OUTCOME_UNKNOWN, OVERTAKEN, SET_PATH, SetReply, SetRequest,
+};
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -108,6 +110,8 @@ impl<'a> Setter<'a> {
 
         let started = Instant::now();
         let left = || limit.saturating_sub(started.elapsed());
+        let is_wanted =
+            || if (self.is_given_up)() { Err(not_set("it was given up".into())) } else { Ok(()) };
         let mut hold = Duration::ZERO;
         loop {
             if cluster.has_changed() {
@@ -124,9 +128,7 @@ impl<'a> Setter<'a> {
                 Some(spare) => self.runtime.block_on(Self::leader([home, spare], ticket, left())),
             };
             // Only now that it has its ticket: any value that is set after this look gets a later one.
-            if (self.is_given_up)() {
-                return Err(not_set("it was given up".into()));
-            }
+            is_wanted()?;
             let cause = match leader {
                 None => "neither instance of its controller leads".into(),
                 Some((_, Err(net::Error::Refused { status: 400 | 401 | 403, message }))) => {
@@ -150,7 +152,8 @@ impl<'a> Setter<'a> {
                     };
                     let (sent, reply) = (Instant::now(), self.runtime.block_on(reply));
                     // If it has been overtaken, its next ticket has precedence for as long as it may need.
-                    hold = 2 * sent.elapsed();
+                    let is_void = matches!(&reply, Err(net::Error::Refused { message, .. }) if message == OVERTAKEN);
+                    hold = if is_void { 2 * sent.elapsed() } else { Duration::ZERO };
                     match reply {
                         Ok(SetReply { tick }) => {
                             let done = format!("{what} at tick {tick}");
@@ -179,6 +182,8 @@ impl<'a> Setter<'a> {
                 return Err(not_set(cause));
             }
             thread::sleep(RETRY);
+            // A ticket with precedence that is not used holds up others.
+            is_wanted()?;
         }
     }
 

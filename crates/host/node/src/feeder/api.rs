@@ -17,6 +17,8 @@ use std::num::NonZeroU64;
 pub const SET_PATH: &str = "/set";
 pub const LEAD_PATH: &str = "/lead";
 pub const NOT_LEADING: u16 = axum::http::StatusCode::MISDIRECTED_REQUEST.as_u16();
+/// The message with that status for a void ticket.
+pub const OVERTAKEN: &str = "a later request has come first";
 /// The one status from 400 to 499 after which a value may be latched.
 pub const OUTCOME_UNKNOWN: u16 = axum::http::StatusCode::CONFLICT.as_u16();
 
