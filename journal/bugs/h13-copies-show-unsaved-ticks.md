@@ -65,3 +65,4 @@ The test that was expected to fail took a reading of the true disks for what was
 ## Tests
 
 `lockstep/tests/cluster/copies.rs`, and the two that call `assert_whole_or_refused` in `rollback.rs` beside it.
+On a starved machine the first once waited in vain for the third disk to grow, probably because the controller had already used up its room. It now sets that case up again.

@@ -114,12 +114,26 @@ fn leave_the_third_alone(site: &Sandbox) {
     };
     let [first, second, _] =
         ["rec-0a", "rec-0b", "rec-0c"].map(|name| eventually("it serves", || serves(name)));
-    [first, second].iter().for_each(|it| signal(it["pid"].as_u64().unwrap() as u32, Signal::STOP));
+    let tell_both =
+        |how| [&first, &second].map(|it| signal(it["pid"].as_u64().unwrap() as u32, how));
     let third = data(site, "bundles", "west").join("recorders/rec-0c/store/journal-0");
-    for _ in 0..3 {
+    let stores_more = || {
         let before = fs::read(&third).unwrap();
-        eventually("it stores more", || (fs::read(&third).unwrap() != before).then_some(()));
-    }
+        (0..100).any(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            fs::read(&third).unwrap() != before
+        })
+    };
+    eventually("it is seen to store more", || {
+        tell_both(Signal::STOP);
+        if (0..3).all(|_| stores_more()) {
+            return Some(());
+        }
+        // The controller has used up its room while this test was starved.
+        tell_both(Signal::CONT);
+        site.await_more("bundles/client", 20);
+        None
+    });
 }
 
 fn outlast_the_loss_of_the_longest_disk(gathered: &[&str]) {
