@@ -7,6 +7,9 @@ A program that sends only changes reported a train in a line that was refused fo
 Later scans now count as being as old as the refused line, until they have named each of its inputs. To refuse them instead would be simpler, but a program that sends its units' readings in turn could never recover.
 To take the good half of a line would tear its scan.
 
+Our first version backdated those scans' trains too. Outside testing then lost four that only a standby's driver saw, as the leader took them for one that it had logged. They now keep their dates:
+`a_train_keeps_its_date_in_a_scan_that_counts_as_older`.
+
 It costs such a program a stall, or safe values, after any refused line, until it sends those inputs again. A train that has left by then is not latched, unless the lease ran out meanwhile.
 
 Test: `a_reading_that_a_refused_line_may_have_changed_is_not_renewed`, in `lockstep/tests/field/lines.rs`. The test before it had relied on the old behaviour, and now names the track again.

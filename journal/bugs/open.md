@@ -5,7 +5,7 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 | Bug | What happens | Script |
 |---|---|---|
 | Q1, Q3 | Some tests on real processes can fail on a starved machine. | no |
-| Q4 | An hour with no standbys is untested. `chaos` injects no power cut, failed fsync or memory image, and may run out of memory on an hour's record. | no |
+| Q4 | `chaos` injects no power cut, failed fsync or memory image. | no |
 
 ## Leads, each seen once or only read
 
@@ -24,4 +24,7 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - Under load, an era once took 17 to 26 s to open after hosts had started one by one. An opener's patience doubles up to 11 s, which may be the cause. A recorder that is away for over 256 eras is untried.
 - `switch` once handed over to a standby that was cut off from its neighbours, and streams stood for 3 s until the lead came back.
 - The pause at a `change` seemed to grow with `past.bin`, from 0.7 s to 2 or 3 s at 40 MB, on a loaded machine.
+- At 640 controllers and a load of over 450, healing a cut of 10 s left all zones without a quorum for 18 s. One train that only a standby's driver had scanned was not latched within 12 ticks, and that record was not kept.
+- In `change`: `l[0],afresh` did not restart an element whose `->` the array shares; `*,*` gives a new timer an old count; and a call with a nested `pre` on a lock's loop may have no row that keeps the lock.
+- With hosts that run inside `bundles`, two `replace` bundles that were never started hid the true data from `export`.
 - By reading, a recorder may miss a short freeze of its clock after both peers were paused for longer.

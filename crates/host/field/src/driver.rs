@@ -140,6 +140,11 @@ impl Driver {
     /// Gives the controllers a scan, and renews the lease of every input that this driver has set.
     /// One that is left out keeps its reading. After an error, nothing has changed.
     pub fn write(&mut self, scan: &Scan) -> Result<(), Error> {
+        self.write_since(scan, scan.taken)
+    }
+
+    /// The same, if some reading that is kept was last known to hold at `oldest`.
+    pub(crate) fn write_since(&mut self, scan: &Scan, oldest: Duration) -> Result<(), Error> {
         self.review()?;
         let mut new = Vec::new();
         for &(Input(number), bits) in &scan.readings {
@@ -153,7 +158,8 @@ impl Driver {
         scan.readings.iter().for_each(|&(Input(number), bits)| self.read(number, bits));
         let next = Written { at: since_boot(), running: time_running() };
         self.seated.iter().for_each(|&port| self.links[port].judge_silence(self.written, next));
-        (self.taken, self.written) = (scan.taken, next);
+        self.seated.iter().for_each(|&port| self.links[port].date_trains(scan.taken));
+        (self.taken, self.written) = (oldest, next);
         self.show();
         Ok(())
     }

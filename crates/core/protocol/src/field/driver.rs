@@ -20,6 +20,8 @@ pub struct Scanner {
     seat: usize,
     /// When the last scan was taken.
     taken: Duration,
+    /// When its trains were seen, if that is later.
+    seen: Duration,
     lines: Vec<Line>,
     silences: Silences,
     scratch: Vec<u8>,
@@ -47,7 +49,15 @@ impl Scanner {
         let lines = Vec::from_iter(safe.map(|safe| Line { safe, ..Line::default() }));
         assert!(seat < shape.seats() && lines.len() == shape.inputs);
         let silences = Silences::new(is_paired);
-        Self { shape, seat, taken: Duration::ZERO, lines, silences, scratch: Vec::new() }
+        Self {
+            shape,
+            seat,
+            taken: Duration::ZERO,
+            seen: Duration::ZERO,
+            lines,
+            silences,
+            scratch: Vec::new(),
+        }
     }
 
     /// For an input that it has read.
@@ -64,6 +74,11 @@ impl Scanner {
     /// Gives the next scan a reading.
     pub fn read(&mut self, input: usize, bits: u64) {
         self.lines[input].next = Some(bits);
+    }
+
+    /// Dates the trains of a scan that counts as older for the sake of some other reading.
+    pub fn date_trains(&mut self, seen: Duration) {
+        self.seen = seen;
     }
 
     /// Call it before each new scan is written. The `last` may have gone to other cells.
@@ -102,7 +117,7 @@ impl Scanner {
                 if !point.bits.map_or(is_repeat, |last| last == safe) {
                     watch.raise_read(now);
                 }
-                watch.seen = watch.seen.max(self.taken);
+                watch.seen = watch.seen.max(self.taken).max(self.seen);
             }
         }
         port.into_iter().for_each(|port| self.show(port));
@@ -214,11 +229,23 @@ mod tests {
         fn show(&mut self, _: usize, _: &[u8]) {}
     }
 
+    fn scanner() -> Scanner {
+        Scanner::new(Shape { inputs: 1, streams: 0 }, 0, false, [Some(1)].into_iter())
+    }
+
+    #[test]
+    fn a_train_keeps_its_date_in_a_scan_that_counts_as_older() {
+        let ms = Duration::from_millis;
+        let mut scanner = scanner();
+        scanner.read(0, 1);
+        scanner.date_trains(ms(5_000));
+        scanner.write(Some(&mut Unread), ms(1_000), ms(5_001));
+        assert_eq!(scanner.watch(0).arrival(), ms(5_000));
+    }
+
     #[test]
     fn a_train_that_is_logged_and_still_there_raises_no_alarm_in_new_cells() {
         let ms = Duration::from_millis;
-        let scanner =
-            || Scanner::new(Shape { inputs: 1, streams: 0 }, 0, false, [Some(1)].into_iter());
         let write = |scanner: &mut Scanner, bits, taken, now| {
             scanner.read(0, bits);
             scanner.write(Some(&mut Unread), ms(taken), ms(now));

@@ -25,11 +25,11 @@ impl Doubts {
         format!("; later lines renew nothing until {what} has been named again")
     }
 
-    pub fn write(&mut self, driver: &mut Driver, scan: &mut Scan) -> Result<(), crate::Error> {
+    pub fn write(&mut self, driver: &mut Driver, scan: &Scan) -> Result<(), crate::Error> {
         let mut left = self.0.clone();
         scan.readings.iter().for_each(|(input, _)| _ = left.remove(input));
         left.retain(|&input, _| !driver.is_dropped(input));
-        scan.taken = left.values().copied().fold(scan.taken, Duration::min);
-        driver.write(scan).map(|()| self.0 = left)
+        let oldest = left.values().copied().fold(scan.taken, Duration::min);
+        driver.write_since(scan, oldest).map(|()| self.0 = left)
     }
 }

@@ -29,7 +29,7 @@ impl Parser {
         driver: &Driver,
         line: Result<&[u8], String>,
         taken: Duration,
-    ) -> Result<&mut Scan, String> {
+    ) -> Result<&Scan, String> {
         self.scan.taken = taken;
         self.scan.readings.clear();
         self.named.clear();
@@ -43,7 +43,7 @@ impl Parser {
             Some(pair) => {
                 Err(format!("`{}` is named twice", driver.input_signal(pair[0]).column.name))
             }
-            None => Ok(&mut self.scan),
+            None => Ok(&self.scan),
         }
     }
 
