@@ -21,6 +21,7 @@ None of these has a violation:
 | `old_disks_with_entries_that_were_never_committed_are_still_old` | seven searches | 169 s |
 | `nor_once_the_third_is_back` | 4,142,700 | 490 s |
 | `three_boots_agree_with_marks_and_catch_up` | 2,660,410 | 492 s |
+| `marks_hold_across_an_empty_disk`, which `.ci/run` still leaves out | 11,645,078 | 1,260 s |
 
 Some tests pass without running if they lack a tool, a namespace, a high file limit or root. Five said so with `eprintln!`, which the harness hides for a test that passes. All now write to stderr itself, and
 `.ci/run` fails if it finds such a line. The provers' traces are the exception, since they are not part of the project.
