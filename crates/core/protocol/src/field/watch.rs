@@ -61,9 +61,10 @@ impl Watch {
         self.train.min(self.seen)
     }
 
-    /// A train from before this time needs no tick of its own.
+    /// A train up to [`SAME_TRAIN`] after this time needs no tick of its own. A receipt stands for none after
+    /// it, since a move gives one for a clear track.
     pub(super) fn last_safe(self) -> Duration {
-        self.alarm().max(self.seen).max(self.receipt)
+        self.alarm().max(self.seen).max(self.receipt.saturating_sub(SAME_TRAIN))
     }
 
     pub(super) fn put(self, out: &mut Vec<u8>) {
@@ -82,5 +83,16 @@ impl Watch {
             seen: time()?,
             receipt: time()?,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_moves_receipt_stands_for_no_train_after_its_mark() {
+        let mark = Duration::from_secs(5);
+        assert_eq!(Watch::taken_over(mark, true).last_safe() + SAME_TRAIN, mark);
     }
 }
