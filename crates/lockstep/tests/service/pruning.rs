@@ -70,3 +70,33 @@ fn a_watch_begins_after_what_is_pruned_of_the_zone_that_its_stream_has_moved_to(
     let watched = it.ok(&format!("watch --dir client sum --to {} --stall-ms 600000", first + 1));
     assert_eq!(watched, format!("sum {first} 1\n"));
 }
+
+/// The watch begins while these recorders are paused.
+fn assert_watch_skips_what_is_pruned_of_an_earlier_plan(paused: &[&str]) {
+    let (site, command) = (site_with_new_model(), format!("run {OLD} --dir run"));
+    let run = site.spawn(&command);
+    await_more(&site, "run", "sum", 10);
+    site.ok(&format!("change --dir run {OLD} --yes"));
+    await_more(&site, "run", "sum", 5);
+    site.ok("stop --dir run");
+    drop(run);
+    site.ok("prune --dir run --before 5");
+    let _run = site.spawn(&command);
+    await_more(&site, "run", "sum", 5);
+    let pid = |name| crate::support::eventually("it has a process", || site.pid("run", name));
+    let pids = Vec::from_iter(paused.iter().copied().map(pid));
+    pids.into_iter().for_each(|pid| crate::support::signal(pid, Signal::STOP));
+    let watch = site.spawn("watch --dir run sum");
+    assert!(watch.line().is_some_and(|it| it.starts_with("sum 5 ") || it.ends_with("stalled")));
+}
+
+#[test]
+fn a_watch_that_begins_in_an_outage_reads_no_pruned_volume() {
+    assert_watch_skips_what_is_pruned_of_an_earlier_plan(&["rec-0a", "rec-0b"]);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-watch-in-outage-reports-a-loss.md"]
+fn nor_if_no_recorder_answers() {
+    assert_watch_skips_what_is_pruned_of_an_earlier_plan(&["rec-0a", "rec-0b", "rec-0c"]);
+}

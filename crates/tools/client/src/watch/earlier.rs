@@ -115,8 +115,10 @@ fn leave_out_pruned(
     tracks: &mut [(u32, Track)],
 ) -> Result<(), Error> {
     let wanted = tracks.iter_mut().filter(|(stream, track)| cursors.next(*stream) < track.end());
-    let (free, bound): (Vec<_>, Vec<_>) = wanted.partition(|it| cursors.is_floating(it.0));
-    timeline.leave_out_pruned(bound.into_iter().map(|it| &mut it.1))?;
+    let mut wanted = Vec::from_iter(wanted);
+    // One recorder can say this much.
+    timeline.leave_out_pruned(wanted.iter_mut().map(|it| &mut it.1))?;
+    let free = Vec::from_iter(wanted.into_iter().filter(|it| cursors.is_floating(it.0)));
     if !free.is_empty() {
         let columns = Vec::from_iter(free.iter().map(|it| it.1.column.clone()));
         for ((_, track), whole) in free.into_iter().zip(timeline.tracks(Side::Streams, &columns)?) {
