@@ -13,3 +13,6 @@ Our first version backdated those scans' trains too. Outside testing then lost f
 It costs such a program a stall, or safe values, after any refused line, until it sends those inputs again. A train that has left by then is not latched, unless the lease ran out meanwhile.
 
 Test: `a_reading_that_a_refused_line_may_have_changed_is_not_renewed`, in `lockstep/tests/field/lines.rs`. The test before it had relied on the old behaviour, and now names the track again.
+
+That testing also showed that `{"train": null}` put no part of the record in doubt, which is fixed. Still open, with no fix tried: doubted lines count as an unbroken watch, so a doubt that ends before a paused
+controller wakes latches nothing. `a_doubt_that_ends_while_the_controller_is_paused_is_latched` is expected to fail.

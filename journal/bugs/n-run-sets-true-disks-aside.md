@@ -28,3 +28,6 @@ mark until it is filled. `nor_is_a_true_disk_beside_two_lost_ones` failed before
 None that was seen: an empty disk needs both peers anyway.
 
 Tests: `the_true_disks_stay_when_a_runs_other_files_are_put_back_from_before_a_change` in `service/change.rs`, and `nor_are_the_true_disks_of_hosts_whose_other_files_are_put_back` in `service/files/undone.rs`. Both failed before.
+
+Still open, as outside testing of that found: two stores that have lost their journals pass for sound, since their recorders have yet to open them. No fix was tried.
+`so_does_one_beside_two_that_are_damaged` is expected to fail.

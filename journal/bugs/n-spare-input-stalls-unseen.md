@@ -23,3 +23,5 @@ Tests: `lockstep/tests/service/spares.rs`, and `monitor/src/diagnosis/checks.rs`
 ## Still open
 
 `--keep` waits for it, until a change takes it out or it gets a reading. A driver that came later would fill its ticks from where it stopped, so it is [a region that is down](a4-checker-stands-still.md).
+
+Outside testing found that such an input still holds up a change if another, which was first read late, is further behind. No fix was tried. `even_if_another_input_is_further_behind` is expected to fail.

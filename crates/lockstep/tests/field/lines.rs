@@ -62,7 +62,8 @@ fn a_reading_that_a_refused_line_may_have_changed_is_not_renewed() {
     let _run = site.spawn(&format!("{RUN} {DECLARED}"));
     let field = Field::start(&site, "");
     let lacks_reading = || site.ok("status --dir run").contains("no driver gives hut a reading of");
-    for lost in [r#"{"train.speed": 201, "track": true}"#, r#"{"track": tr"#] {
+    for lost in [r#"{"train.speed": 201, "track": true}"#, r#"{"train": null}"#, r#"{"track": tr"#]
+    {
         field.scan(r#"{"track": false}"#);
         field.scan(r#"{"train": {"speed": 10, "place": 5}}"#);
         site.await_more("run", 25);
@@ -71,6 +72,25 @@ fn a_reading_that_a_refused_line_may_have_changed_is_not_renewed() {
         eventually("the clear track is no longer latched", || lacks_reading().then_some(()));
     }
     field.await_refusal("later lines renew nothing until each input has been named again");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-refused-line-hides-a-train.md"]
+fn a_doubt_that_ends_while_the_controller_is_paused_is_latched() {
+    let site = sandbox("track,true\n");
+    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    let field = Field::start(&site, "aspect");
+    field.scan(CLEAR);
+    let from = field.until(is_live("Green")).pop().unwrap()["tick"].clone();
+    site.signal("hut", Signal::STOP);
+    field.scan(r#"{"track": true, "train.speed": 201}"#);
+    field.until(is_safe);
+    field.scan(CLEAR);
+    field.scan(r#"{"last": 0}"#);
+    field.await_refusal("`last`");
+    site.signal("hut", Signal::CONT);
+    site.await_more("run", 25);
+    assert!(site.ok(&format!("export --dir run --inputs track --from {from}")).contains("true"));
 }
 
 #[test]

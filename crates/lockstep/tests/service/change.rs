@@ -359,6 +359,28 @@ fn the_true_disks_stay_when_a_runs_other_files_are_put_back_from_before_a_change
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/n-run-sets-true-disks-aside.md"]
+fn so_does_one_beside_two_that_are_damaged() {
+    let (site, resume) = (site_with_new_model(), format!("run {OLD} --random-inputs --dir"));
+    site.output(&format!("{resume} run --ticks 10"));
+    crate::files::copy(&site, "run", "old");
+    site.output(&format!("{resume} old --ticks 20"));
+    let mut run = site.spawn(&format!("{resume} run"));
+    await_more(&site, "run", "sum", 10);
+    site.ok(&format!("change --dir run {NEW} --yes"));
+    await_more(&site, "run", "sum", 10);
+    site.ok("stop --dir run");
+    run.exit_code();
+    crate::files::copy(&site, "run/recorders/rec-0a", "old/recorders/rec-0a");
+    for file in ["b/store/journal-0", "b/store/journal-1", "c/store/journal-0", "c/store/journal-1"]
+    {
+        std::fs::remove_file(site.path(&format!("old/recorders/rec-0{file}"))).unwrap();
+    }
+    site.spawn(&format!("{resume} old")).exit_code();
+    assert!(!site.path("old/recorders/rec-0a/abandoned-1").exists());
+}
+
+#[test]
 #[ignore = "expected to fail: journal/bugs/d3-data-from-an-undone-change.md"]
 fn two_disks_of_a_run_from_before_a_change_are_repaired_by_the_third() {
     let site = site_with_new_model();

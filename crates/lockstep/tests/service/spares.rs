@@ -57,6 +57,30 @@ fn nor_does_it_hold_up_a_change_of_model() {
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/n-spare-input-stalls-unseen.md"]
+fn even_if_another_input_is_further_behind() {
+    let site = Sandbox::new();
+    let write = |y| {
+        site.write("m.lus", &format!("node m(x, a, b: bool) returns (y: bool); let y = {y}; tel"))
+    };
+    write("x");
+    let _run = site.start("m.lus --controllers 1 --field a --field b");
+    let feed = |input, is_done: &mut dyn FnMut() -> bool| {
+        let mut driver = site.command("field --dir run");
+        driver.stdin(Stdio::piped());
+        let driver = Background::spawn(driver);
+        while !is_done() {
+            writeln!(driver.child.stdin.as_ref().unwrap(), r#"{{"{input}": true}}"#).unwrap();
+        }
+    };
+    feed("b", &mut || site.saved("run") > Some(1_250));
+    write("not x");
+    let mut change = site.spawn(CHANGE);
+    feed("a", &mut || change.child.try_wait().unwrap().is_some());
+    change.expect(0, "");
+}
+
+#[test]
 fn old_ticks_go_once_a_change_has_taken_it_out() {
     let (site, _run) = start("let y = x;");
     site.write("m.lus", "node m(x: bool) returns (y: bool); let y = x; tel");

@@ -35,6 +35,8 @@ pub struct Clocks {
     /// The quickest of the last seconds, and the latest.
     best: Option<Echo>,
     last: Option<Echo>,
+    /// Whether any echo has been timely. A boot's first is of a note that may be a second old.
+    is_sure: bool,
 }
 
 /// The other's clock had reached a reading before this one had passed a time.
@@ -97,7 +99,8 @@ impl Clocks {
     /// For the note that has a new question. One that has no date is asked again if that matters.
     pub fn date_question(&mut self, now: Duration, is_repeat: bool) {
         self.questions += 1;
-        match self.others(now).filter(|_| is_repeat || self.questions <= MOST_QUESTIONS) {
+        let has_date = self.is_sure && (is_repeat || self.questions <= MOST_QUESTIONS);
+        match self.others(now).filter(|_| has_date) {
             Some(date) => self.shown = (date.max(0) as u64) << FLAG_BITS | YOURS,
             None => self.show_own(now),
         }
@@ -117,6 +120,7 @@ impl Clocks {
         // One alone may have waited for any time, but two that are about as quick have not.
         let is_timely =
             echo.gain(self.last.replace(echo)).is_some_and(|it| it.abs() < ms(SAME_TRAIN) / 2);
+        self.is_sure |= is_timely;
         let best = self.best.filter(|it| !is_timely || echo.at <= it.at + KEPT);
         if echo.gain(best).is_none_or(|it| it > 0) {
             self.best = Some(echo);

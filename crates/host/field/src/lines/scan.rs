@@ -81,7 +81,11 @@ impl Parser {
         if !parts.is_empty() {
             return self.add_all(driver, parts.iter().map(|(name, it)| (&**name, *it)), depth + 1);
         }
-        let input = driver.input(name).map_err(|error| error.to_string())?;
+        let input = driver.input(name).map_err(|error| {
+            // It may be a whole record or array.
+            self.named.extend(driver.inputs(name).unwrap_or_default());
+            error.to_string()
+        })?;
         if driver.is_dropped(input) {
             return Ok(());
         }
