@@ -107,6 +107,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [Q2: deep checks that nothing ran, and tests that skipped themselves unseen](q2-checks-that-never-ran.md)
 - [Q3: a recorder that was being filled might never rejoin](q3-recorder-never-rejoins.md)
 - [Q3: the train checks of `chaos` excused any lapse of 60 ms](q3-train-checks-excuse-lapses.md)
+- [Q4: an hour with no standbys was untested, and its record might not fit in memory](q4-an-hour-without-standbys.md)
 - [Q5: the manual contradicted itself in 19 places](q5-manual-contradicts-itself.md)
 
 ## Found during the fixes
@@ -114,11 +115,15 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [a host whose addition was given up threw out the next one, or could never be added](n-abandoned-addition.md)
 - [a spare host that `change` added never found the plan again after losing its data](n-added-spare-never-rejoins.md)
 - [closing a gap in one log could take another history's values in a second](n-adopted-chain-mixes-histories.md)
+- [an `afresh` row freed a held lock of another name](n-afresh-frees-another-lock.md)
 - [a write that took less than `answer_ms` left a Green on, or lit it beside a Yellow](n-answer-ms-not-waited-for.md)
+- [at the defaults, `answer_ms` takes a lamp's time for a takeover](n-answer-ms-takes-the-spare-time.md)
+- [a backup that had waited for another overwrote it](n-backup-overwrites-the-one-it-waited-for.md)
 - [`backup --out` on an empty mount point filled the wrong disk, and then failed](n-backup-to-a-mount-point.md)
 - [a value in a carry file did not reach its variable's copies](n-carried-value-misses-a-copy.md)
 - [drivers trusted whatever catalogue they found](n-catalogue-trusted-as-found.md)
 - [after files in `/dev/shm` were deleted during a change, a node that died never came back](n-cells-deleted-in-a-change.md)
+- [a `change` that began during a resume named the wrong cause](n-change-at-a-resume-names-another-cause.md)
 - [after a change, a stream that had ended counted ticks that it never had](n-change-counts-unsaved-ticks.md)
 - [a change ended a stream with an undefined value of the old model](n-change-ends-a-sound-stream.md)
 - [a change forgot that a recorder was written off](n-change-forgets-a-write-off.md)
@@ -126,9 +131,12 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [`changes=true` left out the first value after a gap](n-changes-skip-value-after-gap.md)
 - [a call with no state showed its default once it had gained a clock](n-clocked-call-forgets-its-output.md)
 - [a coil was lit beside one that the device's watchdog had lit](n-coil-lit-beside-the-watchdogs.md)
-- [a cursor was told that a tick was gone which had never existed](n-cursor-false-loss-for-ended-stream.md)
+- [`status`, `export`, `replay` and `backup` had fewer ticks than a `watch` had shown](n-counts-behind-a-watch.md)
+- [N: a cursor was told that a tick was gone which had never existed](n-cursor-false-loss-for-ended-stream.md)
+- [a cursor forgot all that it had printed before a gap in its stream](n-cursor-forgets-before-gap.md)
 - [a resumed `watch --cursor` stood still 5 s in every 6 while a zone was down](n-cursor-held-up-by-another-zone.md)
 - [a running `watch --cursor` lost the ticks between a change of a type and its undoing](n-cursor-skips-undone-type-change.md)
+- [a cursor was not told that its Yellow ticks were now Green](n-cursor-takes-green-for-yellow.md)
 - [a cut between a controller's two hosts stalled it for good](n-cut-between-two-instances.md)
 - [a recorder that cannot reach a quorum keeps all others from opening an era](n-cut-off-recorder-blocks-eras.md)
 - [one flipped bit in a run's copy of its input file stalled it for good](n-damaged-copy-of-inputs.md)
@@ -138,14 +146,17 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [the gateway tore a record once a change had dropped its middle field](n-dropped-field-tears-a-record.md)
 - [An input that a change brought back got its reading from before it was dropped](n-dropped-reading-comes-back.md)
 - [two gateways fought over a lamp that fell ahead of its time](n-early-fall-starts-a-fight.md)
-- [New, and open: just after a resume, a train that the standby has told of is missed if its host dies](n-early-question-is-dropped.md)
+- [just after a resume, a train that the standby had told of was missed if its host died](n-early-question-is-dropped.md)
 - [a run whose streams had all ended could never be mended](n-ended-run-cannot-be-mended.md)
+- [an `export` of a stopped run failed if the run resumed slowly meanwhile](n-export-fails-at-a-slow-resume.md)
 - [a new lock saw a false edge at a `change`](n-false-edge-in-a-new-lock.md)
 - [`history_damaged` was raised with no damage](n-false-history-damaged.md)
+- [a far `set` never got in while a near client kept setting its input](n-far-set-starves.md)
 - [The first fixes for lost trains invented some, and stalled beside a dead standby](n-faults-of-the-first-watch-fixes.md)
 - [a feeder that had never heard its instance took a `set` as if that led](n-feeder-vouches-for-unheard-instance.md)
+- [`lockstep field` exited 0 with Green as a lamp's last value](n-field-ends-on-a-green.md)
 - [a host that missed the change which gave it its first recorder counted as a lost disk](n-first-recorder-counts-as-lost.md)
-- [a new Modbus gateway lit more lamps than it could put out in time](n-first-round-lights-green.md)
+- [N: a new Modbus gateway lit more lamps than it could put out in time](n-first-round-lights-green.md)
 - [`change` failed with "is gone" under a short `--keep`](n-floor-overtakes-a-change.md)
 - [`--keep` never cleared the disk of a recorder that a change had taken away](n-former-recorder-keeps-old-ticks.md)
 - [a host with a full disk could not start its controllers](n-full-disk-keeps-controllers-down.md)
@@ -154,23 +165,32 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [a higher `--max-age-ms` lit a Green again that had fallen](n-higher-limit-relights-green.md)
 - [an HTTP `set` whose client had given up was latched after a later one](n-http-set-outlives-its-client.md)
 - [`status` said `healthy` while one recorder's disk hung](n-hung-disk-is-healthy.md)
+- [an event's id was ignored once its stream's name was an array's](n-id-of-a-name-that-is-an-array.md)
 - [a `watch` missed a `stop`, and never ended](n-lagging-watch-misses-a-stop.md)
 - [a Green that was printed after a takeover stayed on for good](n-late-green-after-a-takeover.md)
 - [a repeated mark had recorders set their true disks aside](n-late-mark-sets-disks-aside.md)
 - [a `set` that had timed out landed after a later one, and undid it](n-late-set-undoes-a-confirmed-one.md)
 - [a train that only the standby had seen was taken for an earlier one, or dropped in a move](n-late-train-taken-for-an-earlier.md)
-- [a running `watch` went on into a restored history](n-live-watch-splices-restore.md)
+- [N: a running `watch` went on into a restored history](n-live-watch-splices-restore.md)
 - [`change` freed a lock in two equations when it became a call](n-lock-in-two-equations.md)
 - [`change` freed or swapped locks whose routes moved in an array](n-locks-moved-in-an-array.md)
 - [a deployment of one host could not start if `opening.bin` or `settings.json` was damaged after a change](n-lone-host-loses-its-plan.md)
-- [New, and open: Modbus writes that are lost and not doubted](n-lost-writes-that-are-not-doubted.md)
+- [Modbus writes that were lost and not doubted](n-lost-writes-that-are-not-doubted.md)
+- [a move hid trains that only the standby saw just after it](n-move-hides-a-standbys-train.md)
+- [a new call freed a lock that held itself through it](n-new-arrow-frees-an-old-lock.md)
 - [a new edge detector saw an edge that never was](n-new-delay-sees-false-edge.md)
+- [a new lock that its first tick would set began free](n-new-lock-misses-its-first-tick.md)
 - [`change` gave a new lock a copy of an old one's state](n-new-lock-took-old-state.md)
 - [`lockstep field` left a lamp at its old safe value](n-new-safe-value-not-told.md)
+- [a new stream's timer began expired if any stream was dropped](n-new-timer-starts-expired.md)
 - [after a restore and a `prune`, no backup could be made](n-no-backup-after-restore-and-prune.md)
 - [`change` exited 0 with no word, while a host had no room to switch](n-no-room-to-switch.md)
 - [a copy of `bundles` from before a host came could not change, replace or retire it](n-old-bundles-lack-a-host.md)
 - [old copies in `bundles` answered for a railway that ran](n-old-copies-answer-for-running-hosts.md)
+- [a restored deployment did not repair a disk from after its backup](n-old-disk-in-a-restored-deployment.md)
+- [a recorder that was left in an old era kept controllers from starting](n-old-era-recorder-deposes-controllers.md)
+- [with one link down, two recorders could not restart](n-one-cut-link-blocks-restarts.md)
+- [after a driver's outage, its scans and records are torn for good](n-outage-tears-scans.md)
 - [the gateway wrote an output record from several ticks](n-output-record-of-two-ticks.md)
 - [a paused supervisor kept the hold of an interrupted `change`](n-paused-supervisor-keeps-hold.md)
 - [a takeover for a neighbour or a feeder was blamed on the recorders](n-probe-takeover-blamed-on-recorders.md)
@@ -178,15 +198,18 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [an old question of a standby that had stopped invented a train](n-question-dated-too-late.md)
 - [a record showed Red and Green together on its way to its safe values](n-record-torn-going-safe.md)
 - [a map that parted the coils of a record's field was accepted](n-record-with-a-coil-apart.md)
-- [a Modbus device that refused one value kept its Green for good](n-refused-value-strands-green.md)
+- [one refused line left an occupied track clear](n-refused-line-hides-a-train.md)
+- [one refused Modbus address left a neighbour's Green on for good](n-refused-neighbour-strands-green.md)
+- [N: a Modbus device that refused one value kept its Green for good](n-refused-value-strands-green.md)
 - [a rename gave an input or a lamp another safe value](n-rename-changes-safe-value.md)
 - [after `replace`, the client bundle refused the old machine that ran on](n-replace-cuts-client-from-old-machine.md)
 - [one replacement's start ended another host, whose own replacement had not started](n-replace-ends-a-sound-host.md)
-- [a replaced host and one old disk make saved ticks anew](n-replaced-host-pairs-with-an-image.md)
+- [a replaced host and one old disk made saved ticks anew](n-replaced-host-pairs-with-an-image.md)
 - [an input that took another's place started at zero, and nothing asked](n-replaced-input-starts-at-zero.md)
 - [`replay` over an earlier change failed part-way at the next one](n-replay-fails-at-a-change.md)
 - [a path named the call of another variable](n-replay-path-names-other-call.md)
 - [a recorder that restarted beside a fork gave up saved entries](n-restart-copies-the-wrong-branch.md)
+- [a restarted standby dated its question too early, and its train was lost](n-restarted-standby-misdates-a-train.md)
 - [a resume latched every train again that had passed while the home was out of service](n-resume-replays-trains.md)
 - [an input with another name and another type fell to zero at a `change`](n-retyped-input-reset.md)
 - [`export` as root left files that a recorder could not read](n-root-reader-spoils-a-disk.md)
@@ -195,24 +218,35 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [`run` set all three true disks aside](n-run-sets-true-disks-aside.md)
 - [`set x -1e-7` was refused as an unknown option](n-set-takes-a-value-for-an-option.md)
 - [a driver's silence left no trace while its controller did not run](n-silence-while-no-instance-runs.md)
-- [with a slow reader, `lockstep field` left Green as the last word on its later streams](n-slow-reader-starves-lamps.md)
+- [on slow disks, a leader with a standby latched trains twice](n-slow-disks-repeat-trains.md)
+- [a move lost a train that a slow host held](n-slow-host-loses-a-moved-train.md)
+- [N: with a slow reader, `lockstep field` left Green as the last word on its later streams](n-slow-reader-starves-lamps.md)
 - [an input that nothing reads held up changes and `--keep`, while `status` said healthy](n-spare-input-stalls-unseen.md)
+- [a takeover just after a stall of two recorders latched a train twice](n-stall-spoils-a-trains-date.md)
 - [`stop` missed hosts that a change had added](n-stop-misses-added-hosts.md)
 - [a restore held an old substitute as if it had been `set`](n-substitute-becomes-set-value.md)
 - [A leader with no driver latched safe values although its standby's driver was sound](n-substitutes-before-the-takeover.md)
 - [a suspended reader of a stopped run kept it from resuming](n-suspended-reader-keeps-run-down.md)
+- [in a deployment, a `watch` that slept through a stop ended in the midst of the next start](n-suspended-watch-ends-in-next-start.md)
 - [on slow disks `switch` often fails, and a takeover takes 0.6 s](n-switch-fails-on-slow-disks.md)
 - [`switch --home` exited 0 while a home's host was dead](n-switch-home-passes-a-dead-home.md)
 - [`switch` does not see that a standby is cut off, and hands over the others](n-switch-to-cut-off-standby.md)
 - [`switch` to a standby with a new driver gave the lead away and back](n-switch-to-standby-with-new-driver.md)
+- [a client that came back after a change missed the tail of a dropped stream](n-tail-of-a-dropped-stream.md)
 - [a test of a lamp on a device with one connection failed once, at a load of 280](n-test-assumes-one-takeover.md)
-- [a window by time was empty if the first stream did not exist then, or had ended](n-time-window-by-first-stream.md)
+- [tests of a parting lamp and of counts failed on a busy machine](n-tests-assume-an-idle-machine.md)
+- [N: a window by time was empty if the first stream did not exist then, or had ended](n-time-window-by-first-stream.md)
+- [several trains in one stall are latched as one](n-trains-in-one-stall-merge.md)
 - [`change` freed a rewritten lock if another equation had the same one](n-twin-hides-a-lost-lock.md)
 - [a `set` that timed out and was latched later was not in `events`](n-unconfirmed-set-is-no-event.md)
 - [New, and no fault of the product: a host from an undone change seemed to wait for good](n-undone-host-waits-for-good.md)
 - [after `replace` had missed one living host, no era opened until the new machine started](n-unstarted-replacement-blocks-eras.md)
 - [a carried value did not reach a lock in a `condact`, and a new hold lost one](n-value-ignored-in-condact.md)
-- [`/v1/values` on a run's own console was cut off at the run's end](n-values-cut-at-end-of-run.md)
+- [`locked,true` was accepted, and the lock was free](n-value-is-not-worked-in.md)
+- [N: `/v1/values` on a run's own console was cut off at the run's end](n-values-cut-at-end-of-run.md)
+- [a plain `watch` failed if its stream had moved to a zone that was pruned further](n-watch-fails-after-one-zone-is-pruned.md)
+- [a `watch` that began in an outage reported a lost volume](n-watch-in-outage-reports-a-loss.md)
+- [`watch --latest --cursor` failed if it resumed while its zone was down](n-watch-latest-fails-in-outage.md)
 - [a `watch` that was behind at a `stop` and a resume stalled, and then failed or ended in mid-run](n-watch-misses-a-resume.md)
 - [a wiped host reported history as lost that `--keep` had dropped](n-wiped-host-reports-dropped-as-lost.md)
 - [once a wrong value was in a controller's state, `backup` and `change` failed for good](n-wrong-value-blocks-backup.md)

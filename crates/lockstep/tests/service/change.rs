@@ -376,7 +376,11 @@ fn so_does_one_beside_two_that_are_damaged() {
     {
         std::fs::remove_file(site.path(&format!("old/recorders/rec-0{file}"))).unwrap();
     }
-    site.spawn(&format!("{resume} old")).exit_code();
+    let mut run = site.spawn(&format!("{resume} old"));
+    eventually("it has judged its disks", || {
+        let has_ended = run.child.try_wait().unwrap().is_some();
+        (has_ended || run.stderr().contains("starting")).then_some(())
+    });
     assert!(!site.path("old/recorders/rec-0a/abandoned-1").exists());
 }
 

@@ -42,46 +42,27 @@ fn a_unit_that_loses_one_answer_is_read_again_at_once_and_ahead_of_dead_ones() {
     }
 }
 
-#[test]
-fn many_units_that_fall_silent_at_once_invent_no_train_on_another() {
-    let model = "node main(a: bool^16; clock: bool) returns (x: bool^16); let x = a; tel";
+/// A gateway that reads an input from each of 16 units, all of which it has heard.
+fn sixteen_units() -> (Sandbox, Device, [Background; 2]) {
+    let model = "node main(a: bool^16) returns (x: bool^16); let x = a; tel";
+    let (site, run) = hut(model, "a x", "a,true", "--field a");
+    let (device, address) = device(Limits { units: (1..=16).collect(), ..Limits::default() });
     let rows = String::from_iter((0..16).map(|n| format!("\na[{n}],discrete,0,{}", n + 1)));
-    for sound in [1, 9, 16] {
-        let site = Sandbox::new();
-        site.write("model.lus", model);
-        site.write("placement.csv", "signal,controller\na,hut\nx,hut\nclock,post\n");
-        site.write("safe.csv", "signal,value\na,true\n");
-        let _run = site.spawn(&format!("{RUN} --safe safe.csv --field *"));
-        let (device, address) = device(Limits { units: (1..=16).collect(), ..Limits::default() });
-        let map = format!("signal,table,address,unit{rows}");
-        let _gateway = clocked_gateway(&site, &device, address, &map);
-        eventually("all are read", || {
-            device.take_record().into_iter().find(|it| it.first.unit == 16)
-        });
-        site.await_more("run", 100);
-        let (first, blip) = (site.count("run"), field::since_boot());
-        device.misbehave(move |it| {
-            (it.first.unit != sound && it.first != CLOCK).then_some(Fault::Ignored)
-        });
-        site.await_more("run", 50);
-        let ticks = site.ok(&format!("export --dir run x[{}] --from {first}", sound - 1));
-        // A stall of this machine is a slow answer, and the next waits are rightly longer for it.
-        let record = device.take_record();
-        let stalled = overrun(record.iter().filter(|it| it.first == CLOCK))
-            .max(overrun(record.iter().filter(|it| it.first.unit == 16 && it.at < blip)));
-        let invented = ms(20) * ticks.matches("true").count() as u32;
-        assert!(
-            invented <= stalled.saturating_sub(ms(20)) * 4,
-            "unit {sound}, {stalled:?}: {ticks}"
-        );
-        assert!(ticks.lines().count() > 50);
-    }
+    let gateway = gateway(&site, address, &format!("signal,table,address,unit{rows}"));
+    site.await_more("run", 100);
+    (site, device, [gateway, run])
 }
 
-/// By how much in all these reads, which are due every 10 ms, came later than a timer explains.
-fn overrun<'a>(reads: impl Iterator<Item = &'a Access>) -> Duration {
-    let times = Vec::from_iter(reads.map(|it| it.at));
-    times.array_windows().map(|&[last, next]| (next - last).saturating_sub(ms(12))).sum()
+#[test]
+fn many_units_that_fall_silent_at_once_invent_no_train_on_another() {
+    for sound in [1, 9, 16] {
+        let (site, device, _processes) = sixteen_units();
+        let first = site.saved("run").unwrap();
+        device.misbehave(move |it| (it.first.unit != sound).then_some(Fault::Ignored));
+        site.await_more("run", 50);
+        let ticks = site.ok(&format!("export --dir run x[{}] --from {first}", sound - 1));
+        assert!(ticks.contains("false") && !ticks.contains("true"), "unit {sound}: {ticks}");
+    }
 }
 
 #[test]
