@@ -10,9 +10,10 @@ Six were at first left out, and five of those had never finished. The search tol
 | past disks, after the last fault that can use one; with it came a faster test for covered states | two checks that had not ended in 20 minutes took 1 and 5 |
 | a restore whose disks and witness have been tried | 220,314 steps for 1,732,651, with the same 75,763 states |
 | the other promiser's log, once a writer has read back | 6,765 states for 12,058, with two boots |
-| answers to a round that a start has ended, and receipts that only an audit reads | 2,265 states for 4,925, with an old disk |
+| receipts that only an audit reads | not measured |
 
-None of these has a violation:
+We also dropped the answers to a round that a start has ended, and took that back: a late one can tell of a return, by rule 23. These runs had that reduction, and found no violation.
+`.ci/run` still leaves out `nor_once_the_third_is_back` and the last.
 
 | Check | States | CPU |
 |---|---|---|
@@ -21,7 +22,7 @@ None of these has a violation:
 | `old_disks_with_entries_that_were_never_committed_are_still_old` | seven searches | 169 s |
 | `nor_once_the_third_is_back` | 4,142,700 | 490 s |
 | `three_boots_agree_with_marks_and_catch_up` | 2,660,410 | 492 s |
-| `marks_hold_across_an_empty_disk`, which `.ci/run` still leaves out | 11,645,078 | 1,260 s |
+| `marks_hold_across_an_empty_disk` | 11,645,078 | 1,260 s |
 
 Some tests pass without running if they lack a tool, a namespace, a high file limit or root. Five said so with `eprintln!`, which the harness hides for a test that passes. All now write to stderr itself, and
 `.ci/run` fails if it finds such a line. The provers' traces are the exception, since they are not part of the project.

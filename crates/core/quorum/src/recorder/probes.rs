@@ -15,11 +15,6 @@ impl Recorder {
         self.start.as_ref()?.end(peer, log)
     }
 
-    /// Whether its start has yet to end its first round, and its second.
-    pub(crate) fn rounds_to_end(&self) -> [bool; 2] {
-        self.start.as_ref().map_or([false; 2], |it| [it.is_new(), !it.is_copying()])
-    }
-
     /// Drops what only an audit reads.
     pub(crate) fn forget_evidence(&mut self) {
         self.ledger.receipts.fill(None);

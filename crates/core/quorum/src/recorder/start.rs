@@ -81,11 +81,6 @@ impl Start {
         RecorderPhase::Merging { entries: missing.fold(0, u64::saturating_add) }
     }
 
-    /// Whether it has yet to take its number.
-    pub fn is_new(&self) -> bool {
-        self.round == Round::Starts
-    }
-
     pub fn is_copying(&self) -> bool {
         self.round == Round::Copy
     }
@@ -260,7 +255,7 @@ impl Start {
         let seat = ledger.seat;
         let start = own.disk.starts[seat];
         let is_known = theirs.disk.starts[seat] == start
-            || self.is_new() && theirs.disk.has_written_off(seat as u8, start);
+            || self.round == Round::Starts && theirs.disk.has_written_off(seat as u8, start);
         let are_in_step = is_known && own.disk.written_off != Some(ledger.peers[peer] as u8);
         let may_be_recalled = ledger.is_linked && !without!(Recall);
         own.is_paired_with(theirs)
@@ -393,7 +388,8 @@ impl Start {
         tuning: &Tuning,
         now: Duration,
     ) -> Vec<(usize, Question)> {
-        let is_asking = self.is_new() || self.round == Round::Survey && !without!(SurveyTimesOut);
+        let is_asking =
+            self.round == Round::Starts || self.round == Round::Survey && !without!(SurveyTimesOut);
         if is_asking && (may_skip || self.was_current) {
             self.has_waited = now >= *self.began.get_or_insert(now) + tuning.third_peer;
         }

@@ -318,7 +318,9 @@ impl Rules {
                 let status: Status = decode(bytes).unwrap();
                 match (status.promised().cmp(&epoch), status.promise) {
                     (Ordering::Less, _) => false,
-                    (Ordering::Equal, Some(_)) => phase == WriterPhase::Electing,
+                    (Ordering::Equal, Some(promise)) => {
+                        phase == WriterPhase::Electing || promise.era != writer.era()
+                    }
                     (Ordering::Equal, None) => {
                         phase != WriterPhase::Running || status.rank.length > writer.committed()
                     }
@@ -331,7 +333,7 @@ impl Rules {
             ) if usize::from(route.from.seat) == *seat => {
                 let current = route.attempt == recorder.attempt();
                 match question {
-                    Question::Starts => current && recorder.rounds_to_end()[0],
+                    Question::Starts => current && !node.is_serving(),
                     Question::Survey { .. } => !current || !node.is_serving(),
                     Question::Fetch(_) => current && self.may_fetch(recorder),
                     _ => false,
@@ -343,9 +345,7 @@ impl Rules {
                 let current = route.attempt == recorder.attempt();
                 let Answer::Fetch { suffixes, .. } = answer else {
                     // The first start's replies stay, as stale ones for later starts to meet.
-                    let round = usize::from(!matches!(answer, Answer::Starts(_)));
-                    return route.attempt.nonce == 0
-                        || (current && recorder.rounds_to_end()[round]);
+                    return route.attempt.nonce == 0 || (current && !node.is_serving());
                 };
                 let better = suffixes[0].meta.rank() > store.clone().meta(0).unwrap().rank();
                 current && self.may_fetch(recorder) && (better || !node.is_serving())
