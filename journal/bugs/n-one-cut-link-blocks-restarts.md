@@ -14,3 +14,6 @@ If both hosts reboot, neither is sure, and A waits for the link. It cannot go on
 start of A. B would have to carry A's questions to C, which was not tried.
 
 `so_they_do_after_their_hosts_have_lost_power` is expected to fail.
+
+Model-run outside testing of the fix killed B again before it had served, and the zone waited too. A footprint makes a restart sure only if its last start has served. No fix was tried.
+`so_they_do_if_one_is_killed_again_before_it_serves` is expected to fail.

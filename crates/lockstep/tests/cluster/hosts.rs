@@ -411,6 +411,8 @@ fn replace_revokes_the_old_key_before_the_new_machine_starts() {
     site.await_more(CLIENT, 20);
     site.expect(0, "is revoked\n", "replace east --bundles bundles --now");
     east.expect(2, "has been replaced");
+    let _east = deployment.boot("east@2");
+    deployment.await_recorders();
     drop(north);
     site.expect(0, "is revoked", "replace north --bundles bundles");
     deployment.boot("north").expect(2, "has been replaced");

@@ -321,3 +321,15 @@ fn after_any_cuts_and_restarts_one_instance_leads_for_good() {
         assert!(zone.committed[0].len() >= committed + 49, "{seed}");
     }
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-written-off-recorder-blocks-takeover.md"]
+fn a_recorder_that_is_written_off_keeps_no_leader_in_place() {
+    let mut zone = running();
+    let both_ways = |one, other| [(one, other), (other, one)];
+    zone.cuts = [0, 1].map(|seat| both_ways(End::Recorder(seat), End::Recorder(2))).concat();
+    zone.run_until(1_000, |zone| (0..2).all(|seat| zone.recorder(seat).written_off().is_some()));
+    zone.cuts.push((End::Recorder(1), End::Writer(HOME)));
+    zone.run(500);
+    assert!(leads(&zone, STANDBY));
+}

@@ -42,3 +42,16 @@ fn two_recorders_restart_although_one_cannot_reach_the_third() {
 fn so_they_do_after_their_hosts_have_lost_power() -> Outcome {
     restart_in_a_cut(avoids_one_link, World::boot_recorder)
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-one-cut-link-blocks-restarts.md"]
+fn so_they_do_if_one_is_killed_again_before_it_serves() -> Outcome {
+    restart_in_a_cut(avoids_one_link, |world, zone, seat| {
+        world.continue_recorder(zone, seat);
+        if seat == 1 {
+            world.continue_recorder(zone, 2);
+            world.sense(20, avoids_one_link).unwrap();
+            world.continue_recorder(zone, seat);
+        }
+    })
+}
