@@ -208,7 +208,10 @@ impl Lamps {
         let heads = &self.heads[heads];
         let is_lit = heads.iter().any(|it| it.lit_until.is_some() && !it.has_failed);
         // Any other value is replaced when it is too old, but the safe one may be the last to be written.
-        let is_owed = heads.iter().any(|it| it.aims_at_safety() && !it.is_settled());
+        // For the sake of others' writes, it puts out no lamp again that the next leader's gateway may have lit.
+        let is_last = self.is_ending || self.driver.is_sole(self.lamps[group.start].stream);
+        let is_own = |it: &Head| is_last || !it.is_done || it.has_lost_a_write();
+        let is_owed = heads.iter().any(|it| it.aims_at_safety() && !it.is_settled() && is_own(it));
         let margin = if is_lit { margin } else { margin + HYSTERESIS };
         let streams = Vec::from_iter(self.lamps[group.clone()].iter().map(|it| it.stream));
         let is_contested = self.is_contested(&self.lamps[group.start]);
