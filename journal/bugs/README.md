@@ -189,6 +189,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [old copies in `bundles` answered for a railway that ran](n-old-copies-answer-for-running-hosts.md)
 - [a restored deployment did not repair a disk from after its backup](n-old-disk-in-a-restored-deployment.md)
 - [a recorder that was left in an old era kept controllers from starting](n-old-era-recorder-deposes-controllers.md)
+- [an old gateway put a lamp out again after the new one had lit it](n-old-gateway-puts-a-lamp-out-twice.md)
 - [with one link down, two recorders could not restart](n-one-cut-link-blocks-restarts.md)
 - [after a driver's outage, its scans and records are torn for good](n-outage-tears-scans.md)
 - [the gateway wrote an output record from several ticks](n-output-record-of-two-ticks.md)
@@ -249,4 +250,5 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [`watch --latest --cursor` failed if it resumed while its zone was down](n-watch-latest-fails-in-outage.md)
 - [a `watch` that was behind at a `stop` and a resume stalled, and then failed or ended in mid-run](n-watch-misses-a-resume.md)
 - [a wiped host reported history as lost that `--keep` had dropped](n-wiped-host-reports-dropped-as-lost.md)
+- [a recorder that is written off keeps a leader in place](n-written-off-recorder-blocks-takeover.md)
 - [once a wrong value was in a controller's state, `backup` and `change` failed for good](n-wrong-value-blocks-backup.md)

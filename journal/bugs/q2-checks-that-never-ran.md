@@ -13,7 +13,7 @@ Six were at first left out, and five of those had never finished. The search tol
 | receipts that only an audit reads | not measured |
 
 We also dropped the answers to a round that a start has ended, and took that back: a late one can tell of a return, by rule 23. These runs had that reduction, and found no violation.
-`.ci/run` still leaves out `nor_once_the_third_is_back` and the last.
+`.ci/run` still leaves out the last three.
 
 | Check | States | CPU |
 |---|---|---|
