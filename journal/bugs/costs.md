@@ -14,4 +14,6 @@ A later commit, `41bda84`, gave 49.87, 49.81 and 49.84 Hz with `FIELD=1` over 12
 
 In the same way, `164cd25` gave 49.95, 49.96 and 49.79 Hz, and 81.1, 81.8 and 79.4 us, against 49.87, 49.86 and 49.72 Hz, and 79.4, 81.5 and 76.4 us.
 
-So the rate holds, for 2 to 6% more CPU at the median. Standbys, a change's gap, separate machines and the bytes written were not timed. Each bug's account has its own cost.
+`1e8e197` gave 49.72, 49.69 and 49.74 Hz, and 82.6, 89.3 and 91.0 us, against 49.78, 49.83 and 49.78 Hz, and 81.5, 81.9 and 88.2 us.
+
+So the rate holds, for 2 to 9% more CPU at the median. Standbys, a change's gap, separate machines and the bytes written were not timed. Each bug's account has its own cost.

@@ -6,4 +6,9 @@ Each new epoch doubts the other gateway's writes. A gateway that lost the lead w
 
 It now owes that second write only for a write of its own, or if it ends, or has no partner. The test then passed 5 of 5.
 
-That leaves one case, by reading, with no test: a gateway is killed with a Green under way, the other's instance takes over, and loses the lead to nobody before the device carries the write out.
+## Still open
+
+That gave up a case which the one rule had closed, and we wrongly thought that it took a killed gateway. Outside testing showed it with both alive, in 6 of 6 runs: a Green is under way at a `switch`, and then no instance
+leads. It stays lit until one does. `so_is_one_from_before_a_switch` is expected to fail.
+
+A gateway cannot tell "nobody leads" from a handover that it has not heard of, so the second write is needed after a true takeover. Not tried: to owe it only if the other instance may have led, and not at every new epoch.

@@ -41,5 +41,5 @@ A store's flags grow from one byte to at most 15.
 
 ## Tests
 
-`service/files/replaced.rs`, on real processes, where the start commit loses a confirmed `set`. In `quorum`, `linked/replacements.rs` has a script that loses a value without each part of the rule, and a kind of storm. The model check has the
+`service/files/replaced.rs`, on real processes, where `164cd25` loses a confirmed `set`. In `quorum`, `linked/replacements.rs` has a script that loses a value without each part of the rule, and a kind of storm. The model check has the
 fault `Replace`, and finds the loss in 15 steps without the rule.

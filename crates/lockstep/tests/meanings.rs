@@ -94,7 +94,7 @@ fn an_upgrade_is_refused_if_an_earlier_models_saved_value_differs() {
 #[test]
 fn a_change_keeps_the_old_meaning_for_the_same_text_and_takes_the_new_one_for_an_edited_text() {
     let site = Sandbox::with_archive("meanings");
-    let _run = site.spawn("run timer.lus --controllers 1 --dir timer");
+    let _run = resume_timer(&site);
     let text = std::fs::read_to_string(site.path("timer.lus")).unwrap();
     site.write("edited.lus", &(text + "-- verified again\n"));
     for (model, value) in [("timer", 28), ("edited", 29)] {
@@ -107,10 +107,17 @@ fn a_change_keeps_the_old_meaning_for_the_same_text_and_takes_the_new_one_for_an
     assert_eq!(site.stderr(0, "verify --dir timer"), "");
 }
 
+/// Until it has started, its directory names the archive's ports, where another test's copy of the run may answer.
+fn resume_timer(site: &Sandbox) -> support::Background {
+    let run = site.spawn("run timer.lus --controllers 1 --dir timer");
+    support::eventually("it has resumed", || run.stderr().contains("resuming").then_some(()));
+    run
+}
+
 #[test]
 fn a_change_that_names_another_prover_takes_the_new_meaning() {
     let site = Sandbox::with_archive("meanings");
-    let _run = site.spawn("run timer.lus --controllers 1 --dir timer");
+    let _run = resume_timer(&site);
     site.await_more("timer", 5);
     site.ok("change --dir timer timer.lus --controllers 1 --verified-with jkind --yes");
     site.await_more("timer", 5);

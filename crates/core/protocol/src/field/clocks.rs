@@ -133,7 +133,7 @@ impl Clocks {
     }
 
     /// The earliest that the other can have asked the question in its note, if that has a date.
-    pub fn asked(&self, now: Duration) -> Option<Duration> {
+    fn asked(&self, now: Duration) -> Option<Duration> {
         self.time_of(self.heard_time(), now).filter(|_| self.heard & YOURS != 0)
     }
 

@@ -290,9 +290,7 @@ pub(super) struct Answers {
     feeder_lease: Duration,
     /// The latest question, and a time at which it had been asked.
     heard: Option<(Question, Duration)>,
-    /// The earliest that it can have been, by its date.
-    asked: Option<Duration>,
-    /// What it goes by if no repeat comes.
+    /// When it was, by its date, or else a time that is not too early.
     guess: Option<Duration>,
     /// None until that is decided.
     is_taken: Option<bool>,
@@ -338,8 +336,7 @@ impl Answers {
                     (self.answered, self.awaited, self.logged) = (None, None, None);
                 }
                 let now = clock();
-                (self.asked, self.is_taken) = (clocks.asked(now), None);
-                self.guess = clocks.guess_asked(now);
+                (self.guess, self.is_taken) = (clocks.guess_asked(now), None);
                 self.heard.insert((question, now)).1
             }
         };
@@ -348,7 +345,7 @@ impl Answers {
             None => {
                 let is_prompt = question.is_prompt && Some(heard) <= overdue;
                 // Most of a slow round trip may have passed before it was asked.
-                let asked = self.answered.max(self.asked).filter(|_| is_prompt);
+                let asked = self.answered.max(self.guess).filter(|_| is_prompt);
                 self.decide(question, (heard, asked), lines, clock)
             }
             Some(false) if self.guess.is_some() && Some(clock()) > overdue => {

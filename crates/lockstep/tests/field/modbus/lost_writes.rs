@@ -174,6 +174,28 @@ fn a_late_green_is_put_out_at_once_although_no_instance_leads() {
     assert_guarded(&device);
 }
 
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-old-gateway-puts-a-lamp-out-twice.md"]
+fn so_is_one_from_before_a_switch() {
+    let model = "type Aspect = enum { Red, Green };
+        node main(key: bool) returns (aspect: Aspect); let aspect = if key then Red else Green; tel";
+    let (site, _run) = hut(model, "key aspect", "aspect,Red", "--standby --max-age-ms 3500");
+    let (device, address) = device(Limits::default());
+    let map = write_map(&site, address, TOGETHER);
+    let _gateways = ["home", "standby"]
+        .map(|it| site.spawn(&format!("modbus --dir run --map {map} --instance {it}")));
+    await_words(&device, GREEN, &[1]);
+    site.await_more("run", 200);
+    lose(&device, GREEN, Fault::Held(ms(2_900)));
+    site.ok("set --dir run key true");
+    await_words(&device, RED, &[1, 0]);
+    site.ok("switch --dir run hut");
+    site.await_more("run", 5);
+    pause(&site, ["hut", "hut+standby"]);
+    await_late_writes(&device);
+    await_words(&device, RED, &[1, 0]);
+}
+
 /// Each write to a device that closes its connections is sent twice, and so is in doubt.
 #[test]
 fn many_writes_in_doubt_hold_up_no_scan() {

@@ -222,17 +222,18 @@ fn a_standby_that_never_stops_asking_still_shows_its_clock() {
 
 #[test]
 fn a_standby_that_has_just_restarted_does_not_date_a_train_back_to_a_logged_one() {
-    for seed in 0..100 {
+    // After the shorter pause, its repeat still counts as prompt.
+    for (seed, apart, pause) in (0..100).flat_map(|it| [(it, 400, 700), (it, 250, 300)]) {
         let mut track = Track::new(seed, true, 0.0);
         track.run(100 * (seed % 10));
         track.cluster.kill(STANDBY);
         track.train(200);
-        track.run(400);
+        track.run(apart);
         report(&mut track, &[1], |input| input == 0);
         track.cluster.start(STANDBY);
         track.run(30 + 10 * (seed / 10));
         track.cluster.pause(STANDBY, true);
-        track.run(700);
+        track.run(pause);
         track.cluster.wake_all();
         assert_eq!(track.trains(), [2, 0], "seed {seed}");
     }
