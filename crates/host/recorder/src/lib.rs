@@ -27,7 +27,7 @@ use api::Column;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use volumes::{Name, Shelf, Sources};
 
@@ -100,9 +100,10 @@ impl Config {
         self.identity().is_in(&self.data_dir)
     }
 
-    /// Whether it has none, or one that is marked as yet to be filled. The recorder may be running.
-    pub fn has_lost_store(&self) -> bool {
-        !self.identity().is_filled_in(&self.data_dir)
+    /// Whether its recorder, whose port is in `memory`, has opened that store, and has not had to mark it as yet
+    /// to be filled. Only opening finds damage.
+    pub fn has_found_store_whole(&self, memory: &Path) -> bool {
+        store::was_opened(&memory.join(&self.port)) && self.identity().is_filled_in(&self.data_dir)
     }
 
     /// Whether that store counts, unlike one that has yet to be filled after a loss. It is for a recorder

@@ -89,19 +89,23 @@ impl NeighbourHosts {
             .route(api::MOVES, post(moves))
     }
 
-    fn lost_seats(&self) -> Vec<u32> {
-        self.recorders.iter().filter(|it| it.has_lost_store()).map(|it| it.image.zone).collect()
+    fn lost_seats(&self, host: &Host) -> Vec<u32> {
+        let memory = host.memory().as_ref().map(|it| it.path().to_owned());
+        let is_lost =
+            |it: &&recorder::Config| memory.as_ref().is_none_or(|at| !it.has_found_store_whole(at));
+        self.recorders.iter().filter(is_lost).map(|it| it.image.zone).collect()
     }
 
     fn standpoint(&self, host: &Host, neighbour: u32) -> Standpoint {
-        let (succession, disk) = (host.succession(), self.disk());
+        let (succession, lost_seats, disk) =
+            (host.succession(), self.lost_seats(host), self.disk());
         Standpoint {
             name: host.bundle.host().name.clone(),
             succession,
             plans: host.bundle.plans(),
             zones: host.bundle.seats().into_keys().collect(),
             is_put_back: disk.is_put_back(),
-            lost_seats: self.lost_seats(),
+            lost_seats,
             starts: disk.starts().clone(),
             met: disk.met(neighbour),
         }
@@ -188,8 +192,8 @@ impl NeighbourHosts {
     /// Sets aside each disk from a change that was undone, once its zone's other disks bear that out. Returns
     /// those for which a recorder still waits.
     fn sift(&self, host: &Host, accord: &Accord, seats: &Seats) -> Vec<PathBuf> {
-        let (bundle, mut disk) = (&host.bundle, self.disk());
-        let (succession, own) = (&bundle.opening.succession, self.lost_seats());
+        let (bundle, own) = (&host.bundle, self.lost_seats(host));
+        let (succession, mut disk) = (&bundle.opening.succession, self.disk());
         let has_two = |zone: &u32| {
             let others = accord.vouching(succession).map(|it| (it.0, &it.1.lost_seats));
             let sound = others.chain([(bundle.number(), &own)]).map(|(host, foreign)| {

@@ -359,7 +359,6 @@ fn the_true_disks_stay_when_a_runs_other_files_are_put_back_from_before_a_change
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-run-sets-true-disks-aside.md"]
 fn so_does_one_beside_two_that_are_damaged() {
     let (site, resume) = (site_with_new_model(), format!("run {OLD} --random-inputs --dir"));
     site.output(&format!("{resume} run --ticks 10"));

@@ -132,13 +132,13 @@ pub fn sift_run(bundle: &HostBundle) -> Result<Vec<PathBuf>, Error> {
     Ok(set_aside)
 }
 
-/// Whether two disks of each zone of a run are of its plan, and not from before the last of these starts.
+/// Whether two disks of each zone of a run have whole stores of its plan, and are not from before the last of these starts.
 fn is_borne_out(bundle: &HostBundle, starts: &Starts) -> bool {
     let mut counts = BTreeMap::<u32, usize>::new();
     for (_, recorder) in bundle.recorders() {
         let is_old = read_stamp(&recorder.data_dir).is_some_and(|it| it.starts.are_behind(starts));
         *counts.entry(recorder.image.zone).or_default() +=
-            usize::from(!recorder.has_lost_store() && !is_old);
+            usize::from(!is_old && recorder.has_whole_store());
     }
     counts.values().all(|&count| count > 1)
 }

@@ -201,7 +201,7 @@ pub struct Standpoint {
     pub zones: BTreeSet<u32>,
     /// Whether its data is a copy, so that it may have forgotten a change, or have one that was undone.
     pub is_put_back: bool,
-    /// The zone of each of its recorders whose disk is empty, or of another plan.
+    /// The zone of each of its recorders that has not found a whole store of its plan.
     pub lost_seats: Vec<u32>,
     pub starts: Starts,
     /// Those of the neighbour's that it has noted.

@@ -21,6 +21,11 @@ pub fn beside(port: &Path) -> PathBuf {
     port.with_extension(EXTENSION)
 }
 
+/// Whether the recorder with this port has opened its store since its supervisor started.
+pub fn was_opened(port: &Path) -> bool {
+    beside(port).exists()
+}
+
 /// For the host of a recorder that it has ended, and will not start again. If this fails, a reader only
 /// knows less.
 pub fn note_stop(port: &Path, disk: &Path) {

@@ -34,6 +34,7 @@ mod usage;
 pub(crate) use directory::LOCK;
 pub use directory::{Identity, Stamp};
 pub use footprint::note_stop;
+pub(crate) use footprint::was_opened;
 pub use journal::Journal;
 pub use lone_ends::SureLengths;
 pub use mirror::{Reach, Readiness};

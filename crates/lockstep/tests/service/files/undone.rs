@@ -253,6 +253,22 @@ fn nor_is_a_true_disk_beside_two_lost_ones() {
     assert_keeps_its_disk(&it, 1);
 }
 
+/// The locks stand in for recorders that are slow to open their stores.
+#[test]
+fn nor_beside_two_whose_damage_has_yet_to_be_found() {
+    let (mut it, _) = tried_on_old_data();
+    put_back(&it, "true", &["data-h1/recorders"]);
+    let _locks = [2, 3].map(|host| {
+        let mut disks = fs::read_dir(it.path(&format!("data-h{host}/recorders"))).unwrap();
+        let disk = disks.next().unwrap().unwrap().path();
+        fs::remove_file(disk.join("store/journal-0")).unwrap();
+        let lock = fs::File::create(disk.join("lock")).unwrap();
+        lock.lock().map(|()| lock).unwrap()
+    });
+    (1..=4).for_each(|host| it.start(host));
+    assert_keeps_its_disk(&it, 1);
+}
+
 fn repair(it: &mut Deployment, host: usize) {
     cut_power(it, [host]);
     it.wipe(host);
