@@ -1,7 +1,7 @@
 //! When the readings behind a log's latest outputs were taken. It is kept in memory alone, since a
 //! time on this boot's clock means nothing to another.
 
-use protocol::age::{Code, Dial, Lead, elapsed_ms};
+use protocol::age::{Code, Dial, Lead, Stamp, elapsed_ms};
 use protocol::entry::{Births, Record};
 use quorum::Address;
 use std::collections::BTreeMap;
@@ -27,6 +27,13 @@ impl Clock {
 
     pub fn at(&self, now: Duration) -> Code {
         Dial::new(self.nonce.load(Relaxed)).at(now)
+    }
+
+    /// What it would read if it had run through any short freeze that it may lately have had.
+    pub fn at_most(&self, now: Duration) -> Code {
+        let leads = self.leads.lock().expect("a panic ends the process");
+        let slip = |lead| Lead::slip_ms(std::slice::from_ref(lead), Stamp::at(now));
+        self.at(now) + leads.values().map(slip).max().unwrap_or(0)
     }
 
     /// That boot of another recorder had read `theirs` before this clock read `now`.
@@ -80,26 +87,46 @@ mod tests {
     use super::*;
     use protocol::age::Echo;
 
+    fn hear(clock: &Clock, theirs: u64, now: u64) {
+        let [theirs, now] = [theirs, now].map(Duration::from_millis);
+        clock.hear(Address { zone: 0, seat: 1 }, (7, theirs), now)
+    }
+
+    fn save(clock: &Clock, ages: &mut Ages, tick: u64, now: u64) {
+        let echo = Echo { reader: clock.at(Duration::from_millis(now)), writer: 1 };
+        ages.note(Record::Echo { seat: 0, echo }, None);
+        ages.note(Record::Born(Some(1)), None);
+        ages.note(Record::Output { output: 0, tick, bits: 0 }, Some(0));
+    }
+
     #[test]
     fn a_value_that_was_held_through_a_freeze_has_no_age_once_a_peer_is_heard() {
         let (clock, mut ages, ms) = (Clock::new(), Ages::new(0, 1), Duration::from_millis);
-        let hear = |theirs, now| clock.hear(Address { zone: 0, seat: 1 }, (7, ms(theirs)), ms(now));
-        let save = |ages: &mut Ages, tick, now| {
-            let echo = Echo { reader: clock.at(ms(now)), writer: 1 };
-            ages.note(Record::Echo { seat: 0, echo }, None);
-            ages.note(Record::Born(Some(1)), None);
-            ages.note(Record::Output { output: 0, tick, bits: 0 }, Some(0));
-        };
-        let known = |ages: &Ages, next, now| ages.of(0, 0..next, next, clock.at(ms(now))).len();
-        (0..=2_000).step_by(200).for_each(|now| hear(now, now));
-        save(&mut ages, 0, 2_000);
+        let known =
+            |ages: &Ages, next, now| ages.of(0, 0..next, next, clock.at_most(ms(now))).len();
+        (0..=2_000).step_by(200).for_each(|now| hear(&clock, now, now));
+        save(&clock, &mut ages, 0, 2_000);
         // Its clock runs on through a pause, in which requests wait.
-        (2_200..=5_000).step_by(200).for_each(|theirs| hear(theirs, 5_000));
+        (2_200..=5_000).step_by(200).for_each(|theirs| hear(&clock, theirs, 5_000));
         assert_eq!(known(&ages, 1, 5_000), 1);
-        hear(8_000, 5_020);
+        hear(&clock, 8_000, 5_020);
         assert_eq!(known(&ages, 1, 5_020), 0);
-        save(&mut ages, 1, 5_040);
-        hear(8_200, 5_220);
+        save(&clock, &mut ages, 1, 5_040);
+        hear(&clock, 8_200, 5_220);
         assert_eq!(known(&ages, 2, 5_220), 1);
+    }
+
+    #[test]
+    fn a_freeze_that_is_too_short_for_that_is_added_to_its_age() {
+        for frozen in [0, 20, 50, 90] {
+            let (clock, mut ages, ms) = (Clock::new(), Ages::new(0, 1), Duration::from_millis);
+            (0..=2_000).step_by(200).for_each(|now| hear(&clock, now, now));
+            save(&clock, &mut ages, 0, 2_000);
+            hear(&clock, 2_200, 2_200 - frozen);
+            assert_eq!(
+                ages.of(0, 0..1, 1, clock.at_most(ms(2_200 - frozen))),
+                [elapsed_ms(0, 200)]
+            );
+        }
     }
 }
