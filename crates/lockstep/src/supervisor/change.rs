@@ -10,11 +10,11 @@ use axum::{Json, Router, http::StatusCode};
 use deploy::change::{
     self, Arrival, DISPLACED, Files, LEASE, MAX_STEP_BYTES, NOT_DECIDED, Step, Succession,
 };
-use deploy::{HostBundle, api};
+use deploy::{Disk, HostBundle, api};
 use node::hold::Lease;
 use quorum::{Epoch, Setback};
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
@@ -35,6 +35,8 @@ pub struct Prospect {
     /// The latest that it has heard of.
     decided: Mutex<Option<Succession>>,
     news: Notify,
+    /// Of a deployment's host. Its lock must end with the plan.
+    pub(super) disk: OnceLock<Weak<Mutex<Disk>>>,
 }
 
 #[derive(Default)]
@@ -201,8 +203,12 @@ async fn take(host: &Arc<Host>, step: Step) -> Result<()> {
             };
             spawn_blocking(keep).await?
         }
-        Step::Stage { turn, next, files, hosts, absent } => {
+        Step::Stage { turn, next, files, hosts, absent, newly_seated } => {
             host.make_way(turn, next).await?;
+            // With no wait between, it has vouched for none of their recorders under a later plan.
+            if let Some(disk) = host.prospect.disk.get().and_then(Weak::upgrade) {
+                lock(&disk).forget_disks(&newly_seated)?;
+            }
             lock(&host.prospect.leases).hosts = hosts;
             for gone in absent.iter().filter_map(|&it| host.bundle.network.directory.find(it)) {
                 host.events.note(deploy::events::Fact::Unheard { host: gone.name });

@@ -67,6 +67,7 @@ impl NeighbourHosts {
     }
 
     pub fn routes(&self, host: &Arc<Host>) -> Router {
+        host.prospect.disk.get_or_init(|| Arc::downgrade(&self.disk));
         let (neighbours, number) = (self.clone(), host.bundle.number());
         let begin = async move |Json(invitation): Json<Invitation>| {
             let mut disk = neighbours.disk();
@@ -123,10 +124,6 @@ impl NeighbourHosts {
         }
         if host.succession() != other.succession {
             return is_stranger || own.starts.are_behind(&other.met);
-        }
-        let is_current = host.succession() == host.bundle.opening.succession;
-        if is_current && other.plans == own.plans && other.zones.is_empty() {
-            self.disk().forget_disk(neighbour);
         }
         if self.disk().meet(neighbour, &other.starts, &other.met) {
             self.greet_all();

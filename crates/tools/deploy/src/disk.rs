@@ -17,7 +17,7 @@ use crate::starts::{Start, Starts};
 use crate::{Birth, DirLock, HostBundle, abandoned, inventory, names, stored};
 use net::Tenure;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
 use std::path::{Path, PathBuf};
 
@@ -334,9 +334,12 @@ impl Disk {
         Ok(self.record.neighbours[&neighbour] == number)
     }
 
-    /// For a neighbour that has no recorder under the present plan, and so no disk to lose.
-    pub fn forget_disk(&mut self, neighbour: u32) {
-        self.has_met_more |= self.record.neighbours.remove(&neighbour).is_some();
+    /// For hosts that have no recorder under the present plan, and so no disk to lose.
+    pub fn forget_disks(&mut self, hosts: &BTreeSet<u32>) -> Result<(), Error> {
+        if !hosts.iter().any(|it| self.record.neighbours.contains_key(it)) {
+            return Ok(());
+        }
+        self.update(|record| record.neighbours.retain(|it, _| !hosts.contains(it)))
     }
 
     /// Takes the neighbours' verdict on a disk whose standing is unknown.

@@ -238,6 +238,10 @@ impl<'a> Hosts<'a> {
         let hosts =
             |host| if heirs.contains_key(&host) { &next.network.directory.hosts } else { &heirs };
         let absent = BTreeSet::from_iter(self.down.keys().copied());
+        let [before, after] = [&self.cluster.manifest, &next.manifest].map(|manifest| {
+            BTreeSet::from_iter(manifest.zones.as_flattened().iter().map(|it| it.endpoint.host))
+        });
+        let newly_seated = &(&after - &before) & &absent;
         let step = |host| match next.hosts.get(&host) {
             Some(files) => Step::Stage {
                 turn,
@@ -245,6 +249,7 @@ impl<'a> Hosts<'a> {
                 files: files.clone(),
                 hosts: hosts(host).clone(),
                 absent: absent.clone(),
+                newly_seated: newly_seated.clone(),
             },
             None => Step::Bequeath { turn, next: plan, heirs: heirs.clone() },
         };
