@@ -13,6 +13,7 @@ mod moves;
 mod owners;
 mod rejoining;
 mod sensors;
+mod slow_moves;
 mod standby;
 mod switches;
 mod tracks;

@@ -2,8 +2,8 @@
 
 use crate::change::*;
 use crate::hosts::{CHANGE, Deployment};
-use crate::interruptions::{await_hold, signal_host};
-use crate::support::{Background, eventually, signal};
+use crate::interruptions::signal_host;
+use crate::support::{Background, await_hold, eventually, signal};
 use rustix::process::Signal;
 use std::sync::Mutex;
 use std::time::Duration;

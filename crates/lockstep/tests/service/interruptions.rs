@@ -2,7 +2,7 @@
 
 use crate::change::*;
 use crate::hosts::{CHANGE, Deployment};
-use crate::support::{Background, PATIENCE, eventually, is_alive, signal};
+use crate::support::{Background, PATIENCE, await_hold, eventually, signal};
 use deploy::api::Action;
 use deploy::change::Step;
 use rustix::process::Signal;
@@ -30,20 +30,6 @@ pub fn signal_host(it: &Deployment, host: usize, how: Signal) {
 pub fn pause_in_hold(it: &Deployment, change: &Background, host: usize) {
     await_hold(it.hosts[host - 1].as_ref().unwrap(), change);
     signal(change.pid(), Signal::STOP);
-}
-
-/// Waits until a supervisor has told its controllers their last tick, or `change` has ended.
-pub fn await_hold(host: &Background, change: &Background) {
-    let hold = eventually("a controller runs", || {
-        host.children().into_iter().find_map(|pid| {
-            let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
-            let is_old = line.contains("\0controller\0") && !line.contains("--wait");
-            Some(node::hold::Hold::beside(line.split('\0').nth(3).filter(|_| is_old)?.as_ref()))
-        })
-    });
-    let is_last = |it: &node::hold::Lease| it.tick().is_some() && it.limit.to < u64::MAX;
-    let is_over = || hold.read().is_some_and(|it| is_last(&it)) || !is_alive(change.pid());
-    eventually("it holds", || is_over().then_some(()));
 }
 
 /// With a `change` that is paused in its hold.

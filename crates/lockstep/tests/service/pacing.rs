@@ -40,7 +40,7 @@ fn a_region_that_is_ahead_keeps_moving_while_the_other_catches_up() {
 fn an_attempt_ends_as_soon_as_a_new_era_has_doomed_it() {
     let (site, run) = apart(0);
     let change = site.spawn(&format!("change --dir run {NEW} --yes"));
-    crate::interruptions::await_hold(&run, &change);
+    crate::support::await_hold(&run, &change);
     crate::support::signal(change.pid(), rustix::process::Signal::STOP);
     site.order("run", Action::Pause, "r1");
     ["rec-0a", "rec-0b"].iter().for_each(|it| site.order("run", Action::Hold, it));

@@ -3,10 +3,14 @@
 
 mod floor;
 mod full_disk;
+mod hold;
 mod process;
 
 #[allow(unused_imports, reason = "each test file uses a part of this")]
-pub use process::{Background, birth, is_alive, signal};
+pub use {
+    hold::await_hold,
+    process::{Background, birth, is_alive, signal},
+};
 
 use deploy::api::Action;
 use serde_json::Value;

@@ -63,6 +63,8 @@ pub enum Error {
         "{what} needs host {name}: {cause}. Start that host, or leave it out of the deployment file"
     )]
     Host { what: String, name: String, cause: String },
+    #[error("a train could be missed on the inputs that move, for want of host {name}: {cause}")]
+    Unwatched { name: String, cause: String },
     #[error("{0}; nothing was changed, and the old plan goes on")]
     Abandoned(Box<Error>),
     #[error(

@@ -4,15 +4,15 @@ use super::Ending;
 use crate::{Error, Tell};
 use deploy::change::{Arrival, DISPLACED, LEASE, Limit, NOT_DECIDED, Step, pack, watches};
 use deploy::past::Base;
-use deploy::{Cluster, Role, api};
+use deploy::{Cluster, Manifest, Role, api};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use net::Endpoint;
 use provision::NextPlan;
 use quorum::Epoch;
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
@@ -44,6 +44,10 @@ pub struct Hosts<'a> {
     is_displaced: Arc<AtomicBool>,
     /// The old plan's recorders, in the order in which they are asked to decide.
     deciders: Vec<Endpoint>,
+    /// See [`passing_watches`].
+    watchers: BTreeSet<u32>,
+    /// The first of those that has missed a step of that, and why.
+    lapse: OnceLock<(u32, String)>,
     runtime: Runtime,
 }
 
@@ -57,8 +61,20 @@ impl<'a> Hosts<'a> {
         let client = net::Client::new(&next.network).map_err(deploy::Error::from)?;
         let runtime = runtime.map_err(client::Error::from)?;
         let deciders = cluster.manifest.zones.as_flattened().iter().map(|it| it.endpoint).collect();
-        let (down, holders, is_displaced) = Default::default();
-        Ok(Self { cluster, next, client, down, holders, is_displaced, deciders, runtime })
+        let (down, holders, is_displaced, lapse) = Default::default();
+        let watchers = passing_watches(cluster, &next.manifest);
+        Ok(Self {
+            cluster,
+            next,
+            client,
+            down,
+            holders,
+            is_displaced,
+            deciders,
+            watchers,
+            lapse,
+            runtime,
+        })
     }
 
     fn ask(&self, host: u32, step: &Step, limit: Duration) -> impl Future<Output = Answer> + use<> {
@@ -131,10 +147,23 @@ impl<'a> Hosts<'a> {
         let ask = async |(host, request): (u32, watches::Request)| {
             let path = format!("{}/{}", watches::ROUTE, self.next.sites[&host].token);
             let answer = self.client.post_json(api::supervisor(host), &path, &request, BRIEFLY);
-            answer.await.ok().flatten().map(|answer| (host, answer))
+            let note = |cause: &net::Error| {
+                if self.watchers.contains(&host) {
+                    self.lapse.get_or_init(|| (host, cause.to_string()));
+                }
+            };
+            answer.await.inspect_err(note).ok().flatten().map(|answer| (host, answer))
         };
+        // The streams must not stand still for an attempt that is doomed.
+        let requests = requests.filter(|_| self.lapse.get().is_none());
         let answers = self.runtime.block_on(futures_util::future::join_all(requests.map(ask)));
         answers.into_iter().flatten().collect()
+    }
+
+    /// Fails if a train may be lost, because a host that was consulted has not answered.
+    pub fn check_watches(&self) -> Result<(), Error> {
+        let Some((host, cause)) = self.lapse.get() else { return Ok(()) };
+        Err(Error::Unwatched { name: self.next.sites[host].name.clone(), cause: cause.clone() })
     }
 
     /// Fails unless the new plan can run on the hosts that are up: two recorders of each zone, and an
@@ -149,9 +178,7 @@ impl<'a> Hosts<'a> {
         });
         let controllers = (0..).zip(&manifest.nodes).filter(|it| it.1.role == Role::Controller);
         let controllers = controllers.map(|(number, node)| {
-            let instances = manifest.instances(number).map_or(vec![number as usize], Vec::from);
-            let hosts = instances.into_iter().map(|it| manifest.nodes[it].host);
-            (format!("controller {}", node.name), hosts.collect(), 1)
+            (format!("controller {}", node.name), hosts_of(manifest, number).collect(), 1)
         });
         for (what, hosts, needed) in zones.chain(controllers) {
             let down =
@@ -428,6 +455,25 @@ impl<'a> Hosts<'a> {
         }
         Err(Error::Undecided { tick, cause })
     }
+}
+
+fn hosts_of(manifest: &Manifest, controller: u32) -> impl Iterator<Item = u32> {
+    let instances = manifest.instances(controller).map_or(vec![controller as usize], Vec::from);
+    instances.into_iter().map(|it| manifest.nodes[it].host)
+}
+
+/// The two hosts of each input with a safe value that stays on only one of them. That one has no gap in its
+/// readings, so it latches a train that the other holds only if it is told.
+fn passing_watches(old: &Cluster, next: &Manifest) -> BTreeSet<u32> {
+    let owners = BTreeMap::from_iter(next.inputs.iter().map(|it| (&it.column.name, it.controller)));
+    let inputs = old.manifest.inputs.iter();
+    let watched = inputs.filter(|it| old.settings.field.safe_value(&it.column).is_some());
+    let pairs = watched.filter_map(|input| {
+        let before = BTreeSet::from_iter(hosts_of(&old.manifest, input.controller));
+        let after = BTreeSet::from_iter(hosts_of(next, *owners.get(&input.column.name)?));
+        (!before.is_subset(&after) && !before.is_disjoint(&after)).then_some(before)
+    });
+    pairs.flatten().collect()
 }
 
 async fn post(

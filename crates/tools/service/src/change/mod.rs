@@ -87,13 +87,14 @@ pub(crate) struct Ending {
 
 /// Whether it may come of a slow moment, of a log that has moved after all, or of the era that opens then.
 fn may_pass(error: &Error) -> bool {
-    use Error::{Client, NotEnded, Overrun, Reopened, Unfounded};
+    use Error::{Client, NotEnded, Overrun, Reopened, Unfounded, Unwatched};
     matches!(
         error,
         Overrun(_)
             | Reopened(_)
             | NotEnded { .. }
             | Unfounded { .. }
+            | Unwatched { .. }
             | Client(client::Error::Unavailable { .. })
     ) || is_gone(error)
 }
@@ -277,6 +278,7 @@ impl<'a> Change<'a> {
         hosts.gather((&sealed, self.timeline.base()?), &parcels)?;
         hosts.stage(tell)?;
         let movers = Movers::find(hosts, next.manifest.run);
+        hosts.check_watches()?;
         self.keep_up(tell)?;
         let limit = match self.course {
             Course::Even(_) => {
@@ -302,6 +304,7 @@ impl<'a> Change<'a> {
         };
         let names = planned.graph.inputs.iter().map(|it| &it.column.name);
         movers.hand_over(hosts, self.timeline.cluster, names.zip(carried));
+        hosts.check_watches()?;
         let opening = handover.opening_for(next.manifest.zones.len());
         let openings = next.shares.iter().map(|it| (it.host, opening.for_share(it))).collect();
         let [hosts, client] = parcels.map(|it| it.name());

@@ -1,0 +1,18 @@
+//! Catching a `change` in its last steps.
+
+use super::{Background, eventually, is_alive};
+use std::fs;
+
+/// Waits until a supervisor has told its controllers their last tick, or `change` has ended.
+pub fn await_hold(host: &Background, change: &Background) {
+    let hold = eventually("a controller runs", || {
+        host.children().into_iter().find_map(|pid| {
+            let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
+            let is_old = line.contains("\0controller\0") && !line.contains("--wait");
+            Some(node::hold::Hold::beside(line.split('\0').nth(3).filter(|_| is_old)?.as_ref()))
+        })
+    });
+    let is_last = |it: &node::hold::Lease| it.tick().is_some() && it.limit.to < u64::MAX;
+    let is_over = || hold.read().is_some_and(|it| is_last(&it)) || !is_alive(change.pid());
+    eventually("it holds", || is_over().then_some(()));
+}
