@@ -403,6 +403,16 @@ fn of_two_replacements_from_two_copies_of_the_bundles_only_the_later_runs_on() {
 
 #[test]
 fn replace_revokes_the_old_key_before_the_new_machine_starts() {
+    revoke_two_keys(true, "replace north --bundles bundles");
+}
+
+/// The second may have written the first off, and is then replaced only on the operator's word.
+#[test]
+fn so_it_does_for_two_hosts_of_a_zone_at_once() {
+    revoke_two_keys(false, "replace north --bundles bundles --wiped");
+}
+
+fn revoke_two_keys(is_mended_between: bool, replace_north: &str) {
     // Under `nohup` a child would ignore the signal, unless its parent handles it.
     signal_hook::flag::register(Signal::HUP.as_raw(), Default::default()).unwrap();
     let deployment = Deployment::new(" --random-inputs");
@@ -411,10 +421,10 @@ fn replace_revokes_the_old_key_before_the_new_machine_starts() {
     site.await_more(CLIENT, 20);
     site.expect(0, "is revoked\n", "replace east --bundles bundles --now");
     east.expect(2, "has been replaced");
-    let _east = deployment.boot("east@2");
-    deployment.await_recorders();
+    let new_east = is_mended_between.then(|| deployment.boot("east@2"));
+    new_east.iter().for_each(|_| deployment.await_recorders());
     drop(north);
-    site.expect(0, "is revoked", "replace north --bundles bundles");
+    site.expect(0, "is revoked", replace_north);
     deployment.boot("north").expect(2, "has been replaced");
 }
 

@@ -168,6 +168,16 @@ fn so_it_is_while_the_third_is_stopped_too() {
     it.await_more(5);
 }
 
+#[test]
+#[ignore = "expected to fail: journal/bugs/h14-put-back-hosts-and-a-second-begin.md"]
+fn so_is_that_of_two_hosts_while_one_with_no_recorder_is_dead() {
+    let mut it = deployment();
+    cut_power(&mut it, 1..=4);
+    (1..=2).for_each(|host| move_data(&it, host));
+    (1..=3).for_each(|host| it.start(host));
+    eventually("the recorders vouch", || it.saved("client"));
+}
+
 /// Its reminders come five seconds apart.
 fn assert_holds_its_recorder(it: &Deployment, host: usize) {
     let said = || it.hosts[host - 1].as_ref().unwrap().stderr();
