@@ -10,7 +10,7 @@ fn move_beside_a_paused_supervisor(host: usize, words: Option<&str>) {
     let site = Sandbox::new();
     let hosts = tracks::start(&site, "['hut']\nstandby = 'h2'");
     let sensors = ["h4", "h2"].map(|host| tracks::drivers(&site, host));
-    let before = tracks::stall(&site, &["post"]);
+    let before = tracks::stall(&site, &["hut+standby", "post"]);
     sensors[0][0].see_train();
 
     list_hosts(&site, &["['post']", "['hut']", "[]"]);

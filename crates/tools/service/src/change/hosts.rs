@@ -462,7 +462,7 @@ fn hosts_of(manifest: &Manifest, controller: u32) -> impl Iterator<Item = u32> {
     instances.into_iter().map(|it| manifest.nodes[it].host)
 }
 
-/// The two hosts of each input with a safe value that stays on only one of them. That one has no gap in its
+/// The two hosts of each input with a safe value that leaves either. One that keeps it has no gap in its
 /// readings, so it latches a train that the other holds only if it is told.
 fn passing_watches(old: &Cluster, next: &Manifest) -> BTreeSet<u32> {
     let owners = BTreeMap::from_iter(next.inputs.iter().map(|it| (&it.column.name, it.controller)));
@@ -471,7 +471,7 @@ fn passing_watches(old: &Cluster, next: &Manifest) -> BTreeSet<u32> {
     let pairs = watched.filter_map(|input| {
         let before = BTreeSet::from_iter(hosts_of(&old.manifest, input.controller));
         let after = BTreeSet::from_iter(hosts_of(next, *owners.get(&input.column.name)?));
-        (!before.is_subset(&after) && !before.is_disjoint(&after)).then_some(before)
+        (before.len() > 1 && !before.is_subset(&after)).then_some(before)
     });
     pairs.flatten().collect()
 }
