@@ -44,7 +44,7 @@ fn they_are_in_doubt_on_disks_that_the_last_release_has_left() {
             let mut disks = fs::read_dir(data(&site, "gathered", name).join("recorders")).unwrap();
             disks.try_for_each(|disk| fs::remove_file(disk?.path().join("store/left"))).unwrap()
         }
-        assert!(shown.starts_with(&certain(&site, "gathered")));
+        assert!(shown.starts_with(&certain(&site, "--inputs")));
         if has_more_than(&site, &shown) {
             site.expect(1, IN_DOUBT, "export --dir gathered --inputs");
         }
@@ -154,7 +154,9 @@ fn outlast_the_loss_of_the_longest_disk(gathered: &[&str]) {
     let rows = inputs.iter().enumerate().map(|(tick, &x)| format!("{tick},{}\n", x as i64));
     let left = format!("tick,x\n{}", String::from_iter(rows));
     let is_left = |shown: &str| shown.starts_with(&seen) && left.starts_with(shown);
-    (0..2).for_each(|_| assert!(is_left(&certain(&site, "gathered"))));
+    (0..2).for_each(|_| assert!(is_left(&certain(&site, "--inputs"))));
+    let echoed = certain(&site, "y").replacen('y', "x", 1);
+    assert!(left.starts_with(&echoed) && echoed.lines().count() > 20);
     site.ok("verify --dir gathered");
     // A controller that was starved may have latched nothing more.
     if whole(&site, "gathered")[1].len() > outputs.len() {
@@ -181,9 +183,9 @@ fn whole(site: &Sandbox, dir: &str) -> [Vec<u64>; 2] {
     })
 }
 
-/// All inputs, or those that a refusal names as certain.
-fn certain(site: &Sandbox, dir: &str) -> String {
-    let export = format!("export --dir {dir} --inputs");
+/// All that is gathered of these columns, or what a refusal names as certain.
+fn certain(site: &Sandbox, columns: &str) -> String {
+    let export = format!("export --dir gathered {columns}");
     let Output { status, stdout, stderr } = site.output(&export);
     if status.success() {
         return String::from_utf8(stdout).unwrap();

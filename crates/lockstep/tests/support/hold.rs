@@ -5,6 +5,11 @@ use std::fs;
 
 /// Waits until a supervisor has told its controllers their last tick, or `change` has ended.
 pub fn await_hold(host: &Background, change: &Background) {
+    await_limit(host, change, |last| last < u64::MAX);
+}
+
+/// The same for any hold whose last tick is `wanted`. One that only slows them has the highest.
+pub fn await_limit(host: &Background, change: &Background, wanted: fn(u64) -> bool) {
     let hold = eventually("a controller runs", || {
         host.children().into_iter().find_map(|pid| {
             let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
@@ -12,7 +17,7 @@ pub fn await_hold(host: &Background, change: &Background) {
             Some(node::hold::Hold::beside(line.split('\0').nth(3).filter(|_| is_old)?.as_ref()))
         })
     });
-    let is_last = |it: &node::hold::Lease| it.tick().is_some() && it.limit.to < u64::MAX;
-    let is_over = || hold.read().is_some_and(|it| is_last(&it)) || !is_alive(change.pid());
+    let is_wanted = |it: &node::hold::Lease| it.tick().is_some() && wanted(it.limit.to);
+    let is_over = || hold.read().is_some_and(|it| is_wanted(&it)) || !is_alive(change.pid());
     eventually("it holds", || is_over().then_some(()));
 }

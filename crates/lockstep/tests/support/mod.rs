@@ -8,7 +8,7 @@ mod process;
 
 #[allow(unused_imports, reason = "each test file uses a part of this")]
 pub use {
-    hold::await_hold,
+    hold::{await_hold, await_limit},
     process::{Background, birth, is_alive, signal},
 };
 

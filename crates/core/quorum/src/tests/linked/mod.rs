@@ -481,6 +481,26 @@ fn a_zone_starts_after_a_power_cut_that_has_killed_a_host() {
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]
+fn so_it_does_if_the_power_is_cut_four_seconds_after_the_death() -> Outcome {
+    the_power_is_cut_after_a_death([160, 0], |_| ())
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]
+fn or_seven_seconds_after_it_with_a_late_restart() -> Outcome {
+    the_power_is_cut_after_a_death([200, 80], |it| it.continue_recorder(0, 0))
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]
+fn or_ten_seconds_after_it_with_two_restarts() -> Outcome {
+    the_power_is_cut_after_a_death([190, 210], |it| {
+        (0..2).for_each(|seat| it.continue_recorder(0, seat))
+    })
+}
+
+#[test]
 fn two_disks_that_a_power_cut_could_have_left_may_lack_what_was_saved() {
     assert_eq!(a_host_dies_in_a_power_cut(true), Err(Harm::Stuck));
 }

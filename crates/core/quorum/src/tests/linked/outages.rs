@@ -291,10 +291,15 @@ pub fn a_recorder_is_killed_in_its_start() -> Outcome {
 
 /// The power is cut 6.5 s after the third's death, and this has happened in between.
 pub fn the_wait_for_a_write_off_is_upset(upset: fn(&mut World)) -> Outcome {
+    the_power_is_cut_after_a_death([120, 140], upset)
+}
+
+/// With so many rounds before the `upset`, and after it.
+pub fn the_power_is_cut_after_a_death(rounds: [usize; 2], upset: fn(&mut World)) -> Outcome {
     let mut world = World::sound()?;
     world.kill_host(0, 2);
-    world.run(120)?;
+    world.run(rounds[0])?;
     upset(&mut world);
-    world.run(140)?;
+    world.run(rounds[1])?;
     world.restart()
 }
