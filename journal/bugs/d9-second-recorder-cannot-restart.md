@@ -104,7 +104,7 @@ Tests: `a_recorder_restarts_twice_beside_a_host_that_has_just_died` and `a_resta
 `service/files/dead_host.rs` has the power cut, the restart and an old store on real processes, and `sim/tests/eras.rs` the power cut with standbys. In `quorum`, the `rule_19` scripts lose a
 value with a rule taken out. The model check has write-offs and starts beside one peer, and two new kinds of storm have hosts that stay down.
 
-`a_zone_starts_after_a_power_cut_that_has_killed_a_host` is the open case, and `so_does_a_zone_that_has_no_witness` the sleeper's. Both are expected to fail. Each part of rule 22 has a script in
+`a_zone_starts_after_a_power_cut_that_has_killed_a_host` is the open case, and `so_does_a_zone_that_has_no_witness` the sleeper's. Both are expected to fail, as are the three after the first, in which the power is cut 4, 7 and 10 s after the death. Each part of rule 22 has a script in
 `linked/recalls.rs` that loses a value without it, and a kind of storm has sleepers. The model check has one zone, and so no recall.
 
 The first three tests on real processes were seen to fail: with no write-off or no start beside one peer, with no footprint, and with any one peer taken as enough. So was the test of a paused recorder, without its rule.

@@ -32,11 +32,15 @@ Model-run outside testing of the fix moved the host's data once, earlier in the 
 
 A copy now draws a new disk number, and so is judged like a wiped disk: both peers stored the original's before its recorder could run. To wait until all neighbours had confirmed the plan would have rested on hosts that may be wiped.
 
-A host that had a recorder under an earlier plan was still known by its old number. Its neighbours now forget that when both run a plan in which it has none. The test of this then found that its old store made it wait for both
+A host that had a recorder under an earlier plan was still known by its old number. At first its neighbours forgot that when both ran a plan in which it had none. The test of this then found that its old store made it wait for both
 peers to follow the change, while the wiped one waited for it. That wait is now only for hosts that have recorders, or took part in the change.
 
 Model-run outside testing then found that a host with only controllers, which is no neighbour of a spare, kept the old number. Only the word of the zone's own hosts now counts.
 
-By reading, it is still open in other zones than the first, whose hosts a spare does not greet. They could forget the numbers of all that a change leaves as no neighbours. That was not tried.
+A spare greets only the first zone's hosts, so any other kept the number: one of another zone, or another spare. Now `change` names the absent hosts that get a recorder and had none, and every host forgets their numbers,
+durably, when it stages the plan. That reaches both peers, since a change needs two hosts of each zone. It is safe, since the plan has yet to be decided, so that no such recorder can have run. To forget at the switch would not be: a
+late peer may have been greeted by then.
 
-Tests: `nor_is_one_whose_data_was_once_moved` and `even_if_it_had_a_recorder_before_that`.
+A host that is wiped while it is down, and starts on a bundle in which it has a recorder, still counts as a lost disk. It cannot know that it has been a spare.
+
+Tests: `nor_is_one_whose_data_was_once_moved`, `even_if_it_had_a_recorder_before_that` and `even_beside_a_host_that_it_has_not_greeted_since`. The last has two spares in one zone, and failed before.

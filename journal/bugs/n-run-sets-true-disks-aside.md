@@ -29,5 +29,11 @@ None that was seen: an empty disk needs both peers anyway.
 
 Tests: `the_true_disks_stay_when_a_runs_other_files_are_put_back_from_before_a_change` in `service/change.rs`, and `nor_are_the_true_disks_of_hosts_whose_other_files_are_put_back` in `service/files/undone.rs`. Both failed before.
 
-Still open, as outside testing of that found: two stores that have lost their journals pass for sound, since their recorders have yet to open them. No fix was tried.
-`so_does_one_beside_two_that_are_damaged` is expected to fail.
+## Beside two damaged disks
+
+Model-run outside testing of that found that two stores which had lost their journals passed for sound, since their recorders had yet to open them.
+
+A store now counts only once it has been opened. `run` opens the other stores itself, and only if it has a disk to judge. A host cannot, since its recorders hold them, so it goes by each one's footprint, which appears after the
+opening and ends with the supervisor. So a disk from an undone change now waits until both other recorders have started, which they must anyway to fill an empty one.
+
+Tests: `so_does_one_beside_two_that_are_damaged` for a run, and `nor_beside_two_whose_damage_has_yet_to_be_found` for hosts. Both failed before.

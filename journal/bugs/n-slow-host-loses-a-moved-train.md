@@ -10,11 +10,16 @@ This is by reading, and we did not get the case again. `change` gives each host 
 
 An input counts as holding a train if one of its two instances is on a host that is up and has not answered. That costs one substitute on each such input that moves.
 
+## A move to the standby's host
+
+That raises no gap there. A train that only the old home held was lost if that host did not answer the mark in time, or the standby's did not get the last step. We found it by reading, and showed both with a paused supervisor.
+
+`change` now gives the attempt up, and tries again, if either host of an input that leaves one of its two misses any step. A host that has died is left out of the next attempt. The cost is that attempt, and 2 s of the first one's hold.
+
 ## What is left
 
-Also by reading, and with no test: a move to the standby's own host raises no gap there. A train that only the old home holds is then lost, if that host does not answer the mark in time, or the standby's does not get the last step.
-To give the change up at such a silence should close that.
+A host that is silent for 4 s at a roll-call passes for dead, and so does any train that only it holds. To wait for it would keep a dead host from being retired. To take it for holding one would invent a train on each of its inputs whenever one is.
 
-## Test
+## Tests
 
-The one in `crates/tools/service/src/change/watches.rs` covers the verdict, and no slow host.
+`crates/lockstep/tests/field/slow_moves.rs`. Its first two failed before, and `or_if_its_holder_is_silent_for_so_long_that_it_passes_for_dead` is expected to fail. The one in `crates/tools/service/src/change/watches.rs` covers the verdict.

@@ -27,7 +27,7 @@ zero at a leap. We first meant to use the times in the log's entries. But those 
 
 ## Short freezes, and early ones
 
-A controller now adds a gain of 3 to 100 ms to every age that it shows in the next 2 s. It had also counted a reader's clock only when that bettered its echo, so its five first samples could take seconds.
+A controller now adds a gain of 3 to 100 ms to every age that it shows in the next 2 s, and so does a recorder. A controller had also counted a reader's clock only when that bettered its echo, so its five first samples could take seconds.
 
 Simulated, 30 freezes each, those that left an age too low:
 
@@ -43,15 +43,15 @@ We tried the lower limit first. In 300 calm seconds it left 5 to 172 values with
 - A driver on the frozen machine goes on showing its last value, for the rest of the age limit. Before its first message, a thawed machine is in the very state of one that never stopped. Only a round trip before each write would
   show it, so the lamp's own time-out must cover the freeze. A reading may likewise be latched after its lease.
 - A freeze within a boot's first five samples is not noticed. It looks just like a first sample that has waited in its cell, as one does at each restart.
-- A short freeze is forgotten after 2 s, so a value that is held for longer is too young by under 100 ms. A recorder does not allow for one.
+- A short freeze is forgotten after 2 s, so a value that is held for longer is too young by under 100 ms.
 - A thawed recorder tells ages that are too low until a peer's next request, within 200 ms. No lamp depends on those. Only a round trip to a peer for each answer would close that, and we did not build it: a recorder could then give no age alone.
 
 ## Cost
 
-Over three controllers, the mean age rose by 2 to 3 ms in the simulator, with an fsync of 1, 40 or 90 ms.
+Over three controllers, the mean age rose by 2 to 3 ms in the simulator, with an fsync of 1, 40 or 90 ms. What the recorder's gains add was not measured.
 
 If a delay of over 100 ms that has lasted for a minute ends, or one that all of a boot's first samples had, a few ticks have no known age. At a recorder, that lasts until its clients have asked for its clock again, within 750 ms.
 
 ## Tests
 
-`crates/testing/sim/tests/thaws.rs`. Its second test and its last two are expected to fail, and show the lamp, the very start and the long stall. The two before those failed without the added gains. The recorder's is in `crates/host/recorder/src/store/ages.rs`.
+`crates/testing/sim/tests/thaws.rs`. Its second test and its last two are expected to fail, and show the lamp, the very start and the long stall. The two before those failed without the added gains. The recorder's two are in `crates/host/recorder/src/store/ages.rs`.

@@ -118,15 +118,14 @@ mod tests {
 
     #[test]
     fn a_freeze_that_is_too_short_for_that_is_added_to_its_age() {
-        for frozen in [0, 20, 50, 90] {
+        let age_after = |frozen: u64| {
             let (clock, mut ages, ms) = (Clock::new(), Ages::new(0, 1), Duration::from_millis);
             (0..=2_000).step_by(200).for_each(|now| hear(&clock, now, now));
             save(&clock, &mut ages, 0, 2_000);
             hear(&clock, 2_200, 2_200 - frozen);
-            assert_eq!(
-                ages.of(0, 0..1, 1, clock.at_most(ms(2_200 - frozen))),
-                [elapsed_ms(0, 200)]
-            );
-        }
+            ages.of(0, 0..1, 1, clock.at_most(ms(2_200 - frozen)))[0].unwrap()
+        };
+        assert!((200..210).contains(&age_after(0)));
+        assert_eq!([20, 50, 90].map(age_after), [age_after(0); 3]);
     }
 }
