@@ -43,4 +43,4 @@ late peer may have been greeted by then.
 
 A host that is wiped while it is down, and starts on a bundle in which it has a recorder, still counts as a lost disk. It cannot know that it has been a spare.
 
-Tests: `nor_is_one_whose_data_was_once_moved`, `even_if_it_had_a_recorder_before_that` and `even_beside_a_host_that_it_has_not_greeted_since`. The last has two spares in one zone, and failed before.
+Tests: `nor_is_one_whose_data_was_once_moved`, `even_if_it_had_a_recorder_before_that` and `even_beside_a_host_that_it_has_not_greeted_since`. The last has two spares in one zone, and failed before. Five hosts with two zones were run once each way: the second zone stood before, and goes on now.

@@ -173,6 +173,23 @@ fn a_third_that_died_before_the_other_two_never_makes_their_ticks_anew() {
     cut_power(&mut it, [1]);
     it.await_more(100);
     cut_power(&mut it, 2..=4);
+    assert_waits_if_put_back_beside_h1(it);
+}
+
+/// Another mirror. Its disks are those of a `stop`, with any note that the three could have made then.
+#[test]
+fn nor_does_one_that_was_replaced_after_a_stop() {
+    let mut it = changed();
+    super::gathered::stop(&mut it);
+    it.ok("replace h1 --bundles bundles");
+    it.hosts[0] = Some(it.spawn("host bundles/hosts/h1@1"));
+    (2..=4).for_each(|host| it.start(host));
+    Sandbox::await_more(&it, "bundles/client", 100);
+    cut_power(&mut it, 1..=4);
+    assert_waits_if_put_back_beside_h1(it);
+}
+
+fn assert_waits_if_put_back_beside_h1(mut it: Deployment) {
     put_back(&it, "before", &["data-h2", "data-h3", "data-h4"]);
     (1..=4).for_each(|host| it.start(host));
     let waits =

@@ -345,6 +345,13 @@ pub fn a_recorder_restarts_beside_an_even_fork(is_remembered: bool) -> Outcome {
     world.heal()
 }
 
+pub fn a_disk_is_lost_beside_an_even_fork() -> Outcome {
+    let mut world = World::evenly_forked()?;
+    world.controllers[0] = None;
+    start_beside_a_fork(&mut world, MemoryStore::default(), false)?;
+    world.heal()
+}
+
 /// Seat 0 is sure of its disk, or a host's note has the input that was saved, or an operator wipes seat 2.
 pub fn an_even_fork_is_decided() -> Outcome {
     let mut world = World::evenly_forked()?;

@@ -288,6 +288,12 @@ fn a_zone_goes_on_when_a_host_restarts_beside_an_even_fork() {
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/n-restart-copies-the-wrong-branch.md"]
+fn so_it_does_if_that_host_has_lost_its_disk() -> Outcome {
+    a_disk_is_lost_beside_an_even_fork()
+}
+
+#[test]
 fn rule_16_any_evidence_decides_between_two_branches() {
     assert_eq!(an_even_fork_is_decided(), Ok(()));
 }
