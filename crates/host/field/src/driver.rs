@@ -53,7 +53,7 @@ pub struct Driver {
     inputs: Signals<u64>,
     /// When the last scan was taken.
     taken: Duration,
-    written: Written,
+    pub(crate) written: Written,
     pub(crate) streams: Signals<Listener>,
     pub(crate) followed: Followed,
     notices: Vec<Error>,
@@ -140,11 +140,17 @@ impl Driver {
     /// Gives the controllers a scan, and renews the lease of every input that this driver has set.
     /// One that is left out keeps its reading. After an error, nothing has changed.
     pub fn write(&mut self, scan: &Scan) -> Result<(), Error> {
-        self.write_since(scan, scan.taken)
+        self.write_since(scan, scan.taken, self.written)
     }
 
-    /// The same, if some reading that is kept was last known to hold at `oldest`.
-    pub(crate) fn write_since(&mut self, scan: &Scan, oldest: Duration) -> Result<(), Error> {
+    /// The same, if some reading that is kept was last known to hold at `oldest`, and the scans
+    /// since the `last` have kept up no watch.
+    pub(crate) fn write_since(
+        &mut self,
+        scan: &Scan,
+        oldest: Duration,
+        last: Written,
+    ) -> Result<(), Error> {
         self.review()?;
         let mut new = Vec::new();
         for &(Input(number), bits) in &scan.readings {
@@ -157,7 +163,7 @@ impl Driver {
         self.claim(new.into_iter())?;
         scan.readings.iter().for_each(|&(Input(number), bits)| self.read(number, bits));
         let next = Written { at: since_boot(), running: time_running() };
-        self.seated.iter().for_each(|&port| self.links[port].judge_silence(self.written, next));
+        self.seated.iter().for_each(|&port| self.links[port].judge_silence(last, next));
         self.seated.iter().for_each(|&port| self.links[port].date_trains(scan.taken));
         (self.taken, self.written) = (oldest, next);
         self.show();

@@ -62,8 +62,14 @@ fn a_reading_that_a_refused_line_may_have_changed_is_not_renewed() {
     let _run = site.spawn(&format!("{RUN} {DECLARED}"));
     let field = Field::start(&site, "");
     let lacks_reading = || site.ok("status --dir run").contains("no driver gives hut a reading of");
-    for lost in [r#"{"train.speed": 201, "track": true}"#, r#"{"train": null}"#, r#"{"track": tr"#]
-    {
+    for lost in [
+        r#"{"train.speed": 201, "track": true}"#,
+        r#"{"train": null}"#,
+        r#"{"track": tr"#,
+        r#"{"track": {"value": true}}"#,
+        r#"{"track": [true]}"#,
+        r#"{"trak": true}"#,
+    ] {
         field.scan(r#"{"track": false}"#);
         field.scan(r#"{"train": {"speed": 10, "place": 5}}"#);
         site.await_more("run", 25);
@@ -75,7 +81,6 @@ fn a_reading_that_a_refused_line_may_have_changed_is_not_renewed() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-refused-line-hides-a-train.md"]
 fn a_doubt_that_ends_while_the_controller_is_paused_is_latched() {
     let site = sandbox("track,true\n");
     let _run = site.spawn(&format!("{RUN} {DECLARED}"));
@@ -84,13 +89,30 @@ fn a_doubt_that_ends_while_the_controller_is_paused_is_latched() {
     let from = field.until(is_live("Green")).pop().unwrap()["tick"].clone();
     site.signal("hut", Signal::STOP);
     field.scan(r#"{"track": true, "train.speed": 201}"#);
-    field.until(is_safe);
-    field.scan(CLEAR);
-    field.scan(r#"{"last": 0}"#);
+    field.await_refusal("201");
+    // Far longer than the wait for a silent driver.
+    sleep(Duration::from_secs(2));
+    [CLEAR, r#"{"last": 0}"#, CLEAR].into_iter().for_each(|line| field.scan(line));
     field.await_refusal("`last`");
     site.signal("hut", Signal::CONT);
     site.await_more("run", 25);
     assert!(site.ok(&format!("export --dir run --inputs track --from {from}")).contains("true"));
+}
+
+#[test]
+fn a_doubt_lasts_until_the_last_input_has_been_named() {
+    let site = sandbox("");
+    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    let field = Field::start(&site, "aspect");
+    field.scan(CLEAR);
+    field.until(is_live("Green"));
+    field.scan(r#"{"train.speed": {"track": true}}"#);
+    field.scan(r#"{"train": {"speed": 10, "place": 5}}"#);
+    eventually("the clear track is no longer latched", || {
+        site.ok("status --dir run").contains("no driver gives hut a reading of").then_some(())
+    });
+    field.scan(r#"{"track": true}"#);
+    field.until(is_live("Red"));
 }
 
 #[test]

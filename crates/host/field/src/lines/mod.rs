@@ -68,10 +68,7 @@ fn exchange(
                 let parsed = parser.parse(driver, line, taken);
                 let write = |scan| doubts.write(driver, scan).map_err(|it| it.to_string());
                 if let Err(cause) = parsed.and_then(write) {
-                    (program.refused)(
-                        number,
-                        &(cause + &doubts.add(driver, parser.named(), taken)),
-                    );
+                    (program.refused)(number, &(cause + doubts.add(driver, taken)));
                 }
             })?;
             if !is_open {

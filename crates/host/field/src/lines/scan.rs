@@ -13,12 +13,11 @@ const MAX_DEPTH: usize = 32;
 pub struct Parser {
     scan: Scan,
     named: Vec<Input>,
-    is_object: bool,
 }
 
 impl Default for Parser {
     fn default() -> Self {
-        Self { scan: Scan::begin(), named: Vec::new(), is_object: false }
+        Self { scan: Scan::begin(), named: Vec::new() }
     }
 }
 
@@ -33,37 +32,15 @@ impl Parser {
         self.scan.taken = taken;
         self.scan.readings.clear();
         self.named.clear();
-        self.is_object = false;
         let Members(members) = serde_json::from_slice(line?).map_err(malformed)?;
-        self.is_object = true;
-        let added = self.add_all(driver, members.iter().map(|(Name(name), it)| (&**name, *it)), 0);
+        members.iter().try_for_each(|(Name(name), it)| self.add(driver, name, it.get(), 0))?;
         self.named.sort_unstable();
-        added?;
         match self.named.windows(2).find(|pair| pair[0] == pair[1]) {
             Some(pair) => {
                 Err(format!("`{}` is named twice", driver.input_signal(pair[0]).column.name))
             }
             None => Ok(&self.scan),
         }
-    }
-
-    /// The inputs of the last line, sorted, even if it was refused. None if it was no JSON object.
-    pub fn named(&self) -> Option<&[Input]> {
-        self.is_object.then_some(&self.named)
-    }
-
-    /// It goes on after an error, to see every name.
-    fn add_all<'a>(
-        &mut self,
-        driver: &Driver,
-        parts: impl Iterator<Item = (&'a str, &'a RawValue)>,
-        depth: usize,
-    ) -> Result<(), String> {
-        let mut outcome = Ok(());
-        for (name, value) in parts {
-            outcome = outcome.and(self.add(driver, name, value.get(), depth));
-        }
-        outcome
     }
 
     fn add(&mut self, driver: &Driver, name: &str, json: &str, depth: usize) -> Result<(), String> {
@@ -79,13 +56,11 @@ impl Parser {
             _ => Vec::new(),
         };
         if !parts.is_empty() {
-            return self.add_all(driver, parts.iter().map(|(name, it)| (&**name, *it)), depth + 1);
+            return parts
+                .iter()
+                .try_for_each(|(name, it)| self.add(driver, name, it.get(), depth + 1));
         }
-        let input = driver.input(name).map_err(|error| {
-            // It may be a whole record or array.
-            self.named.extend(driver.inputs(name).unwrap_or_default());
-            error.to_string()
-        })?;
+        let input = driver.input(name).map_err(|error| error.to_string())?;
         if driver.is_dropped(input) {
             return Ok(());
         }
