@@ -20,4 +20,9 @@ lock at each read and write. A close that a cut keeps from the console cannot be
 
 Test: `nor_if_the_server_has_yet_to_read_that`, which failed before. The paused console has no test of its own.
 
-Still open: with 2 MB after the body, the close waits behind bytes that nobody reads, in 3 of 3 outside runs. No fix was tried. `nor_if_that_waits_behind_megabytes` is expected to fail.
+## A close can wait behind other bytes
+
+With 2 MB after the body, the close could not be sent while nobody read them, in 3 of 3 outside runs. Any unread byte on the socket now counts as a close.
+To read on until the close would take memory without bound, or drop requests. The cost is that a `set` with a request pipelined behind it may get 503.
+
+Test: `nor_if_that_waits_behind_megabytes`.

@@ -15,11 +15,12 @@ pub struct Line(Weak<Mutex<TcpStream>>);
 pub(crate) struct Socket(Arc<Mutex<TcpStream>>);
 
 impl Line {
-    /// Asks the kernel, since the server may have yet to read that far.
-    pub fn has_hung_up(&self) -> bool {
+    /// Asks the kernel, since the server may have yet to read that far. Any bytes that wait there count too:
+    /// the close may be behind them, where the caller's machine has no room to send it.
+    pub fn may_have_hung_up(&self) -> bool {
         let Some(socket) = self.0.upgrade().map(Socket) else { return true };
         let stream = socket.stream();
-        let mut asked = [PollFd::new(&*stream, PollFlags::RDHUP)];
+        let mut asked = [PollFd::new(&*stream, PollFlags::RDHUP | PollFlags::IN)];
         rustix::io::retry_on_intr(|| poll(&mut asked, Some(&Timespec::default()))) != Ok(0)
     }
 }

@@ -229,7 +229,6 @@ fn nor_if_the_server_has_yet_to_read_that() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-http-set-outlives-its-client.md"]
 fn nor_if_that_waits_behind_megabytes() {
     assert_not_set_after_a_close_behind(1 << 20);
 }
@@ -243,10 +242,11 @@ fn assert_not_set_after_a_close_behind(line_breaks: usize) {
     let head = format!("host: {host}\r\ncontent-length: 1\r\nauthorization: Bearer {token}");
     let mut stream = TcpStream::connect(host).unwrap();
     let request = format!("POST /v1/inputs/step HTTP/1.1\r\n{head}\r\n\r\n3");
-    stream.write_all((request + &"\r\n".repeat(line_breaks)).as_bytes()).unwrap();
-    stream.shutdown(std::net::Shutdown::Write).unwrap();
+    // A console that has refused it may reset the connection.
+    let _ = stream.write_all((request + &"\r\n".repeat(line_breaks)).as_bytes());
+    let _ = stream.shutdown(std::net::Shutdown::Write);
     site.order("run", deploy::api::Action::Restart, feeder);
-    std::io::copy(&mut stream, &mut std::io::sink()).unwrap();
+    let _ = std::io::copy(&mut stream, &mut std::io::sink());
     site.await_more("run", 25);
     assert!(!site.ok("export --dir run --inputs").contains(",3\n"));
 }

@@ -1,7 +1,7 @@
 //! How a `set` is read, and one that the network has held back.
 
 use crate::support::{PATIENCE, Sandbox, eventually};
-use node::feeder::api::{LEAD_PATH, NOT_LEADING, SET_PATH, SetReply, SetRequest};
+use node::feeder::api::{LEAD_PATH, OVERTAKEN, SET_PATH, SetReply, SetRequest};
 
 #[test]
 fn a_negative_real_with_an_exponent_is_no_option() {
@@ -37,7 +37,7 @@ fn a_request_that_arrives_after_a_later_one_was_confirmed_is_refused() {
         lead("--home");
         let answer = client.post_json::<SetReply>(feeder, SET_PATH, &held_back, PATIENCE);
         let answer = runtime.block_on(answer);
-        assert!(matches!(answer, Err(net::Error::Refused { status: NOT_LEADING, .. })));
+        assert!(matches!(answer, Err(net::Error::Refused { status: OVERTAKEN, .. })));
     }
     site.await_more("run", 10);
     assert!(!site.ok("export --dir run y").contains(",1\n"));

@@ -20,6 +20,7 @@ const OVERDUE: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(20);
 /// How long a search for the leading instance lasts, before the run is checked again.
 const SEARCH: Duration = Duration::from_secs(2);
+const GIVEN_UP: &str = "it was given up, or its client sent more before it had the answer";
 
 /// Sets inputs one after another, on connections that it keeps.
 pub struct Setter<'a> {
@@ -111,7 +112,7 @@ impl<'a> Setter<'a> {
         let started = Instant::now();
         let left = || limit.saturating_sub(started.elapsed());
         let is_wanted =
-            || if (self.is_given_up)() { Err(not_set("it was given up".into())) } else { Ok(()) };
+            || if (self.is_given_up)() { Err(not_set(GIVEN_UP.into())) } else { Ok(()) };
         let mut hold = Duration::ZERO;
         loop {
             if cluster.has_changed() {
@@ -152,7 +153,8 @@ impl<'a> Setter<'a> {
                     };
                     let (sent, reply) = (Instant::now(), self.runtime.block_on(reply));
                     // If it has been overtaken, its next ticket has precedence for as long as it may need.
-                    let is_void = matches!(&reply, Err(net::Error::Refused { message, .. }) if message == OVERTAKEN);
+                    let is_void =
+                        matches!(&reply, Err(net::Error::Refused { status: OVERTAKEN, .. }));
                     hold = if is_void { 2 * sent.elapsed() } else { Duration::ZERO };
                     match reply {
                         Ok(SetReply { tick }) => {
@@ -162,7 +164,9 @@ impl<'a> Setter<'a> {
                         }
                         Err(
                             cause @ (net::Error::Unreachable { .. }
-                            | net::Error::Refused { status: NOT_LEADING, .. }),
+                            | net::Error::Refused {
+                                status: NOT_LEADING | OVERTAKEN, ..
+                            }),
                         ) => format!("{}: {cause}", feeder.name),
                         Err(net::Error::Refused { status: status @ 400..500, message })
                             if status != OUTCOME_UNKNOWN =>

@@ -5,7 +5,8 @@
 //! | 200 | committed; the body is a [`SetReply`] |
 //! | 400 | not an input of this feeder, or a value outside its type; nothing was queued |
 //! | 409 | its instance stopped leading, or another boot of the feeder took requests too; the value may or may not be latched |
-//! | 421 | its instance of the controller does not lead, or the ticket is void; nothing was offered |
+//! | 412 | the ticket is void; nothing was offered |
+//! | 421 | its instance of the controller does not lead; nothing was offered |
 //! | 429 | the queue is full; nothing was queued |
 //!
 //! `POST /lead` with an input's number gives 421 or 400 as a `set` would, and otherwise a ticket. Its query
@@ -17,8 +18,7 @@ use std::num::NonZeroU64;
 pub const SET_PATH: &str = "/set";
 pub const LEAD_PATH: &str = "/lead";
 pub const NOT_LEADING: u16 = axum::http::StatusCode::MISDIRECTED_REQUEST.as_u16();
-/// The message with that status for a void ticket.
-pub const OVERTAKEN: &str = "a later request has come first";
+pub const OVERTAKEN: u16 = axum::http::StatusCode::PRECONDITION_FAILED.as_u16();
 /// The one status from 400 to 499 after which a value may be latched.
 pub const OUTCOME_UNKNOWN: u16 = axum::http::StatusCode::CONFLICT.as_u16();
 

@@ -1,6 +1,6 @@
 //! Takes `set` requests, and answers each once its value is latched and committed.
 
-use super::api::{LEAD_PATH, OVERTAKEN, Precedence, SET_PATH, SetReply, SetRequest};
+use super::api::{LEAD_PATH, Precedence, SET_PATH, SetReply, SetRequest};
 use crate::clock::since_boot;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
@@ -121,7 +121,7 @@ impl Queues {
             return Err(bad(format!("another request with the id {id} is waiting")));
         }
         if ticket.is_some_and(|ticket| !self.tickets(input).open.contains(&ticket)) {
-            return Err((StatusCode::MISDIRECTED_REQUEST, OVERTAKEN.into()));
+            return Err((StatusCode::PRECONDITION_FAILED, "a later request has come first".into()));
         }
         self.feeder.submit(input, id, bits).map_err(refusal)?;
         ticket.inspect(|ticket| self.tickets(input).open.start = ticket + 1);

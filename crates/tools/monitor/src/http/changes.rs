@@ -58,9 +58,9 @@ pub async fn set(
     site.spawn(
         |it| &it.sets,
         move |cluster| {
-            let has_hung_up = || line.has_hung_up();
+            let is_given_up = || line.may_have_hung_up();
             let outcome = client::Setter::new(cluster).and_then(|setter| {
-                setter.recorded().unless(&has_hung_up).set(&input, value.trim(), SET_LIMIT)
+                setter.recorded().unless(&is_given_up).set(&input, value.trim(), SET_LIMIT)
             });
             let _ = sender.send(outcome);
         },
