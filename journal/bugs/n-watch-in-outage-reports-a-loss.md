@@ -5,4 +5,14 @@ Model-run outside testing found it in the fix for a stream that has moved to a z
 That fix asked the whole zone where a stream begins, in place of asking one recorder what is pruned. With two recorders down it learnt nothing, read a pruned volume of an earlier plan, and exited 1 with
 "every copy of volume ... is missing or damaged". It now asks one recorder first: `a_watch_that_begins_in_an_outage_reads_no_pruned_volume`.
 
-With all three down it still says so, as it did before that fix. It should wait and ask again, which was not tried. `nor_if_no_recorder_answers` is expected to fail.
+With all three down it still said so, or printed pruned ticks whose volume was still there. A watch from the oldest tick now reports a stall until some recorder answers: `nor_if_no_recorder_answers`.
+
+Any other reads on, since to wait would hold up the streams of zones that run. So it may print saved ticks that are pruned but not yet deleted. At a volume that is missing, it asks again what is pruned or dropped,
+and stalls until it knows. Only if that explains nothing is the volume lost: `nor_does_a_watch_from_a_pruned_tick_then_report_a_loss`.
+
+The first `stalled` event may take 10 or 15 s, since two or three questions time out before it.
+
+## With `--latest` or a time
+
+Such a watch exited 1 after 5 s. It now asks until the zone answers, and says so once on stderr, since a `stalled` event needs a tick. `/v1/values` still gives 503.
+Test: `a_watch_that_must_ask_where_to_begin_waits_out_an_outage`.

@@ -39,11 +39,29 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.window.check()?;
     let mut cursor = args.cursor.clone().map(CursorFile::open).transpose()?;
-    // Once it has begun, a watch follows each change by itself.
-    crate::reading::on_latest_plan(&args.run.dir, |cluster| {
-        let watch = begin(&args, cluster, cursor.as_ref())?;
-        Ok(follow(watch, cursor.as_mut(), args.json))
-    })?
+    let mut is_told = false;
+    loop {
+        // Once it has begun, a watch follows each change by itself.
+        let begun = crate::reading::on_latest_plan(&args.run.dir, |cluster| {
+            match begin(&args, cluster, cursor.as_ref()) {
+                Ok(watch) => Ok(Ok(follow(watch, cursor.as_mut(), args.json))),
+                Err(error) if is_outage(&error) && !cluster.is_stopped() => Ok(Err(error)),
+                Err(error) => Err(error),
+            }
+        })?;
+        match begun {
+            Ok(outcome) => return outcome,
+            // Even a `stalled` event needs a tick.
+            Err(outage) if !is_told => eprintln!("note: waiting to learn where to begin: {outage}"),
+            Err(_) => {}
+        }
+        is_told = true;
+    }
+}
+
+/// It comes only after seconds of asking.
+fn is_outage(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(client::Error::Unavailable { .. }))
 }
 
 fn begin<'a>(

@@ -256,6 +256,27 @@ fn a_cursor_that_began_at_the_latest_tick_resumes_in_an_outage() {
 }
 
 #[test]
+fn a_watch_that_must_ask_where_to_begin_waits_out_an_outage() {
+    let site = sandbox();
+    let _run = site.start("model.lus --placement placement.csv");
+    let recorders = ["rec-0a", "rec-0b", "rec-0c"]
+        .map(|name| eventually("it has a process", || site.pid("run", name)));
+    let saved = site.count("run");
+    recorders.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    let watches = ["--latest", "--from 2001-01-01T00:00:00Z"]
+        .map(|start| site.spawn(&format!("watch --dir run c {start} --stall-ms 600000")));
+    for watch in &watches {
+        eventually("it says why", || watch.stderr().contains("cannot answer").then_some(()));
+    }
+    recorders.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    let [latest, oldest] = watches.map(|watch| {
+        let line = watch.line().unwrap_or_else(|| panic!("{}", watch.stderr()));
+        line.split(' ').nth(1).unwrap().parse::<u64>().unwrap()
+    });
+    assert!(latest + 1 >= saved && oldest == 0, "{latest} of {saved}, and {oldest}");
+}
+
+#[test]
 fn a_cursor_keeps_up_with_a_reader_that_is_far_behind() {
     let site = Sandbox::new();
     site.write("model.lus", "node main(x: int) returns (y: int^900); let y = x^900; tel");

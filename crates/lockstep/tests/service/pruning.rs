@@ -3,7 +3,7 @@
 use crate::await_more;
 use crate::change::{OLD, site_with_new_model};
 use crate::hosts::Deployment;
-use crate::support::Sandbox;
+use crate::support::{Background, Sandbox};
 use rustix::process::Signal;
 use std::os::unix::fs::chown;
 
@@ -71,23 +71,37 @@ fn a_watch_begins_after_what_is_pruned_of_the_zone_that_its_stream_has_moved_to(
     assert_eq!(watched, format!("sum {first} 1\n"));
 }
 
-/// The watch begins while these recorders are paused.
-fn assert_watch_skips_what_is_pruned_of_an_earlier_plan(paused: &[&str]) {
+/// A run that is pruned `before` some tick, given that of its change, with these recorders paused.
+fn pruned_run(before: fn(u64) -> u64, paused: &[&str]) -> (Sandbox, Background, Vec<u32>) {
     let (site, command) = (site_with_new_model(), format!("run {OLD} --dir run"));
     let run = site.spawn(&command);
     await_more(&site, "run", "sum", 10);
-    site.ok(&format!("change --dir run {OLD} --yes"));
+    let changed = site.ok(&format!("change --dir run {OLD} --yes")).trim().parse().unwrap();
     await_more(&site, "run", "sum", 5);
     site.ok("stop --dir run");
     drop(run);
-    site.ok("prune --dir run --before 5");
-    let _run = site.spawn(&command);
+    site.ok(&format!("prune --dir run --before {}", before(changed)));
+    let run = site.spawn(&command);
     await_more(&site, "run", "sum", 5);
     let pid = |name| crate::support::eventually("it has a process", || site.pid("run", name));
     let pids = Vec::from_iter(paused.iter().copied().map(pid));
-    pids.into_iter().for_each(|pid| crate::support::signal(pid, Signal::STOP));
+    pids.iter().for_each(|&pid| crate::support::signal(pid, Signal::STOP));
+    (site, run, pids)
+}
+
+/// The watch begins while these recorders are paused.
+fn assert_watch_skips_what_is_pruned_of_an_earlier_plan(paused: &[&str]) {
+    let (site, _run, pids) = pruned_run(|_| 5, paused);
     let watch = site.spawn("watch --dir run sum");
-    assert!(watch.line().is_some_and(|it| it.starts_with("sum 5 ") || it.ends_with("stalled")));
+    let mut lines = std::iter::from_fn(|| watch.line()).peekable();
+    let first = lines.peek();
+    assert!(
+        first.is_some_and(|it| it.starts_with("sum 5 ") || it.ends_with("stalled")),
+        "{first:?}"
+    );
+    pids.iter().for_each(|&pid| crate::support::signal(pid, Signal::CONT));
+    let first = lines.find(|it| !it.starts_with('#'));
+    assert!(first.is_some_and(|it| it.starts_with("sum 5 ")), "{}", watch.stderr());
 }
 
 #[test]
@@ -96,7 +110,15 @@ fn a_watch_that_begins_in_an_outage_reads_no_pruned_volume() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-watch-in-outage-reports-a-loss.md"]
 fn nor_if_no_recorder_answers() {
     assert_watch_skips_what_is_pruned_of_an_earlier_plan(&["rec-0a", "rec-0b", "rec-0c"]);
+}
+
+#[test]
+fn nor_does_a_watch_from_a_pruned_tick_then_report_a_loss() {
+    let (site, _run, pids) = pruned_run(|changed| changed + 1, &["rec-0a", "rec-0b", "rec-0c"]);
+    let watch = site.spawn("watch --dir run sum --from 0");
+    assert!(watch.line().is_some_and(|it| it.ends_with("stalled")));
+    pids.iter().for_each(|&pid| crate::support::signal(pid, Signal::CONT));
+    watch.expect(2, "has been pruned below tick");
 }

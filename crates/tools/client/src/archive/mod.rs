@@ -121,6 +121,11 @@ impl<'a> Archive<'a> {
         Base::latest(self.zones.iter().map(|(&number, zone)| (number, zone.base)))
     }
 
+    /// Whether any recorder has told of its progress.
+    pub(crate) fn has_heard(&self) -> bool {
+        self.zones.values().any(|zone| zone.pruned.is_some())
+    }
+
     /// Brings [`Self::base`] up to date for all zones.
     pub fn ask_bases(&mut self) -> Result<(), Error> {
         self.in_each(0.., |zone| zone.progress(&[], 0)).map(drop)

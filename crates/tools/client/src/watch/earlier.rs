@@ -14,6 +14,8 @@ use trace::Kind;
 pub struct Earlier {
     tracks: Vec<(u32, Track)>,
     libraries: Arc<Libraries>,
+    /// It is to begin at the oldest ticks that are kept, and no recorder has said which those are.
+    must_ask: bool,
 }
 
 impl Earlier {
@@ -30,8 +32,11 @@ impl Earlier {
         let mut timeline = Timeline::new(cluster);
         let mut tracks =
             Vec::from_iter(numbers.into_iter().zip(timeline.past(Side::Streams, &columns)));
-        // Without the recorders' word, it reads the volumes that are left, and fails at any that is pruned.
-        let _ = leave_out_pruned(&mut timeline, cursors, &mut tracks);
+        // Without the recorders' word, it reads the volumes that are left, and asks again at any that is gone.
+        let asked = leave_out_pruned(&mut timeline, cursors, &mut tracks);
+        let must_ask = matches!(asked, Err(Error::Unavailable { .. }))
+            && !timeline.archive.has_heard()
+            && cursors.all().all(|it| cursors.is_floating(it));
         for (stream, track) in &mut tracks {
             track.pieces.retain(|it| it.chapter().is_none_or(|at| is_shown(*stream, at)));
             let is_present = (*stream as usize) < cluster.manifest.streams.len();
@@ -40,11 +45,30 @@ impl Earlier {
             let is_free = cursors.is_floating(*stream);
             track.drop_below(if is_free { timeline.floor() } else { cluster.past.floor() });
         }
-        Self { tracks, libraries: timeline.libraries }
+        Self { tracks, libraries: timeline.libraries, must_ask }
     }
 
     fn drop_below(&mut self, floor: u64) {
         self.tracks.iter_mut().for_each(|(_, track)| track.drop_below(floor));
+    }
+
+    /// What it has learnt before an error holds.
+    fn ask_again(&mut self, timeline: &mut Timeline, cursors: &Cursors) -> Result<(), Error> {
+        leave_out_pruned(timeline, cursors, &mut self.tracks)?;
+        timeline.ask_floor().map(|floor| self.drop_below(floor))
+    }
+
+    /// A volume is only `lost` once the recorders have said that no more is pruned or dropped than it knew of.
+    fn explain(
+        &mut self,
+        lost: Error,
+        timeline: &mut Timeline,
+        cursors: &Cursors,
+    ) -> Result<(), Error> {
+        let firsts = |this: &Self| Vec::from_iter(this.tracks.iter().map(|it| it.1.first()));
+        let before = firsts(self);
+        let asked = self.ask_again(timeline, cursors);
+        if firsts(self) == before { asked.and(Err(lost)) } else { Ok(()) }
     }
 
     /// The next page, which begins at the cursors. None once each is where the recorders begin.
@@ -53,6 +77,14 @@ impl Earlier {
         cluster: &Cluster,
         cursors: &mut Cursors,
     ) -> Result<Option<Vec<(Series, Kind)>>, Error> {
+        let mut timeline = Timeline::with(Archive::new(cluster), self.libraries.clone());
+        if self.must_ask
+            && let Err(error) = self.ask_again(&mut timeline, cursors)
+            && !timeline.archive.has_heard()
+        {
+            return Err(error);
+        }
+        self.must_ask = false;
         let (edition, from) = cluster.edition();
         let mut wanted = Vec::new();
         self.tracks.retain_mut(|(stream, track)| {
@@ -84,10 +116,13 @@ impl Earlier {
         let Some(least) = wanted.iter().map(next).min() else { return Ok(None) };
         let ticks = least..least.saturating_add(rows::page_ticks(wanted.len()));
         let (streams, tracks): (Vec<_>, Vec<_>) = wanted.into_iter().unzip();
-        let mut timeline = Timeline::with(Archive::new(cluster), self.libraries.clone());
         let all = match timeline.read(&tracks, ticks.clone(), Detail::Pedigrees) {
             Err(Error::Dropped { floor, .. }) => {
                 self.drop_below(floor);
+                return self.read(cluster, cursors);
+            }
+            Err(lost @ Error::Volume(volumes::Error::Lost(_))) => {
+                self.explain(lost, &mut timeline, cursors)?;
                 return self.read(cluster, cursors);
             }
             all => all?,

@@ -348,13 +348,20 @@ impl<'a> Watch<'a> {
                 self.earlier = Some(earlier);
                 return self.accept(page.into_iter().map(|it| (it.0, Ages::default(), Some(it.1))));
             }
-            // Hosts that are away cost a stall here, as their recorders do later.
             Err(Error::Volume(cause @ volumes::Error::Unreachable { .. }))
+                if self.run_is_over() =>
+            {
+                return Err(Error::LeftBehind(cause));
+            }
+            Err(error @ Error::Unavailable { .. })
+                if self.run_is_over() || self.cluster().is_stopped() =>
+            {
+                return Err(error);
+            }
+            // Hosts and recorders that are away cost a stall here, as they do later.
+            Err(Error::Volume(volumes::Error::Unreachable { .. }) | Error::Unavailable { .. })
                 if !self.cluster().has_changed() =>
             {
-                if self.run_is_over() {
-                    return Err(Error::LeftBehind(cause));
-                }
                 self.earlier = Some(earlier);
                 std::thread::sleep(RETRY);
                 let mut events = Vec::new();
