@@ -20,8 +20,13 @@ Cost: such a change takes 2 s longer, and replays all ticks since the input's la
 
 Tests: `lockstep/tests/service/spares.rs`, and `monitor/src/diagnosis/checks.rs`.
 
+## With another input further behind
+
+Outside testing found that the change was still refused if another input, which was first read late, was further behind. An input counted as idle only once all other columns had passed it.
+It is now enough that they all move, and that it stands still for 2 s more after that. A wrong guess only gives up the change.
+
+Tests: `even_if_another_input_is_further_behind` and `nor_is_state_then_made_up_that_needs_it`.
+
 ## Still open
 
 `--keep` waits for it, until a change takes it out or it gets a reading. A driver that came later would fill its ticks from where it stopped, so it is [a region that is down](a4-checker-stands-still.md).
-
-Outside testing found that such an input still holds up a change if another, which was first read late, is further behind. No fix was tried. `even_if_another_input_is_further_behind` is expected to fail.

@@ -56,14 +56,12 @@ fn nor_does_it_hold_up_a_change_of_model() {
     }
 }
 
-#[test]
-#[ignore = "expected to fail: journal/bugs/n-spare-input-stalls-unseen.md"]
-fn even_if_another_input_is_further_behind() {
+/// The change comes once `b` has lost its driver, and `a`, which is far behind, has got one.
+fn change_with_an_input_behind(old: &str, new: &str, code: i32, why: &str) {
     let site = Sandbox::new();
-    let write = |y| {
-        site.write("m.lus", &format!("node m(x, a, b: bool) returns (y: bool); let y = {y}; tel"))
-    };
-    write("x");
+    let write =
+        |body| site.write("m.lus", &format!("node m(x, a, b: bool) returns (y: bool); {body} tel"));
+    write(old);
     let _run = site.start("m.lus --controllers 1 --field a --field b");
     let feed = |input, is_done: &mut dyn FnMut() -> bool| {
         let mut driver = site.command("field --dir run");
@@ -71,13 +69,32 @@ fn even_if_another_input_is_further_behind() {
         let driver = Background::spawn(driver);
         while !is_done() {
             writeln!(driver.child.stdin.as_ref().unwrap(), r#"{{"{input}": true}}"#).unwrap();
+            std::thread::sleep(std::time::Duration::from_millis(10));
         }
     };
     feed("b", &mut || site.saved("run") > Some(1_250));
-    write("not x");
-    let mut change = site.spawn(CHANGE);
-    feed("a", &mut || change.child.try_wait().unwrap().is_some());
-    change.expect(0, "");
+    // Its last reading holds for a few ticks.
+    site.await_more("run", 25);
+    write(new);
+    let mut change = None;
+    feed("a", &mut || {
+        if change.is_none() && site.ok("export --dir run --inputs a").contains("true") {
+            change = Some(site.spawn(CHANGE));
+        }
+        change.as_mut().is_some_and(|it| it.child.try_wait().unwrap().is_some())
+    });
+    change.unwrap().expect(code, why);
+    site.ok("verify --dir run");
+}
+
+#[test]
+fn even_if_another_input_is_further_behind() {
+    change_with_an_input_behind("let y = x;", "let y = not x;", 0, "");
+}
+
+#[test]
+fn nor_is_state_then_made_up_that_needs_it() {
+    change_with_an_input_behind("let y = false -> x;", "let y = false -> pre b;", 1, "a guess");
 }
 
 #[test]

@@ -36,27 +36,45 @@ pub(super) fn find_idle(
     timeline: &mut Timeline,
     limit: Duration,
 ) -> Result<BTreeMap<usize, u64>, Error> {
-    let (field, began) = (&timeline.cluster.settings.field, Instant::now());
+    let settings = &timeline.cluster.settings;
+    let (field, last_tick) = (&settings.field, settings.tick_limit.unwrap_or(u64::MAX));
     let mut ends = Ends::ask(timeline)?;
     let may_idle =
         |it: &Track| field.is_field(&it.column.name) && field.safe_value(&it.column).is_none();
     let idle = ends.inputs.iter().enumerate().filter(|it| may_idle(it.1));
     let mut idle = BTreeMap::from_iter(idle.map(|(input, it)| (input, it.end())));
-    while !idle.is_empty() && began.elapsed() < limit {
-        std::thread::sleep(POLL);
-        ends.refresh(timeline)?;
-        idle.retain(|&input, end| ends.inputs[input].end() == *end);
-    }
+    keep_still(timeline, &mut ends, &mut idle, limit)?;
     if idle.is_empty() {
         return Ok(idle);
     }
-    // They may only be waiting with the others, unless all of those move and have passed them.
+    // They may only be waiting with the others, unless all of those move.
     let mut others = ends.without(idle.clone());
     match await_movement(timeline, &mut others, limit) {
         Err(Error::Stalled { .. }) => idle.clear(),
         outcome => outcome?,
     }
     let least = others.least();
-    idle.retain(|_, end| *end < least);
+    let is_moving = others.last().is_some() && least < last_tick;
+    idle.retain(|_, end| *end < if is_moving { last_tick } else { least });
+    // One that is ahead of them may have been about to follow.
+    if idle.values().any(|&end| end >= least) {
+        keep_still(timeline, &mut others.without(BTreeMap::new()), &mut idle, limit)?;
+    }
     Ok(idle)
+}
+
+/// Keeps the inputs that stay at their ends for this long.
+fn keep_still(
+    timeline: &mut Timeline,
+    ends: &mut Ends,
+    idle: &mut BTreeMap<usize, u64>,
+    limit: Duration,
+) -> Result<(), Error> {
+    let began = Instant::now();
+    while !idle.is_empty() && began.elapsed() < limit {
+        std::thread::sleep(POLL);
+        ends.refresh(timeline)?;
+        idle.retain(|&input, end| ends.inputs[input].end() == *end);
+    }
+    Ok(())
 }
