@@ -8,8 +8,8 @@ use node::clock::Schedule;
 use planner::Conditions;
 use port::{NodeId, Port};
 use protocol::field::{
-    Bell, Declared, FieldImage, Pulse, Role, Saved, Scanner, Written, feeder_lease, sample_outputs,
-    sample_role,
+    Bell, Declared, FieldImage, Pulse, Role, Saved, Scanner, Watch, Written, feeder_lease,
+    sample_outputs, sample_role,
 };
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -91,6 +91,12 @@ impl Driver {
     /// It has run for so long, and could not read. In any other time of over a tick between two scans, it was paused.
     pub fn run_blind(&mut self, time: Duration) {
         self.blind += time;
+    }
+
+    /// Gives it the receipt with which a move settles a clear input, for its next scan.
+    pub fn settle_move(&mut self, place: usize, now_ns: u64) {
+        let receipt = Watch::taken_over(self.clock(now_ns), true);
+        self.scanner.iter_mut().for_each(|it| it.resume(place, receipt));
     }
 
     /// Writes a scan that is taken now. `reading` is asked about each of the controller's field inputs.

@@ -35,7 +35,7 @@ pub struct Clocks {
     /// The quickest of the last seconds, and the latest.
     best: Option<Echo>,
     last: Option<Echo>,
-    /// Whether any echo has been timely. A boot's first is of a note that may be a second old.
+    /// Whether a second echo has borne the quickest out. A boot's first may be a second old.
     is_sure: bool,
 }
 
@@ -118,9 +118,10 @@ impl Clocks {
         }
         let echo = Echo { reading: self.heard_time(), at: clock() };
         // One alone may have waited for any time, but two that are about as quick have not.
-        let is_timely =
-            echo.gain(self.last.replace(echo)).is_some_and(|it| it.abs() < ms(SAME_TRAIN) / 2);
-        self.is_sure |= is_timely;
+        let is_like = |other| echo.gain(other).is_some_and(|it| it.abs() < ms(SAME_TRAIN) / 2);
+        let is_timely = is_like(self.last.replace(echo));
+        // Behind a slow disk, no two in a row may ever be alike.
+        self.is_sure |= is_like(self.best);
         let best = self.best.filter(|it| !is_timely || echo.at <= it.at + KEPT);
         if echo.gain(best).is_none_or(|it| it > 0) {
             self.best = Some(echo);

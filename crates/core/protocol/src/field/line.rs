@@ -103,7 +103,9 @@ impl Line {
 
     pub fn settle(&mut self) {
         self.watch.settle(self.pending);
-        self.tick = None;
+        if self.tick.take().is_some() {
+            self.watch.set_latched(self.pending);
+        }
     }
 
     /// For pending alarms that may never get their receipt.

@@ -18,7 +18,7 @@ pub struct Watch {
     pub(super) gap: Duration,
     /// A train that is logged with this time or a later one stands for the latest.
     pub(super) same_from: Duration,
-    /// When the last scan with the safe value was taken.
+    /// When the last scan with the safe value was taken, or [`SAME_TRAIN`] before an alarm that was latched here since.
     pub(super) seen: Duration,
     /// Alarms up to this time are committed.
     pub(super) receipt: Duration,
@@ -51,6 +51,11 @@ impl Watch {
         *self = self.merged(Self { receipt, ..Self::default() });
     }
 
+    /// For an alarm that has taken a tick here, which stands for all trains before it.
+    pub(super) fn set_latched(&mut self, alarm: Duration) {
+        self.seen = self.seen.max(alarm.saturating_sub(SAME_TRAIN));
+    }
+
     /// The latest that is held.
     pub(super) fn alarm(self) -> Duration {
         self.train.max(self.gap)
@@ -61,10 +66,10 @@ impl Watch {
         self.train.min(self.seen)
     }
 
-    /// A train up to [`SAME_TRAIN`] after this time needs no tick of its own. A receipt stands for none after
-    /// it, since a move gives one for a clear track.
+    /// A train up to [`SAME_TRAIN`] after this time needs no tick of its own. A receipt stands for none, since
+    /// a clear track gets one too: from a move, or for a standby's gap.
     pub(super) fn last_safe(self) -> Duration {
-        self.alarm().max(self.seen).max(self.receipt.saturating_sub(SAME_TRAIN))
+        self.alarm().max(self.seen)
     }
 
     pub(super) fn put(self, out: &mut Vec<u8>) {
@@ -83,16 +88,5 @@ impl Watch {
             seen: time()?,
             receipt: time()?,
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_moves_receipt_stands_for_no_train_after_its_mark() {
-        let mark = Duration::from_secs(5);
-        assert_eq!(Watch::taken_over(mark, true).last_safe() + SAME_TRAIN, mark);
     }
 }

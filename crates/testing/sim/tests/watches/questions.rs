@@ -386,3 +386,31 @@ fn slow_disks_make_the_leader_repeat_no_train_and_miss_none() {
         }
     }
 }
+
+#[test]
+fn a_moves_receipt_hides_no_train_that_only_the_standbys_driver_reports() {
+    for (seed, network_ms) in (0..).zip([0.0, 10.0, 40.0].repeat(4)) {
+        let mut track = Track::new(seed, true, network_ms);
+        track.drivers[0].as_mut().unwrap().settle_move(0, track.cluster.now_ns());
+        track.run(1 + seed);
+        report(&mut track, &[1], |input| input == 0);
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
+}
+
+/// With some of these, the leader's clock reaches the standby by turns sooner and later.
+#[test]
+fn disks_that_delay_no_two_notes_in_a_row_alike_repeat_no_train() {
+    for (seed, fsync_ms) in (40..).zip((180..220).step_by(2)) {
+        let mut track = Track::new(seed, true, 0.0);
+        track.cluster.set_fsync(fsync_ms * MILLISECOND);
+        [HOME, STANDBY].into_iter().for_each(|node| track.restart(node));
+        track.run(8_000);
+        let mut random = SmallRng::seed_from_u64(seed);
+        for passed in 0..40 {
+            report(&mut track, &[0, 1], |input| input == passed % 2);
+            track.run(random.random_range(600..900));
+        }
+        assert_eq!(track.trains(), [20, 20], "seed {seed}");
+    }
+}
