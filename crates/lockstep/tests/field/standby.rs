@@ -5,7 +5,7 @@ use crate::{CLEAR, DECLARED, Field, RUN, is_live, is_safe, sandbox};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::process::Stdio;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 #[test]
 fn a_driver_and_set_both_follow_a_takeover() {
@@ -42,8 +42,10 @@ fn each_host_has_its_driver_and_only_the_leaders_gets_values() {
         host("third", 3, "controllers = []"),
     ];
     site.write("hosts.toml", &hosts.concat());
+    // A new driver rightly puts its lamp out if it has not heard of the other host's within the age limit.
     site.ok(&format!(
-        "bundle model.lus --placement placement.csv --hosts hosts.toml --out b {DECLARED}"
+        "bundle model.lus --placement placement.csv --hosts hosts.toml --out b {DECLARED} \
+         --max-age-ms 4000"
     ));
     let [main, _spare, _third] =
         ["main", "spare", "third"].map(|name| site.spawn(&format!("host b/hosts/{name}")));
@@ -59,17 +61,10 @@ fn each_host_has_its_driver_and_only_the_leaders_gets_values() {
         nodes.iter().all(|it| it.as_ref().is_some_and(|it| it["host"] == "main")).then_some(())
     });
     let green = home.until(is_live("Green")).pop().unwrap();
-    let spare = eventually("a new driver leaves the lamp alone", || {
-        let (began, spare) = (Instant::now(), start("spare"));
-        spare.scan(r#"{"track": true, "train.speed": 0, "train.place": 0}"#);
-        let first = spare.until(|_| true).remove(0);
-        // One that is starved, and has not heard of the other host's by then, rightly puts the lamp out.
-        if is_safe(&first) && began.elapsed() >= Duration::from_millis(700) {
-            return None;
-        }
-        assert_eq!(first, json!({"event": "stale", "stream": "aspect", "standby": true}));
-        Some(spare)
-    });
+    let spare = start("spare");
+    spare.scan(r#"{"track": true, "train.speed": 0, "train.place": 0}"#);
+    let first = spare.until(|_| true).remove(0);
+    assert_eq!(first, json!({"event": "stale", "stream": "aspect", "standby": true}));
 
     drop(main);
     // A lamp that has already fallen, as on a busy machine, is not given its safe value again.

@@ -87,16 +87,18 @@ fn a_train_that_is_told_of_just_after_a_resume_is_latched() {
     let hosts = tracks::start(&site, "['hut']\nstandby = 'h2'");
     let [_home, standby] = ["h4", "h2"].map(|host| tracks::drivers(&site, host));
     site.await_more("b/client", 20);
-    // A host that is too slow for the stop is ended all the same.
-    site.output("stop --dir b/client");
-    drop(hosts);
+    site.ok("stop --dir b/client");
+    hosts.into_iter().for_each(|host| _ = host.expect(0, ""));
 
     let _hosts = tracks::spawn_hosts(&site);
     let (before, pid) = eventually("both instances are up", || {
-        let status = site.status_of("b/client")?;
+        let Some(status) = site.status_of("b/client").filter(|it| it["state"] == "healthy") else {
+            // Either instance may have won the start.
+            site.output("switch --dir b/client --home");
+            return None;
+        };
         let is_hut = |it: &&Value| it["name"] == "hut" || it["name"] == "hut+standby";
         let node = status["nodes"].as_array()?.iter().filter(is_hut).find(|it| it["host"] == "h2");
-        let node = node.filter(|it| it["ready"] == true || it["at_home"] == false);
         Some((site.saved("b/client")?, node?["pid"].as_u64()? as u32))
     });
     standby[0].see_train();
