@@ -23,3 +23,4 @@ A host that is silent for 4 s at a roll-call passes for dead, and so does any tr
 ## Tests
 
 `crates/lockstep/tests/field/slow_moves.rs`. Its first two failed before, and `or_if_its_holder_is_silent_for_so_long_that_it_passes_for_dead` is expected to fail. The one in `crates/tools/service/src/change/watches.rs` covers the verdict.
+The first fix alone invented a train on each input, which `a_standbys_host_that_is_paused_or_dies_as_the_standby_leaves_it_invents_no_train` in `moves.rs` showed.

@@ -43,3 +43,4 @@ suspends `change` at that tick for the length of the train, and counts only the 
 ## Test
 
 `crates/lockstep/tests/field/moves.rs` moves a paused controller off a host that retires. A second case moves it to its standby's host. One track has a held train, and the other must stay clear.
+`a_train_that_passes_in_the_hold_of_a_move_is_latched` has the outside script's case, in which all is healthy.

@@ -4,13 +4,13 @@
 //! while. Its driver raises a gap there, as at any first reading. If the old host holds no alarm once
 //! the old plan has ended, that gap gets a receipt. So whatever goes wrong leaves the safe value to be
 //! latched once. What the old host does hold is raised anew in the next plan's ports, for a host whose
-//! own driver has missed it.
+//! own driver has missed it. So is a train that only the new host's driver has reported.
 
 use crate::catalogue::{self, Catalogue, Port, Prospect};
 use crate::{LEASE, since_boot};
 use cells::{DriverSide, NodeSide};
 use port::Sealed;
-use protocol::field::{Survey, Watch, show_watches};
+use protocol::field::{Survey, Verdict, Watch, show_watches};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::io;
@@ -49,15 +49,30 @@ impl Move {
     pub fn settle(
         &self,
         mark: Option<Duration>,
-        is_held: &BTreeMap<String, bool>,
+        verdicts: &BTreeMap<String, Verdict>,
         was_heard: bool,
     ) -> Result<(), cells::Error> {
-        let owed = Watch::owing(since_boot());
+        let (ahead, mut gained) = (self.prospect.as_ref().zip(mark), BTreeMap::new());
+        if let Some((Prospect { catalogue, first_port, .. }, mark)) = ahead {
+            for port in &catalogue.ports[*first_port..] {
+                gained.extend(survey_port(catalogue, port, mark, |it| verdicts.contains_key(it))?);
+            }
+        }
+        let now = since_boot();
         let receipt = mark.filter(|_| was_heard).map(|mark| Watch::taken_over(mark, true));
-        show(&self.next, 0, |name| if *is_held.get(name)? { Some(owed) } else { receipt })?;
-        let Some((prospect, mark)) = self.prospect.as_ref().zip(mark) else { return Ok(()) };
-        let watch = |name: &str| Some(Watch::taken_over(mark, is_held.get(name) == Some(&false)));
-        show(&prospect.catalogue, prospect.first_port, watch)
+        let unlogged = |name: &str, time| gained.get(name)?.unlogged(time, mark?, now);
+        show(&self.next, 0, |name| match *verdicts.get(name)? {
+            Verdict::Held => Some(Watch::owing(now)),
+            Verdict::Clear(time) => unlogged(name, time).or(receipt),
+        })?;
+        let Some((prospect, mark)) = ahead else { return Ok(()) };
+        show(&prospect.catalogue, prospect.first_port, |name| match verdicts.get(name) {
+            // The train stays here too, for another attempt.
+            Some(&Verdict::Clear(time)) => {
+                unlogged(name, time).or(Some(Watch::taken_over(mark, true)))
+            }
+            _ => Some(Watch::taken_over(mark, false)),
+        })
     }
 }
 
@@ -132,25 +147,36 @@ pub fn survey(
     mut hear: impl FnMut(&str, usize, Survey),
 ) -> io::Result<()> {
     let (asked, (catalogue, _)) = (since_boot(), read_catalogue(dir)?);
-    let name = |at: usize| &catalogue.inputs[at].column.name;
     for (position, port) in catalogue.ports.iter().enumerate() {
-        if !port.inputs.iter().any(|&at| wanted.contains(name(at))) {
-            continue;
-        }
-        let mut cells = DriverSide::open(&port.path, &port.shape().layout(), catalogue.run)
-            .map_err(io::Error::other)?;
-        let found = loop {
-            let (now, all) = (since_boot(), Survey::take(port.shape(), &mut cells));
-            let all = port.inputs.iter().map(|&at| name(at)).zip(all);
-            let found = Vec::from_iter(all.filter(|(name, _)| wanted.contains(*name)));
-            let is_due = |it: &Survey| it.read.is_some_and(|it| it < asked && now < it + NEXT_SCAN);
-            if !found.iter().any(|(_, it)| is_due(it)) {
-                break found;
+        let found = survey_port(&catalogue, port, asked, |name| wanted.contains(name));
+        for (name, it) in found.map_err(io::Error::other)? {
+            if it.is_held() || it.read >= Some(asked) {
+                hear(name, position, it);
             }
-            std::thread::sleep(Duration::from_millis(1));
-        };
-        let found = found.into_iter().filter(|(_, it)| it.is_held() || it.read >= Some(asked));
-        found.for_each(|(name, it)| hear(name, position, it));
+        }
     }
     Ok(())
+}
+
+/// What a port shows of its wanted inputs, once each driver that scans has done so since it was `asked`.
+fn survey_port<'a>(
+    catalogue: &'a Catalogue,
+    port: &Port,
+    asked: Duration,
+    is_wanted: impl Fn(&str) -> bool,
+) -> Result<Vec<(&'a str, Survey)>, cells::Error> {
+    let names = || port.inputs.iter().map(|&at| catalogue.inputs[at].column.name.as_str());
+    if !names().any(&is_wanted) {
+        return Ok(Vec::new());
+    }
+    let mut cells = DriverSide::open(&port.path, &port.shape().layout(), catalogue.run)?;
+    loop {
+        let (now, all) = (since_boot(), Survey::take(port.shape(), &mut cells));
+        let found = Vec::from_iter(names().zip(all).filter(|(name, _)| is_wanted(name)));
+        let is_due = |it: &Survey| it.read.is_some_and(|it| it < asked && now < it + NEXT_SCAN);
+        if !found.iter().any(|(_, it)| is_due(it)) {
+            return Ok(found);
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
 }

@@ -57,10 +57,10 @@ impl Host {
                     moves::moved(&self.bundle.data, own.as_ref().filter(|it| it.is_of(staged)))?;
                 return Ok(json!(Mark { time: field::since_boot(), moved }));
             }
-            (Request::Settle { staged, mark, is_held, was_heard }, Some(own))
+            (Request::Settle { staged, mark, verdicts, was_heard }, Some(own))
                 if own.is_of(staged) =>
             {
-                own.settle(mark, &is_held, was_heard)?;
+                own.settle(mark, &verdicts, was_heard)?;
             }
             (Request::Survey { plan, inputs }, _) if plan == self.bundle.plan() => {
                 let (instances, mut reports) = (self.instruments().health(), Vec::new());

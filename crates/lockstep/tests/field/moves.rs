@@ -1,11 +1,13 @@
 //! A change that moves a controller to another host, whose drivers are wired to the same tracks.
 
 use crate::sensors::Sensors;
-use crate::support::{Sandbox, eventually};
+use crate::support::{Background, Sandbox, await_hold, eventually, is_alive, signal};
 use crate::tracks::{self, PLAN, list_hosts};
 use deploy::api::Action;
 use field::LEASE;
+use rustix::process::Signal;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// `hut` goes from h4, which retires, to h2. Only one host's driver sees the train, while nodes are paused.
 fn move_with_a_held_train(keys_of_h4: &str, paused: &[&str], witness: &str) {
@@ -70,4 +72,81 @@ fn a_move_repeats_no_logged_train_for_which_the_standby_has_no_receipt() {
 #[test]
 fn nor_does_one_to_that_standbys_host() {
     move_after_a_logged_train("[]", "['hut']");
+}
+
+/// Gives h2 an instance of `hut` while all is healthy. The drivers of the `witnesses` see a train at some `moment`.
+fn move_with_a_passing_train(
+    (before, after): (&str, [&str; 4]),
+    witnesses: &[&str],
+    moment: impl FnOnce(&Sandbox, &Background, &Background),
+) {
+    let site = Sandbox::new();
+    let hosts = tracks::start(&site, before);
+    let sensors = BTreeMap::from(["h2", "h3", "h4"].map(|it| (it, tracks::drivers(&site, it))));
+    let first = tracks::await_clear(&site);
+
+    list_hosts(&site, &after);
+    let mut change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
+    // A slow machine can only hide a fault here.
+    moment(&site, &hosts[0], &change);
+    signal(change.pid(), Signal::STOP);
+    for host in witnesses {
+        // It takes the track up with this scan.
+        sensors[host][0].fall_silent(Duration::ZERO);
+        sensors[host][0].see_train();
+    }
+    signal(change.pid(), Signal::CONT);
+    assert_eq!(change.exit_code(), Some(0));
+    let [busy, quiet] = tracks::occupied_since(&site, first);
+    // An attempt that is given up takes the tracks from h2 again.
+    let is_void = witnesses == ["h2"] && change.stderr().contains("trying again");
+    assert!(busy > 0 || is_void, "the train was missed");
+    let longest = sensors.into_values().flatten().map(Sensors::end).max().unwrap();
+    assert!(quiet == 0 || longest > LEASE, "{quiet} ticks, {longest:?}");
+}
+
+const HOME_MOVES: (&str, [&str; 4]) = ("['hut']", ["['post']", "['hut']", "[]", "[]"]);
+const STANDBY_MOVES: (&str, [&str; 4]) =
+    ("['hut']\nstandby = 'h3'", ["['post']", "[]", "[]", "['hut']\nstandby = 'h2'"]);
+
+fn await_staging(site: &Sandbox, _: &Background, change: &Background) {
+    let prospect = site.path("b/hosts/h2/data").join(field::catalogue::PROSPECT);
+    eventually("h2 has the plan", || (prospect.exists() || !is_alive(change.pid())).then_some(()));
+}
+
+#[test]
+fn a_train_that_passes_in_the_hold_of_a_move_is_latched() {
+    move_with_a_passing_train(HOME_MOVES, &["h4", "h2"], |_, host, it| await_hold(host, it));
+}
+
+#[test]
+fn so_is_an_earlier_one_that_only_the_next_homes_driver_has_reported() {
+    move_with_a_passing_train(HOME_MOVES, &["h2"], await_staging);
+}
+
+#[test]
+fn or_only_the_next_standbys() {
+    move_with_a_passing_train(STANDBY_MOVES, &["h2"], await_staging);
+}
+
+#[test]
+fn a_standbys_host_that_is_paused_or_dies_as_the_standby_leaves_it_invents_no_train() {
+    for fault in [Signal::STOP, Signal::KILL] {
+        let site = Sandbox::new();
+        let hosts = tracks::start(&site, STANDBY_MOVES.0);
+        let sensors = ["h2", "h3", "h4"].map(|host| tracks::drivers(&site, host));
+        let first = tracks::await_clear(&site);
+
+        list_hosts(&site, &STANDBY_MOVES.1);
+        let change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
+        await_hold(&hosts[2], &change);
+        signal(hosts[2].pid(), fault);
+        let is_over = || change.stderr().contains("trying again") || !is_alive(change.pid());
+        eventually("the attempt has ended", || is_over().then_some(()));
+        signal(hosts[2].pid(), Signal::CONT);
+        change.expect(0, "");
+        let occupied = tracks::occupied_since(&site, first);
+        let longest = sensors.into_iter().flatten().map(Sensors::end).max().unwrap();
+        assert!(occupied == [0, 0] || longest > LEASE, "{occupied:?} ticks after {fault:?}");
+    }
 }

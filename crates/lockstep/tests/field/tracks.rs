@@ -42,14 +42,20 @@ fn latched(site: &Sandbox, input: &str) -> Vec<bool> {
     rows.lines().skip(1).map(|row| row.ends_with("true")).collect()
 }
 
-/// Pauses these nodes once both tracks are clear and h4 leads. Gives the tick at which the tracks stand still.
-pub fn stall(site: &Sandbox, paused: &[&str]) -> usize {
+/// Waits until both tracks are clear and h4 leads. Gives the next tick.
+pub fn await_clear(site: &Sandbox) -> usize {
     let is_clear = |input| latched(site, input).ends_with(&[false; 20]);
     eventually("the tracks are read", || INPUTS.into_iter().all(is_clear).then_some(()));
     eventually("the home leads", || {
         site.output("switch --dir b/client --home");
         site.node("b/client", "hut").filter(|it| it["host"] == "h4")
     });
+    eventually("it is saved", || Some(latched(site, "quiet").len()).filter(|&it| it > 0))
+}
+
+/// Then pauses these nodes, and gives the tick at which the tracks stand still.
+pub fn stall(site: &Sandbox, paused: &[&str]) -> usize {
+    await_clear(site);
     paused.iter().for_each(|node| site.order("b/client", Action::Pause, node));
     let mut last = 0;
     eventually("the tracks stand still", || {

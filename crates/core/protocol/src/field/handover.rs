@@ -1,11 +1,21 @@
 //! What a port shows of each input to whoever takes it over: the next driver, or another host.
 
-use super::Watch;
 use super::cells::{INPUTS_PER_CELL, Point, READ_ATTEMPTS, Receipt, Shape, take_time};
+use super::{SAME_TRAIN, Watch};
 use alloc::vec;
 use alloc::vec::Vec;
 use core::time::Duration;
 use port::Port;
+use serde::{Deserialize, Serialize};
+
+/// What all instances of a plan that has ended say of one input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The safe value is still to be latched.
+    Held,
+    /// It is not, and none has had it for so long.
+    Clear(Duration),
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Survey {
@@ -56,6 +66,19 @@ impl Survey {
     pub fn logged(self) -> Option<Duration> {
         Some(self.watch.last_safe()).filter(|it| !it.is_zero() && !self.is_held())
     }
+
+    /// For a host that gains the input, which the others have found `clear_for` so long between `mark` and `now`.
+    /// If they cannot have logged its own driver's train, that is raised anew, so that it outlasts the receipt.
+    pub fn unlogged(self, clear_for: Duration, mark: Duration, now: Duration) -> Option<Watch> {
+        let [surely, perhaps] = [mark, now].map(|it| it.saturating_sub(clear_for) + SAME_TRAIN);
+        // Their drivers may have yet to report a later one.
+        let reported = mark.saturating_sub(SAME_TRAIN);
+        (self.watch.arrival() > surely.max(perhaps.min(reported))).then(|| Watch {
+            seen: self.watch.seen,
+            receipt: mark,
+            ..Watch::owing(now)
+        })
+    }
 }
 
 impl Watch {
@@ -78,4 +101,24 @@ impl Watch {
 pub fn show_watches(shape: Shape, port: &mut impl Port, watch: impl Fn(usize) -> Watch) {
     let receipt = |input| Receipt { watch: watch(input), latched: None };
     shape.show_receipts(port, &mut Vec::new(), receipt);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_survey_repeats_no_old_train_of_a_new_host_and_hides_no_recent_one() {
+        let ms = Duration::from_millis;
+        let is_raised = |came, clear_for| {
+            let watch = Watch { train: ms(came), seen: ms(came), ..Watch::default() };
+            Survey { read: None, watch }.unlogged(clear_for, ms(9_000), ms(9_500)).is_some()
+        };
+        assert!(!is_raised(0, Duration::MAX));
+        assert!(is_raised(8_000, Duration::MAX));
+        assert!(is_raised(8_000, ms(1_700)));
+        assert!(!is_raised(8_000, ms(1_450)));
+        assert!(is_raised(8_950, ms(300)));
+        assert!(!is_raised(8_950, ms(100)));
+    }
 }

@@ -28,7 +28,7 @@ pub use crate::engine::Saved;
 pub use cells::Shape;
 pub use clocks::Clocks;
 pub use driver::{Bell, Fall, Scanner, sample_outputs};
-pub use handover::{Survey, show_watches};
+pub use handover::{Survey, Verdict, show_watches};
 pub(crate) use inputs::Inputs;
 pub use lamp::{Lamp, Tenure, Turn};
 pub(crate) use outputs::Outputs;

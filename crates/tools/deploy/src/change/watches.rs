@@ -6,7 +6,7 @@
 //! ```
 
 use protocol::age::MAX_DRIFT_PPM;
-use protocol::field::SAME_TRAIN;
+use protocol::field::{SAME_TRAIN, Verdict};
 use quorum::Epoch;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,7 +26,7 @@ pub enum Request {
     Settle {
         staged: u64,
         mark: Option<Duration>,
-        is_held: BTreeMap<String, bool>,
+        verdicts: BTreeMap<String, Verdict>,
         /// Whether the host's own reports went into that.
         was_heard: bool,
     },

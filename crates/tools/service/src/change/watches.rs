@@ -5,6 +5,7 @@
 use super::hosts::Hosts;
 use deploy::Cluster;
 use deploy::change::watches::{Mark, Report, Request};
+use protocol::field::Verdict;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -25,15 +26,17 @@ fn judge<'a>(
     reports: &'a mut [Report],
     within: Duration,
     unheard: impl Iterator<Item = &'a String>,
-) -> BTreeMap<&'a String, bool> {
+) -> BTreeMap<&'a String, Verdict> {
     reports.sort_by(|a, b| a.input.cmp(&b.input));
     let verdicts = reports.chunk_by(|a, b| a.input == b.input).map(|all| {
         let is_unlogged = |age| !all.iter().any(|it| it.covers(age, within));
         let words = all.iter().map(|it| (it.train.is_some_and(is_unlogged), it.leads, it.is_held));
-        (&all[0].input, words.max().is_none_or(|(.., is_held)| is_held))
+        let is_held = words.max().is_none_or(|(.., is_held)| is_held);
+        let clear_for = all.iter().filter_map(|it| it.logged).min().unwrap_or(Duration::MAX);
+        (&all[0].input, if is_held { Verdict::Held } else { Verdict::Clear(clear_for) })
     });
     let mut verdicts = BTreeMap::from_iter(verdicts);
-    verdicts.extend(unheard.map(|input| (input, true)));
+    verdicts.extend(unheard.map(|input| (input, Verdict::Held)));
     verdicts
 }
 
@@ -79,14 +82,20 @@ impl Movers {
         });
         let verdicts = judge(&mut reports, within, unheard.map(|it| &it.column.name));
         // Nothing is held for an input that no driver was to watch.
-        let is_held = BTreeMap::from_iter(sources.into_iter().filter_map(|(name, source)| {
-            Some((name.clone(), source.map_or(Some(false), |it| verdicts.get(it).copied())?))
+        let unwatched = Some(Verdict::Clear(Duration::ZERO));
+        let verdicts = BTreeMap::from_iter(sources.into_iter().filter_map(|(name, source)| {
+            Some((name.clone(), source.map_or(unwatched, |it| verdicts.get(it).copied())?))
         }));
         hosts.consult::<()>(hosts.up().into_iter().map(|host| {
             let (mark, was_heard) = (marks.get(&host).map(|it| it.time), heard.contains(&host));
             (
                 host,
-                Request::Settle { staged: self.staged, mark, is_held: is_held.clone(), was_heard },
+                Request::Settle {
+                    staged: self.staged,
+                    mark,
+                    verdicts: verdicts.clone(),
+                    was_heard,
+                },
             )
         }));
     }
@@ -103,7 +112,7 @@ mod tests {
             [Report { input: input.clone(), leads, is_held: false, train: None, logged: None }];
         for unheard in [None, Some(&input)] {
             let verdicts = judge(&mut reports, Duration::ZERO, unheard.into_iter());
-            assert_eq!(verdicts[&input], unheard.is_some());
+            assert_eq!(verdicts[&input] == Verdict::Held, unheard.is_some());
         }
     }
 }
