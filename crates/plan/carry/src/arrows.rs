@@ -45,8 +45,8 @@ impl Reads {
 
 impl Mapping {
     /// `has_run` says that the old model has run a tick, so that none of its unclocked arrows is first.
-    pub fn choose_for_arrows(&mut self, has_run: bool) -> Vec<Question> {
-        let (hidden, mut questions) = (self.hidden_by_arrows(), Vec::new());
+    pub fn choose_for_arrows(&mut self, hidden: &Numbered<Reads>, has_run: bool) -> Vec<Question> {
+        let mut questions = Vec::new();
         let (both, graph) = (&self.both, &self.both.graphs.new);
         let mut is_old_flag = Numbered::new(graph.memories.len(), false);
         for (leaf, flag) in both.guards.new.flags.numbered() {
@@ -141,8 +141,8 @@ impl Mapping {
             return Vec::new();
         }
 
-        let end_of_copies = |leaf: Leaf| graph.copied(leaf).last().unwrap_or(leaf);
-        let lefts = running.iter().filter_map(|(_, it)| Some((end_of_copies(it.right), it.left?)));
+        let lefts =
+            running.iter().filter_map(|(_, it)| Some((graph.end_of_copies(it.right), it.left?)));
         let lefts = FxHashMap::from_iter(lefts);
         let at_start = graph.evaluate(|leaf, rule| match (guards.flags[leaf], rule) {
             (Some((_, is)), _) => Some(Ok(is.into())),

@@ -137,9 +137,7 @@ impl Terms {
                     let key = (Arc::as_ptr(&table.0), position, width, constructors());
                     let hash = *tables.entry(key).or_insert_with(|| {
                         let values = table.0[position as usize..].iter().step_by(width as usize);
-                        let mut hasher = Xxh3Default::new();
-                        values.for_each(|&it| self.meaning(it, constructors()).hash(&mut hasher));
-                        hasher.digest128()
+                        digest(values.map(|&it| self.meaning(it, constructors())))
                     });
                     self.add(Label::Lookup(hash), &operands)
                 }

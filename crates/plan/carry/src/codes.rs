@@ -136,7 +136,7 @@ pub fn holders(graph: &Graph, leaf: Leaf) -> Vec<Leaf> {
 }
 
 /// The leaves whose numbers a leaf passes on in the same code or unit.
-pub fn passed_on(graph: &Graph, leaf: Leaf) -> &[Leaf] {
+fn passed_on(graph: &Graph, leaf: Leaf) -> &[Leaf] {
     match &graph.rules[leaf] {
         Rule::Copy(_) | Rule::Memory(_) | Rule::Binary(Add(_) | Sub(_), _) => graph.reads(leaf),
         Rule::If([_, arms @ ..]) => arms,

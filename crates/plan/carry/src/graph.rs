@@ -38,6 +38,7 @@ pub struct Graph {
     pub constructors: FxHashMap<Leaf, Arc<[String]>>,
     pub homes: Numbered<Homes>,
     readers: OnceLock<Lists<Leaf>>,
+    from_inputs: OnceLock<Numbered<bool>>,
 }
 
 /// One leaf of a variable of one instance.
@@ -109,6 +110,7 @@ impl Graph {
             constructors: FxHashMap::default(),
             homes: model.nodes.iter().map(Homes::of).collect(),
             readers: OnceLock::new(),
+            from_inputs: OnceLock::new(),
         };
         graph.memory_kinds = graph.memory_columns().map(|it| renamed(it).kind).collect();
         graph.name_held_outputs();
@@ -252,6 +254,11 @@ impl Graph {
         std::iter::successors(source(&leaf), source)
     }
 
+    /// The last of those, or the leaf itself.
+    pub fn end_of_copies(&self, leaf: Leaf) -> Leaf {
+        self.copied(leaf).last().unwrap_or(leaf)
+    }
+
     /// Whether a variable is no more than a constant.
     pub fn is_constant(&self, leaf: Leaf) -> bool {
         self.copied(leaf).last().is_some_and(|source| matches!(self.rules[source], Rule::Const(_)))
@@ -259,7 +266,7 @@ impl Graph {
 
     /// The bits of a leaf that is no more than a constant.
     pub fn constant(&self, leaf: Leaf) -> Option<u64> {
-        match self.rules[self.copied(leaf).last().unwrap_or(leaf)] {
+        match self.rules[self.end_of_copies(leaf)] {
             Rule::Const(bits) => Some(bits),
             _ => None,
         }
@@ -306,6 +313,11 @@ impl Graph {
     /// `roots` and all that reads them.
     pub fn downstream(&self, roots: impl IntoIterator<Item = Leaf>) -> Numbered<bool> {
         self.flood(roots, |leaf| self.readers(leaf))
+    }
+
+    /// Whether a leaf depends on any input, in any tick.
+    pub fn reads_input(&self, leaf: Leaf) -> bool {
+        self.from_inputs.get_or_init(|| self.downstream(0..self.input_count))[leaf]
     }
 
     /// The leaves that read a leaf, in its tick or the next.

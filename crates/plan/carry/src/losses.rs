@@ -189,11 +189,10 @@ impl Mapping {
         let is_shared =
             |&input: &Leaf| both.pairs.variables[input].is_some_and(|old| was_read[old]);
         let reads_shared = graphs.new.downstream((0..graphs.new.input_count).filter(is_shared));
-        let reads_input = graphs.each_ref().map(|graph| graph.downstream(0..graph.input_count));
-        let has_lost_timer = lost.iter().any(|&it| !reads_input.old[graphs.old.leaf_of(it)]);
+        let has_lost_timer = lost.iter().any(|&it| !graphs.old.reads_input(graphs.old.leaf_of(it)));
         let may_stand_in = |&memory: &u32| {
             let leaf = graphs.new.leaf_of(memory);
-            reads_shared[leaf] || has_lost_timer && !reads_input.new[leaf]
+            reads_shared[leaf] || has_lost_timer && !graphs.new.reads_input(leaf)
         };
         let reason =
             Reason::MayReplace(some_of(lost.iter().map(|&it| graphs.old.name_of_memory(it))));
@@ -247,10 +246,10 @@ impl Mapping {
         let (both, graphs) = (&self.both, &self.both.graphs);
         let kept = graphs.new.outputs.iter().filter(|&&it| both.pairs.variables[it].is_some());
         let feeds_kept = graphs.new.upstream(kept.copied(), |_| true);
-        let reads_input = graphs.new.downstream(0..graphs.new.input_count);
         let is_open = |&memory: &u32| {
             let leaf = graphs.new.leaf_of(memory);
-            let is_new_count = !(reads_input[leaf] || feeds_kept[leaf] || both.is_pinned[leaf]);
+            let is_new_count =
+                !(graphs.new.reads_input(leaf) || feeds_kept[leaf] || both.is_pinned[leaf]);
             is_new_count
                 && self.is_live(memory)
                 && !self.is_ordered[memory]

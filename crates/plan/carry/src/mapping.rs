@@ -57,9 +57,10 @@ impl Mapping {
         let mut mapping = Self { both, matches, sources, is_ordered };
         let mut questions = mapping.choose_for_pres();
         mapping.cure_ended_streams(now);
-        questions.extend(mapping.choose_for_arrows(now.last_inputs.is_some()));
+        let hidden = mapping.hidden_by_arrows();
+        questions.extend(mapping.choose_for_arrows(&hidden, now.last_inputs.is_some()));
         questions.extend(mapping.begin_exposed());
-        questions.extend(mapping.false_starts());
+        questions.extend(mapping.false_starts(&hidden));
         (mapping, questions)
     }
 

@@ -95,11 +95,10 @@ impl Matches {
                 }
             }
         }
-        let reads_input = graphs.new.downstream(0..graphs.new.input_count);
         let of_new = graphs.new.memories.numbered().map(|(memory, it)| {
             // A new stream that counts ticks begins at zero, although the old model counted them too.
             let leaf = graphs.new.leaf_of(memory);
-            (reads_input[leaf] || both.feeds_old[leaf] || graphs.new.is_arrow(memory))
+            (graphs.new.reads_input(leaf) || both.feeds_old[leaf] || graphs.new.is_arrow(memory))
                 .then_some(())?;
             let home = both.new_home(graphs.new.home_of_memory(memory));
             let keys = keys(memory, true, both.pairs.instances[it.place.instance], home);

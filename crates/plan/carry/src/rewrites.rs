@@ -9,6 +9,7 @@ use crate::graph::Graph;
 use crate::mapping::{Mapping, Source};
 use crate::numbered::{Both, Numbered};
 use lustre::Binary::{Add, And, Div, Eq, Mul, Ne, Or, Shl, Shr, Sub};
+use lustre::Table;
 use lustre::Unary::Not;
 use reference::rule::{Leaf, Rule};
 use rustc_hash::FxHashSet;
@@ -63,7 +64,7 @@ impl Mapping {
             let scale = |leaf| match graph.rules[leaf] {
                 Rule::Binary(Mul(_) | Div(_) | Shl(_) | Shr(_), it) => constant(it).map(u128::from),
                 Rule::Binary(Add(_) | Sub(_), it) if !is_sum => constant(it).map(u128::from),
-                Rule::Lookup { ref table, .. } => Some(digest(table.0.iter())),
+                Rule::Lookup { ref table, .. } => Some(key_of(table)),
                 _ => None,
             };
             FxHashSet::from_iter(origins(graph, leaf).into_iter().filter_map(scale))
@@ -137,7 +138,7 @@ fn company(graph: &Graph, behaviours: &Numbered<Class>, leaf: Leaf) -> FxHashSet
         let operands = graph.rules[reader].operands().iter().enumerate();
         let others = operands.filter(|(_, it)| !holders.contains(it));
         match &graph.rules[reader] {
-            Rule::Lookup { table, .. } => all.extend([Company::Table(digest(table.0.iter()))]),
+            Rule::Lookup { table, .. } => all.extend([Company::Table(key_of(table))]),
             Rule::Index(_) => {
                 all.extend(others.map(|(at, &it)| Company::Element(at, behaviours[it])))
             }
@@ -145,4 +146,8 @@ fn company(graph: &Graph, behaviours: &Numbered<Class>, leaf: Leaf) -> FxHashSet
         }
     }
     all
+}
+
+fn key_of(table: &Table) -> u128 {
+    digest(table.0.iter())
 }

@@ -1,6 +1,7 @@
 //! Refuses a first tick that comes to state which must not have one, or does not come to state which needs it.
 
 use crate::answers::Answer;
+use crate::arrows::Reads;
 use crate::guards::Guard;
 use crate::mapping::{Mapping, Source};
 use crate::numbered::Numbered;
@@ -11,8 +12,9 @@ use std::cell::LazyCell;
 use trace::Kind;
 
 impl Mapping {
-    pub fn false_starts(&self) -> Vec<Question> {
-        [self.false_edges(), self.missed_starts(), self.cut_locks(), self.overruled_rows()].concat()
+    pub fn false_starts(&self, hidden: &Numbered<Reads>) -> Vec<Question> {
+        [self.false_edges(), self.missed_starts(hidden), self.cut_locks(), self.overruled_rows()]
+            .concat()
     }
 
     /// In `a -> a and not pre a or pre lock`, the left side stands for an edge because `a` has no past at
@@ -45,11 +47,10 @@ impl Mapping {
 
     /// In `Latch(true -> fault, release)`, the lock is set by a first tick that it will not get, since its
     /// arrow runs. That of a delay or an edge detector only stands in for a past that is now known.
-    fn missed_starts(&self) -> Vec<Question> {
+    fn missed_starts(&self, hidden: &Numbered<Reads>) -> Vec<Question> {
         let (both, graph, guards) = (&self.both, &self.both.graphs.new, &self.both.guards.new);
-        let hidden = self.hidden_by_arrows();
         let is_delay = |leaf| {
-            let source = &graph.rules[graph.copied(leaf).last().unwrap_or(leaf)];
+            let source = &graph.rules[graph.end_of_copies(leaf)];
             matches!(source, Rule::Memory(_))
         };
         let may_set = |Guard { arrow, left, right }| {
