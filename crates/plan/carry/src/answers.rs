@@ -54,6 +54,8 @@ impl Told {
 /// All that the rows say of the new model.
 pub struct Resolved {
     pub of_leaves: FxHashMap<Leaf, Told>,
+    /// The values of the `pre`s that rows give by [their own names](Graph::own_name).
+    pub of_memories: FxHashMap<u32, u64>,
     /// For each new instance, the old one that a row such as `north/*,south/*` gives it.
     pub instances: Numbered<Option<u32>>,
 }
@@ -95,6 +97,31 @@ impl Answers {
         Ok(renames)
     }
 
+    fn values_of_pres(
+        &self,
+        graph: &Graph,
+        rows: &[&Row<2>],
+    ) -> Result<FxHashMap<u32, u64>, Refusal> {
+        let mut by_name = FxHashMap::<_, Vec<_>>::default();
+        for memory in
+            (0..graph.memories.len() as u32).filter(|&it| !rows.is_empty() && !graph.is_arrow(it))
+        {
+            by_name.entry(graph.name_for_value(memory)).or_default().push(memory);
+        }
+        let mut values = FxHashMap::default();
+        for row @ Row { line, cells: [signal, _], .. } in rows {
+            let refuse =
+                |cause| self.refuse(*line, format!("no value for `{}`: {cause}", excerpt(signal)));
+            let named = by_name
+                .get(signal)
+                .ok_or_else(|| refuse("the new model has no such `pre`".into()))?;
+            for &memory in named {
+                values.insert(memory, value_in(row, &graph.memory_kinds[memory]).map_err(refuse)?);
+            }
+        }
+        Ok(values)
+    }
+
     /// The longest `signal` that names a leaf counts.
     pub(crate) fn resolve(
         &self,
@@ -102,7 +129,11 @@ impl Answers {
         renames: &Renames,
     ) -> Result<Resolved, Refusal> {
         let instances = Numbered::new(graphs.new.instances.len(), None);
-        let mut resolved = Resolved { of_leaves: FxHashMap::default(), instances };
+        let mut resolved = Resolved {
+            of_leaves: FxHashMap::default(),
+            of_memories: FxHashMap::default(),
+            instances,
+        };
         let is_rename = |row: &&Row<2>| renames.get(&row.cells[1]) == Some(&row.cells[0]);
         let mut rows = Vec::from_iter(self.rows.iter().filter(|row| !is_rename(row)));
         if rows.is_empty() {
@@ -119,6 +150,11 @@ impl Answers {
             }
         }
         let paths = graphs.map(Paths::of);
+        let names_pre =
+            |signal: &str| signal.contains(':') && paths.new.matching(signal).next().is_none();
+        let (of_pres, rows): (Vec<_>, Vec<_>) =
+            rows.into_iter().partition(|it| names_pre(&it.cells[0]));
+        resolved.of_memories = self.values_of_pres(graphs.new, &of_pres)?;
         for (rank, row) in rows.into_iter().enumerate() {
             resolved
                 .add((rank, row), paths.each_ref())
@@ -163,6 +199,11 @@ impl Resolved {
         self.of_leaves.get(&leaf).map(|told| told.answer)
     }
 
+    /// The `afresh` that most other rows overrule.
+    pub fn widest_afresh(&self) -> Option<&Told> {
+        self.of_leaves.values().filter(|it| it.answer == Answer::Afresh).min_by_key(|it| it.rank)
+    }
+
     /// A variable's value is that of its plain copies and of the parameters that it is passed to, unless they have a
     /// more exact row. It never goes the other way, or a row for a new copy of a lock would free the lock.
     fn share_values(&mut self, graph: &Graph) {
@@ -194,10 +235,7 @@ impl Resolved {
             return Err(paths.new.unknown("new", signal));
         }
         let is_afresh = from.eq_ignore_ascii_case(AFRESH);
-        let value = |kind: &Kind| {
-            let text = row.value(1, "from").map_err(|cause| cause.to_string())?;
-            kind.parse(&text).map_err(|cause| cause.to_string())
-        };
+        let value = |kind: &Kind| value_in(row, kind);
         let is_path = paths.old.matching(from).next().is_some();
         // A constructor's case may differ, so it yields to a variable unless it is spelt alike.
         let is_spelt =
@@ -242,6 +280,11 @@ impl Resolved {
             || format!("`{}` and `{}` have no part in common", excerpt(signal), excerpt(from));
         is_used.then_some(()).ok_or_else(unlike)
     }
+}
+
+fn value_in(row: &Row<2>, kind: &Kind) -> Result<u64, String> {
+    let text = row.value(1, "from").map_err(|cause| cause.to_string())?;
+    kind.parse(&text).map_err(|cause| cause.to_string())
 }
 
 /// A model's variables, sorted by their paths.

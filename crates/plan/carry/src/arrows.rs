@@ -8,7 +8,7 @@ use crate::mapping::{Mapping, Source};
 use crate::numbered::Numbered;
 use crate::{Question, Reason};
 use reference::Undefined;
-use reference::rule::{Leaf, Rule};
+use reference::rule::Rule;
 use rustc_hash::FxHashMap;
 
 /// What a leaf reads within a tick. Only `has_new_below` looks past another arrow, and only that stops
@@ -20,17 +20,12 @@ pub struct Reads {
     ordered_memory: bool,
     carried_memory: bool,
     /// One whose value the user gave.
-    given_memory: bool,
+    pub given_memory: bool,
     old_variable: bool,
     has_new_below: bool,
 }
 
 impl Reads {
-    /// Whether an arrow that hides this only stands in for a past that is now known.
-    pub fn is_known_past(self) -> bool {
-        self.carried_memory && (self.new_memory || !self.has_new_below)
-    }
-
     fn and(self, other: Self) -> Self {
         Self {
             new_memory: self.new_memory || other.new_memory,
@@ -157,24 +152,15 @@ impl Mapping {
             let it = graph.memories[memory];
             match at_start[*lefts.get(&it.value).unwrap_or(&it.of)] {
                 Ok(bits) => self.sources[memory] = Source::Begun(bits),
-                Err(_) if self.is_accepted_as_new(memory) || !both.is_live.new[it.value] => {}
+                Err(_) if !both.is_live.new[it.value] => {}
                 Err(_) => {
                     questions.push(Question {
-                        name: graph.name_of_memory(memory),
+                        name: graph.name_for_value(memory),
                         reason: Reason::Exposed,
                     });
                 }
             }
         }
         questions
-    }
-
-    /// Whether the user has agreed that a memory starts afresh. If it remembers more than a variable,
-    /// no row can name it alone, so any row for its equation agrees.
-    pub fn is_accepted_as_new(&self, memory: u32) -> bool {
-        let graph = &self.both.graphs.new;
-        self.is_ordered[memory]
-            || graph.remembered(memory).is_none()
-                && self.both.new_home(graph.home_of_memory(memory)).is_named_exactly
     }
 }

@@ -39,8 +39,6 @@ pub struct HomeFacts {
     pub atom: Option<Leaf>,
     /// A row names one of them.
     pub is_named: bool,
-    /// A row without a `*` does.
-    pub is_named_exactly: bool,
     /// A row says that they start afresh.
     pub is_afresh: bool,
 }
@@ -107,7 +105,6 @@ impl Comparison {
                         facts.entry(home).or_insert_with(|| HomeFacts {
                             atom: graph.targets(home).find_map(|it| atoms[it.leaf]),
                             is_named: rows().next().is_some(),
-                            is_named_exactly: rows().any(|it| it.is_exact),
                             is_afresh: rows().next().is_some()
                                 && graph.first_targets(home).all(|it| is_afresh(it.leaf)),
                         });
@@ -138,7 +135,15 @@ impl Comparison {
     /// Whether the user has said anything of a new memory, or of the variables that it serves.
     pub fn is_named(&self, memory: u32) -> bool {
         self.answer_for(memory).is_some()
+            || self.answers.of_memories.contains_key(&memory)
             || self.new_home(self.graphs.new.home_of_memory(memory)).is_named
+    }
+
+    /// Whether a row says which old variable a new memory remembers or serves.
+    pub fn is_named_as_old(&self, memory: u32) -> bool {
+        let graph = &self.graphs.new;
+        let mut names = graph.targets(graph.home_of_memory(memory)).chain(graph.remembered(memory));
+        names.any(|it| matches!(self.answers.answer(it.leaf), Some(Answer::From(_))))
     }
 
     /// The calls whose names and arguments disagree, and of which the user has said nothing. A call is

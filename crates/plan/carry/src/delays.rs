@@ -31,12 +31,12 @@ impl Mapping {
             let (origins, before) = (self.origins(&delays), open.len());
             open.retain(|&memory| {
                 let (read, leaf) = (origins[self.operand(memory)], graph.leaf_of(memory));
-                if read.new_state || self.is_accepted_as_new(memory) {
+                if read.new_state || self.is_ordered[memory] {
                     return true;
                 }
                 delays[memory] = Some(read);
                 if read.old && both.is_live.new[leaf] {
-                    let name = graph.name_of_memory(memory);
+                    let name = graph.name_for_value(memory);
                     questions.push(Question { name, reason: Reason::UnknownPast });
                 }
                 false

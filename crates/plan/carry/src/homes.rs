@@ -152,6 +152,20 @@ impl Graph {
         remembered.unwrap_or_else(|| self.name_of(self.home_of_memory(memory)))
     }
 
+    /// The name under which a row can always give a `pre` its value.
+    pub fn name_for_value(&self, memory: u32) -> String {
+        let variable = self.remembered(memory).or_else(|| self.variable(self.held_output(memory)?));
+        variable.map_or_else(|| self.own_name(memory), |it| it.path.clone())
+    }
+
+    /// A `pre`'s home and whole text, with no spaces or commas, such as `lock:pre(lock_and_not_rel)`.
+    pub fn own_name(&self, memory: u32) -> String {
+        let it = self.memories[memory];
+        let text = self.text(it.place).replace("pre (", "pre(").replace([' ', ',', '"'], "_");
+        let part = (self.expr(it.place).width > 1).then(|| format!("#{}", it.position));
+        format!("{}:{text}{}", self.name_of(self.home_of_memory(memory)), part.unwrap_or_default())
+    }
+
     /// A memory's home and text, such as `north/count:pre count`.
     pub fn label(&self, memory: u32) -> String {
         let place = self.memories[memory].place;

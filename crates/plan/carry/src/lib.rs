@@ -10,6 +10,7 @@
 //! matches      which old memories each new one is
 //! mapping      each `pre`'s source: an old memory, its operand at K - 1, or none
 //! arrows       which side each `->` takes
+//! shifts       how tick K differs from tick 0
 //! starts       refuses a first tick that is missing, or that frees a lock
 //! rivals       finds state whose place says one thing and whose sources say another
 //! moves        refuses such memories
@@ -46,6 +47,7 @@ mod refusal;
 mod rehearsal;
 mod rewrites;
 mod rivals;
+mod shifts;
 mod starts;
 mod translations;
 mod trial;
@@ -156,7 +158,9 @@ impl Carry {
         let begins = |source: &Source| match source {
             Source::Afresh => Begins::Afresh,
             Source::Running => Begins::Running,
-            Source::Begun(_) | Source::Old(_) | Source::WorkedOut => Begins::Carried,
+            Source::Begun(_) | Source::Given(_) | Source::Old(_) | Source::WorkedOut => {
+                Begins::Carried
+            }
         };
         self.mapping.sources.iter().map(begins).collect()
     }
@@ -168,7 +172,7 @@ impl Carry {
             let label = graphs.new.label(memory);
             match source {
                 Source::Afresh | Source::Begun(_) => listing.afresh.push(label),
-                Source::WorkedOut => listing.worked_out.push(label),
+                Source::WorkedOut | Source::Given(_) => listing.worked_out.push(label),
                 Source::Running => listing.carried.push(label),
                 Source::Old(_) => {
                     let old = mapping.matches.old(memory).filter(|_| !graphs.new.is_arrow(memory));

@@ -82,7 +82,7 @@ impl Mapping {
                 continue;
             };
             questions.extend(read.memories.into_iter().map(|it| Question {
-                name: graphs.new.name_of_memory(it),
+                name: graphs.new.name_for_value(it),
                 reason: Reason::MayReplace(format!("`{}`", unread.path)),
             }));
         }
@@ -91,7 +91,7 @@ impl Mapping {
 
     /// Whether a stream depends on a memory that starts afresh without the user's word.
     pub fn is_unexplained(&self, memory: u32) -> bool {
-        self.is_new(memory) && !self.is_accepted_as_new(memory) && self.is_live(memory)
+        self.is_new(memory) && !self.is_ordered[memory] && self.is_live(memory)
     }
 
     /// Old locks and counts that behave alike, and have some heirs, but fewer. Any of them may be the one that has gone.
@@ -197,7 +197,7 @@ impl Mapping {
         let reason =
             Reason::MayReplace(some_of(lost.iter().map(|&it| graphs.old.name_of_memory(it))));
         let ask =
-            |memory| Question { name: graphs.new.name_of_memory(memory), reason: reason.clone() };
+            |memory| Question { name: graphs.new.name_for_value(memory), reason: reason.clone() };
         open.into_iter().filter(may_stand_in).map(ask).collect()
     }
 
@@ -253,7 +253,7 @@ impl Mapping {
             is_new_count
                 && self.is_live(memory)
                 && !self.is_ordered[memory]
-                && !both.is_named(memory)
+                && !both.is_named_as_old(memory)
         };
         let ask = |memory| {
             let old = graphs.old.name_of_memory(self.matches.old(memory)?);

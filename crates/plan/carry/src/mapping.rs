@@ -15,6 +15,8 @@ pub enum Source {
     /// It is new, but a `->` that has run stands before it. So it starts as if it had begun one tick
     /// earlier, with these bits.
     Begun(u64),
+    /// A row gives these bits to the `pre` itself.
+    Given(u64),
     Old(Group),
     /// Its operand's value at K - 1.
     WorkedOut,
@@ -95,6 +97,7 @@ impl Mapping {
         let remembered = self.both.graphs.new.remembered(memory);
         let told = remembered.and_then(|it| self.both.answers.of_leaves.get(&it.leaf));
         is_paired
+            || self.both.answers.of_memories.contains_key(&memory)
             || self.holds_given(memory)
             || told.is_some_and(|it| matches!(it.answer, Answer::Value(_)) && !it.is_passed)
     }
@@ -144,6 +147,10 @@ impl Mapping {
         let (bases, mut questions) = (self.bases(), Vec::new());
         let (graph, mut open) = (&self.both.graphs.new, Vec::new());
         for memory in Vec::from_iter(self.pres()) {
+            if let Some(&bits) = self.both.answers.of_memories.get(&memory) {
+                (self.sources[memory], self.is_ordered[memory]) = (Source::Given(bits), true);
+                continue;
+            }
             let (of, instance) = (graph.memories[memory].of, graph.memories[memory].place.instance);
             let (mut basis, order) = bases[of];
             let is_overruled = order != Order::None;
@@ -156,8 +163,9 @@ impl Mapping {
             let is_known =
                 basis <= if graph.is_clocked(instance) { Basis::Given } else { Basis::Old };
             let is_restarted = self.is_restarted(memory);
-            self.is_ordered[memory] =
-                is_restarted || order == Order::Afresh || is_overruled && is_known;
+            self.is_ordered[memory] = is_restarted
+                || order == Order::Afresh && !self.reads_old(of)
+                || is_overruled && is_known;
             self.sources[memory] = match self.matches.of_new[memory] {
                 _ if is_restarted => Source::Afresh,
                 Some(found) if !(is_overruled || is_known && self.has_own_past(memory, found)) => {
@@ -167,10 +175,12 @@ impl Mapping {
                 _ => Source::Afresh,
             };
             let is_open = self.is_new(memory) && !self.is_ordered[memory];
-            let has_past = self.matches.of_new[memory].is_some() || graph.is_clocked(instance);
+            let has_past = self.matches.of_new[memory].is_some()
+                || graph.is_clocked(instance)
+                || order == Order::Afresh;
             if is_open && is_overruled && has_past && self.is_live(memory) {
                 questions.push(Question {
-                    name: graph.name_of_memory(memory),
+                    name: graph.name_for_value(memory),
                     reason: Reason::PartlyGiven,
                 });
             }
@@ -180,6 +190,24 @@ impl Mapping {
             self.match_loosely(open);
         }
         questions
+    }
+
+    /// Whether a leaf reads an old variable or `pre` that does not start afresh. It may then hold another's lock.
+    fn reads_old(&self, leaf: Leaf) -> bool {
+        let (both, graph) = (&self.both, &self.both.graphs.new);
+        let is_afresh = |it| both.answers.answer(it) == Some(Answer::Afresh);
+        let is_told =
+            |it| matches!(both.answers.answer(it), Some(Answer::Afresh | Answer::Value(_)));
+        let read = graph.reach(vec![leaf], |it| {
+            (is_told(it) || both.pairs.atoms.new[it].is_some()).then_some(it)
+        });
+        read.atoms
+            .iter()
+            .any(|&it| it >= graph.input_count && !is_afresh(it) && !graph.is_constant(it))
+            || read
+                .memories
+                .iter()
+                .any(|&it| !graph.is_arrow(it) && self.earlier_group(it).is_some())
     }
 
     /// Whether a memory that only has a twin should rather be worked out from the variables that it reads.

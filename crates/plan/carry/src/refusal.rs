@@ -65,11 +65,13 @@ pub enum Reason {
     MissesStart,
     #[error("would lose its state to another name's `afresh`, so give that name a value instead")]
     SharesRestart,
+    #[error("cannot start afresh without the rest of its equation, so give its state a value")]
+    CannotRestart,
     #[error(
         "would free an old lock, as its `->` starts again; give a value to what is new or `afresh` there"
     )]
     HidesLock,
-    #[error("has a `pre` that reads a given value and unknown ones, so give those values too")]
+    #[error("is under a `pre` that rows decide only in part, so give it a value")]
     PartlyGiven,
     #[error("may have another meaning: it is both defined and read in another way")]
     Rewritten,

@@ -22,7 +22,7 @@ impl Mapping {
             origins(graph, leaves.new).into_iter().any(|it| both.is_redefined(it))
                 && match kind {
                     Kind::Bool => self.is_read_inverted(leaves),
-                    Kind::Enum(_) => self.is_read_otherwise(leaves),
+                    Kind::Enum(_) => self.is_read_otherwise(leaves) || self.is_read_swapped(leaves),
                     _ => self.is_scaled_otherwise(memory, leaves) && self.is_read_otherwise(leaves),
                 }
         })
@@ -72,6 +72,14 @@ impl Mapping {
         scales.old != scales.new
     }
 
+    /// Whether a test for one constructor now has some effect that a test for another had instead.
+    fn is_read_swapped(&self, leaves: Both<Leaf>) -> bool {
+        let sides = self.both.graphs.each_ref().zip(self.both.pairs.classes.each_ref()).zip(leaves);
+        let Both { old, new } = sides.map(|((graph, classes), leaf)| uses(graph, classes, leaf));
+        let lost = FxHashSet::from_iter(old.difference(&new).map(|it| it.0));
+        new.difference(&old).any(|it| lost.contains(&it.0))
+    }
+
     /// Whether a flag now has some effect only when false that it had only when true, or the reverse.
     fn is_read_inverted(&self, leaves: Both<Leaf>) -> bool {
         let (both, pairs) = (&self.both, &self.both.pairs);
@@ -88,6 +96,7 @@ impl Mapping {
 enum Effect {
     Raises(Class),
     Picks(Class),
+    Joins(Class),
 }
 
 /// What a flag helps to bring about in the equations that read it, each with the value at which it does.
@@ -118,6 +127,29 @@ fn effects(graph: &Graph, classes: &Numbered<Class>, flag: Leaf) -> FxHashSet<(E
                 }
                 _ => {}
             }
+        }
+    }
+    all
+}
+
+/// The effects of each test of an enum, and what the test is joined with, each with its constructor.
+fn uses(
+    graph: &Graph,
+    classes: &Numbered<Class>,
+    leaf: Leaf,
+) -> FxHashSet<((Effect, bool), Class)> {
+    let partners = |leaf: Leaf| {
+        graph.readers(leaf).iter().filter_map(move |&reader| match graph.rules[reader] {
+            Rule::Binary(op, [a, b]) => Some((reader, op, classes[if a == leaf { b } else { a }])),
+            _ => None,
+        })
+    };
+    let mut all = FxHashSet::default();
+    let tests = holders(graph, leaf).into_iter().flat_map(partners);
+    for (test, op, constructor) in tests.filter(|it| matches!(it.1, Eq(_) | Ne(_))) {
+        let joins = partners(test).map(|it| (Effect::Joins(it.2), true));
+        for (effect, when) in joins.chain(effects(graph, classes, test)) {
+            all.insert(((effect, when == matches!(op, Eq(_))), constructor));
         }
     }
     all

@@ -2,19 +2,30 @@
 
 use crate::answers::Answer;
 use crate::arrows::Reads;
+use crate::graph::{Variable, nearest};
 use crate::guards::Guard;
-use crate::mapping::{Mapping, Source};
+use crate::mapping::Mapping;
 use crate::numbered::Numbered;
+use crate::shifts::FirstTicks;
 use crate::{Question, Reason};
 use petgraph::{algo::kosaraju_scc, graph::DiGraph};
 use reference::rule::{Leaf, Rule};
+use rustc_hash::FxHashMap;
 use std::cell::LazyCell;
 use trace::Kind;
 
 impl Mapping {
     pub fn false_starts(&self, hidden: &Numbered<Reads>) -> Vec<Question> {
-        [self.false_edges(), self.missed_starts(hidden), self.cut_locks(), self.overruled_rows()]
-            .concat()
+        let ticks = LazyCell::new(|| FirstTicks::new(self));
+        let mut all = self.false_edges();
+        if self.pres().any(|it| self.is_new(it)) {
+            all.extend(self.missed_starts(&ticks, hidden));
+        }
+        all.extend([self.cut_locks(), self.overruled_rows()].concat());
+        if self.both.answers.of_leaves.values().any(|it| it.answer == Answer::Afresh) {
+            all.extend(self.unmet_rows(&ticks, hidden));
+        }
+        all
     }
 
     /// In `a -> a and not pre a or pre lock`, the left side stands for an edge because `a` has no past at
@@ -33,10 +44,7 @@ impl Mapping {
             read(guard.right).memories.iter().any(is_edge)
         };
         let is_open = |guard: &Guard| {
-            self.is_new(guard.arrow)
-                && !self.is_ordered[guard.arrow]
-                && !both.is_named(guard.arrow)
-                && self.is_live(guard.arrow)
+            self.is_new(guard.arrow) && !self.is_ordered[guard.arrow] && self.is_live(guard.arrow)
         };
         let ask = |guard: Guard| Question {
             name: graph.name_of(graph.home_of_memory(guard.arrow)),
@@ -45,37 +53,44 @@ impl Mapping {
         both.guards.new.all().map(|it| it.1).filter(is_open).filter(sees_edge).map(ask).collect()
     }
 
-    /// In `Latch(true -> fault, release)`, the lock is set by a first tick that it will not get, since its
-    /// arrow runs. That of a delay or an edge detector only stands in for a past that is now known.
-    fn missed_starts(&self, hidden: &Numbered<Reads>) -> Vec<Question> {
-        let (both, graph, guards) = (&self.both, &self.both.graphs.new, &self.both.guards.new);
-        let is_delay = |leaf| {
-            let source = &graph.rules[graph.end_of_copies(leaf)];
-            matches!(source, Rule::Memory(_))
+    /// In `Latch(true -> pre fault, release)`, the lock is set by a first tick that it will not get, since that
+    /// arrow runs. `afresh` agrees that old variables are read as they are, unless they only mark the first tick.
+    fn missed_starts(&self, ticks: &FirstTicks, hidden: &Numbered<Reads>) -> Vec<Question> {
+        let (both, graph) = (&self.both, &self.both.graphs.new);
+        let new = Vec::from_iter(self.pres().filter(|&it| self.is_new(it) && self.is_live(it)));
+        let is_old = |leaf| {
+            both.pairs.atoms.new[leaf].is_some()
+                && both.guards.new.flags[leaf].is_none()
+                && !self.is_restarted_variable(leaf)
         };
-        let may_set = |Guard { arrow, left, right }| {
-            !hidden[arrow].is_known_past()
-                || left.and_then(|it| graph.constant(it)).is_some_and(|bits| bits != 0)
-                    && !is_delay(right)
+        // A `condact` holds what its call gives, and rows may have said where that call stands.
+        let is_given = |leaf| match graph.rules[leaf] {
+            Rule::Memory(it) if graph.is_clocked(graph.memories[it].place.instance) => {
+                self.is_given(it) || hidden[it].given_memory
+            }
+            _ => false,
         };
-        let mut is_set = Numbered::new(graph.rules.len(), false);
-        for &leaf in &graph.order {
-            is_set[leaf] = match (guards.flags[leaf], guards.at[leaf]) {
-                (Some((arrow, _)), _) if graph.variable(leaf).is_some() => !self.is_new(arrow),
-                _ if both.pairs.atoms.new[leaf].is_some() => false,
-                (_, Some(it)) if self.is_new(it.arrow) => it.left.is_some_and(|it| is_set[it]),
-                (_, Some(it)) if may_set(it) => true,
-                _ => graph.rules[leaf].operands().iter().any(|&it| is_set[it]),
-            };
-        }
+        let is_carried = |leaf| matches!(graph.rules[leaf], Rule::Memory(it) if !self.is_new(it));
+        let lasts =
+            graph.upstream(new.iter().map(|&it| graph.memories[it].next), |it| !is_carried(it));
+        let mut shifts = FxHashMap::default();
         let is_open = |&memory: &u32| {
-            self.sources[memory] == Source::Afresh
-                && !graph.is_hold(memory)
-                && is_set[graph.memories[memory].of]
-                && self.is_live(memory)
+            let case @ (is_ordered, is_hold) = (self.is_ordered[memory], graph.is_hold(memory));
+            let is_excused = |it| is_ordered && is_old(it) || is_hold && is_given(it);
+            let shifts = shifts.entry(case).or_insert_with(|| ticks.shifts(is_excused));
+            lasts[graph.leaf_of(memory)] && ticks.is_set_only_at_zero(memory, shifts)
         };
-        let ask = |it| Question { name: graph.name_of_memory(it), reason: Reason::MissesStart };
-        self.pres().filter(is_open).map(ask).collect()
+        let ask = |it| Question { name: graph.name_for_value(it), reason: Reason::MissesStart };
+        new.iter().copied().filter(is_open).map(ask).collect()
+    }
+
+    /// Whether a row starts a variable afresh, or the call that it is in.
+    fn is_restarted_variable(&self, leaf: Leaf) -> bool {
+        let (both, graph) = (&self.both, &self.both.graphs.new);
+        let call = graph.variable(leaf).and_then(|it| graph.home_of_call(it.instance));
+        let mut homes = call.into_iter().flat_map(|it| graph.outwards(it));
+        both.answers.answer(leaf) == Some(Answer::Afresh)
+            || homes.any(|it| both.homes.new.get(&it).is_some_and(|it| it.is_afresh))
     }
 
     /// An arrow starts again with its equation, or for a `pre` that does. That would free a lock which holds itself
@@ -108,20 +123,43 @@ impl Mapping {
         loops
     }
 
-    /// An equation starts afresh as a whole, so another row cannot keep a part of it.
+    /// An equation starts afresh as a whole, so another row cannot keep what reads its state under another name.
     fn overruled_rows(&self) -> Vec<Question> {
-        let (graph, rows) = (&self.both.graphs.new, &self.both.answers.of_leaves);
-        let ask = |memory| {
-            let homes = Vec::from_iter(graph.outwards(graph.home_of_memory(memory)));
-            let restarted = homes.iter().position(|&it| self.both.new_home(it).is_afresh)?;
-            let served = homes[..=restarted].iter().flat_map(|&it| graph.targets(it));
-            let told = Vec::from_iter(served.filter_map(|it| Some((it, rows.get(&it.leaf)?))));
-            let afresh = told.iter().rfind(|it| it.1.answer == Answer::Afresh)?;
-            let kept = told.iter().rfind(|it| it.1.keeps_against(afresh.1))?;
-            Some(Question { name: kept.0.path.clone(), reason: Reason::SharesRestart })
-        };
+        let (graph, answers) = (&self.both.graphs.new, &self.both.answers);
+        let Some(afresh) = answers.widest_afresh() else { return Vec::new() };
+        let is_kept =
+            |leaf| answers.of_leaves.get(&leaf).is_some_and(|it| it.keeps_against(afresh));
         let restarted = (0..graph.memories.len() as u32)
-            .filter(|&it| self.is_ordered[it] && self.is_restarted(it));
-        restarted.filter(|&it| self.is_live(it)).filter_map(ask).collect()
+            .filter(|&it| self.is_new(it) && self.is_restarted(it) && self.is_live(it));
+        let reached = nearest(restarted.map(|it| graph.leaf_of(it)), usize::MAX, |leaf| {
+            let readers = if is_kept(leaf) { &[] } else { graph.readers(leaf) };
+            readers.iter().copied().filter(|&it| answers.answer(it) != Some(Answer::Afresh))
+        });
+        let kept =
+            reached.into_iter().filter(|&it| is_kept(it)).filter_map(|it| graph.variable(it));
+        kept.map(|it| Question { name: it.path.clone(), reason: Reason::SharesRestart }).collect()
+    }
+
+    /// Nor can one name start afresh by itself, if a `->` or a call of its equation goes on for another.
+    fn unmet_rows(&self, ticks: &FirstTicks, hidden: &Numbered<Reads>) -> Vec<Question> {
+        let (both, graph) = (&self.both, &self.both.graphs.new);
+        let is_unmet = |variable: &&Variable| {
+            let is_outside = |leaf| {
+                leaf != variable.leaf
+                    && graph.variable(leaf).is_some_and(|it| it.instance <= variable.instance)
+            };
+            let end = |leaf| (is_outside(leaf) || ticks.constant(leaf).is_some()).then_some(leaf);
+            graph.reach(vec![variable.leaf], end).memories.into_iter().any(|it| {
+                graph.memories[it].place.instance >= variable.instance
+                    && !(self.is_new(it) || self.is_given(it) || hidden[it].given_memory)
+            })
+        };
+        let afresh = graph.variables.iter().filter(|it| {
+            both.answers.answer(it.leaf) == Some(Answer::Afresh)
+                && !it.is_input
+                && both.is_live.new[it.leaf]
+        });
+        let ask = |it: &Variable| Question { name: it.path.clone(), reason: Reason::CannotRestart };
+        afresh.filter(is_unmet).map(ask).collect()
     }
 }

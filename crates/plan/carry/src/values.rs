@@ -85,7 +85,7 @@ impl Mapping {
             let memory = &graphs.new.memories[number];
             let value = match *source {
                 Source::Afresh => Ok(Ok(memory.initial)),
-                Source::Begun(bits) => Ok(Ok(bits)),
+                Source::Begun(bits) | Source::Given(bits) => Ok(Ok(bits)),
                 Source::Running => Ok(Ok(0)),
                 Source::Old(group) => now.of(group).and_then(|(value, kind)| {
                     convert(value, kind, &graphs.new.memory_kinds[number])

@@ -54,7 +54,7 @@ fn a_new_delay_of_old_variables_whose_past_is_not_known_is_refused() {
     assert_eq!(run.questions(&clocked, "*,*"), "x/s");
     assert_eq!(run.changed(&clocked, "x/s,true").ticks(";"), "x=true");
     let deep = lock("a, b, rel", "rel and not (false -> pre (false -> pre rel))");
-    assert_eq!(run.questions(&deep, ""), "x");
+    assert_eq!(run.questions(&deep, ""), "x:pre(false_->_pre_rel)");
     assert_eq!(run.questions(&lock("a, b, rel, key", "Rises(rel or key)"), ""), "x/s");
 }
 

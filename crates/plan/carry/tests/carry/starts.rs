@@ -1,6 +1,7 @@
 //! New state whose first tick matters, in a model whose first tick is long past.
 
-use crate::run::{after, main_of};
+use crate::run::{Run, after, load, main_of};
+use carry::{Reason, Refusal};
 
 const WITH_FLAG: &str = "var first: bool; let first = true -> false; x = a and not first; tel";
 
@@ -138,7 +139,7 @@ fn a_lock_that_remembers_an_expression_is_not_freed_by_a_row() {
     };
     let (run, new) =
         (after(&main_of("x: bool", "let x = b; tel"), ""), text("Hold(true -> a, rel)"));
-    assert_eq!(run.questions(&new, "rel,false"), "lock/q");
+    assert_eq!(run.questions(&new, "rel,false"), "lock/q:pre(q_and_not_r)");
     assert_eq!(run.changed(&new, "lock,true").ticks(""), "x=false");
     let clocked = text("condact(b, Hold(a, rel), true)");
     let run = after(&clocked, "b=true");
@@ -146,18 +147,156 @@ fn a_lock_that_remembers_an_expression_is_not_freed_by_a_row() {
     assert_eq!(run.changed(&clocked, "lock,true lock/r,false").ticks(""), "x=false");
 }
 
-#[test]
-#[ignore = "expected to fail: journal/bugs/n-new-lock-misses-its-first-tick.md"]
-fn a_new_lock_that_the_first_tick_of_a_delay_would_set_is_asked_about() {
-    let new = main_of("x: bool", "let x = not Latch(true -> pre b, rel); tel");
-    after(&main_of("x: bool", "let x = a; tel"), "").questions(&new, "");
+/// Gives each name that is asked about a value, until the change is made. Also gives the rows.
+#[track_caller]
+fn answered(run: &Run, new: &str, rows: &str, value: impl Fn(&str) -> bool) -> (Run, String) {
+    let (model, mut rows) = (load(new), rows.to_owned());
+    for _ in 0..4 {
+        let Err(Refusal::Questions(all)) = run.carry(&model, &rows) else { break };
+        let of_state =
+            all.iter().filter(|it| !matches!(it.reason, Reason::HidesLock | Reason::Loses(_)));
+        rows.extend(of_state.map(|it| format!(" {},{}", it.name, value(&it.name))));
+    }
+    (run.changed(new, &rows), rows)
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-afresh-frees-another-lock.md"]
+fn a_new_lock_that_the_first_tick_of_a_delay_would_set_is_asked_about() {
+    let text = |names, body: &str| {
+        main_of(
+            "x, first, silent: bool",
+            &format!("{names} let first = true -> false; silent = true -> pre b; {body} tel"),
+        )
+    };
+    let run = after(&text("", "x = a;"), "a=true;");
+    for set in [
+        "true -> pre b",
+        "not (false -> pre a)",
+        "not (false -> not (b and not pre b))",
+        "a -> pre b",
+        "(7 -> pre v) > 3",
+        "a and silent",
+        "first",
+        "not Timer(a, 1)",
+    ] {
+        for (lock, locked) in [
+            ("l = Latch(#, rel); x = not l;", true),
+            ("l = (#) or (false -> pre l and not rel); x = not l;", true),
+            ("l = if # then true else (false -> pre (l and not rel)); x = not l;", true),
+            ("l = not (#) and (true -> pre l or rel); x = l and a;", false),
+            ("l = condact(a, Latch(#, rel), false); x = not l;", true),
+            ("l = condact(#, Latch(a, rel), false); x = not l;", true),
+        ] {
+            let new = text("var l: bool;", &lock.replace('#', set));
+            assert!(after(&new, "a=true;;;").ticks("").ends_with("x=false"), "{new}");
+            let (mut changed, rows) = answered(&run, &new, "", |_| locked);
+            assert!(changed.ticks(";").ends_with("x=false"), "{rows}\n{new}");
+        }
+    }
+}
+
+#[test]
+fn so_is_a_new_hold_whose_clock_is_an_old_first_tick() {
+    let run = after(&main_of("x: bool", WITH_FLAG), "a=true;");
+    let body =
+        "var first: bool; let first = true -> false; x = not condact(first, Same(a), false); tel";
+    let new = format!(
+        "node Same(s: bool) returns (t: bool); let t = s and s; tel {}",
+        main_of("x: bool", body)
+    );
+    for rows in ["", "x,x", "x,afresh"] {
+        assert_eq!(run.questions(&new, rows), "x/t");
+    }
+    assert_eq!(run.changed(&new, "x/t,true").ticks(""), "x=false");
+}
+
+#[test]
 fn afresh_is_refused_if_a_row_keeps_a_copy_of_its_equations_lock() {
     let two = "node Two(s, t: bool) returns (x, y: bool); let x = s; y = Latch(t, false); tel";
-    let body = "var l: bool; let alarm, l = Two(b, a); lock = l; tel";
-    let text = format!("{two} {}", main_of("alarm, lock: bool", body));
-    after(&text, "a=true; a=false").questions(&text, "alarm,afresh lock,lock");
+    for copy in ["l", "l and not rel", "false -> pre l"] {
+        let body = format!("var l: bool; let alarm, l = Two(b, a); lock = {copy}; tel");
+        let text = format!("{two} {}", main_of("alarm, lock: bool", &body));
+        let run = after(&text, "a=true; a=false");
+        assert_eq!(run.questions(&text, "alarm,afresh lock,lock"), "lock");
+        let freed = run.changed(&text, "alarm,afresh l,afresh lock,lock").ticks(";");
+        assert_eq!(freed, "alarm=false lock=false");
+    }
+}
+
+#[test]
+fn a_row_that_keeps_a_lock_lets_no_pre_of_it_start_at_zero() {
+    let text = |inputs, held| {
+        format!(
+            "node m({inputs}: bool) returns (locked: bool); let locked = a or (false -> {held}); tel"
+        )
+    };
+    let run = after(&text("a, rel", "pre locked"), "a=true rel=true; a=false;;");
+    for (held, name) in [
+        ("pre (locked and not key)", "locked:pre(locked_and_not_key)"),
+        ("pre locked and pre (rel or key)", "locked:pre(rel_or_key)"),
+        ("pre locked and (not rel or pre (false -> pre rel))", "locked:pre(false_->_pre_rel)"),
+    ] {
+        let new = text("a, rel, key", held);
+        assert_eq!(run.questions(&new, "locked,locked"), name);
+        let rows = format!("locked,locked {name},true");
+        assert_eq!(run.changed(&new, &rows).ticks(";;"), "locked=true");
+        for wrong in [format!("{name},afresh"), format!("{name}x,true")] {
+            assert!(matches!(run.carry(&load(&new), &wrong), Err(Refusal::File(_))));
+        }
+    }
+}
+
+#[test]
+fn nor_does_afresh_for_a_count_under_the_same_pre() {
+    let body = "var n: int; let n = Count(1); lock = a or (false -> pre (lock and n < 50)); tel";
+    let text = main_of("lock: bool", body);
+    let run = after(&text, "a=true; a=false");
+    let name = run.questions(&text, "n,afresh");
+    assert_eq!(run.changed(&text, &format!("n,afresh {name},true")).ticks(""), "lock=true");
+    assert_eq!(run.changed(&text, "n,afresh lock,afresh").ticks(""), "lock=false");
+}
+
+#[test]
+fn rows_keep_a_lock_that_holds_itself_through_a_new_call_with_a_nested_pre() {
+    let unless = "node Unless(x, d: bool) returns (y: bool);
+        let y = false -> x and not (d and not pre (false -> pre d)); tel";
+    let text = |held| {
+        format!("{unless} {}", main_of("lock: bool", &format!("let lock = a or {held}; tel")))
+    };
+    let run = after(&text("(false -> pre lock)"), "a=true b=true rel=true; a=false;;");
+    for call in
+        ["Unless(false -> pre lock, rel)", "condact(b, Unless(false -> pre lock, rel), false)"]
+    {
+        assert_eq!(answered(&run, &text(call), "", |_| true).0.ticks(";;"), "lock=true", "{call}");
+    }
+}
+
+#[test]
+fn afresh_is_refused_for_a_part_of_an_equation_that_goes_on() {
+    let both = "node Both(s: bool) returns (y: bool^2); var k: bool;
+        let k = s or (false -> pre k); y = [k and k, k]; tel";
+    for (value, afresh) in [
+        ("true^2 -> [pre l[0] and not b, pre l[1] and not b]", "l[0]=true l[1]=true"),
+        ("[b, b] -> [pre l[0] and not a, pre l[1] and not a]", "l[0]=true l[1]=true"),
+        ("Both(a)", "l[0]=false l[1]=false"),
+    ] {
+        let text = format!("{both} {}", main_of("l: bool^2", &format!("let l = {value}; tel")));
+        let run = after(&text, "b=true; a=true; a=false");
+        assert!(run.questions(&text, "l[0],afresh").contains("l[0]"), "{value}");
+        assert_eq!(run.changed(&text, "l,afresh").ticks(""), afresh);
+    }
+}
+
+#[test]
+fn a_row_for_all_names_gives_a_new_timer_no_old_count() {
+    let text = |name, value| {
+        main_of(
+            &format!("up: int; {name}: bool"),
+            &format!("let up = Count(1); {name} = {value}; tel"),
+        )
+    };
+    let (run, new) = (after(&text("spare", "a"), ";;;"), text("ready", "Count(1) > 2"));
+    assert_eq!(run.questions(&new, "*,*"), "ready/n");
+    assert_eq!(run.changed(&new, "*,* ready,afresh").ticks(""), "ready=false up=5");
+    assert_eq!(run.changed(&new, "ready/n,up/n").ticks(""), "ready=true up=5");
 }

@@ -137,12 +137,35 @@ fn and_a_measured_number_in_a_new_unit() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/m4-what-cannot-be-known.md"]
 fn and_constructors_that_change_places_where_both_are_read() {
     let old =
         "s = if a then Main else Branch; x = false -> pre s = Main or pre s = Branch and rel;";
     let new = "s = if a and not b then Branch else Main; x = false -> pre s = Branch or pre s = Main and rel;";
     assert_asked("Route", [old, new], "a=true", "s,Branch");
+    for read in [
+        "if pre s = Main then true else pre s = Branch and rel",
+        "pre s <> Branch and (pre s <> Main or not rel)",
+    ] {
+        assert_swap_asked([read; 2]);
+    }
+}
+
+/// `reads` are those of `s` in each model, before the constructors change places.
+#[track_caller]
+fn assert_swap_asked(reads: [&str; 2]) {
+    let [old, new] = [("a", reads[0]), ("a and not b", reads[1])]
+        .map(|(on, read)| format!("s = if {on} then Main else Branch; x = false -> {read};"));
+    let new = new.replace("Main", "#").replace("Branch", "Main").replace('#', "Branch");
+    assert_asked("Route", [&old, &new], "a=true", "s,Branch");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/m4-what-cannot-be-known.md"]
+fn and_where_each_test_of_them_is_edited_too() {
+    assert_swap_asked([
+        "pre s = Main and v < 1 or pre s = Branch and v > 5",
+        "pre s = Main and v < 2 or pre s = Branch and v > 6",
+    ]);
 }
 
 #[test]

@@ -10,12 +10,12 @@ mod texts;
 
 use crate::run::{Row, Run, load};
 use author::Author;
-use carry::Refusal;
+use carry::{Reason, Refusal};
 use edits::{Edit, MEANINGFUL, ORDINARY, TRICKY};
 use oracle::State;
 use rand::Rng;
 use rayon::prelude::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use syntax::{Expr, Form, Program, Value};
 
 /// For how many ticks the values are compared after a change.
@@ -271,4 +271,49 @@ fn an_edit_of_the_meaning_keeps_the_state_that_it_does_not_touch() {
 fn an_edit_of_the_meaning_among_ordinary_ones_resets_and_swaps_nothing() {
     let outcomes = Vec::from_par_iter(seeds(400).filter_map(|seed| change_the_meaning(seed, 3)));
     assert!(share_refused(outcomes) < 0.2);
+}
+
+/// Edits a program and starts one of its variables afresh. Gives the number of values that were then asked for.
+fn give_values(seed: u64) -> usize {
+    use Reason::{Exposed, MayReplace, MissesStart, PartlyGiven, UnknownPast};
+    let Subject { mut author, truth, run, .. } = Subject::new(seed);
+    let next = (0..3).fold(truth.clone(), |it, _| edited(&mut author, &it, &MEANINGFUL).0);
+    let model = load(&next.to_string());
+    assert!(run.carry(&model, "*,afresh").is_ok(), "seed {seed}");
+    let variables = model.variables();
+    let mut values = BTreeSet::from(["false".to_owned(), "0".to_owned()]);
+    values.extend(
+        next.to_string()
+            .split("enum {")
+            .skip(1)
+            .filter_map(|it| Some(it.split([',', '}']).next()?.trim().to_owned())),
+    );
+    let mut rows = BTreeMap::from([(author.pick(&variables).unwrap().name, "afresh".to_owned())]);
+    let carry = |rows: &BTreeMap<_, _>| {
+        run.carry(
+            &model,
+            &Vec::from_iter(rows.iter().map(|(name, it)| format!("{name},{it}"))).join(" "),
+        )
+    };
+    let mut asked = BTreeSet::new();
+    while let Err(Refusal::Questions(all)) = carry(&rows)
+        && let Some(open) = all.into_iter().find(|it| {
+            matches!(it.reason, Exposed | MayReplace(_) | MissesStart | PartlyGiven | UnknownPast)
+        })
+    {
+        let is_taken = values.iter().any(|value| {
+            rows.insert(open.name.clone(), value.clone());
+            !matches!(carry(&rows), Err(Refusal::File(_)))
+        });
+        assert!(
+            is_taken && asked.insert(open.name.clone()),
+            "seed {seed}: {open:?} {rows:?}\n{truth}\nto\n{next}"
+        );
+    }
+    asked.len()
+}
+
+#[test]
+fn a_value_answers_each_question_about_new_state() {
+    assert!(seeds(300).map(give_values).sum::<usize>() > 30);
 }
