@@ -181,6 +181,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [a new call freed a lock that held itself through it](n-new-arrow-frees-an-old-lock.md)
 - [a new edge detector saw an edge that never was](n-new-delay-sees-false-edge.md)
 - [a new lock that its first tick would set began free](n-new-lock-misses-its-first-tick.md)
+- [the row that kept a lock let a new `pre` free it](n-row-that-keeps-a-lock-frees-it.md)
 - [`change` gave a new lock a copy of an old one's state](n-new-lock-took-old-state.md)
 - [`lockstep field` left a lamp at its old safe value](n-new-safe-value-not-told.md)
 - [a new stream's timer began expired if any stream was dropped](n-new-timer-starts-expired.md)

@@ -54,7 +54,9 @@ Old and new values are then no function of each other, and a measured number in 
 Every recoding edits both what gives a value and what reads it, so we first asked whenever both were edited. That refused what 0.4.0's manual promises needs no help, in six tests: one limit that is both stored and compared,
 a slower flasher, a call that gains a clock. `rewrites.rs` therefore wants a sign at the reading end too. A flag is read with the other polarity, an enum against other constructors, or a number with other factors against other operands.
 
-Still open: constructors that change places while all of them are read, beside an edit of their conditions. The sets that we compare are then the same at both ends.
+If constructors change places while all of them are read, those sets are the same. So `is_read_swapped` looks at what each test picks, raises or is joined with, and asks if that has passed to another constructor.
+
+Still open: the same, where what each test is joined with is edited too. Nothing in the text then ties an old test to a new one.
 
 Tests, in `crates/plan/carry/tests/carry`: `a_code_that_is_renumbered_beside_another_edit_of_its_stream_is_refused`, and `translations.rs`, whose last test is the open case and is expected to fail.
 

@@ -13,4 +13,10 @@ Tests: `afresh_frees_no_lock_whose_arrow_it_shares` and the next, in `carry/test
 
 Outside testing of the fix freed a lock with `first,afresh`, since we had exempted every arrow whose own equation a row restarts. None is exempt now: `a_flag_that_starts_afresh_frees_no_old_lock`.
 
-Still open, with no fix tried: the row that keeps the lock names only a copy of it. `afresh_is_refused_if_a_row_keeps_a_copy_of_its_equations_lock` is expected to fail.
+Three more forms:
+
+| Form | Fix | Test |
+|---|---|---|
+| The row that keeps the lock names only a copy of it. | `overruled_rows` follows restarted state to any row that keeps a reader, unless the way leads through a name that is `afresh`. | `afresh_is_refused_if_a_row_keeps_a_copy_of_its_equations_lock` |
+| `pre (lock and n < 50)` started afresh with `n`. Found by reading. | Such a `pre` is asked about if it reads another old variable than an input. | `nor_does_afresh_for_a_count_under_the_same_pre` |
+| `l[0],afresh` did too little, as the array shares its `->` or its call. | `unmet_rows` refuses. | `afresh_is_refused_for_a_part_of_an_equation_that_goes_on` |

@@ -17,5 +17,16 @@ With this, the two fixes beside it in `starts.rs`, and M4's `rewrites.rs`, refus
 
 Any row for a lock that is written `pre (q and not r)` counted as consent, and it began free. None does now, but a value.
 
-Still open: a lock that only the first tick of a delay would set, or a negated edge detector. That is the exemption above, and nothing in the text tells it from a new section's.
-`a_new_lock_that_the_first_tick_of_a_delay_would_set_is_asked_about` is expected to fail.
+## One rule for the kind
+
+That exemption left `Latch(true -> pre fault, release)` free, and so did an old variable on the way, or a `condact` whose clock is an old `first`. `shifts.rs` replaces the rules about forms.
+
+It works out for each leaf, on any inputs, whether it may be true only at tick 0, or false. A `pre` has a *rest*: the value with which its `->` gives the same on both sides. New state that lasts is asked about if
+tick 0 could take it from its rest and tick K need not, at once or through carried delays. `Latch(Edge(a), release)` differs only the other way, by a true edge at K.
+
+- **What failed.** With only constants known, the railway's new section would be refused, for `waited >= (if heard.train then 100 else 25)`. So a leaf may have one of two values. Taking any `if` on a shifted
+  condition for both directions refused 2.7% of the locks that stay in their places. Following carried counts refused every new sum of an old count, so those are history.
+- **Left as it is.** `afresh` agrees that old variables other than a `first` are read as they are. Else no call that reads old state could be restarted.
+- **Cost.** RATES
+
+Tests: `a_new_lock_that_the_first_tick_of_a_delay_would_set_is_asked_about`, which has 66 forms, and the next.

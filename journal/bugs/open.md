@@ -25,10 +25,8 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - `switch` once handed over to a standby that was cut off from its neighbours, and streams stood for 3 s until the lead came back.
 - The pause at a `change` seemed to grow with `past.bin`, from 0.7 s to 2 or 3 s at 40 MB, on a loaded machine.
 - At 640 controllers and a load of over 450, healing a cut of 10 s left all zones without a quorum for 18 s. One train that only a standby's driver had scanned was not latched within 12 ticks, and that record was not kept.
-- In `change`: `l[0],afresh` did not restart an element whose `->` the array shares; `*,*` gives a new timer an old count; and a call with a nested `pre` on a lock's loop may have no row that keeps the lock.
 - With hosts that run inside `bundles`, two `replace` bundles that were never started hid the true data from `export`.
 - With fsyncs of 150 ms and a standby, 2 or 3 of 40 trains are still repeated. A `change` that moved the leader lost trains that only the standby had seen, in 2 of 25.
-- `locked,locked` counts as consent for a new `pre` of an expression to start at zero, which can free a lock that gains state. A new `condact` on an old `first` flag starts free, unasked.
 - While a Modbus head is in doubt, other coils are repeated half as often.
 - The control of D3's `host_from_undone_change_stops_the_others` once left a zone with no quorum, on a loaded machine. It held on a rerun.
 - By reading, a recorder may miss a short freeze of its clock after both peers were paused for longer.

@@ -2,19 +2,20 @@
 //!
 //! New state begins at K as it would at tick 0, but what it reads may have had its first tick long ago.
 
-use crate::graph::Graph;
+use crate::codes::accumulates;
+use crate::graph::{Graph, nearest};
 use crate::mapping::{Mapping, Source};
 use crate::numbered::Numbered;
 use lustre::Binary::{And, Or};
 use lustre::Unary::Not;
 use reference::Undefined;
 use reference::rule::{Leaf, Rule};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use trace::Kind;
 
 /// Whether a truth value may be true only at tick 0, and whether false. Any other value may differ if either is so.
 #[derive(Clone, Copy, PartialEq)]
-pub struct Shift {
+struct Shift {
     up: bool,
     down: bool,
 }
@@ -114,8 +115,27 @@ impl<'a> FirstTicks<'a> {
         self.at_zero.certain(leaf).filter(|&it| self.at_change.certain(leaf) == Some(it))
     }
 
+    /// Whether each `pre` may miss a value that tick 0 would give it, at once or by way of state that is carried.
+    pub fn missed(&self, is_excused: impl Fn(Leaf) -> bool) -> Numbered<bool> {
+        let (mapping, graph) = (self.mapping, &self.mapping.both.graphs.new);
+        let shifts = self.shifts(&is_excused);
+        let is_set = |memory| self.is_set_only_at_zero(memory, &shifts);
+        // What a count goes on to is history, which no new state sees.
+        let carried = mapping
+            .pres()
+            .filter(|&it| !mapping.is_new(it) && is_set(it) && !accumulates(graph, it));
+        let carried = carried.map(|it| graph.leaf_of(it)).filter(|&it| !is_excused(it));
+        let readers = |leaf| graph.readers(leaf).iter().copied().filter(|&it| !is_excused(it));
+        let later = FxHashSet::from_iter(nearest(carried, usize::MAX, readers));
+        graph
+            .memories
+            .numbered()
+            .map(|(memory, it)| is_set(memory) || later.contains(&it.next))
+            .collect()
+    }
+
     /// That of each leaf, if those that are `excused` are taken to have none.
-    pub fn shifts(&self, is_excused: impl Fn(Leaf) -> bool) -> Numbered<Shift> {
+    fn shifts(&self, is_excused: impl Fn(Leaf) -> bool) -> Numbered<Shift> {
         let graph = &self.mapping.both.graphs.new;
         let mut all = Numbered::new(graph.rules.len(), Shift::NONE);
         for &leaf in
@@ -149,9 +169,9 @@ impl<'a> FirstTicks<'a> {
         all
     }
 
-    /// Whether tick 0 could take a new memory from its rest to a value that tick K does not give it. The reverse is
+    /// Whether tick 0 could take a memory from its rest to a value that tick K does not give it. The reverse is
     /// only a true past, such as an edge at K.
-    pub fn is_set_only_at_zero(&self, memory: u32, shifts: &Numbered<Shift>) -> bool {
+    fn is_set_only_at_zero(&self, memory: u32, shifts: &Numbered<Shift>) -> bool {
         let graph = &self.mapping.both.graphs.new;
         let it = graph.memories[memory];
         let is_bit = |known: &Known| known.0[it.next].is_some_and(|[_, most]| most <= 1);

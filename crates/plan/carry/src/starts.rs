@@ -73,12 +73,12 @@ impl Mapping {
         let is_carried = |leaf| matches!(graph.rules[leaf], Rule::Memory(it) if !self.is_new(it));
         let lasts =
             graph.upstream(new.iter().map(|&it| graph.memories[it].next), |it| !is_carried(it));
-        let mut shifts = FxHashMap::default();
+        let mut missed = FxHashMap::default();
         let is_open = |&memory: &u32| {
             let case @ (is_ordered, is_hold) = (self.is_ordered[memory], graph.is_hold(memory));
             let is_excused = |it| is_ordered && is_old(it) || is_hold && is_given(it);
-            let shifts = shifts.entry(case).or_insert_with(|| ticks.shifts(is_excused));
-            lasts[graph.leaf_of(memory)] && ticks.is_set_only_at_zero(memory, shifts)
+            lasts[graph.leaf_of(memory)]
+                && missed.entry(case).or_insert_with(|| ticks.missed(is_excused))[memory]
         };
         let ask = |it| Question { name: graph.name_for_value(it), reason: Reason::MissesStart };
         new.iter().copied().filter(is_open).map(ask).collect()

@@ -178,6 +178,9 @@ fn a_new_lock_that_the_first_tick_of_a_delay_would_set_is_asked_about() {
         "a and silent",
         "first",
         "not Timer(a, 1)",
+        "false -> pre first",
+        "false -> pre silent",
+        "Edge(not silent)",
     ] {
         for (lock, locked) in [
             ("l = Latch(#, rel); x = not l;", true),
