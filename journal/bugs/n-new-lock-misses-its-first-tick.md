@@ -27,6 +27,7 @@ tick 0 could take it from its rest and tick K need not, at once or through carri
 - **What failed.** With only constants known, the railway's new section would be refused, for `waited >= (if heard.train then 100 else 25)`. So a leaf may have one of two values. Taking any `if` on a shifted
   condition for both directions refused 2.7% of the locks that stay in their places. Following carried counts refused every new sum of an old count, so those are history.
 - **Left as it is.** `afresh` agrees that old variables other than a `first` are read as they are. Else no call that reads old state could be restarted.
-- **Cost.** RATES
+- **Cost.** With the other fixes of this kind, and M4's for constructors, on 3,000 seeds: one edit of meaning among three others is refused 292 times, where it was 289. All other kinds of random edit are as before.
+  Random edits seldom add state that reads old state, which is where the new questions fall.
 
 Tests: `a_new_lock_that_the_first_tick_of_a_delay_would_set_is_asked_about`, which has 66 forms, and the next.
