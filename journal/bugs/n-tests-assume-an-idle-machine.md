@@ -11,3 +11,4 @@ The test now starts another driver in just that case, and still needs one that l
 
 `an_undefined_output_stops_alone_and_is_reported_with_its_line` once got no counts from `status` of a stopped run. `status` answers within a second, so it gives null for disks that take over 750 ms to open, as it did for a disk that we kept locked.
 That test, and the others that took a count from a single `status`, now wait for the first that has one, and compare that.
+Those of resumes, ended streams and upgrades still fail at a null that comes sooner than those 750 ms.

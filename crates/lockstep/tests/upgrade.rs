@@ -64,7 +64,7 @@ fn a_released_run_without_shadows_resumes_on_its_input_file_and_fills_a_lost_dis
         let site = unpack(release);
         assert_whole(&site, "run-plain", "run-plain");
         assert_eq!(site.status_of("run-plain").unwrap()["state"], "stopped");
-        assert!(site.count("run-plain") >= 100);
+        assert!(site.stopped_count("run-plain") >= 100);
         site.ok("why --dir run-plain occupied_0");
         fs::remove_dir_all(site.path("run-plain/recorders/rec-0b")).unwrap();
         site.ok(&format!("{RUN} --no-shadows --inputs inputs.csv --ticks 220 --dir run-plain"));

@@ -8,7 +8,7 @@ use std::fs;
 fn site_with_20_ticks() -> Sandbox {
     let site = sandbox();
     site.ok(&format!("{RUN} --inputs inputs.csv --ticks 20 --seed 1"));
-    assert_eq!(site.count("run"), 20);
+    assert_eq!(site.stopped_count("run"), 20);
     site
 }
 
@@ -58,7 +58,7 @@ fn another_model_placement_or_history_is_refused_and_harms_nothing() {
     site.write("broken.csv", &steps(60).replace("\n59,2\n", "\n59,10\n"));
     site.expect(2, "broken.csv", &format!("{RUN} --inputs broken.csv"));
 
-    assert_eq!(site.count("run"), 20);
+    assert_eq!(site.stopped_count("run"), 20);
     site.ok(&format!("{RUN} --inputs inputs.csv --seed 1"));
     site.assert_equals_reference("run");
 }
@@ -94,7 +94,7 @@ fn a_run_that_has_lost_its_manifest_is_not_overwritten() {
     fs::rename(site.path("run/manifest.bin"), site.path("aside")).unwrap();
     site.expect(2, "is in the way of a new run", RUN);
     fs::rename(site.path("aside"), site.path("run/manifest.bin")).unwrap();
-    assert_eq!(site.count("run"), 20);
+    assert_eq!(site.stopped_count("run"), 20);
 }
 
 #[test]
@@ -110,7 +110,7 @@ fn a_kill_at_any_step_of_creating_a_directory_does_not_wedge_it() {
         }
         drop(run);
         site.ok(&command);
-        assert_eq!(site.count("run"), 3, "after a kill at {file}");
+        assert_eq!(site.stopped_count("run"), 3, "after a kill at {file}");
         fs::remove_dir_all(site.path("run")).unwrap();
     }
 }

@@ -58,7 +58,7 @@ fn an_undefined_output_stops_alone_and_is_reported_with_its_line() {
     let run = site
         .spawn("run model.lus --controllers 2 --dir run --inputs inputs.csv --ticks 20 --seed 1");
     run.expect(1, "bad stopped before tick 3: division by zero at model.lus:4");
-    let streams = &site.counted_status("run")["streams"];
+    let streams = &site.stopped_status("run")["streams"];
     assert_eq!((streams[0]["saved"].as_u64(), streams[1]["saved"].as_u64()), (Some(20), Some(3)));
 }
 

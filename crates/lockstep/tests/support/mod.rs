@@ -181,16 +181,23 @@ impl Sandbox {
         least_saved(&self.status_of(dir)?)
     }
 
-    /// The first status that has every count. One leaves out those that it cannot get within its second.
-    pub fn counted_status(&self, dir: &str) -> Value {
-        eventually("every stream has a count", || {
-            self.status_of(dir).filter(|it| least_saved(it).is_some())
+    /// From the first status that has every count. One leaves out those that it cannot get within its second.
+    pub fn count(&self, dir: &str) -> u64 {
+        eventually("every stream has a count", || self.saved(dir))
+    }
+
+    /// That status of a stopped run, which may lack a count only if it has waited its time for the disks.
+    pub fn stopped_status(&self, dir: &str) -> Value {
+        eventually("the disks are read in time", || {
+            let (began, status) = (Instant::now(), self.status_of(dir).unwrap());
+            let is_whole = least_saved(&status).is_some();
+            assert!(is_whole || began.elapsed() >= Duration::from_millis(750), "{status}");
+            is_whole.then_some(status)
         })
     }
 
-    /// The least of those counts.
-    pub fn count(&self, dir: &str) -> u64 {
-        least_saved(&self.counted_status(dir)).unwrap()
+    pub fn stopped_count(&self, dir: &str) -> u64 {
+        least_saved(&self.stopped_status(dir)).unwrap()
     }
 
     pub fn await_saved(&self, ticks: u64) {
