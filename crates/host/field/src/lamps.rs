@@ -185,7 +185,7 @@ impl Driver {
         let outputs = Vec::from_iter(streams.iter().map(|&Stream(number)| {
             let (Listener { lamp, .. }, signal) = parts(&mut self.streams.entries[number]);
             is_due |=
-                due(lamp, signal, now, margin).is_some() || is_owed && lamp.turn() == Turn::Own;
+                due(lamp, signal, now, margin).is_some() || is_owed && lamp.is_counted_on();
             judge(lamp, signal, now + margin)
         }));
         is_due.then_some(outputs)

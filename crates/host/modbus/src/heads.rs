@@ -4,8 +4,11 @@
 //! An output with several heads has repeaters, and each head is kept safe by itself.
 
 use crate::coding::Words;
-use crate::doubts::{Doubts, Write};
+use crate::doubts::{Delivery, Doubts, Write};
 use std::time::Duration;
+
+/// The least time between two safe writes of a gateway that may have lost the lead. No doubt is shorter.
+const RESPITE: Duration = crate::link::ANSWER;
 
 /// A point's request, and its position there.
 pub type At = (usize, usize);
@@ -44,8 +47,9 @@ pub struct Head {
     pub aim: Option<u64>,
     /// When that value is too old, unless it is the safe one.
     pub aim_until: Option<Duration>,
-    /// Whether the device has acknowledged all of that.
+    /// Whether the device has acknowledged all of that, and since when.
     pub is_done: bool,
+    pub done_at: Duration,
     /// When the first value that it may be showing is too old. It counts as lit from when another
     /// value than the safe one is sent, and until the safe one is acknowledged.
     pub lit_until: Option<Duration>,
@@ -70,6 +74,20 @@ impl Head {
         self.doubts.against(self.aim).any(|it| it != Write::Foreign)
     }
 
+    pub fn note_if_done(&mut self, now: Duration) {
+        if !self.is_done && !self.is_behind {
+            (self.is_done, self.done_at) = (true, now);
+        }
+    }
+
+    /// Returns whether it must be written anew, since a doubt is over. If that `may_fight` with the next
+    /// leader's gateway, a doubt of another's writes outlasts the last safe write by [`RESPITE`].
+    pub fn end_doubts(&mut self, delivery: Delivery, now: Duration, may_fight: bool) -> bool {
+        let has_just_fallen = self.aims_at_safety() && self.is_done && now < self.done_at + RESPITE;
+        let waits = may_fight && has_just_fallen && !self.has_lost_a_write();
+        self.doubts.end(self.aim, delivery, if waits { Duration::ZERO } else { now })
+    }
+
     /// Whether it may be left as it is for good.
     pub fn is_settled(&self) -> bool {
         self.aim.is_none() || self.is_done && !self.is_in_doubt()
@@ -83,5 +101,30 @@ impl Head {
     /// Whether the next write must be of the safe value, since there is no time to try another.
     pub fn has_run_out(&self, time: Duration) -> bool {
         self.has_failed && self.lit_until.is_some_and(|until| until < time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lamp_that_the_next_leader_may_have_lit_is_put_out_again_but_not_at_once() {
+        let ms = Duration::from_millis;
+        for (write, fell, may_fight, again) in [
+            (Write::Foreign, 480, true, 730),
+            (Write::Foreign, 100, true, 510),
+            (Write::Foreign, 480, false, 510),
+            (Write::Of(1), 480, true, 510),
+        ] {
+            let mut head = Head { aim: Some(0), ..Head::default() };
+            head.doubts.add(write, ms(250));
+            let is_written = |&now: &u64| {
+                head.is_behind = now < fell;
+                head.note_if_done(ms(now));
+                head.end_doubts(Delivery { flushed: ms(now), takes: ms(250) }, ms(now), may_fight)
+            };
+            assert_eq!(Vec::from_iter((0..2_000).step_by(10).filter(is_written)), [again]);
+        }
     }
 }

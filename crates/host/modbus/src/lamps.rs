@@ -177,14 +177,15 @@ impl Lamps {
     fn follow_doubts(&mut self, delivery: Delivery) {
         let (now, mut has_any) = (since_boot(), false);
         for lamp in &mut self.lamps {
-            let epoch = self.driver.tenure(lamp.stream).epoch;
-            let is_taken_over = std::mem::replace(&mut lamp.epoch, epoch) != epoch;
+            let tenure = self.driver.tenure(lamp.stream);
+            let may_fight = !tenure.repeats && !self.is_ending;
+            let is_taken_over = std::mem::replace(&mut lamp.epoch, tenure.epoch) != tenure.epoch;
             for head in &mut self.heads[lamp.heads.clone()] {
                 if is_taken_over {
                     // The other gateway may still be waiting for its last write.
                     head.doubts.add(Write::Foreign, now + ANSWER);
                 }
-                if head.doubts.end(head.aim, delivery, now) || is_taken_over {
+                if head.end_doubts(delivery, now, may_fight) || is_taken_over {
                     (head.is_done, has_any) = (false, true);
                     for &(request, at) in &head.points {
                         self.requests[request][at].state.shown = None;
@@ -208,10 +209,7 @@ impl Lamps {
         let heads = &self.heads[heads];
         let is_lit = heads.iter().any(|it| it.lit_until.is_some() && !it.has_failed);
         // Any other value is replaced when it is too old, but the safe one may be the last to be written.
-        // For the sake of others' writes, it puts out no lamp again that the next leader's gateway may have lit.
-        let is_last = self.is_ending || self.driver.is_sole(self.lamps[group.start].stream);
-        let is_own = |it: &Head| is_last || !it.is_done || it.has_lost_a_write();
-        let is_owed = heads.iter().any(|it| it.aims_at_safety() && !it.is_settled() && is_own(it));
+        let is_owed = heads.iter().any(|it| it.aims_at_safety() && !it.is_settled());
         let margin = if is_lit { margin } else { margin + HYSTERESIS };
         let streams = Vec::from_iter(self.lamps[group.clone()].iter().map(|it| it.stream));
         let is_contested = self.is_contested(&self.lamps[group.start]);
@@ -362,10 +360,11 @@ impl Lamps {
 
     /// Tells the driver of each lamp whose heads have all been written.
     pub fn acknowledge(&mut self) -> Result<(), field::Error> {
+        let now = since_boot();
         for lamp in &self.lamps {
             let Some(due) = lamp.due else { continue };
             let heads = &mut self.heads[lamp.heads.clone()];
-            heads.iter_mut().for_each(|head| head.is_done |= !head.is_behind);
+            heads.iter_mut().for_each(|head| head.note_if_done(now));
             if heads.iter().all(|head| head.is_done) {
                 self.driver.acknowledge(lamp.stream, due)?;
             }

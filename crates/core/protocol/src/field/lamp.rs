@@ -63,6 +63,8 @@ pub struct Lamp {
     has_lapsed: bool,
     /// Whether it has yet to learn that the other host answers for what it found on the lamp.
     is_new: bool,
+    /// Whether it has written the lamp, and no other host is known to have done so since.
+    is_unrelieved: bool,
 }
 
 impl Lamp {
@@ -79,6 +81,7 @@ impl Lamp {
             is_safe_due: false,
             has_lapsed: false,
             is_new: true,
+            is_unrelieved: false,
         }
     }
 
@@ -90,13 +93,19 @@ impl Lamp {
         self.turn
     }
 
+    /// Whether the other host may be counting on this driver, which it does also while this one begins anew.
+    pub fn is_counted_on(&self) -> bool {
+        self.turn == Turn::Own || self.is_unrelieved
+    }
+
     /// Whether its instance is known to lead.
     pub fn leads(&self, now: Duration) -> bool {
         now < self.leads_until
     }
 
     pub fn tenure(&self, now: Duration) -> Tenure {
-        Tenure { epoch: self.epoch, repeats: self.leads(now) && !self.has_lapsed }
+        let repeats = self.turn == Turn::Own && self.leads(now) && !self.has_lapsed;
+        Tenure { epoch: self.epoch, repeats }
     }
 
     /// For a new start of the controllers. Another run counts its ticks afresh, and the present
@@ -125,6 +134,7 @@ impl Lamp {
     pub fn follow(&mut self, role: Role, place: usize, now: Duration) {
         self.saved_by.get_or_insert(now);
         let is_taken = role.other.epoch > self.epoch && role.other.has(place) && role.alike != 0;
+        self.is_unrelieved &= !is_taken;
         if self.turn == Turn::Own && is_taken {
             self.leave();
         }
@@ -185,7 +195,7 @@ impl Lamp {
     /// [report](super::Pulse::note_written) that.
     pub fn acknowledge(&mut self, bits: Option<u64>) -> Option<u64> {
         (self.turn == Turn::Own).then(|| {
-            self.acknowledged = Some(bits);
+            (self.acknowledged, self.is_unrelieved) = (Some(bits), true);
             self.epoch
         })
     }
@@ -293,6 +303,19 @@ mod tests {
                 assert_eq!(lamp.begin_write(RED, ms(now)), is_due);
             }
         }
+    }
+
+    #[test]
+    fn it_is_still_counted_on_if_that_lead_is_lost_too() {
+        let mut lamp = green_lamp();
+        assert!(lamp.begin_write(RED, ms(1_500)));
+        lamp.acknowledge(RED);
+        for now in [2_000, 2_250] {
+            lamp.follow(leading(5, 2_100), 0, ms(now));
+            assert!(lamp.is_counted_on() && !lamp.tenure(ms(now)).repeats);
+        }
+        lamp.follow(relieved(6, 0b1), 0, ms(2_300));
+        assert!(!lamp.is_counted_on());
     }
 
     #[test]

@@ -28,11 +28,15 @@ fn lose(device: &Device, coil: Place, fault: Fault) {
 }
 
 fn assert_left_safe<const N: usize>(device: &Device, gateways: [Background; N]) {
+    assert_ended_at_red(device, gateways);
+    assert_guarded(device);
+}
+
+fn assert_ended_at_red<const N: usize>(device: &Device, gateways: [Background; N]) {
     gateways.iter().for_each(|gateway| signal(gateway.pid(), Signal::TERM));
     gateways.into_iter().for_each(|gateway| drop(gateway.expect(0, "")));
     await_late_writes(device);
     assert_eq!(device.get(RED, 2), [1, 0]);
-    assert_guarded(device);
 }
 
 /// The late Green may come at any moment, so Red must be repeated, and not only written when the doubt is over.
@@ -175,14 +179,30 @@ fn a_late_green_is_put_out_at_once_although_no_instance_leads() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-old-gateway-puts-a-lamp-out-twice.md"]
 fn so_is_one_from_before_a_switch() {
+    switch_and_lose_the_lead(|device, _gateways| {
+        await_late_writes(device);
+        await_words(device, RED, &[1, 0]);
+    });
+}
+
+#[test]
+fn also_if_the_gateways_are_ended_meanwhile() {
+    switch_and_lose_the_lead(|device, gateways| {
+        // So that no lead is known any more.
+        std::thread::sleep(ms(300));
+        assert_ended_at_red(device, gateways);
+    });
+}
+
+/// A write of Green is still under way for `then`.
+fn switch_and_lose_the_lead(then: impl FnOnce(&Device, [Background; 2])) {
     let model = "type Aspect = enum { Red, Green };
         node main(key: bool) returns (aspect: Aspect); let aspect = if key then Red else Green; tel";
     let (site, _run) = hut(model, "key aspect", "aspect,Red", "--standby --max-age-ms 3500");
     let (device, address) = device(Limits::default());
     let map = write_map(&site, address, TOGETHER);
-    let _gateways = ["home", "standby"]
+    let gateways = ["home", "standby"]
         .map(|it| site.spawn(&format!("modbus --dir run --map {map} --instance {it}")));
     await_words(&device, GREEN, &[1]);
     site.await_more("run", 200);
@@ -192,8 +212,7 @@ fn so_is_one_from_before_a_switch() {
     site.ok("switch --dir run hut");
     site.await_more("run", 5);
     pause(&site, ["hut", "hut+standby"]);
-    await_late_writes(&device);
-    await_words(&device, RED, &[1, 0]);
+    then(&device, gateways);
 }
 
 /// Each write to a device that closes its connections is sent twice, and so is in doubt.
