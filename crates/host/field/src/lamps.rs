@@ -184,8 +184,7 @@ impl Driver {
         let (now, mut is_due) = (since_boot(), false);
         let outputs = Vec::from_iter(streams.iter().map(|&Stream(number)| {
             let (Listener { lamp, .. }, signal) = parts(&mut self.streams.entries[number]);
-            is_due |=
-                due(lamp, signal, now, margin).is_some() || is_owed && lamp.is_counted_on();
+            is_due |= due(lamp, signal, now, margin).is_some() || is_owed && lamp.is_counted_on();
             judge(lamp, signal, now + margin)
         }));
         is_due.then_some(outputs)

@@ -63,7 +63,7 @@ impl Driver {
         let mut records = BTreeMap::<_, BTreeSet<_>>::new();
         for (&input, &step) in port.inputs.iter().zip(&port.input_steps) {
             let name = &self.host.catalogue().inputs[input].column.name;
-            if let Some((record, _)) = name.split_once('.').filter(|_| is_scanned(name)) {
+            if let Some(record) = trace::record_of(name).filter(|_| is_scanned(name)) {
                 records.entry(record).or_default().insert(step);
             }
         }

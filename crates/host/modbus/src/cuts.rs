@@ -2,8 +2,9 @@
 //! refused is cut in two, again and again, until the sound lamps have writes of their own.
 
 use crate::heads::{Head, Setting};
-use crate::requests::{Point, record};
+use crate::requests::Point;
 use std::ops::Range;
+use trace::record_of;
 
 /// When a part of a request is tried. Those that have failed take turns, until one of their rank fails again.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,7 +47,7 @@ fn middle(points: &[Point<Setting>]) -> Option<usize> {
     let may_cut = |&at: &usize| {
         let (one, next) = (&points[at - 1], &points[at]);
         one.state.head != next.state.head
-            && record(&one.name).is_none_or(|it| Some(it) != record(&next.name))
+            && record_of(&one.name).is_none_or(|it| Some(it) != record_of(&next.name))
     };
     (1..points.len()).filter(may_cut).min_by_key(|at| at.abs_diff(points.len() / 2))
 }

@@ -1,11 +1,12 @@
 //! One unit's inputs, which are read as one scan and have one lease.
 
 use crate::link::{Failed, Link};
-use crate::requests::{Point, Span, record};
+use crate::requests::{Point, Span};
 use field::{Driver, Input, LEASE, Scan, since_boot};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
+use trace::record_of;
 
 pub struct Inputs {
     pub driver: Driver,
@@ -64,7 +65,7 @@ impl Inputs {
         for (at, point) in points.iter().enumerate() {
             if !self.driver.is_dropped(point.state) {
                 let mut start =
-                    record(&point.name).map_or(at, |it| *firsts.entry(it).or_insert(at));
+                    record_of(&point.name).map_or(at, |it| *firsts.entry(it).or_insert(at));
                 while let Some(run) = runs.pop_if(|run| run.end >= start) {
                     start = start.min(run.start);
                 }

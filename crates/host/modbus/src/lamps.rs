@@ -7,12 +7,13 @@ use crate::heads::{At, Head, Setting};
 use crate::layout::{Fault, Layout};
 use crate::link::ANSWER;
 use crate::map::{Limits, Row};
-use crate::requests::{self, Point, Span, record};
+use crate::requests::{self, Point, Span};
 use crate::troubles::Troubles;
 use field::{Driver, Output, Stream, since_boot};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 use std::time::Duration;
+use trace::record_of;
 
 /// A lamp that is at its safe value needs this much more time in hand to leave it, since ages rise
 /// and fall by a tick or two.
@@ -78,7 +79,7 @@ impl Lamps {
     pub fn arrange(&mut self, layout: &mut Layout, mapped: &HashSet<String>) -> Result<(), Fault> {
         let mut streams = BTreeMap::<_, Vec<_>>::new();
         for (request, points) in self.requests.iter().enumerate() {
-            let fields = points.chunk_by(|a, b| record(&a.name) == record(&b.name));
+            let fields = points.chunk_by(|a, b| record_of(&a.name) == record_of(&b.name));
             fields.for_each(|fields| layout.add_write(fields));
             for (at, point) in points.iter().enumerate() {
                 let stream = self.driver.listen(&point.name).expect("it is followed already");
@@ -86,8 +87,8 @@ impl Lamps {
             }
         }
         let mut streams = Vec::from_iter(streams);
-        streams.sort_by_key(|(_, points)| record(&points[0].1.name));
-        let are_fields = |a: &str, b: &str| record(a).is_some() && record(a) == record(b);
+        streams.sort_by_key(|(_, points)| record_of(&points[0].1.name));
+        let are_fields = |a: &str, b: &str| record_of(a).is_some() && record_of(a) == record_of(b);
         for group in streams.chunk_by(|a, b| are_fields(&a.1[0].1.name, &b.1[0].1.name)) {
             let first = self.groups.last().map_or(0, |it| it.end);
             self.groups.push(first..first + group.len());
@@ -296,7 +297,7 @@ impl Lamps {
         if now <= lamp.kept_up + UNSHOWN {
             return false;
         }
-        let what = format!("`{}` is held at its safe value", record(name).unwrap_or(name));
+        let what = format!("`{}` is held at its safe value", record_of(name).unwrap_or(name));
         if is_tied {
             troubles.note(None, &what, "its fields have no young tick in common");
         } else if is_contested {

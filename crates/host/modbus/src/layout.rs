@@ -7,10 +7,10 @@
 use crate::coding::Coding;
 use crate::heads::{At, Head};
 use crate::map::Table;
-use crate::requests::{Point, record};
+use crate::requests::Point;
 use field::catalogue::Signal;
 use std::collections::{BTreeMap, BTreeSet};
-use trace::Kind;
+use trace::{Kind, record_of};
 
 /// A line of the map, and what is wrong.
 pub type Fault = (u64, String);
@@ -53,7 +53,7 @@ impl Layout {
     pub fn add_request<T>(&mut self, points: &[Point<T>]) {
         let mut records = BTreeMap::new();
         for point in points {
-            let Some(record) = record(&point.name) else { continue };
+            let Some(record) = record_of(&point.name) else { continue };
             let (_, fields) = records.entry(record).or_insert((point.line, BTreeSet::new()));
             fields.insert(point.name.clone());
         }
@@ -66,7 +66,7 @@ impl Layout {
     pub fn add_write<T>(&mut self, points: &[Point<T>]) {
         self.add_request(points);
         let Point { name, line, place, .. } = &points[0];
-        if let Some(record) = record(name).filter(|_| place.table == Table::Coil) {
+        if let Some(record) = record_of(name).filter(|_| place.table == Table::Coil) {
             let coils = points.iter().map(|it| (it.name.clone(), it.coding.on_values())).collect();
             self.record_coils.entry(record.into()).or_default().0.push((*line, coils));
         }
@@ -149,7 +149,7 @@ fn share_each_write<T>(
 ) -> bool {
     let lamp = |at: usize| {
         let name = &requests[request][at].name;
-        record(name).unwrap_or(name)
+        record_of(name).unwrap_or(name)
     };
     request == other && (first..=last).all(|at| lamp(at) == lamp(first))
 }
@@ -180,7 +180,7 @@ fn check_unnamed<T>(signal: &Signal, points: &[(At, &Point<T>)]) -> Result<(), F
 /// For a head whose coils take several writes.
 fn check_steps<T>(signal: &Signal, coils: &[(At, &Point<T>)], is_sole: bool) -> Result<(), Fault> {
     let (trace::Column { name, kind }, line) = (&signal.column, coils[coils.len() - 1].1.line);
-    let risk = match record(name) {
+    let risk = match record_of(name) {
         Some(record) => Some(format!("so the record `{record}` could be torn")),
         None if is_sole => None,
         None => Some("and the other host's gateway could light a second coil between two".into()),

@@ -5,6 +5,7 @@
 use crate::coding::Coding;
 use crate::map::{Place, Row};
 use std::fmt;
+use trace::record_of;
 
 /// One signal at one place.
 pub struct Point<T> {
@@ -55,15 +56,10 @@ impl fmt::Display for Span {
     }
 }
 
-/// The outermost record that a signal is a field of: `trains[3]` for `trains[3].axles[0]`.
-pub fn record(name: &str) -> Option<&str> {
-    name.split_once('.').map(|(record, _)| record)
-}
-
 /// How closely two signals belong together: not at all, in one array, in one record, or as one.
 fn bond(one: &str, other: &str) -> usize {
     let is_one_array = one.split('[').next() == other.split('[').next();
-    let is_one_record = record(one).is_some() && record(one) == record(other);
+    let is_one_record = record_of(one).is_some() && record_of(one) == record_of(other);
     [is_one_array, is_one_record, one == other].iter().rposition(|&it| it).map_or(0, |it| it + 1)
 }
 

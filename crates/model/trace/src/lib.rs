@@ -15,7 +15,7 @@ mod writer;
 
 pub use column::{Column, Kind};
 pub use error::{FileError, Problem};
-pub use pattern::{matches, patterns_of, variable_of};
+pub use pattern::{matches, patterns_of, record_of, variable_of};
 pub use placement::{PlacementRow, open_placement, read_placement};
 pub use reader::InputReader;
 pub use rows::{Row, Sheet, open_sheet};

@@ -21,6 +21,11 @@ pub fn variable_of(name: &str) -> &str {
     name.split(PARTS).next().unwrap_or(name)
 }
 
+/// The outermost record of which a column is a field: `trains[3]` for `trains[3].axles[0]`.
+pub fn record_of(name: &str) -> Option<&str> {
+    name.split_once('.').map(|(record, _)| record)
+}
+
 const PARTS: [char; 2] = ['[', '.'];
 
 fn is_boundary(rest: &str) -> bool {

@@ -25,7 +25,7 @@ impl<'a> Steps<'a> {
                 Source::Stage(stage) => stage.reads.iter().for_each(|it| join(it.buffer)),
                 Source::Mirror(origin) => join(*origins.entry(origin).or_insert(buffer)),
                 Source::Sensor { input, .. } => {
-                    if let Some((record, _)) = fed(*input).and_then(|name| name.split_once('.')) {
+                    if let Some(record) = fed(*input).and_then(trace::record_of) {
                         join(*records.entry(record).or_insert(buffer));
                     }
                 }
