@@ -8,7 +8,7 @@ use crate::steps::Steps;
 use crate::{HostBundle, InputMode};
 use field::catalogue::{self, Catalogue, Signal};
 use field::owners;
-use protocol::field::{Declared, FieldImage, Shape, feeder_lease};
+use protocol::field::{Declared, FieldImage, FieldInput, Shape, feeder_lease};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
@@ -127,12 +127,17 @@ impl HostBundle {
         let lease = feeder_lease(settings.medium_ms, settings.jitter_ms, settings.drift_ppm);
         // A file's rows are never late, only not there yet.
         let is_live = !matches!(settings.inputs, InputMode::File { .. });
-        let variable = |input| inputs.get(&input).map(|it| trace::variable_of(&it.name));
-        FieldImage::new(program, lease, |input| Declared {
+        let mut image = FieldImage::new(program, lease, |input| Declared {
             is_field: field.is_field(&inputs[&input].name),
             safe: field.safe_value(inputs[&input]).filter(|_| is_live),
-            continues: input.checked_sub(1).and_then(variable) == variable(input),
-        })
+            continues: false,
+        });
+        // The model's column before it may be no field input of this controller.
+        let variable = |it: &FieldInput| trace::variable_of(&inputs[&it.input].name);
+        for parts in image.inputs.chunk_by_mut(|a, b| variable(a) == variable(b)) {
+            parts[1..].iter_mut().for_each(|it| it.declared.continues = true);
+        }
+        image
     }
 
     /// The port that each instance shares with its drivers, in the order of the share's members.

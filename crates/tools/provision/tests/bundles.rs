@@ -1,6 +1,6 @@
 //! What is in a host's bundle.
 
-use deploy::{Config, Disk, HostBundle, ModelText};
+use deploy::{Config, Disk, FieldSettings, HostBundle, ModelText};
 use planner::{Options, Placement};
 use provision::{Deployment, Planned, RunOptions, bundles};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -22,9 +22,12 @@ fn bundle_line(hosts: u32) -> TempDir {
     (0..count).for_each(|n| {
         writeln!(text, "y{n} = x{n} + (0 -> pre y{});", n.saturating_sub(1)).unwrap()
     });
-    let graph =
-        flatten::flatten(&lustre::load_text("line.lus", &(text + "tel"), None).unwrap()).unwrap();
     let placement = Placement::numbered(count, (0..count).chain(0..count).collect());
+    bundle(&(text + "tel"), placement, hosts, Default::default())
+}
+
+fn bundle(text: &str, placement: Placement, hosts: u32, field: FieldSettings) -> TempDir {
+    let graph = flatten::flatten(&lustre::load_text("line.lus", text, None).unwrap()).unwrap();
     let options = Options::default();
     let model = ModelText { main: "line".into(), files: Vec::new(), dialect: Default::default() };
 
@@ -41,7 +44,7 @@ fn bundle_line(hosts: u32) -> TempDir {
         random: true,
         ticks: None,
         seed: 1,
-        field: Default::default(),
+        field,
         ages_ms: Vec::new(),
         conditions: options.conditions,
         standby: false,
@@ -72,6 +75,22 @@ fn largest_host(hosts: u32) -> (u64, usize) {
 fn a_host_grows_with_the_cluster_only_by_the_addresses_of_other_recorders() {
     let (small, large) = (largest_host(7), largest_host(40));
     assert!(large.0 < small.0 + 500 * (large.1 - small.1) as u64, "{small:?} {large:?}");
+}
+
+/// A long scan is stored in pieces, which end only where a variable does.
+#[test]
+fn a_controller_knows_the_parts_of_a_variable_whichever_others_it_lacks() {
+    let text = "node line(a: int; b: int^4) returns (y: int); let y = a; tel";
+    let inputs = ["a", "b[1]", "b[3]"].map(String::from).into();
+    let field = FieldSettings { inputs, ..Default::default() };
+    let dir = bundle(text, Placement::numbered(1, vec![0; 3]), 1, field);
+    let path = dir.path().join("out/hosts/h0");
+    let bundle = HostBundle::open(&path, &path).unwrap();
+    let parts = bundle.nodes(Path::new("ports")).flat_map(|(_, _, config)| match config {
+        Config::Controller(it) => it.field.inputs,
+        _ => Vec::new(),
+    });
+    assert_eq!(parts.map(|it| it.declared.continues).collect::<Vec<_>>(), [false, false, true]);
 }
 
 /// `whole` with a byte changed, dropped, or replaced by several.
