@@ -11,7 +11,7 @@ use reference::{Breach, Witness};
 use std::collections::HashSet;
 use std::path::PathBuf;
 use std::time::Duration;
-use trace::Column;
+use trace::{Column, variable_of};
 
 const FIELD: &str = "The field (a resumed run keeps what is not given)";
 
@@ -61,15 +61,13 @@ impl FieldArgs {
         settings.max_age_ms = self.max_age_ms.unwrap_or(settings.max_age_ms);
         settings.check(&inputs, &outputs)?;
 
-        let mut counts = vec![0; placement.controllers.len()];
+        let mut driven = vec![Vec::new(); placement.controllers.len()];
         for input in graph.inputs.iter().filter(|it| settings.is_field(&it.column.name)) {
             let block = graph.signals[input.signal as usize].block;
-            counts[placement.of_block[block as usize] as usize] += 1;
+            driven[placement.of_block[block as usize] as usize].push(&input.column);
         }
-        if let Some((name, count)) =
-            placement.controllers.iter().zip(counts).find(|it| it.1 > MAX_INPUTS)
-        {
-            refuse!("controller `{name}` has {count} field inputs, and the limit is {MAX_INPUTS}");
+        for (controller, inputs) in placement.controllers.iter().zip(driven) {
+            check_driven(&settings, controller, &inputs)?;
         }
         Ok(settings)
     }
@@ -103,6 +101,29 @@ impl FieldArgs {
         settings.inputs.extend(self.field_inputs.iter().cloned());
         Ok(())
     }
+}
+
+/// Judges one controller's field inputs. Those with a safe value run on through an outage, and the
+/// others never make those ticks up.
+fn check_driven(settings: &FieldSettings, controller: &str, inputs: &[&Column]) -> Result<()> {
+    let count = inputs.len();
+    if count > MAX_INPUTS {
+        refuse!(
+            "controller `{controller}` has {count} field inputs, and the limit is {MAX_INPUTS}"
+        );
+    }
+    for parts in inputs.chunk_by(|a, b| variable_of(&a.name) == variable_of(&b.name)) {
+        let first = |is_safe| parts.iter().find(|it| settings.safe_value(it).is_some() == is_safe);
+        if let [Some(with), Some(without)] = [true, false].map(|it| Some(&first(it)?.name)) {
+            let variable = variable_of(with);
+            refuse!(
+                "--safe: `{with}` has a safe value and `{without}` has none, so after a driver's outage \
+                 they would come from different scans for good. Give one to every field input of \
+                 `{variable}`, or make them variables of their own"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Refuses safe values that break an `assert` when all stand in, and warns if some of them do.

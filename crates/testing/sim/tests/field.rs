@@ -139,19 +139,19 @@ fn an_input_that_comes_late_catches_up_with_its_scan() {
     assert_eq!(latched(&cluster, 0)[100..150], latched(&cluster, 1)[100..150]);
 }
 
-/// Only the first input has a safe value, so it runs on alone until the driver starts.
+/// The first input runs on alone for a while: in a record on its readings, and otherwise on its safe value.
 fn assert_whole_after_an_outage(is_record: bool) {
     let declared = |input| Declared {
         continues: is_record && input == 1,
-        ..field((input == 0).then_some(SAFE))(input)
+        ..field((input == 0 && !is_record).then_some(SAFE))(input)
     };
     let mut cluster = cluster(MODEL, 1, false, declared);
-    cluster.run_for(3 * SECOND).unwrap();
-    let substitutes = latched(&cluster, 0).len();
-    assert!(substitutes > 100 && latched(&cluster, 1).is_empty());
     let mut driver = cluster.driver(HOME, 0);
+    drive(&mut cluster, &mut driver, 3_000, |input| (input == 0 && is_record).then_some(CLEAR));
+    let ahead = latched(&cluster, 0).len();
+    assert!(ahead > 100 && latched(&cluster, 1).is_empty());
     (1..400).for_each(|scan| drive(&mut cluster, &mut driver, 20, |_| Some(scan)));
-    let read = substitutes + 10..substitutes + 110;
+    let read = ahead + 10..ahead + 110;
     assert_eq!(latched(&cluster, 0)[read.clone()], latched(&cluster, 1)[read]);
 }
 
