@@ -137,6 +137,16 @@ fn and_one_before_a_switch() {
 
 #[test]
 fn a_gateway_that_ends_writes_each_lamp_anew_once_no_lost_write_can_be_carried_out() {
+    assert_written_anew(&[]);
+}
+
+#[test]
+fn and_waits_for_the_last_of_several() {
+    assert_written_anew(&[0, 2, 4, 6]);
+}
+
+/// A write to each of these coils is lost in turn, and then one more.
+fn assert_written_anew(earlier: &[u16]) {
     let model = "node main() returns (x: bool^4); let x = true^4; tel";
     let (site, _run) = hut(model, "x", "x,false", "--max-age-ms 600000");
     let (device, address) = device(Limits::default());
@@ -145,6 +155,9 @@ fn a_gateway_that_ends_writes_each_lamp_anew_once_no_lost_write_can_be_carried_o
     let rows = String::from_iter((0..4).map(|n| format!("\nx[{n}],coil,{},3500", 2 * n)));
     let gateway = gateway(&site, address, &format!("signal,table,address,answer_ms{rows}"));
     await_words(&device, RED, &[1, 0, 1, 0, 1, 0, 1]);
+    earlier.iter().for_each(|&at| lose(&device, Table::Coil.at(at), Fault::Ignored));
+    device.take_record();
+    let mut writes = vec![eventually("a write is answered", || take_writes(&device).pop())];
     let ((sender, lost), mut first) = (std::sync::mpsc::channel(), None);
     device.misbehave(move |it| {
         let is_lost = *first.get_or_insert(it.connection) == it.connection;
@@ -153,7 +166,7 @@ fn a_gateway_that_ends_writes_each_lamp_anew_once_no_lost_write_can_be_carried_o
     let reset = eventually("a write is lost", || lost.try_recv().ok());
     signal(gateway.pid(), Signal::TERM);
     gateway.expect(0, "");
-    let writes = take_writes(&device);
+    writes.extend(take_writes(&device));
     let answered = writes.iter().rfind(|it| it.connection <= reset).unwrap();
     // The reset comes after 250 ms.
     for coil in [0, 2, 4, 6].map(|at| Table::Coil.at(at)) {

@@ -24,13 +24,15 @@ fn each_lamp_is_judged_by_its_own_planned_age_also_after_a_resume() {
             .expect(2, ":3: `far` may fall to its safe value with no fault");
         start("near,coil,0,60\nfar,coil,1")
             .expect(2, ":3: `far` may fall to its safe value at a takeover");
-        for (lamp, when) in [("near", "at a takeover"), ("far", "with no fault")] {
+        for (lamp, when, enough) in [("near", "at a takeover", 599), ("far", "with no fault", 639)]
+        {
             let told = gateway(
                 &site,
                 address,
                 &format!("signal,table,address\n{lamp},coil,0\na,discrete,0"),
             );
             await_told(&told, &format!(":2: `{lamp}` may fall to its safe value {when}"));
+            await_told(&told, &format!("Raise --max-age-ms from 430 to {enough}"));
             site.await_more("run", 20);
         }
         let sound = start("near,coil,1,60\na,discrete,0");

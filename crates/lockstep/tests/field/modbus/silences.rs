@@ -49,6 +49,12 @@ fn sixteen_units() -> (Sandbox, Device, [Background; 2]) {
     let (device, address) = device(Limits { units: (1..=16).collect(), ..Limits::default() });
     let rows = String::from_iter((0..16).map(|n| format!("\na[{n}],discrete,0,{}", n + 1)));
     let gateway = gateway(&site, address, &format!("signal,table,address,unit{rows}"));
+    // Ticks are saved before the gateway has started too, with substitutes.
+    eventually("every unit has been heard", || {
+        let ticks =
+            site.ok(&format!("export --dir run x --from {}", site.count("run").checked_sub(1)?));
+        ticks.lines().any(|it| it.matches("false").count() == 16).then_some(())
+    });
     site.await_more("run", 100);
     (site, device, [gateway, run])
 }
@@ -57,7 +63,7 @@ fn sixteen_units() -> (Sandbox, Device, [Background; 2]) {
 fn many_units_that_fall_silent_at_once_invent_no_train_on_another() {
     for sound in [1, 9, 16] {
         let (site, device, _processes) = sixteen_units();
-        let first = site.saved("run").unwrap();
+        let first = site.count("run");
         device.misbehave(move |it| (it.first.unit != sound).then_some(Fault::Ignored));
         site.await_more("run", 50);
         let ticks = site.ok(&format!("export --dir run x[{}] --from {first}", sound - 1));
