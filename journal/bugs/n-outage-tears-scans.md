@@ -1,4 +1,4 @@
-# New, and open: after a driver's outage, its scans and records are torn for good
+# New, and partly open: after a driver's outage, its scans and records are torn for good
 
 Found by model-run outside testing. 0.4.0 has it.
 
@@ -13,11 +13,25 @@ Four promises cannot all hold beside whole scans: the input with a safe value ru
 The parts of a record or array waited for each other at any distance. The script then held. Outside testing of that showed its cost: after an outage of 10 s, all of that driver's inputs that were ahead stood for 10 s more, while
 `status` said healthy. Eight trains in that time were latched as part of the outage. With no fault, a field that was first named 8 s late merged six trains of another input. We judged that worse than the bug.
 
-That testing also found that `Declared::continues` goes by the model's previous column, and not the controller's. Today that only decides where a long scan is split into entries.
+## What is refused now
 
-## Not tried
+`run`, `plan`, `bundle` and `change` refuse a record or array in which only some field inputs have safe values. That also refuses one whose parts an equation joins, and an array with a spare element that has none.
 
-- To hold substitutes back while another part of their record has no reading. A spare element that nobody supplies would then stall its array at the first gap.
-- To refuse a new plan in which only some parts of a record have safe values. It would not cover separate inputs, or a part that is named late.
+We tore a run under 0.4.0. This version exported and verified it, and resumed it once `--safe` named both fields. They stayed apart until a `change` to the same model. Hosts go on with the bundles that they have.
+
+Test: `so_are_safe_values_for_only_some_field_inputs_of_a_record_or_array`, in `crates/lockstep/tests/field/assertions.rs`.
+
+## A long scan was split in the wrong place
+
+Outside testing also read that `Declared::continues` went by the model's previous column, and not the controller's. A variable whose first part is no field input then counted as part of the one before it. If the two
+did not fit one entry, a crash could tear either. We showed the wrong flag in a bundle, but not such a crash.
+
+Test: `a_controller_knows_the_parts_of_a_variable_whichever_others_it_lacks`, in `crates/tools/provision/tests/bundles.rs`.
+
+## Still open
+
+Separate inputs of one driver, and a record with no safe values whose driver names a part late. No start knows which driver will have an input, or when.
+
+Not tried: to hold a part back while another has no reading. A spare element that nobody supplies would then stall its array.
 
 Tests, both expected to fail: `a_record_is_whole_again_however_far_a_field_has_run_ahead` and the next, in `sim/tests/field.rs`.
