@@ -10,6 +10,9 @@ use deploy::events::{Fact, Observation, STALL_MS, Term};
 use std::collections::{BTreeSet, HashMap};
 use trace::counted;
 
+/// The longest that one stall is taken to need to reach the next controller.
+const SPREADING_MS: u64 = 2 * TOGETHER_MS;
+
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Kind {
     Stall,
@@ -52,9 +55,13 @@ pub(super) fn events(
 
     let (mut events, mut rest) = (Vec::new(), &stalls[..]);
     while let Some(first) = rest.first() {
-        let mut ended = first.ended;
-        let overlaps = |it: &&&Spell| it.began <= ended && (ended = ended.max(it.ended), true).1;
-        let (whole, later) = rest.split_at(rest.iter().take_while(overlaps).count());
+        let (mut began, mut ended) = (first.began, first.ended);
+        let follows = |it: &&&Spell| {
+            let follows = it.began <= ended.min(began + SPREADING_MS);
+            (began, ended) = (it.began, ended.max(it.ended));
+            follows
+        };
+        let (whole, later) = rest.split_at(rest.iter().take_while(follows).count());
         events.push(stall(whole, faults));
         rest = later;
     }

@@ -144,6 +144,41 @@ fn stalls_that_overlap_on_several_hosts_are_one() {
 }
 
 #[test]
+fn a_stall_that_lasts_hides_no_later_one_of_another_controller() {
+    let east = [
+        (19_900, mishap("c0", Mishap::Died)),
+        (20_000, stalled("c0", 1, 1)),
+        (28_000, mishap("c2", Mishap::Paused)),
+        (28_010, stalled("c2", 1, 2)),
+        (32_000, recovered("c2", Mishap::Paused)),
+        (32_010, moved("c2")),
+    ];
+    assert_eq!(
+        texts("stall", &ALL, &east, &[]),
+        [
+            "1 stream stalled until now, after c0 died",
+            "2 streams stalled for 4 s, after c2 was paused"
+        ]
+    );
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-long-stall-hides-later-ones.md"]
+fn nor_is_an_input_that_fails_later_dated_by_another_of_its_controller() {
+    let failed = |name: &str| Fact::Substituted {
+        node: "c0".into(),
+        term: term(1),
+        inputs: vec![name.into()],
+    };
+    let east =
+        [(20_000, failed("a")), (28_000, failed("b")), (32_000, Fact::Read { node: "c0".into() })];
+    assert_eq!(
+        texts("substitute", &ALL, &east, &[]),
+        ["a took its safe value for 12 s", "b took its safe value for 4 s"]
+    );
+}
+
+#[test]
 fn what_a_leader_sees_counts_only_until_it_is_replaced() {
     let failed = Fact::Substituted { node: "c0".into(), term: term(1), inputs: vec!["a".into()] };
     let east = [(20_000, stalled("c0", 1, 6)), (20_500, failed)];
