@@ -249,6 +249,8 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [`locked,true` was accepted, and the lock was free](n-value-is-not-worked-in.md)
 - [N: `/v1/values` on a run's own console was cut off at the run's end](n-values-cut-at-end-of-run.md)
 - [a plain `watch` failed if its stream had moved to a zone that was pruned further](n-watch-fails-after-one-zone-is-pruned.md)
+- [an instance lacked a driver, while `status` said healthy and `switch` handed over](n-lacking-driver-unseen.md)
+- [while one stall lasted, `events` hid each later one](n-long-stall-hides-later-ones.md)
 - [a `watch` that began in an outage reported a lost volume](n-watch-in-outage-reports-a-loss.md)
 - [`watch --latest --cursor` failed if it resumed while its zone was down](n-watch-latest-fails-in-outage.md)
 - [a `watch` that was behind at a `stop` and a resume stalled, and then failed or ended in mid-run](n-watch-misses-a-resume.md)

@@ -410,6 +410,7 @@ impl Controller {
             self.summary.latest = self.log.writer.latest();
             self.summary.stands_by = self.log.writer.stands_by();
             self.summary.lacks = self.io.note().lacks;
+            self.summary.lacked = if self.summary.is_paired { self.io.lacked() } else { 0 };
             self.summary.holds_gap = self.io.holds_gap();
             self.summary.substitutes = self.log.substitutes;
             self.summary.falls = self.io.falls();

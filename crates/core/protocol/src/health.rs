@@ -60,12 +60,21 @@ pub struct Summary {
     pub hold: Option<u64>,
     /// What it has no driver for. A standby counts what it had none for in the last 200 ms too.
     pub lacks: quorum::Lacks,
+    /// A digest of which those are, if there is another instance.
+    pub lacked: u32,
     /// Whether its watch has had a break, for which it would latch a safe value.
     pub holds_gap: bool,
     /// Since its host made its port: the safe values that it has latched in place of a reading, and
     /// how often its drivers' lamps have fallen to theirs.
     pub substitutes: u64,
     pub falls: u64,
+}
+
+impl Summary {
+    /// Whether it lacks a driver that the leader has. One that lacks fewer is about to lead in any case.
+    pub fn lacks_driver_of(&self, leader: &Self) -> bool {
+        self.lacks > leader.lacks || self.lacks == leader.lacks && self.lacked != leader.lacked
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

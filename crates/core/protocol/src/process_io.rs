@@ -291,6 +291,13 @@ impl ProcessIo {
         Note { lacks, lamps: self.outputs.written(), ..word }
     }
 
+    /// A digest of the inputs and streams that have no driver.
+    pub fn lacked(&self) -> u32 {
+        let all =
+            self.inputs.lacked().map(|it| 2 * it).chain(self.outputs.lacked().map(|it| 2 * it + 1));
+        all.fold(0, |sum, it| sum ^ xxhash_rust::xxh3::xxh3_64(&(it as u64).to_le_bytes()) as u32)
+    }
+
     pub fn holds_gap(&self) -> bool {
         self.inputs.holds_gap()
     }

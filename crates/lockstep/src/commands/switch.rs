@@ -169,7 +169,7 @@ async fn unfit_successors(cluster: &Cluster, goals: &Goals) -> Result<BTreeMap<u
                     "has a new driver, and the leader has yet to log what passed before that",
                 ));
             }
-            (own?.lacks > leader?.lacks)
+            own?.lacks_driver_of(leader?)
                 .then_some((*controller, "lacks a driver that the leader has"))
         };
         let unfit = BTreeMap::from_iter(goals.iter().filter_map(trouble));

@@ -7,6 +7,7 @@ mod assertions;
 mod blocked;
 mod change;
 mod events;
+mod lacks;
 mod lines;
 mod modbus;
 mod moves;

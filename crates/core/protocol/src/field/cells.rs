@@ -10,7 +10,7 @@
 //! | receipt | a [`Receipt`] for each input |
 //! | output | for each stream, its latest saved values |
 
-use super::pulse::PULSE_BYTES;
+use super::pulse::pulse_bytes;
 use super::role::ROLE_BYTES;
 use super::{MAX_DRIVERS, Saved, Watch};
 use alloc::vec::Vec;
@@ -61,7 +61,7 @@ impl Shape {
             incoming: [
                 cells(1, (1 + 2 * FALLS_SHOWN) * MAX_VARINT),
                 cells(self.seats() * parts, scan_bytes),
-                cells(self.pulse_cells().len(), PULSE_BYTES),
+                cells(self.pulse_cells().len(), pulse_bytes(self.streams)),
             ]
             .concat(),
             outgoing: [

@@ -202,6 +202,11 @@ impl Inputs {
         self.clocks.thaw(nonce);
     }
 
+    /// The places of the inputs that have no good reading.
+    pub fn lacked(&self) -> impl Iterator<Item = usize> {
+        (0..self.lines.len()).filter(|&at| self.lines[at].blind > 0)
+    }
+
     /// Whether an input that it reads has a gap with no receipt.
     pub fn holds_gap(&self) -> bool {
         self.lines.iter().any(|line| line.blind == 0 && !line.watch.gap.is_zero())

@@ -88,6 +88,11 @@ impl Outputs {
         self.pulses.lacks(self.shape)
     }
 
+    /// Their places.
+    pub fn lacked(&self) -> impl Iterator<Item = usize> {
+        self.pulses.lacked(self.shape)
+    }
+
     /// What this instance's drivers have written since it began to lead.
     pub fn written(&self) -> Lamps {
         self.lead.written

@@ -18,7 +18,13 @@ use port::Port;
 use port::bytes::{MAX_VARINT, Put, Take};
 use quorum::Lamps;
 
-pub(super) const PULSE_BYTES: usize = 6 * MAX_VARINT;
+/// Streams by their places. Only those from 1,024 on share a bit with another.
+type Places = [u64; WORDS];
+const WORDS: usize = 16;
+
+pub(super) fn pulse_bytes(streams: usize) -> usize {
+    (5 + streams.div_ceil(Lamps::BITS).min(WORDS)) * MAX_VARINT
+}
 
 /// A digest of some lamps, in any order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,13 +63,13 @@ struct Followed {
     epoch: u64,
 }
 
-/// What a pulse's cell holds. Each set of streams has the bits of [`Lamps`].
+/// What a pulse's cell holds. Each other set of streams than `lamps` has the bits of [`Lamps`].
 #[derive(Clone, Copy, Debug, Default)]
 struct Shown {
     until: Duration,
     wiring: Wiring,
     followed: u64,
-    lamps: u64,
+    lamps: Places,
     /// The last epoch in which it has written any, and those that it has not written in that one.
     epoch: u64,
     unwritten: u64,
@@ -72,21 +78,19 @@ struct Shown {
 impl Shown {
     fn put(self, out: &mut Vec<u8>) {
         put_time(out, self.until);
-        for number in [self.wiring.0, self.followed, self.lamps, self.epoch, self.unwritten] {
-            out.put(number);
-        }
+        let words = self.lamps.iter().rposition(|&it| it != 0).map_or(0, |last| last + 1);
+        let numbers = [self.wiring.0, self.followed, self.epoch, self.unwritten];
+        numbers.iter().chain(&self.lamps[..words]).for_each(|&number| out.put(number));
     }
 
     fn take(mut bytes: &[u8]) -> Option<Self> {
-        let until = take_time(&mut bytes)?;
-        let (wiring, followed, lamps) = (Wiring(bytes.number()?), bytes.number()?, bytes.number()?);
         Some(Self {
-            until,
-            wiring,
-            followed,
-            lamps,
+            until: take_time(&mut bytes)?,
+            wiring: Wiring(bytes.number()?),
+            followed: bytes.number()?,
             epoch: bytes.number()?,
             unwritten: bytes.number()?,
+            lamps: core::array::from_fn(|_| bytes.number().unwrap_or(0)),
         })
     }
 }
@@ -122,11 +126,15 @@ impl Pulse {
             let streams = self.streams.iter().filter(|(_, it)| is_wanted(it));
             streams.fold(0, |all, (&place, _)| all | 1 << Lamps::bit(place))
         };
+        let mut lamps = Places::default();
+        for (&place, _) in self.streams.iter().filter(|(_, it)| it.is_lamp) {
+            lamps[place / Lamps::BITS % WORDS] |= 1 << Lamps::bit(place);
+        }
         let shown = Shown {
             until: self.next_at + (max_age / 2).max(2 * LEASE),
             wiring: self.streams.values().filter_map(|it| it.wiring).sum(),
             followed: those(&|it| it.wiring.is_some()),
-            lamps: those(&|it| it.is_lamp),
+            lamps,
             epoch,
             unwritten: those(&|it| it.wiring.is_some() && it.epoch != epoch),
         };
@@ -150,7 +158,7 @@ pub(super) struct Pulses {
     /// No later seat has ever been taken.
     used: usize,
     /// The lamps that have a driver.
-    served: u64,
+    served: Places,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -173,16 +181,24 @@ impl Pulses {
         }
         self.seats[..self.used].iter_mut().for_each(|seat| seat.is_alive = now < seat.shown.until);
         let counts = |seat: &&Seat| !(stands_by && now < seat.trusted_from);
-        self.served = self.alive().filter(counts).fold(0, |all, it| all | it.shown.lamps);
+        let add = |all: Places, it: &Seat| core::array::from_fn(|at| all[at] | it.shown.lamps[at]);
+        self.served = self.alive().filter(counts).fold(Places::default(), add);
     }
 
     fn alive(&self) -> impl Iterator<Item = &Seat> {
         self.seats[..self.used].iter().filter(|seat| seat.is_alive)
     }
 
-    /// How many streams have no driver of their lamp.
+    /// How many streams have no driver of their lamp. A note has room to count only 255 that have one.
     pub fn lacks(&self, shape: Shape) -> u8 {
-        (shape.streams.min(Lamps::BITS) as u8).saturating_sub(self.served.count_ones() as u8)
+        let served = self.served.iter().map(|it| it.count_ones() as usize).sum();
+        shape.streams.min(u8::MAX.into()).saturating_sub(served) as u8
+    }
+
+    /// The places of those streams, if it counts any.
+    pub fn lacked(&self, shape: Shape) -> impl Iterator<Item = usize> {
+        let places = 0..if self.lacks(shape) > 0 { shape.streams } else { 0 };
+        places.filter(|&it| self.served[it / Lamps::BITS % WORDS] >> Lamps::bit(it) & 1 == 0)
     }
 
     /// The streams that all of their drivers have written in this epoch.

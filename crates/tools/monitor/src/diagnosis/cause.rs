@@ -228,6 +228,7 @@ impl Cause {
                 let lamps = trace::counted(own.lamps.saturating_sub(leaders.lamps).into(), "lamp");
                 let text = match own.inputs > leaders.inputs {
                     true => format!("no driver gives {name} a reading of {inputs}"),
+                    false if own == leaders => format!("{name} lacks a driver that the leader has"),
                     false => format!("no driver serves {lamps} of {name}"),
                 };
                 ("no_driver", text)

@@ -56,7 +56,9 @@ impl<'a> Faults<'a> {
             if self.own[node].is_none() && (unreached >= 2 || is_behind) {
                 self.own[node] = Some(Cause::Deaf(node));
             }
-            if self.own[node].is_none() && self.survey.lacks(node) > self.survey.lacks(leader) {
+            if self.own[node].is_none()
+                && self.survey.summary_of(node).lacks_driver_of(&self.survey.summary_of(leader))
+            {
                 self.own[node] = Some(Cause::Undriven { node, leader });
             }
         }

@@ -24,9 +24,14 @@ impl Survey {
         Some(self.manifest.instances(controller as u32)?[1])
     }
 
+    /// An empty one for an instance that does not report.
+    pub(crate) fn summary_of(&self, node: usize) -> Summary {
+        self.health[node].as_ref().map(|it| it.summary).unwrap_or_default()
+    }
+
     /// What an instance has no driver for.
     pub(crate) fn lacks(&self, node: usize) -> protocol::Lacks {
-        self.health[node].as_ref().map(|it| it.summary.lacks).unwrap_or_default()
+        self.summary_of(node).lacks
     }
 
     /// Each controller's name, with the sum of a count over those of its instances that report.

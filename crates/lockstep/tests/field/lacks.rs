@@ -1,0 +1,57 @@
+//! A standby that lacks some of its leader's drivers.
+
+use crate::Field;
+use crate::support::{Background, Sandbox, eventually};
+
+/// One controller, `c`, with so many lamps in `a` and in `b`.
+fn start(a: usize, b: usize, options: &str) -> (Sandbox, Background) {
+    let site = Sandbox::new();
+    let outputs = format!("(a: bool^{a}; b: bool^{b}); let a = s^{a}; b = t^{b}; tel");
+    site.write("m.lus", &format!("node m(s, t: bool) returns {outputs}"));
+    site.write("m.csv", "signal,controller\ns,c\nt,c\na,c\nb,c\n");
+    site.write("safe.csv", "signal,value\ns,true\nt,true\na,true\nb,true\n");
+    let run = site.start(&format!("m.lus --placement m.csv --safe safe.csv --standby {options}"));
+    (site, run)
+}
+
+/// On a busy machine, the leader's driver may lapse too for a moment.
+fn await_named(site: &Sandbox, cause: &str) {
+    eventually(cause, || site.ok("status --dir run").contains(cause).then_some(()));
+    eventually("a switch is refused", || {
+        let said = String::from_utf8(site.output("switch --dir run c").stderr).unwrap();
+        said.contains("lacks a driver that the leader has").then_some(())
+    });
+}
+
+fn assert_missed_beside(lamps: usize) {
+    let (site, _run) = start(lamps, 3, "--max-age-ms 5000");
+    let _drivers = ["a", "--instance home b"].map(|it| Field::start(&site, it));
+    await_named(&site, "no driver serves 3 lamps of c");
+}
+
+#[test]
+fn a_driver_is_missed_beside_one_of_over_64_lamps() {
+    assert_missed_beside(70);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-lacking-driver-unseen.md"]
+fn or_of_over_255() {
+    assert_missed_beside(260);
+}
+
+#[test]
+fn a_driver_of_lamps_is_missed_although_the_leader_lacks_another() {
+    let (site, _run) = start(1, 1, "--max-age-ms 5000");
+    let _drivers = ["--instance home a", "--instance standby b"].map(|it| Field::start(&site, it));
+    await_named(&site, "lacks a driver that the leader has");
+}
+
+#[test]
+fn so_is_one_of_sensors() {
+    let (site, _run) = start(1, 1, "--field s --field t");
+    let drivers = ["--instance home", "--instance standby"].map(|it| Field::start(&site, it));
+    drivers[0].scan(r#"{"s": false}"#);
+    drivers[1].scan(r#"{"t": false}"#);
+    await_named(&site, "lacks a driver that the leader has");
+}
