@@ -164,7 +164,6 @@ impl Driver {
         scan.readings.iter().for_each(|&(Input(number), bits)| self.read(number, bits));
         let next = Written { at: since_boot(), running: time_running() };
         self.seated.iter().for_each(|&port| self.links[port].judge_silence(last, next));
-        self.seated.iter().for_each(|&port| self.links[port].date_trains(scan.taken));
         (self.taken, self.written) = (oldest, next);
         self.show();
         Ok(())

@@ -75,10 +75,6 @@ impl Link {
         }
     }
 
-    pub fn date_trains(&mut self, seen: Duration) {
-        self.seat.iter_mut().for_each(|(scanner, _)| scanner.date_trains(seen));
-    }
-
     /// While the host is down, a train is held for its next start.
     pub fn show(&mut self, taken: Duration, now: Duration) {
         if let Some((scanner, _)) = &mut self.seat {

@@ -134,7 +134,7 @@ impl Clocks {
     }
 
     /// The earliest that the other can have asked the question in its note, if that has a date.
-    fn asked(&self, now: Duration) -> Option<Duration> {
+    pub fn asked(&self, now: Duration) -> Option<Duration> {
         self.time_of(self.heard_time(), now).filter(|_| self.heard & YOURS != 0)
     }
 

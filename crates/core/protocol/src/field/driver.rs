@@ -20,8 +20,6 @@ pub struct Scanner {
     seat: usize,
     /// When the last scan was taken.
     taken: Duration,
-    /// When its trains were seen, if that is later.
-    seen: Duration,
     lines: Vec<Line>,
     silences: Silences,
     scratch: Vec<u8>,
@@ -49,15 +47,7 @@ impl Scanner {
         let lines = Vec::from_iter(safe.map(|safe| Line { safe, ..Line::default() }));
         assert!(seat < shape.seats() && lines.len() == shape.inputs);
         let silences = Silences::new(is_paired);
-        Self {
-            shape,
-            seat,
-            taken: Duration::ZERO,
-            seen: Duration::ZERO,
-            lines,
-            silences,
-            scratch: Vec::new(),
-        }
+        Self { shape, seat, taken: Duration::ZERO, lines, silences, scratch: Vec::new() }
     }
 
     /// For an input that it has read.
@@ -74,11 +64,6 @@ impl Scanner {
     /// Gives the next scan a reading.
     pub fn read(&mut self, input: usize, bits: u64) {
         self.lines[input].next = Some(bits);
-    }
-
-    /// Dates the trains of a scan that counts as older for the sake of some other reading.
-    pub fn date_trains(&mut self, seen: Duration) {
-        self.seen = seen;
     }
 
     /// Call it before each new scan is written. The `last` may have gone to other cells.
@@ -117,7 +102,7 @@ impl Scanner {
                 if !point.bits.map_or(is_repeat, |last| last == safe) {
                     watch.raise_read(now);
                 }
-                watch.seen = watch.seen.max(self.taken).max(self.seen);
+                watch.seen = watch.seen.max(self.taken);
             }
         }
         port.into_iter().for_each(|port| self.show(port));
@@ -234,13 +219,12 @@ mod tests {
     }
 
     #[test]
-    fn a_train_keeps_its_date_in_a_scan_that_counts_as_older() {
+    fn a_train_dates_from_its_write_however_old_its_scan_counts() {
         let ms = Duration::from_millis;
         let mut scanner = scanner();
         scanner.read(0, 1);
-        scanner.date_trains(ms(5_000));
         scanner.write(Some(&mut Unread), ms(1_000), ms(5_001));
-        assert_eq!(scanner.watch(0).arrival(), ms(5_000));
+        assert_eq!(scanner.watch(0).arrival(), ms(5_001));
     }
 
     #[test]

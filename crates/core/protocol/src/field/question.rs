@@ -14,7 +14,7 @@
 //! No clocks are compared. A question may be slow to arrive, which makes its train seem later than one
 //! that the leader has logged. So the leader has it asked *again* before it raises an alarm, and
 //! counts the age from its own request, or from later if the question's [date](Clocks) says so. A
-//! question that follows any answer at once needs no such repeat. If none comes, it goes by that date alone,
+//! question that follows any answer at once needs no such repeat. If none comes, or two come late, it goes by that date alone,
 //! or else takes the question for new.
 
 use super::line::{LONG_AGO, Line};
@@ -35,6 +35,8 @@ const HELD_GROUP_BITS: u32 = (MAX_INPUTS / HELD_GROUP).ilog2();
 const EPOCH_BITS: u32 = 10;
 /// A question that is asked again counts if it comes within so many of the feeder's leases.
 const ROUND_TRIP_LEASES: u32 = 4;
+/// Or if so many in a row have not. Then the way is slow, and to ask again would hold all later trains back.
+const MOST_LATE: u32 = 2;
 
 /// An instance's part of its note. Its body takes 61 bits, for which the log's cells have room.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -296,6 +298,10 @@ pub(super) struct Answers {
     is_taken: Option<bool>,
     /// When it last gave an answer. A prompt question is no older.
     answered: Option<Duration>,
+    /// The prompt questions in a row that have come after they were overdue.
+    late: u32,
+    /// Whether the question before had a date, and whether this one has.
+    dated: [bool; 2],
     /// The question whose alarms the lines await, and the last whose alarms are committed.
     awaited: Option<u64>,
     logged: Option<u64>,
@@ -320,6 +326,11 @@ impl Answers {
         Some(self.heard?.0).filter(|_| self.is_taken != Some(true))
     }
 
+    /// When so many `round_trips` have passed since its last answer.
+    fn overdue(&self, round_trips: u32) -> Option<Duration> {
+        Some(self.answered? + self.feeder_lease * ROUND_TRIP_LEASES * round_trips)
+    }
+
     /// Returns whether it has raised an alarm. The process may have been paused since its trigger
     /// began, so all is dated by the `clock`.
     pub fn hear(
@@ -336,19 +347,25 @@ impl Answers {
                     (self.answered, self.awaited, self.logged) = (None, None, None);
                 }
                 let now = clock();
+                let is_late = question.is_prompt && self.overdue(1).is_some_and(|it| now > it);
+                self.late = if is_late { (self.late + 1).min(MOST_LATE) } else { 0 };
+                self.dated = [self.dated[1], clocks.asked(now).is_some()];
                 (self.guess, self.is_taken) = (clocks.guess_asked(now), None);
                 self.heard.insert((question, now)).1
             }
         };
-        let overdue = self.answered.map(|it| it + self.feeder_lease * ROUND_TRIP_LEASES);
+        // Now and then a question shows the standby's clock in place of a date. Its repeat has one again.
+        let awaits_date = self.dated == [true, false];
+        let given_up = self.overdue(if awaits_date { 1 + self.late } else { 1 });
         let has_raised = match self.is_taken {
             None => {
-                let is_prompt = question.is_prompt && Some(heard) <= overdue;
+                let is_prompt = question.is_prompt && Some(heard) <= self.overdue(1)
+                    || self.late == MOST_LATE && self.guess.is_some();
                 // Most of a slow round trip may have passed before it was asked.
-                let asked = self.answered.max(self.guess).filter(|_| is_prompt);
+                let asked = self.answered.max(self.guess).filter(|_| is_prompt && !awaits_date);
                 self.decide(question, (heard, asked), lines, clock)
             }
-            Some(false) if self.guess.is_some() && Some(clock()) > overdue => {
+            Some(false) if self.guess.is_some() && Some(clock()) > given_up => {
                 self.decide(question, (heard, self.guess), lines, clock)
             }
             Some(_) => false,

@@ -18,7 +18,7 @@ pub struct Watch {
     pub(super) gap: Duration,
     /// A train that is logged with this time or a later one stands for the latest.
     pub(super) same_from: Duration,
-    /// When the last scan with the safe value was taken, or [`SAME_TRAIN`] before an alarm that was latched here since.
+    /// When a driver last reported the safe value, or [`SAME_TRAIN`] before an alarm that was latched here since.
     pub(super) seen: Duration,
     /// Alarms up to this time are committed.
     pub(super) receipt: Duration,
@@ -40,6 +40,8 @@ impl Watch {
     pub(super) fn raise_read(&mut self, now: Duration) {
         let since = now.saturating_sub(self.alarm().max(self.receipt));
         (self.train, self.same_from) = (now, now - SAME_TRAIN.min(since / 2));
+        // Its scan counts as old as it may be. A train that did would pass for one that is logged.
+        self.seen = self.seen.max(now);
     }
 
     /// For one that the other instance has told of.
@@ -61,7 +63,7 @@ impl Watch {
         self.train.max(self.gap)
     }
 
-    /// When the train that it holds came. A scan may be written long after it was taken.
+    /// When the train that it holds came. One that it was told of is no news to the other.
     pub(super) fn arrival(self) -> Duration {
         self.train.min(self.seen)
     }

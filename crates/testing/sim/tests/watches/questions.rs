@@ -414,3 +414,67 @@ fn disks_that_delay_no_two_notes_in_a_row_alike_repeat_no_train() {
         assert_eq!(track.trains(), [20, 20], "seed {seed}");
     }
 }
+
+/// A question and its answer take longer than the leader waits for a repeat.
+fn yard_on_slow_disks(seed: u64, fsync_ms: u64) -> Track {
+    let mut track = Track::of(YARD, seed, true, 0.0);
+    track.cluster.set_fsync(fsync_ms * MILLISECOND);
+    track.run(8_000);
+    track
+}
+
+fn arrivals(track: &mut Track, inputs: usize) -> Vec<usize> {
+    track.run(4_000);
+    (0..inputs).map(|input| track.arrivals(input)).collect()
+}
+
+#[test]
+fn slow_round_trips_hold_no_later_train_back() {
+    for (seed, fsync_ms) in (0..).zip([150, 170, 200, 250]) {
+        let mut track = yard_on_slow_disks(seed, fsync_ms);
+        for passed in 0..20 {
+            report(&mut track, if passed < 19 { &[0, 1] } else { &[1] }, |input| input == passed);
+            track.run(900);
+        }
+        assert_eq!(arrivals(&mut track, 20), [1; 20], "seed {seed}");
+    }
+}
+
+#[test]
+fn nor_do_they_repeat_one_if_the_standby_never_stops_asking() {
+    for (seed, fsync_ms) in (0..).zip([150, 170, 200, 250]) {
+        let mut track = yard_on_slow_disks(seed, fsync_ms);
+        for passed in 0..60 {
+            report(&mut track, &[0, 1], |input| input == passed);
+            track.run(200);
+        }
+        assert_eq!(arrivals(&mut track, 60), [1; 60], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_train_that_a_paused_driver_reports_late_is_not_taken_for_an_earlier_one() {
+    for seed in 0..8 {
+        let (mut track, slow) = (Track::new(seed, true, 0.0), seed as usize % 2);
+        let mut driver = track.drivers[slow].take().unwrap();
+        let paused = driver.clock(track.cluster.now_ns());
+        track.run(1_000);
+        track.train(300);
+        track.run(2_000);
+        driver.scan_late(paused, track.cluster.now_ns(), |input| Some((input == 0).into()));
+        track.drivers[slow] = Some(driver);
+        assert_eq!(track.trains(), [2, 0], "seed {seed}");
+    }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-slow-disks-repeat-trains.md"]
+fn slow_disks_do_not_make_one_of_two_trains_that_are_200_ms_apart() {
+    for seed in 0..8 {
+        let mut track = yard_on_slow_disks(seed, 170);
+        report(&mut track, &[0, 1], |input| input == 0);
+        track.run(200);
+        report(&mut track, &[1], |input| input == 0);
+        assert_eq!(arrivals(&mut track, 1), [2], "seed {seed}");
+    }
+}
