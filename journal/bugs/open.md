@@ -26,7 +26,6 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - The pause at a `change` seemed to grow with `past.bin`, from 0.7 s to 2 or 3 s at 40 MB, on a loaded machine.
 - At 640 controllers and a load of over 450, healing a cut of 10 s left all zones without a quorum for 18 s. One train that only a standby's driver had scanned was not latched within 12 ticks, and that record was not kept.
 - With hosts that run inside `bundles`, two `replace` bundles that were never started hid the true data from `export`.
-- With fsyncs of 150 ms and a standby, 2 or 3 of 40 trains are still repeated. A `change` that moved the leader lost trains that only the standby had seen, in 2 of 25.
 - While a Modbus head is in doubt, other coils are repeated half as often.
 - The control of D3's `host_from_undone_change_stops_the_others` once left a zone with no quorum, on a loaded machine. It held on a rerun.
 - By reading, a recorder may miss a short freeze of its clock after both peers were paused for longer.

@@ -452,19 +452,40 @@ fn nor_do_they_repeat_one_if_the_standby_never_stops_asking() {
     }
 }
 
+/// The trains that are latched, if one passes while this instance's driver is paused, which then reports one.
+fn trains_after_a_pause(seed: u64, instance: usize) -> [usize; 2] {
+    let mut track = Track::new(seed, true, 0.0);
+    let mut driver = track.drivers[instance].take().unwrap();
+    let paused = driver.clock(track.cluster.now_ns());
+    track.run(1_000);
+    track.train(300);
+    track.run(2_000);
+    driver.scan_late(paused, track.cluster.now_ns(), |input| Some((input == 0).into()));
+    track.drivers[instance] = Some(driver);
+    track.trains()
+}
+
 #[test]
 fn a_train_that_a_paused_driver_reports_late_is_not_taken_for_an_earlier_one() {
     for seed in 0..8 {
-        let (mut track, slow) = (Track::new(seed, true, 0.0), seed as usize % 2);
-        let mut driver = track.drivers[slow].take().unwrap();
-        let paused = driver.clock(track.cluster.now_ns());
-        track.run(1_000);
-        track.train(300);
-        track.run(2_000);
-        driver.scan_late(paused, track.cluster.now_ns(), |input| Some((input == 0).into()));
-        track.drivers[slow] = Some(driver);
-        assert_eq!(track.trains(), [2, 0], "seed {seed}");
+        assert_eq!(trains_after_a_pause(seed, seed as usize % 2), [2, 0], "seed {seed}");
     }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-paused-driver-loses-a-train.md"]
+fn nor_is_it_repeated_if_it_is_that_one() {
+    assert_eq!(trains_after_a_pause(0, 1), [1, 0]);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-slow-disks-repeat-trains.md"]
+fn slow_disks_repeat_no_train_just_after_the_standbys_start() {
+    let mut track = yard_on_slow_disks(0, 170);
+    track.restart(STANDBY);
+    track.run(300);
+    report(&mut track, &[0, 1], |input| input == 0);
+    assert_eq!(arrivals(&mut track, 1), [1]);
 }
 
 #[test]
