@@ -64,12 +64,16 @@ impl Mapping {
                 !hidden.new_memory && (hidden.carried_memory || feeds_old && !hidden.has_new_below)
             };
             self.is_ordered[arrow] = hidden.ordered_memory || self.is_restarted(arrow);
+            // A call that had a clock may not have run, whether or not it still has one.
+            let call = memory.place.instance;
+            let is_clocked = graph.is_clocked(call)
+                || both.pairs.instances[call].is_some_and(|old| both.graphs.old.is_clocked(old));
             self.sources[arrow] = match self.matches.of_new[arrow] {
                 _ if !is_running => Source::Afresh,
                 _ if hidden.given_memory => Source::Running,
-                _ if has_run && !graph.is_clocked(memory.place.instance) => Source::Running,
+                _ if has_run && !is_clocked => Source::Running,
                 Some(found) => Source::Old(found.group),
-                None if !graph.is_clocked(memory.place.instance) => Source::Running,
+                None if !is_clocked => Source::Running,
                 None if !hidden.carried_memory => Source::Afresh,
                 None => {
                     if both.is_live.new[memory.value] && !both.new_home(home).is_named {

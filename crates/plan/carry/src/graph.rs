@@ -3,7 +3,7 @@
 use crate::homes::Homes;
 use crate::numbered::{Lists, Numbered};
 use lustre::{Expr, Form, Model, Node};
-use petgraph::unionfind::UnionFind;
+use petgraph::{algo::kosaraju_scc, graph::DiGraph, unionfind::UnionFind};
 use reference::Value;
 use reference::rule::{Leaf, Rule};
 use reference::unfold::{Instance, Memory, Place, Unfolded, width_of};
@@ -276,6 +276,19 @@ impl Graph {
     pub fn reads_itself(&self, leaf: Leaf, passes: impl Fn(Leaf) -> bool) -> bool {
         let reads = |it| self.reads(it).iter().copied().filter(|&it| passes(it));
         nearest([leaf], usize::MAX, reads).into_iter().any(|it| self.reads(it).contains(&leaf))
+    }
+
+    /// For each leaf that reads its own past by way of memories that pass, a number that all on that loop share.
+    pub fn loops(&self, passes: impl Fn(u32) -> bool) -> Numbered<Option<usize>> {
+        let open =
+            self.rules.numbered().filter(|it| !matches!(*it.1, Rule::Memory(it) if !passes(it)));
+        let edges = open.flat_map(|(leaf, _)| self.reads(leaf).iter().map(move |&it| (leaf, it)));
+        let mut loops = Numbered::new(self.rules.len(), None);
+        let all = kosaraju_scc(&DiGraph::<(), ()>::from_edges(edges));
+        for (number, leaves) in all.iter().filter(|it| it.len() > 1).enumerate() {
+            leaves.iter().for_each(|it| loops.0[it.index()] = Some(number));
+        }
+        loops
     }
 
     pub fn has_varying_argument(&self, call: u32) -> bool {

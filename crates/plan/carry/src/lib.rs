@@ -119,7 +119,9 @@ impl Carry {
             both.disputed_calls(|memory| matches.is_certain(both, memory)).into_iter().unzip();
         let disputed = [of_calls, matches.disputed(both), mapping.moves(&calls)];
         let unfit = mapping.apply(now).err().unwrap_or_default();
-        let losses = [mapping.losses(&dropped), mapping.borrowed_counts()].concat();
+        let losses =
+            [mapping.losses(&dropped), mapping.borrowed_counts(), mapping.ignored_values()]
+                .concat();
         let delays = [mapping.unknown_delays(), mapping.unknown_holds()].concat();
         Refusal::check([disputed.concat(), losses, exposed, delays, unfit].concat())?;
         let (tried, translated) = rayon::join(|| mapping.trial(), || mapping.translations());

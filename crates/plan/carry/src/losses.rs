@@ -2,13 +2,14 @@
 
 use crate::answers::Answer;
 use crate::classes::Atoms;
-use crate::graph::{Graph, Reach};
+use crate::graph::{Graph, Reach, nearest};
 use crate::homes::Home;
 use crate::mapping::Mapping;
 use crate::numbered::Both;
 use crate::{Question, Reason};
-use reference::rule::Leaf;
+use reference::rule::{Leaf, Rule};
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 impl Mapping {
@@ -49,6 +50,7 @@ impl Mapping {
         lost.extend(self.fewer_twins());
         questions.extend(self.stand_ins(&Vec::from_iter(lost)));
         questions.extend(self.bypasses());
+        questions.extend(self.takeovers());
         questions
     }
 
@@ -87,6 +89,67 @@ impl Mapping {
             }));
         }
         questions
+    }
+
+    /// A new lock or count that feeds what an old one fed, and reads one of its inputs, may have taken over from it,
+    /// whichever `pre`s remain. Only one with a delay on each side is a mere neighbour, such as a new section.
+    fn takeovers(&self) -> Vec<Question> {
+        let (both, Both { old, new }) = (&self.both, &self.both.graphs);
+        let mut open = Vec::from_iter(self.pres().filter(|&it| self.is_unexplained(it)));
+        let own_loops = LazyCell::new(|| new.loops(|it| self.is_new(it)));
+        open.retain(|&it| own_loops[new.leaf_of(it)].is_some());
+        if open.is_empty() {
+            return Vec::new();
+        }
+        let (is_fed, loops) =
+            (new.downstream(open.iter().map(|&it| new.leaf_of(it))), old.loops(|_| true));
+        let looped = Vec::from_iter(
+            (0..old.memories.len() as u32)
+                .filter(|&it| !old.is_arrow(it))
+                .map(|it| old.leaf_of(it))
+                .filter(|&it| loops[it].is_some()),
+        );
+        let is_held = old.downstream(looped.iter().copied());
+        let variables = new.variables.iter().filter_map(|it| {
+            let was = old.variable(both.pairs.variables[it.leaf]?).filter(|it| !it.is_input)?;
+            Some((Both { old: was.leaf, new: it.leaf }, was.path.clone()))
+        });
+        let memories = self.pres().filter_map(|it| {
+            let was = self.matches.old(it)?;
+            Some((
+                Both { old: old.leaf_of(was), new: new.memories[it].next },
+                old.name_of_memory(was),
+            ))
+        });
+        let (served, names): (Vec<_>, Vec<_>) =
+            variables.chain(memories).filter(|(it, _)| is_fed[it.new] && is_held[it.old]).unzip();
+        let was_read = old.upstream(served.iter().map(|it| it.old), |_| true);
+        let holders = looped.iter().copied().filter(|&it| was_read[it]);
+        let shared = self.shared_inputs(holders.clone());
+        let is_delay = |it| matches!(new.rules[it], Rule::Memory(_));
+        let readers = |leaf| new.readers(leaf).iter().copied().filter(|&it| !is_delay(it));
+        let reads_now = FxHashSet::from_iter(nearest(shared.clone(), usize::MAX, readers));
+        let reads = new.downstream(shared);
+        let feeds = new.upstream(served.iter().map(|it| it.new), |_| true);
+        let feeds_now = new.upstream(served.iter().map(|it| it.new), |it| !is_delay(it));
+        let has_timer = holders.clone().any(|it| !old.reads_input(it));
+        open.retain(|&it| {
+            let (leaf, next) = (new.leaf_of(it), new.memories[it].next);
+            feeds_now[leaf] && (reads[leaf] || has_timer)
+                || feeds[leaf] && reads_now.contains(&next)
+        });
+        let reason = Reason::MayReplace(some_of(names.into_iter()));
+        open.into_iter()
+            .map(|it| Question { name: new.name_for_value(it), reason: reason.clone() })
+            .collect()
+    }
+
+    /// The new model's inputs on which some old leaves depended.
+    fn shared_inputs(&self, old: impl Iterator<Item = Leaf>) -> Vec<Leaf> {
+        let (both, was_read) = (&self.both, self.both.graphs.old.upstream(old, |_| true));
+        let is_shared =
+            |&input: &Leaf| both.pairs.variables[input].is_some_and(|old| was_read[old]);
+        (0..both.graphs.new.input_count).filter(is_shared).collect()
     }
 
     /// Whether a stream depends on a memory that starts afresh without the user's word.
@@ -180,15 +243,14 @@ impl Mapping {
     /// New state can hold what lost state held only if it reads one of the same inputs, or if neither
     /// reads any.
     fn stand_ins(&self, lost: &[u32]) -> Vec<Question> {
-        let (both, graphs) = (&self.both, &self.both.graphs);
+        let graphs = &self.both.graphs;
         let open = Vec::from_iter(self.pres().filter(|&it| self.is_unexplained(it)));
         if open.is_empty() || lost.is_empty() {
             return Vec::new();
         }
-        let was_read = graphs.old.upstream(lost.iter().map(|&it| graphs.old.leaf_of(it)), |_| true);
-        let is_shared =
-            |&input: &Leaf| both.pairs.variables[input].is_some_and(|old| was_read[old]);
-        let reads_shared = graphs.new.downstream((0..graphs.new.input_count).filter(is_shared));
+        let reads_shared = graphs
+            .new
+            .downstream(self.shared_inputs(lost.iter().map(|&it| graphs.old.leaf_of(it))));
         let has_lost_timer = lost.iter().any(|&it| !graphs.old.reads_input(graphs.old.leaf_of(it)));
         let may_stand_in = |&memory: &u32| {
             let leaf = graphs.new.leaf_of(memory);
@@ -238,6 +300,32 @@ impl Mapping {
         let used = values.clone().filter(|&(&leaf, _)| leaf < graph.input_count || is_taken[leaf]);
         let used = FxHashSet::from_iter(used.map(|(_, told)| told.line));
         values.map(|(_, told)| told.line).filter(|line| !used.contains(line)).min()
+    }
+
+    /// State that defines a variable and does not take the value that a row gives that, although a reader's `pre` may.
+    pub fn ignored_values(&self) -> Vec<Question> {
+        let (both, graph) = (&self.both, &self.both.graphs.new);
+        let is_given = |leaf| matches!(both.answers.answer(leaf), Some(Answer::Value(_)));
+        let mut questions = Vec::new();
+        for variable in graph.variables.iter().filter(|it| !it.is_input && is_given(it.leaf)) {
+            let copied = graph.copied(variable.leaf).filter_map(|it| graph.variable(it));
+            let inner = copied.take_while(|it| it.instance > variable.instance);
+            let own = Vec::from_iter(inner.chain([variable]).map(|it| it.leaf));
+            let is_end =
+                |it| !own.contains(&it) && (is_given(it) || both.pairs.atoms.new[it].is_some());
+            let mut read = graph.reach(vec![variable.leaf], |it| is_end(it).then_some(it)).memories;
+            read.retain(|&it| !graph.is_arrow(it) && self.is_live(it));
+            if read.iter().any(|&it| self.is_ordered[it] && !self.is_new(it)) {
+                continue;
+            }
+            let is_own = |it| graph.remembered(it).is_some_and(|it| own.contains(&it.leaf));
+            read.retain(|&it| self.is_unexplained(it) || is_own(it) && !both.is_named(it));
+            questions.extend(read.into_iter().map(|it| Question {
+                name: graph.name_for_value(it),
+                reason: Reason::IgnoresValue(variable.path.clone()),
+            }));
+        }
+        questions
     }
 
     /// A new stream's count of ticks begins at zero, and a renamed one's goes on. Beside a dropped stream that

@@ -67,6 +67,8 @@ pub enum Reason {
     SharesRestart,
     #[error("cannot start afresh without the rest of its equation, so give its state a value")]
     CannotRestart,
+    #[error("defines `{0}`, and would not take the value that is given to that")]
+    IgnoresValue(String),
     #[error(
         "would free an old lock, as its `->` starts again; give a value to what is new or `afresh` there"
     )]

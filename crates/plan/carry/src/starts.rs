@@ -8,7 +8,6 @@ use crate::mapping::Mapping;
 use crate::numbered::Numbered;
 use crate::shifts::FirstTicks;
 use crate::{Question, Reason};
-use petgraph::{algo::kosaraju_scc, graph::DiGraph};
 use reference::rule::{Leaf, Rule};
 use rustc_hash::FxHashMap;
 use std::cell::LazyCell;
@@ -96,31 +95,19 @@ impl Mapping {
     /// An arrow starts again with its equation, or for a `pre` that does. That would free a lock which holds itself
     /// through the same arrow.
     fn cut_locks(&self) -> Vec<Question> {
-        let (graph, loops) = (&self.both.graphs.new, LazyCell::new(|| self.carried_loops()));
+        let graph = &self.both.graphs.new;
+        let loops = LazyCell::new(|| graph.loops(|it| !self.is_new(it)));
         let is_cut = |&(leaf, Guard { arrow, right, .. }): &(Leaf, Guard)| {
-            self.is_new(arrow) && self.both.is_live.new[leaf] && loops[leaf] == loops[right]
+            self.is_new(arrow)
+                && self.both.is_live.new[leaf]
+                && loops[leaf].is_some()
+                && loops[leaf] == loops[right]
         };
         let ask = |(_, guard): (Leaf, Guard)| Question {
             name: graph.name_of(graph.home_of_memory(guard.arrow)),
             reason: Reason::HidesLock,
         };
         self.both.guards.new.all().filter(is_cut).map(ask).collect()
-    }
-
-    /// Leaves have the same number if they read each other by way of state that is carried.
-    fn carried_loops(&self) -> Numbered<usize> {
-        let graph = &self.both.graphs.new;
-        let is_new = |rule: &Rule| matches!(*rule, Rule::Memory(it) if self.is_new(it));
-        let carried = graph.rules.numbered().filter(|(_, rule)| !is_new(rule));
-        let edges =
-            carried.flat_map(|(leaf, _)| graph.reads(leaf).iter().map(move |&it| (leaf, it)));
-        let mut loops = Numbered::new(graph.rules.len(), 0);
-        for (number, leaves) in
-            kosaraju_scc(&DiGraph::<(), ()>::from_edges(edges)).iter().enumerate()
-        {
-            leaves.iter().for_each(|it| loops.0[it.index()] = number);
-        }
-        loops
     }
 
     /// An equation starts afresh as a whole, so another row cannot keep what reads its state under another name.

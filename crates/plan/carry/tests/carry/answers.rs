@@ -108,3 +108,21 @@ fn but_not_for_one_that_was_idle() {
     let mut changed = after(&text, "b=true; b=false").changed(&text, "lock,true");
     assert_eq!(changed.ticks("b=true"), "lock=true rises=true");
 }
+
+#[test]
+fn a_value_that_only_a_reader_remembers_does_not_pass_for_the_locks() {
+    let text = |output| {
+        let body = "let lock = Lock(a, rel); freed = false -> pre lock and not lock; tel";
+        format!(
+            "node Lock(s, r: bool) returns (q: bool); var k: bool;
+            let k = s or not r and (false -> pre k); q = {output}; tel {}",
+            main_of("lock, freed: bool", body)
+        )
+    };
+    let none = main_of("x: bool", "let x = a; tel");
+    for (old, new) in [(&none, &text("k")), (&none, &text("k or s")), (&text("k"), &text("k"))] {
+        let run = after(old, "");
+        assert_eq!(run.questions(new, "lock,true"), "lock/k");
+        assert_eq!(run.changed(new, "lock,true lock/k,true").ticks(""), "freed=false lock=true");
+    }
+}

@@ -14,7 +14,7 @@ fn a_new_call_in_the_place_of_an_old_one_that_has_moved_is_asked_about() {
         for second in ["p and Latch(b, rel)", "Latch(p and b, rel)"] {
             let new =
                 main_of("x: bool", &format!("var p: bool; let p = {first}; x = {second}; tel"));
-            assert!(run.questions(&new, "").starts_with('x'), "{new}");
+            assert!(run.questions(&new, "").trim_start_matches("p/q ").starts_with('x'), "{new}");
             assert_eq!(run.changed(&new, "x,afresh p,x").ticks(""), "x=false");
             assert_eq!(run.changed(&new, "x,afresh p,x").ticks("b=true"), "x=true");
         }
@@ -25,7 +25,7 @@ fn a_new_call_in_the_place_of_an_old_one_that_has_moved_is_asked_about() {
 fn a_call_that_is_put_round_an_old_one_is_asked_about() {
     let run = locked("let x = Latch(a, rel); tel");
     let new = main_of("x: bool", "let x = Latch(b and Latch(a, rel), rel); tel");
-    assert_eq!(run.questions(&new, ""), "x");
+    assert_eq!(run.questions(&new, ""), "x x/q");
     assert_eq!(run.changed(&new, "x,false").ticks(""), "x=false");
     assert_eq!(run.changed(&new, "x,false").ticks("b=true"), "x=true");
     assert_eq!(run.changed(&new, "x,true").ticks(""), "x=true");
@@ -34,10 +34,14 @@ fn a_call_that_is_put_round_an_old_one_is_asked_about() {
 #[test]
 fn a_new_lock_does_not_begin_with_the_last_value_of_the_variable_that_it_defines() {
     let gate = "node Gate(on: bool) returns (q: bool); let q = on or (false -> pre q); tel node m(";
-    for (old, new) in [("not b", "Latch(b, rel)"), ("Latch(a, rel)", "Gate(b and Latch(a, rel))")] {
-        let new = main_of("x: bool", &format!("let x = {new}; tel")).replace("node m(", gate);
-        assert_eq!(locked(&format!("let x = {old}; tel")).changed(&new, "").ticks(""), "x=false");
-    }
+    let text = |x| main_of("x: bool", &format!("let x = {x}; tel")).replace("node m(", gate);
+    assert_eq!(
+        locked("let x = not b; tel").changed(&text("Latch(b, rel)"), "").ticks(""),
+        "x=false"
+    );
+    let (run, new) = (locked("let x = Latch(a, rel); tel"), text("Gate(b and Latch(a, rel))"));
+    assert_eq!(run.questions(&new, ""), "x/q");
+    assert_eq!(run.changed(&new, "x/q,afresh").ticks(""), "x=false");
 }
 
 #[test]
@@ -128,6 +132,6 @@ fn a_common_condition_does_not_outvote_the_input_that_names_a_route() {
 fn a_new_lock_round_an_old_one_whose_arguments_all_change_is_asked_about() {
     let new = "var p: bool; let p = Latch(a and v < 9, rel or v > 9); x = Latch(b and p, rel); tel";
     let (run, new) = (locked("let x = Latch(a, rel); tel"), main_of("x: bool", new));
-    assert_eq!(run.questions(&new, ""), "x");
+    assert_eq!(run.questions(&new, ""), "p/q x");
     assert_eq!(run.changed(&new, "x,afresh p,x").ticks(""), "x=false");
 }

@@ -309,3 +309,41 @@ fn so_does_one_whose_new_lock_is_in_another_old_variable() {
     let run = after(&text("a", "h or y and not rel"), "a=true; a=false");
     assert_eq!(run.questions(&text("Latch(a, rel or b)", "h"), ""), "h/q");
 }
+
+#[test]
+fn new_state_before_an_old_lock_is_asked_about_although_a_pre_of_that_remains() {
+    let text = |body| main_of("x, h: bool", &format!("let {body} tel"));
+    let inline = "h = a; x = h or not rel and (false -> pre x);";
+    for (old, new, name) in [
+        (inline, "h = a; x = Latch(a and not b, rel) or b and (false -> pre x);", "x/q"),
+        (inline, "h = Latch(a and not b, rel); x = h or b and (false -> pre x);", "h/q"),
+        (
+            "h = Latch(a, rel); x = h;",
+            "h = Latch(a, rel); x = Count(if a then 1 else 0) > 0 or h and b;",
+            "x/n",
+        ),
+        (inline, "h = a; x = condact(not b, Latch(a, rel), true);", "x/q"),
+        (
+            "h = a; x = Latch(h, rel);",
+            "h = Count(if a then 1 else 0) > 0; x = Latch(h, not b);",
+            "h/n",
+        ),
+    ] {
+        let run = after(&text(old), "a=true; a=false");
+        for rows in ["", "x,x"] {
+            assert!(run.questions(&text(new), rows).contains(name), "{new}");
+        }
+        assert!(run.changed(&text(new), &format!("x,x {name},1")).ticks("").ends_with("x=true"));
+    }
+    let count = |value| main_of("x: int", &format!("let x = {value}; tel"));
+    let run = after(&count("(0 -> pre x) + 1"), ";;");
+    assert_eq!(run.questions(&count("condact(not b, Count(1), 0)"), ""), "x/n");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-moved-lock-leaves-a-pre-behind.md"]
+fn so_is_a_lock_that_moves_between_two_delays() {
+    let text = |x| main_of("x, h: bool", &format!("let h = false -> pre a; x = {x}; tel"));
+    let new = text("h or (false -> pre Latch(h, rel)) or b and (false -> pre x)");
+    after(&text("h or (false -> pre x)"), "a=true; a=false;;").questions(&new, "");
+}

@@ -303,3 +303,22 @@ fn a_row_for_all_names_gives_a_new_timer_no_old_count() {
     assert_eq!(run.changed(&new, "*,* ready,afresh").ticks(""), "ready=false up=5");
     assert_eq!(run.changed(&new, "ready/n,up/n").ticks(""), "ready=true up=5");
 }
+
+#[test]
+fn a_call_that_loses_its_clock_before_it_has_run_has_its_first_tick() {
+    let lock = "node Lock(s, r: bool) returns (q: bool); let q = true -> s or pre q and not r; tel";
+    let text = |value| format!("{lock} {}", main_of("x: bool", &format!("let x = {value}; tel")));
+    for (old, rows) in [
+        ("merge(b; (activate Lock every b)(a, rel); true when not b)", ""),
+        ("condact(b, Lock(a, rel), true)", "x,x"),
+    ] {
+        for (script, expected) in
+            [(";", "x=true"), ("b=true; rel=true; b=false rel=false", "x=false")]
+        {
+            assert_eq!(
+                after(&text(old), script).changed(&text("Lock(a, rel)"), rows).ticks(";"),
+                expected
+            );
+        }
+    }
+}
