@@ -179,6 +179,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [a move hid trains that only the standby saw just after it](n-move-hides-a-standbys-train.md)
 - [a move dropped the trains that its new host had seen](n-move-drops-the-new-hosts-trains.md)
 - [a paused driver's train was taken for an earlier one](n-paused-driver-loses-a-train.md)
+- [after a new era, a train whose tick was lost passed for logged](n-era-hides-a-lost-latch.md)
 - [a new call freed a lock that held itself through it](n-new-arrow-frees-an-old-lock.md)
 - [a new edge detector saw an edge that never was](n-new-delay-sees-false-edge.md)
 - [a new lock that its first tick would set began free](n-new-lock-misses-its-first-tick.md)

@@ -14,7 +14,7 @@ A move gives a receipt up to its mark for a clear track. The leader took any rec
 
 A receipt stands for no train. An instance notes when it has latched an alarm itself, and only that counts beside its driver's readings. We know of no cost.
 
-We first let a receipt stand for the trains before it. But a question makes a train seem older, by up to 33 ms and a delay. So one or two were still lost in 7 of 12 moves of the standby, and in 2 of 25 of the leader.
+We first let a receipt stand for the trains before it. But a question makes a train seem older, by up to 33 ms and a delay. So one or two were still lost in 7 of 12 moves of the standby, and in 2 of 25 of the leader. So was any train of a standby that was cut off while its home moved.
 
 Our own copy of that load, with a scan every 5 ms, lost trains in only 1 of 20 moves of the standby and none of 20 of the leader. After the fix it lost none in 30 and 25.
 Nor did it in 18 where only the new host's driver saw trains, so that no other report could stand in for one near the mark.

@@ -227,8 +227,8 @@ impl Inputs {
         let is_new = log.replay().all(|(_, entry)| entry.payload.is_empty());
         for line in &mut self.lines {
             let (sensor, ring) = engine.sensor(line.buffer);
-            // The other instance may have latched that tick anew.
-            let is_logged = |tick| tick < sensor.logged(ring) as u64 && !log.has_taken_over();
+            // The other instance may have latched that tick anew, and a new era hides who did. So two go by the log's times.
+            let is_logged = |tick| tick < sensor.logged(ring) as u64 && !is_paired;
             if line.tick.is_some_and(is_logged) {
                 line.settle();
             }

@@ -499,3 +499,22 @@ fn slow_disks_do_not_make_one_of_two_trains_that_are_200_ms_apart() {
         assert_eq!(arrivals(&mut track, 1), [2], "seed {seed}");
     }
 }
+
+#[test]
+fn a_new_era_does_not_pass_the_standbys_tick_for_the_one_that_had_the_homes_train() {
+    for seed in 0..8 {
+        let mut track = Track::new(seed, true, 0.0);
+        (0..3).for_each(|seat| track.cluster.cut(HOME, recorder(seat)));
+        train_for_one(&mut track, 0, false);
+        track.cluster.kill(HOME);
+        assert_eq!(track.trains(), [0, 0], "seed {seed}");
+
+        track.cluster.kill(STANDBY);
+        track.cluster.mend_cuts();
+        (0..3).for_each(|seat| track.restart(recorder(seat)));
+        track.run(1_000);
+        track.cluster.start(HOME);
+        track.run(2_000);
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
+}
