@@ -89,7 +89,7 @@ impl Layout {
         if coils.is_empty() {
             return Ok(heads);
         }
-        check_unnamed(signal, points)?;
+        check_unnamed(signal, &coils)?;
         let part = |coils: &[(At, &Point<T>)]| {
             (coils[0].1.line, Coils::from_iter(coils.iter().map(|(_, it)| it.coding.on_values())))
         };

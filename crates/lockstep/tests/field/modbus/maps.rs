@@ -10,7 +10,7 @@ returns (set: Points; total: int; unsafe: bool);
 let set = lie; total = count + small; unsafe = track or spare or key or speed > 1.0; tel";
 
 /// Each case is a map without its column `device`, and a part of the message.
-const CASES: [(&str, &str); 43] = [
+const CASES: [(&str, &str); 44] = [
     ("\ntrak,coil,0", "map.csv:2: no controller on this machine has the field input or stream"),
     ("\ntotl,holding,0", "did you mean `total`?"),
     ("\nkey,coil,0", "`key` is not a field input"),
@@ -48,6 +48,7 @@ const CASES: [(&str, &str); 43] = [
     (",codes\nset,holding,0,Normal=1", "no code for `Reverse`"),
     (",codes\nset,holding,0,Normal=1 Normal=2 Reverse=3", "two codes for `Normal`"),
     (",on\nset,coil,0,Normal", "would show Reverse and Moving alike"),
+    (",on,codes\nset,coil,0,Normal\nset,holding,0,,Normal=0 Reverse=1 Moving=2", "Moving alike"),
     (",codes\nset,coil,0,Normal=1 Reverse=0", "no code for `Moving`"),
     (",codes\nlie,discrete,0,Normal=1 Reverse=2", "2 is outside the range"),
     (",codes\nsmall,input,0,1=2", "a number takes no `codes`"),
