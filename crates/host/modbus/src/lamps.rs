@@ -11,6 +11,7 @@ use crate::requests::{self, Point, Span};
 use crate::troubles::Troubles;
 use field::{Driver, Output, Stream, since_boot};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::mem::replace;
 use std::ops::Range;
 use std::time::Duration;
 use trace::record_of;
@@ -46,6 +47,8 @@ struct Lamp {
     due: Option<Output>,
     /// The last in which its instance has led.
     epoch: u64,
+    /// It is not while a change has dropped its stream, or moved it to another host.
+    is_sole: bool,
     /// When it was last shown as its stream has it.
     kept_up: Duration,
 }
@@ -111,6 +114,7 @@ impl Lamps {
                 safe,
                 due: None,
                 epoch: 0,
+                is_sole,
                 kept_up: since_boot(),
             });
         }
@@ -164,7 +168,7 @@ impl Lamps {
     /// Settles what each point is to show. A value must stay young for `margin`. Returns whether
     /// that has kept a lamp at its safe value for long.
     pub fn plan(&mut self, margin: Duration, delivery: Delivery, troubles: &mut Troubles) -> bool {
-        self.follow_doubts(delivery);
+        self.follow_doubts(margin, delivery);
         let mut is_too_slow = false;
         for group in 0..self.groups.len() {
             is_too_slow |= self.plan_group(self.groups[group].clone(), margin, troubles);
@@ -175,16 +179,19 @@ impl Lamps {
 
     /// A head is written anew when the other host may have written it, and when a doubt is over.
     /// A gateway that ends then writes them all.
-    fn follow_doubts(&mut self, delivery: Delivery) {
+    fn follow_doubts(&mut self, margin: Duration, delivery: Delivery) {
         let (now, mut has_any) = (since_boot(), false);
         for lamp in &mut self.lamps {
             let tenure = self.driver.tenure(lamp.stream);
             let may_fight = !tenure.repeats && !self.is_ending;
-            let is_taken_over = std::mem::replace(&mut lamp.epoch, tenure.epoch) != tenure.epoch;
+            let is_sole = self.driver.is_sole(lamp.stream);
+            let is_back = !replace(&mut lamp.is_sole, is_sole) && is_sole;
+            let is_taken_over = replace(&mut lamp.epoch, tenure.epoch) != tenure.epoch || is_back;
+            // The other gateway may still be waiting for its last write, or at a move be putting its lamps out.
+            let sent_by = now + if is_back { margin.max(ANSWER) } else { ANSWER };
             for head in &mut self.heads[lamp.heads.clone()] {
                 if is_taken_over {
-                    // The other gateway may still be waiting for its last write.
-                    head.doubts.add(Write::Foreign, now + ANSWER);
+                    head.doubts.add(Write::Foreign, sent_by);
                 }
                 if head.end_doubts(delivery, now, may_fight) || is_taken_over {
                     (head.is_done, has_any) = (false, true);

@@ -240,3 +240,25 @@ aspect[0],coil,0,Green\naspect[0],coil,8,Yellow\naspect[0],coil,16,Red";
         }
     }
 }
+
+/// The gateway of a host that has had it meanwhile is putting it out just then.
+#[test]
+fn a_head_of_several_requests_is_not_lit_at_once_when_a_change_brings_it_back() {
+    let model = "type Aspect = enum { Red, Green };
+        node main() returns (kept, aspect: Aspect); let kept = Red; aspect = Green; tel";
+    let (site, _run) = hut(model, "kept aspect", "*,Red", "--max-age-ms 600000");
+    let ((device, address), green) = (device(Limits::default()), Table::Coil.at(8));
+    let map = "signal,table,address,on,answer_ms\naspect,coil,0,Red,4000\naspect,coil,8,Green";
+    let _gateway = gateway(&site, address, map);
+    await_words(&device, green, &[1]);
+    site.write("next.lus", &model.replace(", aspect: Aspect);", ": Aspect); var aspect: Aspect;"));
+    site.ok("change next.lus --placement placement.csv --dir run --yes");
+    await_words(&device, RED, &[1]);
+    device.take_record();
+    let began = field::since_boot();
+    site.ok("change model.lus --placement placement.csv --dir run --yes");
+    let lit = eventually("it is lit", || {
+        take_writes(&device).into_iter().find(|it| it.word(green) == Some(1))
+    });
+    assert!(lit.at > began + ms(8_000), "{:?}", lit.at - began);
+}
