@@ -5,6 +5,7 @@
 
 use crate::coding::Words;
 use crate::doubts::{Delivery, Doubts, Write};
+use crate::requests::Point;
 use std::time::Duration;
 
 /// The least time between two safe writes of a gateway that may have lost the lead. No doubt is shorter.
@@ -72,6 +73,11 @@ impl Head {
     /// The same, of the writes that this gateway has lost.
     pub fn has_lost_a_write(&self) -> bool {
         self.doubts.against(self.aim).any(|it| it != Write::Foreign)
+    }
+
+    /// Takes nothing to be known of what its points show.
+    pub fn forget(&self, requests: &mut [Vec<Point<Setting>>]) {
+        self.points.iter().for_each(|&(request, at)| requests[request][at].state.shown = None);
     }
 
     pub fn note_if_done(&mut self, now: Duration) {

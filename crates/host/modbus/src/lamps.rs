@@ -195,9 +195,7 @@ impl Lamps {
                 }
                 if head.end_doubts(delivery, now, may_fight) || is_taken_over {
                     (head.is_done, has_any) = (false, true);
-                    for &(request, at) in &head.points {
-                        self.requests[request][at].state.shown = None;
-                    }
+                    head.forget(&mut self.requests);
                 }
             }
         }

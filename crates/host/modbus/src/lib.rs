@@ -31,6 +31,7 @@ mod peak;
 mod requests;
 mod troubles;
 mod units;
+mod watchdogs;
 
 use device::{Device, Setup};
 use field::Driver;

@@ -7,6 +7,7 @@ use crate::heads::{At, Setting};
 use crate::lamps::Lamps;
 use crate::link::{ANSWER, Failed, Link, Perishable};
 use crate::requests::Span;
+use crate::watchdogs::{Feeds, Turns};
 use field::since_boot;
 use std::ops::Range;
 use std::time::Duration;
@@ -22,8 +23,9 @@ pub struct Outputs {
     /// One for each request, with the sums of their usual times and of their longest.
     paces: Vec<Pace>,
     round: [Duration; 2],
-    /// The two kinds of repeat take turns to go first. Each has the request that it wrote last.
-    repeats: [(Sweep, usize); 2],
+    /// The two kinds of repeat take turns to go first.
+    repeats: [(Sweep, Turns); 2],
+    feeds: Feeds,
     /// Where a sweep begins: after the last request that failed, so that it starves no other.
     first: usize,
     /// When the last write would have ended, if nothing had held it up.
@@ -66,12 +68,14 @@ struct Outdated;
 impl Outputs {
     pub fn new(lamps: Lamps, period: Duration) -> Self {
         let paces = vec![Pace::default(); lamps.requests.len()];
+        let turns = Turns::new(lamps.requests.iter().map(|points| points[0].place.unit));
         Self {
             lamps,
             period,
             paces,
             round: Default::default(),
-            repeats: [(Sweep::Repeat, 0), (Sweep::Guard, 0)],
+            repeats: [(Sweep::Repeat, turns.clone()), (Sweep::Guard, turns)],
+            feeds: Feeds::default(),
             first: 0,
             written: since_boot(),
         }
@@ -152,11 +156,12 @@ impl Outputs {
         let Some(repeat_until) = repeat_until else { return Ok(()) };
         self.repeats.reverse();
         for turn in 0..self.repeats.len() {
-            let (sweep, last) = self.repeats[turn];
-            for request in (1..=count).map(|step| (last + step) % count) {
-                self.repeats[turn].1 = request;
+            let sweep = self.repeats[turn].0;
+            self.repeats[turn].1.begin_round();
+            while let Some(request) = self.repeats[turn].1.next_request() {
                 if !is_written[request] && self.send(request, sweep, link).await? {
                     is_written[request] = true;
+                    self.repeats[turn].1.pass();
                     if since_boot() >= repeat_until {
                         return Ok(());
                     }
@@ -206,6 +211,14 @@ impl Outputs {
                 if self.lamps.doubt(|_| true) {
                     return Err(Outdated);
                 }
+            }
+            if let Some(head) = self.unfed_head(request, &run, &values, checked) {
+                if sweep == Sweep::Fall {
+                    // The other lamps go out first.
+                    continue;
+                }
+                self.lamps.heads[head].forget(&mut self.lamps.requests);
+                return Err(Outdated);
             }
             let Lamps { requests, heads, deadline, .. } = &self.lamps;
             let points = &requests[request][run.clone()];
@@ -266,8 +279,31 @@ impl Outputs {
             // No answer is waited for as long, so such a time is that of two pauses.
             let usual = Some(self.paces[request].times()[0]).filter(|&it| it < ANSWER);
             self.written = checked + usual.unwrap_or_default();
+            if is_acknowledged {
+                self.feeds.note(span.first.unit, checked, self.written);
+            }
         }
         Ok(has_written)
+    }
+
+    /// A head in which this write would light a coil, while a unit's watchdog may have lit another.
+    fn unfed_head(
+        &self,
+        request: usize,
+        run: &Range<usize>,
+        values: &[Words],
+        now: Duration,
+    ) -> Option<usize> {
+        let Lamps { requests, heads, .. } = &self.lamps;
+        let may_be_lit = |&(other, at): &At| {
+            let point = &requests[other][at];
+            point.state.wanted == Some(Words::default())
+                && point.state.tried < self.feeds.fed_since(point.place.unit, now)
+                && !(other == request && run.contains(&at))
+        };
+        let lit = run.clone().zip(values).filter(|(_, value)| **value != Words::default());
+        let mut lit = lit.map(|(at, _)| requests[request][at].state.head);
+        lit.find(|&head| heads[head].is_split && heads[head].points.iter().any(may_be_lit))
     }
 
     /// The parts of a request that may be written, in the order in which to try them.

@@ -15,6 +15,7 @@ mod silences;
 mod slow_writes;
 mod timing;
 mod units;
+mod watchdogs;
 
 use crate::support::{Background, Sandbox, eventually, signal};
 use crate::{DECLARED, RUN, sandbox};

@@ -1,0 +1,52 @@
+//! Units that share a device, each with a watchdog of its own.
+
+use super::*;
+
+const GREEN_APART: Place = Table::Coil.at(8);
+
+/// The repeats for so many units, each with a head of two requests, until the first has had three Greens.
+fn repeats(units: u8) -> Vec<Access> {
+    let model = "type Aspect = enum { Red, Green };
+        node main() returns (x: Aspect^32); let x = Green^32; tel";
+    let (site, _run) = hut(model, "x", "x,Red", "--max-age-ms 600000");
+    let (device, address) = device(Limits { units: (1..=units).collect(), ..Limits::default() });
+    // So that a cycle has time to repeat only one.
+    device.delay(Delays { write: ms(20), ..Delays::default() });
+    let rows =
+        (0..units).map(|n| format!("\nx[{n}],coil,0,Red,{0}\nx[{n}],coil,8,Green,{0}", n + 1));
+    let map = format!("signal,table,address,on,unit{}", String::from_iter(rows));
+    let _gateway = gateway(&site, address, &map);
+    let mut writes = Vec::new();
+    eventually("all are lit", || {
+        writes.extend(take_writes(&device));
+        (1..=units).all(|unit| writes.iter().any(|it| is_green(it, unit))).then_some(())
+    });
+    writes.clear();
+    eventually("they are repeated", || {
+        writes.extend(take_writes(&device));
+        (writes.len() > 100 && writes.iter().filter(|it| is_green(it, 1)).count() > 2).then_some(())
+    });
+    writes
+}
+
+fn is_green(write: &Access, unit: u8) -> bool {
+    write.first == Place { unit, ..GREEN_APART } && write.words == [1]
+}
+
+#[test]
+fn units_take_turns_at_the_repeats() {
+    let writes = repeats(3);
+    // A stall of this machine is followed by a whole round, in the order of the addresses.
+    let mut turns = writes.windows(9).map(|it| Vec::from_iter(it.iter().map(|it| it.first.unit)));
+    assert!(turns.any(|units| units == [1, 2, 3].repeat(3)), "{writes:?}");
+}
+
+#[test]
+fn a_unit_that_has_waited_long_for_its_turn_gets_no_green_before_its_red_is_off_again() {
+    let writes = repeats(32);
+    for [before @ .., write] in writes.array_windows::<31>() {
+        let unit = write.first.unit;
+        let last = before.iter().rfind(|it| it.first == Place { unit, ..RED });
+        assert!(!is_green(write, unit) || last.is_some_and(|it| it.words == [0]), "{write:?}");
+    }
+}
