@@ -197,6 +197,9 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [a restored deployment did not repair a disk from after its backup](n-old-disk-in-a-restored-deployment.md)
 - [a recorder that was left in an old era kept controllers from starting](n-old-era-recorder-deposes-controllers.md)
 - [an old gateway put a lamp out again after the new one had lit it](n-old-gateway-puts-a-lamp-out-twice.md)
+- [a head showed Red and Green when a change moved it back to an earlier host](n-move-back-lights-two-coils.md)
+- [a register hid coils that show Yellow as Green](n-register-hides-coils-alike.md)
+- [repeats starved a unit's watchdog, and lit Green beside its Red](n-unit-watchdog-starved.md)
 - [with one link down, two recorders could not restart](n-one-cut-link-blocks-restarts.md)
 - [after a driver's outage, its scans and records are torn for good](n-outage-tears-scans.md)
 - [the gateway wrote an output record from several ticks](n-output-record-of-two-ticks.md)
