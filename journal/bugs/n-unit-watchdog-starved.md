@@ -13,6 +13,6 @@ We weighed writing all of the unit's heads anew, as after a pause of the whole d
 
 ## Cost
 
-Only where the units' turns take over 250 ms: a cycle then writes up to two whole heads, and after many have changed at once, they may be dark until their turn.
+Only where the units' turns take over 250 ms: a cycle's repeats then write up to two whole heads, and a change of aspect writes all of its head's coils.
 
 Tests: `crates/lockstep/tests/field/modbus/watchdogs.rs`.

@@ -142,15 +142,24 @@ impl Outputs {
     ) -> Result<(), Outdated> {
         let (count, first) = (self.paces.len(), self.first);
         let mut is_written = vec![false; count];
-        // The second sweep of changes is for coils that have waited for others to go off.
-        for (number, sweep) in [Sweep::Fall, Sweep::Change, Sweep::Change].into_iter().enumerate() {
-            for request in (first..count).chain(0..first) {
-                if number < 2 || !self.paces[request].has_failed {
-                    is_written[request] |= self.send(request, sweep, link).await?;
+        let unit = |request: usize| (request, self.lamps.requests[request][0].place.unit);
+        let order = Vec::from_iter((first..count).chain(0..first).map(unit));
+        for &(request, _) in &order {
+            is_written[request] = self.send(request, Sweep::Fall, link).await?;
+        }
+        if is_written.contains(&true) {
+            self.lamps.review();
+        }
+        // Later sweeps are for coils that have waited for others to go off. A unit has its own while it is fed.
+        let units = order.chunk_by(|a, b| a.1 == b.1);
+        let sweeps = units.flat_map(|unit| [(unit, true), (unit, false), (unit, false)]);
+        for (requests, is_first) in Vec::from_iter(sweeps.chain([(&order[..], false)])) {
+            for &(request, _) in requests {
+                let is_behind =
+                    self.lamps.requests[request].iter().any(|it| it.state.has_changed());
+                if is_behind && (is_first || !self.paces[request].has_failed) {
+                    is_written[request] |= self.send(request, Sweep::Change, link).await?;
                 }
-            }
-            if sweep == Sweep::Fall && is_written.contains(&true) {
-                self.lamps.review();
             }
         }
         let Some(repeat_until) = repeat_until else { return Ok(()) };
@@ -213,12 +222,14 @@ impl Outputs {
                 }
             }
             if let Some(head) = self.unfed_head(request, &run, &values, checked) {
-                if sweep == Sweep::Fall {
-                    // The other lamps go out first.
-                    continue;
+                // The other lamps go out first, and a repeat costs no more than one head's writes.
+                if sweep != Sweep::Fall {
+                    self.lamps.heads[head].forget(&mut self.lamps.requests);
                 }
-                self.lamps.heads[head].forget(&mut self.lamps.requests);
-                return Err(Outdated);
+                match sweep {
+                    Sweep::Fall | Sweep::Change => continue,
+                    Sweep::Guard | Sweep::Repeat => return Err(Outdated),
+                }
             }
             let Lamps { requests, heads, deadline, .. } = &self.lamps;
             let points = &requests[request][run.clone()];

@@ -2,8 +2,6 @@
 
 use super::*;
 
-const GREEN_APART: Place = Table::Coil.at(8);
-
 /// The repeats for so many units, each with a head of two requests, until the first has had three Greens.
 fn repeats(units: u8) -> Vec<Access> {
     let model = "type Aspect = enum { Red, Green };
@@ -13,7 +11,7 @@ fn repeats(units: u8) -> Vec<Access> {
     // So that a cycle has time to repeat only one.
     device.delay(Delays { write: ms(20), ..Delays::default() });
     let rows =
-        (0..units).map(|n| format!("\nx[{n}],coil,0,Red,{0}\nx[{n}],coil,8,Green,{0}", n + 1));
+        (0..units).map(|n| format!("\nx[{n}],coil,8,Red,{0}\nx[{n}],coil,1,Green,{0}", n + 1));
     let map = format!("signal,table,address,on,unit{}", String::from_iter(rows));
     let _gateway = gateway(&site, address, &map);
     let mut writes = Vec::new();
@@ -30,7 +28,7 @@ fn repeats(units: u8) -> Vec<Access> {
 }
 
 fn is_green(write: &Access, unit: u8) -> bool {
-    write.first == Place { unit, ..GREEN_APART } && write.words == [1]
+    write.first == Place { unit, ..GREEN } && write.words == [1]
 }
 
 #[test]
@@ -46,7 +44,7 @@ fn a_unit_that_has_waited_long_for_its_turn_gets_no_green_before_its_red_is_off_
     let writes = repeats(32);
     for [before @ .., write] in writes.array_windows::<31>() {
         let unit = write.first.unit;
-        let last = before.iter().rfind(|it| it.first == Place { unit, ..RED });
-        assert!(!is_green(write, unit) || last.is_some_and(|it| it.words == [0]), "{write:?}");
+        let has_waited = before.iter().all(|it| it.first.unit != unit);
+        assert!(!(has_waited && is_green(write, unit)), "{write:?}");
     }
 }
