@@ -68,7 +68,9 @@ fn nor_to_the_writer_of_the_stream_that_has_the_same_bit() {
         "signal,device,table,address,on\naspect[64],{0},coil,1,Green\naspect[0],{0},coil,2,Green",
         pair.ports[0]
     );
-    assert_put_out(&pair, &both, || pair.gateway_of(1, first));
+    // No switch is made to an instance that has no driver for a stream.
+    let follower = || Field::start(&pair.site, "--instance standby aspect[64]");
+    assert_put_out(&pair, &both, || (pair.gateway_of(1, first), follower()));
 }
 
 #[test]
