@@ -372,7 +372,9 @@ impl Lamps {
             let heads = &mut self.heads[lamp.heads.clone()];
             heads.iter_mut().for_each(|head| head.note_if_done(now));
             if heads.iter().all(|head| head.is_done) {
-                self.driver.acknowledge(lamp.stream, due)?;
+                let is_held = until(due).is_some() && heads.iter().any(|it| it.aim != due.bits());
+                let shown = if is_held { Output::Safe(lamp.safe) } else { due };
+                self.driver.acknowledge(lamp.stream, shown)?;
             }
         }
         Ok(())

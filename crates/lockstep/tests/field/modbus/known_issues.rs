@@ -60,3 +60,22 @@ fn at_the_defaults_a_lamp_outlasts_a_gap_of_200_ms() {
     });
     assert!(fall.at > paused + ms(200), "{:?}", fall.at - paused);
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-many-changes-starve-a-scan.md"]
+fn many_lamps_that_change_at_once_invent_no_train() {
+    let model = "node main(a, go: bool) returns (x: bool^30; seen: bool);
+        let x = (go and not a)^30; seen = a; tel";
+    let (site, _run) = hut(model, "a go x seen", "a,true\nx,false", "--field a --max-age-ms 5000");
+    let (device, address) = device(Limits::default());
+    device.delay(Delays { write: ms(10), ..Delays::default() });
+    let rows = String::from_iter((0..30).map(|n| format!("\nx[{n}],coil,{n},single")));
+    let _gateway =
+        gateway(&site, address, &format!("signal,table,address,writes\na,discrete,3{rows}"));
+    site.await_more("run", 200);
+    let first = site.count("run");
+    site.ok("set --dir run go true");
+    site.await_more("run", 100);
+    let ticks = site.ok(&format!("export --dir run seen --from {first}"));
+    assert_eq!(ticks.matches("true").count(), 0);
+}

@@ -1,8 +1,8 @@
 //! Whatever a map leaves open is refused, with its line.
 
-use super::{CLEAR, RED, await_words, device, hut};
+use super::{CLEAR, RED, await_words, device, gateway, hut};
 use crate::{DECLARED, RUN, sandbox};
-use remote_io::Limits;
+use remote_io::{Limits, Table};
 
 const MODEL: &str = "type Points = enum { Normal, Reverse, Moving };
 node main(track, spare, key: bool; speed: real; count: int; small: subrange [0, 9] of int; lie: Points)
@@ -93,4 +93,20 @@ fn a_map_may_have_a_title_notes_and_hexadecimal_numbers() {
     let _gateway = site.spawn("modbus --dir run --map map.csv");
     device.set(CLEAR, &[1]);
     await_words(&device, RED, &[0, 1]);
+}
+
+#[test]
+fn a_value_that_does_not_fit_its_register_is_listed_as_a_fall() {
+    let model = "node main(a: int) returns (x: int); let x = a + 80; tel";
+    let (site, _run) = hut(model, "a x", "x,0", "--max-age-ms 600000");
+    let (device, address) = device(Limits::default());
+    let _gateway = gateway(&site, address, "signal,table,address,type\nx,holding,0,u16");
+    // By its first repeat, the value has been reported as written.
+    for _ in 0..2 {
+        device.set(Table::Holding.at(0), &[1]);
+        await_words(&device, Table::Holding.at(0), &[80]);
+    }
+    site.ok("set --dir run a 70000");
+    await_words(&device, Table::Holding.at(0), &[0]);
+    site.await_event("run", "fall", &["x fell to its safe value"]);
 }
