@@ -109,6 +109,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [Q3: the train checks of `chaos` excused any lapse of 60 ms](q3-train-checks-excuse-lapses.md)
 - [Q4: an hour with no standbys was untested, and its record might not fit in memory](q4-an-hour-without-standbys.md)
 - [Q5: the manual contradicted itself in 19 places](q5-manual-contradicts-itself.md)
+- [two tests failed for the user `nobody`](n-tests-fail-as-nobody.md)
 
 ## Found during the fixes
 

@@ -5,7 +5,6 @@ use crate::change::{OLD, site_with_new_model};
 use crate::hosts::Deployment;
 use crate::support::{Background, Sandbox};
 use rustix::process::Signal;
-use std::os::unix::fs::chown;
 
 #[test]
 fn a_prune_keeps_the_times_of_values_that_were_stored_while_a_recorder_was_away() {
@@ -37,8 +36,8 @@ fn a_prune_keeps_the_times_of_values_that_were_stored_while_a_recorder_was_away(
 fn a_prune_by_another_user_than_the_owner_of_the_data_is_refused() {
     let site = site_with_new_model();
     site.ok(&format!("run {OLD} --random-inputs --ticks 5 --dir run"));
-    if chown(site.path("run/recorders/rec-0b"), Some(65_534), None).is_err() {
-        return crate::support::skip("only root can give a file away");
+    if !site.give_away("run/recorders/rec-0b") {
+        return;
     }
     site.expect(2, "belongs to user 65534", "prune --dir run --before 2");
     assert_eq!(site.ok("export --dir run sum").lines().count(), 6);

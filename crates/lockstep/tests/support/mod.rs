@@ -95,7 +95,8 @@ impl Sandbox {
 
     /// Makes a directory another user's. Returns whether that can be done here.
     pub fn give_away(&self, dir: &str) -> bool {
-        let chown = Command::new("chown").args(["-R", "65534"]).arg(self.path(dir)).output();
+        let other = if rustix::process::geteuid().as_raw() == 65_534 { "65533" } else { "65534" };
+        let chown = Command::new("chown").args(["-R", other]).arg(self.path(dir)).output();
         let is_given = chown.unwrap().status.success();
         if !is_given {
             skip("only root can give a file away");
