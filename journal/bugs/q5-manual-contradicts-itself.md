@@ -11,3 +11,11 @@ Known before, as K39, and listed as X1 to X19 by model-run outside testing of 0.
 | X8 | A train is still missed if its only witness loses power at once. The README lists that. |
 
 A placeholder and a dead link in the journal were mended too. No test can judge wording; `tests/manual.rs` runs the guides and follows the manual's links.
+
+## A later reading
+
+Model-run outside testing read the manual again, and followed its guides. Most of the 19 were gone. X8 stands: trains are promised through every covered fault, and the README lists those that are still lost.
+The promises now link to that list. X2, X3 and X6 stood in part, and X2 and X6 were reworded. X3's repairs by hand follow restores beyond the covered ones.
+
+It also found steps that the guides left out, which they now have: the runbook's upgrade named no versions and dropped `--keep`; a `change` undoes `switch --away`; one host's prune hides the whole zone's outputs;
+and a host that is left on 0.4.0 stops its zone. Two messages of `change` still mislead: it speaks of a deployment file when a local run has been stopped, and warns that streams will be slowed just before it gives up on a stalled one.

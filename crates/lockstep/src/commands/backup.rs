@@ -3,7 +3,7 @@ use crate::{notice, takeover};
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-/// Copy all that a running or stopped cluster has saved into a new directory.
+/// Copy all that a running or stopped cluster has saved into a new backup, or update an old one.
 ///
 /// `export`, `verify`, `replay` and `watch` read the copy. `run --dir` and `bundle --from` go on from it.
 #[derive(clap::Args)]
