@@ -1,6 +1,6 @@
 //! Writes that a device carries out after later ones, within its `answer_ms`.
 
-use super::pairs::Pair;
+use super::pairs::{Pair, switch};
 use super::*;
 use crate::Field;
 
@@ -222,7 +222,7 @@ fn switch_and_lose_the_lead(then: impl FnOnce(&Device, [Background; 2])) {
     lose(&device, GREEN, Fault::Held(ms(2_900)));
     site.ok("set --dir run key true");
     await_words(&device, RED, &[1, 0]);
-    site.ok("switch --dir run hut");
+    switch(&site);
     site.await_more("run", 5);
     pause(&site, ["hut", "hut+standby"]);
     then(&device, gateways);

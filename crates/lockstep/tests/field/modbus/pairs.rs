@@ -54,10 +54,15 @@ impl Pair {
     }
 
     pub fn switch(&self) {
-        eventually("it switches", || {
-            self.site.output("switch --dir run hut").status.success().then_some(())
-        });
+        switch(&self.site);
     }
+}
+
+/// It is refused until the standby's driver has been there for a while.
+pub fn switch(site: &Sandbox) {
+    eventually("it switches", || {
+        site.output("switch --dir run hut").status.success().then_some(())
+    });
 }
 
 fn reds(writes: &[Access]) -> Vec<u16> {
