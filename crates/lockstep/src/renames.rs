@@ -1,5 +1,5 @@
-//! The field is declared by names and patterns, so a change that renames a signal could alter what was
-//! declared of it. That is refused.
+//! The field is declared by names and patterns, so a change that renames a signal or a constructor could
+//! alter what was declared of it. That is refused.
 
 use crate::declarations::FieldArgs;
 use crate::exit::refuse;
@@ -7,9 +7,9 @@ use anyhow::Result;
 use carry::Carry;
 use deploy::{Cluster, FieldSettings};
 use flatten::Graph;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::mem::discriminant;
-use trace::Column;
+use trace::{Column, Kind};
 
 /// `field` is what the new plan, of `graph`, declares.
 pub fn check(
@@ -52,6 +52,34 @@ pub fn check(
             let is_alike = |it: &&&Column| discriminant(&it.kind) == discriminant(&new.kind);
             for old in dropped.iter().filter(is_alike) {
                 check_safe_value(fields, [old, new], "may take")?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Safe values and drivers give a constructor by its name, which must not pass to another. `renamed` has
+/// the new name for each old one.
+pub fn check_constructors(
+    renamed: &BTreeMap<String, String>,
+    (old, earlier): (&lustre::Model, &FieldSettings),
+    (new, field): (&lustre::Model, &FieldSettings),
+) -> Result<()> {
+    let declared = |model: &lustre::Model, field: &FieldSettings| {
+        let is_safe = |it: &Column| field.safe_row(&it.name).is_some();
+        let inputs =
+            model.inputs().into_iter().filter(|it| field.is_field(&it.name) || is_safe(it));
+        Vec::from_iter(inputs.chain(model.outputs().into_iter().filter(is_safe)))
+    };
+    let (old, new) = (declared(old, earlier), declared(new, field));
+    let has = |column: &Column, name| matches!(&column.kind, Kind::Enum(all) if all.contains(name));
+    for (was, now) in renamed.iter().filter(|it| old.iter().any(|column| has(column, it.0))) {
+        for Column { name, kind } in new.iter().filter(|it| has(it, was) || has(it, now)) {
+            if kind.parse(was).is_ok_and(|bits| kind.format(bits) != *now) {
+                refuse!(
+                    "`{was}` would mean another constructor of `{name}` to safe values and drivers, since it \
+                     is renamed to `{now}`. Make this in two changes, the first to names that are not in use"
+                );
             }
         }
     }

@@ -91,6 +91,12 @@ fn change(args: &Args, may_begin_again: bool) -> Result<Option<u64>> {
     if let (Course::Even(carry), None) = (&change.course, &run_options.file) {
         renames::check(&launch.field, &cluster, (carry, &planned.graph, &run_options.field))?;
     }
+    if !answers.is_empty() {
+        let old = cluster.model()?.load()?;
+        let renamed = answers.renamed_constructors(&old, &model).bad_input()?;
+        let earlier = &cluster.settings.field;
+        renames::check_constructors(&renamed, (&old, earlier), (&model, &run_options.field))?;
+    }
     // One tick's inputs would come partly from the file and partly from what is committed.
     if let Course::Uneven { name, .. } = &change.course
         && run_options.has_other_file(cluster.settings.inputs)?

@@ -47,6 +47,30 @@ fn a_rename_gives_no_input_or_lamp_another_safe_value() {
 }
 
 #[test]
+fn a_constructor_that_the_field_knows_does_not_leave_its_name_to_another() {
+    for declared in ["--field track", "--safe safe.csv"] {
+        let site = Sandbox::new();
+        let write = |[stop, go]: [&str; 2], [old_stop, old_go]: [&str; 2]| {
+            let node = "node m(track, key: T) returns (lamp: T); let lamp = key; tel";
+            site.write("m.lus", &format!("type T = enum {{ {stop}, {go} }}; {node}"));
+            site.write("carry.csv", &format!("signal,from\n{stop},{old_stop}\n{go},{old_go}\n"));
+            site.write("safe.csv", &format!("signal,value\nlamp,{stop}\n"));
+        };
+        write(["Off", "On"], ["Off", "On"]);
+        let _run = site.start(&format!("m.lus --controllers 1 {declared}"));
+        let change = "change --dir run m.lus --controllers 1 --carry carry.csv --yes";
+        for names in [["On", "Off"], ["Down", "OFF"]] {
+            write(names, ["Off", "On"]);
+            site.expect(2, "`Off` would mean another constructor", change);
+        }
+        for [new, old] in [[["Down", "Up"], ["Off", "On"]], [["On", "Off"], ["Down", "Up"]]] {
+            write(new, old);
+            site.ok(&format!("{change} {declared}"));
+        }
+    }
+}
+
+#[test]
 fn a_restore_holds_what_was_set_and_not_the_substitute_of_an_earlier_start() {
     let site = Sandbox::new();
     site.write("m.lus", "node m(limit: int; on: bool) returns (y: int); let y = limit; tel");

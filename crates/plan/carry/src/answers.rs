@@ -6,6 +6,7 @@ use crate::numbered::{Both, Numbered};
 use lustre::{Model, Type};
 use reference::rule::Leaf;
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use trace::{FileError, Hint, Kind, Row, excerpt};
@@ -77,6 +78,15 @@ impl Answers {
 
     pub(crate) fn refuse(&self, line: u64, cause: impl Display) -> Refusal {
         Refusal::File(format!("{}:{line}: {cause}", self.file.display()))
+    }
+
+    /// The new name of each constructor that a row gives another.
+    pub fn renamed_constructors(
+        &self,
+        old: &Model,
+        new: &Model,
+    ) -> Result<BTreeMap<String, String>, Refusal> {
+        Ok(self.renames(Both { old, new })?.into_iter().filter(|(was, now)| was != now).collect())
     }
 
     /// The rows that name a constructor of each model.
