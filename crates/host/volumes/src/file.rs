@@ -202,18 +202,19 @@ impl Volume {
         paths.iter().enumerate().filter_map(file).collect()
     }
 
-    /// How far each output that has values here has come, whether or not a prune has deleted those.
-    pub(crate) fn outputs(&self) -> impl Iterator<Item = Extent> {
+    /// Each output that has values here, with their ticks, whether or not a prune has deleted them.
+    pub(crate) fn outputs(&self) -> impl Iterator<Item = (Extent, Range<u64>)> {
         let columns = match &self.index.label {
             Label::Ticks(contents) => &contents.columns[..],
             Label::Files(_) => &[],
         };
-        columns.iter().filter(|it| !it.0.column.is_input() && it.1 > 0).map(|it| it.0)
+        let outputs = columns.iter().filter(|it| !it.0.column.is_input() && it.1 > 0);
+        outputs.map(|&(extent, count)| (extent, extent.next - count..extent.next))
     }
 
-    /// The same for those that a prune has deleted from this copy.
+    /// How far those have come that a prune has deleted from this copy.
     pub fn pruned_outputs(&self) -> impl Iterator<Item = Extent> {
-        self.outputs().filter(|_| self.is_pruned)
+        self.outputs().filter(|_| self.is_pruned).map(|it| it.0)
     }
 
     pub(crate) fn into_index(self) -> Index {

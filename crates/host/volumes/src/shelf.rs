@@ -1,10 +1,12 @@
 //! A directory of volumes. Each is stored only after all that it links to.
 
 use crate::file::{FOR_EVER, Index, Label, MARK, Name, Volume, prune_mark, read_prune_mark};
-use crate::{Contents, Error, Sources, at};
+use crate::{Column, Contents, Error, Sources, at};
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::ErrorKind::{NotFound, QuotaExceeded, StorageFull};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -138,29 +140,59 @@ impl Shelf {
         }
     }
 
-    /// Gives up the outputs below a tick, and frees the room of each volume that has no others. Names
-    /// stay as they are. It needs no room itself, if there is any to free.
-    pub fn prune(&self, before: u64, history: &[u8]) -> Result<(), Error> {
-        for path in self.files() {
-            let file = fs::read(&path).unwrap_or_default();
-            let length = file.len();
-            let is_of_ticks = |it: &Volume| matches!(it.index.label, Label::Ticks(_));
-            let is_due = |it: &Volume| is_of_ticks(it) && it.outputs().all(|it| it.next <= before);
-            let Some(volume) = Volume::check(file).filter(is_due) else { continue };
-            let volume = volume.without_outputs(before);
-            if volume.bytes().len() >= length {
-                continue;
-            }
-            match self.note_prune(before, history).and_then(|()| self.put(&volume)) {
-                Err(Error::File { cause, .. })
-                    if matches!(cause.kind(), StorageFull | QuotaExceeded) =>
-                {
-                    shorten(&path, volume.bytes()).map_err(at(&path))?
+    /// Gives up the outputs below a tick that the chains of these heads have, and frees the room of each volume
+    /// that has no others. Names stay as they are. It needs no room itself, if there is any to free.
+    ///
+    /// Another zone's chain stays whole, since a later [fetch](Self::fetch) would take it as it is.
+    pub fn prune(&self, heads: &[Name], before: u64, history: &[u8]) -> Result<(), Error> {
+        let (mut others, mut chains) = (BTreeSet::from_iter(self.names()), Vec::new());
+        for &head in heads {
+            let (mut chain, mut outcome) = (BTreeMap::new(), Ok(()));
+            walk(head, &mut |name, _| {
+                let volume = self.read(name).filter(|_| outcome.is_ok())?;
+                others.remove(&name);
+                for (extent, ticks) in volume.outputs() {
+                    let all = chain.entry(extent.column).or_insert(ticks.clone());
+                    *all = all.start.min(ticks.start)..all.end.max(ticks.end);
                 }
-                outcome => outcome?,
+                outcome = self.cut(&volume, before, history);
+                Some(volume)
+            });
+            chains.push(outcome.map(|()| chain)?);
+        }
+        // Recorders that seal at once leave volumes with the same outputs beside a chain.
+        for volume in others.into_iter().filter_map(|name| self.read(name)) {
+            let has_all = |chain: &BTreeMap<Column, Range<u64>>| {
+                volume.outputs().all(|(extent, ticks)| {
+                    let all = chain.get(&extent.column);
+                    all.is_some_and(|all| all.start <= ticks.start && ticks.end <= all.end)
+                })
+            };
+            if chains.iter().any(has_all) {
+                self.cut(&volume, before, history)?;
             }
         }
         self.note_prune(before, history)
+    }
+
+    fn cut(&self, volume: &Volume, before: u64, history: &[u8]) -> Result<(), Error> {
+        let is_of_ticks = matches!(volume.index.label, Label::Ticks(_));
+        if !is_of_ticks || volume.outputs().any(|(_, ticks)| ticks.end > before) {
+            return Ok(());
+        }
+        let pruned = volume.clone().without_outputs(before);
+        if pruned.bytes().len() >= volume.bytes().len() {
+            return Ok(());
+        }
+        match self.note_prune(before, history).and_then(|()| self.put(&pruned)) {
+            Err(Error::File { cause, .. })
+                if matches!(cause.kind(), StorageFull | QuotaExceeded) =>
+            {
+                let path = self.path(pruned.name());
+                shorten(&path, pruned.bytes()).map_err(at(&path))
+            }
+            outcome => outcome,
+        }
     }
 
     /// Deletes every volume below a floor, of whatever chain, and returns how many bytes they had. One

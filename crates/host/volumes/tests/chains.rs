@@ -174,7 +174,7 @@ fn a_prune_frees_outputs_keeps_inputs_and_names_and_leaves_the_rest_to_be_copied
     let (chain, (_dir, copy)) = (chain(30), shelf());
     let bytes = || chain.shelf.files().map(|it| it.metadata().unwrap().len()).sum::<u64>();
     let whole = bytes();
-    chain.shelf.prune(100, &[]).unwrap();
+    chain.shelf.prune(&[chain.head()], 100, &[]).unwrap();
     assert!(bytes() < whole * 7 / 8);
     copy.fetch(chain.head(), &Sources::new([chain.shelf.clone()]), &mut |_| {}).unwrap();
     assert_eq!([chain.shelf.pruned(), copy.pruned()], [100, 0]);

@@ -325,7 +325,8 @@ impl Store {
         let (stopped, live): (Vec<_>, Vec<_>) = streams.partition(|it| it.stop.is_some());
         let last = |it: &volumes::Extent| it.next.saturating_sub(1);
         let limit = live.into_iter().map(last).min().or(stopped.into_iter().map(last).max());
-        self.reader.shelf.prune(before.min(limit.unwrap_or(0)), &self.reader.history())?;
+        let heads = Vec::from_iter(self.reader.roots());
+        self.reader.shelf.prune(&heads, before.min(limit.unwrap_or(0)), &self.reader.history())?;
         self.reader.pruned.store(self.reader.shelf.pruned(), Relaxed);
         self.reader.measure();
         Ok(())

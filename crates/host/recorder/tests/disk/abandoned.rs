@@ -130,6 +130,25 @@ fn a_prune_does_not_reach_a_later_plan_on_the_same_disk_or_a_zone_that_inherits_
     }
 }
 
+/// No client knows of such a copy, and a later change may give it to this zone again.
+#[test]
+fn a_prune_spares_a_chain_that_a_change_has_given_to_another_zone() {
+    let fork = Fork::new();
+    let (seat, shelf) = (&fork.seats[0], Shelf::within(&fork.seats[0].dir));
+    let head = serving(seat).reader().head().unwrap();
+    for (run, inherited) in [(8, vec![]), (9, vec![head])] {
+        let (is_kept, identity) = (!inherited.is_empty(), Identity { run, ..seat.identity });
+        let mut store = created(&Settings { identity, inherited, ..seat.clone() });
+        Traffic::new(4).feed(&mut [&mut store], 12);
+        store.prune(u64::MAX).unwrap();
+        let mut is_cut = false;
+        volumes::walk(head, &mut |name, _| {
+            shelf.read(name).inspect(|it| is_cut |= it.pruned_outputs().next().is_some())
+        });
+        assert_eq!(is_cut, is_kept);
+    }
+}
+
 /// The next plan's past has been written, and would not know of the prune.
 #[test]
 fn a_store_that_has_accepted_its_plans_end_is_not_pruned() {
