@@ -56,6 +56,21 @@ fn nor_does_it_hold_up_a_change_of_model() {
     }
 }
 
+#[test]
+fn nor_does_a_rehearsal_or_a_backup_end_where_it_does() {
+    let (site, _run) = start("let y = x;");
+    site.await_saved(100);
+    let rehearse = "change --dir run m.lus --controllers 1 --rehearse 0.2s";
+    for (body, value) in [("let y = not x;", "true"), ("let y = spare;", "unknown")] {
+        write_model(&site, body);
+        let said = site.ok(rehearse);
+        assert!(said.starts_with("y differs at 10 of 10 ticks"), "{said}");
+        assert!(said.ends_with(&format!("{value}, not false\n")), "{said}");
+    }
+    let said = site.ok("backup --dir run --out copy");
+    assert!(said.split_whitespace().last().unwrap().parse::<u64>().unwrap() >= 100, "{said}");
+}
+
 /// The change comes once `b` has lost its driver, and `a`, which is far behind, has got one.
 fn change_with_an_input_behind(old: &str, new: &str, code: i32, why: &str) {
     let site = Sandbox::new();

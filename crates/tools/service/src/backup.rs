@@ -15,7 +15,7 @@ use volumes::{Column, Contents, Extent, Library, Name, Shelf, Sources, Volume};
 /// How many ticks of every column are compared at a time.
 const PAGE_TICKS: u64 = 256;
 
-/// Writes all of `out` or nothing. Returns how many ticks it has of every column that has not stopped.
+/// Writes all of `out` or nothing. Returns how many ticks it has of every stream that has not stopped.
 pub fn backup(cluster: &Cluster, out: &Path, tell: Tell) -> Result<u64, Error> {
     let read = || Cluster::read(out).ok().filter(|it| it.form != Form::Planned);
     let lock = read().map(|_| DirLock::take(out)).transpose()?;
@@ -48,7 +48,7 @@ pub fn backup(cluster: &Cluster, out: &Path, tell: Tell) -> Result<u64, Error> {
     if let Some(wrong) = resumption.wrong_value() {
         tell(&format!("{wrong}, and is backed up as it was saved"), 0, 0);
     }
-    Ok(resumption.least())
+    Ok(resumption.ends.least_of_streams())
 }
 
 /// Has the history of a later backup begin where that of the earlier does.

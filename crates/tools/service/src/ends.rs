@@ -11,6 +11,9 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use volumes::{Column, Head};
 
+/// An input that is at most so many ticks behind the streams is taken to be keeping up.
+const LAG: u64 = 25;
+
 pub struct Ends {
     pub inputs: Vec<Track>,
     pub streams: Vec<Track>,
@@ -81,6 +84,15 @@ impl Ends {
     /// The ticks below this are committed in every column that is neither idle nor has stopped.
     pub fn least(&self) -> u64 {
         self.last().map_or_else(|| self.most(), Track::end)
+    }
+
+    /// The same as [`Self::least`], but for inputs that the streams have left behind.
+    pub fn least_of_streams(&self) -> u64 {
+        let ends = |tracks: &[Track]| {
+            Vec::from_iter(tracks.iter().filter(|it| it.stop().is_none()).map(Track::end))
+        };
+        let Some(streams) = ends(&self.streams).into_iter().min() else { return self.least() };
+        ends(&self.inputs).into_iter().filter(|it| it + LAG >= streams).fold(streams, u64::min)
     }
 
     pub fn most(&self) -> u64 {

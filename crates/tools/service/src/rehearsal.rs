@@ -22,7 +22,7 @@ pub fn rehearse(
         (Timeline::new(cluster), cluster.editions()?, cluster.edition());
     let ends = Ends::ask(&mut timeline)?;
     // State is worked out from the old model's last tick, so a change follows at least one of those.
-    let (end, earliest) = (ends.least(), if first == 0 { 0 } else { first + 1 });
+    let (end, earliest) = (ends.least_of_streams(), if first == 0 { 0 } else { first + 1 });
     let earliest = earliest.max(timeline.ask_floor()?);
     let ticks = end.saturating_sub(count).max(earliest).min(end)..end;
 

@@ -1,0 +1,9 @@
+# New: a rehearsal ended at the last reading of a spare input
+
+Found by model-run outside testing. 0.4.0 has it too.
+
+- **How it showed.** A field input that no stream needs had lost its driver. `change --rehearse` ran the ticks before that, and said that no stream would have differed. `backup` printed that tick as every stream's.
+- **Cause.** Both took the least end of all columns.
+- **Fix.** They leave out an input that is over 25 ticks behind every stream. It is unknown in the rehearsal, so a new stream that needs it is listed as `unknown`.
+- **Cost.** If the old model's state needs that input, the rehearsal fails and says so, as the change would.
+- **Test.** `nor_does_a_rehearsal_or_a_backup_end_where_it_does` failed before.
