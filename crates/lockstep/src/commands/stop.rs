@@ -2,7 +2,7 @@ use crate::arguments::DirArgs;
 use anyhow::ensure;
 use deploy::api::{self, Farewell, Moves};
 use deploy::change::reaching;
-use deploy::{Cluster, moves};
+use deploy::{Cluster, Form, moves};
 use futures_util::future::join_all;
 use net::{Client, Error};
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +27,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if cluster.bundles.is_some() {
         cluster = Cluster::open(&cluster.dir)?;
     }
+    let cluster = await_restore(cluster)?;
     if cluster.is_stopped() {
         eprintln!("the run has already stopped");
         return Ok(());
@@ -70,6 +71,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (failures, all) = (failures.len(), hosts.len());
     ensure!(failures == 0, "{failures} of {all} hosts did not confirm that they have stopped");
     Ok(())
+}
+
+/// A backup has no address to give an order to, until the `run` that holds it has planned.
+fn await_restore(mut cluster: Cluster) -> Result<Cluster, deploy::Error> {
+    let is_pending = |it: &Cluster| it.form == Form::Backup && !it.is_stopped();
+    if is_pending(&cluster) {
+        eprintln!("waiting for the command that holds this backup");
+    }
+    while is_pending(&cluster) {
+        std::thread::sleep(POLL);
+        if cluster.start_stamp().is_some() {
+            cluster = Cluster::open(&cluster.dir)?;
+        }
+    }
+    Ok(cluster)
 }
 
 /// Keeps each host up until the last has passed on its events, which it needs the others for.

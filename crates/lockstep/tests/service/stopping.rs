@@ -1,8 +1,10 @@
-//! `stop`, while the set of hosts is in flux.
+//! `stop`, while the plan or the set of hosts is in flux.
 
 use crate::hosts::{CHANGE, Deployment};
 use crate::interruptions::pause_in_hold;
-use crate::support::{Background, eventually};
+use crate::support::{Background, Sandbox, eventually};
+use rustix::fs::{Mode, OFlags};
+use std::io::Write;
 
 /// It has nothing to run, and so is no host's neighbour.
 fn add_spare(it: &mut Deployment) -> Background {
@@ -64,4 +66,25 @@ fn a_machine_that_runs_on_after_its_replacement_is_written_can_be_stopped() {
     let it = Deployment::new(3, true);
     it.expect(0, "still answers", "replace h1 --bundles bundles");
     it.ok("stop --dir bundles/client");
+}
+
+/// A pipe in the place of its safe values holds the restore up.
+#[test]
+fn a_stop_ends_a_restore_that_was_still_being_planned() {
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(x: bool) returns (y: bool); let y = x; tel");
+    site.ok("run m.lus --controllers 1 --dir run --ticks 5");
+    site.ok("backup --dir run --out copy");
+    rustix::fs::mkfifoat(rustix::fs::CWD, site.path("pipe.csv"), Mode::RWXU).unwrap();
+    let run = site.spawn("run m.lus --controllers 1 --dir copy --safe pipe.csv");
+    let mut pipe = eventually("`run` waits for its safe values", || {
+        let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        rustix::fs::open(site.path("pipe.csv"), flags, Mode::empty()).ok().map(std::fs::File::from)
+    });
+    let stop = site.spawn("stop --dir copy");
+    eventually("`stop` has looked", || (!stop.stderr().is_empty()).then_some(()));
+    pipe.write_all(b"signal,value\ny,false\n").unwrap();
+    drop(pipe);
+    stop.expect(0, "");
+    run.expect(0, "");
 }
