@@ -235,6 +235,20 @@ fn check(seed: u64, cut: impl Fn(&Sandbox, u64) -> u64) {
 }
 
 #[test]
+fn the_past_of_a_stream_that_begins_with_a_gap_lists_it() {
+    let site = Sandbox::new();
+    site.write("model.lus", "node m(x: int) returns (n, q: int); let n = x; q = 1 div x; tel");
+    let run = site.spawn("run model.lus --controllers 1 --dir run");
+    crate::support::eventually("it runs", || site.status());
+    site.ok("watch --dir run n --to 5");
+    site.write("model.lus", "node m(x: int) returns (n, q: int); let n = x; q = x + 1; tel");
+    let tick = site.ok("change --dir run model.lus --controllers 1 --yes");
+    let tick: u64 = tick.trim().parse().unwrap();
+    let page: Value = serde_json::from_str(&Console::of(&site, &run).get("/v1/past/q").1).unwrap();
+    assert_eq!(page["gaps"], serde_json::json!([{"from": 0, "to": tick}]), "{page}");
+}
+
+#[test]
 fn a_cursor_gets_the_ticks_between_a_change_of_type_and_its_undoing() {
     let site = Sandbox::new();
     let streams = |constructors: &[char]| Streams::from([('a', Type::Enum(constructors.into()))]);

@@ -98,7 +98,8 @@ fn read(cluster: &Cluster, name: &str, to: Option<u64>) -> Result<Page, client::
         time_ms,
     };
     let pieces = tracks[0].pieces.iter().map(|it| &it.ticks);
-    let pieces = Vec::from_iter(pieces.filter(|it| !it.is_empty() || it.end == end));
+    let is_bound = |tick| tick == first || tick == end;
+    let pieces = Vec::from_iter(pieces.filter(|it| !it.is_empty() || is_bound(it.end)));
     let gaps = pieces.windows(2).map(|it| Gap { from: it[0].end, to: it[1].start });
     Ok(Page {
         gaps: gaps.filter(|it| it.from.max(from) < it.to.min(to)).rev().collect(),
