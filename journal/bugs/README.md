@@ -143,6 +143,9 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [one flipped bit in a run's copy of its input file stalled it for good](n-damaged-copy-of-inputs.md)
 - [a backup whose own last volume was damaged could not be brought up to date](n-damaged-end-of-a-backup.md)
 - [a damaged cell in a node's own port stalled its streams for good](n-damaged-port-stalls-for-good.md)
+- [a Green outlasted its limit in the wait after connecting](n-connect-wait-leaves-green.md)
+- [requests to a dead unit filled a serial line, and kept another's Green on](n-dead-unit-fills-a-serial-line.md)
+- [after a dropped connection, a head showed Red and Green](n-dropped-connection-lights-two-coils.md)
 - [two ditto marks swallowed a row](n-ditto-marks-swallow-a-row.md)
 - [the gateway tore a record once a change had dropped its middle field](n-dropped-field-tears-a-record.md)
 - [An input that a change brought back got its reading from before it was dropped](n-dropped-reading-comes-back.md)

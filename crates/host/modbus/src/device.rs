@@ -61,7 +61,7 @@ impl Device {
         };
         let is_output = |row: &Row| first.has_stream(&row.signal);
         let (mut lamps, mut units) = (Lamps::new(another(&is_output)?), BTreeMap::new());
-        let link = Link::new(&mapped, tell);
+        let mut link = Link::new(&mapped, tell);
         let mut ages = Vec::new();
         let mut last: Option<(Span, u64)> = None;
         for row in &mapped.rows {
@@ -118,6 +118,7 @@ impl Device {
                 return Err(fault(map, line, cause));
             }
         }
+        link.note_heads(&lamps.heads);
         let outputs = Outputs::new(lamps, period);
         if let Some((age, row)) = ages.into_iter().rev().max_by_key(|it| it.0) {
             let (max_age, margin, answer) =
@@ -190,7 +191,7 @@ impl Device {
         self.visit(None).await?;
         // After a blip, many may be back at once.
         let end = since_boot() + LEASE / 4;
-        while let Some(silent) = self.link.give_turn(|unit| self.outputs.lamps.owed(unit)) {
+        while let Some(silent) = self.give_turn().await? {
             self.outputs.lamps.doubt(|unit| unit == silent);
             self.visit(Some(silent)).await?;
             if self.link.is_silent(silent) || since_boot() >= end {
@@ -201,6 +202,15 @@ impl Device {
             self.link.close();
         }
         Ok(())
+    }
+
+    async fn give_turn(&mut self) -> Result<Option<u8>, field::Error> {
+        // A new plan makes room, or a suspect behind slow reads might never have any.
+        if self.link.has_suspect() && self.outputs.room(&self.link) < self.link.longest() {
+            self.outputs.write(&mut self.link, false).await?;
+        }
+        let room = self.outputs.room(&self.link);
+        Ok(self.link.give_turn(room, |unit| self.outputs.lamps.owed(unit)))
     }
 
     /// The controllers take a driver that stops looking for a dead one, so it looks while it waits.

@@ -5,6 +5,7 @@
 
 use crate::connection::{CONNECT, Connection, HEAD};
 use crate::doubts::Delivery;
+use crate::heads::Head;
 use crate::map::{Mapped, Table};
 use crate::peak::Peak;
 use crate::requests::Span;
@@ -17,7 +18,7 @@ use std::io;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
-/// The longest wait for an answer. A connection that is silent for as long is given up.
+/// The longest wait for an answer.
 pub const ANSWER: Duration = Duration::from_millis(250);
 /// How many requests that were given up are known by their late answers.
 const ABANDONED: usize = 2 * MOST_UNITS;
@@ -36,6 +37,9 @@ pub struct Link {
     sudden: Duration,
     has_single_writes: bool,
     has_several_units: bool,
+    has_split_heads: bool,
+    /// Whether the device has ever answered twice on one connection.
+    keeps_connections: bool,
     connection: Option<Connection>,
     /// How often it has tried to connect.
     attempts: u64,
@@ -82,6 +86,8 @@ impl Link {
             sudden: limits.answer_ms.map_or(ANSWER, |it| Duration::from_millis(it as u64)),
             has_single_writes: limits.has_single_writes == Some(true),
             has_several_units: rows.iter().any(|row| row.place.unit != rows[0].place.unit),
+            has_split_heads: false,
+            keeps_connections: false,
             connection: None,
             attempts: 0,
             transaction: rand::random(),
@@ -93,6 +99,13 @@ impl Link {
             slowest: Peak::default(),
             units: Units::new(rows.iter().map(|row| row.place.unit)),
             troubles: Troubles::new(server, tell),
+        }
+    }
+
+    pub fn note_heads(&mut self, heads: &[Head]) {
+        self.has_split_heads = heads.iter().any(|head| head.is_split);
+        if self.has_several_units && !heads.is_empty() {
+            self.units.time_out = self.sudden;
         }
     }
 
@@ -118,10 +131,19 @@ impl Link {
     /// if it were left alone for `ahead`.
     pub fn expire(&mut self, ahead: Duration) {
         let now = since_boot();
-        if self.asked.is_some_and(|asked| now >= asked + ANSWER)
+        if self.asked.is_some_and(|asked| now >= asked + self.longest_silence())
             || self.expires.is_some_and(|expires| now + ahead >= expires)
         {
             self.close();
+        }
+    }
+
+    /// No lamp can be put out in the wait after connecting. So a connection that costs one is kept for
+    /// as long as an answer may take, also behind a suspect's second try.
+    fn longest_silence(&self) -> Duration {
+        match self.connect_wait.is_zero() {
+            true => ANSWER,
+            false => ANSWER.max(self.sudden + self.units.time_out),
         }
     }
 
@@ -142,7 +164,7 @@ impl Link {
 
     /// The longest that the next answer must be allowed. On a serial line, nothing can pass it.
     pub fn longest(&self) -> Duration {
-        self.slowest().max(self.sudden)
+        self.slowest().max(self.sudden).max(self.units.backlog())
     }
 
     /// For a unit that falls silent just ahead of another's write.
@@ -189,10 +211,22 @@ impl Link {
         self.units.is_silent(unit)
     }
 
+    pub fn is_suspect(&self, unit: u8) -> bool {
+        self.units.is_suspect(unit)
+    }
+
+    pub fn has_suspect(&self) -> bool {
+        self.units.silent().any(|unit| self.is_suspect(unit))
+    }
+
     /// See [`Units::give_turn`].
-    pub fn give_turn(&mut self, owed: impl Fn(u8) -> Option<Duration>) -> Option<u8> {
+    pub fn give_turn(
+        &mut self,
+        room: Duration,
+        owed: impl Fn(u8) -> Option<Duration>,
+    ) -> Option<u8> {
         self.connection.as_ref()?;
-        self.units.give_turn(self.share().min(LEASE / 2), owed)
+        self.units.give_turn(self.share().min(LEASE / 2), room, owed)
     }
 
     /// A bit is a word that is 0 or 1. After `limit`, the connection is left free for a write.
@@ -304,7 +338,7 @@ impl Link {
         self.note_flushed();
         if exception.is_some_and(|it| ABSENT.contains(&it)) {
             self.units.note_stray(request);
-            self.units.note_silence(unit, sent);
+            self.units.note_absence(unit, sent);
             return Err(self.fail(Some(unit), "no answer", "the gateway cannot reach it"));
         }
         let took = since_boot() - sent;
@@ -346,9 +380,15 @@ impl Link {
         send_by: Option<Duration>,
     ) -> io::Result<Option<Vec<u8>>> {
         loop {
+            let had_answered = self.has_answered();
             let answer = self.ask(request, send_by).await;
-            // A device may close a connection at any time, and some do after each answer.
-            if answer.is_ok() || !self.has_answered() || !self.connect_wait.is_zero() {
+            self.keeps_connections |= had_answered && matches!(answer, Ok(Some(_)));
+            // Some devices close a connection after each answer. Any other may have gone to its
+            // fail-safe state, so a head that takes several writes has to begin again.
+            let must_begin_again = self.has_split_heads && self.keeps_connections;
+            let may_resend =
+                self.has_answered() && self.connect_wait.is_zero() && !must_begin_again;
+            if answer.is_ok() || !may_resend {
                 return answer;
             }
             self.connection = None;

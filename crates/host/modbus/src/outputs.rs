@@ -104,6 +104,19 @@ impl Outputs {
         link.longest() + self.round[0] + self.round[1] + link.hold_up() + self.period + SLACK
     }
 
+    /// How long a [suspect](crate::units) may take the line from the other units' lamps.
+    pub fn room(&self, link: &Link) -> Duration {
+        let (Lamps { requests, heads, .. }, now) = (&self.lamps, since_boot());
+        let others = requests.iter().filter(|it| !link.is_suspect(it[0].place.unit)).flatten();
+        let times = others.filter_map(|point| {
+            let head = &heads[point.state.head];
+            // What is left of a head on several units may be waiting for the suspect itself.
+            let is_out = head.is_split && head.aims_at_safety() && !point.state.goes(false);
+            head.lit_until.filter(|&until| head.aim.is_some() && !is_out && now < until)
+        });
+        self.time_before(times.min(), link)
+    }
+
     pub fn plan(&mut self, link: &mut Link) -> Result<(), field::Error> {
         if !self.lamps.is_ending {
             self.lamps.driver.sample()?;

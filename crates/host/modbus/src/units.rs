@@ -8,6 +8,10 @@
 //! A serial line has no transaction numbers, so a gateway may pass an old answer off as that to a
 //! later request. Each request that is unaccounted for is a *stray*, and the unit's next answer to
 //! one of its kind is not believed.
+//!
+//! Such a line also carries one request at a time, and each to a dead unit takes it for a whole
+//! time-out. A unit that misses on a free line is a *suspect*. Others may only be queued behind it, so
+//! a suspect has no turn that could take the time in which their lamps must be put out.
 
 use crate::map::Place;
 use crate::peak::Peak;
@@ -47,10 +51,15 @@ pub struct Units {
     /// In this cycle.
     has_answer: bool,
     has_silence: bool,
+    /// How long a request to a suspect may take the line. Zero if it can hold up no other unit's lamp.
+    pub time_out: Duration,
+    /// When the line is surely done with the requests since the last answer.
+    busy_until: Duration,
 }
 
 struct Silence {
     misses: u32,
+    is_suspect: bool,
     /// Whether it began in this cycle.
     is_fresh: bool,
     /// When it last had a turn.
@@ -71,6 +80,8 @@ impl Units {
             new_silences: 0,
             has_answer: false,
             has_silence: false,
+            time_out: Duration::ZERO,
+            busy_until: Duration::ZERO,
         }
     }
 
@@ -87,6 +98,15 @@ impl Units {
 
     pub fn is_silent(&self, unit: u8) -> bool {
         self.silences.contains_key(&unit)
+    }
+
+    pub fn is_suspect(&self, unit: u8) -> bool {
+        self.silences.get(&unit).is_some_and(|it| it.is_suspect)
+    }
+
+    /// How long a request may have to wait for those that were given up.
+    pub fn backlog(&self) -> Duration {
+        self.busy_until.saturating_sub(since_boot())
     }
 
     pub fn silent(&self) -> impl Iterator<Item = u8> {
@@ -115,13 +135,15 @@ impl Units {
     }
 
     /// Lets one silent unit be asked. A turn takes up to `wait`. `owed` gives the time by which a
-    /// unit's lamps must be replaced, if any must.
+    /// unit's lamps must be replaced, if any must. A suspect must leave the line free within `room`.
     pub fn give_turn(
         &mut self,
         wait: Duration,
+        room: Duration,
         owed: impl Fn(u8) -> Option<Duration>,
     ) -> Option<u8> {
-        let now = since_boot();
+        let (now, backlog) = (since_boot(), self.backlog());
+        let has_room = backlog + self.time_out <= room;
         let due = self.silences.iter_mut().filter_map(|(&unit, silence)| {
             let owed = owed(unit);
             let (is_new, is_urgent) = (silence.misses == 1, owed.is_some_and(|it| now < it));
@@ -132,7 +154,8 @@ impl Units {
             };
             // One that has missed only once has most likely just lost an answer, so it goes first.
             let is_due = is_new || !self.has_silence && now >= silence.asked + gap;
-            is_due.then_some(((!is_new, !is_urgent, silence.asked), unit, silence))
+            let is_harmless = !silence.is_suspect || has_room && (is_new || backlog.is_zero());
+            (is_due && is_harmless).then_some(((!is_new, !is_urgent, silence.asked), unit, silence))
         });
         let (_, unit, silence) = due.min_by_key(|&(rank, ..)| rank)?;
         (silence.asked, self.turn) = (now, Some(unit));
@@ -144,22 +167,44 @@ impl Units {
     }
 
     pub fn note_silence(&mut self, unit: u8, asked: Duration) {
-        let silence =
-            self.silences.entry(unit).or_insert(Silence { misses: 0, is_fresh: true, asked });
+        let new = Silence { misses: 0, is_suspect: false, is_fresh: true, asked };
+        let silence = self.silences.entry(unit).or_insert(new);
+        silence.is_suspect |= asked >= self.busy_until;
+        // A unit is waited for twice as long as it takes. To count no more lets every backlog end.
+        let usual = self.peaks.get(&unit).map_or(Duration::MAX, Peak::get);
+        let usual = usual.min((since_boot() - asked) / 2);
+        let takes = if silence.is_suspect { self.time_out } else { usual };
+        self.busy_until = self.busy_until.max(asked) + takes;
         self.new_silences += u32::from(silence.misses == 0);
         silence.misses = MISSES.min(silence.misses + 1);
         (self.turn, self.has_silence) = (None, true);
+    }
+
+    /// The suspect or a later request has been answered, if only by the gateway.
+    fn note_free_line(&mut self) {
+        self.busy_until = Duration::ZERO;
+    }
+
+    /// The gateway has given the unit up.
+    pub fn note_absence(&mut self, unit: u8, asked: Duration) {
+        self.note_silence(unit, asked);
+        self.silences.entry(unit).and_modify(|it| it.is_suspect = true);
+        self.note_free_line();
     }
 
     /// Returns whether to believe it.
     pub fn note_answer(&mut self, request: Request, took: Duration) -> bool {
         self.hear(request, took);
         self.has_answer = true;
+        self.note_free_line();
         !self.strays.remove(&kind(request))
     }
 
     /// For an answer to a request that was given up, with that request's own number.
     pub fn note_late_answer(&mut self, request: Request, took: Duration, is_last: bool) {
+        if self.is_suspect(request.0.unit) {
+            self.note_free_line();
+        }
         self.hear(request, took);
         if is_last {
             self.strays.remove(&kind(request));
@@ -229,12 +274,12 @@ mod tests {
         units.begin_cycle();
         miss(&mut units, 9);
         let owed = |unit| (unit < 9).then_some(Duration::MAX);
-        assert_eq!(units.give_turn(Duration::ZERO, owed), Some(9));
+        assert_eq!(units.give_turn(Duration::ZERO, Duration::MAX, owed), Some(9));
         // In a later cycle it still comes first, until it misses again.
         units.begin_cycle();
-        assert_eq!(units.give_turn(Duration::ZERO, owed), Some(9));
+        assert_eq!(units.give_turn(Duration::ZERO, Duration::MAX, owed), Some(9));
         miss(&mut units, 9);
         units.begin_cycle();
-        assert_eq!(units.give_turn(Duration::ZERO, owed), Some(1));
+        assert_eq!(units.give_turn(Duration::ZERO, Duration::MAX, owed), Some(1));
     }
 }

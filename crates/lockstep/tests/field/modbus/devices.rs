@@ -119,26 +119,27 @@ fn a_lamp_that_takes_several_requests_never_shows_two_values() {
     }
 }
 
+pub fn frame(mut from: &TcpStream) -> Option<Vec<u8>> {
+    let mut frame = vec![0; 6];
+    from.read_exact(&mut frame).ok()?;
+    frame.resize(6 + usize::from(frame[5]), 0);
+    from.read_exact(&mut frame[6..]).ok().map(|()| frame)
+}
+
 /// Stands between a gateway and its device. `alter` gets the number of each connection, and each
 /// request with its answer. It gives the bytes to send back, and whether to keep the connection.
 pub fn relay(
     device: SocketAddr,
     mut alter: impl FnMut(usize, &[u8], Vec<u8>) -> (Vec<u8>, bool) + Send + 'static,
 ) -> SocketAddr {
-    fn frame(from: &mut TcpStream) -> Option<Vec<u8>> {
-        let mut frame = vec![0; 6];
-        from.read_exact(&mut frame).ok()?;
-        frame.resize(6 + usize::from(frame[5]), 0);
-        from.read_exact(&mut frame[6..]).ok().map(|()| frame)
-    }
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (address, mut device) =
         (listener.local_addr().unwrap(), TcpStream::connect(device).unwrap());
     std::thread::spawn(move || {
         for (number, mut gateway) in listener.incoming().map(Result::unwrap).enumerate() {
-            while let Some(request) = frame(&mut gateway) {
+            while let Some(request) = frame(&gateway) {
                 device.write_all(&request).ok()?;
-                let (bytes, is_kept) = alter(number, &request, frame(&mut device)?);
+                let (bytes, is_kept) = alter(number, &request, frame(&device)?);
                 if gateway.write_all(&bytes).is_err() || !is_kept {
                     break;
                 }

@@ -11,6 +11,7 @@ mod margins;
 mod pairs;
 mod random;
 mod records;
+mod recovery;
 mod silences;
 mod slow_writes;
 mod timing;

@@ -1,0 +1,135 @@
+//! What the gateway does about a fault makes no lamp wrong.
+
+use super::*;
+use crate::Field;
+use std::io::Write;
+use std::net::TcpStream;
+use std::sync::mpsc::channel;
+
+const MODEL: &str = "type Aspect = enum { Red, Green };
+node main(track: bool) returns (aspect, other: Aspect);
+let aspect = if track then Red else Green; other = Green; tel";
+
+/// Its track is clear.
+fn line(limit: Duration) -> (Sandbox, Background, Field) {
+    let options = format!("--field track --max-age-ms {}", limit.as_millis());
+    let (site, run) = hut(MODEL, "track aspect other", "aspect,Red\nother,Red", &options);
+    let sensors = Field::start(&site, "");
+    sensors.scan(r#"{"track": false}"#);
+    (site, run, sensors)
+}
+
+fn assert_falls_for_a_train(device: &Device, sensors: &Field, limit: Duration) {
+    device.take_record();
+    sensors.scan(r#"{"track": true}"#);
+    let train = field::since_boot();
+    let fall = eventually("it falls", || {
+        take_writes(device).into_iter().find(|it| it.word(GREEN) == Some(0))
+    });
+    assert!(fall.at < train + limit, "{:?}", fall.at - train);
+}
+
+#[test]
+fn no_coil_goes_on_beside_one_that_a_device_lit_when_it_dropped_its_connection() {
+    let ((site, _run, _sensors), (device, address)) =
+        (line(ms(600_000)), device(Limits::default()));
+    let ((sender, reds), mut greens) = (channel(), 0);
+    let address = devices::relay(address, move |_, _, answer| {
+        if take_writes(&device).iter().any(|it| it.word(GREEN) == Some(1)) {
+            let _ = sender.send(device.get(RED, 1));
+            greens += 1;
+            if greens % 5 == 0 {
+                device.set(RED, &[1, 0]);
+                return (Vec::new(), false);
+            }
+        }
+        (answer, true)
+    });
+    let map = "signal,table,address,on,writes\naspect,coil,0,Red,single\naspect,coil,1,Green";
+    let _gateway = gateway(&site, address, map);
+    (0..30).for_each(|_| assert_eq!(eventually("Green is written", || reds.try_recv().ok()), [0]));
+}
+
+#[test]
+fn an_answer_within_its_time_costs_no_wait_after_connecting() {
+    assert_falls_after(Fault::Slow(ms(600)));
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-connect-wait-leaves-green.md"]
+fn nor_does_a_dropped_connection_leave_a_green_on_for_that_wait() {
+    assert_falls_after(Fault::Dropped(Duration::ZERO));
+}
+
+fn assert_falls_after(fault: Fault) {
+    let limit = ms(8_000);
+    let ((site, _run, sensors), (device, address)) = (line(limit), device(Limits::default()));
+    let map = "signal,table,address,on,answer_ms,connect_wait_ms\naspect,coil,1,Green,6000,9000";
+    let _gateway = gateway(&site, address, map);
+    await_words(&device, GREEN, &[1]);
+    let ((sender, requests), mut fault) = (channel(), Some(fault));
+    device.misbehave(move |it| fault.take().inspect(|_| sender.send(it.clone()).unwrap()));
+    next(&requests, |_| true);
+    assert_falls_for_a_train(&device, &sensors, limit);
+}
+
+/// A gateway that puts the requests of all connections, closed ones too, on one line in their order.
+/// One for which `time_out` gives a time takes the line for so long, and gets exception 11.
+fn serial_gateway(
+    device: SocketAddr,
+    mut time_out: impl FnMut(u8) -> Option<Duration> + Send + 'static,
+) -> SocketAddr {
+    let (listener, (sender, queue)) = (TcpListener::bind("127.0.0.1:0").unwrap(), channel());
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for client in listener.incoming() {
+            let (client, sender) = (std::sync::Arc::new(client.unwrap()), sender.clone());
+            std::thread::spawn(move || {
+                std::iter::from_fn(|| devices::frame(&client))
+                    .try_for_each(|request| sender.send((client.clone(), request)))
+            });
+        }
+    });
+    let mut device = TcpStream::connect(device).unwrap();
+    std::thread::spawn(move || {
+        queue.into_iter().try_for_each(|(client, request)| {
+            let answer = match time_out(request[6]).map(std::thread::sleep) {
+                Some(()) => [&request[..5], &[3, request[6], request[7] | 0x80, 11]].concat(),
+                None => device.write_all(&request).ok().and_then(|()| devices::frame(&device))?,
+            };
+            let _ = (&*client).write_all(&answer);
+            Some(())
+        })
+    });
+    address
+}
+
+#[test]
+fn a_dead_unit_on_a_serial_line_keeps_no_other_units_green_on() {
+    assert_falls_behind(&[2]);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-dead-unit-fills-a-serial-line.md"]
+fn nor_do_two_that_die_together() {
+    assert_falls_behind(&[2, 3]);
+}
+
+fn assert_falls_behind(dead: &'static [u8]) {
+    let limit = ms(5_000);
+    let (site, _run, sensors) = line(limit);
+    let (device, address) = device(Limits { units: vec![1, 2, 3], ..Limits::default() });
+    let ((kill, killed), (sender, misses), mut is_dead) = (channel(), channel(), false);
+    let address = serial_gateway(address, move |unit| {
+        is_dead |= killed.try_recv().is_ok();
+        (is_dead && dead.contains(&unit)).then(|| sender.send(())).map(|_| ms(3_000))
+    });
+    let map = "signal,table,address,on,unit,answer_ms
+aspect,coil,1,Green,1,4000\nother,coil,1,Green,2\nother,coil,1,Green,3";
+    let gateway = gateway(&site, address, map);
+    (1..=3).for_each(|unit| await_words(&device, GREEN.of_unit(unit), &[1]));
+    kill.send(()).unwrap();
+    eventually("it is asked", || misses.try_recv().ok());
+    await_told(&gateway, "unit 1: no answer");
+    assert_falls_for_a_train(&device, &sensors, limit);
+}
