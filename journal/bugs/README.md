@@ -206,6 +206,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [repeats starved a unit's watchdog, and lit Green beside its Red](n-unit-watchdog-starved.md)
 - [a Modbus output that did not fit its register fell with no event](n-unfit-value-is-no-fall.md)
 - [many Modbus lamps that change at once invent trains without end](n-many-changes-starve-a-scan.md)
+- [a Modbus lamp with `connect_wait_ms` falls at each switch](n-connect-wait-blinks-at-a-switch.md)
 - [with one link down, two recorders could not restart](n-one-cut-link-blocks-restarts.md)
 - [after a driver's outage, its scans and records are torn for good](n-outage-tears-scans.md)
 - [the gateway wrote an output record from several ticks](n-output-record-of-two-ticks.md)

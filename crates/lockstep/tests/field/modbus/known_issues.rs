@@ -79,3 +79,14 @@ fn many_lamps_that_change_at_once_invent_no_train() {
     let ticks = site.ok(&format!("export --dir run seen --from {first}"));
     assert_eq!(ticks.matches("true").count(), 0);
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-connect-wait-blinks-at-a-switch.md"]
+fn a_switch_blinks_no_lamp_on_a_device_that_needs_a_wait_after_connecting() {
+    let pair = pairs::Pair::new(Limits::default());
+    let map = "signal,table,address,on,connect_wait_ms\naspect,coil,1,Green,3000";
+    let _gateways = [0, 1].map(|side| pair.gateway_of(side, map));
+    pair.settle();
+    pair.switch();
+    assert_eq!(pair.settle().iter().filter(|it| it.word(GREEN) == Some(0)).count(), 0);
+}
