@@ -262,6 +262,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [several trains in one stall are latched as one](n-trains-in-one-stall-merge.md)
 - [`change` freed a rewritten lock if another equation had the same one](n-twin-hides-a-lost-lock.md)
 - [two tests changed each other's run](n-two-tests-share-a-run.md)
+- [a test took a full disk to have no room at all](n-full-disk-test-and-last-page.md)
 - [a `set` that timed out and was latched later was not in `events`](n-unconfirmed-set-is-no-event.md)
 - [New, and no fault of the product: a host from an undone change seemed to wait for good](n-undone-host-waits-for-good.md)
 - [after `replace` had missed one living host, no era opened until the new machine started](n-unstarted-replacement-blocks-eras.md)

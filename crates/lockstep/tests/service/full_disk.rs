@@ -19,10 +19,12 @@ fn a_run_that_was_killed_is_read_on_a_disk_with_no_room() {
     let nodes = run.children();
     drop(run);
     eventually("all are dead", || (!nodes.iter().any(|&pid| is_alive(pid))).then_some(()));
-    let Some(shown) = on_a_full_disk(&site, READ) else { return };
-    // With no room, a tick that only one disk has cannot become saved. All that outlasts any one's loss is shown.
+    let read = format!("{READ}; cp -r small/run read");
+    let Some(shown) = on_a_full_disk(&site, &read) else { return };
+    // A tick that only one disk has becomes saved only if it fits the last page of another's journal. All that
+    // then outlasts any one's loss is shown.
     let without = ["a", "b", "c"].map(|seat| {
-        let script = format!("cp -a run {seat}; rm -r {seat}/recorders/rec-0{seat}");
+        let script = format!("cp -a read {seat}; rm -r {seat}/recorders/rec-0{seat}");
         let mut copy = std::process::Command::new("sh");
         assert!(
             copy.current_dir(site.path(".")).args(["-ec", &script]).status().unwrap().success()
