@@ -213,6 +213,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [a paused supervisor kept the hold of an interrupted `change`](n-paused-supervisor-keeps-hold.md)
 - [a takeover for a neighbour or a feeder was blamed on the recorders](n-probe-takeover-blamed-on-recorders.md)
 - [three ways in which the fix of H5 forgot a prune](n-prunes-that-were-forgotten.md)
+- [a restored host's bundle keeps the history for good](n-restored-bundle-keeps-dropped-ticks.md)
 - [`/v1/past` left out a gap with which a stream began](n-past-hides-first-gap.md)
 - [`stop` missed a restore that was still being planned](n-stop-misses-a-restore.md)
 - [a rehearsal ended at the last reading of a spare input](n-rehearsal-ends-at-a-spare-input.md)

@@ -243,3 +243,20 @@ fn a_change_whose_replay_the_floor_overtakes_begins_at_a_later_checkpoint() {
         service::Change::new(&cluster, model, &Default::default(), &dawdle).unwrap();
     }
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-restored-bundle-keeps-dropped-ticks.md"]
+fn old_ticks_go_from_the_bundle_of_a_restored_host_too() {
+    let site = site_with_new_model();
+    site.ok(&format!("run {OLD} --random-inputs --ticks 10 --dir run"));
+    let host = |n| format!("[[host]]\nname = 'h{n}'\naddress = '{}.{n}'\n", site.subnet());
+    site.write("hosts.toml", &String::from_iter((1..=3).map(host)));
+    let it = Deployment::begin(site, 3, &format!("{OLD} --random-inputs --from run --keep 1s"));
+    let restored = oldest(&it, "h1").unwrap();
+    let seat = ["a", "b", "c"][it.seats().iter().position(|&host| host == 1).unwrap()];
+    eventually("the recorder has dropped them", || {
+        oldest(&it, &format!("data-h1/recorders/rec-0{seat}")).filter(|&tick| tick > restored)
+    });
+    it.await_floor("client", it.await_floor("client", restored));
+    assert_ne!(oldest(&it, "h1"), Some(restored), "the bundle keeps them");
+}
