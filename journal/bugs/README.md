@@ -188,6 +188,8 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [a new edge detector saw an edge that never was](n-new-delay-sees-false-edge.md)
 - [a new lock that its first tick would set began free](n-new-lock-misses-its-first-tick.md)
 - [the row that kept a lock let a new `pre` free it](n-row-that-keeps-a-lock-frees-it.md)
+- [a lock that no stream had read was freed when one did](n-unread-lock-is-freed.md)
+- [a timer that was recoded beside another edit expired early](n-recoded-timer-expires.md)
 - [a value for a lock reached only its reader's `pre`](n-value-reaches-only-a-reader.md)
 - [a call that lost its clock before it had run skipped its first tick](n-unclocked-call-skips-its-start.md)
 - [`change` freed a lock that moved, if a `pre` of it remained](n-moved-lock-leaves-a-pre-behind.md)

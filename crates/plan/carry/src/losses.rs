@@ -16,9 +16,16 @@ impl Mapping {
     /// `dropped` has the old memories that no new one is.
     pub fn losses(&self, dropped: &[u32]) -> Vec<Question> {
         let (both, graphs) = (&self.both, &self.both.graphs);
-        let is_live = |memory: &u32| both.is_live.old[graphs.old.leaf_of(*memory)];
-        let at_risk = FxHashSet::from_iter(self.matches.at_risk(both).into_iter().filter(is_live));
-        let mut lost = BTreeSet::from_iter(dropped.iter().copied().filter(is_live));
+        let read = both
+            .pairs
+            .variables
+            .numbered()
+            .filter_map(|(new, old)| old.filter(|_| both.is_live.new[new]));
+        let is_needed =
+            graphs.old.upstream(read.chain(graphs.old.outputs.iter().copied()), |_| true);
+        let mut at_risk = FxHashSet::from_iter(self.matches.at_risk(both));
+        at_risk.retain(|&it| is_needed[graphs.old.leaf_of(it)]);
+        let mut lost = BTreeSet::from_iter(dropped.iter().copied());
         let mut successors = FxHashMap::default();
         for variable in graphs.new.variables.iter() {
             if let Some(atom) = both.pairs.atoms.new[variable.leaf] {
@@ -135,7 +142,7 @@ impl Mapping {
         let has_timer = holders.clone().any(|it| !old.reads_input(it));
         open.retain(|&it| {
             let (leaf, next) = (new.leaf_of(it), new.memories[it].next);
-            feeds_now[leaf] && (reads[leaf] || has_timer)
+            feeds_now[leaf] && (reads[leaf] || has_timer || !new.reads_input(leaf))
                 || feeds[leaf] && reads_now.contains(&next)
         });
         let reason = Reason::MayReplace(some_of(names.into_iter()));

@@ -23,6 +23,7 @@ impl Mapping {
                 && match kind {
                     Kind::Bool => self.is_read_inverted(leaves),
                     Kind::Enum(_) => self.is_read_otherwise(leaves) || self.is_read_swapped(leaves),
+                    _ if self.is_summed_otherwise(leaves) => true,
                     _ => self.is_scaled_otherwise(memory, leaves) && self.is_read_otherwise(leaves),
                 }
         })
@@ -30,10 +31,30 @@ impl Mapping {
 
     /// Whether a number meets other operands or tables than it did.
     pub fn is_read_otherwise(&self, leaves: Both<Leaf>) -> bool {
-        let sides = self.both.graphs.each_ref().zip(self.both.behaviours.each_ref());
-        let Both { old, new } =
-            sides.zip(leaves).map(|((graph, behaviours), leaf)| company(graph, behaviours, leaf));
+        let Both { old, new } = self.companies(leaves);
         !old.is_subset(&new) && !new.is_subset(&old)
+    }
+
+    fn companies(&self, leaves: Both<Leaf>) -> Both<FxHashSet<Company>> {
+        let sides = self.both.graphs.each_ref().zip(self.both.behaviours.each_ref());
+        sides.zip(leaves).map(|((graph, behaviours), leaf)| company(graph, behaviours, leaf))
+    }
+
+    /// Whether a number has more or fewer steps up or down, and does not meet just what it did. So has a count
+    /// that runs the other way, and a time that has become a deadline.
+    fn is_summed_otherwise(&self, leaves: Both<Leaf>) -> bool {
+        let steps = self.both.graphs.each_ref().zip(leaves).map(|(graph, leaf)| {
+            let is_negative = |&it: &Leaf| graph.constant(it).is_some_and(|bits| (bits as i64) < 0);
+            let mut steps = [0; 2];
+            for leaf in origins(graph, leaf) {
+                if let Rule::Binary(op @ (Add(_) | Sub(_)), sides) = graph.rules[leaf] {
+                    steps[usize::from(matches!(op, Sub(_)) != sides.iter().any(is_negative))] += 1;
+                }
+            }
+            steps
+        });
+        let Both { old, new } = self.companies(leaves);
+        steps.old != steps.new && old != new
     }
 
     /// What a memory remembers in each model, if both have it.

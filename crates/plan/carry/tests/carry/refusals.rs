@@ -347,3 +347,25 @@ fn so_is_a_lock_that_moves_between_two_delays() {
     let new = text("h or (false -> pre Latch(h, rel)) or b and (false -> pre x)");
     after(&text("h or (false -> pre x)"), "a=true; a=false;;").questions(&new, "");
 }
+
+#[test]
+fn a_new_timer_that_would_release_an_old_lock_is_asked_about() {
+    let text = |h| main_of("x, h: bool", &format!("let h = {h}; x = Latch(a, Edge(not h)); tel"));
+    let run = after(&text("b"), "a=true b=true; a=false;;;;");
+    for (new, name) in [("Timer(b, 3)", "h/count"), ("b and Count(1) > 3", "h/n")] {
+        assert_eq!(run.questions(&text(new), ""), name);
+        assert_eq!(run.changed(&text(new), &format!("*,* {name},9")).ticks(""), "h=true x=true");
+    }
+}
+
+#[test]
+fn a_lock_that_no_stream_read_is_not_lost_when_one_does() {
+    let text = |body| main_of("x: bool", &format!("var {body} tel"));
+    let run = after(&text("l: bool; let l = Latch(a, rel); x = b;"), "a=true; a=false");
+    for (new, name) in [
+        ("free: bool; let free = not a and (rel or (true -> pre free)); x = b and free;", "free"),
+        ("l: bool; let l = a; x = b and not l;", "l"),
+    ] {
+        assert_eq!(run.questions(&text(new), ""), name);
+    }
+}

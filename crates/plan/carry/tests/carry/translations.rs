@@ -176,3 +176,17 @@ fn a_flag_that_is_compared_is_refused_like_one_that_is_negated() {
         assert_asked("bool", [&old, &new], ";a=true; a=false", "s,false");
     }
 }
+
+#[test]
+fn a_timer_that_counts_the_other_way_or_to_a_deadline_is_refused() {
+    let up = "s = if a then (0 -> pre s) + 1 else 0; x = s >= 6000 or b;";
+    for step in ["- 1", "+ (-1)"] {
+        let down =
+            format!("s = if a then (6000 -> pre s) {step} else 6000; x = s <= 0 or b and rel;");
+        assert_asked("int", [up, &down], "a=true", "s,5999");
+    }
+    let text = |body| main_of("x: bool; now, s: int", &format!("let now = Count(1); {body} tel"));
+    let start = text("s = if a then (0 -> pre s) else now; x = now - s >= 6000 or b;");
+    let end = text("s = if a then (6000 -> pre s) else now + 6000; x = now >= s or b and rel;");
+    assert_eq!(after(&start, "a=true").questions(&end, ""), "s");
+}
