@@ -243,7 +243,8 @@ fn assert_not_set_after_a_close_behind(line_breaks: usize) {
     let mut stream = TcpStream::connect(host).unwrap();
     let request = format!("POST /v1/inputs/step HTTP/1.1\r\n{head}\r\n\r\n3");
     // A console that has refused it may reset the connection.
-    let _ = stream.write_all((request + &"\r\n".repeat(line_breaks)).as_bytes());
+    let sent = stream.write_all((request + &"\r\n".repeat(line_breaks)).as_bytes());
+    assert!(sent.is_ok() || line_breaks > 1, "{sent:?}");
     let _ = stream.shutdown(std::net::Shutdown::Write);
     site.order("run", deploy::api::Action::Restart, feeder);
     let _ = std::io::copy(&mut stream, &mut std::io::sink());

@@ -1,7 +1,7 @@
 //! How a `set` is read, and one that the network has held back.
 
 use crate::support::{PATIENCE, Sandbox, eventually};
-use node::feeder::api::{LEAD_PATH, OVERTAKEN, SET_PATH, SetReply, SetRequest};
+use node::feeder::api::{LEAD_PATH, NOT_LEADING, OVERTAKEN, SET_PATH, SetReply, SetRequest};
 
 #[test]
 fn a_negative_real_with_an_exponent_is_no_option() {
@@ -52,10 +52,14 @@ fn a_refused_request_that_has_been_given_up_takes_no_further_ticket() {
     let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
     let ticket = || {
         let (client, feeder) = (cluster.client().unwrap(), cluster.manifest.feeders[0].endpoint);
-        net::runtime()
-            .unwrap()
-            .block_on(client.post_json::<u64>(feeder, LEAD_PATH, &0, PATIENCE))
-            .unwrap()
+        // A starved feeder cannot vouch for the lead, and then gives no ticket out.
+        eventually("it leads", || {
+            let answer = client.post_json::<u64>(feeder, LEAD_PATH, &0, PATIENCE);
+            match net::runtime().unwrap().block_on(answer) {
+                Err(net::Error::Refused { status: NOT_LEADING, .. }) => None,
+                answer => Some(answer.unwrap()),
+            }
+        })
     };
     let last = std::sync::OnceLock::new();
     let is_given_up = || {

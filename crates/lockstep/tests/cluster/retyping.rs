@@ -156,7 +156,8 @@ fn messages(sent: &str) -> String {
 }
 
 /// Makes the changes, checks each client, and then has `cut` remove old ticks and checks again.
-fn check(seed: u64, cut: impl Fn(&Sandbox, u64) -> u64) {
+/// An earlier plan's volume goes only as a whole, and while it `is_still_there` a watch gets its ticks.
+fn check(seed: u64, is_still_there: bool, cut: impl Fn(&Sandbox, u64) -> u64) {
     let (site, mut rng) = (Sandbox::new(), StdRng::seed_from_u64(seed));
     let types = [Type::Bool, Type::UpTo(9), Type::Enum(vec!['R', 'G', 'Y'])];
     let mut editions = vec![(0, Streams::from_iter(('a'..='e').zip(types.into_iter().cycle())))];
@@ -222,8 +223,6 @@ fn check(seed: u64, cut: impl Fn(&Sandbox, u64) -> u64) {
     assert_shown_from(first, end.max(first + 5));
     let below = |command| format!("{command} --dir run --from {}", first - 1);
     site.expect(2, "is gone", &below("export"));
-    // An earlier plan's volume goes only as a whole, and until then a watch that asks for its ticks gets them.
-    let is_still_there = (1..editions[6].0).contains(&site.floor("run").unwrap());
     for command in ["watch --json", "watch --json --cursor earlier"].map(below) {
         if is_still_there {
             let watched = assert_watched(&site.ok(&command), &all, (first - 1, end), false);
@@ -269,7 +268,7 @@ fn a_cursor_gets_the_ticks_between_a_change_of_type_and_its_undoing() {
 
 #[test]
 fn each_client_gives_every_saved_tick_and_says_which_are_pruned() {
-    check(1, |site, before| {
+    check(1, false, |site, before| {
         site.ok(&format!("prune --dir run --before {before}"));
         before
     });
@@ -277,7 +276,7 @@ fn each_client_gives_every_saved_tick_and_says_which_are_pruned() {
 
 #[test]
 fn each_client_gives_every_saved_tick_and_says_which_are_dropped() {
-    check(2, |site, beyond| {
+    check(2, false, |site, beyond| {
         let run = site.start("model.lus --controllers 1 --keep 1s");
         let beyond = beyond.max(deploy::Cluster::open(&site.path("run")).unwrap().edition().1);
         site.await_floor("run", beyond);
@@ -289,7 +288,7 @@ fn each_client_gives_every_saved_tick_and_says_which_are_dropped() {
 
 #[test]
 fn so_it_does_with_a_floor_inside_an_earlier_plan() {
-    check(2, |site, tick| {
+    check(2, true, |site, tick| {
         let run = site.start("model.lus --controllers 1");
         site.await_more("run", 10);
         site.set_floor(tick);

@@ -1,7 +1,9 @@
 //! A change that moves a controller to another host, whose drivers are wired to the same tracks.
 
 use crate::sensors::Sensors;
-use crate::support::{Background, Sandbox, await_hold, eventually, is_alive, signal};
+use crate::support::{
+    Background, Sandbox, await_hold, await_last_tick, eventually, is_alive, signal, until_met,
+};
 use crate::tracks::{self, PLAN, list_hosts};
 use deploy::api::Action;
 use field::LEASE;
@@ -74,12 +76,20 @@ fn nor_does_one_to_that_standbys_host() {
     move_after_a_logged_train("[]", "['hut']");
 }
 
-/// Gives h2 an instance of `hut` while all is healthy. The drivers of the `witnesses` see a train at some `moment`.
-fn move_with_a_passing_train(
-    (before, after): (&str, [&str; 4]),
-    witnesses: &[&str],
-    moment: impl FnOnce(&Sandbox, &Background, &Background),
-) {
+#[derive(Clone, Copy, PartialEq)]
+enum Moment {
+    /// h2 has the next plan, and only its driver sees the train.
+    Staged,
+    /// The tracks stand at their last tick, and the drivers of both h4 and h2 see it.
+    Held,
+}
+
+fn move_with_a_passing_train(keys: (&str, [&str; 4]), moment: Moment) {
+    until_met("the train passes in the attempt that succeeds", || pass_in_a_move(keys, moment));
+}
+
+/// Gives h2 an instance of `hut` while all is healthy. Returns whether a train has passed at that `moment`.
+fn pass_in_a_move((before, after): (&str, [&str; 4]), moment: Moment) -> bool {
     let site = Sandbox::new();
     let hosts = tracks::start(&site, before);
     let sensors = BTreeMap::from(["h2", "h3", "h4"].map(|it| (it, tracks::drivers(&site, it))));
@@ -87,46 +97,60 @@ fn move_with_a_passing_train(
 
     list_hosts(&site, &after);
     let mut change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
-    // A slow machine can only hide a fault here.
-    moment(&site, &hosts[0], &change);
+    let (witnesses, last) = match moment {
+        Moment::Held => (&["h4", "h2"][..], await_last_tick(&hosts[0], &change)),
+        Moment::Staged => {
+            await_staging(&site, &change);
+            (&["h2"][..], None)
+        }
+    };
     signal(change.pid(), Signal::STOP);
+    last.inspect(|&it| tracks::await_saved(&site, it as usize));
     for host in witnesses {
         // It takes the track up with this scan.
         sensors[host][0].fall_silent(Duration::ZERO);
         sensors[host][0].see_train();
     }
+    let is_late = tracks::has_switched(&site);
     signal(change.pid(), Signal::CONT);
     assert_eq!(change.exit_code(), Some(0));
-    let [busy, quiet] = tracks::occupied_since(&site, first);
     // An attempt that is given up takes the tracks from h2 again.
-    let is_void = witnesses == ["h2"] && change.stderr().contains("trying again");
+    let is_void = moment == Moment::Staged && change.stderr().contains("trying again");
+    let tick: u64 = change.expect(0, "").trim().parse().unwrap();
+    // Otherwise the old plan has run on, and may have latched it.
+    let has_stood = last == Some(tick);
+    let [busy, quiet] = tracks::occupied_since(&site, first);
+    if has_stood {
+        assert!(tracks::occupied_since(&site, tick as usize)[0] > 0, "the new plan has missed it");
+    }
     assert!(busy > 0 || is_void, "the train was missed");
     let longest = sensors.into_values().flatten().map(Sensors::end).max().unwrap();
     assert!(quiet == 0 || longest > LEASE, "{quiet} ticks, {longest:?}");
+    !is_late && !is_void && (has_stood || moment == Moment::Staged)
 }
 
 const HOME_MOVES: (&str, [&str; 4]) = ("['hut']", ["['post']", "['hut']", "[]", "[]"]);
 const STANDBY_MOVES: (&str, [&str; 4]) =
     ("['hut']\nstandby = 'h3'", ["['post']", "[]", "[]", "['hut']\nstandby = 'h2'"]);
 
-fn await_staging(site: &Sandbox, _: &Background, change: &Background) {
+fn await_staging(site: &Sandbox, change: &Background) {
     let prospect = site.path("b/hosts/h2/data").join(field::catalogue::PROSPECT);
     eventually("h2 has the plan", || (prospect.exists() || !is_alive(change.pid())).then_some(()));
 }
 
 #[test]
 fn a_train_that_passes_in_the_hold_of_a_move_is_latched() {
-    move_with_a_passing_train(HOME_MOVES, &["h4", "h2"], |_, host, it| await_hold(host, it));
+    move_with_a_passing_train(HOME_MOVES, Moment::Held);
 }
 
 #[test]
 fn so_is_an_earlier_one_that_only_the_next_homes_driver_has_reported() {
-    move_with_a_passing_train(HOME_MOVES, &["h2"], await_staging);
+    move_with_a_passing_train(HOME_MOVES, Moment::Staged);
 }
 
 #[test]
 fn or_only_the_next_standbys() {
-    move_with_a_passing_train(STANDBY_MOVES, &["h2"], await_staging);
+    move_with_a_passing_train(STANDBY_MOVES, Moment::Staged);
 }
 
 #[test]

@@ -65,6 +65,17 @@ pub fn stall(site: &Sandbox, paused: &[&str]) -> usize {
     })
 }
 
+/// Waits until both tracks are saved below this tick.
+pub fn await_saved(site: &Sandbox, tick: usize) {
+    let is_saved = |input| latched(site, input).len() >= tick;
+    eventually("the tracks are saved", || INPUTS.into_iter().all(is_saved).then_some(()));
+}
+
+/// Whether any host has taken a new plan.
+pub fn has_switched(site: &Sandbox) -> bool {
+    (1..=4).any(|number| site.path(&format!("b/hosts/h{number}/data/opening.bin")).exists())
+}
+
 /// For how many ticks each track has been occupied from this one on, once the run has moved on.
 pub fn occupied_since(site: &Sandbox, tick: usize) -> [usize; 2] {
     site.await_more("b/client", 20);

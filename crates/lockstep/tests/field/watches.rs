@@ -1,11 +1,11 @@
 //! A track that nobody can be shown to have watched counts as occupied, once.
 
 use crate::sensors::Sensors;
-use crate::support::{Sandbox, eventually, signal};
+use crate::support::{Sandbox, eventually, is_alive, signal};
 use crate::{DECLARED, Field, MODEL, RUN, is_live, sandbox, tracks};
 use rustix::process::Signal;
 use serde_json::Value;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 #[test]
 fn a_train_outlives_a_driver_that_ends_while_the_run_is_stopped() {
@@ -87,7 +87,16 @@ fn a_train_that_is_told_of_just_after_a_resume_is_latched() {
     let hosts = tracks::start(&site, "['hut']\nstandby = 'h2'");
     let [_home, standby] = ["h4", "h2"].map(|host| tracks::drivers(&site, host));
     site.await_more("b/client", 20);
-    site.ok("stop --dir b/client");
+    let (began, stop) = (Instant::now(), || site.output("stop --dir b/client"));
+    let outcome = stop();
+    if !outcome.status.success() {
+        // It gives up on a host that is this slow.
+        assert!(began.elapsed() > Duration::from_secs(3), "{outcome:?}");
+        eventually("the hosts have ended", || {
+            stop();
+            hosts.iter().all(|it| !is_alive(it.pid())).then_some(())
+        });
+    }
     hosts.into_iter().for_each(|host| _ = host.expect(0, ""));
 
     let _hosts = tracks::spawn_hosts(&site);

@@ -2,8 +2,9 @@
 
 use crate::await_more;
 use crate::change::*;
-use crate::support::{Background, Sandbox, eventually};
+use crate::support::{Background, Sandbox, await_last_tick, eventually, until_met};
 use deploy::api::Action;
+use std::time::SystemTime;
 
 const LEAD: u64 = 600;
 
@@ -30,7 +31,7 @@ fn a_region_that_is_ahead_keeps_moving_while_the_other_catches_up() {
 }
 
 #[test]
-fn so_it_does_if_a_new_era_dooms_the_first_attempt() {
+fn so_it_does_if_a_new_era_opens_meanwhile() {
     let (site, run) = apart(LEAD);
     let change = site.spawn(&format!("change --dir run {NEW} --yes"));
     crate::support::await_limit(&run, &change, |_| true);
@@ -43,6 +44,40 @@ fn so_it_does_if_a_new_era_dooms_the_first_attempt() {
     assert_kept_moving(&site, changed_at(&site, "run").unwrap());
 }
 
+#[test]
+fn so_it_does_if_a_new_era_dooms_the_first_attempt() {
+    until_met("the era opens before the last tick", || {
+        let ((site, run), (bystander, _other)) = (apart(LEAD), apart(0));
+        let change = site.spawn(&format!("change --dir run {NEW} --yes"));
+        // Most of the time for which it slows `sum`.
+        (0..2).for_each(|_| _ = await_more(&site, "run", "ring", 2 * LEAD / 3));
+        let last = await_last_tick(&run, &change);
+        crate::support::signal(change.pid(), rustix::process::Signal::STOP);
+        let is_doomed = Some(await_more(&site, "run", "ring", 0)) < last;
+        is_doomed.then(|| restart_two_recorders(&site));
+        let said = change.stderr().len();
+        crate::support::signal(change.pid(), rustix::process::Signal::CONT);
+        let since = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let is_tried = || change.stderr()[said..].contains("trying again");
+        is_doomed.then(|| eventually("it tries again", || is_tried().then_some(())));
+        let tick = change.expect(0, "").trim().parse().unwrap();
+
+        await_more(&site, "run", "sum", 5);
+        let ahead = Vec::from_iter(times(&site, "sum")[..=tick].iter().map(|&it| it.max(since)));
+        // Three seconds, by a run that stands still only if the machine does.
+        let most = longest_gap(&ahead, &times(&bystander, "sum"));
+        assert!(most <= 150, "it stood while another run saved {most} ticks");
+        assert_sums(&site, "run", Some(tick));
+        is_doomed
+    });
+}
+
+/// In ticks of a `clock`.
+fn longest_gap(times: &[u64], clock: &[u64]) -> usize {
+    let missed = |gap: &[u64]| clock.iter().filter(|it| (gap[0]..gap[1]).contains(it)).count();
+    times.windows(2).map(missed).max().unwrap()
+}
+
 fn restart_two_recorders(site: &Sandbox) {
     ["rec-0a", "rec-0b"].iter().for_each(|it| site.order("run", Action::Hold, it));
     ["rec-0a", "rec-0b"].iter().for_each(|it| site.order("run", Action::Restart, it));
@@ -53,9 +88,7 @@ fn restart_two_recorders(site: &Sandbox) {
 fn assert_kept_moving(site: &Sandbox, tick: usize) {
     ["sum", "ring"].iter().for_each(|it| _ = await_more(site, "run", it, 5));
     let (ahead, behind) = (times(site, "sum"), times(site, "ring"));
-    let missed =
-        |gap: &[u64]| behind[..tick].iter().filter(|it| (gap[0]..gap[1]).contains(it)).count();
-    let most = ahead[..=tick].windows(2).map(missed).max().unwrap();
+    let most = longest_gap(&ahead[..=tick], &behind[..tick]);
     assert!(most < LEAD as usize / 4, "it stood while the other saved {most} ticks");
     assert_sums(site, "run", Some(tick));
 }

@@ -8,7 +8,7 @@ mod process;
 
 #[allow(unused_imports, reason = "each test file uses a part of this")]
 pub use {
-    hold::{await_hold, await_limit},
+    hold::{await_hold, await_last_tick, await_limit},
     process::{Background, birth, is_alive, signal},
 };
 
@@ -264,6 +264,18 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
         assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
         thread::sleep(Duration::from_millis(50));
     }
+}
+
+/// Repeats a `trial` that a slow machine may keep from its case, until it says that it has met that.
+/// A trial that finds a fault panics, and so is never repeated.
+pub fn until_met(case: &str, mut trial: impl FnMut() -> bool) {
+    for _ in 0..20 {
+        if trial() {
+            return;
+        }
+        eprintln!("missed the case that {case}");
+    }
+    panic!("no trial has met the case that {case}");
 }
 
 /// Says that a test cannot run here, which fails `.ci/run`. The test harness would hide an `eprintln!`.

@@ -3,6 +3,7 @@
 use super::pairs::{Pair, switch};
 use super::*;
 use crate::Field;
+use crate::support::until_met;
 
 const LATE: Duration = ms(2_900);
 const YELLOW: Place = Table::Coil.at(8);
@@ -193,7 +194,7 @@ fn a_late_green_is_put_out_at_once_although_no_instance_leads() {
 
 #[test]
 fn so_is_one_from_before_a_switch() {
-    switch_and_lose_the_lead(|device, _gateways| {
+    switch_and_lose_the_lead(Duration::ZERO, |device, _gateways| {
         await_late_writes(device);
         await_words(device, RED, &[1, 0]);
     });
@@ -201,15 +202,16 @@ fn so_is_one_from_before_a_switch() {
 
 #[test]
 fn also_if_the_gateways_are_ended_meanwhile() {
-    switch_and_lose_the_lead(|device, gateways| {
-        // So that no lead is known any more.
-        std::thread::sleep(ms(300));
-        assert_ended_at_red(device, gateways);
-    });
+    // By then, no lead is known any more.
+    switch_and_lose_the_lead(ms(300), assert_ended_at_red);
 }
 
-/// A write of Green is still under way for `then`.
-fn switch_and_lose_the_lead(then: impl FnOnce(&Device, [Background; 2])) {
+/// A write of Green is still under way for `then`, which comes so long `after` the lead is lost.
+fn switch_and_lose_the_lead(after: Duration, then: fn(&Device, [Background; 2])) {
+    until_met("the write outlasts the lead", || hold_a_write_over_a_switch(after, then));
+}
+
+fn hold_a_write_over_a_switch(after: Duration, then: fn(&Device, [Background; 2])) -> bool {
     let model = "type Aspect = enum { Red, Green };
         node main(key: bool) returns (aspect: Aspect); let aspect = if key then Red else Green; tel";
     let (site, _run) = hut(model, "key aspect", "aspect,Red", "--standby --max-age-ms 3500");
@@ -225,7 +227,10 @@ fn switch_and_lose_the_lead(then: impl FnOnce(&Device, [Background; 2])) {
     switch(&site);
     site.await_more("run", 5);
     pause(&site, ["hut", "hut+standby"]);
+    std::thread::sleep(after);
+    let is_under_way = device.holds_a_write();
     then(&device, gateways);
+    is_under_way
 }
 
 /// Each write to a device that closes its connections is sent twice, and so is in doubt.

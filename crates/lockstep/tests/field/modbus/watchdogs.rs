@@ -41,10 +41,12 @@ fn units_take_turns_at_the_repeats() {
 
 #[test]
 fn a_unit_that_has_waited_long_for_its_turn_gets_no_green_before_its_red_is_off_again() {
-    let writes = repeats(32);
+    let (writes, mut has_any_waited) = (repeats(32), false);
     for [before @ .., write] in writes.array_windows::<31>() {
         let unit = write.first.unit;
         let has_waited = before.iter().all(|it| it.first.unit != unit);
         assert!(!(has_waited && is_green(write, unit)), "{write:?}");
+        has_any_waited |= has_waited;
     }
+    assert!(has_any_waited, "{writes:?}");
 }

@@ -10,11 +10,11 @@ fn locked(old: &str) -> crate::run::Run {
 #[test]
 fn a_new_call_in_the_place_of_an_old_one_that_has_moved_is_asked_about() {
     let run = locked("let x = Latch(a, rel); tel");
-    for first in ["Latch(a, rel)", "Latch(a, rel or v > 5)"] {
+    for (first, asked) in [("Latch(a, rel)", "x"), ("Latch(a, rel or v > 5)", "p/q x")] {
         for second in ["p and Latch(b, rel)", "Latch(p and b, rel)"] {
             let new =
                 main_of("x: bool", &format!("var p: bool; let p = {first}; x = {second}; tel"));
-            assert!(run.questions(&new, "").trim_start_matches("p/q ").starts_with('x'), "{new}");
+            assert_eq!(run.questions(&new, ""), asked, "{new}");
             assert_eq!(run.changed(&new, "x,afresh p,x").ticks(""), "x=false");
             assert_eq!(run.changed(&new, "x,afresh p,x").ticks("b=true"), "x=true");
         }
