@@ -59,18 +59,21 @@ impl Move {
             }
         }
         let now = since_boot();
-        let receipt = mark.filter(|_| was_heard).map(|mark| Watch::taken_over(mark, true));
+        let receipt = |name: &str, time| match gained.contains_key(name) {
+            true => Some(Watch::gained(mark?, time)),
+            false => Some(Watch::taken_over(mark?, true)),
+        };
         let unlogged = |name: &str, time| gained.get(name)?.unlogged(time, mark?, now);
         show(&self.next, 0, |name| match *verdicts.get(name)? {
             Verdict::Held => Some(Watch::owing(now)),
-            Verdict::Clear(time) => unlogged(name, time).or(receipt),
+            Verdict::Clear(time) => {
+                unlogged(name, time).or(receipt(name, time).filter(|_| was_heard))
+            }
         })?;
         let Some((prospect, mark)) = ahead else { return Ok(()) };
         show(&prospect.catalogue, prospect.first_port, |name| match verdicts.get(name) {
             // The train stays here too, for another attempt.
-            Some(&Verdict::Clear(time)) => {
-                unlogged(name, time).or(Some(Watch::taken_over(mark, true)))
-            }
+            Some(&Verdict::Clear(time)) => unlogged(name, time).or(receipt(name, time)),
             _ => Some(Watch::taken_over(mark, false)),
         })
     }

@@ -7,8 +7,12 @@ use crate::support::{
 use crate::tracks::{self, PLAN, list_hosts};
 use deploy::api::Action;
 use field::LEASE;
+use field::catalogue::Catalogue;
+use protocol::field::Survey;
 use rustix::process::Signal;
+use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::time::Duration;
 
 /// `hut` goes from h4, which retires, to h2. Only one host's driver sees the train, while nodes are paused.
@@ -76,12 +80,43 @@ fn nor_does_one_to_that_standbys_host() {
     move_after_a_logged_train("[]", "['hut']");
 }
 
+#[test]
+fn nor_does_one_while_that_host_is_down() {
+    let site = Sandbox::new();
+    let [_h1, _h2, h3, _h4] = tracks::start(&site, "['hut']\nstandby = 'h3'");
+    let sensors = ["h2", "h3", "h4"].map(|host| tracks::drivers(&site, host));
+    let before = tracks::await_clear(&site);
+    signal(h3.pid(), Signal::TERM);
+    h3.expect(0, "");
+    // The leader's driver sees it three seconds later, so that a slow survey still finds it logged.
+    sensors[1][0].see_train();
+    std::thread::sleep(30 * LEASE);
+    sensors[2][0].see_train();
+    let logged = eventually("the train is logged", || {
+        Some(tracks::occupied_since(&site, before)).filter(|it| it[0] > 0)
+    });
+
+    list_hosts(&site, &["['post']", "['hut']\nstandby = 'h3'", "[]", "[]"]);
+    site.ok(&format!("change --bundles b {PLAN} --yes"));
+    let _h3 = site.spawn("host b/hosts/h3");
+    eventually("h3 is back", || site.status_of("b/client").filter(|it| it["state"] == "healthy"));
+    // The standby asks of its trains in their order.
+    sensors[1][1].see_train();
+    let [busy, _] = eventually("its next train is logged", || {
+        Some(tracks::occupied_since(&site, before)).filter(|it| it[1] > logged[1])
+    });
+    let longest = sensors.into_iter().flatten().map(Sensors::end).max().unwrap();
+    assert!(busy == logged[0] || longest > LEASE, "{logged:?} ticks, and then {busy}");
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Moment {
     /// h2 has the next plan, and only its driver sees the train.
     Staged,
     /// The tracks stand at their last tick, and the drivers of both h4 and h2 see it.
     Held,
+    /// h2 has been told that they are clear, and only h4's driver sees it.
+    Settled,
 }
 
 fn move_with_a_passing_train(keys: (&str, [&str; 4]), moment: Moment) {
@@ -100,8 +135,12 @@ fn pass_in_a_move((before, after): (&str, [&str; 4]), moment: Moment) -> bool {
     let (witnesses, last) = match moment {
         Moment::Held => (&["h4", "h2"][..], await_last_tick(&hosts[0], &change)),
         Moment::Staged => {
-            await_staging(&site, &change);
+            await_prospect(&site, "h2", &change);
             (&["h2"][..], None)
+        }
+        Moment::Settled => {
+            await_receipts(&site, &change);
+            (&["h4"][..], None)
         }
     };
     signal(change.pid(), Signal::STOP);
@@ -133,9 +172,23 @@ const HOME_MOVES: (&str, [&str; 4]) = ("['hut']", ["['post']", "['hut']", "[]", 
 const STANDBY_MOVES: (&str, [&str; 4]) =
     ("['hut']\nstandby = 'h3'", ["['post']", "[]", "[]", "['hut']\nstandby = 'h2'"]);
 
-fn await_staging(site: &Sandbox, change: &Background) {
-    let prospect = site.path("b/hosts/h2/data").join(field::catalogue::PROSPECT);
-    eventually("h2 has the plan", || (prospect.exists() || !is_alive(change.pid())).then_some(()));
+fn await_prospect(site: &Sandbox, host: &str, change: &Background) -> PathBuf {
+    let prospect = site.path(&format!("b/hosts/{host}/data")).join(field::catalogue::PROSPECT);
+    eventually("it has the plan", || (prospect.exists() || !is_alive(change.pid())).then_some(()));
+    prospect
+}
+
+fn await_receipts(site: &Sandbox, change: &Background) {
+    let prospect = await_prospect(site, "h2", change);
+    let prospect: Value = serde_json::from_slice(&std::fs::read(prospect).unwrap()).unwrap();
+    let Catalogue { ports, run, .. } =
+        serde_json::from_value(prospect["catalogue"].clone()).unwrap();
+    let ahead = ports.last().unwrap();
+    let mut cells = cells::DriverSide::open(&ahead.path, &ahead.shape().layout(), run).unwrap();
+    let is_settled = |it: &Survey| it.read.is_some() && !it.is_held();
+    while !Survey::take(ahead.shape(), &mut cells).iter().all(is_settled) {
+        assert!(is_alive(change.pid()), "the change was too fast");
+    }
 }
 
 #[test]
@@ -151,6 +204,35 @@ fn so_is_an_earlier_one_that_only_the_next_homes_driver_has_reported() {
 #[test]
 fn or_only_the_next_standbys() {
     move_with_a_passing_train(STANDBY_MOVES, Moment::Staged);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-move-drops-the-old-hosts-last-trains.md"]
+fn or_one_that_only_the_old_homes_driver_reports_after_the_survey() {
+    move_with_a_passing_train(HOME_MOVES, Moment::Settled);
+}
+
+#[test]
+fn a_train_counts_from_the_staging_of_a_change_that_gives_its_input_to_a_driver() {
+    let site = Sandbox::new();
+    let _hosts = tracks::start_with_field(&site, "['hut']", "quiet");
+    let sensors = tracks::drivers(&site, "h4");
+    eventually("it is set", || {
+        site.output("set --dir b/client busy false").status.success().then_some(())
+    });
+    let first = tracks::await_clear(&site);
+
+    let mut change = site.spawn(&format!("change --bundles b {PLAN} --field * --yes"));
+    await_prospect(&site, "h4", &change);
+    signal(change.pid(), Signal::STOP);
+    sensors[0].fall_silent(Duration::ZERO);
+    sensors[0].see_train();
+    // It is not in the change's last moment.
+    std::thread::sleep(2 * LEASE);
+    signal(change.pid(), Signal::CONT);
+    assert_eq!(change.exit_code(), Some(0));
+    let [busy, _] = tracks::occupied_since(&site, first);
+    assert!(busy > 0 || change.stderr().contains("trying again"), "the train was missed");
 }
 
 #[test]

@@ -16,12 +16,16 @@ pub fn list_hosts(site: &Sandbox, keys: &[&str]) {
 }
 
 pub fn start(site: &Sandbox, keys_of_h4: &str) -> [Background; 4] {
+    start_with_field(site, keys_of_h4, "*")
+}
+
+pub fn start_with_field(site: &Sandbox, keys_of_h4: &str, field: &str) -> [Background; 4] {
     let model = "node main(busy, quiet: bool) returns (stop: bool); let stop = busy or quiet; tel";
     site.write("model.lus", model);
     site.write("placement.csv", "signal,controller\nbusy,hut\nquiet,hut\nstop,post\n");
     site.write("safe.csv", "signal,value\nbusy,true\nquiet,true\n");
     list_hosts(site, &["['post']", "[]", "[]", keys_of_h4]);
-    site.ok(&format!("bundle {PLAN} --out b --field * --safe safe.csv"));
+    site.ok(&format!("bundle {PLAN} --out b --field {field} --safe safe.csv"));
     let hosts = spawn_hosts(site);
     site.ok("begin --bundles b");
     hosts

@@ -91,6 +91,12 @@ impl Watch {
         watch
     }
 
+    /// For a host that gains an input, which the others have found `clear_for` so long at some time after
+    /// `mark`. A standby that is away may yet ask of the trains that they have logged.
+    pub fn gained(mark: Duration, clear_for: Duration) -> Self {
+        Self { seen: mark.saturating_sub(clear_for), ..Self::taken_over(mark, true) }
+    }
+
     /// For a train of unknown age, which a leader latches and a standby holds until it has.
     pub fn owing(now: Duration) -> Self {
         Self { train: now, same_from: now, ..Self::default() }

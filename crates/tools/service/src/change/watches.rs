@@ -81,8 +81,8 @@ impl Movers {
             instances.any(|it| silent.contains(&old.manifest.nodes[it].host))
         });
         let verdicts = judge(&mut reports, within, unheard.map(|it| &it.column.name));
-        // Nothing is held for an input that no driver was to watch.
-        let unwatched = Some(Verdict::Clear(Duration::ZERO));
+        // Nothing is held for an input that no driver was to watch, and no train is logged.
+        let unwatched = Some(Verdict::Clear(Duration::MAX));
         let verdicts = BTreeMap::from_iter(sources.into_iter().filter_map(|(name, source)| {
             Some((name.clone(), source.map_or(unwatched, |it| verdicts.get(it).copied())?))
         }));
