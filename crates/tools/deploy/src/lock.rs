@@ -17,6 +17,11 @@ pub struct DirLock {
 impl DirLock {
     /// Creates the directory if need be.
     pub fn take(path: &Path) -> Result<Self, Error> {
+        Self::take_within(path, PATIENCE)
+    }
+
+    /// The same, for one that others hold for a while.
+    pub fn take_within(path: &Path, patience: Duration) -> Result<Self, Error> {
         let unfit = |cause: io::Error| match cause.kind() {
             AlreadyExists | NotADirectory | NotFound | PermissionDenied | InvalidFilename => {
                 Error::Refused(format!("cannot use {} as a directory: {cause}", path.display()))
@@ -29,7 +34,7 @@ impl DirLock {
         loop {
             match dir.try_lock() {
                 Ok(()) => return Ok(Self { _dir: dir }),
-                Err(TryLockError::WouldBlock) if began.elapsed() < PATIENCE => {
+                Err(TryLockError::WouldBlock) if began.elapsed() < patience => {
                     sleep(Duration::from_millis(5))
                 }
                 Err(TryLockError::WouldBlock) => return Err(Error::InUse(path.into())),

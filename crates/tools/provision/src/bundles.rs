@@ -12,7 +12,7 @@ use deploy::change::Files;
 use deploy::moves::{self, Whom};
 use deploy::share::Share;
 use deploy::{At, Error};
-use deploy::{Cluster, Handover, HostBundle, InputMode, Manifest, Settings};
+use deploy::{Cluster, DirLock, Handover, HostBundle, InputMode, Manifest, Settings};
 use deploy::{inventory, names, stored};
 use net::{Authority, Credentials, Directory, Host, Network};
 use rayon::prelude::*;
@@ -21,7 +21,11 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use volumes::Shelf;
+
+/// How long a command waits for them. Each may itself wait some seconds for dead hosts.
+const OTHER_WRITERS: Duration = Duration::from_secs(60);
 
 /// One host's bundle, as written.
 pub struct Written {
@@ -42,14 +46,20 @@ impl fmt::Display for Written {
     }
 }
 
+fn hosts_dir(out: &Path) -> Result<PathBuf, Error> {
+    Some(out.join(names::HOSTS)).filter(|it| it.is_dir()).ok_or_else(|| {
+        Error::Refused(format!("{} is not a directory that `lockstep bundle` wrote", out.display()))
+    })
+}
+
+/// For whoever gives the hosts' bundles another plan, or copies one of them.
+pub(crate) fn lock_hosts(out: &Path) -> Result<DirLock, Error> {
+    DirLock::take_within(&hosts_dir(out)?, OTHER_WRITERS)
+}
+
 /// The deployment that was written into `out`.
 pub fn cluster(out: &Path) -> Result<Cluster, Error> {
-    if !out.join(names::HOSTS).is_dir() {
-        return Err(Error::Refused(format!(
-            "{} is not a directory that `lockstep bundle` wrote",
-            out.display()
-        )));
-    }
+    hosts_dir(out)?;
     let mut cluster = Cluster::read(&names::client_dir(out))?;
     if cluster.form == deploy::Form::Released {
         return Err(deploy::released::refusal(out));
@@ -178,6 +188,7 @@ pub fn replace(
     base_port: Option<u16>,
     old_machine: OldMachine,
 ) -> Result<(Written, Revocation), Error> {
+    let _lock = lock_hosts(out)?;
     // Opening it asks the running hosts, who may know of a generation made from another copy.
     let cluster = cluster(out)?;
     let authority = authority(out, &cluster)?;

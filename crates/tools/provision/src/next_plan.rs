@@ -169,6 +169,7 @@ impl NextPlan {
         arrival: impl Fn(u32) -> Arrival + Sync,
     ) -> Result<(), Error> {
         let Some((root, _)) = &self.bundles else { return Ok(()) };
+        let _lock = bundles::lock_hosts(root)?;
         for dir in
             [names::client_dir(root), names::reader_dir(root)].iter().filter(|it| it.exists())
         {

@@ -22,6 +22,27 @@ fn a_host_is_replaced_from_bundles_that_the_last_change_has_not_reached() {
 }
 
 #[test]
+fn a_change_and_a_replacement_wait_for_whoever_writes_the_hosts_bundles() {
+    let it = deployment();
+    let turn = |host: &str| {
+        let bundle = it.path("bundles/hosts").join(host);
+        deploy::HostBundle::open(&bundle, &bundle).ok().map(|it| it.turn())
+    };
+    let writer = deploy::DirLock::take(&it.path("bundles/hosts")).unwrap();
+    let change = it.spawn(&format!("change --bundles bundles {PLAN} --hosts hosts.toml --yes"));
+    await_step(&it, &change, "data-h2/opening.bin");
+    let replace = it.spawn("replace h2 --bundles bundles");
+    // A slow machine can only hide a fault here.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert_eq!(["h2", "h2@1"].map(turn), [Some(0), None]);
+    drop(writer);
+    change.expect(0, "");
+    replace.expect(0, "");
+    assert!(turn("h2@1").is_some());
+    assert_eq!(turn("h2"), Some(1));
+}
+
+#[test]
 fn a_replacement_follows_a_change_whose_files_name_the_machine_before_it() {
     let mut it = deployment();
     copy(&it, "bundles", "unchanged");
