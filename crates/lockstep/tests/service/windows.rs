@@ -68,3 +68,36 @@ fn a_cursor_has_lost_nothing_of_a_stream_that_ended_before_changes_and_a_prune()
     site.ok(&format!("prune --dir run --before {}", last.trim()));
     site.ok("watch --dir run --cursor cursor");
 }
+
+#[test]
+fn nor_of_one_that_a_change_took_up_again_at_the_floor_unless_it_had_ticks_to_read() {
+    let site = site();
+    let write = |early| {
+        let equations = format!("n = 0 -> pre n + 1; early = {early};");
+        site.write(
+            "m.lus",
+            &format!("node m(x: int) returns (early, n: int); let {equations} tel"),
+        );
+    };
+    let change = || {
+        await_more(&site, "run", "n", 10);
+        site.ok("change --dir run m.lus --controllers 1 --yes").trim().parse::<u64>().unwrap()
+    };
+    write("1 div (if n >= 5 then 0 else 1)");
+    let run = site.start("m.lus --controllers 1");
+    await_more(&site, "run", "n", 10);
+    site.ok("watch --dir run early --cursor whole");
+    site.ok("watch --dir run early --cursor part --to 4");
+    write("n");
+    let tick = change();
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    let _run = site.start("m.lus --controllers 1");
+    await_more(&site, "run", "n", 10);
+    site.set_floor(tick);
+    change();
+    let watch = format!("watch --dir run early --to {} --cursor", tick + 1);
+    let rest = site.ok(&format!("{watch} whole"));
+    assert!(rest.ends_with(&format!("early {tick} {tick}\n")), "{rest}");
+    site.expect(2, "tick 4 is gone", &format!("{watch} part"));
+}

@@ -95,9 +95,22 @@ impl Track {
 
     /// Its last piece that begins by the floor stays, to say how it has ended.
     pub(crate) fn drop_below(&mut self, floor: u64) {
+        self.cut(floor, |_, next| next.ticks.start <= floor);
+    }
+
+    /// So does the one before a gap that ends at the floor, for a reader who has come as far as that gap.
+    pub(crate) fn drop_values_below(&mut self, floor: u64) {
+        self.cut(floor, |it, next| {
+            next.ticks.start < floor || [it.ticks.end, next.ticks.start] == [floor; 2]
+        });
+    }
+
+    /// A piece goes if it `is_outdone` by the next.
+    fn cut(&mut self, floor: u64, is_outdone: impl Fn(&Piece, &Piece) -> bool) {
         self.is_pruned |= !self.pieces.is_empty() && self.first() < floor;
-        let gone = self.pieces.iter().skip(1).take_while(|next| next.ticks.start <= floor);
-        let gone = gone.zip(&self.pieces).take_while(|it| it.1.ticks.start < floor).count();
+        let pairs = self.pieces.iter().zip(self.pieces.iter().skip(1));
+        let gone =
+            pairs.take_while(|(it, next)| it.ticks.start < floor && is_outdone(it, next)).count();
         // An empty piece has lost no tick, so the one before it says where the last was.
         let gone = self.pieces.iter().take(gone + 1).rposition(|it| !it.ticks.is_empty());
         self.pieces.drain(..gone.unwrap_or(0));

@@ -42,14 +42,16 @@ impl Earlier {
             let is_present = (*stream as usize) < cluster.manifest.streams.len();
             end_before_gaps(&mut track.pieces, is_present.then_some(cluster.edition().1));
             // Volumes below the floor are there for a while yet, but what follows them may not be.
-            let is_free = cursors.is_floating(*stream);
-            track.drop_below(if is_free { timeline.floor() } else { cluster.past.floor() });
+            match cursors.is_floating(*stream) {
+                true => track.drop_below(timeline.floor()),
+                false => track.drop_values_below(cluster.past.floor()),
+            }
         }
         Self { tracks, libraries: timeline.libraries, must_ask }
     }
 
     fn drop_below(&mut self, floor: u64) {
-        self.tracks.iter_mut().for_each(|(_, track)| track.drop_below(floor));
+        self.tracks.iter_mut().for_each(|(_, track)| track.drop_values_below(floor));
     }
 
     /// What it has learnt before an error holds.
