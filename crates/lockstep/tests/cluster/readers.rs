@@ -2,7 +2,7 @@
 
 use crate::console::Console;
 use crate::fixture::{assert_watched_all, sandbox};
-use crate::support::Sandbox;
+use crate::support::{Sandbox, eventually, least_saved};
 use rustix::process::Signal;
 use serde_json::Value;
 use std::collections::BTreeSet;
@@ -100,4 +100,18 @@ fn requests_that_wait_for_a_silent_recorder_share_a_survey() {
     let answers = client::at_once(0..REQUESTS, |_| console.get("/v1/status").1);
     let streams = |it: &String| serde_json::from_str::<Value>(it).unwrap()["streams"].to_string();
     assert!(BTreeSet::from_iter(answers.iter().map(streams)).len() < REQUESTS);
+}
+
+#[test]
+fn the_apis_status_counts_no_fewer_ticks_than_an_earlier_command() {
+    let site = sandbox();
+    let run = site.start(MODEL);
+    let console = Console::of(&site, &run);
+    for _ in 0..20 {
+        let earlier = site.count("run");
+        let later = eventually("it has a count", || {
+            least_saved(&serde_json::from_str(&console.get("/v1/status").1).ok()?)
+        });
+        assert!(later >= earlier, "{later} after {earlier}");
+    }
 }

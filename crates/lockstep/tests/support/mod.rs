@@ -251,7 +251,7 @@ impl Sandbox {
     }
 }
 
-fn least_saved(status: &Value) -> Option<u64> {
+pub fn least_saved(status: &Value) -> Option<u64> {
     status["streams"].as_array()?.iter().map(|it| it["saved"].as_u64()).min()?
 }
 

@@ -1,7 +1,7 @@
 //! The page and the public API, on loopback. `net`'s guard asks for the token on every change.
 //!
 //! A request takes a survey unless a fresh one is there, so the cluster is asked nothing while
-//! nobody looks, and no more often however many do.
+//! nobody looks, and no more often however many do. Only a status always waits for the next.
 
 mod assets;
 mod changes;
@@ -130,7 +130,7 @@ fn refusal(error: client::Error) -> Refusal {
 }
 
 async fn status(Current(site): Current) -> Response {
-    let (_, survey) = site.survey().await;
+    let survey = site.new_survey().await;
     Json(Status::of(&Diagnosis::of(&survey))).into_response()
 }
 

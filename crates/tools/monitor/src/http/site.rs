@@ -68,7 +68,12 @@ impl Site {
     }
 
     pub async fn survey(&self) -> Dated<Arc<Survey>> {
-        self.survey_for(Instant::now()).await
+        self.survey_for(Instant::now(), PERIOD).await
+    }
+
+    /// One that begins after this call, and so counts no fewer ticks than anyone has been shown.
+    pub async fn new_survey(&self) -> Arc<Survey> {
+        self.survey_for(Instant::now(), Duration::ZERO).await.1
     }
 
     /// For a reading that does not rest on it, and so need not wait for one that is under way.
@@ -84,14 +89,14 @@ impl Site {
     fn last_survey(&self, asked: Instant, age: Duration) -> Option<Dated<Arc<Survey>>> {
         self.survey.lock().expect("nothing panics with it").clone().filter(|(at, survey)| {
             let unchanging = survey.stopped && self.cluster.is_stopped();
-            asked.duration_since(*at) < if unchanging { STOPPED_PERIOD } else { age }
+            asked.duration_since(*at) <= if unchanging { STOPPED_PERIOD } else { age }
         })
     }
 
     /// All who wait share the next one. With a silent host, a survey is older than a period when it ends.
-    async fn survey_for(&self, asked: Instant) -> Dated<Arc<Survey>> {
+    async fn survey_for(&self, asked: Instant, age: Duration) -> Dated<Arc<Survey>> {
         let mut surveyor = self.surveyor.lock().await;
-        if let Some(fresh) = self.last_survey(asked, PERIOD) {
+        if let Some(fresh) = self.last_survey(asked, age) {
             return fresh;
         }
         let (at, mut survey) = (Instant::now(), surveyor.look().await);
@@ -104,7 +109,7 @@ impl Site {
     pub async fn frame(&self) -> Dated<Arc<Frame>> {
         let asked = Instant::now();
         let (history, last) = &mut *self.frames.lock().await;
-        let (at, survey) = self.survey_for(asked).await;
+        let (at, survey) = self.survey_for(asked, PERIOD).await;
         if let Some(frame) = last.as_ref().filter(|frame| frame.0 == at) {
             return frame.clone();
         }
