@@ -134,6 +134,9 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [a coil was lit beside one that the device's watchdog had lit](n-coil-lit-beside-the-watchdogs.md)
 - [`status`, `export`, `replay` and `backup` had fewer ticks than a `watch` had shown](n-counts-behind-a-watch.md)
 - [N: a cursor was told that a tick was gone which had never existed](n-cursor-false-loss-for-ended-stream.md)
+- [a cursor reported a loss where a gap ended at the floor](n-cursor-false-loss-in-a-gap.md)
+- [`/v1/status` counted fewer ticks than an earlier `status`](n-api-status-counts-behind.md)
+- [a `replace` at the end of a `change` could spoil that host's bundle](n-replace-beside-change-spoils-a-bundle.md)
 - [a cursor forgot all that it had printed before a gap in its stream](n-cursor-forgets-before-gap.md)
 - [a resumed `watch --cursor` stood still 5 s in every 6 while a zone was down](n-cursor-held-up-by-another-zone.md)
 - [a running `watch --cursor` lost the ticks between a change of a type and its undoing](n-cursor-skips-undone-type-change.md)
@@ -182,6 +185,9 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [Modbus writes that were lost and not doubted](n-lost-writes-that-are-not-doubted.md)
 - [a move hid trains that only the standby saw just after it](n-move-hides-a-standbys-train.md)
 - [a move dropped the trains that its new host had seen](n-move-drops-the-new-hosts-trains.md)
+- [a move drops a train that only the old host's driver reports at its end](n-move-drops-the-old-hosts-last-trains.md)
+- [after a move, a standby that had been away repeated logged trains](n-move-repeats-an-absent-standbys-trains.md)
+- [`change --field` dropped the trains in scans that it had accepted](n-new-field-input-drops-early-trains.md)
 - [a paused driver's train was taken for an earlier one](n-paused-driver-loses-a-train.md)
 - [after a new era, a train whose tick was lost passed for logged](n-era-hides-a-lost-latch.md)
 - [a new call freed a lock that held itself through it](n-new-arrow-frees-an-old-lock.md)

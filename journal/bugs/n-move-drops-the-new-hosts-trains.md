@@ -26,7 +26,7 @@ A move waits for one more scan of the new host's driver, if that has had none si
 
 ## What is left
 
-An old host's driver counts only until the survey. A train that it alone reports between then and the switch is not latched: the drivers that stay have watched the track, and found it clear.
+An old host's driver [counts only until the survey](n-move-drops-the-old-hosts-last-trains.md).
 
 ## Tests
 

@@ -12,7 +12,7 @@ A move gives a receipt up to its mark for a clear track. The leader took any rec
 
 ## Fix
 
-A receipt stands for no train. An instance notes when it has latched an alarm itself, and only that counts beside its driver's readings. We know of no cost.
+A receipt stands for no train. An instance notes when it has latched an alarm itself, and only that counts beside its driver's readings. That alone [repeated trains](n-move-repeats-an-absent-standbys-trains.md).
 
 We first let a receipt stand for the trains before it. But a question makes a train seem older, by up to 33 ms and a delay. So one or two were still lost in 7 of 12 moves of the standby, and in 2 of 25 of the leader. So was any train of a standby that was cut off while its home moved.
 

@@ -30,3 +30,4 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - While a Modbus head is in doubt, other coils are repeated half as often.
 - The control of D3's `host_from_undone_change_stops_the_others` once left a zone with no quorum, on a loaded machine. It held on a rerun.
 - By reading, a recorder may miss a short freeze of its clock after both peers were paused for longer.
+- By reading, an instance that takes the lead dates a gap by its start, so a logged train may settle a gap that outlasted it.

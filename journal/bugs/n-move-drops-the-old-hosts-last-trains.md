@@ -1,0 +1,16 @@
+# New: a move drops a train that only the old host's driver reports at its end
+
+Open. Found by reading, and then shown on real processes.
+
+## Cause
+
+A host that loses an input says what it holds at the survey. Its driver's scans are accepted until the switch, but nobody asks again. The drivers that stay have watched the track by then, so a train is lost only if they all miss it.
+
+## Why it is open
+
+No fix was tried. A second survey would leave the same span after it. The old host would have to refuse scans from the survey on, which breaks its watch and invents a train whenever the attempt is given up.
+Or it would have to hand trains to the new plan after its switch, and a host that retires has no link for that.
+
+## Test
+
+`or_one_that_only_the_old_homes_driver_reports_after_the_survey`, in `crates/lockstep/tests/field/moves.rs`, is expected to fail.
