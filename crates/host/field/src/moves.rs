@@ -31,13 +31,27 @@ pub struct Move {
     next: Catalogue,
     /// For its drivers, if it gains any.
     pub prospect: Option<Prospect>,
+    /// The trains that they have reported in earlier attempts at the same plan.
+    earlier: BTreeMap<String, Survey>,
 }
 
 impl Move {
-    /// From the catalogue in `dir` to the `next` one.
-    pub fn new(dir: &Path, next: &[u8]) -> io::Result<Self> {
+    /// From the catalogue in `dir` to the `next` one, after the `last` that was [given up](Self::give_up).
+    pub fn new(dir: &Path, next: &[u8], last: Option<&Self>) -> io::Result<Self> {
         let next: Catalogue = serde_json::from_slice(next)?;
-        Ok(Self { prospect: Prospect::new(dir, next.clone())?, next })
+        let earlier =
+            last.filter(|it| it.is_of(next.run)).map(|it| it.earlier.clone()).unwrap_or_default();
+        Ok(Self { prospect: Prospect::new(dir, next.clone())?, next, earlier })
+    }
+
+    /// Keeps the trains of the prospect's ports, which go with the attempt.
+    pub fn give_up(&mut self) {
+        let Some(Prospect { catalogue, first_port, .. }) = self.prospect.take() else { return };
+        for port in &catalogue.ports[first_port..] {
+            let found = survey_port(&catalogue, port, Duration::ZERO, |_| true).unwrap_or_default();
+            let trains = found.into_iter().filter(|(_, it)| it.train().is_some());
+            self.earlier.extend(trains.map(|(name, it)| (name.into(), it)));
+        }
     }
 
     pub fn is_of(&self, plan: u64) -> bool {
@@ -63,9 +77,13 @@ impl Move {
             true => Some(Watch::gained(mark?, time)),
             false => Some(Watch::taken_over(mark?, true)),
         };
-        let unlogged = |name: &str, time| gained.get(name)?.unlogged(time, mark?, now);
+        let unlogged = |name: &str, time| {
+            let mut all = gained.get(name).into_iter().chain(self.earlier.get(name));
+            all.find_map(|it| it.unlogged(time, mark?, now))
+        };
         show(&self.next, 0, |name| match *verdicts.get(name)? {
-            Verdict::Held => Some(Watch::owing(now)),
+            // A leader that is told too raises it after every mark, and so latches it only once.
+            Verdict::Held => Some(Watch::owing(now, mark.unwrap_or(now))),
             Verdict::Clear(time) => {
                 unlogged(name, time).or(receipt(name, time).filter(|_| was_heard))
             }

@@ -13,10 +13,16 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 /// What the staged plan makes of this host's inputs.
 #[derive(Default)]
-pub struct Watches(Mutex<Option<Move>>);
+pub struct Watches(Mutex<Moves>);
+
+#[derive(Default)]
+struct Moves {
+    staged: Option<Move>,
+    given_up: Option<Move>,
+}
 
 impl Watches {
-    fn lock(&self) -> MutexGuard<'_, Option<Move>> {
+    fn lock(&self) -> MutexGuard<'_, Moves> {
         self.0.lock().expect("a panic ends the process")
     }
 }
@@ -36,21 +42,25 @@ impl Host {
     /// Lets the drivers begin on the inputs that a staged plan's catalogue adds.
     pub(super) fn watch_ahead(&self, catalogue: &[u8]) -> Result<()> {
         self.stop_watching_ahead()?;
-        let (data, staged) = (&self.bundle.data, Move::new(&self.bundle.data, catalogue)?);
+        let (data, mut moves) = (&self.bundle.data, self.watches.lock());
+        let staged = Move::new(data, catalogue, moves.given_up.as_ref())?;
         if let Some(prospect) = &staged.prospect {
             let text = field::catalogue::text(data, &serde_json::to_vec(prospect)?)?;
             net::files::write_private(&data.join(PROSPECT), &text)?;
         }
-        *self.watches.lock() = Some(staged);
+        moves.staged = Some(staged);
         Ok(())
     }
 
     pub(super) fn stop_watching_ahead(&self) -> std::io::Result<()> {
-        self.watches.lock().take().map_or(Ok(()), |_| Prospect::withdraw(&self.bundle.data))
+        let mut moves = self.watches.lock();
+        let Some(staged) = moves.staged.take() else { return Ok(()) };
+        moves.given_up.insert(staged).give_up();
+        Prospect::withdraw(&self.bundle.data)
     }
 
     fn answer(&self, request: Request) -> Result<Value> {
-        match (request, &*self.watches.lock()) {
+        match (request, &self.watches.lock().staged) {
             (Request::Mark { staged }, own) => {
                 // A host that retires has staged nothing, and loses all.
                 let moved =

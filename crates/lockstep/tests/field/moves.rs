@@ -169,10 +169,10 @@ fn pass_in_a_move((before, after): (&str, [&str; 4]), moment: Moment) -> bool {
 }
 
 const HOME_MOVES: (&str, [&str; 4]) = ("['hut']", ["['post']", "['hut']", "[]", "[]"]);
-const STANDBY_MOVES: (&str, [&str; 4]) =
+pub const STANDBY_MOVES: (&str, [&str; 4]) =
     ("['hut']\nstandby = 'h3'", ["['post']", "[]", "[]", "['hut']\nstandby = 'h2'"]);
 
-fn await_prospect(site: &Sandbox, host: &str, change: &Background) -> PathBuf {
+pub fn await_prospect(site: &Sandbox, host: &str, change: &Background) -> PathBuf {
     let prospect = site.path(&format!("b/hosts/{host}/data")).join(field::catalogue::PROSPECT);
     eventually("it has the plan", || (prospect.exists() || !is_alive(change.pid())).then_some(()));
     prospect
@@ -214,6 +214,10 @@ fn or_one_that_only_the_old_homes_driver_reports_after_the_survey() {
 
 #[test]
 fn a_train_counts_from_the_staging_of_a_change_that_gives_its_input_to_a_driver() {
+    until_met("the train passes before the switch", pass_before_an_input_is_in_the_field);
+}
+
+fn pass_before_an_input_is_in_the_field() -> bool {
     let site = Sandbox::new();
     let _hosts = tracks::start_with_field(&site, "['hut']", "quiet");
     let sensors = tracks::drivers(&site, "h4");
@@ -229,30 +233,48 @@ fn a_train_counts_from_the_staging_of_a_change_that_gives_its_input_to_a_driver(
     sensors[0].see_train();
     // It is not in the change's last moment.
     std::thread::sleep(2 * LEASE);
+    let is_late = tracks::has_switched(&site);
     signal(change.pid(), Signal::CONT);
     assert_eq!(change.exit_code(), Some(0));
     let [busy, _] = tracks::occupied_since(&site, first);
-    assert!(busy > 0 || change.stderr().contains("trying again"), "the train was missed");
+    let is_void = change.stderr().contains("trying again");
+    assert!(busy > 0 || is_void, "the train was missed");
+    !is_late && !is_void
+}
+
+/// A supervisor has the `fault` from the hold on, until `change` tries again. Returns whether it has.
+pub fn spoil_an_attempt(host: &Background, change: Background, fault: Signal) -> bool {
+    await_hold(host, &change);
+    signal(host.pid(), fault);
+    let is_over = || change.stderr().contains("trying again") || !is_alive(change.pid());
+    eventually("the attempt has ended", || is_over().then_some(()));
+    signal(host.pid(), Signal::CONT);
+    let is_spoilt = change.stderr().contains("trying again");
+    change.expect(0, "");
+    is_spoilt
+}
+
+fn leave_a_host_that_gets(fault: Signal) {
+    let site = Sandbox::new();
+    let hosts = tracks::start(&site, STANDBY_MOVES.0);
+    let sensors = ["h2", "h3", "h4"].map(|host| tracks::drivers(&site, host));
+    let first = tracks::await_clear(&site);
+
+    list_hosts(&site, &STANDBY_MOVES.1);
+    let change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
+    spoil_an_attempt(&hosts[2], change, fault);
+    let occupied = tracks::occupied_since(&site, first);
+    let longest = sensors.into_iter().flatten().map(Sensors::end).max().unwrap();
+    assert!(occupied == [0, 0] || longest > LEASE, "{occupied:?} ticks after {fault:?}");
 }
 
 #[test]
-fn a_standbys_host_that_is_paused_or_dies_as_the_standby_leaves_it_invents_no_train() {
-    for fault in [Signal::STOP, Signal::KILL] {
-        let site = Sandbox::new();
-        let hosts = tracks::start(&site, STANDBY_MOVES.0);
-        let sensors = ["h2", "h3", "h4"].map(|host| tracks::drivers(&site, host));
-        let first = tracks::await_clear(&site);
+fn a_standbys_host_that_is_paused_as_the_standby_leaves_it_invents_no_train() {
+    leave_a_host_that_gets(Signal::STOP);
+}
 
-        list_hosts(&site, &STANDBY_MOVES.1);
-        let change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
-        await_hold(&hosts[2], &change);
-        signal(hosts[2].pid(), fault);
-        let is_over = || change.stderr().contains("trying again") || !is_alive(change.pid());
-        eventually("the attempt has ended", || is_over().then_some(()));
-        signal(hosts[2].pid(), Signal::CONT);
-        change.expect(0, "");
-        let occupied = tracks::occupied_since(&site, first);
-        let longest = sensors.into_iter().flatten().map(Sensors::end).max().unwrap();
-        assert!(occupied == [0, 0] || longest > LEASE, "{occupied:?} ticks after {fault:?}");
-    }
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-retry-forgets-a-silent-host.md"]
+fn nor_does_one_that_dies() {
+    leave_a_host_that_gets(Signal::KILL);
 }

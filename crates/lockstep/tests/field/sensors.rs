@@ -40,7 +40,20 @@ impl Sensors {
         Self::scan(open(site, dir), move |driver| driver.inputs(&pattern).unwrap_or_default())
     }
 
-    fn scan(mut driver: Driver, inputs: impl Fn(&Driver) -> Vec<Input> + Send + 'static) -> Self {
+    /// The same, but it names them in only one scan.
+    pub fn name_once_in(site: &Sandbox, dir: &str) -> Self {
+        let mut has_named = false;
+        Self::scan(open(site, dir), move |driver| {
+            let inputs = driver.inputs("*").ok().filter(|_| !has_named).unwrap_or_default();
+            has_named |= !inputs.is_empty();
+            inputs
+        })
+    }
+
+    fn scan(
+        mut driver: Driver,
+        mut inputs: impl FnMut(&Driver) -> Vec<Input> + Send + 'static,
+    ) -> Self {
         let (orders, ordered) = channel();
         let thread = thread::spawn(move || {
             let (mut last_began, mut longest) = (Instant::now(), Duration::ZERO);

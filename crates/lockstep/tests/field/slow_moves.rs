@@ -1,8 +1,11 @@
-//! A controller moves to its standby's host, while one of the two hosts is slow to answer `change`.
+//! An instance of a controller moves, while one of its two hosts is slow to answer `change`, or away.
 
+use crate::moves::{STANDBY_MOVES, await_prospect, spoil_an_attempt};
+use crate::sensors::Sensors;
 use crate::support::{Sandbox, await_hold, eventually, is_alive, signal, until_met};
 use crate::tracks::{self, PLAN, list_hosts};
 use rustix::process::Signal;
+use std::time::Duration;
 
 /// `hut` goes from h4, which alone holds a train, to h2. A supervisor is paused from the hold on, until the plan has
 /// changed or, if it `returns`, until `change` tries again. Gives whether that was for want of its answer.
@@ -41,7 +44,81 @@ fn so_it_does_if_the_one_that_is_to_latch_it_is() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-slow-host-loses-a-moved-train.md"]
 fn or_if_its_holder_is_silent_for_so_long_that_it_passes_for_dead() {
-    move_beside_a_paused_supervisor(4, false);
+    until_met("it misses a step", || move_beside_a_paused_supervisor(4, false));
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-slow-host-loses-a-moved-train.md"]
+fn or_if_it_is_silent_from_before_the_change() {
+    let site = Sandbox::new();
+    let hosts = tracks::start(&site, "['hut']\nstandby = 'h2'");
+    let sensors = ["h4", "h2"].map(|host| tracks::drivers(&site, host));
+    let before = tracks::stall(&site, &["hut+standby", "post"]);
+    sensors[0][0].see_train();
+
+    signal(hosts[3].pid(), Signal::STOP);
+    list_hosts(&site, &["['post']", "['hut']", "[]"]);
+    site.ok(&format!("change --bundles b {PLAN} --yes"));
+    signal(hosts[3].pid(), Signal::CONT);
+    assert!(tracks::occupied_since(&site, before)[0] > 0, "the train was missed");
+}
+
+#[test]
+fn a_train_that_only_the_new_hosts_driver_has_reported_outlasts_an_attempt() {
+    until_met("an attempt is given up", pass_in_a_spoilt_attempt);
+}
+
+fn pass_in_a_spoilt_attempt() -> bool {
+    let site = Sandbox::new();
+    let hosts = tracks::start(&site, STANDBY_MOVES.0);
+    let sensors = ["h2", "h3", "h4"].map(|host| tracks::drivers(&site, host));
+    let first = tracks::await_clear(&site);
+
+    list_hosts(&site, &STANDBY_MOVES.1);
+    let change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
+    let prospect = await_prospect(&site, "h2", &change);
+    signal(change.pid(), Signal::STOP);
+    sensors[0][0].fall_silent(Duration::ZERO);
+    sensors[0][0].see_train();
+    let is_accepted = prospect.exists();
+    signal(change.pid(), Signal::CONT);
+    let is_spoilt = spoil_an_attempt(&hosts[2], change, Signal::STOP);
+    assert!(tracks::occupied_since(&site, first)[0] > 0 || !is_accepted, "the train was missed");
+    is_accepted && is_spoilt
+}
+
+#[test]
+fn a_new_standby_passes_a_train_on_to_a_leader_that_has_missed_the_move() {
+    let site = Sandbox::new();
+    let [_h1, _h2, _h3, h4] = tracks::start(&site, STANDBY_MOVES.0);
+    let sensors = ["h2", "h3", "h4"].map(|host| tracks::drivers(&site, host));
+    let before = tracks::stall(&site, &["post"]);
+    signal(h4.pid(), Signal::TERM);
+    h4.expect(0, "");
+    sensors[1][0].see_train();
+
+    list_hosts(&site, &STANDBY_MOVES.1);
+    site.ok(&format!("change --bundles b {PLAN} --yes"));
+    // A slow machine can only hide a fault here, by letting the standby lead first.
+    let _h4 = site.spawn("host b/hosts/h4");
+    eventually("the train is latched", || {
+        (tracks::occupied_since(&site, before)[0] > 0).then_some(())
+    });
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-retry-forgets-named-inputs.md"]
+fn a_reading_that_the_new_hosts_driver_has_named_outlasts_an_attempt() {
+    let site = Sandbox::new();
+    let hosts = tracks::start(&site, STANDBY_MOVES.0);
+    let _old = ["h3", "h4"].map(|host| tracks::drivers(&site, host));
+    let _new = Sensors::name_once_in(&site, "b/hosts/h2/data");
+    let first = tracks::await_clear(&site);
+
+    list_hosts(&site, &["['post']", "['hut']", "[]", "[]"]);
+    let change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
+    spoil_an_attempt(&hosts[2], change, Signal::STOP);
+    let [_, quiet] = tracks::occupied_since(&site, first);
+    assert!(quiet <= 1, "a clear track has {quiet} substitutes");
 }

@@ -73,11 +73,8 @@ impl Survey {
         let [surely, perhaps] = [mark, now].map(|it| it.saturating_sub(clear_for) + SAME_TRAIN);
         // Their drivers may have yet to report a later one.
         let reported = mark.saturating_sub(SAME_TRAIN);
-        (self.watch.arrival() > surely.max(perhaps.min(reported))).then(|| Watch {
-            seen: self.watch.seen,
-            receipt: mark,
-            ..Watch::owing(now)
-        })
+        (self.watch.arrival() > surely.max(perhaps.min(reported)))
+            .then(|| Watch { receipt: mark, ..Watch::owing(now, self.watch.seen) })
     }
 }
 
@@ -97,9 +94,9 @@ impl Watch {
         Self { seen: mark.saturating_sub(clear_for), ..Self::taken_over(mark, true) }
     }
 
-    /// For a train of unknown age, which a leader latches and a standby holds until it has.
-    pub fn owing(now: Duration) -> Self {
-        Self { train: now, same_from: now, ..Self::default() }
+    /// For a train that a leader latches, and that a standby asks of as one last `seen` at that time.
+    pub fn owing(now: Duration, seen: Duration) -> Self {
+        Self { train: now, same_from: now, seen, ..Self::default() }
     }
 }
 

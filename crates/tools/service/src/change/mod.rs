@@ -237,10 +237,11 @@ impl<'a> Change<'a> {
             now.reread_settings();
             now.settings == cluster.settings
         };
+        let mut movers = Movers::default();
         loop {
             attempts -= 1;
             let mut hosts = Hosts::new(cluster, next)?;
-            let ending = self.prepare(planned, next, &mut hosts, tell);
+            let ending = self.prepare(planned, next, &mut hosts, &mut movers, tell);
             // A still later start opens another era, in which the recorders refuse the ending.
             let is_restarted = ending.as_ref().err().is_none_or(may_pass) && !is_same_start();
             let ending = if is_restarted { Err(Error::Restarted) } else { ending };
@@ -265,6 +266,7 @@ impl<'a> Change<'a> {
         planned: &Planned,
         next: &NextPlan,
         hosts: &mut Hosts,
+        movers: &mut Movers,
         tell: Tell,
     ) -> Result<Ending, Error> {
         hosts.meet(tell)?;
@@ -277,7 +279,7 @@ impl<'a> Change<'a> {
         self.timeline.release_base();
         hosts.gather((&sealed, self.timeline.base()?), &parcels)?;
         hosts.stage(tell)?;
-        let movers = Movers::find(hosts, next.manifest.run);
+        movers.find(hosts, next.manifest.run);
         hosts.check_watches()?;
         self.keep_up(tell)?;
         let limit = match self.course {

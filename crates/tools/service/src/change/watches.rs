@@ -9,10 +9,13 @@ use protocol::field::Verdict;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-/// Whether any host gains or loses inputs by the new plan.
+/// The inputs that hosts gain or lose by the new plan, as they have said in any attempt.
+#[derive(Default)]
 pub struct Movers {
-    are_any: bool,
+    moved: BTreeSet<String>,
     staged: u64,
+    /// The hosts that have staged it in any attempt. One that falls silent may hold a train.
+    took_part: BTreeSet<u32>,
 }
 
 fn mark(hosts: &Hosts, staged: u64) -> BTreeMap<u32, Mark> {
@@ -42,8 +45,10 @@ fn judge<'a>(
 
 impl Movers {
     /// Call it once the plan is staged, so that a change that moves no input has no longer a gap.
-    pub fn find(hosts: &Hosts, staged: u64) -> Self {
-        Self { are_any: mark(hosts, staged).values().any(|it| !it.moved.is_empty()), staged }
+    pub fn find(&mut self, hosts: &Hosts, staged: u64) {
+        self.moved.extend(mark(hosts, staged).into_values().flat_map(|it| it.moved));
+        self.staged = staged;
+        self.took_part.extend(hosts.up());
     }
 
     /// Call it once the `old` plan has saved all that it will. `inputs` has the name of each new input, and
@@ -54,11 +59,11 @@ impl Movers {
         old: &Cluster,
         inputs: impl Iterator<Item = (&'a String, Option<usize>)>,
     ) {
-        if !self.are_any {
+        if self.moved.is_empty() {
             return;
         }
         let marks = mark(hosts, self.staged);
-        let moved = BTreeSet::from_iter(marks.values().flat_map(|it| &it.moved));
+        let moved = BTreeSet::from_iter(marks.values().flat_map(|it| &it.moved).chain(&self.moved));
         let (plan, field, columns) = (old.manifest.run, &old.settings.field, &old.manifest.inputs);
         let watched = columns.iter().map(|it| &it.column);
         let watched =
@@ -75,7 +80,7 @@ impl Movers {
         let within = began.elapsed();
         let heard = BTreeSet::from_iter(reports.iter().map(|it| it.0));
         let mut reports = Vec::from_iter(reports.into_iter().flat_map(|it| it.1));
-        let silent = &BTreeSet::from_iter(hosts.up()) - &heard;
+        let silent = &self.took_part - &heard;
         let unheard = columns.iter().filter(|input| {
             let mut instances = old.manifest.instances(input.controller).into_iter().flatten();
             instances.any(|it| silent.contains(&old.manifest.nodes[it].host))
