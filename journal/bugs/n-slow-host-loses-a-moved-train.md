@@ -18,9 +18,9 @@ That raises no gap there. A train that only the old home held was lost if that h
 
 ## What is left
 
-A host that is silent for 4 s at a roll-call passes for dead, and so does any train that only it holds. To wait for it would keep a dead host from being retired. To take it for holding one would invent a train on each of its inputs whenever one is.
+A host that is silent for 4 s before it has staged the plan passes for dead, and so does any train that only it holds. To wait for it would keep a dead host from being retired. To take it for holding one would invent a train on each of its inputs whenever one is.
 
 ## Tests
 
-`crates/lockstep/tests/field/slow_moves.rs`. Its first two failed before, and `or_if_its_holder_is_silent_for_so_long_that_it_passes_for_dead` is expected to fail. The one in `crates/tools/service/src/change/watches.rs` covers the verdict.
-The first fix alone invented a train on each input, which `a_standbys_host_that_is_paused_or_dies_as_the_standby_leaves_it_invents_no_train` in `moves.rs` showed.
+`crates/lockstep/tests/field/slow_moves.rs`. Its first two failed before, and `or_if_it_is_silent_from_before_the_change` is expected to fail. The one in `crates/tools/service/src/change/watches.rs` covers the verdict.
+The first fix alone invented a train on each input, which `a_standbys_host_that_is_paused_as_the_standby_leaves_it_invents_no_train` in `moves.rs` showed. A host that dies [still does](n-retry-forgets-a-silent-host.md).

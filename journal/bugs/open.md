@@ -31,3 +31,5 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - The control of D3's `host_from_undone_change_stops_the_others` once left a zone with no quorum, on a loaded machine. It held on a rerun.
 - By reading, a recorder may miss a short freeze of its clock after both peers were paused for longer.
 - By reading, an instance that takes the lead dates a gap by its start, so a logged train may settle a gap that outlasted it.
+- Five marked substitutes came in one run of changes that retired hosts, two of them at the tick of one during which a host was killed. The record was not kept. Its load seems to have scanned moved inputs only from the switch, which is a documented break in the watch.
+  In two reruns with 15 changes, three more all came where both old hosts were dead, which is one too.
