@@ -15,8 +15,7 @@ The receipt that closes the new host's first gap also settled its trains up to t
 
 The verdict on a clear input says how long ago the old hosts last had its safe value. The new host raises its driver's train anew if that came over 100 ms later.
 
-That time is known only to within the survey's length. A train from the last 100 ms before the mark gets the safe end of it. An older one gets the other, since the old drivers have had time to report it, and a slow
-survey would otherwise repeat every short train since the staging.
+That time is known only to within the survey's length. Every train gets the safe end of it. We first gave older ones the other, which [hid trains](n-slow-survey-hides-a-train.md).
 
 None was then lost or repeated in 9 changes with the late driver, nor in 18 with only the new one.
 

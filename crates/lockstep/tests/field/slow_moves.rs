@@ -122,3 +122,29 @@ fn a_reading_that_the_new_hosts_driver_has_named_outlasts_an_attempt() {
     let [_, quiet] = tracks::occupied_since(&site, first);
     assert!(quiet <= 1, "a clear track has {quiet} substitutes");
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-slow-move-repeats-trains.md"]
+fn a_new_home_that_misses_the_last_steps_repeats_no_logged_train() {
+    let site = Sandbox::new();
+    let hosts = tracks::start(&site, STANDBY_MOVES.0);
+    let sensors = ["h2", "h3", "h4"].map(|host| tracks::drivers(&site, host));
+    let first = tracks::await_clear(&site);
+
+    list_hosts(&site, &["['post']", "['hut']\nstandby = 'h4'", "[]", "[]"]);
+    let change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
+    await_prospect(&site, "h2", &change);
+    signal(change.pid(), Signal::STOP);
+    sensors[0][0].fall_silent(Duration::ZERO);
+    sensors.iter().for_each(|it| it[0].see_train());
+    let logged = tracks::occupied_since(&site, first);
+    assert_eq!(logged, [1, 0]);
+    signal(change.pid(), Signal::CONT);
+    await_hold(&hosts[0], &change);
+    signal(hosts[1].pid(), Signal::STOP);
+    eventually("the plan has changed", || tracks::has_switched(&site).then_some(()));
+    signal(hosts[1].pid(), Signal::CONT);
+    change.expect(0, "");
+    eventually("h2 is back", || site.status_of("b/client").filter(|it| it["state"] == "healthy"));
+    assert_eq!(tracks::occupied_since(&site, first), logged, "the train was repeated");
+}

@@ -68,12 +68,9 @@ impl Survey {
     }
 
     /// For a host that gains the input, which the others have found `clear_for` so long between `mark` and `now`.
-    /// If they cannot have logged its own driver's train, that is raised anew, so that it outlasts the receipt.
+    /// Unless they have surely logged its own driver's train, that is raised anew, so that it outlasts the receipt.
     pub fn unlogged(self, clear_for: Duration, mark: Duration, now: Duration) -> Option<Watch> {
-        let [surely, perhaps] = [mark, now].map(|it| it.saturating_sub(clear_for) + SAME_TRAIN);
-        // Their drivers may have yet to report a later one.
-        let reported = mark.saturating_sub(SAME_TRAIN);
-        (self.watch.arrival() > surely.max(perhaps.min(reported)))
+        (self.watch.arrival() > Watch::gained(mark, clear_for).last_safe() + SAME_TRAIN)
             .then(|| Watch { receipt: mark, ..Watch::owing(now, self.watch.seen) })
     }
 }
@@ -111,7 +108,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_slow_survey_repeats_no_old_train_of_a_new_host_and_hides_no_recent_one() {
+    fn a_slow_survey_hides_no_train_of_a_new_host_and_repeats_none_that_is_surely_logged() {
         let ms = Duration::from_millis;
         let is_raised = |came, clear_for| {
             let watch = Watch { train: ms(came), seen: ms(came), ..Watch::default() };
@@ -120,7 +117,8 @@ mod tests {
         assert!(!is_raised(0, Duration::MAX));
         assert!(is_raised(8_000, Duration::MAX));
         assert!(is_raised(8_000, ms(1_700)));
-        assert!(!is_raised(8_000, ms(1_450)));
+        assert!(is_raised(8_000, ms(1_450)));
+        assert!(!is_raised(8_000, ms(1_050)));
         assert!(is_raised(8_950, ms(300)));
         assert!(!is_raised(8_950, ms(100)));
     }
