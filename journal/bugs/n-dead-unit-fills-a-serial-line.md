@@ -18,7 +18,7 @@ To wait out `answer_ms` would be simpler, but would invent trains on every gatew
 
 ## Cost
 
-Only on a device with lamps and several units. A unit that loses two answers in a row, with none from another unit between, may drop its lamps. It is not asked again until another answers, or for up to twice `answer_ms`.
+Only on a device with lamps and several units. A unit that loses two answers in a row, with none from another unit between, may drop its lamps. It is not asked again until another answers, or for up to twice `answer_ms`, and [half of that with a lit lamp](n-slow-answer-mutes-a-sound-unit.md).
 After a long silence of all units, the first request may come `answer_ms` after their return.
 
 ## Not fixed

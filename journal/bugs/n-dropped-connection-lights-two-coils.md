@@ -10,12 +10,12 @@ The link connected again within the request, and sent it anew, so the lamps neve
 
 ## Fix
 
-A device that has ever answered twice on one connection does not close after each answer. If it has a head that takes several writes, a closed connection now counts as lost, and every head begins again with its other coils.
+A device that has ever answered twice on one connection does not close after each answer. After it has closed a connection, a head that takes several writes begins again with its other coils before one is lit. [At first all heads did so at once.](n-recycled-connection-starves-a-device.md)
 To do that for all devices would light no coil on those that close after each answer. A restart of such a device within 100 ms cannot be seen.
 
 ## Cost
 
-Each drop costs such a device a cycle, a round of writes and a message. One that closes after every few answers may leave those heads dark.
+Each drop costs such a device up to a round of writes. One that never takes all of a head's writes on one connection leaves it dark.
 
 ## Test
 

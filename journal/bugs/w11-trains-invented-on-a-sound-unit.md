@@ -49,6 +49,6 @@ A device that drops requests while it is busy may lose more scans to a hiccup of
 `crates/lockstep/tests/field/modbus/units.rs`, and `silences.rs` beside it. There, the test of one lost answer passed on any of ten tries. It now loses only answers that are provably
 a unit's first miss, and judges ten, each of which must hold.
 
-The test of many silent units failed whenever the machine stalled, which is a true break in the watch. We tried allowing trains in proportion to stalls that a second device measured. Outside reading judged that weaker, so the test allows none, and a stall can still fail it.
+The test of many silent units failed whenever the machine stalled, which is a true break in the watch. We tried allowing trains in proportion to stalls that a second device measured. Outside reading judged that weaker, so the test allows none, and [does not count a round that a stall has spoilt](n-slow-answer-lengthens-waits.md).
 It also counted substituted ticks as time for the gateway to start, and now waits until every unit has been read.
 The sum of the waits has a test with no clock, in `crates/host/modbus/src/units.rs`.

@@ -2,6 +2,8 @@
 
 use std::io;
 use std::os::fd::AsFd;
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
@@ -37,6 +39,14 @@ impl Connection {
         match cells::punctual::send(self.socket.as_fd(), frame, left)? {
             sent if sent == 0 || sent == frame.len() => Ok(sent != 0),
             _ => Err(io::Error::other("it takes no more requests")),
+        }
+    }
+
+    /// The next frame, if it has come. The next request finds out if the connection has failed.
+    pub fn received(&mut self) -> Option<Vec<u8>> {
+        match pin!(self.receive()).poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(frame) => frame.ok(),
+            Poll::Pending => None,
         }
     }
 

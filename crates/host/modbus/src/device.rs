@@ -179,6 +179,7 @@ impl Device {
 
     async fn cycle(&mut self) -> Result<(), field::Error> {
         self.review()?;
+        self.link.listen();
         self.link.expire(Duration::ZERO);
         if !self.link.is_open() {
             self.outputs.lamps.forget();

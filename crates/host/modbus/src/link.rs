@@ -20,6 +20,8 @@ use tokio::time::{sleep, timeout};
 
 /// The longest wait for an answer.
 pub const ANSWER: Duration = Duration::from_millis(250);
+/// With no answer for so long, all waits are short. Substitutes begin nearly two leases after a reading.
+const UNHEARD: Duration = Duration::from_millis(130);
 /// How many requests that were given up are known by their late answers.
 const ABANDONED: usize = 2 * MOST_UNITS;
 
@@ -37,9 +39,10 @@ pub struct Link {
     sudden: Duration,
     has_single_writes: bool,
     has_several_units: bool,
-    has_split_heads: bool,
     /// Whether the device has ever answered twice on one connection.
     keeps_connections: bool,
+    /// Its last answer before it last dropped one all the same. It may have gone to its fail-safe state.
+    pub dropped: Duration,
     connection: Option<Connection>,
     /// How often it has tried to connect.
     attempts: u64,
@@ -66,7 +69,7 @@ pub enum Failed {
     Refused,
     /// The answer may be an old one, and the true one may follow.
     Doubted,
-    /// A write was not sent, since its time had passed.
+    /// A write was not sent, or not sent again, since its time had passed.
     Late,
 }
 
@@ -86,8 +89,8 @@ impl Link {
             sudden: limits.answer_ms.map_or(ANSWER, |it| Duration::from_millis(it as u64)),
             has_single_writes: limits.has_single_writes == Some(true),
             has_several_units: rows.iter().any(|row| row.place.unit != rows[0].place.unit),
-            has_split_heads: false,
             keeps_connections: false,
+            dropped: Duration::ZERO,
             connection: None,
             attempts: 0,
             transaction: rand::random(),
@@ -103,7 +106,6 @@ impl Link {
     }
 
     pub fn note_heads(&mut self, heads: &[Head]) {
-        self.has_split_heads = heads.iter().any(|head| head.is_split);
         if self.has_several_units && !heads.is_empty() {
             self.units.time_out = self.sudden;
         }
@@ -243,7 +245,7 @@ impl Link {
         let has_bits = span.first.table.has_bits();
         let bytes = if has_bits { span.count.div_ceil(8) } else { 2 * span.count };
         let fits = |data: &[u8]| data.len() == 1 + bytes && usize::from(data[0]) == bytes;
-        let answer = self.call((span, false), &request, limit, None, fits).await?;
+        let answer = self.call((span, false), &request, limit, None, false, fits).await?;
         let (mut bits, mut words) = (Vec::new(), Vec::new());
         let parsed = match has_bits {
             true => call.parse_bool(&answer, &mut bits),
@@ -254,12 +256,14 @@ impl Link {
         Ok(words)
     }
 
+    /// One that `follows` others is safe only while the device has not undone those.
     pub async fn write(
         &mut self,
         span: Span,
         words: &[u16],
         limit: Duration,
         times: Option<Perishable>,
+        follows: bool,
     ) -> Result<(), Failed> {
         let ((mut call, mut request), first) = (self.begin(span), span.first.address);
         let bits = || Vec::from_iter(words.iter().map(|&word| word != 0));
@@ -272,7 +276,7 @@ impl Link {
         made.expect("a span is within the protocol's limits");
         // The answer repeats the address, and the count or the one value.
         let fits = |data: &[u8]| data == &request[HEAD + 2..HEAD + 6];
-        self.call((span, true), &request, limit, times, fits).await.map(drop)
+        self.call((span, true), &request, limit, times, follows, fits).await.map(drop)
     }
 
     fn begin(&mut self, span: Span) -> (ModbusRequest, Vec<u8>) {
@@ -287,6 +291,7 @@ impl Link {
         frame: &[u8],
         limit: Duration,
         times: Option<Perishable>,
+        follows: bool,
         fits: impl Fn(&[u8]) -> bool,
     ) -> Result<Vec<u8>, Failed> {
         let (unit, function, sent) = (span.first.unit, frame[HEAD + 1], since_boot());
@@ -304,7 +309,7 @@ impl Link {
         self.expires = self.expires.into_iter().chain(times.map(|it| it.expires)).min();
         let limit = self.expires.map_or(limit, |expires| limit.min(expires.saturating_sub(sent)));
         self.asked.get_or_insert(sent);
-        let exchange = self.exchange(frame, times.map(|it| it.send_by));
+        let exchange = self.exchange(frame, times.map(|it| it.send_by), follows);
         let mut answer = match timeout(patience.min(limit), exchange).await {
             Ok(Ok(Some(answer))) => answer,
             Ok(Ok(None)) => {
@@ -359,12 +364,18 @@ impl Link {
 
     /// How long to wait for an answer.
     fn patience(&self, request: Request) -> Duration {
-        if !self.has_several_units || self.slowest().is_zero() {
+        let (unit, slowest) = (request.0.unit, self.slowest());
+        // However long the waits have become, a row of them must end in time for the sound units' inputs.
+        let left = UNHEARD.saturating_sub(since_boot() - self.flushed);
+        let most = self.asked.map_or(ANSWER, |_| left.max(self.units.least(request, slowest)));
+        if !self.has_several_units || slowest.is_zero() {
             ANSWER
-        } else if self.units.is_in_the_way(request.0.unit) {
-            self.share().min(LEASE / 2)
+        } else if self.units.is_in_the_way(unit) {
+            self.share().min(LEASE / 2).min(most)
+        } else if self.units.is_silent(unit) && !self.units.has_another_due(unit) {
+            self.share()
         } else {
-            self.share().min(self.units.haste(request, self.slowest()))
+            self.share().min(self.units.haste(request, slowest)).min(most)
         }
     }
 
@@ -378,21 +389,24 @@ impl Link {
         &mut self,
         request: &[u8],
         send_by: Option<Duration>,
+        follows: bool,
     ) -> io::Result<Option<Vec<u8>>> {
         loop {
             let had_answered = self.has_answered();
             let answer = self.ask(request, send_by).await;
             self.keeps_connections |= had_answered && matches!(answer, Ok(Some(_)));
-            // Some devices close a connection after each answer. Any other may have gone to its
-            // fail-safe state, so a head that takes several writes has to begin again.
-            let must_begin_again = self.has_split_heads && self.keeps_connections;
-            let may_resend =
-                self.has_answered() && self.connect_wait.is_zero() && !must_begin_again;
-            if answer.is_ok() || !may_resend {
+            // Some devices close a connection after each answer, or after every few.
+            if answer.is_ok() || !self.has_answered() || !self.connect_wait.is_zero() {
                 return answer;
+            }
+            if self.keeps_connections {
+                self.dropped = self.flushed;
             }
             self.connection = None;
             self.connection = Some(Connection::open(&self.server, CONNECT).await?);
+            if self.keeps_connections && follows {
+                return Ok(None);
+            }
         }
     }
 
@@ -407,21 +421,33 @@ impl Link {
         }
         self.unanswered += 1;
         loop {
-            let frame = connection.receive().await?;
+            let frame = self.connection.as_mut().expect("it is still open").receive().await?;
             if frame.starts_with(&request[..2]) {
                 return Ok(Some(frame));
             }
-            let is_its = |(number, ..): &(u16, _, _)| frame.starts_with(&number.to_be_bytes());
-            let late =
-                self.abandoned.iter().position(is_its).and_then(|it| self.abandoned.remove(it));
-            if let Some((_, late, sent)) = late.filter(|_| frame[HEAD + 1] < EXCEPTION) {
-                let now = since_boot();
-                self.slowest.add(now - sent);
-                self.asked = Some(now);
-                if now < sent + ANSWER {
-                    let is_last = self.abandoned.iter().all(|it| kind(it.1) != kind(late));
-                    self.units.note_late_answer(late, now - sent, is_last);
-                }
+            self.pass_over(&frame);
+        }
+    }
+
+    /// Takes the late answers that have come. While a suspect waits, there may be no request to find them.
+    pub fn listen(&mut self) {
+        while self.has_suspect()
+            && let Some(frame) = self.connection.as_mut().and_then(Connection::received)
+        {
+            self.pass_over(&frame);
+        }
+    }
+
+    fn pass_over(&mut self, frame: &[u8]) {
+        let is_its = |(number, ..): &(u16, _, _)| frame.starts_with(&number.to_be_bytes());
+        let late = self.abandoned.iter().position(is_its).and_then(|it| self.abandoned.remove(it));
+        if let Some((_, late, sent)) = late.filter(|_| frame[HEAD + 1] < EXCEPTION) {
+            let now = since_boot();
+            self.slowest.add(now - sent);
+            self.asked = self.asked.and(Some(now));
+            if now < sent + ANSWER {
+                let is_last = self.abandoned.iter().all(|it| kind(it.1) != kind(late));
+                self.units.note_late_answer(late, now - sent, is_last);
             }
         }
     }

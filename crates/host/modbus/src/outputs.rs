@@ -26,6 +26,8 @@ pub struct Outputs {
     /// The two kinds of repeat take turns to go first.
     repeats: [(Sweep, Turns); 2],
     feeds: Feeds,
+    /// The head that the last request found [unfed](Self::is_unfed).
+    unfed: Option<usize>,
     /// Where a sweep begins: after the last request that failed, so that it starves no other.
     first: usize,
     /// When the last write would have ended, if nothing had held it up.
@@ -76,6 +78,7 @@ impl Outputs {
             round: Default::default(),
             repeats: [(Sweep::Repeat, turns.clone()), (Sweep::Guard, turns)],
             feeds: Feeds::default(),
+            unfed: None,
             first: 0,
             written: since_boot(),
         }
@@ -172,6 +175,7 @@ impl Outputs {
                     self.lamps.requests[request].iter().any(|it| it.state.has_changed());
                 if is_behind && (is_first || !self.paces[request].has_failed) {
                     is_written[request] |= self.send(request, Sweep::Change, link).await?;
+                    self.begin_again(request, link).await?;
                 }
             }
         }
@@ -193,6 +197,18 @@ impl Outputs {
         Ok(())
     }
 
+    /// If this request has found its head unfed, it follows the head's others at once. Behind those of all
+    /// heads, it might always be too late.
+    async fn begin_again(&mut self, request: usize, link: &mut Link) -> Result<(), Outdated> {
+        let Some(head) = self.unfed else { return Ok(()) };
+        let others = self.lamps.heads[head].points.iter().map(|it| it.0);
+        let others = others.filter(|&it| it != request && !self.paces[it].has_failed);
+        for request in Vec::from_iter(others.chain([request])) {
+            self.send(request, Sweep::Change, link).await?;
+        }
+        Ok(())
+    }
+
     /// Returns whether it wrote anything. One refusal keeps no other request from the device.
     async fn send(
         &mut self,
@@ -201,6 +217,7 @@ impl Outputs {
         link: &mut Link,
     ) -> Result<bool, Outdated> {
         let (mut has_written, mut failed) = (false, None);
+        self.unfed = None;
         for (rank, run) in self.runs(request, sweep) {
             if rank != Rank::Sound && failed == Some(rank) {
                 continue;
@@ -234,10 +251,14 @@ impl Outputs {
                     return Err(Outdated);
                 }
             }
-            if let Some(head) = self.unfed_head(request, &run, &values, checked) {
+            let lit = self.split_heads_lit(request, &run, &values);
+            if let Some(&head) =
+                lit.iter().find(|&&it| self.is_unfed(it, request, &run, checked, link))
+            {
                 // The other lamps go out first, and a repeat costs no more than one head's writes.
                 if sweep != Sweep::Fall {
                     self.lamps.heads[head].forget(&mut self.lamps.requests);
+                    self.unfed = Some(head);
                 }
                 match sweep {
                     Sweep::Fall | Sweep::Change => continue,
@@ -266,7 +287,7 @@ impl Outputs {
             // The time in hand is kept for these very writes, so they are not cut short.
             let puts_out = sweep == Sweep::Fall && expires.is_none();
             let limit = if puts_out { Duration::MAX } else { self.limit(link) };
-            let outcome = link.write(span, &words, limit, times).await;
+            let outcome = link.write(span, &words, limit, times, !lit.is_empty()).await;
             let (is_acknowledged, took) = (outcome.is_ok(), since_boot() - began);
             let points = &mut self.lamps.requests[request][run.clone()];
             if let Err(Failed::Refused) = outcome {
@@ -310,24 +331,28 @@ impl Outputs {
         Ok(has_written)
     }
 
-    /// A head in which this write would light a coil, while a unit's watchdog may have lit another.
-    fn unfed_head(
+    /// The heads of several requests in which this write would light a coil.
+    fn split_heads_lit(&self, request: usize, run: &Range<usize>, values: &[Words]) -> Vec<usize> {
+        let lit = run.clone().zip(values).filter(|(_, value)| **value != Words::default());
+        let lit = lit.map(|(at, _)| self.lamps.requests[request][at].state.head);
+        lit.filter(|&head| self.lamps.heads[head].is_split).collect()
+    }
+
+    /// Whether a unit's watchdog, or a dropped connection, may have lit a coil that this write leaves on.
+    fn is_unfed(
         &self,
+        head: usize,
         request: usize,
         run: &Range<usize>,
-        values: &[Words],
         now: Duration,
-    ) -> Option<usize> {
-        let Lamps { requests, heads, .. } = &self.lamps;
-        let may_be_lit = |&(other, at): &At| {
-            let point = &requests[other][at];
+        link: &Link,
+    ) -> bool {
+        self.lamps.heads[head].points.iter().any(|&(other, at)| {
+            let point = &self.lamps.requests[other][at];
             point.state.wanted == Some(Words::default())
-                && point.state.tried < self.feeds.fed_since(point.place.unit, now)
+                && point.state.tried < self.feeds.fed_since(point.place.unit, now).max(link.dropped)
                 && !(other == request && run.contains(&at))
-        };
-        let lit = run.clone().zip(values).filter(|(_, value)| **value != Words::default());
-        let mut lit = lit.map(|(at, _)| requests[request][at].state.head);
-        lit.find(|&head| heads[head].is_split && heads[head].points.iter().any(may_be_lit))
+        })
     }
 
     /// The parts of a request that may be written, in the order in which to try them.

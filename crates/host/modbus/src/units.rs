@@ -118,20 +118,26 @@ impl Units {
         self.has_answer && self.is_silent(unit)
     }
 
-    /// The most that a request gets, for the silences that have just begun. One that has never
-    /// been answered is taken to be as slow as the `slowest`.
+    /// Whether another unit has missed only once, and so may be sound.
+    pub fn has_another_due(&self, unit: u8) -> bool {
+        self.silences.iter().any(|(&other, it)| other != unit && it.misses == 1)
+    }
+
+    /// The most that a request gets, for the silences that have just begun.
     pub fn haste(&self, request: Request, slowest: Duration) -> Duration {
         let unit = request.0.unit;
         if self.new_silences == 0 || self.is_silent(unit) {
             return Duration::MAX;
         }
-        let usual = match self.times.get(&request) {
-            None => slowest,
-            // One silence is most likely a lost answer, for which no other unit should pay.
-            Some(&time) if self.new_silences == 1 => time.max(self.peaks[&unit].get()),
-            Some(&time) => time,
-        };
-        (TURN / 2u32.saturating_pow(self.new_silences)).max(usual * 3 / 2)
+        // One silence is most likely a lost answer, for which no other unit should pay.
+        let peak = self.peaks.get(&unit).filter(|_| self.new_silences == 1).map(Peak::get);
+        let least = self.least(request, slowest).max(peak.unwrap_or_default() * 3 / 2);
+        (TURN / 2u32.saturating_pow(self.new_silences)).max(least)
+    }
+
+    /// The least that a request gets. One that has never been answered is taken to be the `slowest`.
+    pub fn least(&self, request: Request, slowest: Duration) -> Duration {
+        *self.times.get(&request).unwrap_or(&slowest) * 3 / 2
     }
 
     /// Lets one silent unit be asked. A turn takes up to `wait`. `owed` gives the time by which a
@@ -154,7 +160,9 @@ impl Units {
             };
             // One that has missed only once has most likely just lost an answer, so it goes first.
             let is_due = is_new || !self.has_silence && now >= silence.asked + gap;
-            let is_harmless = !silence.is_suspect || has_room && (is_new || backlog.is_zero());
+            // It may be sound, and its own lamps have only one time-out in hand.
+            let is_free = backlog <= if is_urgent { self.time_out } else { Duration::ZERO };
+            let is_harmless = !silence.is_suspect || has_room && (is_new || is_free);
             (is_due && is_harmless).then_some(((!is_new, !is_urgent, silence.asked), unit, silence))
         });
         let (_, unit, silence) = due.min_by_key(|&(rank, ..)| rank)?;

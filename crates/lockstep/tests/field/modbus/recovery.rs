@@ -51,6 +51,26 @@ fn no_coil_goes_on_beside_one_that_a_device_lit_when_it_dropped_its_connection()
 }
 
 #[test]
+fn a_device_that_closes_after_every_few_answers_is_read_and_has_its_heads_lit() {
+    let model = "type Aspect = enum { Red, Green };
+        node main(a: bool) returns (x: Aspect^6); let x = (if a then Green else Red)^6; tel";
+    let (site, _run) = hut(model, "a x", "a,false\nx,Red", "--field a --max-age-ms 600000");
+    let ((device, address), mut answers) = (device(Limits::default()), 0);
+    let address = devices::relay(address, move |_, _, answer| {
+        answers += 1;
+        (answer, answers % 7 != 0)
+    });
+    let head = |n| format!("\nx[{n}],coil,{},Red,single\nx[{n}],coil,{},Green", 2 * n, 2 * n + 1);
+    let rows = String::from_iter((0..6).map(head));
+    let map = format!("signal,table,address,on,writes\na,discrete,3{rows}");
+    let _gateway = gateway(&site, address, &map);
+    for clear in [1, 0, 1] {
+        device.set(CLEAR, &[clear]);
+        await_words(&device, RED, &[1 - clear, clear].repeat(6));
+    }
+}
+
+#[test]
 fn an_answer_within_its_time_costs_no_wait_after_connecting() {
     assert_falls_after(Fault::Slow(ms(600)));
 }
@@ -71,6 +91,30 @@ fn assert_falls_after(fault: Fault) {
     device.misbehave(move |it| fault.take().inspect(|_| sender.send(it.clone()).unwrap()));
     next(&requests, |_| true);
     assert_falls_for_a_train(&device, &sensors, limit);
+}
+
+#[test]
+fn a_unit_that_misses_twice_beside_a_dead_one_still_gets_its_red_in_time() {
+    for fault in [Fault::Slow(ms(100)), Fault::Ignored] {
+        let limit = ms(7_000);
+        let (site, _run, sensors) = line(limit);
+        let (device, address) = device(Limits::default());
+        let map = "signal,table,address,on,unit,answer_ms
+aspect,coil,1,Green,1,4000\nother,coil,0,Red,2";
+        let (sender, requests) = channel();
+        let (mut probes, mut since) = (0, 0);
+        // The dead unit is asked only now and then by that time, so no other answer follows these.
+        device.misbehave(move |it| {
+            probes += u32::from(it.first.unit == 2);
+            since += u32::from(probes >= 6 && it.word(GREEN) == Some(1));
+            let is_missed = it.word(GREEN) == Some(1) && (2..4).contains(&since);
+            is_missed.then(|| sender.send(it.clone())).map(|_| fault)
+        });
+        let _gateway = gateway(&site, address, map);
+        next(&requests, |_| true);
+        next(&requests, |_| true);
+        assert_falls_for_a_train(&device, &sensors, limit);
+    }
 }
 
 /// A gateway that puts the requests of all connections, closed ones too, on one line in their order.

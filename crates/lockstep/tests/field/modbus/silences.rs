@@ -42,13 +42,19 @@ fn a_unit_that_loses_one_answer_is_read_again_at_once_and_ahead_of_dead_ones() {
     }
 }
 
-/// A gateway that reads an input from each of 16 units, all of which it has heard.
+/// A gateway that reads an input from each of 16 units, all of which it has heard, and the [`CLOCK`].
 fn sixteen_units() -> (Sandbox, Device, [Background; 2]) {
-    let model = "node main(a: bool^16) returns (x: bool^16); let x = a; tel";
-    let (site, run) = hut(model, "a x", "a,true", "--field a");
+    let site = Sandbox::new();
+    let equations = "let x = a; y = clock; tel";
+    let node = "node main(a: bool^16; clock: bool) returns (x: bool^16; y: bool);";
+    site.write("model.lus", &format!("{node} {equations}"));
+    site.write("placement.csv", "signal,controller\na,hut\nx,hut\nclock,post\ny,post\n");
+    site.write("safe.csv", "signal,value\na,true\nclock,true\n");
+    let run = site.spawn(&format!("{RUN} --safe safe.csv --field *"));
     let (device, address) = device(Limits { units: (1..=16).collect(), ..Limits::default() });
     let rows = String::from_iter((0..16).map(|n| format!("\na[{n}],discrete,0,{}", n + 1)));
-    let gateway = gateway(&site, address, &format!("signal,table,address,unit{rows}"));
+    let map = format!("signal,table,address,unit{rows}");
+    let gateway = clocked_gateway(&site, &device, address, &map);
     // Ticks are saved before the gateway has started too, with substitutes.
     eventually("every unit has been heard", || {
         let ticks =
@@ -61,14 +67,50 @@ fn sixteen_units() -> (Sandbox, Device, [Background; 2]) {
 
 #[test]
 fn many_units_that_fall_silent_at_once_invent_no_train_on_another() {
-    for sound in [1, 9, 16] {
-        let (site, device, _processes) = sixteen_units();
-        let first = site.count("run");
-        device.misbehave(move |it| (it.first.unit != sound).then_some(Fault::Ignored));
-        site.await_more("run", 50);
-        let ticks = site.ok(&format!("export --dir run x[{}] --from {first}", sound - 1));
-        assert!(ticks.contains("false") && !ticks.contains("true"), "unit {sound}: {ticks}");
+    for (sound, first) in [(1, 2), (9, 15), (16, 15)] {
+        assert_no_train(sound, first, Duration::ZERO);
     }
+}
+
+#[test]
+fn nor_after_a_slow_answer_has_made_the_waits_longer() {
+    for first in [10, 16] {
+        assert_no_train(9, first, ms(45));
+    }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-slow-answer-lengthens-waits.md"]
+fn nor_after_one_that_took_a_lease() {
+    assert_no_train(9, 10, ms(100));
+}
+
+/// One answer of unit 11 is `slow`. Then all but the `sound` unit fall silent, from a request to `first` on.
+///
+/// A gateway or a device that stands still makes a true break in the watch. A round with a train and such
+/// a stall shows nothing, so it counts neither way. Only one with no train at all passes.
+fn assert_no_train(sound: u8, first: u8, slow: Duration) {
+    eventually("a round has no stall or no train", || {
+        let (site, device, _processes) = sixteen_units();
+        let (from, mut slow, mut is_silent) = (site.count("run"), Some(slow), false);
+        let (sender, misses) = channel();
+        device.misbehave(move |it| {
+            is_silent |= slow.is_none() && it.first.unit == first;
+            if is_silent && it.first.unit != sound && it.first != CLOCK {
+                let _ = sender.send(it.clone());
+                return Some(Fault::Ignored);
+            }
+            slow.take_if(|_| it.first.unit == 11).map(Fault::Slow)
+        });
+        next(&misses, |_| true);
+        site.await_more("run", 50);
+        let clock = Vec::from_iter(device.take_record().into_iter().filter(|it| it.first == CLOCK));
+        let has_stalled = clock.windows(2).any(|it| it[1].at > it[0].at + ms(20));
+        let ticks = site.ok(&format!("export --dir run x[{}] --from {from}", sound - 1));
+        let is_clear = ticks.contains("false") && !ticks.contains("true");
+        assert!(is_clear || has_stalled, "unit {sound}: {ticks}");
+        is_clear.then_some(())
+    });
 }
 
 #[test]
