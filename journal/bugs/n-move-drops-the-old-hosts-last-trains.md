@@ -1,6 +1,6 @@
 # New: a move drops a train that only the old host's driver reports at its end
 
-Open. Found by reading, and then shown on real processes.
+Open. Found by reading, and then shown on real processes. Model-run outside testing also showed it with a much earlier train, which waited in the pipe of a paused `lockstep field`.
 
 ## Cause
 
@@ -10,6 +10,7 @@ A host that loses an input says what it holds at the survey. Its driver's scans 
 
 No fix was tried. A second survey would leave the same span after it. The old host would have to refuse scans from the survey on, which breaks its watch and invents a train whenever the attempt is given up.
 Or it would have to hand trains to the new plan after its switch, and a host that retires has no link for that.
+To count a silent driver as holding a train would invent one whenever an input leaves a dead driver.
 
 ## Test
 
