@@ -37,10 +37,20 @@ peers to follow the change, while the wiped one waited for it. That wait is now 
 
 Model-run outside testing then found that a host with only controllers, which is no neighbour of a spare, kept the old number. Only the word of the zone's own hosts now counts.
 
-A spare greets only the first zone's hosts, so any other kept the number: one of another zone, or another spare. Now `change` names the absent hosts that get a recorder and had none, and every host forgets their numbers,
+A spare greets only the first zone's hosts, so any other kept the number: one of another zone, or another spare. Now `change` names the hosts that get a recorder and had none, and every host forgets their numbers,
 durably, when it stages the plan. That reaches both peers, since a change needs two hosts of each zone. It is safe, since the plan has yet to be decided, so that no such recorder can have run. To forget at the switch would not be: a
 late peer may have been greeted by then.
 
 A host that is wiped while it is down, and starts on a bundle in which it has a recorder, still counts as a lost disk. It cannot know that it has been a spare.
 
 Tests: `nor_is_one_whose_data_was_once_moved`, `even_if_it_had_a_recorder_before_that` and `even_beside_a_host_that_it_has_not_greeted_since`. The last has two spares in one zone, and failed before. Five hosts with two zones were run once each way: the second zone stood before, and goes on now.
+
+## A host that fails during the change
+
+At first `change` named only hosts that were absent already. Model-run outside testing cut a spare's power just before the plan was staged: its peers kept its old number, and one lost disk ended the zone. All that get a
+recorder are now named. One that takes part to the end is never judged by its number: if it has no store, it counts as lost.
+
+A host that had made its store, but failed before it answered, could serve with no word from one peer. Had it and the other peer then been wiped, nobody would have known its number. That was found by reading, and the loss was not
+reproduced. Such a host now waits for both peers, like any that missed the change, and keeps the store that it has. That wait is the cost.
+
+Tests: `even_if_it_fails_only_as_the_plan_is_staged` and `one_that_had_made_its_store_when_it_failed_waits_for_both_peers_too`. Both failed before.

@@ -85,6 +85,8 @@ pub struct Disk {
     has_met_more: bool,
     foreign: Foreign,
     awaits_stores: bool,
+    /// Whether it had any at its start, as when it failed while it staged the plan. None is made anew then.
+    had_stores: bool,
     _lock: DirLock,
 }
 
@@ -162,10 +164,7 @@ impl Disk {
             return Err(replaced(bundle));
         }
         let has_recorders = bundle.share.has_recorders();
-        record.is_unused = !has_recorders
-            || record.is_unused
-                && bundle.opening.was_absent
-                && !bundle.recorders().any(|(_, it)| it.has_store());
+        record.is_unused = !has_recorders || record.is_unused && bundle.opening.was_absent;
         // Its recorders may have run on the original, whose number their peers then know.
         if record.is_unused && is_copied {
             record.number = rand::random();
@@ -210,6 +209,7 @@ impl Disk {
             has_met_more: false,
             foreign,
             awaits_stores,
+            had_stores: awaits_stores && bundle.recorders().any(|(_, it)| it.has_store()),
             _lock: lock,
         })
     }
@@ -294,7 +294,7 @@ impl Disk {
     /// lost nothing, so their empty stores count as whole. On a full disk, they go on waiting.
     pub fn found_stores(&mut self, bundle: &HostBundle, is_first_disk: bool) {
         self.awaits_stores = self.awaits_stores
-            && ((is_first_disk && bundle.create_disks().is_err())
+            && ((is_first_disk && !self.had_stores && bundle.create_disks().is_err())
                 || self.update(|record| record.is_unused = false).is_err());
     }
 

@@ -91,6 +91,42 @@ fn even_if_it_had_a_recorder_before_that() {
 /// A spare greets only the first zone's hosts. Here h5 is none of those, like a host of another zone.
 #[test]
 fn even_beside_a_host_that_it_has_not_greeted_since() {
+    let mut it = with_a_moved_spare_that_had_a_recorder();
+    cut_power(&mut it, [4]);
+    change(&it);
+    assert_outlives_a_lost_disk(it);
+}
+
+#[test]
+fn even_if_it_fails_only_as_the_plan_is_staged() {
+    let mut it = with_a_moved_spare_that_had_a_recorder();
+    it.write("data-h4/next", "in the way");
+    let change = format!("change --bundles bundles {PLAN} --hosts hosts.toml --yes");
+    it.expect(0, "going on without host h4", &change);
+    cut_power(&mut it, [4]);
+    fs::remove_file(it.path("data-h4/next")).unwrap();
+    it.await_more(5);
+    assert_outlives_a_lost_disk(it);
+}
+
+/// If it served unknown to one peer, and it and the other were then wiped, it would pass for whole.
+#[test]
+fn one_that_had_made_its_store_when_it_failed_waits_for_both_peers_too() {
+    let mut it = with_a_first_recorder_for_an_absent_host();
+    cut_power(&mut it, [2]);
+    it.start(4);
+    await_word(&it, 4, "has missed the change");
+    cut_power(&mut it, [4]);
+    // As staging does, just before it answers.
+    deploy::HostBundle::open(&it.path("h4"), &it.path("data-h4")).unwrap().create_disks().unwrap();
+    it.start(4);
+    await_word(&it, 4, "has missed the change");
+    it.start(2);
+    it.await_health();
+}
+
+/// That is h4, and `hosts.toml` gives it one again, beside h2 and h5.
+fn with_a_moved_spare_that_had_a_recorder() -> Deployment {
     let site = site();
     for (file, zone) in [("hosts", [2, 4, 5]), ("swapped", [1, 2, 3])] {
         let host = |n| {
@@ -106,9 +142,7 @@ fn even_beside_a_host_that_it_has_not_greeted_since() {
     it.ok(&format!("change --bundles bundles {PLAN} --hosts swapped.toml --yes"));
     it.await_health();
     move_spare_host(&mut it);
-    cut_power(&mut it, [4]);
-    change(&it);
-    assert_outlives_a_lost_disk(it);
+    it
 }
 
 fn move_spare_host(it: &mut Deployment) {

@@ -60,7 +60,7 @@ pub enum Step {
         hosts: BTreeMap<u32, Host>,
         /// Those that the change goes on without.
         absent: BTreeSet<u32>,
-        /// Those of them that get a recorder by it, and have none now.
+        /// Those that get a recorder by it, and have none now. Any of them may yet fail this step.
         newly_seated: BTreeSet<u32>,
     },
     /// Instead of that, for a host that is left out: give its events to these, while they still let it.

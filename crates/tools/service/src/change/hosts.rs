@@ -268,7 +268,7 @@ impl<'a> Hosts<'a> {
         let [before, after] = [&self.cluster.manifest, &next.manifest].map(|manifest| {
             BTreeSet::from_iter(manifest.zones.as_flattened().iter().map(|it| it.endpoint.host))
         });
-        let newly_seated = &(&after - &before) & &absent;
+        let newly_seated = &after - &before;
         let step = |host| match next.hosts.get(&host) {
             Some(files) => Step::Stage {
                 turn,
