@@ -83,6 +83,17 @@ pub fn check_constructors(
             }
         }
     }
+    // The constructor that had the name may be dropped, and then has no row.
+    for (was, now) in renamed.iter().filter(|it| new.iter().any(|column| has(column, it.1))) {
+        for Column { name, kind } in old.iter().filter(|it| has(it, was) || has(it, now)) {
+            if kind.parse(now).is_ok_and(|bits| kind.format(bits) != *was) {
+                refuse!(
+                    "`{now}` would mean another constructor of `{name}` to safe values and drivers, since \
+                     `{was}` is renamed to it. Make this in two changes, the first to names that are not in use"
+                );
+            }
+        }
+    }
     Ok(())
 }
 

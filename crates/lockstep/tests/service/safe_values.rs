@@ -63,6 +63,9 @@ fn a_constructor_that_the_field_knows_does_not_leave_its_name_to_another() {
             write(names, ["Off", "On"]);
             site.expect(2, "`Off` would mean another constructor", change);
         }
+        write(["Down", "Off"], ["Off", "On"]);
+        site.write("carry.csv", "signal,from\nOff,On\n");
+        site.expect(2, "`Off` would mean another constructor", change);
         for [new, old] in [[["Down", "Up"], ["Off", "On"]], [["On", "Off"], ["Down", "Up"]]] {
             write(new, old);
             site.ok(&format!("{change} {declared}"));
