@@ -16,3 +16,6 @@ The first `stalled` event may take 10 or 15 s, since two or three questions time
 
 Such a watch exited 1 after 5 s. It now asks until the zone answers, and says so once on stderr, since a `stalled` event needs a tick. `/v1/values` still gives 503.
 Test: `a_watch_that_must_ask_where_to_begin_waits_out_an_outage`.
+
+Model-run outside testing found that it then outlived a deployment's `stop` for ever, since nothing listened for the hosts' farewells yet. It now listens before it first asks, and exits 1 when the run is over.
+That costs one more connection to each host of its zones, until it has begun. Test: `a_stop_ends_a_watch_that_has_yet_to_learn_where_to_begin`.

@@ -2,7 +2,8 @@ use crate::arguments::DirArgs;
 use crate::cursor_file::CursorFile;
 use crate::exit::{blame, refuse};
 use crate::window::WindowArgs;
-use client::watch::{Event, Options, Start, Watch, print_all};
+use client::moment::Moment;
+use client::watch::{Endings, Event, Options, Start, Watch, print_all};
 use deploy::Cluster;
 use std::io::{self, BufWriter};
 use std::path::PathBuf;
@@ -39,13 +40,26 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.window.check()?;
     let mut cursor = args.cursor.clone().map(CursorFile::open).transpose()?;
-    let mut is_told = false;
+    let is_time = |it| matches!(it, Some(Moment::Time(_)));
+    let must_ask = args.latest || is_time(args.window.from) || is_time(args.window.to);
+    let (mut is_told, mut endings) = (false, None::<(u64, Endings)>);
     loop {
         // Once it has begun, a watch follows each change by itself.
         let begun = crate::reading::on_latest_plan(&args.run.dir, |cluster| {
+            // Hosts say only once that they stop, which may be while it asks.
+            let plan = cluster.manifest.run;
+            if must_ask && !cluster.is_stopped() && endings.as_ref().is_none_or(|it| it.0 != plan) {
+                endings = Some((plan, Endings::of_streams(cluster, &args.streams).map_err(blame)?));
+            }
+            let is_over = || {
+                cluster.is_stopped() || endings.as_ref().is_some_and(|it| it.1.run_is_over(cluster))
+            };
             match begin(&args, cluster, cursor.as_ref()) {
-                Ok(watch) => Ok(Ok(follow(watch, cursor.as_mut(), args.json))),
-                Err(error) if is_outage(&error) && !cluster.is_stopped() => Ok(Err(error)),
+                Ok(watch) => {
+                    endings = None;
+                    Ok(Ok(follow(watch, cursor.as_mut(), args.json)))
+                }
+                Err(error) if is_outage(&error) && !is_over() => Ok(Err(error)),
                 Err(error) => Err(error),
             }
         })?;

@@ -2,8 +2,9 @@
 
 use crate::hosts::{CHANGE, Deployment};
 use crate::interruptions::pause_in_hold;
-use crate::support::{Background, Sandbox, eventually};
+use crate::support::{Background, Sandbox, eventually, signal};
 use rustix::fs::{Mode, OFlags};
+use rustix::process::Signal;
 use std::io::Write;
 
 /// It has nothing to run, and so is no host's neighbour.
@@ -36,6 +37,23 @@ fn so_does_one_from_a_bundle_that_cannot_follow_the_change() {
     it.await_health();
     it.ok("stop --dir stale");
     it.hosts.iter_mut().flatten().for_each(|host| assert_eq!(host.exit_code(), Some(0)));
+}
+
+#[test]
+fn a_stop_ends_a_watch_that_has_yet_to_learn_where_to_begin() {
+    let it = Deployment::new(3, false);
+    let recorders = ["rec-0a", "rec-0b", "rec-0c"]
+        .map(|name| eventually("it has a process", || it.pid("client", name)));
+    recorders.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    let watches = ["--latest", "--from 2001-01-01T00:00:00Z"]
+        .map(|start| it.spawn(&format!("watch --dir client sum {start}")));
+    for watch in &watches {
+        eventually("it waits", || watch.stderr().contains("waiting to learn").then_some(()));
+    }
+    it.ok("stop --dir client");
+    for watch in watches {
+        watch.expect(1, "error: the recorders of zone 0 cannot answer");
+    }
 }
 
 /// A host that is started late stands in for one that is between two plans.

@@ -49,17 +49,32 @@ fn lock(heard: &Mutex<Heard>) -> MutexGuard<'_, Heard> {
 }
 
 impl Endings {
-    pub fn start(cluster: &Cluster, cursors: &Cursors) -> Result<Self, Error> {
+    pub(super) fn start(cluster: &Cluster, cursors: &Cursors) -> Result<Self, Error> {
+        Self::of_zones(cluster, zones(cluster, cursors))
+    }
+
+    /// For a watch of these names that has yet to begin.
+    pub fn of_streams(cluster: &Cluster, patterns: &[String]) -> Result<Self, Error> {
+        let is_named =
+            |name| patterns.is_empty() || patterns.iter().any(|it| trace::matches(it, name));
+        let named = cluster.manifest.streams.iter().filter(|it| is_named(&it.column.name));
+        let zones = BTreeSet::from_iter(named.map(|it| it.zone));
+        Self::of_zones(cluster, if zones.is_empty() { [0].into() } else { zones })
+    }
+
+    fn of_zones(cluster: &Cluster, zones: BTreeSet<u32>) -> Result<Self, Error> {
         let (runtime, _alive) = background("endings")?;
         let mut this = Self { heard: Arc::default(), listeners: BTreeMap::new(), runtime, _alive };
-        this.turn_to(cluster, cursors).map(|()| this)
+        this.listen_to(cluster, zones).map(|()| this)
     }
 
     /// Listens to the hosts of this plan. The farewells that it has heard still hold.
-    pub fn turn_to(&mut self, cluster: &Cluster, cursors: &Cursors) -> Result<(), Error> {
-        let (client, streams) = (cluster.client()?, &cluster.manifest.streams);
-        let zone = |(stream, _)| streams.get(stream as usize).map_or(0, |it| it.zone);
-        let zones = BTreeSet::from_iter(cursors.open().map(zone));
+    pub(super) fn turn_to(&mut self, cluster: &Cluster, cursors: &Cursors) -> Result<(), Error> {
+        self.listen_to(cluster, zones(cluster, cursors))
+    }
+
+    fn listen_to(&mut self, cluster: &Cluster, zones: BTreeSet<u32>) -> Result<(), Error> {
+        let client = cluster.client()?;
         let mut heard = lock(&self.heard);
         heard.hosts = Farewells::new(&cluster.manifest, zones.into_iter()).after(&heard.hosts);
         heard.judge();
@@ -74,7 +89,11 @@ impl Endings {
 
     /// Takes back the farewell of each host that runs now. One may be heard long after it was said, and
     /// the end of its connection later still, or never.
-    pub fn ask_again(&mut self, cluster: &Cluster, cursors: &Mutex<Cursors>) -> Result<(), Error> {
+    pub(super) fn ask_again(
+        &mut self,
+        cluster: &Cluster,
+        cursors: &Mutex<Cursors>,
+    ) -> Result<(), Error> {
         let (client, hosts) = (cluster.client()?, lock(&self.heard).hosts.hosts());
         let ended = hosts.into_iter().filter(|&host| lock(&self.heard).hosts.has_ended(host));
         let asked = ended.map(|host| if_running(client.clone(), host));
@@ -90,6 +109,11 @@ impl Endings {
         heard.over.is_some_and(|at| at <= Instant::now())
             || !heard.hosts.any_runs() && cluster.is_stopped()
     }
+}
+
+fn zones(cluster: &Cluster, cursors: &Cursors) -> BTreeSet<u32> {
+    let zone = |(stream, _)| cluster.manifest.streams.get(stream as usize).map_or(0, |it| it.zone);
+    cursors.open().map(zone).collect()
 }
 
 /// A host that is ending says so at once.

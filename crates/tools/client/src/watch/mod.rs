@@ -20,6 +20,7 @@ mod successor;
 
 pub use ages::Ages;
 pub use bookmark::Bookmark;
+pub use endings::Endings;
 pub use legend::{Legend, has_had};
 pub use lines::{print, print_all};
 
@@ -30,7 +31,6 @@ use bookmark::Difference;
 use cursors::{Cursors, Gap};
 use deploy::Cluster;
 use earlier::Earlier;
-use endings::Endings;
 use followers::Followers;
 use recorder::api::{Column, Pedigree, Series, Stop};
 use recount::{Claim, Recount};
