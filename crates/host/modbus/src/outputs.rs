@@ -185,7 +185,10 @@ impl Outputs {
             let sweep = self.repeats[turn].0;
             self.repeats[turn].1.begin_round();
             while let Some(request) = self.repeats[turn].1.next_request() {
-                if !is_written[request] && self.send(request, sweep, link).await? {
+                if !is_written[request]
+                    && (self.send(request, sweep, link).await? || self.unfed.is_some())
+                {
+                    self.begin_again(request, link).await?;
                     is_written[request] = true;
                     self.repeats[turn].1.pass();
                     if since_boot() >= repeat_until {
@@ -260,10 +263,7 @@ impl Outputs {
                     self.lamps.heads[head].forget(&mut self.lamps.requests);
                     self.unfed = Some(head);
                 }
-                match sweep {
-                    Sweep::Fall | Sweep::Change => continue,
-                    Sweep::Guard | Sweep::Repeat => return Err(Outdated),
-                }
+                continue;
             }
             let Lamps { requests, heads, deadline, .. } = &self.lamps;
             let points = &requests[request][run.clone()];

@@ -50,3 +50,22 @@ fn a_unit_that_has_waited_long_for_its_turn_gets_no_green_before_its_red_is_off_
     }
     assert!(has_any_waited, "{writes:?}");
 }
+
+#[test]
+fn the_repeats_of_units_that_wait_long_cost_a_scan_no_more_than_one_head() {
+    let model = "type Aspect = enum { Red, Green };
+        node main(a: bool) returns (x: Aspect; y: bool); let x = Red; y = a; tel";
+    let (site, _run) = hut(model, "a x y", "a,true\nx,Red", "--field a --max-age-ms 600000");
+    let (device, address) = device(Limits { units: (1..=16).collect(), ..Limits::default() });
+    device.delay(Delays { read: ms(10), write: ms(10), ..Delays::default() });
+    let head = |unit| format!("\nx,coil,0,{unit},Red,single\nx,coil,1,{unit},Green");
+    let rows = String::from_iter((1..=16).map(head));
+    let map = format!("signal,table,address,unit,on,writes\na,discrete,3,1{rows}");
+    let _gateway = gateway(&site, address, &map);
+    // The start, or a stall, has all heads written anew.
+    let mut requests = String::new();
+    eventually("heads and scans take turns", || {
+        requests.extend(device.take_record().iter().map(|it| if it.is_write { 'w' } else { 'r' }));
+        requests.contains("rwwrwwrwwrwwr").then_some(())
+    });
+}
