@@ -164,7 +164,7 @@ impl Mapping {
                 basis <= if graph.is_clocked(instance) { Basis::Given } else { Basis::Old };
             let is_restarted = self.is_restarted(memory);
             self.is_ordered[memory] = is_restarted
-                || order == Order::Afresh && !self.reads_old(of)
+                || order == Order::Afresh && !self.reads_old(memory)
                 || is_overruled && is_known;
             self.sources[memory] = match self.matches.of_new[memory] {
                 _ if is_restarted => Source::Afresh,
@@ -192,18 +192,19 @@ impl Mapping {
         questions
     }
 
-    /// Whether a leaf reads an old variable or `pre` that does not start afresh. It may then hold another's lock.
-    fn reads_old(&self, leaf: Leaf) -> bool {
+    /// Whether a `pre` reads an old variable, input or `pre` that does not start afresh. It may then hold another's lock.
+    fn reads_old(&self, memory: u32) -> bool {
         let (both, graph) = (&self.both, &self.both.graphs.new);
         let is_afresh = |it| both.answers.answer(it) == Some(Answer::Afresh);
         let is_told =
             |it| matches!(both.answers.answer(it), Some(Answer::Afresh | Answer::Value(_)));
-        let read = graph.reach(vec![leaf], |it| {
+        let read = graph.reach(vec![graph.memories[memory].of], |it| {
             (is_told(it) || both.pairs.atoms.new[it].is_some()).then_some(it)
         });
-        read.atoms
-            .iter()
-            .any(|&it| it >= graph.input_count && !is_afresh(it) && !graph.is_constant(it))
+        // A new lock sees no past of its inputs, with or without a row.
+        let is_lock = read.memories.contains(&memory);
+        let has_past = |it| it >= graph.input_count || !is_lock;
+        read.atoms.iter().any(|&it| has_past(it) && !is_afresh(it) && !graph.is_constant(it))
             || read
                 .memories
                 .iter()

@@ -260,6 +260,18 @@ fn nor_does_afresh_for_a_count_under_the_same_pre() {
 }
 
 #[test]
+fn nor_does_afresh_for_a_flag_that_shares_a_pre_with_an_input() {
+    let body = "var hold, busy: bool; let hold = Latch(rel, false);
+        busy = false -> pre (hold or b); lock = a or (false -> pre lock) and busy; tel";
+    let text = main_of("lock: bool", body);
+    let run = after(&text, "a=true b=true; a=false");
+    let name = run.questions(&text, "hold,afresh");
+    assert_eq!(run.questions(&text, "hold,afresh *,*"), name);
+    assert_eq!(run.changed(&text, &format!("hold,afresh {name},true")).ticks(";"), "lock=true");
+    assert_eq!(run.changed(&text, "hold,afresh busy,afresh").ticks(";"), "lock=false");
+}
+
+#[test]
 fn rows_keep_a_lock_that_holds_itself_through_a_new_call_with_a_nested_pre() {
     let unless = "node Unless(x, d: bool) returns (y: bool);
         let y = false -> x and not (d and not pre (false -> pre d)); tel";
