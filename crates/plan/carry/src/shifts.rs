@@ -119,7 +119,19 @@ impl<'a> FirstTicks<'a> {
     pub fn missed(&self, is_excused: impl Fn(Leaf) -> bool) -> Numbered<bool> {
         let (mapping, graph) = (self.mapping, &self.mapping.both.graphs.new);
         let shifts = self.shifts(&is_excused);
-        let is_set = |memory| self.is_set_only_at_zero(memory, &shifts);
+        // Under a `->` that starts afresh, the left side decides K. So a value that a memory begins with is not its
+        // rest, and nor is a left side that only tick 0 gives, as in `q = first -> pre q`.
+        let is_hidden = self.hidden(|_| true);
+        let is_hidden_by_shift = self.hidden(|guard| shifts[guard] != Shift::NONE);
+        let is_set = |memory| {
+            let is_restless = match mapping.sources[memory] {
+                Source::Begun(_) => is_hidden[graph.leaf_of(memory)],
+                Source::Afresh => is_hidden_by_shift[graph.leaf_of(memory)],
+                _ => false,
+            };
+            is_restless && shifts[graph.memories[memory].next] != Shift::NONE
+                || self.is_set_only_at_zero(memory, &shifts)
+        };
         // What a count goes on to is history, which no new state sees.
         let carried = mapping
             .pres()
@@ -132,6 +144,16 @@ impl<'a> FirstTicks<'a> {
             .numbered()
             .map(|(memory, it)| is_set(memory) || later.contains(&it.next))
             .collect()
+    }
+
+    /// Whether each leaf is read within a tick by the right side of a chosen guard whose `->` starts afresh.
+    fn hidden(&self, is_chosen: impl Fn(Leaf) -> bool) -> Numbered<bool> {
+        let (mapping, graph) = (self.mapping, &self.mapping.both.graphs.new);
+        let guards = mapping.both.guards.new.all();
+        let chosen = guards.filter(|&(leaf, it)| mapping.is_new(it.arrow) && is_chosen(leaf));
+        graph.upstream(chosen.map(|(_, it)| it.right), |it| {
+            !matches!(graph.rules[it], Rule::Memory(_))
+        })
     }
 
     /// That of each leaf, if those that are `excused` are taken to have none.

@@ -199,6 +199,32 @@ fn a_new_lock_that_the_first_tick_of_a_delay_would_set_is_asked_about() {
 }
 
 #[test]
+fn so_is_one_whose_own_arrow_begins_with_what_sets_it() {
+    let run = after(&main_of("x: bool", WITH_FLAG), "a=true;");
+    for set in ["first or b", "first", "true -> b", "true -> pre b"] {
+        for lock in [
+            "s -> s or pre q",
+            "s -> pre q",
+            "s -> s or pre q and not r",
+            "s -> (s or pre q) and not r",
+            "s -> s or pre (q and not r)",
+            "not (not s -> not s and not pre q)",
+            "s or (false -> s or pre q)",
+        ] {
+            let body = format!(
+                "var first, l: bool; let first = true -> false; l = Lock({set}, rel); x = not l; tel"
+            );
+            let new = format!(
+                "node Lock(s, r: bool) returns (q: bool); let q = {lock}; tel {}",
+                main_of("x: bool", &body)
+            );
+            assert_eq!(after(&new, ";;").ticks(""), "x=false", "{new}");
+            assert_eq!(answered(&run, &new, "", |_| true).0.ticks(";"), "x=false", "{new}");
+        }
+    }
+}
+
+#[test]
 fn so_is_a_new_hold_whose_clock_is_an_old_first_tick() {
     let run = after(&main_of("x: bool", WITH_FLAG), "a=true;");
     let body =
