@@ -73,11 +73,16 @@ pub fn check_constructors(
     };
     let (old, new) = (declared(old, earlier), declared(new, field));
     let has = |column: &Column, name| matches!(&column.kind, Kind::Enum(all) if all.contains(name));
+    let is_other = |kind: &Kind, word: &str, own: &str| {
+        kind.parse(word).is_ok_and(|bits| kind.format(bits) != own)
+    };
     for (was, now) in renamed.iter().filter(|it| old.iter().any(|column| has(column, it.0))) {
+        let is_taken = old.iter().any(|it| has(it, was) && is_other(&it.kind, now, was));
         for Column { name, kind } in new.iter().filter(|it| has(it, was) || has(it, now)) {
-            if kind.parse(was).is_ok_and(|bits| kind.format(bits) != *now) {
+            if is_other(kind, was, now) || is_taken {
+                let word = if is_other(kind, was, now) { was } else { now };
                 refuse!(
-                    "`{was}` would mean another constructor of `{name}` to safe values and drivers, since it \
+                    "`{word}` would mean another constructor of `{name}` to safe values and drivers, since `{was}` \
                      is renamed to `{now}`. Make this in two changes, the first to names that are not in use"
                 );
             }
