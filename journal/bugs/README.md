@@ -203,6 +203,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [a new call freed a lock that held itself through it](n-new-arrow-frees-an-old-lock.md)
 - [a new edge detector saw an edge that never was](n-new-delay-sees-false-edge.md)
 - [a new lock that its first tick would set began free](n-new-lock-misses-its-first-tick.md)
+- [a new lock behind two arrows takes no value](n-lock-behind-two-arrows-takes-no-value.md)
 - [the row that kept a lock let a new `pre` free it](n-row-that-keeps-a-lock-frees-it.md)
 - [a lock that no stream had read was freed when one did](n-unread-lock-is-freed.md)
 - [a timer that was recoded beside another edit expired early](n-recoded-timer-expires.md)

@@ -18,5 +18,8 @@ Three more forms:
 | Form | Fix | Test |
 |---|---|---|
 | The row that keeps the lock names only a copy of it. | `overruled_rows` follows restarted state to any row that keeps a reader, unless the way leads through a name that is `afresh`. | `afresh_is_refused_if_a_row_keeps_a_copy_of_its_equations_lock` |
-| `pre (lock and n < 50)` started afresh with `n`. Found by reading. | Such a `pre` is asked about if it reads another old variable than an input. | `nor_does_afresh_for_a_count_under_the_same_pre` |
+| `pre (lock and n < 50)` started afresh with `n`. Found by reading. | Such a `pre` is asked about if it reads another old variable. | `nor_does_afresh_for_a_count_under_the_same_pre` |
 | `l[0],afresh` did too little, as the array shares its `->` or its call. | `unmet_rows` refuses. | `afresh_is_refused_for_a_part_of_an_equation_that_goes_on` |
+
+That fix left inputs out, and outside testing freed a lock under a train through `pre (hold or occupied)`, with `hold,afresh`. An old input now counts too, so such a `pre` takes a value.
+Counting it everywhere also refused a new `Latch(first, release)` with `first,afresh`, which has no past to lose. So a new `pre` that reads itself is left out. Test: `nor_does_afresh_for_a_flag_that_shares_a_pre_with_an_input`.

@@ -31,3 +31,11 @@ tick 0 could take it from its rest and tick K need not, at once or through carri
   Random edits seldom add state that reads old state, which is where the new questions fall.
 
 Tests: `a_new_lock_that_the_first_tick_of_a_delay_would_set_is_asked_about`, which has 66 forms, and the next.
+
+## Outside testing of that rule
+
+It left `Once(first or fault)` free, where `Once` is `q = s -> s or pre q`. The rules about forms had refused that, so it was a regression, though of no release. Other arguments had always been missed.
+
+- **Cause.** The rest came from the left side at tick 0, which here is the *set* value. With a bare `first`, it came from a value that the lock's own `->` hides at K.
+- **Fix.** Such a `pre` has no rest, so any difference between the two ticks is asked about. That only adds questions, [some of which no value answers](n-lock-behind-two-arrows-takes-no-value.md).
+- **Test.** `so_is_one_whose_own_arrow_begins_with_what_sets_it`, which has 28 forms.

@@ -9,3 +9,6 @@ Found by model-run outside testing. 0.4.0 has it too.
 - **Not done.** Translating the safe values would have left the same mistake in each driver that writes or reads the name.
 - **Cost.** Such a rename takes two changes. A change with `--carry` loads the old model once more.
 - **Test.** `a_constructor_that_the_field_knows_does_not_leave_its_name_to_another` failed before.
+
+Outside testing of the fix got the same with the one row `Off,On`, since the old `Off` had no row and was not looked at. A rename *to* another constructor's old name is now refused too, so merging two also takes two changes.
+The test has that case, which failed before.

@@ -225,6 +225,21 @@ fn so_is_one_whose_own_arrow_begins_with_what_sets_it() {
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/n-lock-behind-two-arrows-takes-no-value.md"]
+fn a_value_answers_for_a_new_lock_behind_two_arrows() {
+    let run = after(&main_of("x: bool", WITH_FLAG), "a=true;");
+    let body = "var first, l: bool;
+        let first = true -> false; l = condact(a, Lock(first, rel), false); x = not l; tel";
+    for lock in ["s or (false -> pre q) and not r", "s -> s or pre q and not r"] {
+        let new = format!(
+            "node Lock(s, r: bool) returns (q: bool); let q = {lock}; tel {}",
+            main_of("x: bool", body)
+        );
+        assert_eq!(run.changed(&new, "l,true").ticks(";"), "x=false");
+    }
+}
+
+#[test]
 fn so_is_a_new_hold_whose_clock_is_an_old_first_tick() {
     let run = after(&main_of("x: bool", WITH_FLAG), "a=true;");
     let body =
