@@ -153,6 +153,8 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [a device that closed after every few answers was never lit or read](n-recycled-connection-starves-a-device.md)
 - [one slow answer made the waits for silent units invent a train](n-slow-answer-lengthens-waits.md)
 - [repeats for slow Modbus units starved a scan, with no fault](n-repeats-starve-a-scan.md)
+- [Modbus heads with a unit for each colour stayed dark](n-heads-across-units-stay-dark.md)
+- [a silent Modbus connection was kept while its Greens grew too old](n-silent-connection-kept.md)
 - [two ditto marks swallowed a row](n-ditto-marks-swallow-a-row.md)
 - [the gateway tore a record once a change had dropped its middle field](n-dropped-field-tears-a-record.md)
 - [An input that a change brought back got its reading from before it was dropped](n-dropped-reading-comes-back.md)

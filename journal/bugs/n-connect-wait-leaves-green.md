@@ -14,7 +14,7 @@ A connection that costs a wait is kept for `answer_ms`, or twice that if [a dead
 
 ## Cost
 
-Such a connection that is really dead is replaced that much later.
+Such a connection that is really dead is replaced that much later, [unless the wait is short](n-silent-connection-kept.md).
 
 ## Not fixed
 

@@ -13,7 +13,7 @@ We weighed writing all of the unit's heads anew, as after a pause of the whole d
 
 ## Cost
 
-Only where the units' turns take over 250 ms: a cycle's repeats then write up to two whole heads, and a change of aspect writes all of its head's coils.
+Only where the units' turns take over 250 ms: a cycle's repeats then write [one whole head](n-repeats-starve-a-scan.md), and a change of aspect writes all of its head's coils.
 A device that was too slow for its inputs already loses more readings. With 48 requests of 5 ms and a unit that was busy at times, three runs of 12 s had 9, 12 and 11 spells of substitutes, against 8, 5 and 7 before.
 
 Tests: `crates/lockstep/tests/field/modbus/watchdogs.rs`.

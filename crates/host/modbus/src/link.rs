@@ -141,11 +141,14 @@ impl Link {
     }
 
     /// No lamp can be put out in the wait after connecting. So a connection that costs one is kept for
-    /// as long as an answer may take, also behind a suspect's second try.
+    /// as long as an answer may take, also behind a suspect's second try, unless a new one is quicker.
     fn longest_silence(&self) -> Duration {
-        match self.connect_wait.is_zero() {
-            true => ANSWER,
-            false => ANSWER.max(self.sudden + self.units.time_out),
+        if self.connect_wait.is_zero() || ANSWER + self.connect_wait <= self.sudden {
+            ANSWER
+        } else if self.connect_wait <= self.units.time_out {
+            ANSWER.max(self.sudden)
+        } else {
+            ANSWER.max(self.sudden + self.units.time_out)
         }
     }
 

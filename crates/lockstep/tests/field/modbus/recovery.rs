@@ -94,6 +94,24 @@ fn assert_falls_after(fault: Fault) {
 }
 
 #[test]
+fn a_silent_connection_is_soon_replaced_if_the_wait_after_connecting_is_short() {
+    let limit = ms(7_000);
+    let (site, _run, sensors) = line(limit);
+    let (device, address) = device(Limits { units: vec![1, 2], ..Limits::default() });
+    let map = "signal,table,address,on,unit,answer_ms,connect_wait_ms
+aspect,coil,1,Green,1,4000,50\nother,coil,1,Green,2";
+    let _gateway = gateway(&site, address, map);
+    await_words(&device, GREEN, &[1]);
+    let ((sender, requests), mut silent) = (channel(), None);
+    device.misbehave(move |it| {
+        let _ = sender.send(it.clone());
+        (*silent.get_or_insert(it.connection) == it.connection).then_some(Fault::Ignored)
+    });
+    next(&requests, |_| true);
+    assert_falls_for_a_train(&device, &sensors, limit);
+}
+
+#[test]
 fn a_unit_that_misses_twice_beside_a_dead_one_still_gets_its_red_in_time() {
     for fault in [Fault::Slow(ms(100)), Fault::Ignored] {
         let limit = ms(7_000);

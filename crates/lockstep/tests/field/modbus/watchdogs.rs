@@ -69,3 +69,18 @@ fn the_repeats_of_units_that_wait_long_cost_a_scan_no_more_than_one_head() {
         requests.contains("rwwrwwrwwrwwr").then_some(())
     });
 }
+
+#[test]
+fn heads_with_a_unit_for_each_colour_are_lit_although_one_units_writes_take_long() {
+    let model = "type Aspect = enum { Red, Green, Yellow };
+        node main() returns (x: Aspect^24); let x = Red^24; tel";
+    let (site, _run) = hut(model, "x", "x,Red", "--max-age-ms 600000");
+    let (device, address) = device(Limits { units: vec![1, 2, 3], ..Limits::default() });
+    device.delay(Delays { write: ms(20), ..Delays::default() });
+    let head = |n| {
+        format!("\nx[{n}],coil,{n},1,Red,single\nx[{n}],coil,{n},2,Green\nx[{n}],coil,{n},3,Yellow")
+    };
+    let rows = String::from_iter((0..24).map(head));
+    let _gateway = gateway(&site, address, &format!("signal,table,address,unit,on,writes{rows}"));
+    await_words(&device, RED, &[1; 24]);
+}
