@@ -24,5 +24,6 @@ Test: `nor_if_the_server_has_yet_to_read_that`, which failed before. The paused 
 
 With 2 MB after the body, the close could not be sent while nobody read them, in 3 of 3 outside runs. Any unread byte on the socket now counts as a close.
 To read on until the close would take memory without bound, or drop requests. The cost is that a `set` with a request pipelined behind it may get 503.
+So may one whose client sends a stray line break after the body, as model-run outside testing found. `but_line_breaks_alone_do_not_give_a_set_up` is expected to fail.
 
 Test: `nor_if_that_waits_behind_megabytes`.

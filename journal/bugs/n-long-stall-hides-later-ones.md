@@ -3,7 +3,8 @@
 Found by model-run outside testing. With one region down, a pause in another was folded into the first stall, with that one's date and cause. `events --from` did not list it.
 
 All stalls that overlapped were one event, since a stall spreads from controller to controller. One now joins only if it begins within 2 s of the last that has joined.
-So a stall that spreads more slowly is listed in parts, and the later ones have no cause.
+So a stall that spreads more slowly is listed in parts, and the later ones may have no cause. Model-run outside testing saw that with `--ride 128`. It stays, since a hidden
+stall is worse, and no host records on whom a controller waits. `but_one_that_spreads_slowly_is_one_event` is expected to fail.
 
 Test: `a_stall_that_lasts_hides_no_later_one_of_another_controller`.
 

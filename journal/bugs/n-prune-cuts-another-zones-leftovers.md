@@ -8,5 +8,7 @@ Found by model-run outside testing. 0.4.0 lost the same outputs, as [pruned ones
   The copies that an abandoned change leaves were open to the same.
 - **Fix.** A prune walks the chains that the store keeps. It cuts those, and any other volume whose outputs and ticks all lie within one of them.
 - **Wrong guess.** Cutting only the chains themselves freed too little, and two tests failed: recorders that seal at once leave volumes beside the chain.
-- **Cost.** Only `--keep` frees such leftovers. Those that an earlier version has cut stay cut: mending them would have each change read all history.
+- **Cost.** Only `--keep` frees such leftovers.
 - **Test.** `a_prune_spares_a_chain_that_a_change_has_given_to_another_zone` failed before.
+- **Still open.** Leftovers that an earlier version has cut stay cut, so a merge may keep only those. Mending them would have each change read all history, and was not tried.
+  `a_fetch_mends_cut_volumes_that_its_source_has_whole` is expected to fail.

@@ -6,6 +6,8 @@ That fix asked the whole zone where a stream begins, in place of asking one reco
 "every copy of volume ... is missing or damaged". It now asks one recorder first: `a_watch_that_begins_in_an_outage_reads_no_pruned_volume`.
 
 With all three down it still said so, or printed pruned ticks whose volume was still there. A watch from the oldest tick now reports a stall until some recorder answers: `nor_if_no_recorder_answers`.
+Model-run outside testing found the cost: it waits also if nothing is pruned, where it had printed the earlier plans' ticks. Only a recorder can tell the two apart, so that stays.
+`but_if_nothing_is_pruned_it_prints_an_earlier_plans_ticks_meanwhile` is expected to fail.
 
 Any other reads on, since to wait would hold up the streams of zones that run. So it may print saved ticks that are pruned but not yet deleted. At a volume that is missing, it asks again what is pruned or dropped,
 and stalls until it knows. Only if that explains nothing is the volume lost: `nor_does_a_watch_from_a_pruned_tick_then_report_a_loss`.

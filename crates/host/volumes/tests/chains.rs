@@ -187,6 +187,18 @@ fn a_prune_frees_outputs_keeps_inputs_and_names_and_leaves_the_rest_to_be_copied
     }
 }
 
+/// The copy stands for another zone's leftovers, which a prune of 0.4.0 has cut.
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-prune-cuts-another-zones-leftovers.md"]
+fn a_fetch_mends_cut_volumes_that_its_source_has_whole() {
+    let (chain, (_dir, copy)) = (chain(30), shelf());
+    let sources = Sources::new([chain.shelf.clone()]);
+    copy.fetch(chain.head(), &sources, &mut |_| {}).unwrap();
+    copy.prune(&[chain.head()], 100, &[]).unwrap();
+    copy.fetch(chain.head(), &sources, &mut |_| {}).unwrap();
+    chain.read(&[&copy], |_| true).unwrap();
+}
+
 #[test]
 fn what_is_below_a_floor_is_neither_fetched_nor_kept_and_the_rest_is_read() {
     let (chain, (_dir, copy)) = (chain(40), shelf());

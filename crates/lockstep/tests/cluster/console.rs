@@ -233,11 +233,16 @@ fn nor_if_that_waits_behind_megabytes() {
     assert_not_set_after_a_close_behind(1 << 20);
 }
 
-fn assert_not_set_after_a_close_behind(line_breaks: usize) {
-    let (site, console, _run) = start();
-    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
-    let feeder = &cluster.manifest.feeders[cluster.manifest.inputs[0].feeder as usize].name;
-    site.order("run", deploy::api::Action::Hold, feeder);
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-http-set-outlives-its-client.md"]
+fn but_line_breaks_alone_do_not_give_a_set_up() {
+    let (_site, console, _run) = start();
+    let (mut stream, mut status) = (set_before_line_breaks(&console, 1 << 14), [0; 12]);
+    std::io::Read::read_exact(&mut stream, &mut status).unwrap();
+    assert_eq!(String::from_utf8_lossy(&status), "HTTP/1.1 200");
+}
+
+fn set_before_line_breaks(console: &Console, line_breaks: usize) -> TcpStream {
     let (host, token) = (&console.authority, &console.token);
     let head = format!("host: {host}\r\ncontent-length: 1\r\nauthorization: Bearer {token}");
     let mut stream = TcpStream::connect(host).unwrap();
@@ -245,6 +250,15 @@ fn assert_not_set_after_a_close_behind(line_breaks: usize) {
     // A console that has refused it may reset the connection.
     let sent = stream.write_all((request + &"\r\n".repeat(line_breaks)).as_bytes());
     assert!(sent.is_ok() || line_breaks > 1, "{sent:?}");
+    stream
+}
+
+fn assert_not_set_after_a_close_behind(line_breaks: usize) {
+    let (site, console, _run) = start();
+    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
+    let feeder = &cluster.manifest.feeders[cluster.manifest.inputs[0].feeder as usize].name;
+    site.order("run", deploy::api::Action::Hold, feeder);
+    let mut stream = set_before_line_breaks(&console, line_breaks);
     let _ = stream.shutdown(std::net::Shutdown::Write);
     site.order("run", deploy::api::Action::Restart, feeder);
     let _ = std::io::copy(&mut stream, &mut std::io::sink());

@@ -114,6 +114,19 @@ fn nor_if_no_recorder_answers() {
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/n-watch-in-outage-reports-a-loss.md"]
+fn but_if_nothing_is_pruned_it_prints_an_earlier_plans_ticks_meanwhile() {
+    let it = Deployment::new(3, false);
+    it.make_change();
+    it.await_more(5);
+    let pids = ["rec-0a", "rec-0b", "rec-0c"]
+        .map(|name| crate::support::eventually("it has a process", || it.pid("client", name)));
+    pids.iter().for_each(|&pid| crate::support::signal(pid, Signal::STOP));
+    let first = it.spawn("watch --dir client sum").line();
+    assert!(first.as_ref().is_some_and(|it| it.starts_with("sum 0 ")), "{first:?}");
+}
+
+#[test]
 fn nor_does_a_watch_from_a_pruned_tick_then_report_a_loss() {
     let (site, _run, pids) = pruned_run(|changed| changed + 1, &["rec-0a", "rec-0b", "rec-0c"]);
     let watch = site.spawn("watch --dir run sum --from 0");

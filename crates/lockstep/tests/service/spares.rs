@@ -120,10 +120,12 @@ fn old_ticks_go_once_a_change_has_taken_it_out() {
     site.await_floor("run", tick.trim().parse().unwrap());
 }
 
+fn with_lock(y: &str) -> String {
+    format!("var seen: bool; let seen = spare or (false -> pre seen); y = {y};")
+}
+
 #[test]
 fn no_state_is_carried_that_needs_such_an_input() {
-    let with_lock =
-        |y| format!("var seen: bool; let seen = spare or (false -> pre seen); y = {y};");
     for (old, new, code, why) in [
         (&*with_lock("x"), &*with_lock("not seen"), 1, "spare stands still at tick 0"),
         (
@@ -138,4 +140,14 @@ fn no_state_is_carried_that_needs_such_an_input() {
         site.expect(code, why, CHANGE);
         site.await_more("run", 5);
     }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-rehearsal-ends-at-a-spare-input.md"]
+fn but_such_state_holds_nothing_up_if_no_stream_reads_it() {
+    let (site, _run) = start(&with_lock("x"));
+    site.await_saved(100);
+    write_model(&site, &with_lock("not x"));
+    site.ok("change --dir run m.lus --controllers 1 --rehearse 0.2s");
+    site.ok(CHANGE);
 }

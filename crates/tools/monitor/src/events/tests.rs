@@ -164,6 +164,17 @@ fn a_stall_that_lasts_hides_no_later_one_of_another_controller() {
 
 #[test]
 #[ignore = "expected to fail: journal/bugs/n-long-stall-hides-later-ones.md"]
+fn but_one_that_spreads_slowly_is_one_event() {
+    let east = [
+        (19_900, mishap("c0", Mishap::Died)),
+        (20_000, stalled("c0", 1, 1)),
+        (23_000, stalled("c2", 1, 2)),
+    ];
+    assert_eq!(texts("stall", &ALL, &east, &[]), ["3 streams stalled until now, after c0 died"]);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-long-stall-hides-later-ones.md"]
 fn nor_is_an_input_that_fails_later_dated_by_another_of_its_controller() {
     let failed = |name: &str| Fact::Substituted {
         node: "c0".into(),
