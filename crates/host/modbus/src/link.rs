@@ -20,8 +20,6 @@ use tokio::time::{sleep, timeout};
 
 /// The longest wait for an answer.
 pub const ANSWER: Duration = Duration::from_millis(250);
-/// With no answer for so long, all waits are short. Substitutes begin nearly two leases after a reading.
-const UNHEARD: Duration = Duration::from_millis(130);
 /// How many requests that were given up are known by their late answers.
 const ABANDONED: usize = 2 * MOST_UNITS;
 
@@ -367,18 +365,12 @@ impl Link {
 
     /// How long to wait for an answer.
     fn patience(&self, request: Request) -> Duration {
-        let (unit, slowest) = (request.0.unit, self.slowest());
-        // However long the waits have become, a row of them must end in time for the sound units' inputs.
-        let left = UNHEARD.saturating_sub(since_boot() - self.flushed);
-        let most = self.asked.map_or(ANSWER, |_| left.max(self.units.least(request, slowest)));
-        if !self.has_several_units || slowest.is_zero() {
+        if !self.has_several_units || self.slowest().is_zero() {
             ANSWER
-        } else if self.units.is_in_the_way(unit) {
-            self.share().min(LEASE / 2).min(most)
-        } else if self.units.is_silent(unit) && !self.units.has_another_due(unit) {
-            self.share()
+        } else if self.units.is_in_the_way(request.0.unit) {
+            self.share().min(LEASE / 2)
         } else {
-            self.share().min(self.units.haste(request, slowest)).min(most)
+            self.share().min(self.units.haste(request, self.slowest()))
         }
     }
 

@@ -118,26 +118,20 @@ impl Units {
         self.has_answer && self.is_silent(unit)
     }
 
-    /// Whether another unit has missed only once, and so may be sound.
-    pub fn has_another_due(&self, unit: u8) -> bool {
-        self.silences.iter().any(|(&other, it)| other != unit && it.misses == 1)
-    }
-
-    /// The most that a request gets, for the silences that have just begun.
+    /// The most that a request gets, for the silences that have just begun. One that has never
+    /// been answered is taken to be as slow as the `slowest`.
     pub fn haste(&self, request: Request, slowest: Duration) -> Duration {
         let unit = request.0.unit;
         if self.new_silences == 0 || self.is_silent(unit) {
             return Duration::MAX;
         }
-        // One silence is most likely a lost answer, for which no other unit should pay.
-        let peak = self.peaks.get(&unit).filter(|_| self.new_silences == 1).map(Peak::get);
-        let least = self.least(request, slowest).max(peak.unwrap_or_default() * 3 / 2);
-        (TURN / 2u32.saturating_pow(self.new_silences)).max(least)
-    }
-
-    /// The least that a request gets. One that has never been answered is taken to be the `slowest`.
-    pub fn least(&self, request: Request, slowest: Duration) -> Duration {
-        *self.times.get(&request).unwrap_or(&slowest) * 3 / 2
+        let usual = match self.times.get(&request) {
+            None => slowest,
+            // One silence is most likely a lost answer, for which no other unit should pay.
+            Some(&time) if self.new_silences == 1 => time.max(self.peaks[&unit].get()),
+            Some(&time) => time,
+        };
+        (TURN / 2u32.saturating_pow(self.new_silences)).max(usual * 3 / 2)
     }
 
     /// Lets one silent unit be asked. A turn takes up to `wait`. `owed` gives the time by which a
