@@ -54,3 +54,8 @@ A host that had made its store, but failed before it answered, could serve with 
 reproduced. Such a host now waits for both peers, like any that missed the change, and keeps the store that it has. That wait is the cost.
 
 Tests: `even_if_it_fails_only_as_the_plan_is_staged` and `one_that_had_made_its_store_when_it_failed_waits_for_both_peers_too`. Both failed before.
+
+## Still open
+
+If a peer dies before such a host is back, the zone stands until that peer is back or replaced. Model-run outside testing found that this now holds also for a host that had made its store, which went on before.
+It stays, since a stall is better than a lost disk that passes for whole. `a_host_that_has_missed_such_a_change_serves_beside_a_dead_one` is expected to fail.

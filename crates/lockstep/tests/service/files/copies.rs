@@ -125,6 +125,15 @@ fn one_that_had_made_its_store_when_it_failed_waits_for_both_peers_too() {
     it.await_health();
 }
 
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-first-recorder-counts-as-lost.md"]
+fn a_host_that_has_missed_such_a_change_serves_beside_a_dead_one() {
+    let mut it = with_a_first_recorder_for_an_absent_host();
+    cut_power(&mut it, [2]);
+    it.start(4);
+    it.await_more(5);
+}
+
 /// That is h4, and `hosts.toml` gives it one again, beside h2 and h5.
 fn with_a_moved_spare_that_had_a_recorder() -> Deployment {
     let site = site();
