@@ -194,6 +194,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [a move drops a train that only the old host's driver reports at its end](n-move-drops-the-old-hosts-last-trains.md)
 - [after a move, a standby that had been away repeated logged trains](n-move-repeats-an-absent-standbys-trains.md)
 - [`change --field` dropped the trains in scans that it had accepted](n-new-field-input-drops-early-trains.md)
+- [a restart of a move's new host drops the trains that only its driver has seen](n-new-hosts-restart-drops-its-trains.md)
 - [one slow host made a move take its new host's train for an earlier one](n-slow-survey-hides-a-train.md)
 - [a slow host makes a move repeat trains from after the staging](n-slow-move-repeats-trains.md)
 - [a move's second attempt forgot the host that had spoilt the first](n-retry-forgets-a-silent-host.md)

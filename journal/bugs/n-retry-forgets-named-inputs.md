@@ -4,7 +4,7 @@ Open. Found by model-run outside testing. The new drivers named their inputs aft
 
 The host takes the inputs back between attempts, and a driver keeps no reading of an input that comes back. [Trying again for a slow host](n-slow-host-loses-a-moved-train.md) made that more common. We kept the retry, since it saves a train and this fails safe.
 
-For the same cause, a train is lost that only that driver sees between two attempts, which may be seconds. One of nine episodes of random faults lost four at such a time.
+For the same cause, a train is lost that only that driver sees between two attempts, which lasted over 4 s in outside testing with a silent host. One of nine episodes of random faults lost four at such a time.
 
 No fix was tried. To keep the reading would renew one whose changes may have been ignored meanwhile. The ports would have to outlast the attempt, and they belong to its staged plan.
 

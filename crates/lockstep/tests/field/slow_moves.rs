@@ -148,3 +148,28 @@ fn a_new_home_that_misses_the_last_steps_repeats_no_logged_train() {
     eventually("h2 is back", || site.status_of("b/client").filter(|it| it["state"] == "healthy"));
     assert_eq!(tracks::occupied_since(&site, first), logged, "the train was repeated");
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-new-hosts-restart-drops-its-trains.md"]
+fn a_train_that_only_the_new_hosts_driver_has_reported_outlasts_that_hosts_restart() {
+    let site = Sandbox::new();
+    let [_h1, h2, _h3, _h4] = tracks::start(&site, STANDBY_MOVES.0);
+    let sensors = ["h2", "h3", "h4"].map(|host| tracks::drivers(&site, host));
+    let first = tracks::await_clear(&site);
+
+    list_hosts(&site, &STANDBY_MOVES.1);
+    let change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
+    await_prospect(&site, "h2", &change);
+    signal(change.pid(), Signal::STOP);
+    sensors[0][0].fall_silent(Duration::ZERO);
+    sensors[0][0].see_train();
+    signal(h2.pid(), Signal::TERM);
+    h2.expect(0, "");
+    let _h2 = site.spawn("host b/hosts/h2");
+    let health = || site.status_of("b/client").filter(|it| it["state"] == "healthy");
+    eventually("h2 is back", health);
+    signal(change.pid(), Signal::CONT);
+    change.expect(0, "");
+    eventually("it stands by", health);
+    assert!(tracks::occupied_since(&site, first)[0] > 0, "the train was missed");
+}
