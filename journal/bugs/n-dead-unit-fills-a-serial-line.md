@@ -18,7 +18,7 @@ To wait out `answer_ms` would be simpler, but would invent trains on every gatew
 
 ## Cost
 
-Only on a device with lamps and several units. A unit that loses two answers in a row, with none from another unit between, may drop its lamps. It is not asked again until another answers, or for up to twice `answer_ms`, and [half of that with a lit lamp](n-slow-answer-mutes-a-sound-unit.md).
+Only on a device with lamps and several units. A unit that loses two answers in a row, with none from another unit between, may drop its lamps. While others are silent too, it may not be asked for up to twice `answer_ms`, or [half of that with a lit lamp](n-slow-answer-mutes-a-sound-unit.md).
 After a long silence of all units, the first request may come `answer_ms` after their return.
 
 ## Not fixed
@@ -26,9 +26,11 @@ After a long silence of all units, the first request may come `answer_ms` after 
 A second unit that dies behind the first looks like one that is queued, and its requests pile up for one `answer_ms`. With time-outs of 500 ms and a limit of 950, the worst of five Greens lasted 1,469 ms, against 4,592 before.
 To ask nobody during a backlog would bound that, but not to the one time-out that the margin has. It would also keep the sound units' safe values out of the queue when only one is dead.
 
+A gateway that asks no other unit does not hold a dead one back, so it can delay the lamps of a second gateway on that line.
+
 Two things make a Green that is already late stay on for seconds more. It no longer holds a suspect back, and a silent unit's one request in a turn is nearly always for its first head.
 Outside testing saw that only with [shorter waits](n-slow-answer-lengthens-waits.md), which are gone. Without them, its case held in 8 of 8 rounds.
 
 ## Tests
 
-`a_dead_unit_on_a_serial_line_keeps_no_other_units_green_on` in `crates/lockstep/tests/field/modbus/recovery.rs`. The one after it is expected to fail.
+`a_dead_unit_on_a_serial_line_keeps_no_other_units_green_on` in `crates/lockstep/tests/field/modbus/recovery.rs`. The two after it are expected to fail.

@@ -12,8 +12,9 @@ Any wait, however short, kept the connection for twice `answer_ms`.
 
 It is replaced after 250 ms if that and the wait fit in `answer_ms`, and is kept for a second `answer_ms` only if the wait is longer than one. The same case now takes up to 359 ms.
 
-A longer wait still leaves the lamps of a silent connection to the device's watchdog, as it does those of a dropped one.
+A longer wait still leaves the lamps of a silent connection to the device's watchdog, as it does those of a dropped one. With a wait of 900 ms the Green lasts 1,964 ms, and lasted 1,225 when every connection was given up after 250.
+We kept the longer time, since without it a sound device whose answer is within `answer_ms` leaves a Green on.
 
 ## Test
 
-`a_silent_connection_is_soon_replaced_if_the_wait_after_connecting_is_short` in `crates/lockstep/tests/field/modbus/recovery.rs`.
+`a_silent_connection_is_soon_replaced_if_the_wait_after_connecting_is_short` in `crates/lockstep/tests/field/modbus/recovery.rs`. The one after it is expected to fail.

@@ -11,14 +11,14 @@ Two waits of 30 ms made the unit a suspect with a backlog of two time-outs, and 
 ## Fix
 
 While there is a suspect, each cycle takes the late answers that have come. The same case now takes up to 114 ms.
-For answers that never come, a suspect whose own lit lamp has time left is asked with a backlog of one time-out, if the others' lamps can wait. With an answer of 600 ms, the Green goes off after 1,006 ms.
+For answers that never come, a suspect whose own lit lamp has time left is asked with a backlog of one time-out, if the others' lamps can wait.
 
-To ask freely whenever no other lamp is lit would let the backlog grow again, ahead of the other host's lamps.
+Further outside testing showed that three lost requests then still left it on for 4 s. So a suspect is not held back at all while no other unit is being asked, as before there were suspects. That case now takes 97 ms.
 
 ## Cost
 
-A dead unit with a lit lamp may take a serial line without a break until that lamp's time is up.
+A dead unit with a lit lamp may take a serial line without a break until that lamp's time is up. One that is all that its gateway asks fills the line again, ahead of another gateway's lamps.
 
 ## Test
 
-`a_unit_that_misses_twice_beside_a_dead_one_still_gets_its_red_in_time` in `crates/lockstep/tests/field/modbus/recovery.rs`.
+`a_unit_that_misses_a_few_requests_beside_a_dead_one_still_gets_its_red_in_time` in `crates/lockstep/tests/field/modbus/recovery.rs`.

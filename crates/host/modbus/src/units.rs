@@ -144,6 +144,8 @@ impl Units {
     ) -> Option<u8> {
         let (now, backlog) = (since_boot(), self.backlog());
         let has_room = backlog + self.time_out <= room;
+        // No other unit is being asked, so no answer would ever show that the line is free.
+        let is_idle = !self.has_answer && self.silences.values().all(|it| it.is_suspect);
         let due = self.silences.iter_mut().filter_map(|(&unit, silence)| {
             let owed = owed(unit);
             let (is_new, is_urgent) = (silence.misses == 1, owed.is_some_and(|it| now < it));
@@ -156,7 +158,7 @@ impl Units {
             let is_due = is_new || !self.has_silence && now >= silence.asked + gap;
             // It may be sound, and its own lamps have only one time-out in hand.
             let is_free = backlog <= if is_urgent { self.time_out } else { Duration::ZERO };
-            let is_harmless = !silence.is_suspect || has_room && (is_new || is_free);
+            let is_harmless = !silence.is_suspect || has_room && (is_new || is_free || is_idle);
             (is_due && is_harmless).then_some(((!is_new, !is_urgent, silence.asked), unit, silence))
         });
         let (_, unit, silence) = due.min_by_key(|&(rank, ..)| rank)?;

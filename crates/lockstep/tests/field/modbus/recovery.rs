@@ -95,12 +95,22 @@ fn assert_falls_after(fault: Fault) {
 
 #[test]
 fn a_silent_connection_is_soon_replaced_if_the_wait_after_connecting_is_short() {
+    assert_falls_despite_silence(50);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-silent-connection-kept.md"]
+fn or_if_the_lamp_has_time_for_that_wait() {
+    assert_falls_despite_silence(3_900);
+}
+
+fn assert_falls_despite_silence(connect_wait_ms: u32) {
     let limit = ms(7_000);
     let (site, _run, sensors) = line(limit);
     let (device, address) = device(Limits { units: vec![1, 2], ..Limits::default() });
-    let map = "signal,table,address,on,unit,answer_ms,connect_wait_ms
-aspect,coil,1,Green,1,4000,50\nother,coil,1,Green,2";
-    let _gateway = gateway(&site, address, map);
+    let rows = format!("aspect,coil,1,Green,1,4000,{connect_wait_ms}\nother,coil,1,Green,2");
+    let map = format!("signal,table,address,on,unit,answer_ms,connect_wait_ms\n{rows}");
+    let _gateway = gateway(&site, address, &map);
     await_words(&device, GREEN, &[1]);
     let ((sender, requests), mut silent) = (channel(), None);
     device.misbehave(move |it| {
@@ -112,8 +122,8 @@ aspect,coil,1,Green,1,4000,50\nother,coil,1,Green,2";
 }
 
 #[test]
-fn a_unit_that_misses_twice_beside_a_dead_one_still_gets_its_red_in_time() {
-    for fault in [Fault::Slow(ms(100)), Fault::Ignored] {
+fn a_unit_that_misses_a_few_requests_beside_a_dead_one_still_gets_its_red_in_time() {
+    for (fault, misses) in [(Fault::Slow(ms(100)), 2), (Fault::Ignored, 3)] {
         let limit = ms(7_000);
         let (site, _run, sensors) = line(limit);
         let (device, address) = device(Limits::default());
@@ -125,7 +135,7 @@ aspect,coil,1,Green,1,4000\nother,coil,0,Red,2";
         device.misbehave(move |it| {
             probes += u32::from(it.first.unit == 2);
             since += u32::from(probes >= 6 && it.word(GREEN) == Some(1));
-            let is_missed = it.word(GREEN) == Some(1) && (2..4).contains(&since);
+            let is_missed = it.word(GREEN) == Some(1) && (2..2 + misses).contains(&since);
             is_missed.then(|| sender.send(it.clone())).map(|_| fault)
         });
         let _gateway = gateway(&site, address, map);
@@ -175,6 +185,25 @@ fn a_dead_unit_on_a_serial_line_keeps_no_other_units_green_on() {
 #[ignore = "expected to fail: journal/bugs/n-dead-unit-fills-a-serial-line.md"]
 fn nor_do_two_that_die_together() {
     assert_falls_behind(&[2, 3]);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-dead-unit-fills-a-serial-line.md"]
+fn nor_does_one_that_is_all_that_another_gateway_asks() {
+    let limit = ms(5_000);
+    let (site, _run, sensors) = line(limit);
+    let (device, address) = device(Limits::default());
+    let (sender, misses) = channel();
+    let address = serial_gateway(address, move |unit| {
+        (unit == 2).then(|| sender.send(())).map(|_| ms(3_000))
+    });
+    let head = "signal,table,address,on,unit,answer_ms";
+    let _sound = gateway(&site, address, &format!("{head}\naspect,coil,1,Green,1,4000"));
+    await_words(&device, GREEN, &[1]);
+    let _other = gateway(&site, address, &format!("{head}\nother,coil,1,Green,2,4000"));
+    eventually("it is asked", || misses.try_recv().ok());
+    site.await_more("run", 30);
+    assert_falls_for_a_train(&device, &sensors, limit);
 }
 
 fn assert_falls_behind(dead: &'static [u8]) {
