@@ -134,8 +134,9 @@ aspect,coil,1,Green,1,4000\nother,coil,0,Red,2";
         // The dead unit is asked only now and then by that time, so no other answer follows these.
         device.misbehave(move |it| {
             probes += u32::from(it.first.unit == 2);
-            since += u32::from(probes >= 6 && it.word(GREEN) == Some(1));
-            let is_missed = it.word(GREEN) == Some(1) && (2..2 + misses).contains(&since);
+            let has_begun = since > 0 || probes >= 6 && it.word(GREEN) == Some(1);
+            since += u32::from(has_begun && it.first.unit == 1);
+            let is_missed = it.first.unit == 1 && (2..2 + misses).contains(&since);
             is_missed.then(|| sender.send(it.clone())).map(|_| fault)
         });
         let _gateway = gateway(&site, address, map);
