@@ -137,7 +137,8 @@ aspect,coil,1,Green,1,4000\nother,coil,0,Red,2";
             let has_begun = since > 0 || probes >= 6 && it.word(GREEN) == Some(1);
             since += u32::from(has_begun && it.first.unit == 1);
             let is_missed = it.first.unit == 1 && (2..2 + misses).contains(&since);
-            is_missed.then(|| sender.send(it.clone())).map(|_| fault)
+            let dead = (it.first.unit == 2).then_some(Fault::Ignored);
+            is_missed.then(|| sender.send(it.clone())).map(|_| fault).or(dead)
         });
         let _gateway = gateway(&site, address, map);
         next(&requests, |_| true);
