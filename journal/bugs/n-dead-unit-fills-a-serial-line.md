@@ -29,8 +29,9 @@ To ask nobody during a backlog would bound that, but not to the one time-out tha
 A gateway that asks no other unit does not hold a dead one back, so it can delay the lamps of a second gateway on that line.
 
 Two things make a Green that is already late stay on for seconds more. It no longer holds a suspect back, and a silent unit's one request in a turn is nearly always for its first head.
-Outside testing saw that only with [shorter waits](n-slow-answer-lengthens-waits.md), which are gone. Without them, its case held in 8 of 8 rounds.
+One dead unit is enough for that on a slow line whose queue outlives a connection. The others are asked again after twice their usual answer, which queues half the time-out anew.
+Model-run outside testing saw Greens of up to 7.4 s, with answers of 12 or 15 ms and limits of 1400 or 1500. We tried no fix.
 
 ## Tests
 
-`a_dead_unit_on_a_serial_line_keeps_no_other_units_green_on` in `crates/lockstep/tests/field/modbus/recovery.rs`. The two after it are expected to fail.
+`a_dead_unit_on_a_serial_line_keeps_no_other_units_green_on` in `crates/lockstep/tests/field/modbus/recovery.rs`. The three after it are expected to fail.

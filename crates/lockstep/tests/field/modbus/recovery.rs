@@ -180,13 +180,13 @@ fn serial_gateway(
 
 #[test]
 fn a_dead_unit_on_a_serial_line_keeps_no_other_units_green_on() {
-    assert_falls_behind(&[2]);
+    assert_falls_behind(&[2], ms(3_000), Duration::ZERO, "");
 }
 
 #[test]
 #[ignore = "expected to fail: journal/bugs/n-dead-unit-fills-a-serial-line.md"]
 fn nor_do_two_that_die_together() {
-    assert_falls_behind(&[2, 3]);
+    assert_falls_behind(&[2, 3], ms(3_000), Duration::ZERO, "");
 }
 
 #[test]
@@ -208,18 +208,25 @@ fn nor_does_one_that_is_all_that_another_gateway_asks() {
     assert_falls_for_a_train(&device, &sensors, limit);
 }
 
-fn assert_falls_behind(dead: &'static [u8]) {
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-dead-unit-fills-a-serial-line.md"]
+fn nor_does_one_on_a_slow_line() {
+    assert_falls_behind(&[2], ms(3_950), ms(60), "\nother,coil,0,Green,1,,single");
+}
+
+fn assert_falls_behind(dead: &'static [u8], time_out: Duration, write: Duration, rows: &str) {
     let limit = ms(5_000);
     let (site, _run, sensors) = line(limit);
     let (device, address) = device(Limits { units: vec![1, 2, 3], ..Limits::default() });
+    device.delay(Delays { write, ..Delays::default() });
     let ((kill, killed), (sender, misses), mut is_dead) = (channel(), channel(), false);
     let address = serial_gateway(address, move |unit| {
         is_dead |= killed.try_recv().is_ok();
-        (is_dead && dead.contains(&unit)).then(|| sender.send(())).map(|_| ms(3_000))
+        (is_dead && dead.contains(&unit)).then(|| sender.send(())).map(|_| time_out)
     });
-    let map = "signal,table,address,on,unit,answer_ms
+    let map = "signal,table,address,on,unit,answer_ms,writes
 aspect,coil,1,Green,1,4000\nother,coil,1,Green,2\nother,coil,1,Green,3";
-    let gateway = gateway(&site, address, map);
+    let gateway = gateway(&site, address, &format!("{map}{rows}"));
     (1..=3).for_each(|unit| await_words(&device, GREEN.of_unit(unit), &[1]));
     kill.send(()).unwrap();
     eventually("it is asked", || misses.try_recv().ok());
