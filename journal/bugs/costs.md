@@ -16,4 +16,6 @@ In the same way, `164cd25` gave 49.95, 49.96 and 49.79 Hz, and 81.1, 81.8 and 79
 
 `1e8e197` gave 49.72, 49.69 and 49.74 Hz, and 82.6, 89.3 and 91.0 us, against 49.78, 49.83 and 49.78 Hz, and 81.5, 81.9 and 88.2 us.
 
+The last product code of this work gave 49.82, 49.79 and 49.85 Hz, and 92.1, 84.6 and 88.1 us, against 49.81, 49.79 and 49.72 Hz, and 85.7, 81.1 and 74.4 us.
+
 So the rate holds, for 2 to 9% more CPU at the median. Standbys, a change's gap, separate machines and the bytes written were not timed. Each bug's account has its own cost.
