@@ -33,3 +33,9 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - By reading, an instance that takes the lead dates a gap by its start, so a logged train may settle a gap that outlasted it.
 - Five marked substitutes came in one run of changes that retired hosts, two of them at the tick of one during which a host was killed. The record was not kept. Its load seems to have scanned moved inputs only from the switch, which is a documented break in the watch.
   In two reruns with 15 changes, three more all came where both old hosts were dead, which is one too.
+- Single trains were repeated, and not traced: at 640 controllers under a change, a `switch` and kills; in a `switch` inside a change; and in a change that moved nothing while the standby was killed.
+- With no fault, a move away from a standby whose driver is 50 ms late, and scans every 45 ms, repeated one or two of 400 trains in 9 of 12 moves. That is at the edge of the 100 ms for which two reports count as one train.
+- `prune` frees less behind a damaged volume, and does not say so. A host that is pruned while it misses a change keeps cut volumes that count as whole; no loss was shown.
+- Retiring a host whose `field.json` cannot be mended may fail at every attempt.
+- Some questions of `change` suggest a value or `afresh` for a name that then refuses it.
+- A Modbus device that closes after each answer and has a `connect_wait_ms` once gave no reading at all. Beside a long-dead serial unit, sound units' Greens were often unlit.

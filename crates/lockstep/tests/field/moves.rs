@@ -254,7 +254,7 @@ pub fn spoil_an_attempt(host: &Background, change: Background, fault: Signal) ->
     is_spoilt
 }
 
-fn leave_a_host_that_gets(fault: Signal) {
+fn leave_a_host_that_gets(fault: Signal, most_ticks: usize) {
     let site = Sandbox::new();
     let hosts = tracks::start(&site, STANDBY_MOVES.0);
     let sensors = ["h2", "h3", "h4"].map(|host| tracks::drivers(&site, host));
@@ -265,16 +265,22 @@ fn leave_a_host_that_gets(fault: Signal) {
     spoil_an_attempt(&hosts[2], change, fault);
     let occupied = tracks::occupied_since(&site, first);
     let longest = sensors.into_iter().flatten().map(Sensors::end).max().unwrap();
-    assert!(occupied == [0, 0] || longest > LEASE, "{occupied:?} ticks after {fault:?}");
+    let are_few = occupied.iter().all(|&it| it <= most_ticks);
+    assert!(are_few || longest > LEASE, "{occupied:?} ticks after {fault:?}");
 }
 
 #[test]
 fn a_standbys_host_that_is_paused_as_the_standby_leaves_it_invents_no_train() {
-    leave_a_host_that_gets(Signal::STOP);
+    leave_a_host_that_gets(Signal::STOP, 0);
+}
+
+#[test]
+fn one_that_dies_costs_each_input_no_more_than_a_tick() {
+    leave_a_host_that_gets(Signal::KILL, 1);
 }
 
 #[test]
 #[ignore = "expected to fail: journal/bugs/n-retry-forgets-a-silent-host.md"]
 fn nor_does_one_that_dies() {
-    leave_a_host_that_gets(Signal::KILL);
+    leave_a_host_that_gets(Signal::KILL, 0);
 }

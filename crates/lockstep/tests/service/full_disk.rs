@@ -23,20 +23,24 @@ fn a_run_that_was_killed_is_read_on_a_disk_with_no_room() {
     let Some(shown) = on_a_full_disk(&site, &read) else { return };
     // A tick that only one disk has becomes saved only if it fits the last page of another's journal. All that
     // then outlasts any one's loss is shown.
-    let without = ["a", "b", "c"].map(|seat| {
-        let script = format!("cp -a read {seat}; rm -r {seat}/recorders/rec-0{seat}");
+    let without = |dir, seat| {
+        let to = format!("{dir}-{seat}");
+        let script = format!("cp -a {dir} {to}; rm -r {to}/recorders/rec-0{seat}");
         let mut copy = std::process::Command::new("sh");
         assert!(
             copy.current_dir(site.path(".")).args(["-ec", &script]).status().unwrap().success()
         );
-        site.ok(&format!("export --dir {seat}"))
-    });
+        site.ok(&format!("export --dir {to}"))
+    };
+    let disks = ["run", "read"].map(|dir| ["a", "b", "c"].map(|seat| without(dir, seat)));
     let all = site.ok("export --dir run");
     for name in all.lines().next().unwrap().split(',').skip(1) {
         let values = |trace| {
             Vec::from_iter(crate::column(trace, name).into_iter().filter(|it| !it.is_empty()))
         };
-        let lasting = without.iter().map(|it| values(it)).min_by_key(Vec::len).unwrap();
+        let [before, lasting] =
+            disks.each_ref().map(|it| it.iter().map(|it| values(it)).min_by_key(Vec::len).unwrap());
+        assert!(lasting.starts_with(&before), "{name}");
         assert_eq!(values(&shown), lasting, "{name}");
         assert!(
             lasting.starts_with(&values(&seen)) && values(&all).starts_with(&lasting),
