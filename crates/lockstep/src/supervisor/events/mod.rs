@@ -13,7 +13,7 @@ use copies::Copies;
 pub use copies::{copy, copy_to, keep_copying};
 use deploy::HostBundle;
 use deploy::api::{self, ControllerHealth};
-use deploy::events::{Excerpts, Fact, Logbook, Observation, Page, Recent, unix_ms};
+use deploy::events::{Excerpts, Fact, Logbook, Notice, Observation, Page, Recent, unix_ms};
 use lookout::Lookout;
 use std::collections::BTreeMap;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
@@ -39,6 +39,8 @@ pub struct EventLog {
     jobs: Sender<Job>,
     latest: Mutex<Latest>,
     lookout: Mutex<Lookout>,
+    /// When the machine booted, by the wall clock as it was at the last look.
+    booted_ms: Mutex<i64>,
     pub copies: Copies,
 }
 
@@ -96,6 +98,7 @@ impl EventLog {
             jobs,
             latest: Latest { observations, room, cursors, takeovers: 0, has_stopped: false }.into(),
             lookout: Mutex::default(),
+            booted_ms: Mutex::new(unix_ms() as i64 - now_ms() as i64),
             copies: Copies::default(),
         });
         let is_blank = log.logbook.pages().is_empty();
@@ -151,6 +154,12 @@ impl EventLog {
 
     pub fn observe(&self, bundle: &HostBundle, reports: &[ControllerHealth]) {
         let (now, unix) = (now_ms(), unix_ms());
+        let booted_ms = unix as i64 - now as i64;
+        let by_ms = booted_ms - std::mem::replace(&mut *lock(&self.booted_ms), booted_ms);
+        // A pause between the two readings is no step.
+        if by_ms.unsigned_abs() >= 1000 + (now_ms() - now) {
+            self.note(Fact::Notice(Notice::ClockStepped { by_ms }));
+        }
         lock(&self.lookout).look(bundle, now, reports, |time, fact| {
             self.note_at((unix + time).saturating_sub(now), fact)
         });

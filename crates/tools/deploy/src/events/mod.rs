@@ -2,9 +2,11 @@
 
 mod gather;
 mod logbook;
+mod notice;
 
 pub use gather::Gathered;
 pub use logbook::{Excerpts, Logbook, Page};
+pub use notice::Notice;
 pub use protocol::health::Failing;
 
 use serde::{Deserialize, Serialize};
@@ -178,6 +180,7 @@ pub enum Fact {
     Heard {
         host: String,
     },
+    Notice(Notice),
 }
 
 /// The hosts of which nothing has been heard since they were found unheard, with the last time of that.

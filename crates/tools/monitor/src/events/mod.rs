@@ -6,6 +6,7 @@
 mod faults;
 mod gaps;
 mod models;
+mod notices;
 mod spells;
 mod takeovers;
 #[cfg(test)]
@@ -132,6 +133,10 @@ impl Events {
         all.extend(takeovers::events(observations, &mut faults, context));
         all.extend(spells::events(observations, &faults, context));
         all.extend(falls(observations));
+        all.extend(observations.iter().filter_map(|it| match &it.fact {
+            Fact::Notice(notice) => Some(notices::event(notice, &it.host, it.time_ms)),
+            _ => None,
+        }));
         all.sort_by_key(|event| event.time_ms);
         Self(all)
     }

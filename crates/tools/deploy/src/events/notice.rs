@@ -1,0 +1,14 @@
+//! The facts that are each a whole event, with no end or cause to look up elsewhere.
+//!
+//! To add a kind, add a variant here, its wording in `monitor`'s `events/notices.rs`, and a row in
+//! `docs/reference/events.md`. A variant is stored as JSON, so its name and fields are fixed once it is released.
+//! It also travels as postcard, which allows no `skip_serializing_if`.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Notice {
+    /// The host's wall clock has been set forward, or back if this is negative.
+    ClockStepped { by_ms: i64 },
+}

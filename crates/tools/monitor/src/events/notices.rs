@@ -1,0 +1,17 @@
+//! The wording of each [`Notice`].
+
+use super::{Event, seconds};
+use deploy::events::Notice;
+
+/// The event of a notice that `host` has written down.
+pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
+    let new = |kind, text| Event::new(kind, time_ms, text);
+    match notice {
+        Notice::ClockStepped { by_ms } => {
+            let way = if *by_ms < 0 { "back" } else { "forward" };
+            let by = seconds(by_ms.unsigned_abs());
+            let text = format!("the clock of host {host} was set {way} by {by}");
+            Event { hosts: vec![host.into()], ..new("clock", text) }
+        }
+    }
+}
