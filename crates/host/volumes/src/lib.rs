@@ -35,8 +35,8 @@ pub use sum::Sum;
 
 use std::path::{Path, PathBuf};
 
-/// The version of all that a recorder stores. Raise it with any change to volumes, to the journal
-/// or to log entries, unless that only appends what an earlier reader passes over.
+/// The version of a volume's bytes. Raise it with any change to them, unless that only appends what an
+/// earlier reader passes over. A recorder's journal and log entries have a version of their own.
 pub const FORMAT: u32 = 5;
 
 #[derive(Debug, thiserror::Error)]

@@ -1,51 +1,57 @@
-//! What 0.4.0 wrote has this version's formats, and so also goes on under the plan that it has.
+//! What 0.4.0 and later releases wrote needs no new plan, and so also goes on under the plan that it has.
 
 use super::support::{Sandbox, eventually};
+use super::unpack;
 use super::{HOSTS, RUN, SECOND, assert_adds_seven, assert_goes_on, assert_whole, bundle_from};
 use std::fs;
 use std::net::UdpSocket;
 
-fn unpack() -> Sandbox {
-    super::unpack("09e9a1b")
+const VERSION_0_4: &str = "09e9a1b";
+const LATEST: &str = "18f93c1";
+
+fn for_each_release(test: impl Fn(Sandbox) + Sync) {
+    client::at_once([VERSION_0_4, LATEST], |release| test(unpack(release)));
 }
 
 #[test]
 fn a_run_resumes_on_its_input_file_and_one_with_shadows_on_the_value_that_was_set() {
-    let site = unpack();
-    assert_whole(&site, "run-plain", "run-plain");
-    fs::remove_dir_all(site.path("run-plain/recorders/rec-0b")).unwrap();
-    site.ok(&format!("{RUN} --no-shadows --inputs inputs.csv --ticks 220 --dir run-plain"));
-    let reference = site.ok("reference model.lus --inputs inputs.csv");
-    assert!(site.ok("export --dir run-plain").lines().eq(reference.lines().take(221)));
+    for_each_release(|site| {
+        assert_whole(&site, "run-plain", "run-plain");
+        fs::remove_dir_all(site.path("run-plain/recorders/rec-0b")).unwrap();
+        site.ok(&format!("{RUN} --no-shadows --inputs inputs.csv --ticks 220 --dir run-plain"));
+        let reference = site.ok("reference model.lus --inputs inputs.csv");
+        assert!(site.ok("export --dir run-plain").lines().eq(reference.lines().take(221)));
 
-    assert_whole(&site, "run-shadows", "run-shadows");
-    let _run = site.spawn(&format!("{RUN} --dir run-shadows"));
-    assert_goes_on(&site, "run-shadows");
-    assert_whole(&site, "run-shadows", "run-shadows");
-    let inputs = site.ok("export --dir run-shadows --inputs");
-    assert!(inputs.lines().skip(100).all(|row| row.split(',').nth(1) != Some("false")));
+        assert_whole(&site, "run-shadows", "run-shadows");
+        let _run = site.spawn(&format!("{RUN} --dir run-shadows"));
+        assert_goes_on(&site, "run-shadows");
+        assert_whole(&site, "run-shadows", "run-shadows");
+        let inputs = site.ok("export --dir run-shadows --inputs");
+        assert!(inputs.lines().skip(100).all(|row| row.split(',').nth(1) != Some("false")));
+    });
 }
 
 #[test]
 fn a_run_or_backup_with_a_past_goes_on_through_a_change_and_so_does_its_cursor() {
     for name in ["run-changed", "backup-changed"] {
-        let site = unpack();
-        assert_whole(&site, name, name);
-        let _run = site.spawn(&format!("run {SECOND} --dir {name}"));
-        site.await_more(name, 10);
-        site.ok(&format!("change --dir {name} {SECOND} --yes"));
-        site.await_more(name, 10);
-        assert_whole(&site, name, name);
-        assert_adds_seven(&site, name);
-        let rest = site.ok(&format!("watch --dir {name} --cursor {name}.cursor --to 140 sum"));
-        assert_eq!(rest, site.ok(&format!("watch --dir {name} --from 131 --to 140 sum")));
-        assert_eq!(rest.lines().count(), 9);
+        for_each_release(|site| {
+            assert_whole(&site, name, name);
+            let _run = site.spawn(&format!("run {SECOND} --dir {name}"));
+            site.await_more(name, 10);
+            site.ok(&format!("change --dir {name} {SECOND} --yes"));
+            site.await_more(name, 10);
+            assert_whole(&site, name, name);
+            assert_adds_seven(&site, name);
+            let rest = site.ok(&format!("watch --dir {name} --cursor {name}.cursor --to 140 sum"));
+            assert_eq!(rest, site.ok(&format!("watch --dir {name} --from 131 --to 140 sum")));
+            assert_eq!(rest.lines().count(), 9);
+        });
     }
 }
 
 #[test]
 fn a_new_cursor_goes_on_from_ticks_that_have_no_sums_and_is_compared_whole_after_them() {
-    let site = unpack();
+    let site = unpack(VERSION_0_4);
     let prune = |before| site.ok(&format!("prune --dir run-plain --before {before}"));
     let watch =
         |to| site.ok(&format!("watch --dir run-plain occupied_4 --cursor new --json --to {to}"));
@@ -61,9 +67,10 @@ fn a_new_cursor_goes_on_from_ticks_that_have_no_sums_and_is_compared_whole_after
 
 #[test]
 fn a_backup_is_brought_up_to_date() {
-    let site = unpack();
-    site.ok("backup --dir run-changed --out backup-changed");
-    assert_whole(&site, "run-changed", "backup-changed");
+    for_each_release(|site| {
+        site.ok("backup --dir run-changed --out backup-changed");
+        assert_whole(&site, "run-changed", "backup-changed");
+    });
 }
 
 /// A later version may show more of the oldest ticks, so rows are matched by their ticks.
@@ -81,16 +88,17 @@ fn assert_keeps(site: &Sandbox, name: &str) {
 
 #[test]
 fn a_run_that_has_dropped_or_pruned_ticks_keeps_the_others_and_its_field() {
-    let site = unpack();
-    for name in ["run-kept", "run-pruned"] {
-        assert_keeps(&site, name);
-        let _run = site.spawn(&format!("run {SECOND} --dir {name}"));
-        site.await_more(name, 10);
-        assert_keeps(&site, name);
-    }
-    assert!(site.ok("export --dir run-pruned --inputs").ends_with(",9\n"));
-    let settings = deploy::Cluster::read(&site.path("run-pruned")).unwrap().settings;
-    assert!(settings.field.is_field("step"));
+    for_each_release(|site| {
+        for name in ["run-kept", "run-pruned"] {
+            assert_keeps(&site, name);
+            let _run = site.spawn(&format!("run {SECOND} --dir {name}"));
+            site.await_more(name, 10);
+            assert_keeps(&site, name);
+        }
+        assert!(site.ok("export --dir run-pruned --inputs").ends_with(",9\n"));
+        let settings = deploy::Cluster::read(&site.path("run-pruned")).unwrap().settings;
+        assert!(settings.field.is_field("step"));
+    });
 }
 
 /// Its power cut left a last tick on one disk. Each column is asked for as far as a client of the release saw it.
@@ -114,8 +122,14 @@ fn assert_whole_below_its_doubt(site: &Sandbox, dir: &str) {
 #[test]
 fn deployments_go_on_with_their_bundles_and_through_a_change() {
     let _addresses = eventually("they are free", || UdpSocket::bind("127.255.0.254:7400").ok());
-    let site = unpack();
-    assert_whole_below_its_doubt(&site, "bundles-shadows");
+    let [earlier, latest] = [VERSION_0_4, LATEST].map(unpack);
+    assert_whole_below_its_doubt(&earlier, "bundles-shadows");
+    assert_whole(&latest, "bundles-shadows", "bundles-shadows");
+    [earlier, latest].into_iter().for_each(assert_deployments_go_on);
+    assert_comes_forward(unpack(LATEST));
+}
+
+fn assert_deployments_go_on(site: Sandbox) {
     assert_whole(&site, "bundles-changed", "bundles-changed");
     for name in ["bundles-shadows", "bundles-changed"] {
         let _hosts = HOSTS.map(|host| site.spawn(&format!("host {name}/hosts/{host}")));
@@ -147,8 +161,12 @@ fn ask_no_host(site: &Sandbox, network: &std::path::Path) {
 
 #[test]
 fn a_deployment_comes_forward_into_new_bundles() {
-    let site = unpack();
+    let site = unpack(VERSION_0_4);
     ask_no_host(&site, &site.path("bundles-changed/client/network.json"));
+    assert_comes_forward(site);
+}
+
+fn assert_comes_forward(site: Sandbox) {
     bundle_from(&site, "bundles-changed", SECOND);
     fs::remove_dir_all(site.path("bundles-changed")).unwrap();
     let _hosts = HOSTS.map(|host| site.spawn(&format!("host new/hosts/{host}")));
@@ -161,7 +179,7 @@ fn a_deployment_comes_forward_into_new_bundles() {
 #[test]
 fn a_client_bundle_gets_its_inventory_when_it_is_used_unless_it_is_shared() {
     use std::os::unix::fs::PermissionsExt;
-    let site = unpack();
+    let site = unpack(VERSION_0_4);
     for (dir, mode) in [("client", 0o600), ("reader", 0o640)] {
         let dir = site.path(&format!("bundles-plain/{dir}"));
         let files = ["settings.json", "network.json"].map(|it| dir.join(it));
@@ -173,4 +191,28 @@ fn a_client_bundle_gets_its_inventory_when_it_is_used_unless_it_is_shared() {
         assert!(files.iter().all(|it| it.metadata().unwrap().permissions().mode() & 0o777 == mode));
         assert_eq!(deploy::inventory::check(&dir, &[]).unwrap().is_listed, mode == 0o600);
     }
+}
+
+/// Its logs and snapshots have trains and sets. No driver runs, so the track reads as occupied from then on.
+#[test]
+fn a_run_with_logged_trains_and_sets_goes_on_through_a_restart_a_set_and_a_change() {
+    let (site, name) = (unpack(LATEST), "run-field");
+    let model = "field.lus --controllers 2";
+    let last_inputs = || {
+        site.await_more(name, 20);
+        let inputs = site.ok(&format!("export --dir {name} --inputs"));
+        let whole = inputs.lines().rfind(|row| row.split(',').all(|cell| !cell.is_empty()));
+        whole.unwrap().split_once(',').unwrap().1.to_owned()
+    };
+    assert_whole(&site, name, name);
+    let _run = site.spawn(&format!("run {model} --dir {name}"));
+    assert_eq!(last_inputs(), "true,false,7");
+    let status = site.status_of(name).unwrap();
+    site.ok(&format!("restart --dir {name} {}", status["nodes"][0]["name"].as_str().unwrap()));
+    assert_eq!(last_inputs(), "true,false,7");
+    site.ok(&format!("set --dir {name} button true"));
+    assert_eq!(last_inputs(), "true,true,7");
+    site.ok(&format!("change --dir {name} {model} --yes"));
+    assert_eq!(last_inputs(), "true,true,7");
+    assert_whole(&site, name, name);
 }

@@ -10,8 +10,14 @@ use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
-use volumes::{FORMAT, Shelf};
+use volumes::Shelf;
 use xxhash_rust::xxh3::xxh3_64;
+
+/// The version of a store's journal, checkpoint and log entries. Raise it with any change to them, unless that
+/// only appends what an earlier reader passes over.
+pub const FORMAT: u32 = 6;
+/// The present format has only added kinds of record to this one, so such a store needs only a new label.
+const EARLIER_FORMAT: u32 = 5;
 
 pub const LOCK: &str = "lock";
 pub const STORE: &str = "store";
@@ -53,11 +59,17 @@ impl Identity {
     }
 
     fn is_of(&self, store: &Path) -> bool {
-        fs::read(store.join(IDENTITY)).ok() == Some(self.stored())
+        self.format_in(store).is_some()
     }
 
-    fn stored(&self) -> Vec<u8> {
-        checked::wrap(&checked::encode(&(FORMAT, self)), 0)
+    /// None unless the store is its own, and of a format that this version reads.
+    fn format_in(&self, store: &Path) -> Option<u32> {
+        let label = fs::read(store.join(IDENTITY)).ok()?;
+        [FORMAT, EARLIER_FORMAT].into_iter().find(|&format| label == self.label(format))
+    }
+
+    fn label(&self, format: u32) -> Vec<u8> {
+        checked::wrap(&checked::encode(&(format, self)), 0)
     }
 }
 
@@ -139,6 +151,21 @@ impl Directory {
         self.install(&next).map(|()| true)
     }
 
+    /// Labels its stores of the earlier format with the present one. An earlier release then refuses them,
+    /// and never meets a record that it cannot read.
+    pub fn upgrade(&self, identity: Identity) -> Result<()> {
+        for store in [self.store(), identity.furnished_in(&self.root)] {
+            if identity.format_in(&store) == Some(EARLIER_FORMAT) {
+                let path = store.join(IDENTITY);
+                // The label's date tells when the plan began.
+                let made = path.metadata().and_then(|it| it.modified()).at(&path)?;
+                net::files::write_private(&path, &identity.label(FORMAT)).at(&path)?;
+                File::open(&path).and_then(|it| it.set_modified(made)).at(&path)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Refuses a store that is another recorder's.
     pub fn check(&self, expected: Identity, earlier_plans: &[u64]) -> Result<()> {
         let path = self.identity();
@@ -153,9 +180,9 @@ impl Directory {
         if format <= FORMAT && found.as_ref().is_ok_and(|it| earlier_plans.contains(&it.run)) {
             return Err(Error::Damaged("it is from before a change or an upgrade".into()));
         }
-        if format != FORMAT {
+        if ![EARLIER_FORMAT, FORMAT].contains(&format) {
             return foreign(format!(
-                "has storage format {format}, and this version reads {FORMAT}"
+                "has storage format {format}, and this version reads {EARLIER_FORMAT} and {FORMAT}"
             ));
         }
         match found? {
@@ -219,7 +246,7 @@ fn draft(
     remove(dir)?;
     fs::create_dir(dir).at(dir)?;
     fill(dir)?;
-    net::files::write_private(&dir.join(IDENTITY), &identity.stored()).at(dir)?;
+    net::files::write_private(&dir.join(IDENTITY), &identity.label(FORMAT)).at(dir)?;
     Ok(dir.into())
 }
 

@@ -1,12 +1,13 @@
 //! A test that ties the version of all that a store holds to its bytes.
 
 use super::checkpoint::Checkpoint;
+use super::directory::FORMAT;
 use super::state::{Log, State};
 use super::{Journal, checked};
 use crate::error::Error;
 use protocol::entry::{Encoder, Record, SetId, StopCause};
 use quorum::{Batch, Change, Digest, DiskMeta, Entry, Epoch, LogMeta};
-use volumes::{Column, Cut, Extent, FORMAT, Marks, Run, Stop, Volume};
+use volumes::{Column, Cut, Extent, Marks, Run, Stop, Volume};
 
 /// One of everything that is stored.
 fn samples() -> Vec<u8> {
@@ -40,7 +41,8 @@ fn samples() -> Vec<u8> {
 
 #[test]
 fn the_stored_bytes_change_only_with_the_version() {
-    assert_eq!((FORMAT, xxhash_rust::xxh3::xxh3_64(&samples())), (5, 0x26b4a4ac3950f8e3));
+    let digest = xxhash_rust::xxh3::xxh3_64(&samples());
+    assert_eq!((FORMAT, volumes::FORMAT, digest), (6, 5, 0x26b4a4ac3950f8e3));
 }
 
 #[test]

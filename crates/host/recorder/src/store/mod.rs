@@ -146,6 +146,7 @@ impl Store {
     /// A missing store opens as an empty disk. A damaged one is set aside, and counts as one too.
     pub fn open(settings: &Settings) -> Result<Self> {
         let directory = Arc::new(Directory::lock(&settings.dir)?);
+        directory.upgrade(settings.identity)?;
         match Self::load(settings, directory.clone()) {
             Err(error @ Error::Damaged(_)) => {
                 let empty = |dir: &Path| fill(dir, settings, &Batch::default());
@@ -160,7 +161,7 @@ impl Store {
         }
     }
 
-    /// Like [`Self::open`], but damage is an error and nothing is moved.
+    /// Like [`Self::open`], but damage is an error, and nothing is moved or given a new format.
     pub fn open_unless_damaged(settings: &Settings) -> Result<Self> {
         Self::lock(settings)?()
     }

@@ -148,7 +148,7 @@ fn the_next_plans_store_waits_beside_the_one_in_use_and_any_earlier_one_is_set_a
     assert!(serving(&plan(8)).disk().unwrap().whole);
 
     // Format 4 is that of lockstep 0.3, whose plans end at an upgrade.
-    for format in [5, 4] {
+    for format in [6, 5, 4] {
         let identity = before.get_mut("identity").unwrap();
         let body = postcard::to_stdvec(&(format as u32, old.identity)).unwrap();
         *identity = recorder::store::checked::wrap(&body, 0);
@@ -173,4 +173,27 @@ fn a_store_in_use_or_of_another_run_or_seat_is_refused_and_left_alone() {
         ));
     }
     assert!(files(&settings) == before);
+}
+
+#[test]
+fn a_store_of_format_5_opens_whole_and_only_a_recorder_labels_it_6() {
+    let root = tempfile::tempdir().unwrap();
+    let settings = settings(root.path(), 0);
+    let (mut store, mut traffic) = (created(&settings), Traffic::new(3));
+    traffic.feed(&mut [&mut store], 5);
+    drop(store);
+    let path = settings.dir.join("store/identity");
+    let label = |format: u32| {
+        let body = postcard::to_stdvec(&(format, settings.identity)).unwrap();
+        recorder::store::checked::wrap(&body, 0)
+    };
+    std::fs::write(&path, label(5)).unwrap();
+    assert!(Store::open_unless_damaged(&settings).unwrap().disk().unwrap().whole);
+    assert_eq!(std::fs::read(&path).unwrap(), label(5));
+    traffic.check(&mut serving(&settings));
+    assert_eq!(std::fs::read(&path).unwrap(), label(6));
+
+    std::fs::write(&path, label(7)).unwrap();
+    let Err(refusal) = Store::open(&settings) else { panic!("the format is unknown") };
+    assert!(refusal.to_string().contains("has storage format 7"), "{refusal}");
 }
