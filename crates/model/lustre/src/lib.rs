@@ -18,6 +18,7 @@ mod model;
 mod ops;
 mod paths;
 mod propagate;
+mod properties;
 mod reading;
 mod source;
 mod syntax;
@@ -27,10 +28,12 @@ pub use diagnostic::{Diagnostic, Error};
 pub use model::{Assert, Equation, Expr, ExprId, Form, Model, Node, NodeId, Table, Var, VarId};
 pub use ops::{Binary, Cause, Num, Unary, Word};
 pub use paths::equation_of;
+pub use properties::{Properties, Property, PropertyKind};
 pub use reading::{Dialect, Prover, Reading, Rules};
 pub use source::{File, Sources, Span};
 pub use types::{Layout, Type};
 
+use properties::Extent;
 use std::path::Path;
 use syntax::files::{Disk, Origin, Saved};
 
@@ -68,7 +71,7 @@ impl Reading {
 impl Dialect {
     /// Like [`load`].
     pub fn load(self, path: &Path, main: Option<&str>) -> Result<Model, Error> {
-        self.load_from(path, &mut Disk::default(), main)
+        self.load_from(path, &mut Disk::default(), main, Extent::Running)
     }
 
     /// Like [`load_files`].
@@ -78,7 +81,7 @@ impl Dialect {
         main: Option<&str>,
     ) -> Result<Model, Error> {
         let path = Path::new(files.first().map_or("", |(name, _)| name));
-        self.load_from(path, &mut Saved::new(files), main)
+        self.load_from(path, &mut Saved::new(files), main, Extent::Running)
     }
 
     fn load_from(
@@ -86,14 +89,17 @@ impl Dialect {
         path: &Path,
         origin: &mut dyn Origin,
         main: Option<&str>,
+        extent: Extent,
     ) -> Result<Model, Error> {
         let mut sources = Sources::default();
         let checked = syntax::files::read(path, origin, &mut sources, self)
-            .and_then(|tokens| syntax::parse(tokens, &sources, self))
+            .and_then(|tokens| syntax::parse(tokens, &sources, self, extent))
             .map_err(|failure| vec![failure.into_diagnostic()])
             .and_then(|program| check::check(&program, &sources, main, self));
         match checked {
-            Ok((nodes, warnings)) => Ok(Model { nodes, sources, warnings }),
+            Ok((nodes, properties, warnings)) => {
+                Ok(Model { nodes, sources, warnings, properties, dialect: self })
+            }
             Err(errors) => Err(Error::new(&errors, &sources)),
         }
     }

@@ -21,7 +21,7 @@
 //! A leaf depends on every leaf that its form's description reads, taken or not, except that `Pre`
 //! reads only `reset` within a tick. Nothing here rules out a cycle of such dependences.
 
-use crate::{Binary, Cause, Diagnostic, Num, Sources, Span, Type, Unary};
+use crate::{Binary, Cause, Diagnostic, Dialect, Num, Properties, Sources, Span, Type, Unary};
 use rustc_hash::FxHashSet;
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
@@ -43,6 +43,8 @@ pub struct Model {
     pub sources: Sources,
     /// What a user should know although the model runs.
     pub warnings: Vec<Diagnostic>,
+    pub properties: Properties,
+    pub(crate) dialect: Dialect,
 }
 
 impl Model {
@@ -85,6 +87,8 @@ pub struct Node {
     pub equations: Vec<Equation>,
     /// They change no stream.
     pub asserts: Vec<Assert>,
+    /// The expressions from here on serve only properties. See [`Model::with_properties`].
+    pub first_property_expr: ExprId,
     /// Each [`Form::Pre`] whose first value may be read.
     pub(crate) unguarded: FxHashSet<ExprId>,
 }
@@ -133,7 +137,7 @@ pub struct Equation {
     pub span: Span,
 }
 
-/// An assumption of the proof. It is broken at a tick where its instance is active and it is false.
+/// An assumption of the proof, or a property. It is broken at a tick where its instance is active and it is false.
 #[derive(Clone, Copy, Debug)]
 pub struct Assert {
     pub holds: ExprId,

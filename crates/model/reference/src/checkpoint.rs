@@ -3,6 +3,9 @@
 //! How memories are numbered follows from how the front end builds its expressions, which a release
 //! may change. A stored model's text never changes. So the bytes give each memory an *address*: where
 //! its `pre` or `->` stands in the text, and where each call does that leads to it.
+//!
+//! So a model and the same [with its properties](Model::with_properties) read each other's bytes. The first passes
+//! over the properties' own memories, and the second takes any of those that are missing to be undefined.
 
 use crate::unfold::width_of;
 use crate::{Undefined, Value};
@@ -65,6 +68,15 @@ struct Holder {
     holds: Holds,
 }
 
+/// Set in the `start` of a holder whose state is all of properties. No text is long enough to set it.
+const OF_PROPERTIES: u32 = 1 << 31;
+
+impl Holder {
+    fn serves_properties(&self) -> bool {
+        self.start & OF_PROPERTIES != 0
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 enum Holds {
     Pre { leaves: u32 },
@@ -73,6 +85,20 @@ enum Holds {
 }
 
 impl Fault {
+    /// That of a property's own memory, where a checkpoint does not have its value.
+    pub fn no_history() -> Self {
+        let cause = "it looks back to before a change or an upgrade".into();
+        Fault { file: String::new(), line: 0, cause }
+    }
+
+    /// The cause, and the place if it has one.
+    pub fn with_place(&self) -> String {
+        match self {
+            Fault { line: 0, cause, .. } => cause.clone(),
+            Fault { file, line, cause } => format!("{cause} ({file}:{line})"),
+        }
+    }
+
     /// `carried` has the faults of the checkpoint that the value may come from.
     pub fn of(undefined: Undefined, model: &Model, carried: &[Fault]) -> Option<Fault> {
         match undefined {
@@ -116,6 +142,11 @@ impl Checkpoint {
         [vec![FORMAT], zstd::bulk::compress(&plain, 0).expect("a vector has room")].concat()
     }
 
+    /// The same state for `to`, which is the model `from` with its properties or without them.
+    pub fn convert(&self, from: &Model, to: &Model) -> Self {
+        Self::from_bytes(&self.to_bytes(from), to).expect("they have the same running memories")
+    }
+
     /// `model` is read from the same text. The bytes have no checksum, so the caller must keep one.
     pub fn from_bytes(bytes: &[u8], model: &Model) -> Result<Self, UnreadableCheckpoint> {
         use UnreadableCheckpoint::{Damaged, Later, OtherModel};
@@ -142,7 +173,11 @@ impl Checkpoint {
             return Err(OtherModel);
         }
         let undefined = |fault: Option<u32>| fault.map_or(Undefined::Unknown, Undefined::Carried);
-        let value = |place: usize| memories[place].map(|bits| bits as u64).map_err(undefined);
+        let lacking = Undefined::Carried(faults.len() as u32);
+        let faults = [faults, vec![Fault::no_history()]].concat();
+        let value = |place: Place| {
+            memories[place.ok_or(lacking)?].map(|bits| bits as u64).map_err(undefined)
+        };
         let memories = places.into_iter().map(value).collect();
         Ok(Self { last_inputs, held, ..Self::of(memories, model, &faults) })
     }
@@ -151,14 +186,17 @@ impl Checkpoint {
 /// The expressions of each node that have state, in the order of their memories.
 fn holders(model: &Model) -> Vec<Vec<Holder>> {
     let of_node = |node: &Node, callees: &[Vec<Holder>]| {
-        Vec::from_iter(node.exprs.iter().filter_map(|expr| {
+        Vec::from_iter((0..).zip(&node.exprs).filter_map(|(id, expr)| {
             let holds = match expr.form {
                 Form::Pre { .. } if expr.width > 0 => Holds::Pre { leaves: expr.width },
                 Form::First => Holds::Arrow,
                 Form::Call { node, .. } if !callees[node as usize].is_empty() => Holds::Call(node),
                 _ => return None,
             };
-            Some(Holder { start: expr.span.start, holds })
+            let serves_properties = id >= node.first_property_expr
+ || matches!(holds, Holds::Call(it) if callees[it as usize].iter().all(Holder::serves_properties));
+            let mark = if serves_properties { OF_PROPERTIES } else { 0 };
+            Some(Holder { start: expr.span.start | mark, holds })
         }))
     };
     model.nodes.iter().fold(Vec::new(), |mut all, node| {
@@ -173,7 +211,7 @@ type Step = (u32, std::mem::Discriminant<Holds>, u32);
 
 fn steps(holders: &[Holder]) -> impl Iterator<Item = (Step, &Holds)> {
     let mut counts = FxHashMap::default();
-    holders.iter().map(move |&Holder { start, ref holds }| {
+    holders.iter().map(move |&Holder { start, ref holds, .. }| {
         let kind = std::mem::discriminant(holds);
         ((start, kind, *counts.entry((start, kind)).and_modify(|it| *it += 1).or_insert(0)), holds)
     })
@@ -204,21 +242,36 @@ impl<'a> Layout<'a> {
     }
 }
 
+/// A memory's position among the stored ones, if it is stored.
+type Place = Option<usize>;
+
+/// Adds a place for each memory of a holder that is not stored.
+fn lack(ours: &[Vec<Holder>], holder: &Holder, places: &mut Vec<Place>) {
+    match holder.holds {
+        Holds::Pre { leaves } => places.extend((0..leaves).map(|_| None)),
+        Holds::Arrow => places.push(None),
+        Holds::Call(node) => ours[node as usize].iter().for_each(|it| lack(ours, it, places)),
+    }
+}
+
 /// Adds the stored place of each memory of one instance, whose stored memories begin at `first`.
 fn locate(
     all @ (ours, stored): (&[Vec<Holder>], &[Layout]),
     (node, stored_node): (usize, usize),
     first: usize,
-    places: &mut Vec<usize>,
+    places: &mut Vec<Place>,
 ) -> Option<()> {
-    for (step, holds) in steps(&ours[node]) {
-        let &(offset, stored_holds) = stored[stored_node].offsets.get(&step)?;
+    for ((step, holds), holder) in steps(&ours[node]).zip(&ours[node]) {
+        let Some(&(offset, stored_holds)) = stored[stored_node].offsets.get(&step) else {
+            holder.serves_properties().then(|| lack(ours, holder, places))?;
+            continue;
+        };
         let first = first + offset;
         match (holds, stored_holds) {
             (Holds::Pre { leaves }, Holds::Pre { leaves: same }) if leaves == same => {
-                places.extend(first..first + *leaves as usize);
+                places.extend((first..first + *leaves as usize).map(Some));
             }
-            (Holds::Arrow, _) => places.push(first),
+            (Holds::Arrow, _) => places.push(Some(first)),
             (&Holds::Call(callee), &Holds::Call(stored_callee)) => {
                 locate(all, (callee as usize, stored_callee as usize), first, places)?;
             }

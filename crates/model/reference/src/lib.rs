@@ -14,10 +14,12 @@ mod schedule;
 mod split;
 mod stimulus;
 pub mod unfold;
+mod verdicts;
 
 pub use assumptions::{Breach, Witness, breach};
 pub use checkpoint::{Checkpoint, Fault, UnreadableCheckpoint};
 pub use stimulus::Stimulus;
+pub use verdicts::{Outcome, Tally, Ticks, Unmet, Verdict, verdicts_from};
 
 use lustre::{Cause, Model, Span};
 use part::{Given, Part};
@@ -45,6 +47,8 @@ pub struct Step<'a> {
     pub outputs: &'a [Value],
     /// Each assertion that is false in some active instance, once.
     pub broken_asserts: &'a [Span],
+    /// Each assertion that is false in some active instance, once, and likewise each that is undefined.
+    pub unmet: &'a [Unmet],
 }
 
 /// About this many rules make a part, whose values then stay in a core's cache.
@@ -57,6 +61,8 @@ pub struct Interpreter {
     split: Split,
     threads: Option<ThreadPool>,
     input_count: usize,
+    /// For each memory, whether it serves only properties.
+    of_properties: Vec<bool>,
     /// What the parts gave at the last tick, and room for the next.
     results: [Vec<Value>; 2],
     /// Those of the last tick, if one has run since the state was set.
@@ -65,6 +71,7 @@ pub struct Interpreter {
     faults: Vec<Fault>,
     outputs: Vec<Value>,
     broken_asserts: Vec<Span>,
+    unmet: Vec<Unmet>,
 }
 
 impl Interpreter {
@@ -88,6 +95,11 @@ impl Interpreter {
 
     fn of(unfolded: Unfolded, rules: usize, model: &Model) -> Result<Self, lustre::Error> {
         let input_count = unfolded.input_count;
+        let of_properties = unfolded
+            .memories
+            .iter()
+            .map(|it| unfolded.serves_properties(model, it.place))
+            .collect();
         let split = split::split(schedule::schedule(model, unfolded)?, rules);
         let results = [split.initial.clone(), split.initial.clone()];
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -99,11 +111,13 @@ impl Interpreter {
             split,
             threads,
             input_count,
+            of_properties,
             results,
             last_inputs: None,
             faults: Vec::new(),
             outputs: Vec::new(),
             broken_asserts: Vec::new(),
+            unmet: Vec::new(),
         })
     }
 
@@ -128,7 +142,7 @@ impl Interpreter {
     /// unknown input has a say in it.
     pub fn checkpoint(&self, model: &Model, held: Vec<Option<u64>>) -> Option<Checkpoint> {
         let (now, last_inputs) = (self.state(), self.last_inputs.clone());
-        if now.contains(&Err(Undefined::Unknown)) {
+        if now.iter().zip(&self.of_properties).any(|it| it == (&Err(Undefined::Unknown), &false)) {
             return None;
         }
         let memories = if last_inputs.is_some() { self.memories_in(&self.results[1]) } else { now };
@@ -147,6 +161,22 @@ impl Interpreter {
         if let Some(inputs) = &checkpoint.last_inputs {
             self.step(inputs);
         }
+        // No later input can make up for one that was missing then.
+        let lost = Err(Undefined::Carried(self.faults.len() as u32));
+        self.faults.push(Fault::no_history());
+        for (&result, &is_of_property) in self.split.memories.iter().zip(&self.of_properties) {
+            let memory = &mut self.results[0][result as usize];
+            if is_of_property && *memory == Err(Undefined::Unknown) {
+                *memory = lost;
+            }
+        }
+    }
+
+    /// Whether some memory of a property has no value, because a checkpoint did not have it.
+    pub fn lacks_history(&self) -> bool {
+        let lost = Fault::no_history();
+        let is_lost = |value| matches!(value, Err(Undefined::Carried(it)) if self.faults[it as usize] == lost);
+        self.state().into_iter().any(is_lost)
     }
 
     /// Why one of its values is undefined. One that is only unknown has no fault.
@@ -157,7 +187,8 @@ impl Interpreter {
     /// Runs the next tick on one value for each of `Model::inputs`, where `None` is unknown.
     pub fn step(&mut self, inputs: &[Option<u64>]) -> Step<'_> {
         inputs.clone_into(self.last_inputs.get_or_insert_default());
-        let Self { split, threads, input_count, results, outputs, broken_asserts, .. } = self;
+        let Self { split, threads, input_count, results, outputs, broken_asserts, unmet, .. } =
+            self;
         let [last, next] = results;
         assert_eq!(inputs.len(), *input_count, "one value for each input column");
         let (given, mut rest) =
@@ -177,11 +208,22 @@ impl Interpreter {
         let at = |result: u32| last[result as usize];
         outputs.clear();
         outputs.extend(split.outputs.iter().map(|&result| at(result)));
+        unmet.clear();
+        unmet.extend(split.asserts.iter().filter_map(
+            |&Assert { holds, active, span, instance }| {
+                let undefined = match (at(active), at(holds)) {
+                    (Ok(0) | Err(Undefined::Unknown), _) | (_, Ok(1) | Err(Undefined::Unknown)) => {
+                        return None;
+                    }
+                    (active, holds) => active.and(holds).err(),
+                };
+                Some(Unmet { span, instance, undefined })
+            },
+        ));
+        unmet.sort_by_key(|it| (it.span, it.undefined.is_some()));
+        unmet.dedup_by_key(|it| (it.span, it.undefined.is_some()));
         broken_asserts.clear();
-        let is_broken = |assert: &&Assert| at(assert.active) == Ok(1) && at(assert.holds) == Ok(0);
-        broken_asserts.extend(split.asserts.iter().filter(is_broken).map(|assert| assert.span));
-        broken_asserts.sort_unstable();
-        broken_asserts.dedup();
-        Step { outputs, broken_asserts }
+        broken_asserts.extend(unmet.iter().filter(|it| it.undefined.is_none()).map(|it| it.span));
+        Step { outputs, broken_asserts, unmet }
     }
 }

@@ -4,7 +4,8 @@
 
 use crate::rule::{Leaf, Rule};
 use crate::unfold::{Assert, Memory, Unfolded};
-use lustre::{Diagnostic, Error, Model, Span};
+use lustre::{Cause, Diagnostic, Error, Model, Span};
+use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 
 /// Leaves are slots here: first one for each constant, then one for each rule. A copy has the slot
@@ -19,7 +20,7 @@ pub struct Schedule {
 }
 
 pub fn schedule(model: &Model, mut all: Unfolded) -> Result<Schedule, Error> {
-    let order = all.order(model)?;
+    let order = all.order_with_properties(model)?;
     let (mut constants, mut constant_slots) = (Vec::new(), BTreeMap::new());
     let mut slots = vec![0; all.rules.len()];
     for (slot, rule) in slots.iter_mut().zip(&all.rules) {
@@ -72,6 +73,38 @@ pub fn schedule(model: &Model, mut all: Unfolded) -> Result<Schedule, Error> {
 impl Unfolded {
     /// Every leaf, after those that it reads within a tick. Refuses a same-tick cycle.
     pub fn order(&self, model: &Model) -> Result<Vec<Leaf>, Error> {
+        self.search(|leaves| Err(cycle(model, self, leaves)))
+    }
+
+    /// The same, but a cycle in a node that only properties call is made undefined. The model that runs
+    /// does not have that cycle, and must not be refused for it.
+    pub fn order_with_properties(&mut self, model: &Model) -> Result<Vec<Leaf>, Error> {
+        let running = std::cell::LazyCell::new(|| {
+            let instances = (0..).zip(&self.instances).filter(|(number, it)| it.owner == *number);
+            let vars = instances
+                .flat_map(|(_, it)| it.vars.iter().zip(&model.nodes[it.node as usize].vars));
+            FxHashSet::from_iter(vars.flat_map(|(&first, var)| first..first + var.ty.width()))
+        });
+        let mut cuts = Vec::new();
+        let order = self.search(|leaves| {
+            let leaves = Vec::from_iter(leaves);
+            if leaves.iter().any(|leaf| running.contains(leaf)) {
+                return Err(cycle(model, self, leaves.into_iter()));
+            }
+            cuts.extend(leaves.last().copied());
+            Ok(())
+        })?;
+        drop(running);
+        cuts.iter().for_each(|&it| self.rules[it as usize] = Rule::Undefined(Cause::Unsupported));
+        Ok(order)
+    }
+
+    /// `on_cycle` is given the leaves of each cycle. If it lets the search go on, the last of them comes
+    /// before the first, which it reads.
+    fn search(
+        &self,
+        mut on_cycle: impl FnMut(&mut dyn Iterator<Item = Leaf>) -> Result<(), Error>,
+    ) -> Result<Vec<Leaf>, Error> {
         #[derive(Clone, Copy, PartialEq)]
         enum Visit {
             Unseen,
@@ -99,7 +132,7 @@ impl Unfolded {
                     Visit::Unseen => stack.push((operand, 0)),
                     Visit::OnStack => {
                         let open = stack.iter().map(|open| open.0);
-                        return Err(cycle(model, self, open.skip_while(|&it| it != operand)));
+                        on_cycle(&mut open.skip_while(|&it| it != operand))?;
                     }
                     Visit::Done => {}
                 }

@@ -1,7 +1,7 @@
 //! Writes down the rule of every leaf of every instance, straight from the meaning of each form.
 
 use crate::rule::{Leaf, Rule};
-use lustre::{Binary, Expr, ExprId, Form, Model, Node, NodeId, Span, Var};
+use lustre::{Binary, Cause, Expr, ExprId, Form, Model, Node, NodeId, Span, Var};
 
 #[derive(Clone, Default)]
 pub struct Unfolded {
@@ -25,6 +25,10 @@ pub struct Instance {
     /// The first leaf of each variable.
     pub vars: Vec<Leaf>,
     pub clocks: Clocks,
+    /// Itself, or if it serves only properties, the instance that has them.
+    pub owner: u32,
+    /// Whether it is under a lazy operator.
+    is_lazy: bool,
 }
 
 /// One expression of one instance.
@@ -52,6 +56,8 @@ pub struct Assert {
     pub holds: Leaf,
     pub active: Leaf,
     pub span: Span,
+    /// The [`Instance::owner`] of the instance that it is in.
+    pub instance: u32,
 }
 
 /// An instance's `active` and `reset`, where `None` is always active, and never reset.
@@ -80,6 +86,12 @@ impl Unfolded {
     /// The leaves that a leaf reads, in this tick or from the last.
     pub fn reads(&self, leaf: Leaf) -> &[Leaf] {
         self.rules[leaf as usize].reads(&self.memories)
+    }
+
+    /// Whether an expression is absent from the model that runs.
+    pub fn serves_properties(&self, model: &Model, Place { instance, expr }: Place) -> bool {
+        let Instance { node, owner, .. } = self.instances[instance as usize];
+        owner != instance || expr >= model.nodes[node as usize].first_property_expr
     }
 
     fn main(mut self, model: &Model) -> Self {
@@ -153,17 +165,26 @@ impl Unfolded {
             }
         }
         let instance = self.instances.len() as u32;
-        self.instances.push(Instance { node: id, call, vars, clocks });
+        let (mut owner, mut is_lazy) = (instance, false);
+        if let Some(call) = call {
+            let caller = &self.instances[call.instance as usize];
+            let span = model.nodes[caller.node as usize].exprs[call.expr as usize].span;
+            is_lazy = caller.is_lazy || model.properties.lazy_calls.contains(&span);
+            owner = if self.serves_properties(model, call) { caller.owner } else { owner };
+        }
+        self.instances.push(Instance { node: id, call, vars, clocks, owner, is_lazy });
         for expr in 0..node.exprs.len() as ExprId {
             self.expr(model, node, &exprs, Place { instance, expr });
         }
         for assert in &node.asserts {
             let active = clocks.active.unwrap_or_else(|| self.add(Rule::Const(1), assert.span));
-            self.asserts.push(Assert {
-                holds: exprs[assert.holds as usize],
-                active,
-                span: assert.span,
-            });
+            let (mut holds, span) = (exprs[assert.holds as usize], assert.span);
+            // It need not hold while the operator does not take its operand.
+            if is_lazy {
+                let doubt = self.add(Rule::Undefined(Cause::Unsupported), span);
+                holds = self.add(Rule::Binary(Binary::Or, [holds, doubt]), span);
+            }
+            self.asserts.push(Assert { holds, active, span, instance: owner });
         }
         outputs
     }

@@ -73,7 +73,7 @@ impl Rehearsal {
     pub fn step(&mut self, tick: u64, inputs: &[Option<u64>], outputs: &[Value]) {
         let (mapping, graphs) = (&self.mapping, &self.mapping.both.graphs);
         let input = |(input, &assumed)| mapping.input(input, inputs).unwrap_or(Some(assumed));
-        let Step { outputs: new_outputs, broken_asserts } =
+        let Step { outputs: new_outputs, broken_asserts, .. } =
             self.interpreter.step(&Vec::from_iter((0..).zip(&self.assumed).map(input)));
         broken_asserts.iter().for_each(|&span| _ = self.broken_asserts.entry(span).or_insert(tick));
         for (old, new, difference) in &mut self.streams {

@@ -262,6 +262,7 @@ impl<'a> Checker<'a> {
                 Err(failure) => {
                     self.body.truncate(start);
                     let cause = self.survive(failure)?.into_diagnostic();
+                    self.properties.skip(span, &cause, self.sources);
                     let (file, line) = self.sources.locate(span);
                     self.warn(cause.into_warning(format!(
                         "the assertion at {file}:{line} will not be checked"

@@ -7,7 +7,7 @@ use super::types::agree;
 use crate::diagnostic::{Failure, Result};
 use crate::exact::Leaf;
 use crate::syntax::tree::{Id, Infix, Kind, Name, Prefix};
-use crate::{Diagnostic, Span, Type};
+use crate::{Diagnostic, Form, Span, Type};
 
 /// Fails unless the expression at `span` gave as many values as are wanted.
 pub fn count(wanted: usize, found: usize, noun: &str, span: Span) -> Result<()> {
@@ -185,10 +185,13 @@ impl<'a> Checker<'a> {
         span: Span,
         build: impl FnOnce(&mut Self) -> Result<V>,
     ) -> Result<V> {
-        let before = self.body.stateful;
+        let (before, start) = (self.body.stateful, self.body.exprs.len());
         let invariant = std::mem::take(&mut self.scope.invariant);
         let built = build(self);
         self.scope.invariant = invariant;
+        let calls =
+            self.body.exprs[start..].iter().filter(|it| matches!(it.form, Form::Call { .. }));
+        self.properties.lazy_calls.extend(calls.map(|call| call.span));
         if self.body.stateful != before {
             return Err(Failure::unsupported(
                 span,

@@ -16,13 +16,14 @@ mod nature;
 mod needs;
 mod nodes;
 mod operators;
+mod properties;
 mod types;
 
 use crate::diagnostic::{Failure, Result};
 use crate::exact::Leaf;
 use crate::propagate::{Notes, propagate};
 use crate::syntax::tree::{self, Id, Name, Program};
-use crate::{Diagnostic, Dialect, Node, Reading, Rules, Sources, Span, Table, limits};
+use crate::{Diagnostic, Dialect, Node, Properties, Reading, Rules, Sources, Span, Table, limits};
 use body::Body;
 use names::{Globals, Scope};
 use nature::Outline;
@@ -30,13 +31,15 @@ use nodes::{Checked, Variant};
 use rustc_hash::FxHashMap;
 use std::rc::Rc;
 
-/// The nodes with the main one last and the warnings, or else the errors.
+/// The nodes with the main one last, their properties, and the warnings.
+type Parts = (Vec<Node>, Properties, Vec<Diagnostic>);
+
 pub fn check<'a>(
     program: &'a Program<'a>,
     sources: &'a Sources,
     main: Option<&str>,
     dialect: Dialect,
-) -> Result<(Vec<Node>, Vec<Diagnostic>), Vec<Diagnostic>> {
+) -> Result<Parts, Vec<Diagnostic>> {
     let Dialect { reading, rules } = dialect;
     let mut checker = Checker {
         program,
@@ -52,6 +55,10 @@ pub fn check<'a>(
         variants: FxHashMap::default(),
         callers: Vec::new(),
         nodes: Vec::new(),
+        properties: Properties {
+            are_left_out: program.has_unread_properties,
+            ..Properties::default()
+        },
         errors: Vec::new(),
         warnings: Vec::new(),
         nesting: 0,
@@ -69,8 +76,9 @@ pub fn check<'a>(
         return Err(checker.errors);
     }
     checker.warn_of_unread_declarations();
-    let nodes = propagate(checker.nodes, &checker.notes, rules);
-    Ok((nodes.map_err(|it| vec![it.into_diagnostic()])?, checker.warnings))
+    let strays = checker.claims(&program.stray_claims, &mut Default::default());
+    let nodes = strays.and_then(|()| propagate(checker.nodes, &checker.notes, rules));
+    Ok((nodes.map_err(|it| vec![it.into_diagnostic()])?, checker.properties, checker.warnings))
 }
 
 fn main_name<'a>(
@@ -136,6 +144,7 @@ struct Checker<'a> {
     notes: Vec<Notes>,
     /// By the address of a constant's leaves, which are kept so that it stays theirs.
     tables: FxHashMap<*const Leaf, (Rc<[Leaf]>, Table)>,
+    properties: Properties,
     errors: Vec<Diagnostic>,
     warnings: Vec<Diagnostic>,
     nesting: u32,

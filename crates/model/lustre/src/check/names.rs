@@ -87,6 +87,9 @@ impl<'a> Globals<'a> {
             }
             nodes.declare(*name, definition.as_ref().map_err(Failure::clone));
         }
+        for Declared { name, definition } in &program.contracts {
+            nodes.declare(*name, definition.as_ref().map_err(Failure::clone));
+        }
         for Declared { name, definition } in &program.constants {
             values
                 .declare(*name, definition.as_ref().map(Global::Constant).map_err(Failure::clone));

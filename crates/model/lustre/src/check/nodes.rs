@@ -155,13 +155,24 @@ impl<'a> Checker<'a> {
             self.add_equation(vec![var as VarId], vec![value], start, name.span, &mut draft);
         }
 
+        // Callers must see the node as it runs.
+        let (first_property_expr, assertions) = (self.body.next_id(), draft.asserts.len());
+        let (is_stateful, unnestable) = (self.body.stateful > 0, self.body.unnestable);
+        self.claims(&node.claims, &mut draft)?;
+
         let reached = needs::unsupported(&self.body, &draft.definitions);
         let failures = draft.definitions[output_ids]
             .iter()
             .map(|id| reached[(*id)? as usize].cloned())
             .collect();
-        if let Some(failure) =
-            draft.asserts.iter().find_map(|assert| reached[assert.holds as usize].cloned())
+        for assert in &draft.asserts {
+            if let Some(failure) = reached[assert.holds as usize] {
+                self.properties.skip(assert.span, &failure.clone().into_diagnostic(), self.sources);
+            }
+        }
+        if let Some(failure) = draft.asserts[..assertions]
+            .iter()
+            .find_map(|assert| reached[assert.holds as usize].cloned())
         {
             self.warn(
                 failure
@@ -184,6 +195,7 @@ impl<'a> Checker<'a> {
             exprs: std::mem::take(&mut self.body.exprs),
             equations: draft.equations,
             asserts: draft.asserts,
+            first_property_expr,
             unguarded: std::mem::take(&mut self.body.unguarded),
         });
         Ok(Checked {
@@ -193,8 +205,8 @@ impl<'a> Checker<'a> {
             failures,
             size: self.body.size + 1,
             call_depth: self.body.call_depth,
-            is_stateful: self.body.stateful > 0,
-            unnestable: self.body.unnestable,
+            is_stateful,
+            unnestable,
         })
     }
 

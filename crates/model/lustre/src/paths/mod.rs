@@ -42,6 +42,13 @@ impl Model {
         })
     }
 
+    /// The path of each instance, in the order of [`Model::variables`]. The main node's is empty.
+    pub fn instances(&self) -> Vec<String> {
+        let own = || Item::Leaves(vec![Column { name: String::new(), kind: trace::Kind::Bool }]);
+        let all = self.walk(|node| std::iter::once(own()).chain(calls(self, node)).collect());
+        all.into_iter().map(|it| it.name.trim_end_matches('/').to_owned()).collect()
+    }
+
     /// Puts each instance's path before the names that `items` gives its node.
     fn walk(&self, items: impl Fn(&Node) -> Vec<Item>) -> Vec<Column> {
         let items: Vec<Vec<Item>> = self.nodes.iter().map(items).collect();

@@ -44,6 +44,7 @@ pub fn apply(mut node: Node, changes: Changes) -> Node {
         equation.exprs = starts[equation.exprs.start as usize]..starts[equation.exprs.end as usize];
     }
     node.asserts.iter_mut().for_each(|it| renumber(&mut it.holds));
+    node.first_property_expr = starts[node.first_property_expr as usize];
     node.unguarded = node.unguarded.iter().map(|&id| starts[id as usize]).collect();
     Node { exprs, ..node }
 }

@@ -96,7 +96,7 @@ impl<'a> Parser<'a> {
         Ok(())
     }
 
-    fn constants(&mut self) -> Result<Vec<Declared<'a, Constant<'a>>>> {
+    pub(super) fn constants(&mut self) -> Result<Vec<Declared<'a, Constant<'a>>>> {
         self.take();
         let mut constants = Vec::new();
         loop {
@@ -225,11 +225,12 @@ impl<'a> Parser<'a> {
             }
         }
         node.body = self.items()?;
+        node.end = self.span().start;
         self.expect(T::Tel, "tel")?;
         Ok(node)
     }
 
-    fn parameters(&mut self) -> Result<Vec<Group<'a>>> {
+    pub(super) fn parameters(&mut self) -> Result<Vec<Group<'a>>> {
         self.expect(T::Open, "(")?;
         self.semicolons(T::Close, ")", Self::group)
     }

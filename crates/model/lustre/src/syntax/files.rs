@@ -3,7 +3,7 @@
 use super::skipped::{callees, refuse_run_on};
 use super::token::{self, T, Token};
 use crate::diagnostic::{Failure, Result};
-use crate::{Diagnostic, Dialect, Sources, Span, limits};
+use crate::{Diagnostic, Dialect, Rules, Sources, Span, limits};
 use rustc_hash::FxHashSet;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -58,13 +58,20 @@ impl Origin for Saved<'_> {
     }
 }
 
+pub struct Tokens {
+    /// They end with [`T::End`].
+    pub tokens: Vec<Token>,
+    /// Those of each property and contract that is written as a comment.
+    pub annotations: Vec<Vec<Token>>,
+}
+
 /// Reads the file at `path` into `sources`, with each `include` replaced by that file's tokens.
 pub fn read(
     path: &Path,
     origin: &mut dyn Origin,
     sources: &mut Sources,
     dialect: Dialect,
-) -> Result<Vec<Token>> {
+) -> Result<Tokens> {
     let (tokens, annotations) = Default::default();
     let mut reader = Reader { origin, sources, dialect, tokens, annotations, room: limits::TOKENS };
     reader.splice(path, None)?;
@@ -73,8 +80,14 @@ pub fn read(
     tokens.push(Token { kind: T::End, span: Span { start: end, end } });
     token::free_declared_keywords(&mut tokens, &mut annotations);
     let callees = callees(&tokens, sources);
-    annotations.iter().try_for_each(|it| refuse_run_on(it, sources, &callees))?;
-    Ok(tokens)
+    let ends_at_semicolon = |phrase: &&Vec<Token>| phrase[0].kind == T::Annotation;
+    if dialect.rules == Rules::Current {
+        let mut phrases = annotations.iter().filter(ends_at_semicolon);
+        phrases.try_for_each(|it| refuse_run_on(it, sources, &callees))?;
+    }
+    annotations
+        .retain(|it| !ends_at_semicolon(&it) || sources.text(it[0].span).ends_with("PROPERTY"));
+    Ok(Tokens { tokens, annotations })
 }
 
 struct Reader<'a> {

@@ -4,6 +4,7 @@ mod declarations;
 mod expressions;
 pub mod files;
 mod operands;
+mod properties;
 mod skipped;
 mod statements;
 mod token;
@@ -11,12 +12,17 @@ pub mod tree;
 mod types;
 
 use crate::diagnostic::{Failure, Result};
+use crate::properties::Extent;
 use crate::{Dialect, Reading, Rules, Sources, Span, limits};
 use token::{T, Token};
 use tree::{Expr, Id, Kind, Name, Program};
 
-/// Parses tokens that end with [`T::End`].
-pub fn parse(tokens: Vec<Token>, sources: &Sources, dialect: Dialect) -> Result<Program<'_>> {
+pub fn parse(
+    files::Tokens { tokens, annotations }: files::Tokens,
+    sources: &Sources,
+    dialect: Dialect,
+    extent: Extent,
+) -> Result<Program<'_>> {
     let Dialect { reading, rules } = dialect;
     let has_carets = tokens.iter().any(|token| token.kind == T::Caret);
     let mut parser = Parser {
@@ -29,9 +35,18 @@ pub fn parse(tokens: Vec<Token>, sources: &Sources, dialect: Dialect) -> Result<
         program: Program { has_carets, ..Program::default() },
         nesting: 0,
         levels: 0,
+        checks_in_blocks: Default::default(),
+        contract: Default::default(),
     };
     while !parser.is(T::End) {
         parser.declaration()?;
+    }
+    match extent {
+        Extent::WithProperties => parser.properties(annotations),
+        Extent::Running => {
+            parser.program.has_unread_properties = !annotations.is_empty()
+                || parser.tokens.iter().any(|token| matches!(token.kind, T::Check | T::Con));
+        }
     }
     Ok(parser.program)
 }
@@ -48,6 +63,9 @@ struct Parser<'a> {
     nesting: u32,
     /// Types and `if` blocks that are open.
     levels: u32,
+    /// The position of each `check` that is inside such a block.
+    checks_in_blocks: rustc_hash::FxHashSet<usize>,
+    contract: properties::ContractScope<'a>,
 }
 
 impl<'a> Parser<'a> {

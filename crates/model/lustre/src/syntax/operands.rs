@@ -37,7 +37,7 @@ impl<'a> Parser<'a> {
             }
             T::Forall | T::Exists => return self.unsupported("quantifiers"),
             T::Map | T::OpenCurly => return self.unsupported("maps and sets"),
-            T::Colons => return self.unsupported("references to a contract's modes"),
+            T::Colons => self.mode_reference()?,
 
             _ => return Err(self.expected("an expression")),
         };
@@ -85,7 +85,7 @@ impl<'a> Parser<'a> {
         Ok(members)
     }
 
-    fn arguments(&mut self) -> Result<Vec<Id>> {
+    pub(super) fn arguments(&mut self) -> Result<Vec<Id>> {
         self.list(T::Open, T::Close, ")")
     }
 

@@ -14,6 +14,7 @@ impl<'a> Parser<'a> {
             match self.peek() {
                 T::Main | T::Semicolon => _ = self.take(),
                 T::Check => {
+                    self.checks_in_blocks.extend((self.levels > 0).then_some(self.at));
                     self.skip_phrase()?;
                     if self.rules == Rules::Current {
                         self.expect(T::Semicolon, ";")?;
@@ -37,7 +38,7 @@ impl<'a> Parser<'a> {
     }
 
     /// An expression and its `;`.
-    fn right_side(&mut self) -> Result<Id> {
+    pub(super) fn right_side(&mut self) -> Result<Id> {
         let start = self.span();
         let value = self.tolerate(Self::expr, |parser, failure| {
             parser.add(start, Kind::Unsupported(failure))

@@ -1,8 +1,9 @@
-//! Text to tokens. Comments, properties and contracts in comments go no further.
+//! Text to tokens. Properties and contracts in comments are kept apart.
 
 use crate::diagnostic::{Failure, Result};
 use crate::{Dialect, Prover, Reading, Rules, Span, limits};
 use logos::{FilterResult, Lexer, Logos};
+use std::ops::Range;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Token {
@@ -18,6 +19,8 @@ pub struct Marks {
     of_kind2: bool,
     /// Whether `--!MAIN: false;` ends at its `;`, and not with its line.
     ends_unmarking: bool,
+    /// Whether `(*%PROPERTY e; *)` is given as a [`T::Comment`].
+    shows_block_properties: bool,
 }
 
 /// What follows `--%IVC` and `--%REALIZABLE`.
@@ -144,7 +147,12 @@ fn list_mark(lexer: &mut Lexer<T>) -> FilterResult<(), ()> {
 
 /// Whether the text starts with `a, b[1].c;`, and no prose follows on that line.
 fn starts_with_list(text: &str, marks: Marks) -> bool {
-    let tokens = |text| T::lexer_with_extras(text, Marks { lists: ListMarks::List, ..marks });
+    let tokens = |text| {
+        T::lexer_with_extras(
+            text,
+            Marks { lists: ListMarks::List, shows_block_properties: false, ..marks },
+        )
+    };
     let mut lexer = tokens(text);
     let mut after_word = false;
     while let Some(Ok(kind)) = lexer.next() {
@@ -179,7 +187,21 @@ fn starts_with_list(text: &str, marks: Marks) -> bool {
 fn comment(lexer: &mut Lexer<T>, end: &str) -> FilterResult<(), ()> {
     let Some(length) = lexer.remainder().find(end) else { return FilterResult::Emit(()) };
     lexer.bump(length + end.len());
-    FilterResult::Skip
+    let is_shown = lexer.extras.shows_block_properties && block_property(lexer.slice()).is_some();
+    if is_shown { FilterResult::Emit(()) } else { FilterResult::Skip }
+}
+
+/// Where a whole comment has what follows its mark, if it is `(*%PROPERTY e; *)`.
+fn block_property(comment: &str) -> Option<Range<usize>> {
+    let rest = comment[2..].strip_prefix(['%', '!'])?.strip_prefix("PROPERTY")?;
+    (!rest.starts_with(char::is_alphabetic)).then(|| comment.len() - rest.len()..comment.len() - 2)
+}
+
+fn lex(text: &str, base: u32, marks: Marks) -> impl Iterator<Item = Token> {
+    T::lexer_with_extras(text, marks).spanned().map(move |(kind, bytes)| Token {
+        kind: kind.unwrap_or(T::Unknown),
+        span: Span { start: base + bytes.start as u32, end: base + bytes.end as u32 },
+    })
 }
 
 impl T {
@@ -214,10 +236,21 @@ pub fn tokenize(
         _ if reading.is_kind2() => ListMarks::Comment,
         _ => ListMarks::Either,
     };
-    let marks = Marks { lists, of_kind2: !(is_jkind && is_current), ends_unmarking: is_current };
-    let mut all = T::lexer_with_extras(text, marks).spanned().map(|(kind, bytes)| Token {
-        kind: kind.unwrap_or(T::Unknown),
-        span: Span { start: base + bytes.start as u32, end: base + bytes.end as u32 },
+    let of_kind2 = !(is_jkind && is_current);
+    let marks =
+        Marks { lists, of_kind2, ends_unmarking: is_current, shows_block_properties: of_kind2 };
+    let mut block_properties = Vec::new();
+    let mut all = lex(text, base, marks).filter(|&token @ Token { kind, span }| {
+        if kind != T::Comment {
+            return true;
+        }
+        let whole = &text[(span.start - base) as usize..(span.end - base) as usize];
+        let Some(inside) = block_property(whole) else {
+            return true;
+        };
+        let inside = lex(&whole[inside.clone()], span.start + inside.start as u32, marks);
+        block_properties.push(Vec::from_iter([token].into_iter().chain(inside)));
+        false
     });
     let mut tokens = Vec::new();
     // Up to here, the line is a comment to JKind.
@@ -246,7 +279,13 @@ pub fn tokenize(
                 ));
             }
             T::Comment => (false, "comment"),
-            T::BlockAnnotation => (ends(&mut all, |kind| kind == T::BlockEnd), "contract"),
+            T::BlockAnnotation => {
+                let mut phrase = vec![token];
+                let is_end = |kind| kind == T::BlockEnd;
+                let closed = ends(&mut all.by_ref().inspect(|&it| phrase.push(it)), is_end);
+                annotations.push(phrase);
+                (closed, "contract")
+            }
             T::Annotation => {
                 let mut open = 0;
                 let is_end = |kind: T| {
@@ -255,7 +294,7 @@ pub fn tokenize(
                 };
                 let mut phrase = vec![token];
                 let closed = ends(&mut all.by_ref().inspect(|&it| phrase.push(it)), is_end);
-                annotations.extend(is_current.then_some(phrase));
+                annotations.push(phrase);
                 (closed, "annotation")
             }
             _ => {
@@ -271,6 +310,8 @@ pub fn tokenize(
             return Err(Failure::invalid(token.span, format!("this {what} has no end")));
         }
     }
+    drop(all);
+    annotations.extend(block_properties);
     Ok(tokens)
 }
 

@@ -1,7 +1,7 @@
 //! A model as it was written, in the spelling of either tool.
 
 use crate::diagnostic::{Failure, Result};
-use crate::{Num, Span};
+use crate::{Num, Property, Span};
 
 /// A position in [`Program::exprs`]. Expressions hold no boxes, so none is dropped by recursion.
 pub type Id = u32;
@@ -11,6 +11,11 @@ pub struct Program<'a> {
     pub types: Vec<Declared<'a, Type<'a>>>,
     pub constants: Vec<Declared<'a, Constant<'a>>>,
     pub nodes: Vec<Declared<'a, Node<'a>>>,
+    /// Each contract, as a node.
+    pub contracts: Vec<Declared<'a, Node<'a>>>,
+    /// The properties that are in no node.
+    pub stray_claims: Vec<Claim>,
+    pub has_unread_properties: bool,
     /// The nodes marked `--%MAIN`.
     pub marked: Vec<Name<'a>>,
     /// Whether the last of them has only marks that are comments to JKind.
@@ -71,6 +76,16 @@ pub struct Node<'a> {
     pub locals: Vec<Group<'a>>,
     pub constants: Vec<Declared<'a, Constant<'a>>>,
     pub body: Vec<Item<'a>>,
+    pub claims: Vec<Claim>,
+    /// The offset of its `tel`.
+    pub end: u32,
+}
+
+/// A property, a clause of a contract, or the call of a contract.
+pub struct Claim {
+    pub property: Property,
+    pub value: Result<Id>,
+    pub span: Span,
 }
 
 pub enum Item<'a> {
