@@ -7,7 +7,6 @@ use crate::Value;
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use core::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 /// Constant arrays, by their numbers in the whole model.
@@ -83,28 +82,11 @@ pub enum Test {
     Ge = 0b110,
 }
 
-impl Test {
-    fn on(self, ordering: Ordering) -> u64 {
-        (self as u64 >> (ordering as i8 + 1)) & 1
-    }
-}
-
 /// A machine integer of 1 to 64 bits, held sign-extended if `signed` and zero-extended if not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Word {
     pub signed: bool,
     pub bits: u8,
-}
-
-impl Word {
-    fn wrap(self, bits: u64) -> u64 {
-        let unused = 64u32.wrapping_sub(self.bits.into());
-        self.shift_right(bits.wrapping_shl(unused), unused)
-    }
-
-    fn shift_right(self, bits: u64, by: u32) -> u64 {
-        if self.signed { (bits as i64).unbounded_shr(by) as u64 } else { bits.unbounded_shr(by) }
-    }
 }
 
 impl Op {
@@ -121,107 +103,68 @@ impl Op {
 
     /// The result, which has the fault `site` if this operation is what makes it undefined.
     #[inline(always)]
-    pub fn apply(self, [a, b, c]: [Value; 3], site: u32, tables: &Tables) -> Value {
-        let (no, yes) = (Value::defined(0), Value::defined(1));
-        match self {
-            Op::Select if a == no => c,
-            Op::Select if a.is_defined() => b,
-            _ if a.fault | b.fault == 0 => self.compute(a.bits, b.bits, || c.bits, site, tables),
-            Op::And if a == no || b == no => no,
-            Op::Or if a == yes || b == yes => yes,
-            _ if !a.is_defined() => a,
-            _ if self.arity() == 1 => self.compute(a.bits, 0, || 0, site, tables),
-            _ => b,
-        }
+    pub fn apply(self, args: [Value; 3], site: u32, tables: &Tables) -> Value {
+        self.apply_in::<Own>(args, site, tables)
     }
 
-    /// The result for defined arguments.
     #[inline(always)]
-    pub(crate) fn compute(
+    pub(crate) fn apply_in<A: Arithmetic>(
         self,
-        a: u64,
-        b: u64,
-        c: impl FnOnce() -> u64,
+        [a, b, c]: [Value; 3],
         site: u32,
         tables: &Tables,
     ) -> Value {
-        const TWO_TO_63: f64 = (1u64 << 63) as f64;
-        let (i, j) = (a as i64, b as i64);
-        let (x, y) = (f64::from_bits(a), f64::from_bits(b));
-        let shift = || b.min(64) as u32;
-        let int = |result: Option<i64>, site| {
-            result.map_or(Value::undefined(site), |result| Value::defined(result as u64))
-        };
-        let real =
-            |result: f64, site| int(result.is_finite().then_some(result.to_bits() as i64), site);
-        Value::defined(match self {
-            Op::Select => core::hint::select_unpredictable(a == 0, c(), b),
-            Op::Not => a ^ 1,
-            Op::And | Op::BitAnd => a & b,
-            Op::Or | Op::BitOr => a | b,
-            Op::Xor => a ^ b,
-            Op::Compare(test) => test.on(i.cmp(&j)),
-            Op::CompareUnsigned(test) => test.on(a.cmp(&b)),
-            Op::CompareReal(test) => x.partial_cmp(&y).map_or(0, |ordering| test.on(ordering)),
-            Op::Index => return int((a < b).then_some(i), site),
-            Op::Lookup(table) => {
-                let at = usize::try_from(a.wrapping_add(b)).ok();
-                let entry = at.and_then(|at| tables.get(&table)?.get(at));
-                return int(entry.map(|&bits| bits as i64), site);
+        let (no, yes) = (Value::defined(0), Value::defined(1));
+        let b = if self.arity() == 1 { no } else { b };
+        match self {
+            Op::Select if a == no => c,
+            Op::Select if a.is_defined() => b,
+            _ if a.fault | b.fault == 0 => {
+                let result = A::compute(self, A::code(a.bits), A::code(b.bits), || 0, tables);
+                let overflows = match self {
+                    Op::Div => b.bits != 0,
+                    Op::RealDiv => b.bits << 1 != 0,
+                    _ => false,
+                };
+                let undefined = Value::undefined(site.saturating_add(overflows.into()));
+                result.map_or(undefined, |word| Value::defined(A::code(word)))
             }
-
-            Op::Div | Op::Mod | Op::WordDiv(_) | Op::WordRem(_) if b == 0 => {
-                return int(None, site);
-            }
-            Op::Neg => return int(i.checked_neg(), site),
-            Op::Add => return int(i.checked_add(j), site),
-            Op::Sub => return int(i.checked_sub(j), site),
-            Op::Mul => return int(i.checked_mul(j), site),
-            Op::Div => return int(i.checked_div_euclid(j), site.saturating_add(1)),
-            Op::Mod => i.wrapping_rem_euclid(j) as u64,
-
-            Op::RealNeg => (-x).to_bits(),
-            Op::RealAdd => return real(x + y, site),
-            Op::RealSub => return real(x - y, site),
-            Op::RealMul => return real(x * y, site),
-            Op::RealDiv => return real(x / y, site.saturating_add(u32::from(y != 0.0))),
-
-            Op::WordNeg(word) => word.wrap(a.wrapping_neg()),
-            Op::WordNot(word) => word.wrap(!a),
-            Op::WordAdd(word) => word.wrap(a.wrapping_add(b)),
-            Op::WordSub(word) => word.wrap(a.wrapping_sub(b)),
-            Op::WordMul(word) => word.wrap(a.wrapping_mul(b)),
-            Op::WordDiv(word) if word.signed => word.wrap(i.wrapping_div(j) as u64),
-            Op::WordDiv(_) => a / b,
-            Op::WordRem(word) if word.signed => i.wrapping_rem(j) as u64,
-            Op::WordRem(_) => a % b,
-            Op::WordShl(word) => word.wrap(a.unbounded_shl(shift())),
-            Op::WordShr(word) => word.shift_right(a, shift()),
-
-            Op::IntToReal => (i as f64).to_bits(),
-            Op::RealToInt => {
-                return int((-TWO_TO_63..TWO_TO_63).contains(&x).then(|| floor(x)), site);
-            }
-            Op::UnsignedToInt => return int(i64::try_from(a).ok(), site),
-            Op::Wrap(word) => word.wrap(a),
-        })
+            Op::And if a == no || b == no => no,
+            Op::Or if a == yes || b == yes => yes,
+            _ if !a.is_defined() => a,
+            _ => b,
+        }
     }
 }
 
+/// How a channel holds values in its registers, and computes on them.
+pub trait Arithmetic {
+    /// Turns a value's bits into a register's word, or that word back into the bits.
+    fn code(bits: u64) -> u64;
+
+    /// The word of the result, from the words of defined arguments. None if it is undefined.
+    fn compute(op: Op, a: u64, b: u64, c: impl FnOnce() -> u64, tables: &Tables) -> Option<u64>;
+}
+
+/// That of the channel for which this crate is compiled.
+#[cfg(not(feature = "channel-b"))]
+pub type Own = crate::plain::Plain;
+#[cfg(feature = "channel-b")]
+pub type Own = crate::complemented::Complemented;
+
+#[inline]
+pub fn look_up(tables: &Tables, table: u32, at: u64) -> Option<u64> {
+    tables.get(&table)?.get(usize::try_from(at).ok()?).copied()
+}
+
 /// `registers[result] = op(registers[args])`. Arguments past the arity name any valid register.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Instruction {
     pub op: Op,
     pub result: u32,
     pub args: [u32; 3],
     /// The fault of the result, when this operation is what makes it undefined.
     pub site: u32,
-}
-
-/// For a value within the range of `i64`. `core` has no rounding.
-fn floor(x: f64) -> i64 {
-    let truncated = x as i64;
-    truncated - i64::from(truncated as f64 > x)
 }
 
 #[cfg(test)]

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 /// The widest row that one export may carry. A wider row takes several exports.
 pub const MAX_EXPORT_WIDTH: usize = 24;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Program {
     /// Stages fire in this order, so a stage comes after the local stages that it reads undelayed.
     pub buffers: Vec<Buffer>,
@@ -55,7 +55,7 @@ pub fn tables_of(buffers: &[Buffer], all: &Tables) -> Tables {
     used.collect()
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Pacing {
     /// This many triggers earn a stage one tick.
     pub triggers_per_tick: u32,
@@ -80,7 +80,7 @@ impl Pacing {
     pub const TRIGGER_TIME: u32 = 1_024;
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Buffer {
     pub source: Source,
     /// Values in a row.
@@ -94,7 +94,7 @@ pub struct Buffer {
     pub exports: Vec<Export>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Source {
     /// One scalar input of the model. A row may reach others once the log has committed it.
     Sensor {
@@ -116,7 +116,7 @@ pub struct BufferRef {
     pub buffer: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Export {
     pub mirror: BufferRef,
     /// Column `i` of the mirror is column `columns[i]` of this buffer. May be empty.
@@ -126,7 +126,7 @@ pub struct Export {
 }
 
 /// One firing: load the reads, run the code, append `row`, then do all `updates` at once.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stage {
     /// The registers before tick 0, constants and the state of `pre`s included.
     pub registers: Vec<Value>,
@@ -139,7 +139,7 @@ pub struct Stage {
 }
 
 /// At tick `k` the stage needs row `k - delay` of `buffer`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Read {
     /// Another buffer of this controller.
     pub buffer: u32,
@@ -156,7 +156,7 @@ pub struct Read {
 }
 
 /// One output column of the model, saved from a sensor's or a stage's buffer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stream {
     /// The position among the model's output columns.
     pub output: u32,

@@ -7,6 +7,7 @@
 //! Only state and constants belong to the stage. All stages of a controller work in the same
 //! [`Registers`], which are therefore in the cache for all but the first.
 
+use crate::op::{Arithmetic, Own};
 use crate::program::Stage;
 use crate::step::{self, Step};
 use crate::{Instruction, Tables, Value};
@@ -30,6 +31,7 @@ pub struct Routine {
 /// Bits and faults lie apart, since most firings meet no fault and need not look at them.
 #[derive(Clone, Debug)]
 pub struct Registers {
+    /// In the form that the channel's arithmetic has.
     bits: Box<[u64]>,
     /// All zero unless `faulty`.
     faults: Box<[u32]>,
@@ -51,7 +53,7 @@ impl Registers {
 
     #[inline(always)]
     pub fn set(&mut self, register: usize, value: Value) {
-        self.bits[register] = value.bits;
+        self.bits[register] = Own::code(value.bits);
         if !value.is_defined() {
             (self.faults[register], self.faulty) = (value.fault, true);
         }
@@ -60,7 +62,7 @@ impl Registers {
     #[inline(always)]
     fn get(&self, register: u32) -> Value {
         let fault = if self.faulty { self.faults[register as usize] } else { 0 };
-        Value { bits: self.bits[register as usize], fault }
+        Value { bits: Own::code(self.bits[register as usize]), fault }
     }
 }
 
@@ -96,6 +98,11 @@ impl Routine {
     /// What a firing reads, for hints to the cache.
     pub fn memory(&self) -> (&[Value], &[Step], &[u32]) {
         (&self.kept, &self.steps, &self.results)
+    }
+
+    /// The code in full, which runs only now and then.
+    pub fn code(&self) -> &[Instruction] {
+        &self.code
     }
 
     /// The values that carry over from one tick to the next, in the order of the stage's updates.

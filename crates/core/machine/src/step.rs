@@ -1,13 +1,14 @@
 //! The short form of code, and the loop that runs it for as long as every value is defined.
 //!
 //! Code is read once a trigger, from cold memory, so a step has eight bytes. Its result goes to the
-//! next register. What an operation means is still [`Op::compute`].
+//! next register. What an operation means is still [`Arithmetic::compute`].
 
+use crate::op::{Arithmetic, Own};
 use crate::{Instruction, Op, Tables, Test};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Hash)]
 pub struct Step {
     form: Form,
     args: [u16; 3],
@@ -15,7 +16,7 @@ pub struct Step {
 
 /// `Last` takes its first argument from the step before, and so does not wait for that to pass
 /// through memory.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Hash)]
 #[repr(u8)]
 enum Form {
     Add,
@@ -85,7 +86,7 @@ pub fn run(
         let mut last = 0;
         for step in steps {
             let arg = |position: usize| bits[usize::from(step.args[position])];
-            let with = |op, first| defined(op, first, arg(1), || arg(2), &NO_TABLES);
+            let with = |op, first| Own::compute(op, first, arg(1), || arg(2), &NO_TABLES);
             last = match step.form {
                 Form::Add => with(Op::Add, arg(0)),
                 Form::AddLast => with(Op::Add, last),
@@ -116,24 +117,17 @@ pub fn run(
 /// For the operations that have a short form.
 static NO_TABLES: Tables = Tables::new();
 
-#[inline(always)]
-fn defined(op: Op, a: u64, b: u64, c: impl FnOnce() -> u64, tables: &Tables) -> Option<u64> {
-    const ANY_SITE: u32 = 1;
-    let value = op.compute(a, b, c, ANY_SITE, tables);
-    value.is_defined().then_some(value.bits)
-}
-
 /// Stores the product, and returns the sum.
 #[inline(always)]
 fn mul_add(factor: u64, step: &Step, bits: &mut [u64], at: &mut usize) -> Option<u64> {
-    let product = defined(Op::Mul, factor, bits[usize::from(step.args[1])], || 0, &NO_TABLES)?;
+    let product = Own::compute(Op::Mul, factor, bits[usize::from(step.args[1])], || 0, &NO_TABLES)?;
     bits[*at] = product;
     *at += 1;
-    defined(Op::Add, product, bits[usize::from(step.args[2])], || 0, &NO_TABLES)
+    Own::compute(Op::Add, product, bits[usize::from(step.args[2])], || 0, &NO_TABLES)
 }
 
 #[inline(never)]
 fn long(instruction: &Instruction, bits: &[u64], tables: &Tables) -> Option<u64> {
     let [a, b, c] = instruction.args.map(|it| bits[it as usize]);
-    defined(instruction.op, a, b, || c, tables)
+    Own::compute(instruction.op, a, b, || c, tables)
 }

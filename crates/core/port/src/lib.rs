@@ -1,6 +1,7 @@
 //! What a state machine sees of its cells, and the bytes in them.
 
 #![cfg_attr(not(test), no_std)]
+#![cfg(not(all(test, feature = "channel-b")))]
 
 extern crate alloc;
 

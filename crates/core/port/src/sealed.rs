@@ -59,6 +59,16 @@ impl<C: Cells> Sealed<C> {
         &mut self.cells
     }
 
+    pub fn raw(&self) -> &C {
+        &self.cells
+    }
+
+    /// Whether outgoing `cell` may hold these bytes: it has not been shown yet, or they have its seal.
+    pub fn may_hold(&self, cell: usize, bytes: &[u8]) -> bool {
+        let Shown { key, seal } = self.outgoing[cell];
+        seal.is_none() || unseal(bytes, key).is_some()
+    }
+
     /// Reads one of its outgoing cells back, in rotation, and panics if that is not as it was shown. A
     /// steady cell is never written again but by a new boot, and only its writer can tell that it is damaged.
     pub fn check_next(&mut self) {

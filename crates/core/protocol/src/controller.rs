@@ -31,6 +31,7 @@ use crate::link::ages::LinkAges;
 use crate::link::{Receivers, Senders};
 use crate::probe::Probe;
 use crate::process_io::ProcessIo;
+use crate::program_parts::ProgramPart;
 use crate::punctuality::Punctuality;
 use crate::ring::Tick;
 use crate::routes::{Routed, Routes};
@@ -213,6 +214,17 @@ impl Controller {
     /// Its end of the log, for observers.
     pub fn writer(&self) -> &Writer {
         &self.log.writer
+    }
+
+    /// The tick of its furthest sensor or stage, once its log is back.
+    pub fn tick(&self) -> Option<u64> {
+        self.running.as_ref()?.0.engine.furthest_tick()
+    }
+
+    /// A hash of one part of what it has loaded. It is the same in two channels that are in step.
+    pub fn digest(&self, part: ProgramPart) -> u64 {
+        let engine = self.running.as_ref().map(|(running, _)| &running.engine);
+        part.digest(&self.image, self.io.field(), engine)
     }
 
     /// Fires nothing at or past `tick` until the next call.

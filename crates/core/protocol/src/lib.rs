@@ -6,6 +6,7 @@
 //! `offer` and `entry` are formats. `controller` states the order of a trigger.
 
 #![cfg_attr(not(test), no_std)]
+#![cfg(not(all(test, feature = "channel-b")))]
 
 extern crate alloc;
 
@@ -19,6 +20,7 @@ pub use controller::{Controller, Witnessed};
 pub use feeder::{Feeder, MAX_QUEUED_SETS, Refused, SetOutcome, Supply};
 pub use image::{ControllerImage, FeederImage, LogColumns, RecorderImage};
 pub use offer::Term;
+pub use program_parts::{ProgramPart, ROTATION};
 pub use quorum::{Claim, Instance, Lacks};
 pub use start::{Committed, Start, tally};
 
@@ -34,6 +36,7 @@ mod lists;
 mod offer;
 mod probe;
 mod process_io;
+mod program_parts;
 mod punctuality;
 mod ring;
 mod routes;

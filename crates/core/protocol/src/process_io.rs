@@ -62,6 +62,10 @@ fn echoed(echo: Echo, offset: u64) -> Duration {
 }
 
 impl ProcessIo {
+    pub fn field(&self) -> &FieldImage {
+        &self.field
+    }
+
     /// `nonce` is random.
     pub fn new(image: &ControllerImage, nonce: u64) -> Self {
         let field = FieldImage::new(&image.program, LEASE, |_| Default::default());

@@ -6,6 +6,7 @@
 //! rules by the numbers that they have in `docs/internals/log.md`.
 
 #![cfg_attr(not(test), no_std)]
+#![cfg(not(all(test, feature = "channel-b")))]
 
 extern crate alloc;
 #[cfg(test)]

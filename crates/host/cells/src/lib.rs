@@ -8,6 +8,7 @@
 mod bank;
 mod cell;
 mod claim;
+pub mod code;
 mod driver;
 mod file;
 pub mod lock;

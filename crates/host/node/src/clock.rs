@@ -5,6 +5,8 @@
 
 pub use field::{clock_identity, since_boot};
 
+use crate::fault::{self, Fault};
+use comparator::Timetable;
 use rustix::thread::clock_nanosleep_absolute;
 use rustix::time::{ClockId, Timespec, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -45,7 +47,7 @@ const DRIFT_DRAW: u64 = u64::MAX;
 const PHASE_DRAW: u64 = u64::MAX - 1;
 
 /// The times of a clock's triggers, in nanoseconds of true time.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Schedule {
     clock: Clock,
     origin_ns: u64,
@@ -64,6 +66,11 @@ impl Schedule {
         let phase_ns = period_ns * (clock.draw(PHASE_DRAW) + 1.0) / 2.0;
         let (origin_ns, jitter_ns) = (now_ns - now_ns % nominal_ns, clock.jitter.as_nanos() as f64);
         Self { clock, origin_ns, period_ns, phase_ns, jitter_ns, trigger: 0 }
+    }
+
+    pub fn timetable(&self) -> Timetable {
+        let Self { origin_ns, period_ns, jitter_ns, .. } = *self;
+        Timetable { origin_ns, period_ns, jitter_ns: jitter_ns as u64 }
     }
 
     /// What this crystal reads at a true time. It drifts, by as much as ages allow for, and shares
@@ -113,13 +120,30 @@ pub(crate) fn timespec(ns: u64) -> Timespec {
     Timespec { tv_sec: (ns / 1_000_000_000) as _, tv_nsec: (ns % 1_000_000_000) as _ }
 }
 
-/// A [`Schedule`] in real time.
+/// A [`Schedule`] in real time. It ends the process if its two copies of that differ, since one damaged bit
+/// could put the node to sleep for years.
 #[derive(Debug)]
-pub struct Timer(Schedule);
+pub struct Timer([Schedule; 2]);
 
 impl Timer {
     pub fn new(clock: Clock) -> Self {
-        Self(Schedule::new(clock, now_ns()))
+        Self([now_ns(); 2].map(|now_ns| Schedule::new(clock, now_ns)))
+    }
+
+    pub fn timetable(&self) -> Timetable {
+        self.0[0].timetable()
+    }
+
+    /// As [`Schedule::next_ns`].
+    #[inline]
+    pub fn next_ns(&mut self, now_ns: u64) -> u64 {
+        let [schedule, copy] = std::hint::black_box(&mut self.0);
+        if schedule != copy {
+            fault::end(Fault::Timer);
+        }
+        let due_ns = schedule.next_ns(now_ns);
+        copy.trigger = schedule.trigger;
+        due_ns
     }
 
     /// Sleeps until the next trigger.
@@ -131,19 +155,19 @@ impl Timer {
     /// The same, but drops the triggers of the first `pause`.
     #[inline]
     pub fn wait_at_least(&mut self, pause: Duration) {
-        sleep_until(self.0.next_ns(now_ns() + pause.as_nanos() as u64));
+        sleep_until(self.next_ns(now_ns() + pause.as_nanos() as u64));
     }
 
     /// As [`Schedule::count`], now.
     #[inline]
     pub fn count(&self) -> u64 {
-        self.0.count(now_ns())
+        self.0[0].count(now_ns())
     }
 
     /// For a node that uses its port only at its triggers, so that its medium may sleep too.
     #[inline]
     pub fn wait_at(&mut self, port: &cells::NodeSide) {
-        let due_ns = self.0.next_ns(now_ns());
+        let due_ns = self.next_ns(now_ns());
         port.set_alarm(due_ns);
         sleep_until(due_ns);
     }

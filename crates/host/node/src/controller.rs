@@ -1,19 +1,21 @@
-//! The controller process: a timer and two ports. It has no socket, thread, lock or file beyond those,
-//! and its loop allocates nothing and makes one system call, to sleep.
+//! The controller process: a timer, two ports and two channels. It has no socket, thread, lock or file beyond
+//! those, and its loop allocates nothing and makes one system call, to sleep.
 
 use crate::Error;
-use crate::clock::{Clock, Timer, clock_identity, since_boot};
+use crate::clock::{Clock, Timer, clock_identity, now_ns, since_boot};
+use crate::fault::{self, Fault};
 use crate::hold::{self, Hold};
-use cells::{NodeSide, Observer};
-use port::Sealed;
-use protocol::field::FieldImage;
-use protocol::health::Health;
-use protocol::{Claim, Controller, ControllerImage, Witnessed};
+use cells::NodeSide;
+use cells::code::{self, Rotation};
+use comparator::{Boot, Comparator, Host};
+pub use comparator::{Files, Job};
+use protocol::ROTATION;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 /// Has a controller that leads ask for its other instance to be elected.
 ///
@@ -22,55 +24,87 @@ pub const RESIGN: Signal = Signal::URG;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Config {
-    pub image: ControllerImage,
-    pub run: u64,
+    /// First, since each channel decodes it from the start of the file.
+    pub job: Job,
     pub port: PathBuf,
-    pub field: FieldImage,
     /// The port that it shares with drivers.
     pub field_port: PathBuf,
     pub clock: Clock,
-    /// No stage fires this tick or a later one.
-    pub tick_limit: Option<u64>,
-    /// How much of its log was known to be committed when its host started.
-    pub committed: Claim,
 }
 
-/// Fires at every trigger until the process is ended.
-pub fn run(config: Config) -> Result<(), Error> {
-    let Config { image, run, port, field, field_port, clock, tick_limit, committed } = config;
-    let mut hold = Hold::beside(&port);
-    // The port outlives a boot, and still holds the last one's word.
-    let mut own = Observer::open(&port, &image.layout)?.sealed(&image.layout, run);
-    let last = Health::sample(&mut own, image.health.clone());
-    drop(own);
-    let mut port = Sealed::new(NodeSide::open(&port, &image.layout)?, &image.layout, run);
-    let mut controller =
-        Controller::new(&image, rand::random(), tick_limit, Witnessed::new(committed, last));
-    drop(image);
-    let layout = field.shape().layout();
-    let mut field_port = Sealed::new(NodeSide::open(&field_port, &layout)?, &layout, run);
-    controller.connect(field, clock_identity().unwrap_or_else(rand::random));
-    let resigns = Arc::new(AtomicBool::new(false));
-    signal_hook::flag::register(RESIGN.as_raw(), resigns.clone()).expect("it may be handled");
-    let must_look = Arc::new(AtomicBool::new(true));
-    signal_hook::flag::register(hold::LOOK.as_raw(), must_look.clone()).expect("it may be handled");
-    let mut timer = Timer::new(clock);
-    loop {
-        timer.wait_at(port.cells());
-        port.cells().warm();
-        port.warm();
-        controller.warm();
-        if resigns.swap(false, Ordering::Relaxed) {
-            controller.resign();
+struct ThisMachine {
+    shared_code: Rotation,
+}
+
+impl Host for ThisMachine {
+    fn now(&self) -> Duration {
+        since_boot()
+    }
+
+    fn timer_ns(&self) -> u64 {
+        now_ns()
+    }
+
+    fn is_shared_code_intact(&mut self) -> bool {
+        self.shared_code.is_next_intact()
+    }
+}
+
+pub struct Process {
+    channels: Comparator,
+    ports: [NodeSide; 2],
+    timer: Timer,
+    hold: Hold,
+    machine: ThisMachine,
+    code: Rotation,
+}
+
+impl Process {
+    /// The job of each channel's files is a [`Config`].
+    pub fn load(files: [Files; 2]) -> Result<Self, Error> {
+        let Config { job, port, field_port, clock } =
+            postcard::from_bytes(files[0].job).map_err(|_| Error::Undecodable)?;
+        let layouts = [job.image.layout.clone(), job.field.shape().layout()];
+        drop(job);
+        let ports =
+            [NodeSide::open(&port, &layouts[0])?, NodeSide::open(&field_port, &layouts[1])?];
+        let shared_code = Rotation::new(code::memory_routines().map_err(Error::OwnCode)?, 1);
+        let code = Rotation::new(code::channels(), ROTATION);
+        let timer = Timer::new(clock);
+        let machine = clock_identity().unwrap_or_else(rand::random);
+        let boot = Boot { nonce: rand::random(), machine, timetable: timer.timetable() };
+        let channels =
+            Comparator::load(files, boot, [(&ports[0], &layouts[0]), (&ports[1], &layouts[1])])
+                .ok_or(Error::Undecodable)?;
+        let (hold, machine) = (Hold::beside(&port), ThisMachine { shared_code });
+        Ok(Self { channels, ports, timer, hold, machine, code })
+    }
+
+    /// Fires at every trigger until the process is ended, or finds a fault.
+    #[inline(never)]
+    pub fn run(&mut self) -> ! {
+        let resigns = Arc::new(AtomicBool::new(false));
+        signal_hook::flag::register(RESIGN.as_raw(), resigns.clone()).expect("it may be handled");
+        let must_look = Arc::new(AtomicBool::new(true));
+        signal_hook::flag::register(hold::LOOK.as_raw(), must_look.clone())
+            .expect("it may be handled");
+        let Self { channels, ports: [port, field_port], timer, hold, machine, code } = self;
+        loop {
+            timer.wait_at(port);
+            port.warm();
+            if resigns.swap(false, Ordering::Relaxed) {
+                channels.resign();
+            }
+            let is_signalled = must_look.swap(false, Ordering::Relaxed);
+            if is_signalled || hold.is_on() {
+                channels.hold(hold.tick(is_signalled));
+            }
+            port.begin_batch();
+            let outcome = channels.trigger([port, field_port], timer.count(), machine);
+            port.end_batch();
+            if let Err(fault) = outcome.and_then(|()| Fault::Code.unless(code.is_next_intact())) {
+                fault::end(fault);
+            }
         }
-        let is_signalled = must_look.swap(false, Ordering::Relaxed);
-        if is_signalled || hold.is_on() {
-            controller.hold(hold.tick(is_signalled));
-        }
-        port.cells().begin_batch();
-        controller.trigger(&mut port, Some(&mut field_port), timer.count(), since_boot);
-        port.cells().end_batch();
-        port.check_next();
-        field_port.check_next();
     }
 }

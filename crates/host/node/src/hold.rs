@@ -35,7 +35,7 @@ impl Limit {
 }
 
 /// Its times are this machine's.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Lease {
     pub limit: Limit,
     since_ns: u64,
@@ -71,31 +71,35 @@ pub fn write(ports: &Path, lease: Option<Lease>) -> io::Result<()> {
 
 pub struct Hold {
     path: PathBuf,
-    lease: Option<Lease>,
+    /// Twice, since one damaged bit must not hold a controller for ever.
+    lease: [Option<Lease>; 2],
 }
 
 impl Hold {
     pub fn beside(port: &Path) -> Self {
-        Self { path: port.with_file_name(NAME), lease: None }
+        Self { path: port.with_file_name(NAME), lease: [None; 2] }
     }
 
     /// Whether its tick may change with no signal.
     #[inline]
     pub fn is_on(&self) -> bool {
-        self.lease.is_some()
+        self.lease != [None; 2]
     }
 
     /// What cannot be read whole holds the controller where it is, until the next call.
     pub fn tick(&mut self, is_signalled: bool) -> Option<u64> {
-        if let Some(tick) = self.lease.filter(|_| !is_signalled).and_then(|it| it.tick()) {
+        let [lease, copy] = self.lease;
+        if let Some(tick) =
+            lease.filter(|_| !is_signalled && lease == copy).and_then(|it| it.tick())
+        {
             return Some(tick);
         }
         let Some(lease) = self.read() else {
-            self.lease = Some(Lease::default());
+            self.lease = [Some(Lease::default()); 2];
             return Some(0);
         };
         let tick = lease.tick();
-        self.lease = tick.map(|_| lease);
+        self.lease = [tick.map(|_| lease); 2];
         tick
     }
 

@@ -2,6 +2,7 @@
 
 pub mod clock;
 pub mod controller;
+pub mod fault;
 pub mod feeder;
 pub mod hold;
 pub mod idle;
@@ -29,6 +30,10 @@ pub enum Error {
     NoHost(u32),
     #[error("input number {0} has no column")]
     NoColumn(u32),
+    #[error("its files were written by another version")]
+    Undecodable,
+    #[error("cannot find its own machine code in /proc/self/maps: {0}")]
+    OwnCode(io::Error),
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
     #[error(transparent)]

@@ -3,8 +3,10 @@
 use crate::supervisor::{checker, memory, quarters};
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
+use deploy::stored::read_undecoded;
 use deploy::{Opening, Role};
 use nix::sys::personality::{self, Persona};
+use node::controller;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::de::DeserializeOwned;
@@ -41,11 +43,8 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
     end_with(parent)?;
     rustix::thread::set_name(c"lockstep")?;
     let be = || match kind {
-        Kind::Controller => {
-            let (config, opening) = load(&file, wait)?;
-            anyhow::Ok(node::controller::run(opening.begin_controller(config))?)
-        }
-        Kind::Medium => Ok(node::medium::run(load(&file, wait)?.0)?),
+        Kind::Controller => load_controller(&file, wait)?.run(),
+        Kind::Medium => anyhow::Ok(node::medium::run(load(&file, wait)?.0)?),
         Kind::Feeder => Ok(node::feeder::run(load(&file, wait)?.0)?),
         Kind::Recorder => {
             let (config, opening) = load(&file, wait)?;
@@ -72,11 +71,27 @@ fn give_up_port(error: &anyhow::Error, file: &Path) {
     }
 }
 
-/// A node's configuration, and where it begins. That is known only once the gate has a byte in it, which
-/// is left for the other nodes.
+/// A node's configuration, and where it begins.
 fn load<T: DeserializeOwned>(file: &Path, waits: bool) -> anyhow::Result<(T, Opening)> {
-    let (config, stdin) = (deploy::read(file)?, io::stdin());
+    let config = deploy::read(file)?;
+    pass_gate(waits)?;
+    Ok((config, deploy::read(&quarters::opening_file(file))?))
+}
+
+/// Each channel gets the files from a read of its own, so that no damaged buffer can mislead both.
+fn load_controller(file: &Path, waits: bool) -> anyhow::Result<controller::Process> {
+    let twice = |file: &Path| anyhow::Ok([read_undecoded(file)?, read_undecoded(file)?]);
+    let jobs = twice(file)?;
+    pass_gate(waits)?;
+    let starts = twice(&quarters::opening_file(file))?;
+    let files = [0, 1].map(|it| controller::Files { job: &jobs[it], starts: &starts[it] });
+    Ok(controller::Process::load(files)?)
+}
+
+/// Where a node begins is known only once the gate has a byte in it, which is left for the other nodes.
+fn pass_gate(waits: bool) -> io::Result<()> {
     if waits {
+        let stdin = io::stdin();
         let mut gate = [PollFd::new(&stdin, PollFlags::IN)];
         rustix::io::retry_on_intr(|| poll(&mut gate, None))?;
         if !gate[0].revents().contains(PollFlags::IN) {
@@ -84,7 +99,7 @@ fn load<T: DeserializeOwned>(file: &Path, waits: bool) -> anyhow::Result<(T, Ope
             std::process::exit(0);
         }
     }
-    Ok((config, deploy::read(&quarters::opening_file(file))?))
+    Ok(())
 }
 
 /// Has this process killed when `parent` ends.

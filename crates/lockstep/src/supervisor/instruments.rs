@@ -25,11 +25,11 @@ impl Instruments {
         self.places.insert(node.name.clone(), (node.segment, id));
         match config {
             Config::Controller(config) => {
-                let (layout, cells) = (&config.image.layout, config.image.health.clone());
-                let mut port = Observer::open(&config.port, layout)?.sealed(layout, config.run);
+                let (layout, cells) = (&config.job.image.layout, config.job.image.health.clone());
+                let mut port = Observer::open(&config.port, layout)?.sealed(layout, config.job.run);
                 self.controllers.push((
-                    config.image.controller,
-                    config.image.instance().unwrap_or_default(),
+                    config.job.image.controller,
+                    config.job.image.instance().unwrap_or_default(),
                     Box::new(move || Health::sample(&mut port, cells.clone())),
                 ));
             }

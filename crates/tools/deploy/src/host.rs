@@ -376,14 +376,16 @@ impl HostBundle {
         let refresh = clock(settings.medium_ms, 0.0);
         match job {
             Job::Controller { image, .. } => Config::Controller(controller::Config {
-                image: image.clone(),
-                run,
+                job: controller::Job {
+                    image: image.clone(),
+                    field: self.field_image(&image.program, inputs),
+                    run,
+                    tick_limit: settings.tick_limit,
+                    committed: self.witness.committed(image.controller),
+                },
                 port: port_of(node),
-                field: self.field_image(&image.program, inputs),
                 field_port: field::port_path(memory, &node.name),
                 clock: trigger,
-                tick_limit: settings.tick_limit,
-                committed: self.witness.committed(image.controller),
             }),
             Job::Recorder { image, zone, seat, zones } => Config::Recorder(recorder::Config {
                 image: image.clone(),

@@ -14,7 +14,7 @@ use volumes::Name;
 /// The default is tick 0.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Opening {
-    /// By controller.
+    /// By controller. It comes first, since a controller's channels decode it from the start of the file.
     pub controllers: BTreeMap<u32, Start>,
     pub origins: Origins,
     /// By zone, the volumes of earlier plans that its recorders keep.
@@ -63,19 +63,6 @@ impl Opening {
         }
         let start = |number| Some((number, self.controllers.get(&number)?.clone()));
         Self { controllers: controllers.into_iter().filter_map(start).collect(), ..part }
-    }
-
-    /// # Panics
-    /// If it was made for another plan.
-    pub fn begin_controller(
-        &self,
-        mut config: node::controller::Config,
-    ) -> node::controller::Config {
-        let image = &mut config.image;
-        if let Some(start) = self.controllers.get(&image.controller) {
-            image.start = start.filling(&mut image.program);
-        }
-        config
     }
 
     pub fn begin_recorder(&self, config: recorder::Config) -> recorder::Config {

@@ -32,9 +32,22 @@ pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     read_as(path, FORMAT)
 }
 
+/// The checked bytes of a binary file's value, for a reader that decodes them itself.
+pub fn read_undecoded(path: &Path) -> Result<Vec<u8>, Error> {
+    read_with(path, FORMAT, |body| Ok(body.to_vec()))
+}
+
 pub(crate) fn read_as<T: DeserializeOwned>(path: &Path, format: u32) -> Result<T, Error> {
+    read_with(path, format, |body| postcard::from_bytes(body))
+}
+
+fn read_with<T>(
+    path: &Path,
+    format: u32,
+    decode: impl FnOnce(&[u8]) -> postcard::Result<T>,
+) -> Result<T, Error> {
     let decode = |found, body: &[u8]| {
-        (found == format).then(|| postcard::from_bytes(body)).transpose().map(|it| it.ok_or(found))
+        (found == format).then(|| decode(body)).transpose().map(|it| it.ok_or(found))
     };
     read_up_to(path, format, decode)?.map_err(|found| Error::Format {
         path: path.into(),

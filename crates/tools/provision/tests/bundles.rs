@@ -87,7 +87,7 @@ fn a_controller_knows_the_parts_of_a_variable_whichever_others_it_lacks() {
     let path = dir.path().join("out/hosts/h0");
     let bundle = HostBundle::open(&path, &path).unwrap();
     let parts = bundle.nodes(Path::new("ports")).flat_map(|(_, _, config)| match config {
-        Config::Controller(it) => it.field.inputs,
+        Config::Controller(it) => it.job.field.inputs,
         _ => Vec::new(),
     });
     assert_eq!(parts.map(|it| it.declared.continues).collect::<Vec<_>>(), [false, false, true]);

@@ -217,6 +217,15 @@ impl Engine {
         self.pass_due_upstream();
     }
 
+    /// None unless a stage fills the buffer.
+    pub fn routine(&self, buffer: usize) -> Option<&machine::Routine> {
+        if let Source::Stage(stage) = &self.sources[buffer] { Some(&stage.routine) } else { None }
+    }
+
+    pub fn furthest_tick(&self) -> Option<u64> {
+        self.makers.iter().map(|&buffer| self.rings[buffer].head() as u64).max()
+    }
+
     /// For a clock that has stood still at some time before `now`.
     pub fn forget_ages(&mut self, now: Duration) {
         self.thawed = now;

@@ -1,0 +1,94 @@
+//! This process's own machine code, and a check that it stays as it was.
+
+use std::fs;
+use std::io;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Hashes some code in rotation, and compares each share with its hash from the start.
+pub struct Rotation {
+    spans: Vec<&'static [u8]>,
+    /// One for each turn.
+    digests: Vec<u64>,
+    turn: usize,
+}
+
+impl Rotation {
+    /// So many `turns`, which must not be zero, cover all of the `spans`.
+    pub fn new(spans: Vec<&'static [u8]>, turns: usize) -> Self {
+        let digests = (0..turns).map(|turn| digest(&spans, turn, turns)).collect();
+        Self { spans, digests, turn: 0 }
+    }
+
+    /// Takes one turn. It allocates nothing.
+    #[inline]
+    pub fn is_next_intact(&mut self) -> bool {
+        self.turn = (self.turn + 1) % self.digests.len();
+        digest(&self.spans, self.turn, self.digests.len()) == self.digests[self.turn]
+    }
+}
+
+fn digest(spans: &[&[u8]], turn: usize, turns: usize) -> u64 {
+    let shares = spans.iter().map(|it| &it[it.len() * turn / turns..it.len() * (turn + 1) / turns]);
+    // The compiler takes it that code never changes.
+    shares.fold(0, |sum, share| sum.rotate_left(1) ^ xxh3_64(std::hint::black_box(share)))
+}
+
+/// All code and constants of the program and its libraries: some tens of megabytes.
+#[allow(unsafe_code)]
+pub fn whole_program() -> io::Result<Vec<&'static [u8]>> {
+    let span = |line: &str| {
+        let (start, rest) = line.split_once('-')?;
+        let (end, rest) = rest.split_once(' ')?;
+        let is_fixed = ["r-xp", "r--p"].iter().any(|mode| rest.starts_with(mode));
+        let [start, end] = [start, end].map(|it| usize::from_str_radix(it, 16).ok());
+        let (first, length) = (std::ptr::with_exposed_provenance(start?), end? - start?);
+        // SAFETY: the kernel says that these pages are readable and not writable. Only the loader maps files
+        // privately in this program, and no library is ever unloaded.
+        (is_fixed && rest.contains('/'))
+            .then(|| unsafe { std::slice::from_raw_parts(first, length) })
+    };
+    Ok(String::from_utf8_lossy(&fs::read("/proc/self/maps")?).lines().filter_map(span).collect())
+}
+
+/// The code and constants of a controller's two channels, and of the loop round them. Only a program that was
+/// linked with `crates/lockstep/channels.ld` may call this.
+#[inline(always)]
+#[allow(unsafe_code)]
+pub fn channels() -> Vec<&'static [u8]> {
+    unsafe extern "C" {
+        static channels_start: u8;
+        static channels_end: u8;
+    }
+    let (start, end) = ((&raw const channels_start).addr(), (&raw const channels_end).addr());
+    // SAFETY: the linker script puts these symbols round adjacent sections of one read-only segment.
+    vec![unsafe {
+        std::slice::from_raw_parts(std::ptr::with_exposed_provenance(start), end - start)
+    }]
+}
+
+/// The C library's routines for copying, filling and comparing memory, which the compiler calls from any code.
+/// The library does not say where they end, so each span has the length of its longest usual variant.
+#[allow(unsafe_code)]
+pub fn memory_routines() -> io::Result<Vec<&'static [u8]>> {
+    use nix::libc::{c_int, c_void, memcmp, memcpy, memmove, memset};
+    unsafe extern "C" {
+        fn bcmp(a: *const c_void, b: *const c_void, length: usize) -> c_int;
+    }
+    let mut routines = vec![
+        (memcpy as *const (), 2_048),
+        (memmove as *const (), 2_048),
+        (memcmp as *const (), 1_024),
+        (bcmp as *const (), 1_024),
+        (memset as *const (), 512),
+    ];
+    // The compiler takes it that two names are two routines.
+    std::hint::black_box(&mut routines).dedup();
+    let program = whole_program()?;
+    let span = |(start, length): (*const (), usize)| {
+        let mapping = program.iter().find(|it| it.as_ptr_range().contains(&start.cast()))?;
+        let rest = &mapping[start.addr() - mapping.as_ptr().addr()..];
+        Some(&rest[..length.min(rest.len())])
+    };
+    let spans: Option<_> = routines.into_iter().map(span).collect();
+    spans.ok_or_else(|| io::Error::other("the C library is not among the mapped files"))
+}
