@@ -5,6 +5,11 @@
  * Each crate has two lines: for its archive, and for the objects that link-time optimisation makes of it.
  */
 SECTIONS {
+  /* The parts of the same crates that no controller runs. */
+  .text.core : {
+    *(.text.*quorum8recorder* .text.*quorum..recorder* .text.*quorum3era* .text.*quorum7recover*)
+    *(.text.*protocol5audit* .text.*protocol..audit*)
+  }
   .channel_a : {
     channels_start = .;
     */libmachine-*.rlib:*(.text .text.* .rodata .rodata.*)
@@ -23,6 +28,13 @@ SECTIONS {
   .comparator : {
     *(.text.*comparator* .text.*4node10controller* .text.*node..controller* .text.*4node5clock* .text.*5cells4code*)
     *(.text.*cells*NodeSide*)
+  }
+  /* The few library routines that are compiled only once. A controller hashes these in each trigger. */
+  .channels_shared : {
+    channels_shared_start = .;
+    *(.text.*postcard..de..flavors..Slice*8finalize* .text.*postcard..ser..flavors..Slice*8finalize*)
+    *(.text.*sqrt_approx* .text.__udivti3)
+    channels_shared_end = .;
   }
   .channel_b : {
     */libmachine_b-*.rlib:*(.text .text.* .rodata .rodata.*)

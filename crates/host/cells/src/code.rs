@@ -50,26 +50,39 @@ pub fn whole_program() -> io::Result<Vec<&'static [u8]>> {
     Ok(String::from_utf8_lossy(&fs::read("/proc/self/maps")?).lines().filter_map(span).collect())
 }
 
-/// The code and constants of a controller's two channels, and of the loop round them. Only a program that was
-/// linked with `crates/lockstep/channels.ld` may call this.
+/// The bytes between two symbols of `crates/lockstep/channels.ld`. A program that uses them links only with that.
+macro_rules! between {
+    ($start:ident, $end:ident) => {{
+        unsafe extern "C" {
+            static $start: u8;
+            static $end: u8;
+        }
+        let (start, end) = ((&raw const $start).addr(), (&raw const $end).addr());
+        // SAFETY: the linker script puts these symbols round adjacent sections of one read-only segment.
+        unsafe { std::slice::from_raw_parts(std::ptr::with_exposed_provenance(start), end - start) }
+    }};
+}
+
+/// The code and constants of a controller's two channels, and of the loop round them.
 #[inline(always)]
 #[allow(unsafe_code)]
-pub fn channels() -> Vec<&'static [u8]> {
-    unsafe extern "C" {
-        static channels_start: u8;
-        static channels_end: u8;
-    }
-    let (start, end) = ((&raw const channels_start).addr(), (&raw const channels_end).addr());
-    // SAFETY: the linker script puts these symbols round adjacent sections of one read-only segment.
-    vec![unsafe {
-        std::slice::from_raw_parts(std::ptr::with_exposed_provenance(start), end - start)
-    }]
+pub fn of_channels() -> Vec<&'static [u8]> {
+    vec![between!(channels_start, channels_end)]
+}
+
+/// The library routines that both channels call: a few kilobytes.
+#[inline(always)]
+#[allow(unsafe_code)]
+pub fn shared_by_channels() -> io::Result<Vec<&'static [u8]>> {
+    let mut spans = memory_routines()?;
+    spans.push(between!(channels_shared_start, channels_shared_end));
+    Ok(spans)
 }
 
 /// The C library's routines for copying, filling and comparing memory, which the compiler calls from any code.
 /// The library does not say where they end, so each span has the length of its longest usual variant.
 #[allow(unsafe_code)]
-pub fn memory_routines() -> io::Result<Vec<&'static [u8]>> {
+fn memory_routines() -> io::Result<Vec<&'static [u8]>> {
     use nix::libc::{c_int, c_void, memcmp, memcpy, memmove, memset};
     unsafe extern "C" {
         fn bcmp(a: *const c_void, b: *const c_void, length: usize) -> c_int;

@@ -68,8 +68,8 @@ impl Process {
         drop(job);
         let ports =
             [NodeSide::open(&port, &layouts[0])?, NodeSide::open(&field_port, &layouts[1])?];
-        let shared_code = Rotation::new(code::memory_routines().map_err(Error::OwnCode)?, 1);
-        let code = Rotation::new(code::channels(), ROTATION);
+        let shared_code = Rotation::new(code::shared_by_channels().map_err(Error::OwnCode)?, 1);
+        let code = Rotation::new(code::of_channels(), ROTATION);
         let timer = Timer::new(clock);
         let machine = clock_identity().unwrap_or_else(rand::random);
         let boot = Boot { nonce: rand::random(), machine, timetable: timer.timetable() };
