@@ -159,6 +159,8 @@ pub struct Status {
     pub pruned: u64,
     /// Every input and output of the zone.
     pub columns: Vec<Progress>,
+    /// For each controller of the zone, in their order: the epoch that last wrote its log, which tells who leads.
+    pub epochs: Vec<Epoch>,
     pub disk: Disk,
 }
 

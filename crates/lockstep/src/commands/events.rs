@@ -3,7 +3,7 @@ use crate::exit::refuse;
 use crate::window;
 use anyhow::{bail, ensure};
 use deploy::Cluster;
-use monitor::Events;
+use monitor::{Events, Grouping};
 use std::io::{self, BufWriter, Write};
 
 /// How many silent hosts are named.
@@ -11,8 +11,8 @@ const LISTED: usize = 10;
 
 /// Print what has happened to a run, oldest first, whether it runs, has stopped or is a backup.
 ///
-/// It lists stalls, takeovers, restarts, changes with the model's hash, operators' commands, inputs that
-/// took their safe values, and outputs that fell to theirs.
+/// It lists stalls, silent hosts, takeovers, restarts, changes with the model's hash, operators' commands,
+/// inputs that took their safe values, and outputs that fell to theirs.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   lockstep events --dir run
@@ -26,6 +26,9 @@ pub struct Args {
     /// Only those that began before this time.
     #[arg(long, value_name = "TIME", value_parser = time)]
     to: Option<u64>,
+    /// Give each node, host and signal a line of its own, even where events coincide.
+    #[arg(long)]
+    ungrouped: bool,
     /// Print each as a line of JSON.
     #[arg(long)]
     json: bool,
@@ -41,7 +44,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         refuse!("--from is after --to");
     }
     let cluster = Cluster::open(&args.run.dir)?;
-    let (Events(events), silent) = Events::read(&cluster, from..to)?;
+    let grouping = if args.ungrouped { Grouping::Apart } else { Grouping::Together };
+    let (Events(events), silent) = Events::read(&cluster, from..to, grouping)?;
     if !cluster.is_stopped() && silent.len() == cluster.network.directory.all().len() {
         bail!(
             "no host answers; for a stopped deployment, give its bundles with each host's data in hosts/NAME/data, or a backup"

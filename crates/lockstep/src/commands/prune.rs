@@ -1,6 +1,6 @@
 use crate::exit::BadInput;
 use anyhow::Context;
-use deploy::events::{Command, Fact, Logbook, Observation, Page, unix_ms};
+use deploy::events::{Command, Fact, Logbook, Observation};
 use deploy::{Cluster, DirLock, HostBundle};
 use indicatif::DecimalBytes;
 use recorder::api::{Column, Status};
@@ -39,7 +39,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let _lock = DirLock::take(&data).context("stop the run before pruning it")?;
     let fact = Fact::Command(Command::plain(format!("prune before tick {}", args.before)));
-    let command = Observation { time_ms: unix_ms(), host: bundle.host().name.clone(), fact };
+    let command = Observation::lone(bundle.host().name.clone(), fact);
     let mut recorders = Vec::from_iter(bundle.recorders());
     recorders.sort_by_key(|(node, _)| (node.zone, &node.name));
     for (_, recorder::Config { data_dir, .. }) in &recorders {
@@ -58,8 +58,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
     }
     // Only now is there surely room.
-    let page = Page { day: Page::day_of(command.time_ms), writer: rand::random() };
-    Ok(Logbook::within(&data).append(page, &command.line())?)
+    Ok(Logbook::within(&data).add_page(&[command])?)
 }
 
 /// The first tick of which every stream is kept.

@@ -207,7 +207,8 @@ impl Supervisor {
         tasks.spawn(change::keep_up(host.clone()));
         seat.map(|seat| tasks.spawn(checker::keep_running(host.clone(), seat)));
         tasks.spawn(keep_running(host.clone(), deaths));
-        tasks.spawn(keep_observing(host.clone()));
+        tasks.spawn(events::keep_observing(host.clone()));
+        tasks.spawn(events::keep_witnessing(host.clone()));
         tasks.spawn(events::keep_copying(host.clone()));
         tasks.spawn(former::keep_dropping(host.clone()));
         let _witness_writer = WitnessWriter::start(host.clone())?;
@@ -301,13 +302,6 @@ async fn interrupted([interrupt, terminate]: &mut [Signal; 2]) {
     tokio::select! {
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
-    }
-}
-
-async fn keep_observing(host: Arc<Host>) -> anyhow::Result<()> {
-    loop {
-        tokio::time::sleep(events::PERIOD).await;
-        host.observe();
     }
 }
 

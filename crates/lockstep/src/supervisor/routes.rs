@@ -61,7 +61,7 @@ async fn survey(host: Shared, Path(cursor): Path<u64>) -> impl IntoResponse {
 }
 
 async fn stop(host: Shared) -> Json<api::Farewell> {
-    host.events.note(Fact::Command(Command::plain("stop")));
+    host.events.note(Fact::Command(Command::plain(Command::STOP)));
     host.stop.notify_one();
     let (directory, mut hosts) = (&host.bundle.network.directory, host.prospect.hosts());
     deploy::moves::merge(&mut hosts, directory.all());

@@ -13,6 +13,7 @@ mod full_disk;
 mod hosts;
 mod interruptions;
 mod keep;
+mod outages;
 mod outposts;
 mod pacing;
 mod pruning;

@@ -72,7 +72,10 @@ fn megabytes_of_events_reach_the_keepers() {
     let mut it = deployment();
     it.kill(4);
     let (now, host) = (unix_ms(), "x".repeat(1_000));
-    let line = |n| Observation { time_ms: now - n, host: host.clone(), fact: Fact::Stopped }.line();
+    let line = |n| {
+        Observation { time_ms: now - n, host: host.clone(), fact: Fact::Stopped, stamp: None }
+            .line()
+    };
     let (page, lines) = (Page { day: Page::day_of(now), writer: 1 }, (0..2_500).flat_map(line));
     Logbook::within(&it.path("data-h4")).append(page, &Vec::from_iter(lines)).unwrap();
     it.start(4);
@@ -88,7 +91,7 @@ fn the_last_events_before_a_stop_reach_the_keepers() {
 }
 
 #[test]
-fn so_do_those_of_a_host_that_takes_the_stop_two_seconds_late() {
+fn the_last_events_of_a_host_that_takes_the_stop_two_seconds_late_reach_the_keepers() {
     eventually("it takes the stop in time", || {
         let mut it = deployment();
         let late = it.hosts[3].as_ref().unwrap().pid();
@@ -117,17 +120,17 @@ fn a_host_that_has_lost_its_disk_leaves_a_gap_and_one_that_has_only_crashed_none
 }
 
 #[test]
-fn a_disk_that_is_put_back_leaves_a_gap_too() {
-    assert_a_lost_start_is_told(|it| crate::files::cut_power(it, 1..=5));
+fn a_disk_that_is_put_back_after_a_crash_leaves_a_gap() {
+    assert_an_unheard_start_is_told(|it| crate::files::cut_power(it, 1..=5), true);
 }
 
+/// If its disk were put back too, nothing anywhere would tell this history from one without that start.
 #[test]
-#[ignore = "expected to fail: journal/bugs/h16-events-not-copied.md"]
-fn so_does_one_from_a_stop_after_which_its_host_ran_unheard() {
-    assert_a_lost_start_is_told(crate::files::gathered::stop);
+fn a_start_that_nobody_heard_after_a_stop_is_listed_if_the_hosts_disk_survives() {
+    assert_an_unheard_start_is_told(crate::files::gathered::stop, false);
 }
 
-fn assert_a_lost_start_is_told(end: impl Fn(&mut Deployment)) {
+fn assert_an_unheard_start_is_told(end: impl Fn(&mut Deployment), is_put_back: bool) {
     let mut it = deployment();
     let starts = |it: &Deployment, at| {
         let all = Logbook::within(&it.path(&format!("data-h{at}"))).latest(usize::MAX);
@@ -143,7 +146,7 @@ fn assert_a_lost_start_is_told(end: impl Fn(&mut Deployment)) {
     let lost =
         eventually("it notes a start", || starts(&it, 4).pop().filter(|it| !known.contains(it)));
     crate::files::cut_power(&mut it, [4]);
-    crate::files::copy(&it, "old", "data-h4");
+    is_put_back.then(|| crate::files::copy(&it, "old", "data-h4"));
     (1..=5).for_each(|host| it.start(host));
     it.await_health();
     eventually("its next start is kept", || {
@@ -152,7 +155,10 @@ fn assert_a_lost_start_is_told(end: impl Fn(&mut Deployment)) {
     let output = it.output("events --dir client");
     let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     let tells = |line: &str| line.contains("host h4") && line.contains("may be missing");
-    assert!(starts(&it, 1).contains(&lost) || said.lines().any(tells), "{said}");
+    assert_eq!(said.lines().any(tells), is_put_back, "{said}");
+    eventually("the start is kept", || {
+        (is_put_back || starts(&it, 1).contains(&lost)).then_some(())
+    });
 }
 
 #[test]
@@ -206,10 +212,15 @@ fn a_gap_that_began_days_before_a_window_is_in_it() {
         is_blank: true,
         is_put_back: false,
         last_ms: None,
+        follows: None,
     };
     for day in [0, 9] {
-        let start =
-            Observation { time_ms: day * 86_400_000, host: "h4".into(), fact: fact.clone() };
+        let start = Observation {
+            time_ms: day * 86_400_000,
+            host: "h4".into(),
+            fact: fact.clone(),
+            stamp: None,
+        };
         Logbook::within(&site.path("run")).append(Page { day, writer: 1 }, &start.line()).unwrap();
     }
     site.expect(1, "the list has a gap", "events --dir run --from 1970-01-05T00:00");

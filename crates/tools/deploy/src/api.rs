@@ -25,7 +25,8 @@ pub const INSTRUMENTS: &str = "/v1/instruments.packed";
 /// the host's [`Recent`](crate::events::Recent), packed, for a client that asks every host.
 pub const SURVEY: &str = "/v1/survey.packed";
 /// `GET`, with a day as the path's last part: the [pages](crate::events::Excerpts) from then on, packed. If
-/// they have [`LOGBOOK_BYTES`], there may be later days.
+/// they have [`LOGBOOK_BYTES`], there may be later days. Without a day: the host's boot, and the
+/// [lengths](crate::events::Lengths) of its pages.
 pub const LOGBOOK: &str = "/v1/logbook.packed";
 pub const LOGBOOK_BYTES: u64 = 4 << 20;
 /// `POST` a [`Command`](crate::events::Command) that the host would not see otherwise: it writes that down.
@@ -51,9 +52,11 @@ pub const HELLO: &str = "/peer/plan/hello";
 pub const TURN: &str = "/peer/plan/turn";
 /// `GET`, from any host to those of the first zone's recorders: a [`Checking`](crate::events::Checking).
 pub const CHECKING: &str = "/peer/checking";
-/// `POST` [`Excerpts`](crate::events::Excerpts) as postcard, to a host with a recorder of the sender's zone:
-/// it stores them, and answers with the bytes that it has of each page.
+/// `POST` [`Excerpts`](crate::events::Excerpts) and their ages as postcard, to a host with a recorder of the
+/// sender's zone: it stores them, and answers with the bytes that it has of each page.
 pub const COPY_EVENTS: &str = "/peer/plan/events";
+/// `GET`, from any host to such a host: its wall clock, in Unix milliseconds.
+pub const CLOCK: &str = "/peer/plan/clock";
 
 /// `POST` a [`crate::change::Step`], with the host's own token as the path's last part.
 pub const CHANGE: &str = "/v1/plan/change";

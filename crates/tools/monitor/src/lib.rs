@@ -19,7 +19,7 @@ mod survey;
 mod why;
 
 pub use diagnosis::Diagnosis;
-pub use events::{Event, Events};
+pub use events::{Event, Events, Grouping};
 pub use http::Console;
 pub use status::Status;
 pub use survey::{Saved, Survey, Surveyor};

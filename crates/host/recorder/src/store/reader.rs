@@ -326,6 +326,7 @@ impl api::History for Reader {
         let (phase, era) = (mirror.readiness.phase.clone(), mirror.readiness.era);
         let head = mirror.sealed.head.as_ref().map(|head| head.name);
         let base = mirror.sealed.base();
+        let epochs = mirror.state.logs.iter().map(|log| log.meta.epoch).collect();
         drop(mirror);
         let disk = Disk {
             commit_ms: self.stopwatch.read().as_millis() as u32,
@@ -333,7 +334,18 @@ impl api::History for Reader {
             ..self.usage.disk(&self.dir).at(&self.dir)?
         };
         let Identity { zone, seat, .. } = self.identity;
-        Ok(Status { zone, seat, phase, era, head, base, pruned: self.pruned(), columns, disk })
+        Ok(Status {
+            zone,
+            seat,
+            phase,
+            era,
+            head,
+            base,
+            pruned: self.pruned(),
+            columns,
+            epochs,
+            disk,
+        })
     }
 
     fn read(&self, request: &Read) -> Result<Batch> {

@@ -2,11 +2,12 @@
 //!
 //! Keepers do so too, which fills one that has lost its disk. Nothing is sent while nothing happens.
 
-use super::{EventLog, Host, lock};
+use super::ages::Ages;
+use super::{EventLog, Host, clock, lock};
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::{Json, http::StatusCode};
-use deploy::events::{Excerpts, Logbook, Observation, Page, unix_ms};
+use deploy::events::{Excerpts, Lengths, Logbook, Observation, Page};
 use deploy::share::{Job, Share};
 use deploy::{Error, api};
 use futures_util::future::join_all;
@@ -14,7 +15,7 @@ use port::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 
@@ -22,24 +23,28 @@ use tokio::task::spawn_blocking;
 const PAUSE_MS: Range<u64> = 1_000..5_000;
 /// Before a keeper that has failed is tried again, unless it greets this host or more has happened.
 const RETRY: Duration = Duration::from_secs(60);
+/// Between two rounds while nothing happens. Such a round only counts the pages' ages.
+const QUIET: Duration = Duration::from_secs(60 * 60);
 const LIMIT: Duration = Duration::from_secs(10);
 /// A request has this much and one line more, so that it crosses a slow link in time.
 const REQUEST_BYTES: usize = 1 << 16;
 /// What a keeper takes. That is room for any line, and for the names of all pages.
 pub const MAX_REQUEST_BYTES: usize = 64 << 20;
 
-type Lengths = BTreeMap<Page, u64>;
-
-#[derive(Default)]
 pub struct Copies {
     /// By keeper, if that is known: how much of each page of this host's it has.
     given: Mutex<BTreeMap<u32, Lengths>>,
     news: Notify,
-    /// Held during a merge, so that no line is added twice.
-    merging: Mutex<()>,
+    /// Also held during a merge, so that no line is added twice.
+    ages: Mutex<Ages>,
 }
 
 impl Copies {
+    pub fn new(logbook: &Logbook) -> Self {
+        let ages = Ages::open(logbook.clone(), Instant::now()).into();
+        Self { given: Mutex::default(), news: Notify::new(), ages }
+    }
+
     pub fn prompt(&self) {
         self.news.notify_one()
     }
@@ -74,10 +79,12 @@ fn keepers(share: &Share) -> BTreeSet<u32> {
 }
 
 pub async fn keep_copying(host: Arc<Host>) -> anyhow::Result<()> {
+    let (network, keepers) = (&host.bundle.network, keepers(&host.bundle.share));
     loop {
         tokio::time::sleep(Duration::from_millis(rand::random_range(PAUSE_MS))).await;
-        let is_done = copy(&host).await;
-        let pause = if is_done { Duration::MAX } else { RETRY };
+        let (is_done, _) =
+            tokio::join!(copy_to(&host, network, keepers.clone()), clock::compare(&host, &keepers));
+        let pause = if is_done { QUIET } else { RETRY };
         let _ = tokio::time::timeout(pause, host.events.copies.news.notified()).await;
     }
 }
@@ -92,8 +99,7 @@ pub async fn copy_to(host: &Host, network: &net::Network, keepers: BTreeSet<u32>
     let (log, keep_seconds) = (host.events, host.bundle.settings.keep_seconds);
     let pages = spawn_blocking(move || {
         let unwritten = log.flush();
-        let kept_from = keep_seconds.map(|it| unix_ms().saturating_sub(it.saturating_mul(1000)));
-        kept_from.into_iter().for_each(|time| log.logbook.drop_before(time));
+        lock(&log.copies.ages).advance(Instant::now(), keep_seconds.map(Duration::from_secs));
         (log.logbook.pages(), unwritten)
     });
     let (Ok((pages, unwritten)), Ok(client)) = (pages.await, net::Client::new(network)) else {
@@ -111,7 +117,10 @@ async fn give(
     unwritten: &Excerpts,
 ) -> Option<()> {
     let send = async |excerpts: &Excerpts| {
-        let body = postcard::to_stdvec(excerpts).expect("a vector has room");
+        let pages = Vec::from_iter(excerpts.iter().map(|it| it.0));
+        let age = move |page| lock(&log.copies.ages).of(page);
+        let ages = spawn_blocking(move || Vec::from_iter(pages.into_iter().map(age))).await.ok()?;
+        let body = postcard::to_stdvec(&(excerpts, ages)).expect("a vector has room");
         let reply = client.post(api::supervisor(keeper), api::COPY_EVENTS, body, LIMIT).await;
         serde_json::from_slice::<Vec<u64>>(&reply.ok()?).ok()
     };
@@ -162,12 +171,13 @@ pub async fn take(
     State(log): State<&'static EventLog>,
     body: Bytes,
 ) -> Result<Json<Vec<u64>>, StatusCode> {
-    let excerpts: Excerpts = postcard::from_bytes(&body).or(Err(StatusCode::BAD_REQUEST))?;
+    let (excerpts, ages): (Excerpts, Vec<Duration>) =
+        postcard::from_bytes(&body).or(Err(StatusCode::BAD_REQUEST))?;
     let merge = move || {
-        let _turn = lock(&log.copies.merging);
-        for (page, text) in &excerpts {
-            let new = log.logbook.merge(*page, text)?;
-            Observation::all_in(&new).for_each(|it| lock(&log.latest).add(it));
+        let mut own_ages = lock(&log.copies.ages);
+        for ((page, text), age) in excerpts.iter().zip(ages) {
+            let new = own_ages.merge(*page, text, age, Instant::now())?;
+            Observation::all_in(&new).for_each(|it| lock(&log.latest).add_copy(it));
             (!new.is_empty()).then(|| log.copies.prompt());
         }
         let pages = log.logbook.pages();
@@ -186,7 +196,9 @@ mod tests {
     fn pages_that_are_longer_than_a_request_arrive_whole_from_any_byte_on() {
         let dir = tempfile::tempdir().unwrap();
         let [own, theirs] = ["a", "b"].map(|name| Logbook::within(&dir.path().join(name)));
-        let line = |time_ms| Observation { time_ms, host: "h".into(), fact: Fact::Stopped }.line();
+        let line = |time_ms| {
+            Observation { time_ms, host: "h".into(), fact: Fact::Stopped, stamp: None }.line()
+        };
         let pages = [1, 2].map(|writer| Page { day: 0, writer });
         let text = Vec::from_iter((0..30_000).flat_map(line));
         pages.iter().for_each(|&page| own.append(page, &text).unwrap());

@@ -1,14 +1,15 @@
 //! Finds what has happened to the host's instances, by comparing their health reports and their bells with
 //! those of the last look. Times are milliseconds of the clock that the instances read.
 
+use super::stalls::Stalls;
 use cells::DriverSide;
 use deploy::HostBundle;
 use deploy::api::ControllerHealth;
-use deploy::events::{Fact, STALL_MS, Term};
+use deploy::events::{Fact, Term};
 use deploy::share::Job;
 use port::Sealed;
 use protocol::field::Bell;
-use protocol::health::{Health, Summary, Wait};
+use protocol::health::{Health, Summary};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use trace::Column;
@@ -28,16 +29,10 @@ pub struct Lookout {
 struct Instance {
     node: String,
     plan: u64,
-    trigger_ms: f64,
     summary: Summary,
-    /// When that summary was first seen.
-    seen: u64,
-    /// While it takes itself for the leader: its term, and when each stream that goes on last moved.
-    lead: Option<(Term, Vec<u64>)>,
-    /// The most streams in the stall that goes on.
-    stalled: u32,
-    /// When the last stall ended.
-    moved: u64,
+    /// While it takes itself for the leader.
+    term: Option<Term>,
+    stalls: Stalls,
     /// While it latches safe values, the inputs that have been named.
     substituted: Option<BTreeSet<u32>>,
 }
@@ -86,11 +81,12 @@ impl Lookout {
                 port.map(|port| Lamps { port, streams: outputs.clone(), bell: Bell::default() });
             // A home's streams stand still until it runs.
             let due = self.relieved.filter(|_| image.instance() != Some(deploy::Instance::Standby));
-            let lead =
-                due.map(|time| (Term::new(plan, Default::default()), vec![time; outputs.len()]));
-            let trigger_ms = trace::TICK_MS / f64::from(share.triggers_per_tick);
+            let mut stalls =
+                Stalls::new(image.controller, trace::TICK_MS / f64::from(share.triggers_per_tick));
+            due.inspect(|&time| stalls.await_start(time, outputs.len() as u32));
+            let term = due.map(|_| Term::new(plan, Default::default()));
             self.instances
-                .push((Instance { node, plan, trigger_ms, lead, ..Instance::default() }, lamps));
+                .push((Instance { node, plan, term, stalls, ..Instance::default() }, lamps));
         }
     }
 }
@@ -106,67 +102,52 @@ impl Instance {
         let (summary, last) =
             (health.summary, std::mem::replace(&mut self.summary, health.summary));
         let (node, term) = (self.node.clone(), Term::new(self.plan, summary.latest));
-        if summary != last {
-            self.seen = now;
-            if summary.running {
-                self.lead = Some((term, self.last_moves(health)));
-            }
+        if summary != last && summary.running {
+            self.term = Some(term);
+            self.stalls.take_report(now, health);
         }
         let lapse = summary.stood_still_ms.filter(|&it| Some(it) != last.stood_still_ms);
-        // Neither the looks nor the instance's triggers have counted a time in which the whole machine stood still.
-        let unseen =
-            lapse.zip(self.lead.as_ref()).filter(|it| self.stalled == 0 && !it.1.1.is_empty());
-        if let Some(([from, _], &(term, ref moves))) = unseen {
-            self.stalled = moves.len() as u32;
-            let stall = Fact::Stalled { node: node.clone(), term, streams: self.stalled };
-            note(from.max(self.moved + 1), stall);
+        if let Some((span, term)) = lapse.zip(self.term) {
+            self.stalls.add_lapse(span, (&node, term), note);
         }
-        let end = unseen.map_or(now, |([_, to], _)| to);
         if let Some(time) = summary.took_over_ms.filter(|&it| Some(it) != last.took_over_ms) {
-            (self.stalled, self.moved, self.substituted) = (0, time, None);
+            self.stalls.forget(time);
+            self.substituted = None;
             note(time, Fact::Takeover { node: node.clone(), term });
         }
-        if summary.stands_by && self.lead.take().is_some() {
-            (self.stalled, self.moved, self.substituted) = (0, now, None);
+        if summary.stands_by && self.term.take().is_some() {
+            self.stalls.forget(now);
+            self.substituted = None;
             note(now, Fact::Deposed { node: node.clone(), failing: summary.failing });
         }
-        let Some((term, ref moves)) = self.lead else { return };
-
-        let stalled = moves.iter().filter(|&&time| time + STALL_MS <= now);
-        match (stalled.clone().count() as u32, stalled.min()) {
-            (streams, Some(&first)) if streams > self.stalled => {
-                let time = if self.stalled == 0 { first.max(self.moved + 1) } else { now };
-                self.stalled = streams;
-                note(time, Fact::Stalled { node: node.clone(), term, streams });
-            }
-            (0, _) if self.stalled > 0 => {
-                (self.stalled, self.moved) = (0, end);
-                note(end, Fact::Moved { node: node.clone() });
-            }
-            _ => {}
-        }
+        let Some(term) = self.term else { return };
+        self.stalls.look(now, (health, inputs), (&node, term), note);
 
         let failed = BTreeSet::from_iter(health.buffers.iter().filter_map(|it| it.substituted));
-        if summary.substitutes > last.substitutes {
-            let is_first = self.substituted.is_none();
-            let named = self.substituted.get_or_insert_default();
-            let new = failed.into_iter().filter(|&input| named.insert(input));
-            let inputs = Vec::from_iter(new.filter_map(|input| inputs.get(&input).cloned()));
+        let names =
+            |of: BTreeSet<u32>| Vec::from_iter(of.iter().filter_map(|it| inputs.get(it).cloned()));
+        let has_latched = summary.substitutes > last.substitutes;
+        if summary != last && !has_latched && failed.is_empty() {
+            if self.substituted.take().is_some() {
+                note(now, Fact::Read { node, inputs: Vec::new() });
+            }
+            return;
+        }
+        let is_first = self.substituted.is_none();
+        if let Some(named) = &mut self.substituted {
+            let inputs = names(&*named - &failed);
+            named.retain(|input| failed.contains(input));
+            if !inputs.is_empty() {
+                note(now, Fact::Read { node: node.clone(), inputs });
+            }
+        }
+        if has_latched {
+            let inputs = names(&failed - self.substituted.get_or_insert_default());
+            self.substituted = Some(failed);
             if is_first || !inputs.is_empty() {
                 note(now, Fact::Substituted { node, term, inputs });
             }
-        } else if summary != last && failed.is_empty() && self.substituted.take().is_some() {
-            note(now, Fact::Read { node });
         }
-    }
-
-    /// For a report that is new. A stream that is fired and not committed does not move.
-    fn last_moves(&self, health: &Health) -> Vec<u64> {
-        let open = health.streams.iter().filter(|stream| stream.stopped.is_none());
-        let buffers = open.filter_map(|stream| health.buffers.get(stream.buffer as usize));
-        let idle = buffers.filter(|it| it.wait != Wait::Done || health.summary.hold.is_some());
-        let idle = idle.map(|it| f64::from(it.idle.max(health.summary.log_silence)));
-        idle.map(|triggers| self.seen.saturating_sub((triggers * self.trigger_ms) as u64)).collect()
     }
 }
 
@@ -194,7 +175,9 @@ impl Lamps {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use protocol::health::{BufferHealth, StreamHealth};
+    use deploy::events::Awaited;
+    use machine::program::BufferRef;
+    use protocol::health::{BufferHealth, StreamHealth, Wait};
 
     const TERM: Term = Term { plan: 0, epoch: [0; 2] };
 
@@ -214,7 +197,8 @@ mod tests {
 
     /// With a look every two seconds.
     fn facts(reports: &[Health]) -> Vec<(u64, Fact)> {
-        let mut instance = Instance { node: "c3".into(), trigger_ms: 20.0, ..Instance::default() };
+        let mut instance =
+            Instance { node: "c3".into(), stalls: Stalls::new(0, 20.0), ..Instance::default() };
         let (inputs, mut facts) = (BTreeMap::from([(4, "track".into())]), Vec::new());
         for (now, report) in (1..).map(|it| 2000 * it).zip(reports) {
             instance.look(now, report, &inputs, &mut |time, fact| facts.push((time, fact)));
@@ -222,16 +206,63 @@ mod tests {
         facts
     }
 
-    fn stalled() -> Fact {
-        Fact::Stalled { node: "c3".into(), term: TERM, streams: 1 }
+    fn stalled(spell: u32, awaited: Awaited) -> Fact {
+        Fact::Stalled { node: "c3".into(), term: TERM, streams: 1, spell, awaited: Some(awaited) }
+    }
+
+    fn moved(spell: u32) -> Fact {
+        Fact::Moved { node: "c3".into(), spell }
+    }
+
+    #[test]
+    fn a_later_stall_of_another_stream_has_its_own_span_and_names_what_it_waits_for() {
+        let report = |(triggers, [first, second]): (u64, [u32; 2])| {
+            let row =
+                |controller, buffer| Wait::Row { from: BufferRef { controller, buffer }, row: 9 };
+            let waits = [(first, Wait::Driver(4)), (second, row(0, 2)), (second, row(7, 0))];
+            let buffer = |(buffer, (idle, wait))| BufferHealth {
+                buffer,
+                tick: 9,
+                idle,
+                wait,
+                substituted: None,
+            };
+            let stream = |it| StreamHealth { output: it, buffer: it, stopped: None };
+            let (buffers, streams) =
+                ((0..).zip(waits).map(buffer).collect(), [0, 1].map(stream).into());
+            Health { buffers, streams, ..leading(triggers, 0) }
+        };
+        let reports = [(1, [60, 0]), (2, [160, 70]), (3, [260, 0]), (4, [0, 0])].map(report);
+        let expected = [
+            (800, stalled(0, Awaited::Input("track".into()))),
+            (2600, stalled(1, Awaited::Controller(7))),
+            (6000, moved(1)),
+            (8000, moved(0)),
+        ];
+        assert_eq!(facts(&reports), expected);
+    }
+
+    #[test]
+    fn an_input_that_is_read_again_is_told_while_another_still_has_no_reading() {
+        let report = |(triggers, failed): (u64, &[u32])| {
+            let mut health = leading(triggers, 0);
+            health.summary.substitutes = triggers;
+            let sensor = |&it| BufferHealth { substituted: Some(it), ..health.buffers[0] };
+            Health { buffers: failed.iter().map(sensor).collect(), ..health }
+        };
+        let all = facts(&[(1, &[4, 5][..]), (2, &[5])].map(report));
+        assert_eq!(
+            all[1..],
+            [(4000, Fact::Read { node: "c3".into(), inputs: vec!["track".into()] })]
+        );
     }
 
     #[test]
     fn a_stall_is_dated_from_its_start_whether_the_instance_waits_or_has_stopped() {
         let reports =
             [(1, 0), (2, 60), (3, 0), (4, 0), (4, 0), (4, 0)].map(|it| leading(it.0, it.1));
-        let moved = Fact::Moved { node: "c3".into() };
-        assert_eq!(facts(&reports), [(2800, stalled()), (6000, moved), (8000, stalled())]);
+        let (waits, stops) = (stalled(0, Awaited::Recorders), stalled(1, Awaited::Itself));
+        assert_eq!(facts(&reports), [(2800, waits), (6000, moved(0)), (8000, stops)]);
     }
 
     #[test]
@@ -241,7 +272,7 @@ mod tests {
             health.summary.stood_still_ms = Some(stood_still_ms);
             health
         };
-        let moved = || Fact::Moved { node: "c3".into() };
+        let (stalled, moved) = (|| stalled(0, Awaited::Itself), || moved(0));
         let unseen = [leading(1, 0), thawed(2, [2100, 3900]), thawed(3, [2100, 3900])];
         assert_eq!(facts(&unseen), [(2100, stalled()), (3900, moved())]);
         let seen = [leading(1, 0), leading(1, 0), thawed(2, [2100, 5900])];
@@ -254,7 +285,7 @@ mod tests {
         let reports =
             [leading(9, 0), idle(1, false), idle(2, true), idle(1, false), idle(2, false)];
         let deposed = Fact::Deposed { node: "c3".into(), failing: None };
-        assert_eq!(facts(&reports), [(2000, stalled()), (6000, deposed)]);
+        assert_eq!(facts(&reports), [(2000, stalled(0, Awaited::Itself)), (6000, deposed)]);
     }
 
     #[test]
@@ -270,7 +301,7 @@ mod tests {
         let expected = [
             (7, Fact::Takeover { node: node(), term }),
             (4000, Fact::Substituted { node: node(), term, inputs: vec!["track".into()] }),
-            (8000, Fact::Read { node: node() }),
+            (8000, Fact::Read { node: node(), inputs: Vec::new() }),
         ];
         assert_eq!(facts(&reports), expected);
     }

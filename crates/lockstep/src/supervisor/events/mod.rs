@@ -2,71 +2,70 @@
 //!
 //! A thread of its own waits for the disk. The latest observations are in memory too, for surveys.
 
+mod ages;
+mod clock;
 mod copies;
+mod latest;
 mod lookout;
+mod silences;
+mod stalls;
+mod unsaved;
 
 use super::Host;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::routing::{get, post};
 use axum::{Json, Router, http::StatusCode};
+use clock::{Clock, Reading};
 use copies::Copies;
 pub use copies::{copy, copy_to, keep_copying};
 use deploy::HostBundle;
 use deploy::api::{self, ControllerHealth};
-use deploy::events::{Excerpts, Fact, Logbook, Notice, Observation, Page, Recent, unix_ms};
+use deploy::events::{
+    Excerpts, Fact, Logbook, Notice, Observation, Page, Placement, Recent, STALL_MS, Stamp,
+};
+use deploy::share::{self, Member};
+use latest::Latest;
 use lookout::Lookout;
-use std::collections::BTreeMap;
+use silences::Silences;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 use tokio::task::spawn_blocking;
+pub use unsaved::keep_witnessing;
 
 /// Between two looks at the controllers' health.
 pub const PERIOD: Duration = Duration::from_millis(500);
-/// Surveys get so many observations, more for each node, and more from a host that has others' too.
-const ROOM: usize = 64;
-const ROOM_FOR_NODE: usize = 8;
-const ROOM_FOR_COPIES: usize = 1024;
-/// Speeds are taken over five whole seconds, and streams take a moment to catch up.
-const AFTERMATH_MS: u64 = 7_000;
 /// Between two attempts to write, and how much may wait for one that succeeds.
 const RETRY: Duration = Duration::from_secs(1);
 const UNWRITTEN_BYTES: usize = 16 << 20;
 
 pub struct EventLog {
     host: String,
+    boot: u64,
     logbook: Logbook,
     jobs: Sender<Job>,
+    author: Mutex<Author>,
     latest: Mutex<Latest>,
     lookout: Mutex<Lookout>,
-    /// When the machine booted, by the wall clock as it was at the last look.
-    booted_ms: Mutex<i64>,
+    silences: Mutex<Silences>,
     pub copies: Copies,
 }
 
 enum Job {
-    Write(Vec<u8>),
+    Write(Page, Vec<u8>),
     Flush(SyncSender<Excerpts>),
 }
 
-struct Latest {
-    /// Each with the cursor that first covers it.
-    observations: BTreeMap<Observation, u64>,
-    room: usize,
-    /// They begin at random, so that another process's cursor covers nothing.
-    cursors: std::ops::Range<u64>,
-    takeovers: u64,
+/// What gives each observation its stamp and its page.
+struct Author {
+    clock: Clock,
+    sequence: u64,
+    /// The sequence number at the last comparison of clocks.
+    compared: u64,
+    page: Option<Page>,
+    /// The present plan's [`Fact::Placed`].
+    placed: Option<Fact>,
     has_stopped: bool,
-}
-
-impl Latest {
-    fn add(&mut self, observation: Observation) {
-        self.cursors.end += 1;
-        self.observations.entry(observation).or_insert(self.cursors.end);
-        while self.observations.len() > self.room {
-            self.observations.pop_first();
-        }
-    }
 }
 
 /// On the clock that the host's controllers read.
@@ -82,55 +81,103 @@ impl EventLog {
     /// The process's, since each plan has a supervisor of its own.
     pub fn of(bundle: &HostBundle, is_put_back: bool) -> std::io::Result<&'static Self> {
         static LOG: OnceLock<EventLog> = OnceLock::new();
-        let room = ROOM
-            + ROOM_FOR_NODE * bundle.share.members.len()
-            + ROOM_FOR_COPIES * usize::from(bundle.share.has_recorders());
         if let Some(log) = LOG.get() {
-            lock(&log.latest).room = room;
             log.note(Fact::Followed { turn: bundle.turn() });
+            log.take_up(bundle);
             return Ok(log);
         }
-        let ((jobs, inbox), first) = (mpsc::channel(), rand::random::<u64>() >> 1);
-        let (observations, cursors) = (BTreeMap::new(), first..first);
+        let ((jobs, inbox), logbook) = (mpsc::channel(), Logbook::within(&bundle.data));
+        let author = Author {
+            clock: Clock::new(Reading::now()),
+            sequence: 0,
+            compared: 0,
+            page: None,
+            placed: None,
+            has_stopped: false,
+        };
         let log = LOG.get_or_init(|| Self {
             host: bundle.host().name.clone(),
-            logbook: Logbook::within(&bundle.data),
+            boot: rand::random(),
+            copies: Copies::new(&logbook),
+            logbook,
             jobs,
-            latest: Latest { observations, room, cursors, takeovers: 0, has_stopped: false }.into(),
+            author: author.into(),
+            latest: Latest::new().into(),
             lookout: Mutex::default(),
-            booted_ms: Mutex::new(unix_ms() as i64 - now_ms() as i64),
-            copies: Copies::default(),
+            silences: Mutex::default(),
         });
-        let is_blank = log.logbook.pages().is_empty();
-        let last_ms = log.logbook.last_of(&log.host);
-        let inherited = bundle.inherited_logbook();
+        let last = log.logbook.last_of(&log.host);
+        log.note(Fact::Started {
+            version: env!("CARGO_PKG_VERSION").into(),
+            generation: bundle.host().generation,
+            is_blank: log.logbook.pages().is_empty(),
+            is_put_back,
+            last_ms: last.as_ref().map(|it| it.time_ms),
+            follows: last.and_then(|it| it.id()),
+        });
+        log.take_up(bundle);
+        let (inherited, room) = (bundle.inherited_logbook(), lock(&log.latest).room());
         let work = move || {
             let pages = inherited.iter().flat_map(|it| it.since(0, u64::MAX));
             // The next start tries again.
             let _ = log.logbook.merge_all(&pages.collect());
-            log.logbook.latest(room).into_iter().for_each(|it| lock(&log.latest).add(it));
+            log.logbook.latest(room).into_iter().for_each(|it| lock(&log.latest).add_copy(it));
             log.keep_writing(&inbox)
         };
         std::thread::Builder::new().name("events".into()).spawn(work)?;
-        let (version, generation) = (env!("CARGO_PKG_VERSION").into(), bundle.host().generation);
-        log.note(Fact::Started { version, generation, is_blank, is_put_back, last_ms });
         Ok(log)
     }
 
-    pub fn note(&self, fact: Fact) {
-        self.note_at(unix_ms(), fact)
+    fn take_up(&self, bundle: &HostBundle) {
+        lock(&self.latest).fit(&bundle.share);
+        let instances = bundle.share.members.iter().filter_map(|Member { node, job }| {
+            let share::Job::Controller { image, .. } = job else { return None };
+            let (controller, segment) = (image.controller, node.segment);
+            Some(Placement { node: node.name.clone(), controller, segment })
+        });
+        let placed = Fact::Placed { plan: bundle.plan(), instances: instances.collect() };
+        self.note(placed.clone());
+        lock(&self.author).placed = Some(placed);
     }
 
-    fn note_at(&self, time_ms: u64, fact: Fact) {
-        let mut latest = lock(&self.latest);
-        if latest.has_stopped {
+    pub fn note(&self, fact: Fact) {
+        self.note_at(u64::MAX, fact)
+    }
+
+    /// For what began at an earlier time, by [`now_ms`].
+    fn note_at(&self, time: u64, fact: Fact) {
+        let author = &mut *lock(&self.author);
+        let now = self.read_clock(author);
+        self.write(author, now, now_ms().saturating_sub(time), fact)
+    }
+
+    /// Gives the steady time, after it has written down any step of the wall clock.
+    fn read_clock(&self, author: &mut Author) -> u64 {
+        let reading = Reading::now();
+        if let Some(by_ms) = author.clock.follow(reading) {
+            self.write(author, reading.steady_ms, 0, Fact::Notice(Notice::ClockStepped { by_ms }));
+        }
+        reading.steady_ms
+    }
+
+    fn write(&self, author: &mut Author, now: u64, ago_ms: u64, fact: Fact) {
+        if author.has_stopped {
             return;
         }
-        latest.has_stopped = fact == Fact::Stopped;
-        latest.takeovers += u64::from(matches!(fact, Fact::Takeover { .. }));
-        let observation = Observation { time_ms, host: self.host.clone(), fact };
-        let _ = self.jobs.send(Job::Write(observation.line()));
-        latest.add(observation);
+        let day = Page::day_of(author.clock.date_of(now));
+        let open = author.page.filter(|it| it.day == day);
+        let page = *author.page.insert(open.unwrap_or(Page { day, writer: rand::random() }));
+        if let Some(placed) = author.placed.as_ref().filter(|_| open.is_none()).cloned() {
+            self.write(author, now, 0, placed);
+        }
+        author.has_stopped = fact == Fact::Stopped;
+        let (steady_ms, ahead_ms) = (now.saturating_sub(ago_ms), author.clock.ahead_ms());
+        let stamp = Some(Stamp { boot: self.boot, sequence: author.sequence, steady_ms, ahead_ms });
+        author.sequence += 1;
+        let (time_ms, host) = (author.clock.date_of(steady_ms), self.host.clone());
+        let observation = Observation { time_ms, host, fact, stamp };
+        let _ = self.jobs.send(Job::Write(page, observation.line()));
+        lock(&self.latest).add_own(observation);
     }
 
     /// Nothing is written down after this.
@@ -153,49 +200,40 @@ impl EventLog {
     }
 
     pub fn observe(&self, bundle: &HostBundle, reports: &[ControllerHealth]) {
-        let (now, unix) = (now_ms(), unix_ms());
-        let booted_ms = unix as i64 - now as i64;
-        let by_ms = booted_ms - std::mem::replace(&mut *lock(&self.booted_ms), booted_ms);
-        // A pause between the two readings is no step.
-        if by_ms.unsigned_abs() >= 1000 + (now_ms() - now) {
-            self.note(Fact::Notice(Notice::ClockStepped { by_ms }));
-        }
-        lock(&self.lookout).look(bundle, now, reports, |time, fact| {
-            self.note_at((unix + time).saturating_sub(now), fact)
-        });
+        lock(&self.lookout).look(bundle, now_ms(), reports, |time, fact| self.note_at(time, fact));
     }
 
     pub fn recent(&self, cursor: u64) -> Recent {
-        let Latest { observations, cursors, takeovers, .. } = &*lock(&self.latest);
-        let known = if (cursors.start..=cursors.end).contains(&cursor) { cursor } else { 0 };
-        let new = observations.iter().filter(|it| *it.1 > known).map(|it| it.0.clone());
-        let (cursor, takeovers) = (cursors.end, *takeovers);
-        let lately = observations.keys().rev();
-        let lately = lately.take_while(|it| it.time_ms + AFTERMATH_MS > unix_ms());
-        let recovered = lately.filter_map(|it| match &it.fact {
-            Fact::Recovered { node, .. } if it.host == self.host => Some(node.clone()),
-            _ => None,
-        });
-        let (observations, recovered) = (new.collect(), recovered.collect());
-        Recent { observations, cursor, takeovers, recovered, checking: None }
+        Recent { boot: self.boot, ..lock(&self.latest).since(cursor, Reading::now().steady_ms) }
     }
 
     /// A full disk must not end the host.
     fn keep_writing(&self, inbox: &Receiver<Job>) {
-        let (writer, mut unwritten, mut is_failing) = (rand::random(), Vec::new(), false);
+        let (mut unwritten, mut marked, mut is_failing) = (Excerpts::new(), None, false);
         loop {
             let first = if is_failing { inbox.recv_timeout(RETRY).ok() } else { inbox.recv().ok() };
             let mut askers = Vec::new();
             for job in first.into_iter().chain(inbox.try_iter()) {
-                match job {
-                    Job::Write(line) if unwritten.len() < UNWRITTEN_BYTES => unwritten.extend(line),
-                    Job::Write(_) => {}
-                    Job::Flush(asker) => askers.push(asker),
+                let waiting: usize = unwritten.iter().map(|it| it.1.len()).sum();
+                match (job, unwritten.last_mut()) {
+                    // The missing sequence numbers show as a gap.
+                    (Job::Write(..), _) if waiting >= UNWRITTEN_BYTES => {}
+                    (Job::Write(page, line), Some(last)) if last.0 == page => last.1.extend(line),
+                    (Job::Write(page, line), _) => unwritten.push((page, line)),
+                    (Job::Flush(asker), _) => askers.push(asker),
                 }
             }
-            let page = Page { day: Page::day_of(unix_ms()), writer };
             if !unwritten.is_empty() {
-                let failure = self.logbook.append(page, &unwritten).err();
+                let mut write = |(page, lines): &mut (Page, Vec<u8>)| {
+                    self.logbook.append(*page, lines)?;
+                    lines.clear();
+                    if marked != Some(*page) {
+                        self.logbook.mark_as_own(*page)?;
+                    }
+                    marked = Some(*page);
+                    Ok::<_, deploy::Error>(())
+                };
+                let failure = unwritten.iter_mut().try_for_each(&mut write).err();
                 match &failure {
                     None => unwritten.clear(),
                     Some(error) if !is_failing => tracing::warn!("cannot record events: {error}"),
@@ -204,9 +242,28 @@ impl EventLog {
                 is_failing = failure.is_some();
                 self.copies.prompt();
             }
-            let rest = || Vec::from_iter(is_failing.then(|| (page, unwritten.clone())));
-            askers.into_iter().for_each(|asker| _ = asker.send(rest()));
+            askers.into_iter().for_each(|asker| _ = asker.send(unwritten.clone()));
         }
+    }
+}
+
+/// Looks at the instances, the neighbours and the clock, and writes down any time in which it could not.
+pub async fn keep_observing(host: Arc<Host>) -> anyhow::Result<()> {
+    let (log, mut last) = (host.events, now_ms());
+    loop {
+        tokio::time::sleep(PERIOD).await;
+        let (now, period) = (now_ms(), PERIOD.as_millis() as u64);
+        if now - last >= period + STALL_MS {
+            // It stopped at some moment of its sleep.
+            let from = last + period / 2;
+            log.note_at(from, Fact::StoodStill { duration_ms: now - from });
+            lock(&log.silences).stop_listening();
+        }
+        last = now;
+        log.read_clock(&mut lock(&log.author));
+        host.observe();
+        let waits = silences::waits(&host);
+        lock(&log.silences).look(now, waits, |time, fact| log.note_at(time, fact));
     }
 }
 
@@ -221,12 +278,24 @@ pub fn routes(host: Arc<Host>) -> Router {
         };
         spawn_blocking(read).await.or(Err(StatusCode::GONE))
     };
+    let index = async |State(log): Log| {
+        let read = move || {
+            let (unwritten, mut pages) = (log.flush(), log.logbook.pages());
+            for (page, lines) in unwritten {
+                *pages.entry(page).or_default() += lines.len() as u64;
+            }
+            net::Packed((log.boot, pages)).bytes()
+        };
+        spawn_blocking(read).await.or(Err(StatusCode::GONE))
+    };
     let command = async |State(log): Log, Json(command)| {
         log.note(Fact::Command(command));
         Json(())
     };
     Router::new()
         .route(&format!("{}/{{day}}", api::LOGBOOK), get(pages))
+        .route(api::LOGBOOK, get(index))
+        .route(api::CLOCK, get(async || Json(deploy::events::unix_ms())))
         .route(api::COMMAND, post(command))
         .route(
             api::COPY_EVENTS,

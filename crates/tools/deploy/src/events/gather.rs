@@ -1,6 +1,6 @@
 //! Reading the logbooks of all hosts.
 
-use super::{Excerpts, Fact, Logbook, Observation, Page, unheard, unix_ms};
+use super::{Excerpts, Fact, Lengths, Logbook, Observation, boots, unheard};
 use crate::gathered;
 use crate::{Cluster, Error, api};
 use futures_util::future::join_all;
@@ -9,8 +9,6 @@ use std::path::Path;
 use std::time::Duration;
 
 const LIMIT: Duration = Duration::from_secs(3);
-/// A repeated backup looks so far back, for what a host that was down had yet to pass on.
-const OVERLAP_DAYS: u64 = 7;
 
 #[derive(Default)]
 pub struct Gathered {
@@ -19,6 +17,8 @@ pub struct Gathered {
     /// The hosts that did not answer, or whose last logbooks are not among a stopped deployment's bundles, with
     /// the cause. Others have copies of most that they saw.
     pub lacking: BTreeMap<String, String>,
+    /// The boots of the hosts that answered.
+    pub running: BTreeSet<u64>,
 }
 
 impl Gathered {
@@ -41,11 +41,17 @@ impl Cluster {
 
     /// The pages from `day` on: from its hosts, or else from the files of a local or a stopped run.
     pub fn gather_events(&self, day: u64) -> Result<Gathered, Error> {
-        let asked = (!self.is_stopped()).then(|| self.ask_hosts(day)).transpose()?;
+        self.gather_events_from(&|_| day)
+    }
+
+    /// `first_day` chooses the day for each logbook, from its pages.
+    fn gather_events_from(&self, first_day: &impl Fn(Lengths) -> u64) -> Result<Gathered, Error> {
+        let asked = (!self.is_stopped()).then(|| self.ask_hosts(first_day)).transpose()?;
         Ok(asked.filter(|it| it.lacking.is_empty() || !self.manifest.local).unwrap_or_else(|| {
             let logbooks = self.logbooks();
-            let excerpts = logbooks.iter().flat_map(|it| it.since(day, u64::MAX)).collect();
-            Gathered { excerpts, lacking: self.ungathered(&logbooks) }
+            let excerpts =
+                logbooks.iter().flat_map(|it| it.since(first_day(it.pages()), u64::MAX)).collect();
+            Gathered { excerpts, lacking: self.ungathered(&logbooks), running: BTreeSet::new() }
         }))
     }
 
@@ -53,12 +59,12 @@ impl Cluster {
     fn ungathered(&self, logbooks: &[Logbook]) -> BTreeMap<String, String> {
         let Some(out) = &self.bundles else { return BTreeMap::new() };
         let all = observations(&logbooks.iter().flat_map(|it| it.since(0, u64::MAX)).collect());
-        let mut last = BTreeMap::new();
-        last.extend(all.iter().map(|it| (&it.host, it)));
+        let boots = boots(&all, &BTreeSet::new());
         let homes = gathered::homes(out, self);
         let is_whole = |name: &String| {
             let own = || Logbook::within(&homes.get(name)?.data).last_of(name);
-            last.get(name).is_some_and(|it| it.fact == Fact::Stopped || own() == Some(it.time_ms))
+            let boot = boots.get(&**name).and_then(|it| it.last());
+            boot.is_some_and(|it| it.has_stopped() || own().as_ref() == Some(it.last()))
         };
         // Releases before 0.4.0 wrote no events.
         let hosts = self.network.directory.all().into_values().filter(|_| !all.is_empty());
@@ -66,16 +72,20 @@ impl Cluster {
         hosts.filter(|it| !is_whole(&it.name)).map(|it| (it.name, cause.into())).collect()
     }
 
-    fn ask_hosts(&self, day: u64) -> Result<Gathered, Error> {
+    fn ask_hosts(&self, first_day: &impl Fn(Lengths) -> u64) -> Result<Gathered, Error> {
         let mut all = Gathered::default();
         let (client, hosts) = (self.client()?, self.network.directory.all());
         let runtime = net::runtime_for(hosts.len()).map_err(|it| Error::Refused(it.to_string()))?;
-        let answers = runtime.block_on(join_all(hosts.keys().map(|&it| ask(&client, it, day))));
+        let answers =
+            runtime.block_on(join_all(hosts.keys().map(|&it| ask(&client, it, first_day))));
         // A name look-up that hangs must not hold up the answer.
         runtime.shutdown_background();
         for (host, answer) in hosts.into_values().zip(answers) {
             match answer {
-                Ok(excerpts) => all.excerpts.extend(excerpts),
+                Ok((boot, excerpts)) => {
+                    all.running.insert(boot);
+                    all.excerpts.extend(excerpts)
+                }
                 Err(error) => drop(all.lacking.insert(host.name, error.to_string())),
             }
         }
@@ -85,38 +95,44 @@ impl Cluster {
     /// Gives the logbook of a backup or a bundle all that it lacks, and notes there whose last it may lack still.
     pub fn back_up_events(&self, dir: &Path) -> Result<(), Error> {
         let logbook = Logbook::within(dir);
-        let last = logbook.pages().into_keys().next_back().map_or(0, |page| page.day);
-        let day = last.saturating_sub(OVERLAP_DAYS);
-        let recent = observations(&logbook.since(day, u64::MAX));
-        let unheard = unheard(&recent);
-        let Gathered { excerpts, lacking } =
-            self.gather_events(if unheard.is_empty() { day } else { 0 })?;
-        let note = |net::Host { name: host, .. }| match lacking.contains_key(&host) {
-            true => Some(Fact::Unheard { host }),
-            false => unheard.contains_key(&host).then_some(Fact::Heard { host }),
+        let own = logbook.pages();
+        let first_difference = |theirs: Lengths| {
+            let page = theirs.into_iter().find(|(page, bytes)| own.get(page) != Some(bytes));
+            page.map_or(u64::MAX, |it| it.0.day)
         };
-        // This machine's clock may be behind the hosts'.
-        let times = [recent.last(), observations(&excerpts).last()].map(|it| Some(it?.time_ms + 1));
-        let time_ms = times.into_iter().flatten().fold(unix_ms(), u64::max);
-        let notes = self.network.directory.all().into_values().filter_map(note);
-        let lines =
-            notes.flat_map(|fact| Observation { time_ms, host: String::new(), fact }.line());
+        let Gathered { excerpts, lacking, .. } = self.gather_events_from(&first_difference)?;
+        let note = |fact| Observation::lone(String::new(), fact);
+        // First, so that a backup which is cut short does not pass for whole.
+        let silent = lacking.keys().map(|host| note(Fact::Unheard { host: host.clone() }));
+        logbook.add_page(&Vec::from_iter(silent))?;
         logbook.merge_all(&excerpts)?;
-        let page = Page { day: Page::day_of(time_ms), writer: rand::random() };
-        logbook.merge(page, &Vec::from_iter(lines)).map(drop)
+        let all = observations(&logbook.since(0, u64::MAX));
+        let unheard = unheard(&all);
+        let heard = self.network.directory.all().into_values().filter_map(|host| {
+            let open = unheard.get(&*host.name).filter(|_| !lacking.contains_key(&host.name))?;
+            let settles = open.iter().filter_map(|it| it.id()).collect();
+            Some(note(Fact::Heard { host: host.name, settles }))
+        });
+        logbook.add_page(&Vec::from_iter(heard))
     }
 }
 
-async fn ask(client: &net::Client, host: u32, mut day: u64) -> Result<Excerpts, net::Error> {
-    let mut all = Excerpts::new();
+/// Gives the host's boot too.
+async fn ask(
+    client: &net::Client,
+    host: u32,
+    first_day: &impl Fn(Lengths) -> u64,
+) -> Result<(u64, Excerpts), net::Error> {
+    let (boot, pages) = client.get_packed(api::supervisor(host), api::LOGBOOK, LIMIT).await?;
+    let (mut all, mut day) = (Excerpts::new(), first_day(pages));
     loop {
         let path = format!("{}/{day}", api::LOGBOOK);
         let more: Excerpts = client.get_packed(api::supervisor(host), &path, LIMIT).await?;
         let bytes: usize = more.iter().map(|it| it.1.len()).sum();
-        day = more.last().map_or(day, |it| it.0.day) + 1;
+        day = more.last().map_or(day, |it| it.0.day + 1);
         all.extend(more);
         if (bytes as u64) < api::LOGBOOK_BYTES {
-            return Ok(all);
+            return Ok((boot, all));
         }
     }
 }

@@ -3,7 +3,7 @@
 //! A file is a set of lines that only grows. So any two copies of it can be merged, in any order. Each line
 //! has a checksum, and one that fails it counts for nothing.
 
-use super::Observation;
+use super::{Fact, Observation, boots};
 use crate::error::{At, Error};
 use crate::names;
 use serde::{Deserialize, Serialize};
@@ -15,8 +15,10 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+/// The file with the name of the page that the host last wrote to.
+const OWN_PAGE: &str = "own-page";
 
-/// Names the file with all that one process wrote down on one day.
+/// Names a file with consecutive observations that one process wrote down on one day.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Page {
     /// Since 1970, in UTC. No line is of a later day.
@@ -29,11 +31,18 @@ impl Page {
         time_ms / DAY_MS
     }
 
+    fn name(self) -> String {
+        format!("{}-{:016x}", self.day, self.writer)
+    }
+
     fn parse(name: &str) -> Option<Self> {
         let (day, writer) = name.split_once('-')?;
         Some(Self { day: day.parse().ok()?, writer: u64::from_str_radix(writer, 16).ok()? })
     }
 }
+
+/// The bytes that a logbook has of each page.
+pub type Lengths = BTreeMap<Page, u64>;
 
 /// Some or all lines of each of some pages.
 pub type Excerpts = Vec<(Page, Vec<u8>)>;
@@ -67,16 +76,19 @@ impl Logbook {
         Self(dir.join(names::EVENTS))
     }
 
-    fn path(&self, Page { day, writer }: Page) -> PathBuf {
-        self.0.join(format!("{day}-{writer:016x}"))
+    fn path(&self, page: Page) -> PathBuf {
+        self.0.join(page.name())
     }
 
-    /// With the bytes of each.
-    pub fn pages(&self) -> BTreeMap<Page, u64> {
+    pub fn pages(&self) -> Lengths {
         let page = |file: fs::DirEntry| {
             Some((Page::parse(file.file_name().to_str()?)?, file.metadata().ok()?.len()))
         };
         fs::read_dir(&self.0).into_iter().flatten().flatten().filter_map(page).collect()
+    }
+
+    pub fn length(&self, page: Page) -> u64 {
+        self.path(page).metadata().map_or(0, |it| it.len())
     }
 
     /// Nothing if it cannot be read: other hosts have copies.
@@ -97,7 +109,7 @@ impl Logbook {
         all
     }
 
-    /// The last `count`. It reads only the days that have them.
+    /// The last `count` by their dates, with the placements on their pages. It reads only the days that have them.
     pub fn latest(&self, count: usize) -> BTreeSet<Observation> {
         let (mut all, mut last_day) = (BTreeSet::new(), u64::MAX);
         for page in self.pages().into_keys().rev() {
@@ -107,20 +119,34 @@ impl Logbook {
             all.extend(Observation::all_in(&self.read(page)));
             last_day = page.day;
         }
-        all.into_iter().rev().take(count).collect()
+        let is_kept =
+            |it: &(Observation, _)| it.1 < count || matches!(it.0.fact, Fact::Placed { .. });
+        all.into_iter().rev().zip(0..).filter(is_kept).map(|it| it.0).collect()
     }
 
-    /// The time of a host's last observation. It reads no earlier day than that.
-    pub fn last_of(&self, host: &str) -> Option<u64> {
-        let pages = Vec::from_iter(self.pages().into_keys());
-        let last = |&page| {
-            let text = self.read(page);
-            Observation::all_in(&text).filter(|it| it.host == host).map(|it| it.time_ms).max()
-        };
-        pages
-            .chunk_by(|a, b| a.day == b.day)
-            .rev()
-            .find_map(|day| day.iter().filter_map(last).max())
+    /// The last observation that a host has itself written here. Copies that came back from its keepers do not count.
+    pub fn last_of(&self, host: &str) -> Option<Observation> {
+        let own = fs::read_to_string(self.0.join(OWN_PAGE)).ok().and_then(|it| Page::parse(&it));
+        // A backup and the logbook of an earlier release name no page.
+        let pages = own.map_or_else(|| self.pages().into_keys().collect(), |page| vec![page]);
+        pages.chunk_by(|a, b| a.day == b.day).rev().find_map(|day| {
+            let texts = Vec::from_iter(day.iter().map(|&page| self.read(page)));
+            let all = texts.iter().flat_map(|text| Observation::all_in(text)).collect();
+            Some(boots(&all, &BTreeSet::new()).get(host)?.last()?.last().clone())
+        })
+    }
+
+    /// Names the page that the host itself now writes to, once that page exists.
+    pub fn mark_as_own(&self, page: Page) -> Result<(), Error> {
+        let path = self.0.join(OWN_PAGE);
+        net::files::write_private(&path, page.name().as_bytes()).at(&path)
+    }
+
+    /// Gives some [lone](Observation::lone) observations a page of their own.
+    pub fn add_page(&self, observations: &[Observation]) -> Result<(), Error> {
+        let Some(time_ms) = observations.iter().map(|it| it.time_ms).max() else { return Ok(()) };
+        let lines = Vec::from_iter(observations.iter().flat_map(Observation::line));
+        self.append(Page { day: Page::day_of(time_ms), writer: rand::random() }, &lines)
     }
 
     /// Adds lines that the page lacks, durably. After a failure, they may be added again.
@@ -153,10 +179,14 @@ impl Logbook {
         excerpts.iter().try_for_each(|(page, text)| self.merge(*page, text).map(drop))
     }
 
-    /// Deletes the pages of earlier days than that of `time_ms`. One that stays only takes room.
-    pub fn drop_before(&self, time_ms: u64) {
-        let old = self.pages().into_keys().take_while(|page| page.day < Page::day_of(time_ms));
-        old.for_each(|page| drop(fs::remove_file(self.path(page))));
+    /// A page that stays only takes room.
+    pub fn delete(&self, page: Page) {
+        let _ = fs::remove_file(self.path(page));
+    }
+
+    /// The file in which a host keeps the ages of its pages.
+    pub fn ages_file(&self) -> PathBuf {
+        self.0.join("ages")
     }
 }
 
@@ -170,10 +200,9 @@ fn is_torn(file: &File) -> io::Result<bool> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::events::Fact;
 
     fn line(time_ms: u64) -> Vec<u8> {
-        Observation { time_ms, host: "north".into(), fact: Fact::Stopped }.line()
+        Observation { time_ms, host: "north".into(), fact: Fact::Stopped, stamp: None }.line()
     }
 
     fn times(logbook: &Logbook, count: usize) -> Vec<u64> {
@@ -200,7 +229,7 @@ mod tests {
     }
 
     #[test]
-    fn pages_are_read_and_dropped_by_whole_days() {
+    fn pages_are_read_by_whole_days() {
         let dir = tempfile::tempdir().unwrap();
         let logbook = Logbook::within(dir.path());
         for (day, writer) in [(9, 1), (10, 2), (10, 1), (11, 1)] {
@@ -208,7 +237,5 @@ mod tests {
         }
         assert_eq!(times(&logbook, 2), [10 * DAY_MS + 8, 11 * DAY_MS + 8]);
         assert_eq!(Vec::from_iter(logbook.since(10, 1).iter().map(|it| it.0.day)), [10, 10]);
-        logbook.drop_before(11 * DAY_MS - 1);
-        assert_eq!(times(&logbook, 9).len(), 3);
     }
 }

@@ -1,16 +1,19 @@
 //! What hosts see happen. Each writes down only its own part, and `monitor` puts the parts together.
 
+mod boots;
+mod fact;
 mod gather;
 mod logbook;
 mod notice;
 
+pub use boots::{Boot, boots, unheard};
+pub use fact::{Awaited, Command, Fact, Mishap, Placement, Term};
 pub use gather::Gathered;
-pub use logbook::{Excerpts, Logbook, Page};
+pub use logbook::{Excerpts, Lengths, Logbook, Page};
 pub use notice::Notice;
 pub use protocol::health::Failing;
 
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
 /// A shorter standstill is no stall.
@@ -25,6 +28,8 @@ pub fn unix_ms() -> u64 {
 pub struct Recent {
     /// The latest in its logbook, but for those that the asker's cursor covers.
     pub observations: Vec<Observation>,
+    /// As in [`Id`].
+    pub boot: u64,
     /// For the next survey.
     pub cursor: u64,
     /// Since the supervisor began.
@@ -92,156 +97,42 @@ pub struct Observation {
     pub time_ms: u64,
     pub host: String,
     pub fact: Fact,
-}
-
-/// Names outlast a plan. A node's is its process's own, whichever instance leads.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Fact {
-    /// The supervisor has.
-    Started {
-        version: String,
-        generation: u32,
-        /// Whether its disk had no logbook.
-        #[serde(default)]
-        is_blank: bool,
-        /// Whether its data was a copy.
-        #[serde(default)]
-        is_put_back: bool,
-        /// The time of the host's last observation that its disk had.
-        #[serde(default)]
-        last_ms: Option<u64>,
-    },
-    /// It has ended all nodes of its last plan.
-    Replanned,
-    /// It has gone on with the plan that follows so many others.
-    Followed {
-        turn: usize,
-    },
-    Command(Command),
-    /// Only for a death, `how` is a phrase such as "exited with code 1".
-    Mishap {
-        node: String,
-        mishap: Mishap,
-        how: Option<String>,
-    },
-    Recovered {
-        node: String,
-        from: Mishap,
-    },
-    /// An instance here took the lead from the other.
-    Takeover {
-        node: String,
-        term: Term,
-    },
-    /// An instance here that led has found that it does so no more.
-    Deposed {
-        node: String,
-        #[serde(default)]
-        failing: Option<Failing>,
-    },
-    /// Some streams of an instance that takes itself for the leader stand still, so many by now.
-    Stalled {
-        node: String,
-        term: Term,
-        streams: u32,
-    },
-    Moved {
-        node: String,
-    },
-    /// Such an instance latches safe values, also for these inputs by now. One that lacked a reading only
-    /// for a moment has no name here.
-    Substituted {
-        node: String,
-        term: Term,
-        inputs: Vec<String>,
-    },
-    Read {
-        node: String,
-    },
-    /// A driver wrote a stream's safe value after a live one. `boot_ms` is the time since the machine booted,
-    /// by which a fall that two starts have heard of is known for one.
-    Fell {
-        node: String,
-        stream: String,
-        boot_ms: u64,
-    },
-    /// So many more did, too close together for the drivers to name them.
-    FellUnnamed {
-        node: String,
-        count: u64,
-    },
-    Stopped,
-    /// A change or a backup has gone on without a host, which may have seen more than it has passed on.
-    Unheard {
-        host: String,
-    },
-    /// That backup now has all that the host has seen.
-    Heard {
-        host: String,
-    },
-    Notice(Notice),
-}
-
-/// The hosts of which nothing has been heard since they were found unheard, with the last time of that.
-pub fn unheard(observations: &BTreeSet<Observation>) -> BTreeMap<&String, u64> {
-    let mut all = BTreeMap::new();
-    for Observation { time_ms, host, fact } in observations {
-        all.remove(host);
-        match fact {
-            Fact::Unheard { host } => all.insert(host, *time_ms),
-            Fact::Heard { host } => all.remove(host),
-            _ => None,
-        };
-    }
-    all
-}
-
-impl Fact {
-    pub fn mishap(node: String, mishap: Mishap) -> Self {
-        Self::Mishap { node, mishap, how: None }
-    }
-}
-
-/// What an operator has asked for.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Command {
-    /// Such as "restart", or a whole phrase if it has no nodes.
-    pub verb: String,
-    pub nodes: Vec<String>,
-    /// The name by which the operator knew its one node, if that is another: names go with the lead.
+    /// Earlier releases wrote none.
     #[serde(default)]
-    pub alias: Option<String>,
+    pub stamp: Option<Stamp>,
 }
 
-impl Command {
-    /// Its nodes are controllers, and it is told to the hosts that are to lead them.
-    pub const SWITCH: &str = "switch";
-
-    pub fn plain(verb: impl Into<String>) -> Self {
-        Self { verb: verb.into(), nodes: Vec::new(), alias: None }
-    }
-}
-
-/// When an instance led. Of one controller's terms in a plan, the later has the higher epoch.
+/// What orders and times an observation, whatever is done to the wall clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Term {
-    pub plan: u64,
-    /// Its counter and its nonce. Both instances may use one counter.
-    pub epoch: [u64; 2],
+pub struct Stamp {
+    pub boot: u64,
+    pub sequence: u64,
+    /// Since the machine booted. Nobody can set this clock.
+    pub steady_ms: u64,
+    /// How far the host's wall clock was ahead of the median clock of its zone's recorders, as far as it knew.
+    pub ahead_ms: i64,
 }
 
-impl Term {
-    pub fn new(plan: u64, quorum::Epoch { counter, nonce }: quorum::Epoch) -> Self {
-        Self { plan, epoch: [counter, nonce] }
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Id {
+    /// Each supervisor process draws one at random.
+    pub boot: u64,
+    /// It counts that boot's observations, from 0 for its start.
+    pub sequence: u64,
+}
+
+impl Observation {
+    /// One that a command writes down by itself, outside any supervisor.
+    pub fn lone(host: String, fact: Fact) -> Self {
+        let stamp = Stamp { boot: rand::random(), sequence: 0, steady_ms: 0, ahead_ms: 0 };
+        Self { time_ms: unix_ms(), host, fact, stamp: Some(stamp) }
     }
-}
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Mishap {
-    Died,
-    Paused,
-    CutOff,
-    Resigned,
+    pub fn is_lone(&self) -> bool {
+        self.id().is_some_and(|it| it.sequence == 0) && !matches!(self.fact, Fact::Started { .. })
+    }
+
+    pub fn id(&self) -> Option<Id> {
+        self.stamp.map(|Stamp { boot, sequence, .. }| Id { boot, sequence })
+    }
 }

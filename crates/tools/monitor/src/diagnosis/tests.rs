@@ -150,6 +150,7 @@ impl Survey {
                 base: None,
                 pruned: 0,
                 columns: Vec::new(),
+                epochs: Vec::new(),
                 disk,
             }
         };
@@ -250,6 +251,7 @@ fn a_shadow_that_differs_and_a_low_disk_raise_alarms() {
         base: None,
         pruned: 0,
         columns,
+        epochs: Vec::new(),
         disk,
     });
     let text = Status::of(&Diagnosis::of(&survey)).to_string();

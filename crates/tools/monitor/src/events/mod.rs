@@ -5,33 +5,35 @@
 
 mod faults;
 mod gaps;
+mod groups;
+mod hosts;
 mod models;
 mod notices;
+mod places;
 mod spells;
+mod stalls;
 mod takeovers;
 #[cfg(test)]
 mod tests;
+mod timeline;
 
 pub(crate) use models::Models;
 pub(crate) use takeovers::TAKEOVER_CAUSES;
 
-use deploy::events::{Command, Fact, Observation, Page};
+use deploy::events::{Command, Fact, Gathered, Observation, Page};
 use deploy::{Cluster, Manifest, STANDBY_SUFFIX};
 use faults::Faults;
-use models::short;
+use groups::{Likeness, Span};
+use places::Places;
 use serde::Serialize;
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::hash::Hash;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
+use timeline::{Seen, Timeline};
 use trace::counted;
 
 /// How long before an effect its cause may lie, and how long after it may seem to.
 const BEFORE_MS: u64 = 5_000;
 const AFTER_MS: u64 = 700;
-/// Things that are this close, and otherwise alike, are one event.
-const TOGETHER_MS: u64 = 1_000;
-/// A command reaches all hosts within this time.
-const SPREAD_MS: u64 = 5_000;
 /// What is read before a window, for the causes of its first events.
 const LEAD_IN_MS: u64 = 60 * 60 * 1000;
 
@@ -60,11 +62,39 @@ pub struct Event {
     /// Its hash.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub model: Option<String>,
+    /// Of the observation with which it began: the host, its boot and the sequence number.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id: Option<String>,
+    /// As in [`Seen::order`].
+    #[serde(skip)]
+    order: (u64, usize),
+}
+
+impl Seen<'_> {
+    fn event(&self, kind: &'static str, text: String) -> Event {
+        self.placed(Event::new(kind, self.observation.time_ms, text))
+    }
+
+    /// Makes this the observation with which an event begins.
+    fn placed(&self, event: Event) -> Event {
+        let id = self
+            .observation
+            .id()
+            .map(|it| format!("{}/{:016x}/{}", self.host, it.boot, it.sequence));
+        Event { id, order: self.order, ..event }
+    }
+}
+
+/// Whether events that coincide, or stalls with one cause, share a line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Grouping {
+    Together,
+    Apart,
 }
 
 impl Event {
     fn new(kind: &'static str, time_ms: u64, text: String) -> Self {
-        Self { kind, time_ms, text, ..Self::default() }
+        Self { kind, time_ms, text, order: (time_ms, 0), ..Self::default() }
     }
 
     pub(crate) fn local_time(&self) -> impl std::fmt::Display {
@@ -86,10 +116,13 @@ pub(crate) struct Context<'a> {
     /// By number.
     pub hosts: &'a BTreeMap<u32, String>,
     pub models: &'a Models,
-    /// The hosts that run now, and have told all that they have seen.
-    pub running: BTreeSet<&'a str>,
+    /// The boots that run now, and have told what they have seen.
+    pub running: &'a BTreeSet<u64>,
     /// Instances that are known not to lead now.
-    pub deposed: BTreeSet<&'a str>,
+    pub deposed: &'a BTreeSet<String>,
+    /// Whether the observations are whole pages, and not only the latest.
+    pub is_whole: bool,
+    pub grouping: Grouping,
 }
 
 /// Oldest first.
@@ -101,43 +134,47 @@ impl Events {
     pub fn read(
         cluster: &Cluster,
         span: Range<u64>,
+        grouping: Grouping,
     ) -> Result<(Self, BTreeMap<String, String>), deploy::Error> {
         let day = Page::day_of(span.start.saturating_sub(LEAD_IN_MS));
         let mut gathered = cluster.gather_events(day)?;
-        if day > 0 && gaps::may_begin_before(&gathered.observations()) {
+        if day > 0 && needs_earlier_days(&gathered, cluster.manifest.run) {
             gathered = cluster.gather_events(0)?;
         }
         let hosts = cluster.network.directory.all().into_iter().map(|(at, it)| (at, it.name));
-        let (hosts, is_stopped) = (BTreeMap::from_iter(hosts), cluster.is_stopped());
-        let runs = |name: &&str| !is_stopped && !gathered.lacking.contains_key(*name);
         let context = Context {
             manifest: &cluster.manifest,
-            hosts: &hosts,
+            hosts: &hosts.collect(),
             models: &Models::of(cluster)?,
-            running: hosts.values().map(String::as_str).filter(runs).collect(),
-            deposed: BTreeSet::new(),
+            running: &gathered.running,
+            deposed: &BTreeSet::new(),
+            is_whole: true,
+            grouping,
         };
-        let observations = gathered.observations();
-        let Self(mut all) = Self::of(&observations, &context);
+        let Self(mut all) = Self::of(&gathered.observations(), &context);
         all.retain(|event| span.contains(&event.time_ms) || gaps::is_open_at(event, span.start));
         Ok((Self(all), gathered.lacking))
     }
 
     pub(crate) fn of(observations: &BTreeSet<Observation>, context: &Context) -> Self {
-        let mut faults = Faults::of(observations);
-        let mut all = Vec::from_iter(context.models.changes(observations));
-        all.extend(commands(observations));
-        all.extend(starts_and_stops(observations, context));
-        all.extend(gaps::events(observations, context));
-        all.extend(faults.events());
-        all.extend(takeovers::events(observations, &mut faults, context));
-        all.extend(spells::events(observations, &faults, context));
-        all.extend(falls(observations));
-        all.extend(observations.iter().filter_map(|it| match &it.fact {
-            Fact::Notice(notice) => Some(notices::event(notice, &it.host, it.time_ms)),
-            _ => None,
-        }));
-        all.sort_by_key(|event| event.time_ms);
+        let (timeline, grouping) = (&Timeline::of(observations, context.running), context.grouping);
+        let (places, absences) = (&Places::of(timeline, context), &hosts::absences(timeline));
+        let mut faults = Faults::of(timeline);
+        let mut all = context.models.changes(timeline);
+        all.extend(commands(timeline, grouping));
+        all.extend(hosts::starts_and_stops(timeline, context));
+        all.extend(hosts::absence_events(absences, context));
+        all.extend(faults.events(grouping));
+        all.extend(takeovers::events(timeline, places, &mut faults, context));
+        let (stalled, substituted) = spells::all(timeline, places, context);
+        let suspects = stalls::Suspects { faults: &faults, absences };
+        all.extend(stalls::events(&stalled, &suspects, places, grouping));
+        all.extend(spells::substitutions(&substituted, grouping));
+        all.extend(falls(timeline, grouping));
+        all.extend(notices(timeline));
+        all.extend(timeline.all.iter().filter_map(wrong_clock));
+        all.extend(gaps::events(observations, timeline, context));
+        all.sort_by_key(|event| event.order);
         Self(all)
     }
 
@@ -151,104 +188,76 @@ impl Events {
     }
 }
 
-/// Joins things with one key that come within `span_ms` of the first. A member that comes again begins
-/// another group, since that is another event. They are given in order of time.
-fn together<Key: Clone + Eq + Hash, Member: Ord>(
-    span_ms: u64,
-    things: impl IntoIterator<Item = (u64, Key, Member)>,
-) -> impl Iterator<Item = (u64, Key, Vec<Member>)> {
-    let (mut groups, mut open) = (Vec::<(u64, Key, BTreeSet<Member>)>::new(), HashMap::new());
-    for (time, key, member) in things {
-        match open.get(&key).map(|&at: &usize| &mut groups[at]) {
-            Some((first, _, members)) if time <= *first + span_ms && !members.contains(&member) => {
-                members.insert(member);
-            }
-            _ => {
-                open.insert(key.clone(), groups.len());
-                groups.push((time, key, [member].into()));
-            }
-        }
-    }
-    groups.into_iter().map(|(time, key, members)| (time, key, Vec::from_iter(members)))
+/// For a gap, or to tell where an instance was under an earlier plan.
+fn needs_earlier_days(gathered: &Gathered, plan: u64) -> bool {
+    let observations = gathered.observations();
+    let is_earlier = |it: &Observation| matches!(it.fact, Fact::Takeover { term, .. } | Fact::Unsaved { term, .. } if term.plan != plan);
+    observations.iter().any(is_earlier)
+        || gaps::may_begin_before(&Timeline::of(&observations, &gathered.running))
 }
 
-fn starts_and_stops(observations: &BTreeSet<Observation>, context: &Context) -> Vec<Event> {
-    let (local, mut is_up) = (&net::Network::loopback().directory.hosts[&0].name, HashMap::new());
-    let things = observations.iter().filter_map(|Observation { time_ms, host, fact }| {
-        let key = match fact {
-            Fact::Started { version, generation, .. } => {
-                let mut how = format!("started on lockstep {version}");
-                if let Some(hash) = context.models.at(*time_ms) {
-                    how += &format!(", with {}", short(hash));
-                }
-                let last = is_up.insert(host, (true, *generation));
-                if last.map_or(0, |it| it.1) < *generation {
-                    how += &format!(", as generation {generation}");
-                } else if last.is_some_and(|it| it.0) {
-                    how += ", after a crash";
-                }
-                ("start", how)
-            }
-            Fact::Stopped => {
-                is_up.entry(host).and_modify(|it| it.0 = false);
-                ("stop", "stopped".into())
-            }
-            _ => return None,
-        };
-        Some((*time_ms, key, host.clone()))
-    });
-    let event = |(time_ms, (kind, how), hosts): (_, (_, String), Vec<String>)| {
-        let who = match &hosts[..] {
-            [only] if only == local => "the run".into(),
-            _ => format!("host {}", first_and_more(&hosts)),
-        };
-        let model = context.models.at(time_ms).filter(|_| kind == "start").map(String::from);
-        Event { hosts, model, ..Event::new(kind, time_ms, format!("{who} {how}")) }
-    };
-    together(SPREAD_MS, things).map(event).collect()
+/// The positions of those that began near enough to be the cause of an effect at this time. They are in order.
+fn near<Thing>(things: &[Thing], began: impl Fn(&Thing) -> u64, at: u64) -> Range<usize> {
+    let before = |limit: u64| things.partition_point(|it| began(it) < limit);
+    before(at.saturating_sub(BEFORE_MS))..before(at + AFTER_MS + 1)
 }
 
-/// One command may go to many hosts.
-fn commands(observations: &BTreeSet<Observation>) -> impl Iterator<Item = Event> {
-    let things = observations.iter().filter_map(|Observation { time_ms, host, fact }| {
-        let Fact::Command(command) = fact else { return None };
-        Some((*time_ms, &command.verb, (host, command)))
+fn notices<'a>(timeline: &'a Timeline) -> impl Iterator<Item = Event> + 'a {
+    let mut told = HashSet::new();
+    timeline.all.iter().filter_map(move |seen| {
+        let Fact::Notice(notice) = seen.fact else { return None };
+        let is_new = notices::subject(notice).is_none_or(|it| told.insert(it));
+        is_new.then(|| seen.placed(notices::event(notice, seen.host, seen.observation.time_ms)))
+    })
+}
+
+fn wrong_clock(seen: &Seen) -> Option<Event> {
+    let ahead_ms = seen.observation.stamp?.ahead_ms;
+    (matches!(seen.fact, Fact::ClockCompared { .. }) && ahead_ms != 0).then(|| {
+        let (by, way) =
+            (seconds(ahead_ms.unsigned_abs()), if ahead_ms < 0 { "behind" } else { "ahead of" });
+        let text = format!("the clock of host {} is {by} {way} those of its zone", seen.host);
+        Event { hosts: vec![seen.host.into()], ..seen.event("clock", text) }
+    })
+}
+
+fn commands(timeline: &Timeline, grouping: Grouping) -> Vec<Event> {
+    let things = timeline.all.iter().filter_map(|&seen| match seen.fact {
+        Fact::Command(command) => Some((seen, command)),
+        _ => None,
     });
-    let mut last = HashMap::new();
-    // Two orders to one host are two commands.
-    let things = Vec::from_iter(things.map(|(time, verb, (host, command))| {
-        let count = last.entry((verb, host)).or_insert((time, 0));
-        *count = (time, if time <= count.0 + TOGETHER_MS { count.1 + 1 } else { 0 });
-        (time, (verb, count.1), (host, command))
-    }));
-    together(TOGETHER_MS, things).map(|(time_ms, (verb, _), parts)| {
+    // Only these two go to several hosts.
+    let groups = grouping.join(things.collect(), |&(seen, Command { verb, .. })| {
+        let unique = (![Command::STOP, Command::SWITCH].contains(&&**verb)).then_some(seen.order);
+        Likeness(Span::moment(seen), (verb, unique), seen.host)
+    });
+    Vec::from_iter(groups.into_iter().map(|(span, parts)| {
         let named = |it: &Command| {
             Vec::from_iter(it.nodes.iter().map(|node| label(node, it.alias.as_deref())))
         };
         let labels = sorted(parts.iter().flat_map(|it| named(it.1)));
-        let text = format!("{verb} {}", first_and_more(&labels)).trim_end().into();
+        let text = format!("{} {}", parts[0].1.verb, first_and_more(&labels)).trim_end().into();
         let nodes = sorted(parts.iter().flat_map(|it| &it.1.nodes));
-        Event { nodes, ..Event::new("command", time_ms, text) }
-    })
+        Event { nodes, ..span.first.event("command", text) }
+    }))
 }
 
-fn falls(observations: &BTreeSet<Observation>) -> impl Iterator<Item = Event> {
+fn falls(timeline: &Timeline, grouping: Grouping) -> Vec<Event> {
     // A driver tells a host's next start again of a lamp that is still out.
     let mut told = HashSet::new();
-    let things = observations.iter().filter_map(|Observation { time_ms, host, fact }| {
-        let fall = match fact {
-            Fact::Fell { node, stream, boot_ms } if told.insert((host, stream, boot_ms)) => {
-                (Some(stream), node, 1)
-            }
-            Fact::FellUnnamed { node, count } => (None, node, *count),
-            _ => return None,
-        };
-        Some((*time_ms, (), fall))
+    let things = timeline.all.iter().filter_map(|&seen| match seen.fact {
+        Fact::Fell { node, stream, boot_ms } if told.insert((seen.host, stream, boot_ms)) => {
+            Some((seen, node, Some(stream), 0))
+        }
+        Fact::FellUnnamed { node, count } => Some((seen, node, None, *count)),
+        _ => None,
     });
-    together(TOGETHER_MS, Vec::from_iter(things)).map(|(time_ms, (), falls)| {
-        let signals = sorted(falls.iter().flat_map(|it| it.0));
+    let groups =
+        grouping.join(things.collect(), |it| Likeness(Span::moment(it.0), (), (it.1, it.2)));
+    Vec::from_iter(groups.into_iter().map(|(span, falls)| {
+        let signals = sorted(falls.iter().flat_map(|it| it.2));
         let controllers = sorted(falls.iter().map(|it| controller_of(it.1)));
-        let unnamed: u64 = falls.iter().filter(|it| it.0.is_none()).map(|it| it.2).sum();
+        let unnamed: u64 = falls.iter().map(|it| it.3).sum();
         let text = match (&signals[..], signals.len() + unnamed as usize) {
             ([only], 1) => format!("{only} fell to its safe value"),
             ([first, ..], all) => format!("{first} and {} more fell to their safe values", all - 1),
@@ -256,8 +265,8 @@ fn falls(observations: &BTreeSet<Observation>) -> impl Iterator<Item = Event> {
                 format!("{} of {} fell", counted(all, "output"), first_and_more(&controllers))
             }
         };
-        Event { signals, controllers, ..Event::new("fall", time_ms, text) }
-    })
+        Event { signals, controllers, ..span.first.event("fall", text) }
+    }))
 }
 
 pub(crate) fn controller_of(instance: &str) -> &str {

@@ -1,15 +1,21 @@
 //! The models that a run has had, and its changes.
 
 use super::Event;
+use super::timeline::{Life, Seen, Timeline};
 use deploy::Cluster;
-use deploy::events::{Fact, Observation};
+use deploy::events::Fact;
 use deploy::past::Edition;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+
+/// The first host follows a change within this time, unless the clock that dated the change was wrong.
+const FOLLOWED_MS: u64 = 5_000;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Models {
     /// Each edition's time, first tick and hash. The first has the time 0.
     editions: Vec<(u64, u64, String)>,
+    /// By turn, each plan's hash and edition.
+    plans: Vec<(u64, usize)>,
     /// By turn, the first tick of each plan that kept the edition, as after a change round a dead pair.
     replans: BTreeMap<usize, u64>,
 }
@@ -22,36 +28,55 @@ impl Models {
     pub fn of(cluster: &Cluster) -> Result<Self, deploy::Error> {
         let edition = |Edition { from, model, time_ms, .. }| (time_ms, from, model.hash());
         let chapters = &cluster.past.chapters;
-        let replans = (1..).zip(chapters).filter_map(|(turn, chapter)| {
-            let next = chapters.get(turn).map_or(cluster.edition().0, |it| it.edition);
-            Some((turn, chapter.least().filter(|_| next == chapter.edition)?))
+        let present = (cluster.manifest.run, cluster.edition().0);
+        let plans =
+            Vec::from_iter(chapters.iter().map(|it| (it.plan, it.edition)).chain([present]));
+        let replans = (1..).zip(chapters).filter_map(|(turn, chapter): (usize, _)| {
+            Some((turn, chapter.least().filter(|_| plans[turn].1 == chapter.edition)?))
         });
         let editions = cluster.editions()?.into_iter().map(edition).collect();
-        Ok(Self { editions, replans: replans.collect() })
+        Ok(Self { editions, replans: replans.collect(), plans })
     }
 
-    pub(super) fn at(&self, time_ms: u64) -> Option<&str> {
-        Some(&self.editions.iter().rfind(|it| it.0 <= time_ms)?.2)
-    }
-
-    /// One that kept the edition is dated by the first host that followed it.
-    pub(super) fn changes(
-        &self,
-        observations: &BTreeSet<Observation>,
-    ) -> impl Iterator<Item = Event> {
-        let mut undated = self.replans.clone();
-        let followed = observations.iter().filter_map(move |it| {
-            let Fact::Followed { turn } = it.fact else { return None };
-            Some((it.time_ms, undated.remove(&turn)?, self.at(it.time_ms)?))
+    /// The hash of the model with which a host started. An earlier release did not name its plan.
+    pub(super) fn at_start(&self, life: &Life) -> Option<&str> {
+        let named = life.seen.get(1).and_then(|seen| {
+            let Fact::Placed { plan, .. } = seen.fact else { return None };
+            self.editions.get(self.plans.iter().find(|it| it.0 == *plan)?.1)
         });
-        let editions = self.editions.iter().filter(|it| it.0 > 0).map(|it| (it.0, it.1, &*it.2));
-        editions.chain(followed).map(|(time_ms, tick, hash)| {
+        Some(&named.or(self.editions.iter().rfind(|it| it.0 <= life.seen[0].at))?.2)
+    }
+
+    /// A change that kept the edition is dated by the first host that followed it.
+    pub(super) fn changes(&self, timeline: &Timeline) -> Vec<Event> {
+        let mut followed = BTreeMap::<usize, Seen>::new();
+        for &seen in &timeline.all {
+            if let Fact::Followed { turn } = *seen.fact {
+                followed.entry(turn).or_insert(seen);
+            }
+        }
+        let change = |time_ms, tick, hash: &str| {
             let text = format!("a new plan holds from tick {tick}, with {}", short(hash));
             Event {
                 tick: Some(tick),
                 model: Some(hash.into()),
                 ..Event::new("change", time_ms, text)
             }
-        })
+        };
+        let editions = self.editions.iter().enumerate().filter(|it| it.1.0 > 0);
+        let editions = editions.map(|(edition, &(time_ms, tick, ref hash))| {
+            let first =
+                self.plans.iter().position(|it| it.1 == edition).and_then(|it| followed.get(&it));
+            let (event, distant) = (
+                change(time_ms, tick, hash),
+                first.filter(|it| it.at.abs_diff(time_ms) > FOLLOWED_MS),
+            );
+            Event { order: distant.map_or(event.order, |it| it.order), ..event }
+        });
+        let replans = self.replans.iter().filter_map(|(turn, &tick)| {
+            let (first, hash) = (followed.get(turn)?, &self.editions.get(self.plans[*turn].1)?.2);
+            Some(first.placed(change(first.observation.time_ms, tick, hash)))
+        });
+        editions.chain(replans).collect()
     }
 }

@@ -15,3 +15,10 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
         }
     }
 }
+
+/// What a notice is about, if several hosts or boots may report the same. Only the first report is listed.
+pub(super) fn subject(notice: &Notice) -> Option<String> {
+    match notice {
+        Notice::ClockStepped { .. } => None,
+    }
+}

@@ -1,221 +1,195 @@
-//! Stalls, and the times in which safe values stood in for readings.
+//! Pairs the starts and the ends of *spells*: the times in which streams stood still, or a safe value stood in for
+//! an input.
 //!
-//! A host sees such a *spell* in any instance that takes itself for the leader. One that is cut off does so
-//! long after it has been replaced. So a spell counts only up to the next takeover from that instance.
+//! A host sees a spell in any instance that takes itself for the leader. An instance that is cut off does so long
+//! after it has been replaced. So a spell counts only up to the next takeover from that instance.
 
-use super::faults::Faults;
-use super::{AFTER_MS, Context, Event, TOGETHER_MS};
-use super::{controller_of, first_and_more, other_than, seconds, sorted};
-use deploy::events::{Fact, Observation, STALL_MS, Term};
-use std::collections::{BTreeSet, HashMap};
-use trace::counted;
-
-/// The longest that one stall is taken to need to reach the next controller.
-const SPREADING_MS: u64 = 2 * TOGETHER_MS;
+use super::groups::{LOOK_MS, Likeness, Span};
+use super::places::Places;
+use super::timeline::{Life, Timeline};
+use super::{Context, Event, Grouping, controller_of, first_and_more, other_than, sorted};
+use deploy::events::{Awaited, Fact, STALL_MS, Term};
+use deploy::{Instance, STANDBY_SUFFIX};
+use std::borrow::Cow;
+use std::collections::HashMap;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Kind {
-    Stall,
-    Substitution,
+pub(super) enum Subject<'a> {
+    /// Some streams of an instance, by the number that its host gave the spell.
+    Streams(u32),
+    /// All streams of a controller, as a host with one of its recorders saw them.
+    Unsaved(u32),
+    /// None for inputs that lacked a reading only for a moment.
+    Input(Option<&'a str>),
 }
 
-/// How a spell has ended. The greater leaves more open.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum End {
-    Seen,
-    /// Its host fell silent first.
-    Unseen,
-    NotYet,
-}
-
-struct Spell<'a> {
-    kind: Kind,
-    node: &'a str,
-    host: &'a str,
-    term: Term,
-    began: u64,
-    ended: u64,
-    end: End,
+pub(super) struct Spell<'a> {
+    pub subject: Subject<'a>,
+    pub node: Cow<'a, str>,
+    /// The instance's, which need not be the observer.
+    pub host: &'a str,
+    pub term: Term,
+    pub span: Span<'a>,
+    pub streams: u32,
+    pub awaited: Option<&'a Awaited>,
+    /// Whether its observer may only have been cut off from streams that moved.
+    pub is_doubtful: bool,
     /// Whether its instance has since been found not to lead.
     is_deposed: bool,
-    streams: u32,
-    inputs: Vec<&'a str>,
 }
 
-pub(super) fn events(
-    observations: &BTreeSet<Observation>,
-    faults: &Faults,
+/// The stalls, and the substitutions.
+pub(super) fn all<'a>(
+    timeline: &Timeline<'a>,
+    places: &Places<'a>,
     context: &Context,
-) -> Vec<Event> {
-    let mut spells = seen(observations, context);
-    end_at_takeovers(&mut spells, observations);
-    let (mut stalls, substitutions): (Vec<_>, Vec<_>) =
-        spells.iter().partition(|it| it.kind == Kind::Stall);
-    stalls.retain(|it| it.ended >= it.began + STALL_MS);
-
-    let (mut events, mut rest) = (Vec::new(), &stalls[..]);
-    while let Some(first) = rest.first() {
-        let (mut began, mut ended) = (first.began, first.ended);
-        let follows = |it: &&&Spell| {
-            let follows = it.began <= ended.min(began + SPREADING_MS);
-            (began, ended) = (it.began, ended.max(it.ended));
-            follows
-        };
-        let (whole, later) = rest.split_at(rest.iter().take_while(follows).count());
-        events.push(stall(whole, faults));
-        rest = later;
-    }
-    let mut rest = &substitutions[..];
-    while let Some(first) = rest.first() {
-        let (whole, later) =
-            rest.split_at(rest.partition_point(|it| it.began <= first.began + TOGETHER_MS));
-        events.push(substitution(whole));
-        rest = later;
-    }
-    events
+) -> (Vec<Spell<'a>>, Vec<Spell<'a>>) {
+    let mut all = Vec::from_iter(timeline.lives.iter().flat_map(|it| seen(it, places, context)));
+    end_at_takeovers(&mut all, timeline);
+    // A host that has lived on has its own record.
+    all.retain_mut(|spell| {
+        let has_lived_on = spell
+            .is_doubtful
+            .then(|| timeline.has_lived_on(spell.host, spell.span.began() + STALL_MS / 2));
+        spell.is_doubtful = has_lived_on == Some(None);
+        has_lived_on != Some(Some(true))
+    });
+    let (mut stalls, substitutions): (Vec<_>, _) =
+        all.into_iter().partition(|it| !matches!(it.subject, Subject::Input(_)));
+    stalls.retain(|it| it.span.length() >= STALL_MS);
+    (stalls, substitutions)
 }
 
-/// In the order of their starts, as each host saw them.
-fn seen<'a>(observations: &'a BTreeSet<Observation>, context: &Context) -> Vec<Spell<'a>> {
-    /// A host's spells that go on, and its last sign of life.
-    type Open<'a> = (HashMap<(&'a str, Kind), usize>, u64);
-    let (mut all, mut hosts) = (Vec::<Spell>::new(), HashMap::<&str, Open>::new());
-    let lose_sight = |spell: &mut Spell, alive: u64| {
-        (spell.ended, spell.end) = (alive.max(spell.began + STALL_MS), End::Unseen)
-    };
-    for &Observation { time_ms, ref host, ref fact } in observations {
-        let (open, alive) = hosts.entry(host).or_default();
-        let close = |spell: &mut Spell| (spell.ended, spell.end) = (time_ms, End::Seen);
-        match fact {
-            Fact::Stalled { node, term, .. } | Fact::Substituted { node, term, .. } => {
-                let (kind, streams, inputs) = match fact {
-                    Fact::Stalled { streams, .. } => (Kind::Stall, *streams, &[][..]),
-                    Fact::Substituted { inputs, .. } => (Kind::Substitution, 0, &inputs[..]),
-                    _ => unreachable!("it is one of the two"),
-                };
-                let at = *open.entry((node, kind)).or_insert_with(|| {
+fn seen<'a>(life: &Life<'a>, places: &Places<'a>, context: &Context) -> Vec<Spell<'a>> {
+    // By node. Those of other hosts' nodes are under no name.
+    let (mut all, mut open) =
+        (Vec::<Spell>::new(), HashMap::<&str, HashMap<Subject, usize>>::new());
+    for &seen in &life.seen {
+        let new = |subject, node: Cow<'a, str>, term| Spell {
+            subject,
+            node,
+            host: life.host,
+            term,
+            span: Span::open(seen, life, STALL_MS),
+            streams: 0,
+            awaited: None,
+            is_doubtful: false,
+            is_deposed: false,
+        };
+        let mut ended = Vec::new();
+        match *seen.fact {
+            Fact::Stalled { ref node, term, streams, spell, ref awaited } => {
+                // Earlier releases told of a spell again as it grew.
+                let subject = Subject::Streams(spell);
+                let at = *open.entry(node).or_default().entry(subject).or_insert(all.len());
+                if at == all.len() {
                     all.push(Spell {
-                        kind,
-                        node,
-                        host,
-                        term: *term,
-                        began: time_ms,
-                        ended: u64::MAX,
-                        end: End::NotYet,
-                        is_deposed: false,
-                        streams,
-                        inputs: Vec::new(),
+                        awaited: awaited.as_ref(),
+                        ..new(subject, node.into(), term)
                     });
-                    all.len() - 1
-                });
+                }
                 all[at].streams = streams;
-                all[at].inputs.extend(inputs.iter().map(String::as_str));
             }
-            Fact::Moved { node } => {
-                open.remove(&(node, Kind::Stall)).into_iter().for_each(|at| close(&mut all[at]))
-            }
-            Fact::Read { node } => open
-                .remove(&(node, Kind::Substitution))
-                .into_iter()
-                .for_each(|at| close(&mut all[at])),
-            Fact::Deposed { node, .. } | Fact::Takeover { node, .. } => {
-                for at in [Kind::Stall, Kind::Substitution]
-                    .map(|kind| open.remove(&(node, kind)))
-                    .into_iter()
-                    .flatten()
-                {
-                    close(&mut all[at]);
-                    all[at].is_deposed = true;
+            Fact::Substituted { ref node, term, ref inputs } => {
+                let names = inputs
+                    .iter()
+                    .map(|it| Some(it.as_str()))
+                    .chain(inputs.is_empty().then_some(None));
+                for subject in names.map(Subject::Input) {
+                    ended.extend(open.entry(node).or_default().insert(subject, all.len()));
+                    all.push(new(subject, node.into(), term));
                 }
             }
-            Fact::Replanned | Fact::Stopped => open.drain().for_each(|(_, at)| close(&mut all[at])),
-            Fact::Started { .. } => {
-                open.drain().for_each(|(_, at)| lose_sight(&mut all[at], *alive))
+            Fact::Unsaved { controller, term, ref host, streams, is_sure } => {
+                let name = places.controller(term.plan, controller);
+                let mut node = name.map_or(format!("controller {controller}"), String::from);
+                node += if term.instance() == Instance::Standby { STANDBY_SUFFIX } else { "" };
+                let spell = new(Subject::Unsaved(controller), node.into(), term);
+                open.entry("").or_default().insert(spell.subject, all.len());
+                all.push(Spell {
+                    host,
+                    streams,
+                    awaited: Some(&Awaited::Itself),
+                    is_doubtful: !is_sure,
+                    ..spell
+                });
+            }
+            Fact::Moved { ref node, spell } => {
+                ended.extend(open.entry(node).or_default().remove(&Subject::Streams(spell)))
+            }
+            Fact::Saved { controller } => {
+                ended.extend(open.entry("").or_default().remove(&Subject::Unsaved(controller)))
+            }
+            Fact::Read { ref node, ref inputs } => {
+                let open = open.entry(node).or_default();
+                ended.extend(inputs.iter().filter_map(|it| open.remove(&Subject::Input(Some(it)))));
+                let is_read =
+                    |it: &Subject, _: &mut _| inputs.is_empty() && matches!(it, Subject::Input(_));
+                ended.extend(open.extract_if(is_read).map(|it| it.1));
+            }
+            Fact::Deposed { ref node, .. } | Fact::Takeover { ref node, .. } => {
+                ended.extend(open.remove(&**node).unwrap_or_default().into_values());
+                ended.iter().for_each(|&at| all[at].is_deposed = true);
+            }
+            Fact::Replanned | Fact::Stopped => {
+                ended.extend(open.drain().flat_map(|it| it.1.into_values()))
             }
             _ => {}
         }
-        *alive = time_ms;
+        ended.into_iter().for_each(|at| all[at].span.close(seen.at));
     }
-    for (open, alive) in hosts.into_values() {
-        for spell in open.into_values() {
-            let spell = &mut all[spell];
-            spell.is_deposed = context.deposed.contains(spell.node);
-            (!context.running.contains(spell.host)).then(|| lose_sight(spell, alive));
-        }
+    for (node, spells) in open {
+        spells.into_values().for_each(|at| all[at].is_deposed = context.deposed.contains(node));
     }
     all
 }
 
 /// Drops any that has nothing left, or whose takeover is known to be missing among the observations.
-fn end_at_takeovers(spells: &mut Vec<Spell>, observations: &BTreeSet<Observation>) {
+fn end_at_takeovers(spells: &mut Vec<Spell>, timeline: &Timeline) {
     let mut takeovers = HashMap::<String, Vec<(Term, u64)>>::new();
-    for Observation { time_ms, fact, .. } in observations {
-        if let Fact::Takeover { node, term } = fact {
-            takeovers.entry(other_than(node)).or_default().push((*term, *time_ms));
+    for seen in &timeline.all {
+        if let Fact::Takeover { node, term } = seen.fact {
+            takeovers.entry(other_than(node)).or_default().push((*term, seen.at));
         }
     }
     takeovers.values_mut().for_each(|all| all.sort_unstable());
     spells.retain_mut(|spell| {
-        let all = takeovers.get(spell.node).map_or(&[][..], Vec::as_slice);
+        let all = takeovers.get(&*spell.node).map_or(&[][..], Vec::as_slice);
         let next = all.get(all.partition_point(|it| it.0 <= spell.term));
-        let Some(&(_, time_ms)) = next.filter(|it| it.0.plan == spell.term.plan) else {
+        let Some(&(_, at)) = next.filter(|it| it.0.plan == spell.term.plan) else {
             return !spell.is_deposed;
         };
-        if time_ms < spell.ended {
-            (spell.ended, spell.end) = (time_ms, End::Seen);
+        if at < spell.span.ended {
+            spell.span.close(at);
         }
-        spell.began < spell.ended
+        spell.span.length() > 0
     });
 }
 
-/// Their span, in words and as an event that lacks its text.
-fn span(kind: &'static str, spells: &[&Spell]) -> (String, Event) {
-    let ended = spells.iter().map(|it| it.ended).max().expect("there is one");
-    let (began, end) = (spells[0].began, spells.iter().map(|it| it.end).max());
-    let words = match end {
-        Some(End::Seen) => format!("for {}", seconds(ended - began)),
-        Some(End::Unseen) => format!("for at least {}", seconds(ended - began)),
-        _ => "until now".into(),
+pub(super) fn substitutions<'a>(
+    spells: &'a [Spell],
+    grouping: Grouping,
+) -> impl Iterator<Item = Event> {
+    let input = |it: &'a Spell| match it.subject {
+        Subject::Input(input) => input,
+        _ => None,
     };
-    let duration_ms = (end == Some(End::Seen)).then_some(ended - began);
-    let controllers = sorted(spells.iter().map(|it| controller_of(it.node)));
-    (words, Event { duration_ms, controllers, ..Event::new(kind, began, String::new()) })
-}
-
-/// It names the fault that began with it and lasted through most of it. One that was over is no cause.
-fn stall(spells: &[&Spell], faults: &Faults) -> Event {
-    let (words, event) = span("stall", spells);
-    let mut streams = HashMap::<_, u32>::new();
-    for spell in spells {
-        let most = streams.entry(controller_of(spell.node)).or_default();
-        *most = spell.streams.max(*most);
-    }
-    let streams = counted(streams.values().sum::<u32>() as usize, "stream");
-
-    let began = event.time_ms;
-    // Its end is seen a moment late, so all faults that last until then are as good.
-    let end = event.duration_ms.map_or(u64::MAX, |ms| began + ms.saturating_sub(AFTER_MS));
-    let causes = faults.all[faults.near(began)].iter();
-    let causes = causes.filter(|it| !it.is_covered && it.felt_until() >= began + STALL_MS / 2);
-    let cause = causes
-        .max_by_key(|it| (it.felt_until().min(end), std::cmp::Reverse(it.began.abs_diff(began))));
-    let after = cause
-        .map(|it| format!(", after {} {}", faults.label(it.node, it.began), it.words()))
-        .unwrap_or_default();
-    let nodes = Vec::from_iter(cause.map(|it| it.node.into()));
-    Event { text: format!("{streams} stalled {words}{after}"), nodes, ..event }
-}
-
-fn substitution(spells: &[&Spell]) -> Event {
-    let (words, event) = span("substitute", spells);
-    let signals = sorted(spells.iter().flat_map(|it| it.inputs.iter().copied()));
-    let text = match signals.len() {
-        0 => format!(
-            "inputs of {} took their safe values for a moment",
-            first_and_more(&event.controllers)
-        ),
-        1 => format!("{} took its safe value {words}", signals[0]),
-        _ => format!("{} took their safe values {words}", first_and_more(&signals)),
-    };
-    Event { text, signals, ..event }
+    let likeness = |it: &&'a Spell| Likeness(it.span, input(it).is_some(), (&it.node, it.subject));
+    grouping.join_within(LOOK_MS / 2, spells.iter().collect(), likeness).into_iter().map(
+        move |(span, group)| {
+            let controllers = sorted(group.iter().map(|it| controller_of(&it.node)));
+            let signals = sorted(group.into_iter().filter_map(input));
+            let text = match signals.len() {
+                0 => format!(
+                    "inputs of {} took their safe values for a moment",
+                    first_and_more(&controllers)
+                ),
+                1 => format!("{} took its safe value {}", signals[0], span.words()),
+                _ => {
+                    format!("{} took their safe values {}", first_and_more(&signals), span.words())
+                }
+            };
+            Event { controllers, signals, ..span.event("substitute", text) }
+        },
+    )
 }

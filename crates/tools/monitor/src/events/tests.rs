@@ -1,8 +1,13 @@
 //! Each controller's home is on `east`, and its standby on `west`.
 
-use super::*;
-use deploy::events::{Failing, Mishap, Term};
+mod clocks;
+mod outages;
 
+use super::*;
+use deploy::events::{Awaited, Failing, Id, Mishap, Stamp, Term};
+
+const DAY: u64 = 86_400_000;
+const TODAY: u64 = 20_000 * DAY;
 const ALL: [&str; 2] = ["east", "west"];
 
 fn term(epoch: u64) -> Term {
@@ -22,11 +27,15 @@ fn takeover(node: &str, epoch: u64) -> Fact {
 }
 
 fn stalled(node: &str, epoch: u64, streams: u32) -> Fact {
-    Fact::Stalled { node: node.into(), term: term(epoch), streams }
+    Fact::Stalled { node: node.into(), term: term(epoch), streams, spell: 0, awaited: None }
+}
+
+fn waits(node: &str, streams: u32, awaited: Awaited) -> Fact {
+    Fact::Stalled { node: node.into(), term: term(1), streams, spell: 0, awaited: Some(awaited) }
 }
 
 fn moved(node: &str) -> Fact {
-    Fact::Moved { node: node.into() }
+    Fact::Moved { node: node.into(), spell: 0 }
 }
 
 fn started() -> Fact {
@@ -36,25 +45,54 @@ fn started() -> Fact {
         is_blank: false,
         is_put_back: false,
         last_ms: None,
+        follows: None,
     }
 }
 
-/// The texts of one kind of event.
-fn texts(kind: &str, running: &[&str], east: &[(u64, Fact)], west: &[(u64, Fact)]) -> Vec<String> {
-    let observations = ALL.into_iter().zip([east, west]).flat_map(|(host, facts)| {
-        let at = move |(time_ms, fact)| Observation { time_ms, host: host.into(), fact };
-        facts.iter().cloned().map(at)
-    });
+/// A host's observations, with a boot for each start, a sound disk and a true clock.
+fn written_by(host: &str, facts: &[(u64, Fact)]) -> Vec<Observation> {
+    let mut facts = [&[(0, started())], facts].concat();
+    facts.sort_by_key(|it| it.0);
+    let mut last = None::<Id>;
+    Vec::from_iter(facts.into_iter().map(|(time_ms, mut fact)| {
+        let mut id = last.map(|it| Id { sequence: it.sequence + 1, ..it });
+        if let Fact::Started { follows, .. } = &mut fact {
+            (*follows, id) = (last, None);
+        }
+        let new = Id { boot: (u64::from(host.as_bytes()[0]) << 32) - time_ms, sequence: 0 };
+        let Id { boot, sequence } = *last.insert(id.unwrap_or(new));
+        let stamp = Some(Stamp { boot, sequence, steady_ms: time_ms, ahead_ms: 0 });
+        Observation { time_ms: TODAY + time_ms, host: host.into(), fact, stamp }
+    }))
+}
+
+/// `observations` has each host's in the order in which they were written.
+fn events(running: &[&str], observations: &[Observation], grouping: Grouping) -> Vec<Event> {
+    let boot = |host: &&str| Some(observations.iter().rfind(|it| it.host == *host)?.stamp?.boot);
     let context = Context {
         manifest: &crate::diagnosis::tests::standbys::paired().manifest,
         hosts: &(0..).zip(ALL.map(String::from)).collect(),
         models: &Models::default(),
-        running: running.iter().copied().collect(),
-        deposed: BTreeSet::new(),
+        running: &running.iter().filter_map(boot).collect(),
+        deposed: &BTreeSet::new(),
+        is_whole: true,
+        grouping,
     };
-    let events = Events::of(&observations.collect(), &context).0.into_iter();
+    Events::of(&observations.iter().cloned().collect(), &context).0
+}
+
+fn texts_of(kind: &str, running: &[&str], observations: &[Observation]) -> Vec<String> {
     let text = |it: Event| it.text.replace(" went from host east to host west", "");
-    events.filter(|it| it.kind == kind).map(text).collect()
+    events(running, observations, Grouping::Together)
+        .into_iter()
+        .filter(|it| it.kind == kind)
+        .map(text)
+        .collect()
+}
+
+/// The texts of one kind of event.
+fn texts(kind: &str, running: &[&str], east: &[(u64, Fact)], west: &[(u64, Fact)]) -> Vec<String> {
+    texts_of(kind, running, &[written_by("east", east), written_by("west", west)].concat())
 }
 
 #[test]
@@ -105,6 +143,49 @@ fn a_takeover_under_an_earlier_plan_keeps_its_cause_if_the_old_leader_was_seen_a
 }
 
 #[test]
+fn a_takeover_from_a_dead_host_keeps_its_hosts_and_its_cause_after_a_change() {
+    let instances =
+        vec![deploy::events::Placement { node: "c0".into(), controller: 0, segment: 0 }];
+    let takeover = Fact::Takeover { node: "c0+standby".into(), term: Term { plan: 9, ..term(2) } };
+    let (east, west) = ([(1, Fact::Placed { plan: 9, instances })], [(10_000, takeover)]);
+    assert_eq!(texts("takeover", &["west"], &east, &west), ["c0: the leader's host fell silent"]);
+}
+
+#[test]
+fn two_hosts_stops_share_a_line_only_if_they_coincide() {
+    let stops = |time| texts("stop", &[], &[(5_000, Fact::Stopped)], &[(time, Fact::Stopped)]);
+    assert_eq!(stops(5_100), ["host east and 1 more stopped"]);
+    assert_eq!(stops(5_400), ["host east stopped", "host west stopped"]);
+}
+
+#[test]
+fn the_lines_of_an_earlier_release_are_read_and_a_new_start_follows_them() {
+    let lines = [
+        r#"1000,"fact":{"started":{"version":"0.4.0","generation":0}}"#,
+        r#"2000,"fact":{"mishap":{"node":"c1","mishap":"paused","how":null}}"#,
+        r#"2010,"fact":{"stalled":{"node":"c0","term":{"plan":0,"epoch":[1,0]},"streams":1}}"#,
+        r#"3500,"fact":{"stalled":{"node":"c0","term":{"plan":0,"epoch":[1,0]},"streams":2}}"#,
+        r#"4000,"fact":{"substituted":{"node":"c0","term":{"plan":0,"epoch":[1,0]},"inputs":["a"]}}"#,
+        r#"5000,"fact":{"moved":{"node":"c0"}}"#,
+        r#"6000,"fact":{"read":{"node":"c0"}}"#,
+    ];
+    let old = lines
+        .map(|it| serde_json::from_str(&format!(r#"{{"host":"east","time_ms":{it}}}"#)).unwrap());
+    let all = [&old[..], &written_by("east", &[])].concat();
+    let expected = [
+        "host east started on lockstep 0.4.0",
+        "c1 was paused",
+        "2 streams stalled for 3 s, after c1 was paused",
+        "a took its safe value for 2 s",
+        "host east started on lockstep 1, after a crash",
+    ];
+    assert_eq!(
+        Vec::from_iter(events(&ALL, &all, Grouping::Together).into_iter().map(|it| it.text)),
+        expected
+    );
+}
+
+#[test]
 fn a_leader_that_lives_on_says_why_it_was_replaced_however_late_it_runs_again() {
     let cause = |east: &[(u64, Fact)]| {
         texts("takeover", &ALL, east, &[(10_000, takeover("c0+standby", 2))]).remove(0)
@@ -129,18 +210,38 @@ fn what_follows_an_order_has_the_name_that_the_operator_gave() {
 }
 
 #[test]
-fn stalls_that_overlap_on_several_hosts_are_one() {
+fn a_stall_that_spreads_to_another_host_is_one() {
     let east = [
         (19_900, mishap("c2", Mishap::Died)),
-        (20_000, stalled("c0", 1, 3)),
-        (21_500, stalled("c0", 1, 4)),
+        (20_000, waits("c0", 4, Awaited::Controller(2))),
         (23_000, moved("c0")),
         (98_000, stalled("c0", 1, 1)),
     ];
-    let west = [(21_000, stalled("c1+standby", 2, 2)), (25_000, moved("c1+standby"))];
+    let west =
+        [(21_000, waits("c1+standby", 2, Awaited::Controller(0))), (25_000, moved("c1+standby"))];
     let first = "6 streams stalled for 5 s, after c2 died";
     assert_eq!(texts("stall", &ALL, &east, &west), [first, "1 stream stalled until now"]);
     assert_eq!(texts("stall", &[], &east, &west), [first, "1 stream stalled for at least 1 s"]);
+}
+
+#[test]
+fn stalls_with_different_origins_stay_apart_although_they_overlap() {
+    let east = [
+        (19_900, mishap("c0", Mishap::Died)),
+        (20_000, waits("c0", 1, Awaited::Itself)),
+        (20_300, mishap("c1", Mishap::Paused)),
+        (20_310, waits("c1", 1, Awaited::Itself)),
+        (20_400, waits("c2", 2, Awaited::Input("track".into()))),
+        (20_500, waits("c3", 4, Awaited::Controller(1))),
+    ];
+    let expected = [
+        "1 stream stalled until now, after c0 died",
+        "5 streams stalled until now, after c1 was paused",
+        "2 streams stalled until now, waiting for input track",
+    ];
+    assert_eq!(texts("stall", &ALL, &east, &[]), expected);
+    let apart = events(&ALL, &written_by("east", &east), Grouping::Apart);
+    assert_eq!(apart.iter().filter(|it| it.kind == "stall").count(), 4);
 }
 
 #[test]
@@ -163,26 +264,28 @@ fn a_stall_that_lasts_hides_no_later_one_of_another_controller() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-long-stall-hides-later-ones.md"]
-fn but_one_that_spreads_slowly_is_one_event() {
+fn a_stall_that_spreads_slowly_is_one_event() {
     let east = [
         (19_900, mishap("c0", Mishap::Died)),
         (20_000, stalled("c0", 1, 1)),
-        (23_000, stalled("c2", 1, 2)),
+        (23_000, waits("c2", 1, Awaited::Controller(0))),
+        (40_000, waits("c3", 1, Awaited::Controller(2))),
     ];
     assert_eq!(texts("stall", &ALL, &east, &[]), ["3 streams stalled until now, after c0 died"]);
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-long-stall-hides-later-ones.md"]
-fn nor_is_an_input_that_fails_later_dated_by_another_of_its_controller() {
+fn an_input_that_fails_later_is_not_dated_by_another_of_its_controller() {
     let failed = |name: &str| Fact::Substituted {
         node: "c0".into(),
         term: term(1),
         inputs: vec![name.into()],
     };
-    let east =
-        [(20_000, failed("a")), (28_000, failed("b")), (32_000, Fact::Read { node: "c0".into() })];
+    let east = [
+        (20_000, failed("a")),
+        (28_000, failed("b")),
+        (32_000, Fact::Read { node: "c0".into(), inputs: Vec::new() }),
+    ];
     assert_eq!(
         texts("substitute", &ALL, &east, &[]),
         ["a took its safe value for 12 s", "b took its safe value for 4 s"]

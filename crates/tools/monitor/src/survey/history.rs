@@ -1,35 +1,41 @@
 //! The latest observations of all hosts, which a surveyor adds to with each look.
 
 use super::Survey;
-use crate::events::{Context, Events, Models};
+use crate::events::{Context, Events, Grouping, Models};
 use deploy::Cluster;
 use deploy::events::{Observation, Recent};
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
+/// So many are read from a logbook, and twice as many are kept.
 const ROOM: usize = 1 << 15;
 
 pub struct History {
     models: Models,
     observations: BTreeSet<Observation>,
-    /// By host.
-    cursors: HashMap<u32, u64>,
-    /// With the hosts that ran and the instances that did not lead. None once there are new observations.
-    events: Option<([BTreeSet<String>; 2], Arc<Events>)>,
+    /// The same, in the order in which they came.
+    arrivals: VecDeque<Observation>,
+    /// By host: its last cursor and boot.
+    hosts: HashMap<u32, (u64, u64)>,
+    /// None once there are new observations.
+    events: Option<(Present, Arc<Events>)>,
 }
+
+/// The boots that run, and the instances that do not lead.
+type Present = (BTreeSet<u64>, BTreeSet<String>);
 
 impl History {
     pub fn new(cluster: &Cluster) -> Result<Self, deploy::Error> {
-        let (observations, cursors, events) = Default::default();
-        Ok(Self { models: Models::of(cluster)?, observations, cursors, events })
+        let (observations, arrivals, hosts, events) = Default::default();
+        Ok(Self { models: Models::of(cluster)?, observations, arrivals, hosts, events })
     }
 
     pub fn cursor(&self, host: u32) -> u64 {
-        self.cursors.get(&host).copied().unwrap_or(0)
+        self.hosts.get(&host).map_or(0, |it| it.0)
     }
 
     pub fn hear(&mut self, host: u32, recent: &mut Recent) {
-        self.cursors.insert(host, recent.cursor);
+        self.hosts.insert(host, (recent.cursor, recent.boot));
         self.add(std::mem::take(&mut recent.observations));
     }
 
@@ -40,33 +46,45 @@ impl History {
 
     fn add(&mut self, observations: impl IntoIterator<Item = Observation>) {
         for observation in observations {
-            if self.observations.insert(observation) {
+            if self.observations.insert(observation.clone()) {
+                self.arrivals.push_back(observation);
                 self.events = None;
             }
         }
-        while self.observations.len() > ROOM {
-            self.observations.pop_first();
+        for oldest in self.arrivals.drain(..self.arrivals.len().saturating_sub(2 * ROOM)) {
+            self.observations.remove(&oldest);
         }
     }
 
     /// `survey` has its leaders first, and `cluster` has not.
     pub fn events(&mut self, cluster: &Cluster, survey: &Survey) -> Arc<Events> {
         let manifest = &cluster.manifest;
-        let running =
-            survey.hosts.iter().filter(|it| it.answer.is_ok()).map(|it| it.host.name.clone());
+        let answered = cluster
+            .network
+            .directory
+            .hosts
+            .keys()
+            .zip(&survey.hosts)
+            .filter(|it| it.1.answer.is_ok());
+        let running = answered.filter_map(|(host, _)| Some(self.hosts.get(host)?.1));
         let deposed = manifest.standbys.iter().filter(|_| !survey.stopped).map(|it| {
             let node = if survey.away.contains(&it.controller) { it.controller } else { it.node };
             manifest.nodes[node as usize].name.clone()
         });
-        let present = [running.collect(), deposed.collect()];
+        let present = (running.collect(), deposed.collect());
         if let Some((_, events)) = self.events.as_ref().filter(|it| it.0 == present) {
             return events.clone();
         }
         let hosts = cluster.network.directory.all().into_iter().map(|(at, it)| (at, it.name));
-        let [running, deposed] =
-            present.each_ref().map(|it| it.iter().map(String::as_str).collect());
-        let (hosts, models) = (&BTreeMap::from_iter(hosts), &self.models);
-        let context = Context { manifest, hosts, models, running, deposed };
+        let context = Context {
+            manifest,
+            hosts: &hosts.collect(),
+            models: &self.models,
+            running: &present.0,
+            deposed: &present.1,
+            is_whole: false,
+            grouping: Grouping::Together,
+        };
         let events = Arc::new(Events::of(&self.observations, &context));
         self.events.insert((present, events)).1.clone()
     }

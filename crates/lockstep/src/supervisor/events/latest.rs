@@ -1,0 +1,83 @@
+//! The observations that a host has most lately made or been given, which it keeps in memory for surveys.
+
+use deploy::events::{Fact, Observation, Recent};
+use deploy::share::Share;
+use std::collections::VecDeque;
+
+/// A host keeps so many of its own, and more for each node.
+const ROOM: usize = 64;
+const ROOM_FOR_NODE: usize = 12;
+/// It keeps as many copies, and more if it has a recorder.
+const ROOM_FOR_COPIES: usize = 1024;
+/// Placements explain later observations, so those do not push them out.
+const ROOM_FOR_PLACEMENTS: usize = 64;
+/// Speeds are taken over five whole seconds, and streams take a moment to catch up.
+const AFTERMATH_MS: u64 = 7_000;
+
+pub struct Latest {
+    own: Queue,
+    copies: Queue,
+    placements: Queue,
+    /// They begin at random, so that another process's cursor covers nothing.
+    cursors: std::ops::Range<u64>,
+    takeovers: u64,
+}
+
+struct Queue {
+    /// In the order of arrival, each with the cursor that first covers it.
+    observations: VecDeque<(u64, Observation)>,
+    room: usize,
+}
+
+impl Latest {
+    pub fn new() -> Self {
+        let queue = |room| Queue { observations: VecDeque::new(), room };
+        let [own, copies, placements] = [ROOM, ROOM, ROOM_FOR_PLACEMENTS].map(queue);
+        let first = rand::random::<u64>() >> 1;
+        Self { own, copies, placements, cursors: first..first, takeovers: 0 }
+    }
+
+    pub fn fit(&mut self, share: &Share) {
+        self.own.room = ROOM + ROOM_FOR_NODE * share.members.len();
+        self.copies.room = self.own.room + ROOM_FOR_COPIES * usize::from(share.has_recorders());
+    }
+
+    /// For copies.
+    pub fn room(&self) -> usize {
+        self.copies.room
+    }
+
+    pub fn add_own(&mut self, observation: Observation) {
+        self.takeovers += u64::from(matches!(observation.fact, Fact::Takeover { .. }));
+        self.add(observation, true)
+    }
+
+    /// For one of another host or of an earlier boot.
+    pub fn add_copy(&mut self, observation: Observation) {
+        self.add(observation, false)
+    }
+
+    fn add(&mut self, observation: Observation, is_own: bool) {
+        let Queue { observations, room } = match observation.fact {
+            Fact::Placed { .. } => &mut self.placements,
+            _ if is_own => &mut self.own,
+            _ => &mut self.copies,
+        };
+        self.cursors.end += 1;
+        observations.push_back((self.cursors.end, observation));
+        observations.drain(..observations.len().saturating_sub(*room));
+    }
+
+    pub fn since(&self, cursor: u64, steady_ms: u64) -> Recent {
+        let Self { own, copies, placements, cursors, takeovers } = self;
+        let known = if (cursors.start..=cursors.end).contains(&cursor) { cursor } else { 0 };
+        let all = [copies, own, placements].into_iter().flat_map(|it| &it.observations);
+        let observations = all.filter(|it| it.0 > known).map(|it| it.1.clone()).collect();
+        let recovered = own.observations.iter().filter_map(|(_, it)| {
+            let Fact::Recovered { node, .. } = &it.fact else { return None };
+            (it.stamp?.steady_ms + AFTERMATH_MS > steady_ms).then(|| node.clone())
+        });
+        let (cursor, recovered) = (cursors.end, recovered.collect());
+        Recent { observations, cursor, takeovers: *takeovers, recovered, ..Recent::default() }
+    }
+}

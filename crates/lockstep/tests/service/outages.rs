@@ -1,0 +1,102 @@
+//! What `events` has afterwards of hosts that died, froze or were stopped.
+
+use crate::hosts::Deployment;
+use crate::support::{Sandbox, eventually, signal};
+use deploy::events::unix_ms;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+const PLAN: &str = "m.lus --placement m.csv";
+
+/// The only controller is at home on h1, and its standby is on h2. All hosts but h2 have a recorder.
+fn deployment() -> Deployment {
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(a: int) returns (sum: int); let sum = a; tel");
+    site.write("m.csv", "signal,controller\na,post\nsum,post\n");
+    let host = |(number, rest): (u8, &str)| {
+        format!(
+            "[[host]]\nname = 'h{number}'\naddress = '{}.{number}'\ncontrollers = {rest}\n",
+            site.subnet()
+        )
+    };
+    let hosts =
+        (1..).zip(["['post']\nstandby = 'h2'", "[]\nrecorders = false", "[]", "[]"]).map(host);
+    site.write("hosts.toml", &String::from_iter(hosts));
+    let it = Deployment::begin(site, 4, PLAN);
+    it.await_health();
+    it.ok("switch --dir client --home post");
+    it.await_health();
+    it
+}
+
+/// Waits for an event about a host that has ended, and that went on at this time.
+fn await_ended(it: &Deployment, kind: &str, host: &str, time_ms: u64) -> Value {
+    eventually(&format!("the {kind} of {host} is listed"), || {
+        it.events("client").into_iter().find(|it| {
+            let [began, ms] = ["time_ms", "duration_ms"].map(|key| it[key].as_u64().unwrap_or(0));
+            it["kind"] == kind
+                && it["hosts"] == json!([host])
+                && (began..began + ms).contains(&time_ms)
+        })
+    })
+}
+
+#[test]
+fn an_outage_that_takes_the_leader_and_the_quorum_keeps_its_span_and_cause_through_a_change() {
+    let mut it = deployment();
+    crate::files::cut_power(&mut it, [1]);
+    it.await_more(100);
+    let takeover = it.await_event("client", "takeover", &["post went from host h1 to host h2"]);
+    assert_eq!(takeover["cause"], "host_silent");
+    crate::files::cut_power(&mut it, [2, 3]);
+    it.await_event("client", "stall", &["1 stream stalled until now, after host h2 fell silent"]);
+    it.await_event("client", "silence", &["host h3 was silent", "until now"]);
+    let middle = unix_ms();
+    (1..=3).for_each(|host| it.start(host));
+    it.await_health();
+    let record = || {
+        [("stall", "h2"), ("silence", "h1"), ("silence", "h3")]
+            .map(|(kind, host)| await_ended(&it, kind, host, middle))
+    };
+    record();
+    it.ok(&format!("change --bundles bundles {PLAN} --hosts hosts.toml --yes"));
+    record();
+    assert!(it.events("client").contains(&takeover));
+    eventually("status has it too", || {
+        it.status_of("client")?["incidents"].as_array()?.contains(&takeover).then_some(())
+    });
+}
+
+#[test]
+fn a_frozen_host_is_named_as_the_cause_of_its_stall() {
+    let mut it = deployment();
+    crate::files::cut_power(&mut it, [2]);
+    it.await_more(50);
+    let host = it.hosts[0].as_ref().unwrap();
+    let processes = [vec![host.pid()], host.children()].concat();
+    processes.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    let middle = unix_ms() + 1_000;
+    it.await_event("client", "stall", &["until now, after host h1 fell silent"]);
+    processes.iter().rev().for_each(|&pid| signal(pid, Signal::CONT));
+    await_ended(&it, "standstill", "h1", middle);
+    let stall = await_ended(&it, "stall", "h1", middle);
+    let text = stall["text"].as_str().unwrap();
+    assert!(
+        text.starts_with("1 stream stalled") && text.ends_with("after host h1 stood still"),
+        "{text}"
+    );
+}
+
+#[test]
+fn hosts_that_are_stopped_one_after_the_other_have_a_line_each() {
+    let mut it = deployment();
+    for host in [2, 3] {
+        signal(it.hosts[host - 1].as_ref().unwrap().pid(), Signal::TERM);
+        it.hosts[host - 1].take().unwrap().expect(0, "");
+        it.start(host);
+        it.await_more(25);
+    }
+    for text in ["host h2 stopped", "host h3 stopped"] {
+        it.await_event("client", "stop", &[text]);
+    }
+}

@@ -1,0 +1,218 @@
+//! The facts that a host can observe. A field with a default is absent from the logbooks of earlier releases.
+
+use super::{Failing, Id, Notice};
+use serde::{Deserialize, Serialize};
+
+/// Names outlast a plan. A node's is its process's own, whichever instance leads.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fact {
+    /// The supervisor has.
+    Started {
+        version: String,
+        generation: u32,
+        /// Whether its disk had no logbook.
+        #[serde(default)]
+        is_blank: bool,
+        /// Whether its data was a copy.
+        #[serde(default)]
+        is_put_back: bool,
+        /// The time of the host's last observation that its disk had.
+        #[serde(default)]
+        last_ms: Option<u64>,
+        /// That observation.
+        #[serde(default)]
+        follows: Option<Id>,
+    },
+    /// The instances that the host has under a plan. Each page repeats this, since later plans forget it.
+    Placed {
+        plan: u64,
+        instances: Vec<Placement>,
+    },
+    /// A comparison has changed [`Stamp::ahead_ms`](super::Stamp::ahead_ms). The result also holds for the
+    /// observations from the sequence number `since` on.
+    ClockCompared {
+        since: u64,
+    },
+    /// The supervisor has not run for so long, from this time on.
+    StoodStill {
+        duration_ms: u64,
+    },
+    /// The media here get no answer from those of a neighbour.
+    Silent {
+        host: String,
+    },
+    /// It is heard again, or else it is no longer a neighbour.
+    SilenceEnded {
+        host: String,
+        is_heard: bool,
+    },
+    /// The recorders save nothing of a controller whose leader is on a silent host. That is sure only if two of
+    /// them have answered, since otherwise the observer may be the one that is cut off.
+    Unsaved {
+        controller: u32,
+        term: Term,
+        host: String,
+        streams: u32,
+        is_sure: bool,
+    },
+    Saved {
+        controller: u32,
+    },
+    /// It has ended all nodes of its last plan.
+    Replanned,
+    /// It has gone on with the plan that follows so many others.
+    Followed {
+        turn: usize,
+    },
+    Command(Command),
+    /// Only for a death, `how` is a phrase such as "exited with code 1".
+    Mishap {
+        node: String,
+        mishap: Mishap,
+        how: Option<String>,
+    },
+    Recovered {
+        node: String,
+        from: Mishap,
+    },
+    /// An instance here took the lead from the other.
+    Takeover {
+        node: String,
+        term: Term,
+    },
+    /// An instance here that led has found that it does so no more.
+    Deposed {
+        node: String,
+        #[serde(default)]
+        failing: Option<Failing>,
+    },
+    /// Some streams of an instance that takes itself for the leader stand still. The instance may have several
+    /// such spells at once. A spell has no streams if only values for other controllers are held up.
+    Stalled {
+        node: String,
+        term: Term,
+        streams: u32,
+        #[serde(default)]
+        spell: u32,
+        #[serde(default)]
+        awaited: Option<Awaited>,
+    },
+    Moved {
+        node: String,
+        #[serde(default)]
+        spell: u32,
+    },
+    /// Such an instance latches safe values, also for these inputs by now. One that lacked a reading only
+    /// for a moment has no name here.
+    Substituted {
+        node: String,
+        term: Term,
+        inputs: Vec<String>,
+    },
+    /// These inputs have readings again, or all if none is named.
+    Read {
+        node: String,
+        #[serde(default)]
+        inputs: Vec<String>,
+    },
+    /// A driver wrote a stream's safe value after a live one. `boot_ms` is the time since the machine booted,
+    /// by which a fall that two starts have heard of is known for one.
+    Fell {
+        node: String,
+        stream: String,
+        boot_ms: u64,
+    },
+    /// So many more did, too close together for the drivers to name them.
+    FellUnnamed {
+        node: String,
+        count: u64,
+    },
+    Stopped,
+    /// A change or a backup has gone on without a host, which may have seen more than it has passed on.
+    Unheard {
+        host: String,
+    },
+    /// A backup now has all that the host has seen, which settles these observations of `Unheard`.
+    Heard {
+        host: String,
+        #[serde(default)]
+        settles: Vec<Id>,
+    },
+    Notice(Notice),
+}
+
+impl Fact {
+    pub fn mishap(node: String, mishap: Mishap) -> Self {
+        Self::Mishap { node, mishap, how: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Placement {
+    pub node: String,
+    pub controller: u32,
+    pub segment: u32,
+}
+
+/// What a stalled instance waits for.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Awaited {
+    /// The instance does not run.
+    Itself,
+    Recorders,
+    /// For its values, or for room there.
+    Controller(u32),
+    Input(String),
+    Change,
+}
+
+/// What an operator has asked for.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Command {
+    /// Such as "restart", or a whole phrase if it has no nodes.
+    pub verb: String,
+    pub nodes: Vec<String>,
+    /// The name by which the operator knew its one node, if that is another: names go with the lead.
+    #[serde(default)]
+    pub alias: Option<String>,
+}
+
+impl Command {
+    /// Its nodes are controllers, and it is told to the hosts that are to lead them.
+    pub const SWITCH: &str = "switch";
+    pub const STOP: &str = "stop";
+
+    pub fn plain(verb: impl Into<String>) -> Self {
+        Self { verb: verb.into(), nodes: Vec::new(), alias: None }
+    }
+}
+
+/// When an instance led. Of one controller's terms in a plan, the later has the higher epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Term {
+    pub plan: u64,
+    /// Its counter and its nonce. Both instances may use one counter.
+    pub epoch: [u64; 2],
+}
+
+impl Term {
+    pub fn new(plan: u64, quorum::Epoch { counter, nonce }: quorum::Epoch) -> Self {
+        Self { plan, epoch: [counter, nonce] }
+    }
+
+    pub fn instance(self) -> quorum::Instance {
+        let [counter, nonce] = self.epoch;
+        quorum::Epoch { counter, nonce }.instance()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mishap {
+    Died,
+    Paused,
+    CutOff,
+    Resigned,
+}

@@ -1,0 +1,247 @@
+//! Makes one event of the spells that go back to one origin.
+//!
+//! Each spell says what its instance waited for. A spell that waited for another controller belongs to the spell
+//! that this controller was in, however long the stall took to spread.
+
+use super::faults::Faults;
+use super::groups::{LOOK_MS, Likeness, Span};
+use super::hosts::{self, Absence};
+use super::places::Places;
+use super::spells::{Spell, Subject};
+use super::{AFTER_MS, Event, Grouping, controller_of, first_and_more, near, sorted};
+use deploy::events::{Awaited, STALL_MS};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::mem::discriminant;
+use trace::counted;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause<'a> {
+    /// A position in [`Faults::all`].
+    Fault(usize),
+    Host(&'a str),
+}
+
+struct Stall<'a> {
+    /// The origin is the first.
+    spells: Vec<&'a Spell<'a>>,
+    cause: Option<Cause<'a>>,
+}
+
+/// What may have caused a stall.
+pub(super) struct Suspects<'a> {
+    pub faults: &'a Faults<'a>,
+    pub absences: &'a [Absence<'a>],
+}
+
+pub(super) fn events<'a>(
+    spells: &'a [Spell],
+    suspects: &Suspects<'a>,
+    places: &Places<'a>,
+    grouping: Grouping,
+) -> Vec<Event> {
+    let stalls = trace_to_origins(spells, suspects, places);
+    let stalls = match grouping {
+        Grouping::Together => join(stalls),
+        Grouping::Apart => {
+            Vec::from_iter(stalls.into_iter().flat_map(|Stall { spells, cause }| {
+                spells.into_iter().map(move |it| Stall { spells: vec![it], cause })
+            }))
+        }
+    };
+    stalls.iter().filter_map(|it| it.event(suspects)).collect()
+}
+
+fn trace_to_origins<'a>(
+    spells: &'a [Spell],
+    suspects: &Suspects<'a>,
+    places: &Places<'a>,
+) -> Vec<Stall<'a>> {
+    let awaited = |it: &Spell| match it.awaited {
+        Some(&Awaited::Controller(number)) => places.controller(it.term.plan, number),
+        _ => None,
+    };
+    // By controller, start and position: the spells that wait for it, and its own.
+    let (mut waiting, mut own) = (Vec::new(), Vec::new());
+    for (at, spell) in spells.iter().enumerate() {
+        waiting.extend(awaited(spell).map(|controller| (controller, spell.span.began(), at)));
+        own.push((controller_of(&spell.node), spell.span.began(), at));
+    }
+    waiting.sort_unstable();
+    own.sort_unstable();
+    let begun_within = |index: &[(&str, u64, usize)], spell: &Spell, until: u64| {
+        let before =
+            |time| index.partition_point(|it| (it.0, it.1) < (controller_of(&spell.node), time));
+        let found = &index[before(spell.span.began().saturating_sub(LOOK_MS))..before(until)];
+        Vec::from_iter(found.iter().map(|it| it.2))
+    };
+
+    // The surest origins come first: an instance with a fault of its own, and then a wait for no controller.
+    let mut origins =
+        Vec::from_iter(spells.iter().enumerate().map(|(at, it)| (at, suspects.own(it))));
+    origins.sort_by_cached_key(|&(at, cause)| {
+        (cause.is_none(), awaited(&spells[at]).is_some(), spells[at].span.began())
+    });
+    let (mut stalls, mut is_taken) = (Vec::new(), vec![false; spells.len()]);
+    origins.iter().for_each(|&(at, cause)| is_taken[at] = cause.is_some());
+    for (origin, cause) in origins {
+        if std::mem::replace(&mut is_taken[origin], true) && cause.is_none() {
+            continue;
+        }
+        let (mut members, mut done) = (vec![&spells[origin]], 0);
+        while let Some(&spell) = members.get(done) {
+            let mut next = begun_within(&waiting, spell, spell.span.ended);
+            if matches!(spell.subject, Subject::Unsaved(_)) {
+                // The leader's own account of the same stall.
+                next.extend(begun_within(&own, spell, spell.span.began() + LOOK_MS));
+            }
+            next.retain(|&at| !std::mem::replace(&mut is_taken[at], true));
+            members.extend(next.into_iter().map(|at| &spells[at]));
+            done += 1;
+        }
+        stalls
+            .push(Stall { cause: cause.or_else(|| suspects.awaited(members[0])), spells: members });
+    }
+    stalls
+}
+
+/// Joins those that have one cause and overlap, and those without a cause that coincide.
+fn join(stalls: Vec<Stall>) -> Vec<Stall> {
+    let (mut caused, others): (Vec<_>, Vec<_>) =
+        stalls.into_iter().partition(|it| it.cause.is_some());
+    caused.sort_by_cached_key(|it| (it.cause, it.span().began()));
+    let (mut all, mut ended) = (Vec::<Stall>::new(), 0);
+    for stall in caused {
+        let span = stall.span();
+        if let Some(last) =
+            all.last_mut().filter(|it| it.cause == stall.cause && span.began() <= ended)
+        {
+            last.spells.extend(stall.spells);
+            ended = span.ended.max(ended);
+        } else {
+            all.push(stall);
+            ended = span.ended;
+        }
+    }
+    let groups = Grouping::Together.join_within(LOOK_MS, others, |it| {
+        let origin = it.spells[0];
+        Likeness(origin.span, origin.awaited.map(discriminant), (&origin.node, origin.subject))
+    });
+    let spells = groups.into_iter().map(|it| it.1.into_iter().flat_map(|it| it.spells).collect());
+    all.extend(spells.map(|spells| Stall { spells, cause: None }));
+    all
+}
+
+impl<'a> Suspects<'a> {
+    /// A fault of the spell's own instance, or an absence of its host while it did not run.
+    fn own(&self, spell: &Spell) -> Option<Cause<'a>> {
+        let has_stopped = spell.awaited == Some(&Awaited::Itself);
+        self.likeliest(spell, |node| node == spell.node, |it| has_stopped && it.host == spell.host)
+    }
+
+    /// A fault of the kind of node that the spell waited for, or a silence that its own host heard.
+    fn awaited(&self, spell: &Spell) -> Option<Cause<'a>> {
+        let (prefixes, crosses_hosts): (&[_], _) = match spell.awaited {
+            Some(Awaited::Itself | Awaited::Change) => return None,
+            Some(Awaited::Recorders) => (&["rec-", "med-"], true),
+            Some(Awaited::Input(_)) => (&["feed-", "med-"], false),
+            Some(Awaited::Controller(_)) | None => (&[""], true),
+        };
+        let is_heard_here =
+            |it: &Absence| crosses_hosts && it.span.first.host == spell.host && !it.is_standstill();
+        self.likeliest(spell, |node| prefixes.iter().any(|it| node.starts_with(it)), is_heard_here)
+    }
+
+    /// Of those that began with the spell, the one that lasted through most of it. One that was over is no cause.
+    fn likeliest(
+        &self,
+        spell: &Spell,
+        of_node: impl Fn(&str) -> bool,
+        of_host: impl Fn(&Absence) -> bool,
+    ) -> Option<Cause<'a>> {
+        let (began, faults) = (spell.span.began(), &self.faults.all);
+        let faults = near(faults, |it| it.began.at, began).map(|at| (at, &faults[at]));
+        let faults = faults.filter(|(_, it)| !it.is_covered && of_node(it.node));
+        let faults = faults.map(|(at, it)| (Cause::Fault(at), it.began.at, it.felt_until()));
+        let absences = self.absences[near(self.absences, |it| it.span.began(), began)].iter();
+        let absences = absences
+            .filter(|it| of_host(it))
+            .map(|it| (Cause::Host(it.host), it.span.began(), it.span.ended));
+        // Its end is seen a moment late, so all that last until then are as good.
+        let end = spell.span.ended.saturating_sub(AFTER_MS);
+        let lasting = absences.chain(faults).filter(|it| it.2 >= began + STALL_MS / 2);
+        let is_fault = |cause| matches!(cause, Cause::Fault(_));
+        Some(
+            lasting
+                .max_by_key(|it| (it.2.min(end), is_fault(it.0), Reverse(it.1.abs_diff(began))))?
+                .0,
+        )
+    }
+}
+
+impl<'a> Stall<'a> {
+    fn span(&self) -> Span<'a> {
+        Span::over(self.spells.iter().map(|it| it.span))
+    }
+
+    /// None if no stream stood still.
+    fn event(&self, Suspects { faults, absences }: &Suspects) -> Option<Event> {
+        let spells = Vec::from_iter(self.spells.iter().copied().filter(|it| it.streams > 0));
+        spells.first()?;
+        let span = Span::over(spells.iter().map(|it| it.span));
+        let mut event = span.event(
+            "stall",
+            format!("{} stalled {}", counted(streams(&spells), "stream"), span.words()),
+        );
+        event.controllers = sorted(spells.iter().map(|it| controller_of(&it.node)));
+        event.text += &match (self.cause, self.spells[0].awaited) {
+            (Some(Cause::Fault(at)), _) => {
+                let fault = &faults.all[at];
+                event.nodes.push(fault.node.into());
+                format!(", after {} {}", faults.label(fault.node, fault.began.at), fault.words())
+            }
+            (Some(Cause::Host(host)), _) => {
+                event.hosts.push(host.into());
+                let near =
+                    &absences[near(absences, |it| it.span.began(), self.spells[0].span.began())];
+                let stood_still = near.iter().any(|it| it.host == host && it.is_standstill());
+                format!(
+                    ", after {} {}",
+                    hosts::name(&[host]),
+                    if stood_still { "stood still" } else { "fell silent" }
+                )
+            }
+            (None, Some(Awaited::Recorders)) => ", waiting for the recorders".into(),
+            (None, Some(Awaited::Change)) => ", held by a change".into(),
+            (None, Some(Awaited::Input(_))) => {
+                event.signals = sorted(self.spells.iter().filter_map(|it| match it.awaited? {
+                    Awaited::Input(input) => Some(input),
+                    _ => None,
+                }));
+                format!(", waiting for input {}", first_and_more(&event.signals))
+            }
+            (None, _) => String::new(),
+        };
+        if spells.iter().all(|it| it.is_doubtful) {
+            event.text += &format!(", as far as host {} can tell", span.first.host);
+        }
+        Some(event)
+    }
+}
+
+/// The sum over the controllers of the most streams that any one host saw stand still at once.
+fn streams(spells: &[&Spell]) -> usize {
+    let mut by_controller = BTreeMap::<_, Vec<&Spell>>::new();
+    spells.iter().for_each(|it| by_controller.entry(controller_of(&it.node)).or_default().push(it));
+    let most = |own: &Vec<&Spell>| {
+        let at_start_of = |one: &&Spell| {
+            let is_on = |it: &&&Spell| {
+                it.span.first.host == one.span.first.host
+                    && (it.span.began()..it.span.ended).contains(&one.span.began())
+            };
+            own.iter().filter(is_on).map(|it| it.streams as usize).sum::<usize>()
+        };
+        own.iter().map(at_start_of).max()
+    };
+    by_controller.values().filter_map(most).sum()
+}

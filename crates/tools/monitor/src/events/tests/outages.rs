@@ -1,0 +1,57 @@
+//! Hosts that fall silent.
+
+use super::*;
+
+fn silence(host: &str, from: u64, to: u64) -> [(u64, Fact); 2] {
+    let ended = Fact::SilenceEnded { host: host.into(), is_heard: true };
+    [(from, Fact::Silent { host: host.into() }), (to, ended)]
+}
+
+/// What `west` writes down while it does not hear `east`, where `c0` is led.
+fn witnessed(is_sure: bool) -> Vec<(u64, Fact)> {
+    let unsaved =
+        Fact::Unsaved { controller: 0, term: term(1), host: "east".into(), streams: 2, is_sure };
+    [silence("east", 10_000, 18_000), [(10_000, unsaved), (19_000, Fact::Saved { controller: 0 })]]
+        .concat()
+}
+
+#[test]
+fn the_stall_of_a_dead_hosts_streams_has_a_start_an_end_and_a_cause_even_without_a_quorum() {
+    for west in [true, false].map(witnessed) {
+        let seen = |kind| texts(kind, &ALL, &[(17_500, started())], &west);
+        assert_eq!(seen("stall"), ["2 streams stalled for 9 s, after host east fell silent"]);
+        assert_eq!(seen("silence"), ["host east was silent to host west for 8 s"]);
+    }
+}
+
+#[test]
+fn a_recorders_host_that_is_cut_off_invents_no_stall() {
+    assert_eq!(texts("stall", &ALL, &[], &witnessed(false)), [""; 0]);
+    let unconfirmed = texts("stall", &["west"], &[], &witnessed(false));
+    assert!(unconfirmed[0].ends_with(", as far as host west can tell"));
+}
+
+#[test]
+fn both_sides_accounts_of_a_host_that_is_cut_off_are_one_stall() {
+    let own = [(10_020, waits("c0", 2, Awaited::Recorders)), (19_000, moved("c0"))];
+    let east = [silence("west", 10_000, 18_000), own].concat();
+    let expected = ["2 streams stalled for 9 s, after host east fell silent"];
+    assert_eq!(texts("stall", &ALL, &east, &witnessed(true)), expected);
+}
+
+#[test]
+fn a_frozen_host_is_the_cause_of_its_stall() {
+    let east = [
+        (10_000, waits("c0", 2, Awaited::Itself)),
+        (10_200, Fact::StoodStill { duration_ms: 8_000 }),
+        (18_000, moved("c0")),
+    ];
+    assert_eq!(
+        texts("stall", &ALL, &east, &[]),
+        ["2 streams stalled for 8 s, after host east stood still"]
+    );
+    assert_eq!(
+        texts("standstill", &ALL, &east, &[]),
+        ["the supervisor of host east stood still for 8 s"]
+    );
+}
