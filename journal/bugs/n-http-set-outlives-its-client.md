@@ -18,12 +18,19 @@ not read while it holds unread bytes.
 It now polls the socket for the peer's close. We had taken that to need a second descriptor for each connection, which the server's count of files does not allow for. The server shares its one instead (`net/src/line.rs`), for a
 lock at each read and write. A close that a cut keeps from the console cannot be seen, and such a request is one that was not confirmed.
 
-Test: `nor_if_the_server_has_yet_to_read_that`, which failed before. The paused console has no test of its own.
+Test: `a_set_is_given_up_by_a_close_that_the_server_has_yet_to_read`, which failed before. The paused console has no test of its own.
 
 ## A close can wait behind other bytes
 
 With 2 MB after the body, the close could not be sent while nobody read them, in 3 of 3 outside runs. Any unread byte on the socket now counts as a close.
 To read on until the close would take memory without bound, or drop requests. The cost is that a `set` with a request pipelined behind it may get 503.
-So may one whose client sends a stray line break after the body, as model-run outside testing found. `but_line_breaks_alone_do_not_give_a_set_up` is expected to fail.
+So may one whose client sends a stray line break after the body, as model-run outside testing found.
 
-Test: `nor_if_that_waits_behind_megabytes`.
+Test: `a_set_is_given_up_by_a_close_that_waits_behind_megabytes`.
+
+## O4: line breaks are no request
+
+HTTP lets a server ignore line breaks between requests. So the look now takes up to 48 KiB of them off the socket, and then sees what is behind. After more than 1 KiB it waits 50 ms for the rest, since
+the client's machine may have had no room for its close. Any other byte still counts as a close.
+
+Test: `line_breaks_after_a_request_do_not_give_its_set_up`, which failed before.

@@ -11,15 +11,15 @@
 extern crate alloc;
 
 pub mod age;
+pub mod command;
 pub mod entry;
 pub mod field;
 pub mod health;
 pub mod wiring;
 
 pub use controller::{Controller, Witnessed};
-pub use feeder::{Feeder, MAX_QUEUED_SETS, Refused, SetOutcome, Supply};
+pub use feeder::{Feeder, MAX_QUEUED_SETS, Refused, Supply};
 pub use image::{ControllerImage, FeederImage, LogColumns, RecorderImage};
-pub use offer::Term;
 pub use program_parts::{ProgramPart, ROTATION};
 pub use quorum::{Claim, Instance, Lacks};
 pub use start::{Committed, Start, tally};

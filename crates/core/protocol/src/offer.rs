@@ -1,9 +1,12 @@
 //! The cells between a feeder and a controller: one `Offer` down and one `Need` up for each sensor.
 //!
-//! The cell up begins with a challenge and a [`Term`], and the cell down with their echo.
+//! The cell up begins with a challenge and a [`Leader`](crate::command::Leader), and the cell down
+//! with the challenge's echo.
 
+use crate::command::{Command, Hindrance, Verdict};
 use crate::entry::SetId;
 use alloc::vec::Vec;
+use core::time::Duration;
 use port::bytes::{MAX_VARINT, Put, Take};
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub const ROWS_STEP: u64 = 8;
 /// Two steps, so the next step's rows arrive before they are needed.
 pub const ROWS_SHOWN: usize = 2 * ROWS_STEP as usize;
-/// These two have room for the challenge and the term as well.
+/// These two have room for what a cell begins with as well.
 pub const OFFER_BYTES: usize = 2 + (2 + ROWS_SHOWN) * MAX_VARINT;
 pub const NEED_BYTES: usize = 6 * MAX_VARINT;
 /// In place of a challenge, from a controller that asks for no lease.
@@ -38,34 +41,9 @@ impl Echo {
     }
 }
 
-/// The time within which a request may be latched. One that outlived it could be latched an hour
-/// late, when its instance next leads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Term {
-    /// The controller has no other instance.
-    Endless,
-    /// This instance stands by, or is still starting.
-    NotLeading,
-    /// The counter of the log's epoch.
-    Epoch(u64),
-}
-
-impl Term {
-    pub fn put(self, out: &mut Vec<u8>) {
-        out.put(match self {
-            Self::Endless => 0,
-            Self::NotLeading => 1,
-            Self::Epoch(counter) => 2 + counter,
-        });
-    }
-
-    pub fn take(bytes: &mut &[u8]) -> Option<Self> {
-        Some(match bytes.number::<u64>()? {
-            0 => Self::Endless,
-            1 => Self::NotLeading,
-            number => Self::Epoch(number - 2),
-        })
-    }
+/// When a boot showed a challenge, which is its `offset` plus twice the time in microseconds.
+pub fn challenged_at(challenge: u64, offset: u64) -> Duration {
+    Duration::from_micros(challenge.wrapping_sub(offset) / 2)
 }
 
 /// A pair of cells and the sensors that share it.
@@ -83,11 +61,8 @@ pub enum Offer {
     Rows(Rows),
     /// What a live sensor reads now.
     Level(u64),
-    /// Keep the last value latched.
-    Hold,
-    /// Latch `bits` if the request's number is the next one, and otherwise hold. Once this very
-    /// request is committed, latch the `(id, bits)` that `follows` it, under the number after.
-    Set { set: SetId, bits: u64, follows: Option<(u64, u64)> },
+    /// Keep the last value, unless one of these is admitted. One may wait for its commit meanwhile.
+    Commands([Option<Command>; 2]),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -113,21 +88,35 @@ impl Rows {
     }
 }
 
+/// The first byte of an offer. A lower one counts commands.
+const ROWS: u8 = 3;
+const LEVEL: u8 = 4;
+
+fn take_up_to_two<T: Copy>(
+    count: usize,
+    bytes: &mut &[u8],
+    take: impl Fn(&mut &[u8]) -> Option<T>,
+) -> Option<[Option<T>; 2]> {
+    let mut both = [None; 2];
+    for slot in both.get_mut(..count)? {
+        *slot = Some(take(bytes)?);
+    }
+    Some(both)
+}
+
 impl Offer {
     pub fn put(&self, out: &mut Vec<u8>) {
         match self {
-            Offer::Hold => out.put(0u8),
+            Offer::Commands(commands) => {
+                out.put(commands.iter().flatten().count());
+                commands.iter().flatten().for_each(|it| it.put(out));
+            }
             &Offer::Level(bits) => {
-                out.put(1u8);
+                out.put(LEVEL);
                 out.put(bits);
             }
-            &Offer::Set { set, bits, follows } => {
-                out.put(2u8);
-                let (id, next) = follows.unwrap_or_default();
-                [set.number, set.id, bits, id, next].into_iter().for_each(|it| out.put(it));
-            }
             Offer::Rows(rows) => {
-                out.put(3u8);
+                out.put(ROWS);
                 out.put(rows.first);
                 out.put(rows.count);
                 rows.values[..rows.count].iter().for_each(|&bits| out.put(bits));
@@ -137,16 +126,11 @@ impl Offer {
 
     pub fn take(bytes: &mut &[u8]) -> Option<Self> {
         Some(match bytes.number::<u8>()? {
-            0 => Offer::Hold,
-            1 => Offer::Level(bytes.number()?),
-            2 => {
-                let set = SetId { number: bytes.number()?, id: bytes.number()? };
-                let (bits, id, next) = (bytes.number()?, bytes.number()?, bytes.number()?);
-                Offer::Set { set, bits, follows: (id != 0).then_some((id, next)) }
-            }
-            3 => {
+            count @ 0..=2 => Offer::Commands(take_up_to_two(count.into(), bytes, Command::take)?),
+            LEVEL => Offer::Level(bytes.number()?),
+            ROWS => {
                 let first: u64 = bytes.number()?;
-                let end = first + bytes.number::<u64>()?;
+                let end = first.checked_add(bytes.number()?)?;
                 Offer::Rows(Rows::new(first, |tick| (tick < end).then(|| bytes.number())?))
             }
             _ => return None,
@@ -154,7 +138,7 @@ impl Offer {
     }
 }
 
-/// A request, and the tick at which it was latched. Number 0 is no request.
+/// A command, and the tick at which it was latched. Number 0 is no command.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Latched {
     pub set: SetId,
@@ -172,20 +156,60 @@ impl Latched {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// An input's last two commands. As many may be on offer, so a restart can answer for both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LastTwo {
+    pub before: Latched,
+    pub last: Latched,
+}
+
+impl LastTwo {
+    /// Older snapshots have `last` alone. So `before` goes first under the number 0, with a tick that is not 0.
+    pub fn put(&self, out: &mut Vec<u8>) {
+        let Latched { set, tick } = self.before;
+        if set.number > 0 {
+            Latched { set: SetId { number: 0, ..set }, tick: tick + 1 }.put(out);
+        }
+        self.last.put(out);
+    }
+
+    pub fn take(bytes: &mut &[u8]) -> Option<Self> {
+        let first = Latched::take(bytes)?;
+        let Latched { set: SetId { number: 0, id }, tick: tick @ 1.. } = first else {
+            return Some(Self { before: Latched::default(), last: first });
+        };
+        let last = Latched::take(bytes)?;
+        let set = SetId { number: last.set.number.checked_sub(1)?, id };
+        Some(Self { before: Latched { set, tick: tick - 1 }, last })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Need {
     pub rows_from: u64,
-    /// The last request that is committed, or the one before while the feeder has not heard of it.
-    pub latched: Latched,
+    /// How many commands the input has latched, committed or not.
+    pub latched: u64,
+    pub hindrance: Option<Hindrance>,
+    /// On the commands that are on offer.
+    pub verdicts: [Option<Verdict>; 2],
 }
 
 impl Need {
     pub fn put(&self, out: &mut Vec<u8>) {
+        let verdicts = self.verdicts.iter().flatten();
+        let state = self.latched * Hindrance::CODES + self.hindrance.map_or(0, |it| it as u64);
         out.put(self.rows_from);
-        self.latched.put(out);
+        out.put(state << 2 | verdicts.clone().count() as u64);
+        verdicts.for_each(|it| it.put(out));
     }
 
     pub fn take(bytes: &mut &[u8]) -> Option<Self> {
-        Some(Self { rows_from: bytes.number()?, latched: Latched::take(bytes)? })
+        let (rows_from, word) = (bytes.number()?, bytes.number::<u64>()?);
+        Some(Self {
+            rows_from,
+            latched: (word >> 2) / Hindrance::CODES,
+            hindrance: Hindrance::from_code((word >> 2) % Hindrance::CODES),
+            verdicts: take_up_to_two(word as usize & 3, bytes, Verdict::take)?,
+        })
     }
 }

@@ -5,10 +5,11 @@
 //! old sample says how old it is, and no clock is compared with another.
 
 use crate::appender::Appender;
+use crate::command::Leader;
 use crate::engine::Engine;
 use crate::field::{Clocks, FieldImage, Inputs, LEASE, Outputs};
 use crate::image::ControllerImage;
-use crate::offer::{Echo, FeedCells, Offer, PROBING, TIMELESS, Term};
+use crate::offer::{Echo, FeedCells, Offer, PROBING, TIMELESS, challenged_at};
 use crate::probe::ROUND_LEASES;
 use alloc::vec::Vec;
 use core::time::Duration;
@@ -37,7 +38,7 @@ pub struct ProcessIo {
     unleased: u32,
     /// Whether it shows a challenge even to a feeder of a file's rows.
     pub probes: bool,
-    term: Term,
+    is_paired: bool,
     stands_by: bool,
     scratch: Vec<u8>,
     field: FieldImage,
@@ -54,11 +55,6 @@ enum Lease {
     Timeless,
     /// Drivers supply all of the pair's sensors.
     Unused,
-}
-
-/// The time of the challenge.
-fn echoed(echo: Echo, offset: u64) -> Duration {
-    Duration::from_micros(echo.challenge.wrapping_sub(offset) / 2)
 }
 
 impl ProcessIo {
@@ -78,11 +74,7 @@ impl ProcessIo {
             unleased: 0,
             probes: false,
             stands_by: false,
-            term: if image.log.writer.instance.is_some() {
-                Term::NotLeading
-            } else {
-                Term::Endless
-            },
+            is_paired: image.log.writer.instance.is_some(),
             scratch: Vec::with_capacity(MAX_PAYLOAD),
             inputs: Inputs::new(&field, 0, nonce, Clocks::default()),
             outputs: Outputs::new(field.shape()),
@@ -98,7 +90,7 @@ impl ProcessIo {
                 *lease = Lease::Unused;
             }
         }
-        let patience = crate::field::patience(field.lease_triggers, self.term != Term::Endless);
+        let patience = crate::field::patience(field.lease_triggers, self.is_paired);
         self.inputs = Inputs::new(&field, patience, nonce, clocks);
         self.outputs = Outputs::new(field.shape());
         self.unoffered = alloc::vec![0; field.fed_safe.len()];
@@ -111,23 +103,16 @@ impl ProcessIo {
 
     /// Call it for each new engine, before [`Self::sample`].
     pub fn start(&mut self, engine: &mut Engine, log: &Writer, now: Duration) {
-        self.inputs.connect(engine, &self.field, log, (self.term != Term::Endless, now));
+        self.inputs.connect(engine, &self.field, log, (self.is_paired, now));
         (self.sampled, self.unleased) = (false, 0);
         self.unoffered.fill(0);
-        self.enter(Term::Epoch(log.epoch().counter));
-    }
-
-    fn enter(&mut self, term: Term) {
-        if self.term != Term::Endless {
-            self.term = term;
-        }
+        engine.open_commands(log.epoch(), self.field.feeder_lease, self.offset, now);
     }
 
     /// In place of a trigger's other calls, while another instance leads. It asks for no lease.
     pub fn stand_by(&mut self, pairs: &[FeedCells], port: &mut impl Port) {
         if !core::mem::replace(&mut self.stands_by, true) {
             self.challenged = None;
-            self.enter(Term::NotLeading);
             self.show_needs(pairs, port, None, TIMELESS);
         }
     }
@@ -147,16 +132,15 @@ impl ProcessIo {
             if has_run_out {
                 *lease = Lease::None;
             }
-            let (mut offers, mut is_of_term) = (None, false);
+            let mut offers = None;
             if *lease != Lease::Unused
                 && (!sampled || port.changed(cells.incoming))
                 && let Some(mut sample) = port.sample(cells.incoming)
                 && let Some(echo) = Echo::take(&mut sample)
             {
-                let since = echoed(echo, self.offset);
+                let since = challenged_at(echo.challenge, self.offset);
                 let is_overtaken = matches!(*lease, Lease::Since(known) if since < known);
-                is_of_term = Term::take(&mut sample) == Some(self.term);
-                if echo.is_timeless {
+                if echo.is_timeless && !self.field.is_manual {
                     (*lease, offers) = (Lease::Timeless, Some(sample));
                 } else if since <= latest && now < since + length && !is_overtaken {
                     (*lease, offers) = (Lease::Since(since), Some(sample));
@@ -165,10 +149,9 @@ impl ProcessIo {
             if has_run_out || offers.is_some() {
                 let since = if let Lease::Since(since) = *lease { Some(since) } else { None };
                 for &buffer in &cells.sensors {
-                    let offer = offers.as_mut().and_then(Offer::take).map(|offer| match offer {
-                        Offer::Set { .. } if !is_of_term => Offer::Hold,
-                        offer => offer,
-                    });
+                    let offer = offers.as_mut().and_then(Offer::take);
+                    let offer = offer
+                        .filter(|it| !self.field.is_manual || matches!(it, Offer::Commands(_)));
                     let sensor = engine.sensor(buffer as usize).0;
                     if sensor.seat.is_none() {
                         (sensor.offer, sensor.offered_at) = (offer, since);
@@ -203,7 +186,7 @@ impl ProcessIo {
         let recent = since..=self.challenged.unwrap_or_default();
         pairs.iter().zip(&self.leases).filter(|it| *it.1 != Lease::Unused).all(|(cells, _)| {
             let echo = port.sample(cells.incoming).and_then(|mut it| Echo::take(&mut it));
-            echo.is_some_and(|echo| recent.contains(&echoed(echo, self.offset)))
+            echo.is_some_and(|echo| recent.contains(&challenged_at(echo.challenge, self.offset)))
         })
     }
 
@@ -217,14 +200,11 @@ impl ProcessIo {
     ) {
         self.stands_by = false;
         let latest = self.challenged.get_or_insert(now);
-        if now >= *latest + RENEWAL {
+        if now >= *latest + RENEWAL || engine.as_ref().is_some_and(|it| it.tickets().1 > *latest) {
             *latest = now;
         }
         let challenge =
             self.offset + 2 * latest.as_micros() as u64 + PROBING * u64::from(self.probes);
-        if engine.is_none() {
-            self.enter(Term::NotLeading);
-        }
         self.show_needs(pairs, port, engine, challenge);
     }
 
@@ -239,11 +219,11 @@ impl ProcessIo {
             self.scratch.clear();
             let is_timeless = lease == Lease::Timeless && !self.probes;
             self.scratch.put(if is_timeless { TIMELESS } else { challenge });
-            self.term.put(&mut self.scratch);
+            let leader = engine.as_ref().filter(|_| !is_timeless);
+            Leader::put(leader.map(|it| Leader::new(it.tickets().0, challenge)), &mut self.scratch);
             if let Some(engine) = &mut engine {
                 for &buffer in &cells.sensors {
-                    let (sensor, ring) = engine.sensor(buffer as usize);
-                    sensor.need(ring).put(&mut self.scratch);
+                    engine.need(buffer as usize).put(&mut self.scratch);
                 }
             }
             port.show(cells.outgoing, &self.scratch);
@@ -317,7 +297,7 @@ impl ProcessIo {
     }
 
     pub fn show_role(&mut self, port: &mut impl Port, log: &Writer, now: Duration) {
-        if self.term != Term::Endless {
+        if self.is_paired {
             self.outputs.show_role(port, log, now, self.field.feeder_lease);
         }
     }

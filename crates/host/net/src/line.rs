@@ -1,12 +1,20 @@
 //! A server's end of one connection, which a route may ask whether its caller is still there.
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+
+/// So few bytes cannot have kept the caller's machine from sending a close.
+const FEW_LINE_BREAKS: usize = 1 << 10;
+const MOST_LINE_BREAKS: usize = 48 << 10;
+/// The time that the caller's machine gets to send what it had no room for.
+const REFILL: Duration = Duration::from_millis(50);
 
 /// An extension of every request. It does not keep the connection open.
 #[derive(Clone)]
@@ -16,12 +24,34 @@ pub(crate) struct Socket(Arc<Mutex<TcpStream>>);
 
 impl Line {
     /// Asks the kernel, since the server may have yet to read that far. Any bytes that wait there count too:
-    /// the close may be behind them, where the caller's machine has no room to send it.
+    /// the close may be behind them, where the caller's machine has no room to send it. But line breaks
+    /// between requests mean nothing in HTTP, so it takes those out of the way, and may block meanwhile.
     pub fn may_have_hung_up(&self) -> bool {
-        let Some(socket) = self.0.upgrade().map(Socket) else { return true };
+        let (mut taken, mut quiet_from) = (0, Instant::now());
+        while taken <= MOST_LINE_BREAKS {
+            match self.take_line_breaks() {
+                None => return true,
+                Some(0) if taken <= FEW_LINE_BREAKS || quiet_from.elapsed() > REFILL => {
+                    return false;
+                }
+                Some(0) => std::thread::sleep(REFILL / 10),
+                Some(count) => (taken, quiet_from) = (taken + count, Instant::now()),
+            }
+        }
+        true
+    }
+
+    /// Returns their bytes, or None if anything else waits or the connection has ended.
+    fn take_line_breaks(&self) -> Option<usize> {
+        let (socket, mut bytes) = (Socket(self.0.upgrade()?), [0; 4096]);
         let stream = socket.stream();
-        let mut asked = [PollFd::new(&*stream, PollFlags::RDHUP | PollFlags::IN)];
-        rustix::io::retry_on_intr(|| poll(&mut asked, Some(&Timespec::default()))) != Ok(0)
+        match recv(&*stream, &mut bytes, RecvFlags::PEEK | RecvFlags::DONTWAIT) {
+            Err(Errno::AGAIN) => Some(0),
+            Ok((count @ 1.., _)) if bytes[..count].iter().all(|it| b"\r\n".contains(it)) => {
+                Some(recv(&*stream, &mut bytes[..count], RecvFlags::DONTWAIT).ok()?.0)
+            }
+            _ => None,
+        }
     }
 }
 

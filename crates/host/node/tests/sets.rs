@@ -3,15 +3,17 @@
 use machine::program::{Buffer, Pacing, Program, Source};
 use net::{Client, Endpoint, Network};
 use node::clock::Clock;
-use node::feeder::api::{LEAD_PATH, NOT_LEADING, SET_PATH, SetReply, SetRequest};
+use node::feeder::api::{SET_PATH, TURN_PATH, Turn, TurnRequest};
 use node::feeder::{self, Config};
+use protocol::command::{Hindrance, Verdict};
 use protocol::{MAX_QUEUED_SETS, wiring::wire};
+use serde_json::json;
 use std::net::TcpListener;
-use std::num::NonZeroU64;
 use std::path::Path;
 use std::time::Duration;
-use tokio::task::JoinSet;
 use trace::{Column, Kind};
+
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Serves input 0, a speed from 0 to 200.
 fn start_feeder(network: &Network, dir: &Path) -> Endpoint {
@@ -43,19 +45,16 @@ fn start_feeder(network: &Network, dir: &Path) -> Endpoint {
     Endpoint { host: 0, port: listen.port() }
 }
 
-/// The status of the refusal, once the feeder is listening.
-async fn refusal(client: Client, feeder: Endpoint, input: u32, bits: u64, id: u64) -> u16 {
-    let request = SetRequest { input, bits, id: NonZeroU64::new(id), ticket: None };
+/// What a caller hears when it asks for its turn, once the feeder is listening, or the refusal's status.
+async fn turn(client: &Client, feeder: Endpoint, input: u32, caller: u64) -> Result<Turn, u16> {
+    let request = TurnRequest { caller, input, round_trip: PATIENCE };
     for _ in 0..6_000 {
-        match client
-            .post_json::<SetReply>(feeder, SET_PATH, &request, Duration::from_secs(60))
-            .await
-        {
+        match client.post_json(feeder, TURN_PATH, &request, PATIENCE).await {
             Err(net::Error::Unreachable { .. }) => {
                 tokio::time::sleep(Duration::from_millis(10)).await
             }
-            Err(net::Error::Refused { status, .. }) => return status,
-            other => panic!("nothing can be committed, yet the answer was {other:?}"),
+            Err(net::Error::Refused { status, .. }) => return Err(status),
+            other => return Ok(other.unwrap()),
         }
     }
     panic!("the feeder never listened");
@@ -65,15 +64,27 @@ async fn refusal(client: Client, feeder: Endpoint, input: u32, bits: u64, id: u6
 fn bad_values_and_a_full_queue_are_refused_and_nothing_uncommitted_is_accepted() {
     let (network, dir) = (Network::loopback(), tempfile::tempdir().unwrap());
     let (feeder, client) = (start_feeder(&network, dir.path()), Client::new(&network).unwrap());
-    let set = |input, bits, id| refusal(client.clone(), feeder, input, bits, id);
+    let set = async |bits: u64| {
+        let leader = json!({ "epoch": { "counter": 1, "nonce": vec![0; 8] }, "check": 0 });
+        let command = json!({
+            "setting": { "input": 0, "bits": bits, "is_pulse": false },
+            "ticket": { "leader": leader, "challenge": 2, "number": 1 },
+            "id": 1, "round_trip_ms": 0, "check": 0, "is_inquiry": false,
+        });
+        let request = json!({ "caller": 0, "command": command });
+        client.post_json::<Option<Verdict>>(feeder, SET_PATH, &request, PATIENCE).await
+    };
     net::runtime().unwrap().block_on(async {
-        assert_eq!((set(0, 201, 0).await, set(1, 5, 0).await), (400, 400));
-        let ids = 1..=MAX_QUEUED_SETS as u64 + 1;
-        let mut sets: JoinSet<_> = ids.map(|id| set(0, 5, id)).collect();
-        assert_eq!(sets.join_next().await.unwrap().unwrap(), 429);
-        // At most one of these two ids was the one refused.
-        assert!([set(0, 6, 1).await, set(0, 6, 2).await].contains(&400));
-        assert!(sets.try_join_next().is_none());
+        assert_eq!(turn(&client, feeder, 1, 0).await.unwrap_err(), 400);
+        assert!(matches!(set(201).await, Err(net::Error::Refused { status: 400, .. })));
+        assert_eq!(set(200).await.unwrap(), None);
+        // On a starved machine, the first callers may have lost their places before the queue is full.
+        for caller in 0..10_000 {
+            if let Err(status) = turn(&client, feeder, 0, caller).await {
+                return assert!(status == 429 && caller >= MAX_QUEUED_SETS as u64);
+            }
+        }
+        panic!("the queue has no limit");
     });
 }
 
@@ -81,13 +92,6 @@ fn bad_values_and_a_full_queue_are_refused_and_nothing_uncommitted_is_accepted()
 fn a_feeder_that_has_never_heard_its_instance_does_not_say_that_it_leads() {
     let (network, dir) = (Network::loopback(), tempfile::tempdir().unwrap());
     let (feeder, client) = (start_feeder(&network, dir.path()), Client::new(&network).unwrap());
-    net::runtime().unwrap().block_on(async {
-        // It listens once it refuses that.
-        refusal(client.clone(), feeder, 1, 5, 0).await;
-        let ticket = client.post_json::<u64>(feeder, LEAD_PATH, &0, Duration::from_secs(60)).await;
-        assert!(
-            matches!(ticket, Err(net::Error::Refused { status: NOT_LEADING, .. })),
-            "{ticket:?}"
-        );
-    });
+    let turn = net::runtime().unwrap().block_on(turn(&client, feeder, 0, 0));
+    assert_eq!(turn.unwrap().ticket, Err(Hindrance::NotLeading));
 }

@@ -1,12 +1,15 @@
 use crate::arguments::{DirArgs, within};
 use crate::exit::blame;
+use client::Setter;
 use deploy::Cluster;
 use std::io::{self, Write};
 use std::time::Duration;
 
-/// Set a sensor, and print the tick at which the value was latched once that is committed.
+/// Set an input, and print the tick at which the value was latched once that is committed.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  lockstep set --dir run track_17 true")]
+#[command(
+    after_help = "Examples:\n  lockstep set --dir run track_17 true\n  lockstep set --dir run --pulse request_3 true"
+)]
 pub struct Args {
     #[command(flatten)]
     run: DirArgs,
@@ -15,7 +18,10 @@ pub struct Args {
     /// The value, as a trace holds it.
     #[arg(allow_hyphen_values = true)]
     value: String,
-    /// How long to wait for the commit. A value that was queued is still latched after that.
+    /// Hold the value for exactly one tick, and then go back to the one before.
+    #[arg(long)]
+    pulse: bool,
+    /// How long to keep trying. A value that has not been latched by then is withdrawn.
     #[arg(long, value_name = "SECONDS", default_value_t = 30.0, value_parser = within(0.01, 86_400.0))]
     timeout: f64,
 }
@@ -26,9 +32,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Some(manifest.inputs[input as usize].zone)
     })?;
     let limit = Duration::from_secs_f64(args.timeout);
-    let tick = client::Setter::new(&cluster)?
-        .recorded()
-        .set(&args.input, &args.value, limit)
-        .map_err(blame)?;
+    let give = if args.pulse { Setter::pulse } else { Setter::set };
+    let setter = Setter::new(&cluster)?.recorded();
+    let tick = give(&setter, &args.input, &args.value, limit).map_err(blame)?;
     Ok(writeln!(io::stdout(), "{tick}")?)
 }

@@ -6,6 +6,7 @@
 mod accord;
 mod change;
 pub mod checker;
+mod doubts;
 mod events;
 mod former;
 mod instruments;
@@ -194,7 +195,9 @@ impl Supervisor {
         host.furnish(quarters)?;
         // Only now: any nodes that wait from here on are the next plan's.
         host.processes().adopt();
+        let (doubts, resolve_doubts) = doubts::service(host.clone());
         let routes = routes::routes(host.clone())
+            .merge(doubts)
             .merge(change::routes(host.clone()))
             .merge(watches::routes(host.clone()))
             .merge(events::routes(host.clone()))
@@ -210,6 +213,7 @@ impl Supervisor {
         tasks.spawn(events::keep_observing(host.clone()));
         tasks.spawn(events::keep_witnessing(host.clone()));
         tasks.spawn(events::keep_copying(host.clone()));
+        tasks.spawn(resolve_doubts);
         tasks.spawn(former::keep_dropping(host.clone()));
         let _witness_writer = WitnessWriter::start(host.clone())?;
         Ok(Self { host, tasks, interrupts, _witness_writer })

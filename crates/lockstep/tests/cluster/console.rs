@@ -10,7 +10,7 @@ use std::process::Command;
 
 pub struct Console {
     authority: String,
-    token: String,
+    pub token: String,
 }
 
 impl Console {
@@ -30,7 +30,7 @@ impl Console {
         }
     }
 
-    fn open(&self, request: &str, headers: &str, body: &str) -> TcpStream {
+    pub fn open(&self, request: &str, headers: &str, body: &str) -> TcpStream {
         let (host, length) = (&self.authority, body.len());
         let mut stream = TcpStream::connect(host).unwrap();
         stream.set_read_timeout(Some(crate::support::PATIENCE)).unwrap();
@@ -224,18 +224,17 @@ fn a_set_is_not_tried_again_once_its_client_has_hung_up() {
 }
 
 #[test]
-fn nor_if_the_server_has_yet_to_read_that() {
+fn a_set_is_given_up_by_a_close_that_the_server_has_yet_to_read() {
     assert_not_set_after_a_close_behind(1);
 }
 
 #[test]
-fn nor_if_that_waits_behind_megabytes() {
+fn a_set_is_given_up_by_a_close_that_waits_behind_megabytes() {
     assert_not_set_after_a_close_behind(1 << 20);
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-http-set-outlives-its-client.md"]
-fn but_line_breaks_alone_do_not_give_a_set_up() {
+fn line_breaks_after_a_request_do_not_give_its_set_up() {
     let (_site, console, _run) = start();
     let (mut stream, mut status) = (set_before_line_breaks(&console, 1 << 14), [0; 12]);
     std::io::Read::read_exact(&mut stream, &mut status).unwrap();

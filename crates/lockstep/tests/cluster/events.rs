@@ -77,8 +77,9 @@ fn all_that_happens_on_one_machine_outlives_a_crash_a_stop_a_backup_and_a_restor
     let set = format!("set step to 3 at tick {}", tick.trim());
     let mut commands = of_kind(&all, "command");
     // A starved machine may keep it waiting for that long.
-    (commands[0] == "set step to 3, not confirmed so far").then(|| commands.remove(0));
-    assert_eq!(commands, [&set, "restart rec-0b", "hold c2", "stop"]);
+    commands.retain(|it| !it.starts_with("set step to 3, "));
+    assert_eq!(commands[0].split(" (attempt ").next(), Some(&*set));
+    assert_eq!(commands[1..], ["restart rec-0b", "hold c2", "stop"]);
     let [old, new] = ["model.lus", "new.lus"].map(|file| sha256(&site, file));
     let changed = site.await_event("run", "change", &[&new[..12]]);
     assert_eq!((&changed["model"], changed["tick"].to_string() + "\n"), (&new.into(), change));
@@ -185,19 +186,6 @@ fn the_takeovers_from_a_frozen_host_keep_their_cause_once_it_is_back() {
         });
         (seen?["cause"] == "host_silent" && takeover()?["cause"] == "host_silent").then_some(())
     });
-}
-
-#[test]
-fn a_set_that_is_not_confirmed_is_listed_whether_its_caller_gives_up_or_is_killed() {
-    let site = sandbox();
-    let _run = site.start("model.lus --placement placement.csv");
-    site.order("run", Action::Pause, "c0");
-    eventually("it is sent", || {
-        site.stderr(1, "set --dir run step 7 --timeout 1").contains("not confirmed").then_some(())
-    });
-    site.await_event("run", "command", &["set step to 7, not confirmed so far"]);
-    let _waiting = site.spawn("set --dir run step 8 --timeout 600");
-    site.await_event("run", "command", &["set step to 8, not confirmed so far"]);
 }
 
 #[test]

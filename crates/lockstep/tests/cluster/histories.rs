@@ -7,6 +7,7 @@ use deploy::api::{self, Action};
 use rustix::process::Signal;
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::Write;
 use std::time::Duration;
 
 /// A sensor on `s`, relayed by `m` in the same zone, to a lamp and a counter on `b` in another.
@@ -49,6 +50,9 @@ impl Railway {
         let mut railway = Self { machines: BTreeMap::new(), site };
         railway.boot(&ALL);
         railway.site.ok("begin --bundles bundles");
+        if options.contains("--field") {
+            railway.start_driver(false);
+        }
         railway.await_more(10);
         railway
     }
@@ -56,6 +60,21 @@ impl Railway {
     fn boot(&mut self, hosts: &[&'static str]) {
         self.machines
             .extend(hosts.iter().map(|&name| (name, self.site.spawn(&format!("host {name}")))));
+    }
+
+    /// It reports the track until the power of "driver" is cut.
+    fn start_driver(&mut self, is_occupied: bool) {
+        eventually("its host runs", || self.site.pid("client", "s"));
+        let mut command = self.site.command("field --dir a1/data");
+        command.stdin(std::process::Stdio::piped());
+        let mut driver = Background::spawn(command);
+        let mut scans = driver.child.stdin.take().unwrap();
+        std::thread::spawn(move || {
+            while writeln!(scans, r#"{{"occupied": {is_occupied}}}"#).is_ok() {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        });
+        self.machines.insert("driver", driver);
     }
 
     fn cut_power(&mut self, hosts: &[&str]) {
@@ -236,8 +255,8 @@ fn so_is_one_that_goes_back_by_seconds_while_a_recorder_was_paused() {
 
 /// The relay is paused throughout, so the sensor latches the same few ticks twice and no more.
 #[test]
-fn so_is_one_that_comes_back_with_inputs_which_were_never_committed() {
-    let mut railway = Railway::begin_with("--ride 0");
+fn a_zone_that_comes_back_with_inputs_which_were_never_committed_is_named() {
+    let mut railway = Railway::begin_with("--ride 0 --field occupied");
     let order = |it: &Railway, action, nodes: &[&str]| {
         nodes.iter().for_each(|node| it.site.order("client", action, node));
     };
@@ -257,27 +276,25 @@ fn so_is_one_that_comes_back_with_inputs_which_were_never_committed() {
     let saved = count(&railway);
     order(&railway, Action::Pause, &["m"]);
     // Its readings reach the first recorder alone.
-    order(&railway, Action::Pause, &["feed-0"]);
+    railway.cut_power(&["driver"]);
+    settle();
     order(&railway, Action::Restart, &["s"]);
     settle();
     await_sensor(&railway, true);
     order(&railway, Action::Pause, &["rec-0b", "rec-0c"]);
-    order(&railway, Action::Resume, &["feed-0"]);
+    railway.start_driver(false);
     settle();
     railway.signal(&NEAR[..1], Signal::STOP);
     railway.back_up(&NEAR, "old");
     railway.signal(&NEAR[..1], Signal::CONT);
 
     order(&railway, Action::Hold, &["s", "rec-0a"]);
-    let _set = railway.site.spawn("set --dir client occupied true");
+    railway.cut_power(&["driver"]);
     order(&railway, Action::Restart, &["s"]);
+    railway.start_driver(true);
     // Until then the paused recorders' cells have the old boot's readings.
     await_sensor(&railway, false);
     settle();
-    // The sensor has room for only a few ticks, so the train must be there before the first.
-    eventually("the train is queued", || {
-        railway.site.ok("events --dir client").contains("not confirmed so far").then_some(())
-    });
     order(&railway, Action::Resume, &["rec-0b", "rec-0c"]);
     eventually("the train is committed", || {
         let inputs = railway.site.output("export --dir client --inputs").stdout;

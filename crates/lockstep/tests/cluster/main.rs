@@ -1,6 +1,7 @@
 //! The `lockstep` binary on real processes. Time limits here only turn a hang into a failure.
 
 mod ages;
+mod commands;
 mod console;
 mod copies;
 mod counts;
@@ -14,7 +15,6 @@ mod histories;
 mod hosts;
 mod hygiene;
 mod images;
-mod late_sets;
 mod one_host;
 mod readers;
 mod resume;

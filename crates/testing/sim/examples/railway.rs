@@ -259,7 +259,8 @@ fn reactions_ms(cluster: &Cluster, model: &lustre::Model, output: &str, from_ns:
     let stream = |input: &str| by_name.get(&format!("{output}_{}", input.strip_prefix("track_")?));
     let streams: Vec<_> = model.inputs().iter().map(|it| stream(&it.name)).collect();
     let reactions = cluster.requests().filter(|it| it.asked_ns >= from_ns).filter_map(|request| {
-        let saved_ns = streams[request.input as usize]?.times_ns.get(request.accepted? as usize)?;
+        let saved_ns =
+            streams[request.setting.input as usize]?.times_ns.get(request.accepted? as usize)?;
         Some((saved_ns - request.asked_ns) / MILLISECOND)
     });
     let mut reactions: Vec<_> = reactions.collect();

@@ -25,9 +25,16 @@ impl Latches {
         }
         let first = first.max(writer.committed());
         let entries = writer.replay().filter(|&(index, _)| index >= first);
+        let mut command = None;
         for record in entries.flat_map(|(_, entry)| decode(entry.payload)) {
+            let mut due_ns = now_ns;
             let (times, tick) = match record {
-                Ok(Record::Input { input, tick, bits, .. }) => {
+                Ok(Record::Input { input, tick, bits, set, .. }) => {
+                    // The end of a pulse is logged a tick before it is due.
+                    let last = std::mem::replace(&mut command, set.map(|_| (input, bits)));
+                    if last.is_some_and(|it| it.0 == input && it.1 != bits) {
+                        due_ns += (1e9 / trace::TICK_HZ) as u64;
+                    }
                     self.unsaved.insert((input, tick, bits), now_ns);
                     (self.read_ns.entry(input).or_default(), tick)
                 }
@@ -36,7 +43,7 @@ impl Latches {
                 }
                 _ => continue,
             };
-            times.extend((times.len() as u64 == tick).then_some(now_ns));
+            times.extend((times.len() as u64 == tick).then_some(due_ns));
         }
     }
 

@@ -33,45 +33,66 @@ pub(crate) fn streams_follow_from(saved: &Saved, model: &lustre::Model) -> Resul
     Ok(())
 }
 
-/// A file's inputs are latched at their ticks. A `set` is latched at most once, in order, at the
-/// tick that it was answered with, and holds until the next.
+/// A file's inputs are latched at their ticks. A `set` holds until the next, and a pulse for one tick.
 pub fn inputs_are_as_given(cluster: &Cluster, model: &lustre::Model) -> Result<(), Violation> {
     let (track, columns) = (&cluster.track, model.inputs());
     for (input, column) in (0..).zip(&cluster.saved().inputs) {
         let mut held = columns[input as usize].kind.zero();
-        // Requests to two boots that are alive together are concurrent, and have no order.
-        let mut last_ids = std::collections::BTreeMap::new();
         for (tick, &bits) in (0..).zip(&column.values) {
-            let given = match &track.inputs {
-                Inputs::File(rows) => rows[tick as usize][input as usize] == bits,
-                Inputs::Live(_) => true,
-                Inputs::Sets(_) => {
-                    let in_order = column.sets.get(&tick).is_none_or(|&id| {
-                        let request = track.requests[&id];
-                        held = request.bits;
-                        // A request that was never answered may be latched late, but only once.
-                        let once = column.sets.values().filter(|&&other| other == id).count() == 1;
-                        once && request
-                            .accepted
-                            .is_none_or(|_| last_ids.insert(request.boot, id) < Some(id))
-                    });
-                    in_order && held == bits
-                }
+            let given = match (&track.inputs, column.sets.get(&tick)) {
+                (Inputs::File(rows), _) => rows[tick as usize][input as usize] == bits,
+                (Inputs::Live(_), _) => true,
+                (Inputs::Sets(_), None) => held == bits,
+                (Inputs::Sets(_), Some(&id)) => track.requests.get(id as usize).is_some_and(|it| {
+                    let shows = bits != held && column.values.get(tick as usize + 1) == Some(&held);
+                    held = if it.setting.is_pulse { held } else { bits };
+                    (it.setting.input, it.setting.bits) == (input, bits)
+                        && (shows || !it.setting.is_pulse)
+                }),
             };
             if !given {
                 return Err(Violation::WrongInput { input, tick });
             }
         }
     }
-    for (id, request) in &track.requests {
-        let column = &cluster.saved().inputs[request.input as usize];
-        if let Some(tick) = request.accepted
-            && column.sets.get(&tick) != Some(id)
-        {
-            return Err(Violation::WrongInput { input: request.input, tick });
+    commands_are_now_or_never(cluster)
+}
+
+/// A command is latched at most once, as it was answered, within a lease of its client's end, and at a later
+/// tick than each command to its controller that had ended before it was sent.
+fn commands_are_now_or_never(cluster: &Cluster) -> Result<(), Violation> {
+    let (requests, inputs) = (&cluster.track.requests, &cluster.saved().inputs);
+    let require = |holds: bool, request, promise| {
+        holds.then_some(()).ok_or(Violation::Command { request, promise })
+    };
+    let mut ticks = vec![None; requests.len()];
+    for image in &cluster.wiring.controllers {
+        let lease = cluster.field_image(image.node(), |_| Default::default()).feeder_lease;
+        let lease_ns = lease.div_f64(1.0 - cluster.conditions.drift_ppm / 1e6).as_nanos() as u64;
+        let mut latched = Vec::new();
+        for buffer in &image.program.buffers {
+            let machine::program::Source::Sensor { input, .. } = buffer.source else { continue };
+            for (&tick, &id) in &inputs[input as usize].sets {
+                let (id, at_ns) = (id as usize, inputs[input as usize].latched_ns[tick as usize]);
+                require(ticks[id].replace(tick).is_none(), id, "at most once")?;
+                require(
+                    at_ns <= requests[id].ended_ns + lease_ns + cluster.track.frozen_ns,
+                    id,
+                    "within a lease",
+                )?;
+                latched.push((tick, id));
+            }
+        }
+        // Of two at one tick, the one that was asked later comes first, and so is found out.
+        latched.sort_by_key(|&(tick, id)| (tick, std::cmp::Reverse(id)));
+        let mut last_asked_ns = 0;
+        for (_, id) in latched {
+            require(last_asked_ns <= requests[id].ended_ns, id, "in order")?;
+            last_asked_ns = requests[id].asked_ns.max(last_asked_ns);
         }
     }
-    Ok(())
+    let mut answered = requests.iter().enumerate().filter(|it| !it.1.is_in_doubt);
+    answered.try_for_each(|(id, it)| require(it.accepted == ticks[id], id, "as answered"))
 }
 
 /// Timers that count ticks never run short: no stream is ahead of the fastest clock, and no stream or

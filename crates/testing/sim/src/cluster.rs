@@ -138,7 +138,7 @@ impl Cluster {
             wiring,
             conditions: setup.conditions,
             tick_limit: setup.tick_limit,
-            track: Track { inputs: setup.inputs, requests: BTreeMap::new() },
+            track: Track::new(setup.inputs),
             field_cells: BTreeMap::new(),
             medium: Rc::default(),
             carrier,
@@ -205,7 +205,12 @@ impl Cluster {
 
     /// Every `set` made so far, in order.
     pub fn requests(&self) -> impl Iterator<Item = &crate::SetRequest> {
-        self.track.requests.values()
+        self.track.requests.iter()
+    }
+
+    /// Starts a client that tries for `patience_ns`, and returns its place among the requests.
+    pub fn ask(&mut self, setting: protocol::command::Setting, patience_ns: u64) -> usize {
+        self.track.ask(setting, self.now_ns(), patience_ns)
     }
 
     pub(crate) fn image(&self, instance: NodeId) -> &ControllerImage {
@@ -291,7 +296,11 @@ impl Cluster {
             }
             NodeId::Feeder(index) => {
                 let image = &self.wiring.feeders[index as usize];
-                (Machine::Feeder(Feeder::new(image), image.inputs().collect()), TICK_MS, 0.0)
+                // A feeder triggers faster while a client waits. A storm would take too long so.
+                let is_scripted =
+                    matches!(&self.track.inputs, Inputs::Sets(rows) if rows.is_empty());
+                let period_ms = if is_scripted { 5.0 } else { TICK_MS };
+                (Machine::Feeder(Feeder::new(image), image.inputs().collect()), period_ms, 0.0)
             }
         };
         let milliseconds = |ms: f64| Duration::from_secs_f64(ms / 1e3);
@@ -438,9 +447,13 @@ impl Cluster {
                 }
                 self.saved.latches.note(controller.writer(), first, now_ns);
             }
-            (Machine::Feeder(feeder, served), _) => {
-                self.track.feed(index, feeder, served, &mut boot.port, &mut self.random, now_ns)
-            }
+            (Machine::Feeder(feeder, served), _) => self.track.feed(
+                (feeder, boot.plan),
+                served,
+                &mut boot.port,
+                &mut self.random,
+                now_ns,
+            ),
             (Machine::Recorder(it), NodeId::Recorder { zone, seat }) => {
                 let clock = it.dial.at(boot.schedule.reading(now_ns));
                 it.recorder.set_clock(clock);

@@ -46,6 +46,7 @@ impl Cluster {
 
     /// Wakes a controller whose clock has stood still for so long, as a frozen virtual machine's may.
     pub fn thaw(&mut self, node: NodeId, frozen_ns: u64) {
+        self.track.frozen_ns += frozen_ns;
         if let Some(boot) = self.boot(node) {
             (boot.paused, boot.frozen_ns) = (false, boot.frozen_ns + frozen_ns);
         }
@@ -82,6 +83,16 @@ impl Cluster {
     /// Loses everything that `from` sends to `to`.
     pub fn cut(&mut self, from: NodeId, to: NodeId) {
         self.medium.borrow_mut().cuts.insert((from, to));
+    }
+
+    /// From now on clients also pulse and give up early, and their network delays and repeats commands.
+    pub fn unsettle_clients(&mut self) {
+        self.track.is_unruly = true;
+    }
+
+    /// Gives each cell that a feeder of commands reads or writes this chance of a bad bit that no seal shows.
+    pub fn flip_bits_in_feeders(&mut self, chance: f64) {
+        self.track.bad_bits = chance;
     }
 
     pub fn mend_cuts(&mut self) {

@@ -173,7 +173,8 @@ impl Cluster {
     ) -> FieldImage {
         let Conditions { medium_ms, network_ms, jitter_ms, drift_ppm, .. } = self.conditions;
         let lease = feeder_lease(medium_ms + network_ms, jitter_ms, drift_ppm);
-        FieldImage::new(&self.image(node).program, lease, declared)
+        let is_manual = matches!(self.track.inputs, crate::Inputs::Sets(_));
+        FieldImage { is_manual, ..FieldImage::new(&self.image(node).program, lease, declared) }
     }
 
     /// Ends an instance, and empties its machine's field cells. Its drivers must not write again.

@@ -50,6 +50,8 @@ pub enum Violation {
     Lost { controller: u32, index: u64 },
     #[error("input {input} has a value at tick {tick} that it was not given for that tick")]
     WrongInput { input: u32, tick: u64 },
+    #[error("the command of request {request} is not latched {promise}")]
+    Command { request: usize, promise: &'static str },
     #[error("output {output} reached tick {tick} sooner than its clock allows")]
     TooFast { output: u32, tick: u64 },
     #[error("input {input} was read for tick {tick} sooner than its clock allows")]

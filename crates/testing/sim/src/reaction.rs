@@ -13,7 +13,10 @@ pub fn reaction_ms(cluster: &Cluster, graph: &Graph, output: usize, from_ns: u64
     let saved = cluster.saved();
     let requests = cluster.requests().filter(|it| it.asked_ns >= from_ns);
     let sets_ns = Vec::from_iter(requests.filter_map(|it| {
-        Some(saved.inputs[it.input as usize].times_ns.get(it.accepted? as usize)? - it.asked_ns)
+        Some(
+            saved.inputs[it.setting.input as usize].times_ns.get(it.accepted? as usize)?
+                - it.asked_ns,
+        )
     }));
     let p99 = |input: u32| {
         let ticks =

@@ -106,7 +106,8 @@ fn with_storm(
     // In every third network, every other controller has no standby.
     let is_mixed = family == Family::Network && seed % 3 == 0;
     let has_standby = |controller: u32| standby && !(is_mixed && controller % 2 == 1);
-    let cluster = Cluster::with_some_standbys(plan.programs, setup, has_standby);
+    let mut cluster = Cluster::with_some_standbys(plan.programs, setup, has_standby);
+    cluster.unsettle_clients();
     let loses_instances = standby && family == Family::Network;
     let mut storm = Storm {
         cluster,

@@ -19,7 +19,11 @@ fn a_trigger_with_a_standby_drivers_and_ages_allocates_nothing() {
     let setup = Setup { inputs, tick_limit: None, ..Setup::standard(1, Vec::new()) };
     let mut cluster = Cluster::with_standbys(plan.programs, setup, true);
     // The feeder keeps every third input.
-    cluster.declare(|input| Declared { is_field: input % 3 != 0, safe: Some(0), continues: false });
+    cluster.declare(|input| Declared {
+        is_field: input % 3 != 0,
+        safe: Some(0),
+        ..Declared::default()
+    });
     let instances = (0..CONTROLLERS).flat_map(|it| [NodeId::Controller(it), NodeId::Standby(it)]);
     let mut drivers = Vec::from_iter(instances.map(|instance| cluster.driver(instance, 0)));
 

@@ -28,7 +28,7 @@ impl Railway {
         let setup = Setup { inputs, tick_limit: None, controllers_per_zone: 1, ..standard };
         let mut cluster = Cluster::with_standbys(plan.unwrap().programs, setup, has_standbys);
         cluster.allow_changes(&model);
-        cluster.declare(|_| Declared { is_field: true, safe: Some(1), continues: false });
+        cluster.declare(|_| Declared { is_field: true, safe: Some(1), ..Declared::default() });
         let instances =
             [NodeId::Controller(0)].into_iter().chain(has_standbys.then_some(NodeId::Standby(0)));
         let drivers = instances.map(|it| cluster.driver(it, 0)).collect();

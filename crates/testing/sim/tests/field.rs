@@ -34,7 +34,7 @@ fn cluster(model: &str, seed: u64, standby: bool, declared: impl Fn(u32) -> Decl
 }
 
 fn field(safe: Option<u64>) -> impl Fn(u32) -> Declared {
-    move |_| Declared { is_field: true, safe, continues: false }
+    move |_| Declared { is_field: true, safe, ..Declared::default() }
 }
 
 /// Scans every 10 ms for so many.
@@ -334,8 +334,9 @@ fn a_set_that_waits_through_another_instances_lead_is_never_latched() {
 
         let (requests, input) = (Vec::from_iter(cluster.requests()), &cluster.saved().inputs[0]);
         for (&tick, &id) in &input.sets {
-            let waited_ns = input.times_ns[tick as usize] - requests[id as usize - 1].asked_ns;
-            assert!(waited_ns < SECOND, "seed {seed}");
+            let late_ns =
+                input.latched_ns[tick as usize].saturating_sub(requests[id as usize].ended_ns);
+            assert!(late_ns < 100 * MILLISECOND, "seed {seed}");
         }
         assert!(requests.iter().any(|it| it.asked_ns > back_ns && it.accepted.is_some()));
     }

@@ -47,8 +47,15 @@ pub enum Error {
     Disks { zone: u32, cause: recorder::Error },
     #[error("{input} was not set: {cause}")]
     NotSet { input: String, cause: String },
-    #[error("{input} was sent but not confirmed ({cause}); it may still be latched")]
-    Unconfirmed { input: String, cause: net::Error },
+    #[error(
+        "{input} already holds {value}, so a pulse would not show; set it to another value first"
+    )]
+    AlreadyHolds { input: String, value: String },
+    #[error(
+        "{input} was sent but not confirmed, so it is in doubt: it may have been latched already, and cannot be from now on; {}",
+        if *.is_followed { "`events` will have its outcome" } else { "`export --inputs` shows whether it was" }
+    )]
+    InDoubt { input: String, is_followed: bool },
     #[error("the run's model cannot be read:\n{0}")]
     Model(#[from] lustre::Error),
     #[error("the state with which the model began at tick {tick} cannot be read: {cause}")]
@@ -72,6 +79,7 @@ impl Error {
                 | Self::Value { .. }
                 | Self::NotManual(_)
                 | Self::Field(_)
+                | Self::AlreadyHolds { .. }
                 | Self::Pruned { .. }
                 | Self::TimeGone { .. }
                 | Self::Dropped { .. }

@@ -25,7 +25,7 @@ pub use error::Error;
 pub use furthest::{Furthest, WITNESSES};
 pub use gaps::{Gaps, gaps};
 pub use libraries::{Libraries, at_once};
-pub use set::Setter;
+pub use set::{Doubt, Setter};
 
 /// How long a running recorder gets to learn of a commit that a controller has already acted on.
 pub const COMMIT_SPREAD: std::time::Duration = std::time::Duration::from_millis(50);

@@ -130,8 +130,10 @@ impl HostBundle {
         let mut image = FieldImage::new(program, lease, |input| Declared {
             is_field: field.is_field(&inputs[&input].name),
             safe: field.safe_value(inputs[&input]).filter(|_| is_live),
+            valid: None,
             continues: false,
         });
+        image.is_manual = settings.inputs == InputMode::Manual;
         // The model's column before it may be no field input of this controller.
         let variable = |it: &FieldInput| trace::variable_of(&inputs[&it.input].name);
         for parts in image.inputs.chunk_by_mut(|a, b| variable(a) == variable(b)) {

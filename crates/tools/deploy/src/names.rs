@@ -31,6 +31,8 @@ pub const RECORDERS: &str = "recorders";
 pub const WITNESS: &str = "witness";
 /// What the host and others of its zone have seen happen.
 pub const EVENTS: &str = "events";
+/// The commands in doubt whose outcomes the host has yet to write down.
+pub const DOUBTS: &str = "doubts";
 pub const ORIGIN: &str = "origin.bin";
 /// There from a run's first file until its last.
 pub const CREATING: &str = "creating";

@@ -305,6 +305,12 @@ impl Engine {
         least
     }
 
+    /// A row that moves on whenever the buffer's slowest consumer does.
+    #[inline]
+    pub(super) fn slowest_window(&self, buffer: usize) -> Option<Tick> {
+        Some(self.limit(buffer)?.0 - self.stretch(buffer))
+    }
+
     #[inline(always)]
     fn next_row(&self, reader: &Reader) -> Tick {
         self.rings[reader.stage as usize].head() - Tick::from(reader.delay)

@@ -6,6 +6,7 @@
 //! - A row is forgotten only when no reader, stream or committed remote snapshot can need it.
 
 mod base;
+mod commands;
 mod digests;
 mod extent;
 mod flow;
@@ -39,6 +40,7 @@ use crate::rows::is_wide;
 use alloc::boxed::Box;
 use alloc::vec;
 use alloc::vec::Vec;
+use commands::Commands;
 use core::slice::from_ref;
 use core::time::Duration;
 use flow::{Flow, Reader};
@@ -78,6 +80,7 @@ pub struct Engine {
     streams: Vec<Stream>,
     uncommitted: Uncommitted,
     scans: Scans,
+    commands: Commands,
     registers: Registers,
     /// The head at the last health report, and the triggers for which it has been there.
     idle: Box<[(Tick, u32)]>,
@@ -158,6 +161,7 @@ impl Engine {
             streams: program.streams.iter().map(Stream::new).collect(),
             uncommitted: Uncommitted::new(program.streams.len()),
             scans: Scans::default(),
+            commands: Commands::new(),
             idle: vec![(0, 0); sources.len()].into(),
             sources,
             commit_time: CommitTime::default(),
@@ -199,7 +203,7 @@ impl Engine {
     /// has counted since the last call. Any before the first call may have been another boot's.
     #[inline]
     pub fn begin_trigger(&mut self, log: &Appender, count: u64, now: Duration) {
-        self.now = now;
+        self.commands.begin_trigger(log, core::mem::replace(&mut self.now, now));
         let triggers = self.count.replace(count).map_or(1, |last| count.saturating_sub(last));
         let tokens = triggers.try_into().unwrap_or(u32::MAX);
         let Pacing { commit, slowest_commit, triggers_per_tick, .. } = self.pacing;
@@ -288,13 +292,14 @@ impl Engine {
     fn make_row(&mut self, buffer: usize, log: &mut Appender) -> bool {
         let head = self.rings[buffer].head();
         assert!(head < self.tick_limit, "nothing fires at or past the limit");
+        let command = self.admit(buffer, log);
         match &mut self.sources[buffer] {
             Source::Sensor(sensor) => {
                 let is_read_twice = sensor.backlog.is_empty() && self.flows[buffer].was_made(head);
                 assert!(!is_read_twice, "a tick that was latched once comes only from the log");
                 let read_at = sensor.read_at(self.now).filter(|&time| time >= self.thawed);
                 let stamps = Stamps::of(read_at.map_or(Stamp::UNKNOWN, Stamp::at));
-                self.rings.push_stamped(buffer, stamps)[0] = sensor.latch(head, log);
+                self.rings.push_stamped(buffer, stamps)[0] = sensor.latch(head, command, log);
                 self.rings[buffer].withhold(sensor.uncommitted());
             }
             Source::Stage(stage) => {

@@ -1,11 +1,13 @@
 //! Latching one input. A sensor read twice gives two answers, so each tick is latched once, and a
 //! restart takes it from the log.
 
+use super::commands::Progress;
 use crate::age::Code;
 use crate::appender::Appender;
-use crate::entry::{MAX_RECORD, Record, SetId};
+use crate::command::Command;
+use crate::entry::{MAX_RECORD, Record};
 use crate::health::Wait;
-use crate::offer::{Latched, Need, Offer, ROWS_STEP};
+use crate::offer::{LastTwo, Offer, ROWS_STEP};
 use crate::ring::{Ring, Tick};
 use alloc::collections::VecDeque;
 use core::time::Duration;
@@ -13,26 +15,27 @@ use machine::Value;
 
 /// Triggers for which one slow commit makes more seem likely.
 const WARY_TRIGGERS: u32 = 50;
+/// The records of a pulse and of its end.
+pub(super) const PULSE_BYTES: usize = 2 * MAX_RECORD;
 
 #[derive(Clone, Debug)]
 pub struct Sensor {
     pub(super) input: u32,
-    /// The last value latched.
+    /// The last value latched, other than a substitute or a pulse.
     pub(super) held: u64,
     /// The first tick at which the input has had a value, in any plan.
     pub(super) first: Tick,
-    /// The last request latched.
-    pub(super) last_set: Latched,
-    /// The last request latched and committed.
-    pub(super) committed_set: Latched,
-    /// The request before `last_set`, if that was latched before the feeder had heard of this one.
-    unanswered: Option<Latched>,
-    /// Committed values from before a restart, for the rows from the ring's head.
+    pub(super) sets: LastTwo,
+    /// The first tick that is later than any command of an earlier plan in its region.
+    pub(super) commands_from: Tick,
+    /// Of its slowest reader, if it follows commands.
+    pub(super) readers: Progress,
+    /// While the backlog is the end of a pulse, its log entry and when the pulse was offered.
+    pulse: Option<(u64, Option<Duration>)>,
+    /// Logged values for the rows from the ring's head: from before a restart, or the end of a pulse.
     pub(super) backlog: VecDeque<u64>,
     /// The log entry of each row at the ring's head that is not committed yet.
     pending: VecDeque<u64>,
-    /// The entry that holds `last_set`.
-    set_entry: u64,
     /// Triggers until the last commit that took over a trigger is forgotten.
     wary: u32,
     /// The latest sample of the feeder's or the driver's cell, unless its lease has run out.
@@ -57,7 +60,6 @@ pub struct Sensor {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Reading {
     pub bits: u64,
-    set: Option<SetId>,
     is_substitute: bool,
 }
 
@@ -67,12 +69,12 @@ impl Sensor {
             input,
             held: zero,
             first: 0,
-            last_set: Latched::default(),
-            committed_set: Latched::default(),
-            unanswered: None,
+            sets: LastTwo::default(),
+            commands_from: 0,
+            readers: Progress::default(),
+            pulse: None,
             backlog: VecDeque::new(),
             pending: VecDeque::with_capacity(capacity as usize),
-            set_entry: 0,
             wary: 0,
             offer: None,
             offered_at: None,
@@ -97,37 +99,25 @@ impl Sensor {
         while self.pending.pop_front_if(|entry| *entry < committed).is_some() {}
         self.wary =
             if self.pending.is_empty() { self.wary.saturating_sub(1) } else { WARY_TRIGGERS };
-        if self.set_entry < committed {
-            self.committed_set = self.last_set;
-        }
-        if let (Some(offer), Some(Latched { set: last, .. })) = (&self.offer, self.unanswered)
-            && !matches!(offer, &Offer::Set { set, .. } if set == last)
-        {
-            self.unanswered = None;
-        }
     }
 
     pub(super) fn reading(&self, tick: Tick) -> Option<Reading> {
         if let Some(bits) = self.substitute {
-            return Some(Reading { bits, set: None, is_substitute: true });
+            return Some(Reading { bits, is_substitute: true });
         }
-        let number = self.last_set.set.number + 1;
-        let (bits, set) = match self.offer.as_ref()? {
-            Offer::Rows(rows) => (rows.get(tick as u64)?, None),
-            &Offer::Level(bits) => (bits, None),
-            &Offer::Set { set, bits, .. } if set.number == number => (bits, Some(set)),
-            &Offer::Set { set, follows: Some((id, bits)), .. }
-                if set == self.last_set.set && set == self.committed_set.set =>
-            {
-                (bits, Some(SetId { number, id }))
-            }
-            Offer::Set { .. } | Offer::Hold => (self.held, None),
+        let bits = match self.offer.as_ref()? {
+            Offer::Rows(rows) => rows.get(tick as u64)?,
+            &Offer::Level(bits) => bits,
+            Offer::Commands(_) => self.held,
         };
-        Some(Reading { bits, set, is_substitute: false })
+        Some(Reading { bits, is_substitute: false })
     }
 
     /// A time no later than the reading that the next latch takes. None if it comes from the log.
     pub(super) fn read_at(&self, now: Duration) -> Option<Duration> {
+        if let Some((_, offered_at)) = self.pulse {
+            return offered_at;
+        }
         let offered_at = self.offered_at.filter(|_| self.substitute.is_none());
         self.backlog.is_empty().then(|| offered_at.map_or(now, |time| time.min(now)))
     }
@@ -158,13 +148,26 @@ impl Sensor {
     }
 
     /// The value of the ring's next row, `tick`.
-    pub(super) fn latch(&mut self, tick: Tick, log: &mut Appender) -> Value {
+    pub(super) fn latch(
+        &mut self,
+        tick: Tick,
+        command: Option<Command>,
+        log: &mut Appender,
+    ) -> Value {
+        if let Some(command) = command {
+            return self.latch_command(tick as u64, &command, log);
+        }
+        self.pending.extend(self.pulse.take().map(|it| it.0).filter(|&it| it >= log.committed()));
         let bits = self.backlog.pop_front().unwrap_or_else(|| {
-            let Reading { bits, set, is_substitute } =
-                self.reading(tick).expect("there is no obstacle");
+            let Reading { bits, is_substitute } = self.reading(tick).expect("there is no obstacle");
             let tick = tick as u64;
-            let entry =
-                log.record(Record::Input { input: self.input, tick, bits, set, is_substitute });
+            let entry = log.record(Record::Input {
+                input: self.input,
+                tick,
+                bits,
+                set: None,
+                is_substitute,
+            });
             assert!(self.pending.back() <= Some(&entry), "ticks are committed in order");
             self.pending.push_back(entry);
             self.first_read.get_or_insert(tick);
@@ -174,15 +177,31 @@ impl Sensor {
             } else {
                 self.held = bits;
             }
-            if let Some(set) = set {
-                let follows =
-                    matches!(self.offer, Some(Offer::Set { set: first, .. }) if first != set);
-                self.unanswered = follows.then_some(self.last_set);
-                (self.last_set, self.set_entry) = (Latched { set, tick }, entry);
-            }
             bits
         });
         Value::defined(bits)
+    }
+
+    /// A pulse's end goes into the same entry, so no log ends with a pulse as its input's last value.
+    #[cold]
+    fn latch_command(&mut self, tick: u64, command: &Command, log: &mut Appender) -> Value {
+        let (input, setting) = (self.input, command.setting);
+        let record =
+            |tick, bits, set| Record::Input { input, tick, bits, set, is_substitute: false };
+        if setting.is_pulse {
+            log.keep_together(PULSE_BYTES);
+        }
+        let entry = log.record(record(tick, setting.bits, Some(command.set_id())));
+        self.pending.push_back(entry);
+        if setting.is_pulse {
+            let end = log.record(record(tick + 1, self.held, None));
+            assert_eq!(end, entry, "a pulse and its end are one entry");
+            self.backlog.push_back(self.held);
+            self.pulse = Some((entry, self.offered_at));
+        } else {
+            self.held = setting.bits;
+        }
+        Value::defined(setting.bits)
     }
 
     /// After the tick that a train has taken. Returns false if the log has no room, for a scan either.
@@ -206,13 +225,15 @@ impl Sensor {
         self.logged(ring) > self.first
     }
 
-    /// What to tell the feeder. It changes seldom, so that the cell is mostly idle.
-    pub fn need(&self, ring: &Ring) -> Need {
+    /// How many of its values are committed.
+    pub(super) fn committed(&self, ring: &Ring) -> Tick {
+        if self.pending.is_empty() { self.logged(ring) } else { ring.head() - self.uncommitted() }
+    }
+
+    /// The first of a file's rows that the feeder is to offer.
+    pub(super) fn rows_from(&self, ring: &Ring) -> u64 {
         let from_file = self.seat.is_none() && matches!(self.offer, None | Some(Offer::Rows(_)));
         let next = self.logged(ring) as u64;
-        Need {
-            rows_from: if from_file { next - next % ROWS_STEP } else { 0 },
-            latched: self.unanswered.unwrap_or(self.committed_set),
-        }
+        if from_file { next - next % ROWS_STEP } else { 0 }
     }
 }

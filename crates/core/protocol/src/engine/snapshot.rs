@@ -5,7 +5,7 @@
 use super::digests::{put_had, take_had};
 use super::{Base, Engine, Source};
 use crate::entry::{Record, StopCause};
-use crate::offer::Latched;
+use crate::offer::{LastTwo, Latched};
 use crate::ring::{Rings, Tick};
 use crate::rows::{put_row, take_row};
 use alloc::collections::VecDeque;
@@ -52,7 +52,7 @@ impl Engine {
                     put_rows(out, &self.rings, buffer, &mut base);
                     put_queue(out, &sensor.backlog);
                     out.put(sensor.held);
-                    sensor.last_set.put(out);
+                    sensor.sets.put(out);
                 }
             }
             self.choices.put(out, &self.rings, buffer);
@@ -104,7 +104,7 @@ impl Engine {
                     take_rows(bytes, &mut self.rings, buffer, &mut base)?;
                     sensor.backlog = take_queue(bytes)?;
                     sensor.held = bytes.number()?;
-                    sensor.last_set = Latched::take(bytes)?;
+                    sensor.sets = LastTwo::take(bytes)?;
                 }
             }
             self.choices.take(bytes, &self.rings, buffer)?;
@@ -151,7 +151,9 @@ impl Engine {
                     if !is_substitute {
                         sensor.held = bits;
                     }
-                    sensor.last_set = set.map_or(sensor.last_set, |set| Latched { set, tick });
+                    if let Some(set) = set {
+                        self.commands.note(input, &mut sensor.sets, Latched { set, tick });
+                    }
                 }
                 Record::Output { output, tick, bits } => {
                     let stream = streams.get_mut(&output)?;
@@ -172,7 +174,6 @@ impl Engine {
         }
         for (buffer, flow) in self.flows.iter_mut().enumerate() {
             if let Source::Sensor(sensor) = &mut self.sources[buffer] {
-                sensor.committed_set = sensor.last_set;
                 flow.replay_up_to(sensor.logged(&self.rings[buffer]));
             }
         }

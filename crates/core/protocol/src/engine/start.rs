@@ -4,6 +4,7 @@
 use super::{Engine, RowDigest, Source};
 use crate::ring::Tick;
 use crate::start::Start;
+use alloc::collections::BTreeMap;
 
 impl Engine {
     pub fn end_at(&mut self, limit: Option<u64>) {
@@ -32,10 +33,27 @@ impl Engine {
                 }
             }
         }
+        self.follow_earlier_commands();
         for (stream, committed) in self.streams.iter_mut().zip(&start.streams) {
             stream.next = self.rings[stream.program.buffer as usize].head();
             stream.expected = committed.values.iter().copied().collect();
             (stream.stopped, stream.given) = (committed.stopped, stream.logged());
+        }
+    }
+
+    /// Any value that the earlier plan committed may be a command's. Linked buffers begin at the same row.
+    fn follow_earlier_commands(&mut self) {
+        let mut ends = BTreeMap::new();
+        for (source, ring) in self.sources.iter().zip(self.rings.iter()) {
+            if let Source::Sensor(sensor) = source {
+                let end = ends.entry(ring.head()).or_default();
+                *end = sensor.logged(ring).max(*end);
+            }
+        }
+        for (source, ring) in self.sources.iter_mut().zip(self.rings.iter()) {
+            if let Source::Sensor(sensor) = source {
+                sensor.commands_from = ends[&ring.head()];
+            }
         }
     }
 }

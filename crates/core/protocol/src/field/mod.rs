@@ -63,6 +63,8 @@ pub struct Declared {
     /// Whether a driver supplies it, and not the feeder.
     pub is_field: bool,
     pub safe: Option<u64>,
+    /// For a field input, the position among the model's inputs of the flag that says whether it is true.
+    pub valid: Option<u32>,
     /// Whether it is a later part of the same record or array as the input before it.
     pub continues: bool,
 }
@@ -74,6 +76,8 @@ pub struct FieldImage {
     pub inputs: Vec<FieldInput>,
     /// The feeder's inputs that have a safe value, as `(buffer, value)`.
     pub fed_safe: Vec<(u32, u64)>,
+    /// Whether the feeder's inputs follow commands. No other offer then counts, since none has a client's checksum.
+    pub is_manual: bool,
     pub streams: usize,
     /// How long a feeder's offer counts, from the challenge that it answers.
     pub feeder_lease: Duration,
@@ -108,7 +112,14 @@ impl FieldImage {
         inputs.sort_by_key(|it| it.input);
         let ticks = feeder_lease.as_millis().div_ceil(TICK.as_millis()) as u32;
         let lease_triggers = ticks * program.pacing.triggers_per_tick;
-        Self { inputs, fed_safe, streams: program.streams.len(), feeder_lease, lease_triggers }
+        Self {
+            inputs,
+            fed_safe,
+            is_manual: false,
+            streams: program.streams.len(),
+            feeder_lease,
+            lease_triggers,
+        }
     }
 
     pub fn shape(&self) -> Shape {

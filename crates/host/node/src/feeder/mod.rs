@@ -84,8 +84,7 @@ pub fn run(config: Config) -> Result<(), Error> {
             // With no caller waiting, one trigger a tick keeps the lease.
             let idle = Duration::from_secs_f64(TICK_MS / 1e3).saturating_sub(clock.period);
             loop {
-                service.trigger();
-                timer.wait_at_least(if service.has_callers() { Duration::ZERO } else { idle });
+                timer.wait_at_least(if service.trigger() { Duration::ZERO } else { idle });
             }
         }
     }

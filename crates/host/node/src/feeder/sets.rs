@@ -1,174 +1,117 @@
-//! Takes `set` requests, and answers each once its value is latched and committed.
+//! Serves the routes of [`super::api`] from the feeder's state machine.
 
-use super::api::{LEAD_PATH, Precedence, SET_PATH, SetReply, SetRequest};
+use super::api::{INQUIRY_PATH, LONGEST_WAIT, SET_PATH, SetRequest, TURN_PATH, Turn, TurnRequest};
 use crate::clock::since_boot;
-use axum::extract::{Query, State};
+use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Json, Router, routing::post};
 use cells::NodeSide;
 use port::Sealed;
-use protocol::{Feeder, Refused, SetOutcome, Supply, Term};
-use std::collections::{BTreeMap, HashMap};
-use std::ops::Range;
+use protocol::command::{Hindrance, Setting, Verdict};
+use protocol::{Feeder, Refused, Supply};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
-use tokio::sync::watch;
+use std::time::Instant;
+use tokio::sync::Notify;
 use trace::Column;
 
-/// The longest that a ticket holds up later ones, and how often those look whether it still does.
-const LONGEST_HOLD: Duration = Duration::from_secs(3);
-const POLL: Duration = Duration::from_millis(2);
-
 type Refusal = (StatusCode, String);
+type Shared = State<Arc<SetService>>;
 
 /// Shared by the timer's thread and the server's. Neither blocks while it holds the lock.
-#[derive(Clone)]
-pub struct SetService(Arc<Mutex<Queues>>);
-
-struct Queues {
-    feeder: Feeder,
-    port: Sealed<NodeSide>,
+pub struct SetService {
+    machine: Mutex<(Feeder, Sealed<NodeSide>)>,
     columns: BTreeMap<u32, Column>,
-    /// By request id. A request stays queued if its client goes away.
-    waiting: HashMap<u64, Waiting>,
-    /// By input.
-    tickets: HashMap<u32, Tickets>,
-}
-
-/// Those that hold, and the term for which they do.
-struct Tickets {
-    open: Range<u64>,
-    term: Option<Term>,
-    /// Until when the last one has precedence, unless it is used.
-    held: Instant,
-}
-
-impl Tickets {
-    fn take(&mut self, hold: Duration) -> Option<u64> {
-        let now = Instant::now();
-        (self.open.is_empty() || now >= self.held).then(|| {
-            (self.open.end, self.held) = (self.open.end + 1, now + hold.min(LONGEST_HOLD));
-            self.open.end - 1
-        })
-    }
-}
-
-struct Waiting {
-    request: SetRequest,
-    outcome: watch::Sender<Option<SetOutcome>>,
+    triggered: Notify,
 }
 
 impl SetService {
-    pub fn new(feeder: Feeder, port: Sealed<NodeSide>, columns: BTreeMap<u32, Column>) -> Self {
-        let (waiting, tickets) = Default::default();
-        Self(Arc::new(Mutex::new(Queues { feeder, port, columns, waiting, tickets })))
+    pub fn new(
+        feeder: Feeder,
+        port: Sealed<NodeSide>,
+        columns: BTreeMap<u32, Column>,
+    ) -> Arc<Self> {
+        Arc::new(Self { machine: Mutex::new((feeder, port)), columns, triggered: Notify::new() })
     }
 
-    pub fn routes(&self) -> Router {
+    pub fn routes(self: &Arc<Self>) -> Router {
         Router::new()
+            .route(TURN_PATH, post(turn))
             .route(SET_PATH, post(set))
-            .route(LEAD_PATH, post(lead))
+            .route(INQUIRY_PATH, post(inquire))
             .with_state(self.clone())
     }
 
-    pub fn trigger(&self) {
-        self.queues().trigger();
+    /// For the timer. Returns whether any caller waits.
+    pub fn trigger(&self) -> bool {
+        let has_callers = self.exchange().0.has_callers();
+        self.triggered.notify_waiters();
+        has_callers
     }
 
-    pub fn has_callers(&self) -> bool {
-        !self.queues().waiting.is_empty()
+    /// Samples and writes the cells now.
+    fn exchange(&self) -> MutexGuard<'_, (Feeder, Sealed<NodeSide>)> {
+        let mut machine = self.machine();
+        let (feeder, port) = &mut *machine;
+        port.check_next();
+        feeder.trigger(port, Supply::Commands, since_boot());
+        machine
     }
 
-    fn queues(&self) -> MutexGuard<'_, Queues> {
-        self.0.lock().expect("a panic ends the feeder")
+    fn machine(&self) -> MutexGuard<'_, (Feeder, Sealed<NodeSide>)> {
+        self.machine.lock().expect("a panic ends the feeder")
+    }
+
+    /// Asks the feeder after each trigger, until its answer is final or the request's time is up.
+    async fn ask<T>(
+        &self,
+        question: impl Fn(&mut Feeder) -> Result<T, Refused>,
+        is_final: impl Fn(&T) -> bool,
+    ) -> Result<T, Refusal> {
+        let began = Instant::now();
+        let mut answer = question(&mut self.exchange().0).map_err(refusal)?;
+        // A command reaches its cell now, and not at the feeder's next trigger.
+        drop(self.exchange());
+        while !is_final(&answer) && began.elapsed() < LONGEST_WAIT {
+            self.triggered.notified().await;
+            answer = question(&mut self.machine().0).map_err(refusal)?;
+        }
+        Ok(answer)
     }
 }
 
-impl Queues {
-    fn trigger(&mut self) {
-        self.port.check_next();
-        let mut committed = |id, outcome| {
-            if let Some(waiting) = self.waiting.remove(&id) {
-                waiting.outcome.send_replace(Some(outcome));
-            }
-        };
-        self.feeder.trigger(&mut self.port, Supply::Sets(&mut committed), since_boot());
-    }
-
-    /// The tickets that hold now. They begin at random, so that no other boot's or term's are among them.
-    fn tickets(&mut self, input: u32) -> &mut Tickets {
-        let (first, term) = (rand::random::<u64>() >> 1, self.feeder.term(input));
-        let fresh = || Tickets { open: first..first, term, held: Instant::now() };
-        let tickets = self.tickets.entry(input).or_insert_with(fresh);
-        if tickets.term != term {
-            *tickets = fresh();
-        }
-        tickets
-    }
-
-    fn submit(
-        &mut self,
-        request: SetRequest,
-    ) -> Result<watch::Receiver<Option<SetOutcome>>, Refusal> {
-        let bad = |message: String| (StatusCode::BAD_REQUEST, message);
-        let SetRequest { input, bits, id, ticket } = request;
-        let column = self.columns.get(&input).ok_or_else(|| refusal(Refused::UnknownInput))?;
-        if !column.kind.contains(bits) {
-            return Err(bad(format!("the value is outside the type of `{}`", column.name)));
-        }
-        let id = id.unwrap_or_else(rand::random).get();
-        if self.waiting.get(&id).is_some_and(|waiting| waiting.request != request) {
-            return Err(bad(format!("another request with the id {id} is waiting")));
-        }
-        if ticket.is_some_and(|ticket| !self.tickets(input).open.contains(&ticket)) {
-            return Err((StatusCode::PRECONDITION_FAILED, "a later request has come first".into()));
-        }
-        self.feeder.submit(input, id, bits).map_err(refusal)?;
-        ticket.inspect(|ticket| self.tickets(input).open.start = ticket + 1);
-        let new = || Waiting { request, outcome: watch::Sender::new(None) };
-        let outcome = self.waiting.entry(id).or_insert_with(new).outcome.subscribe();
-        // The sensor changes now, not at the feeder's next trigger.
-        self.trigger();
-        Ok(outcome)
-    }
+async fn turn(service: Shared, Json(request): Json<TurnRequest>) -> Result<Json<Turn>, Refusal> {
+    let (TurnRequest { caller, input, round_trip }, began) = (request, Instant::now());
+    let ticket = service.ask(
+        |feeder| feeder.ticket(caller, input, round_trip),
+        |ticket| matches!(ticket, Ok(_) | Err(Hindrance::NotLeading)),
+    );
+    Ok(Json(Turn { ticket: ticket.await?, waited: began.elapsed() }))
 }
 
 async fn set(
-    State(service): State<SetService>,
-    Json(request): Json<SetRequest>,
-) -> Result<Json<SetReply>, Refusal> {
-    let mut outcome = service.queues().submit(request)?;
-    let unknown = "the controller changed hands or another boot of this feeder took requests too, so the value may or may not have been latched";
-    match outcome.wait_for(Option::is_some).await.ok().and_then(|outcome| *outcome) {
-        Some(SetOutcome::Latched(tick)) => Ok(Json(SetReply { tick })),
-        Some(SetOutcome::NotLeading) => Err(refusal(Refused::NotLeading)),
-        Some(SetOutcome::Unknown) | None => Err((StatusCode::CONFLICT, unknown.into())),
+    service: Shared,
+    Json(SetRequest { caller, command }): Json<SetRequest>,
+) -> Result<Json<Option<Verdict>>, Refusal> {
+    let Setting { input, bits, .. } = command.setting();
+    if let Some(column) = service.columns.get(&input).filter(|it| !it.kind.contains(bits)) {
+        let message = format!("the value is outside the type of `{}`", column.name);
+        return Err((StatusCode::BAD_REQUEST, message));
     }
+    service.ask(|feeder| feeder.relay(caller, &command), Option::is_some).await.map(Json)
 }
 
-async fn lead(
-    State(service): State<SetService>,
-    Query(Precedence { hold_ms }): Query<Precedence>,
-    Json(input): Json<u32>,
-) -> Result<Json<u64>, Refusal> {
-    let take = || {
-        let mut queues = service.queues();
-        queues.feeder.vouch_for_lead(input)?;
-        Ok(queues.tickets(input).take(Duration::from_millis(hold_ms)))
-    };
-    loop {
-        match take().map_err(refusal)? {
-            Some(ticket) => return Ok(Json(ticket)),
-            None => tokio::time::sleep(POLL).await,
-        }
-    }
+async fn inquire(
+    service: Shared,
+    Json(request): Json<SetRequest>,
+) -> Result<Json<Option<Verdict>>, Refusal> {
+    set(service, Json(SetRequest { command: request.command.as_inquiry(), ..request })).await
 }
 
 fn refusal(refused: Refused) -> Refusal {
     let status = match refused {
         Refused::UnknownInput => StatusCode::BAD_REQUEST,
         Refused::QueueFull => StatusCode::TOO_MANY_REQUESTS,
-        Refused::NotLeading => StatusCode::MISDIRECTED_REQUEST,
     };
     (status, refused.to_string())
 }

@@ -40,7 +40,7 @@ pub fn run(clients: &Clients, held: &[AtomicU64], seed: u64, follows_faults: boo
             let sent = record.now();
             let answer = match setter.set(&column.name, &column.kind.format(bits), TIME_OUT) {
                 Ok(tick) => Answer::Tick(tick),
-                Err(error @ client::Error::Unconfirmed { .. }) => {
+                Err(error @ client::Error::InDoubt { .. }) => {
                     Answer::Unconfirmed(error.to_string())
                 }
                 Err(error) => Answer::NotSet(error.to_string()),

@@ -56,7 +56,11 @@ fn declare_field(storm: &mut Storm, model: &lustre::Model) -> Vec<u64> {
     };
     let readings = zeros.iter().enumerate().map(reading).collect();
     let safe = |input: u32| Some(zeros[input as usize]);
-    storm.cluster.declare(|input| Declared { is_field: true, safe: safe(input), continues: false });
+    storm.cluster.declare(|input| Declared {
+        is_field: true,
+        safe: safe(input),
+        ..Declared::default()
+    });
     readings
 }
 

@@ -39,7 +39,11 @@ impl Track {
         let inputs = Inputs::Live(vec![vec![0; graph.inputs.len()]]);
         let setup = Setup { inputs, conditions, tick_limit: None, ..Setup::standard(seed, vec![]) };
         let mut cluster = Cluster::with_standbys(plan.unwrap().programs, setup, has_standby);
-        cluster.declare(|_| Declared { is_field: true, safe: Some(OCCUPIED), continues: false });
+        cluster.declare(|_| Declared {
+            is_field: true,
+            safe: Some(OCCUPIED),
+            ..Declared::default()
+        });
         let standbys = has_standby.then(|| cluster.driver(STANDBY, 0));
         let drivers = [Some(cluster.driver(HOME, 0)), standbys];
         let mut track = Self { cluster, drivers, is_occupied: false };

@@ -1,7 +1,7 @@
 //! The requests that change something, and so need the token.
 
 use super::{Refusal, refusal, site::Current};
-use axum::extract::Path;
+use axum::extract::{Path, Query};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use deploy::api::{Action, NodeStatus};
@@ -47,10 +47,19 @@ pub async fn order(
     })
 }
 
+/// A misspelt `pulse` must not leave the value set.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SetOptions {
+    #[serde(default)]
+    pulse: bool,
+}
+
 /// The body is the value, as a trace holds it.
 pub async fn set(
     Current(site): Current,
     Path(input): Path<String>,
+    Query(SetOptions { pulse }): Query<SetOptions>,
     Extension(line): Extension<net::Line>,
     value: String,
 ) -> Result<Json<Value>, Refusal> {
@@ -60,7 +69,8 @@ pub async fn set(
         move |cluster| {
             let is_given_up = || line.may_have_hung_up();
             let outcome = client::Setter::new(cluster).and_then(|setter| {
-                setter.recorded().unless(&is_given_up).set(&input, value.trim(), SET_LIMIT)
+                let give = if pulse { client::Setter::pulse } else { client::Setter::set };
+                give(&setter.recorded().unless(&is_given_up), &input, value.trim(), SET_LIMIT)
             });
             let _ = sender.send(outcome);
         },

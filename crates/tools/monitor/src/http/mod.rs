@@ -122,7 +122,7 @@ async fn invite_retry(request: Request, next: Next) -> Response {
 fn refusal(error: client::Error) -> Refusal {
     let status = match &error {
         client::Error::Unknown { .. } => StatusCode::NOT_FOUND,
-        client::Error::Unconfirmed { .. } => StatusCode::GATEWAY_TIMEOUT,
+        client::Error::InDoubt { .. } => StatusCode::GATEWAY_TIMEOUT,
         error if error.is_bad_input() => StatusCode::BAD_REQUEST,
         _ => StatusCode::SERVICE_UNAVAILABLE,
     };

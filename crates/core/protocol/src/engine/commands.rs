@@ -1,0 +1,237 @@
+//! Decides whether a [command](crate::command) is latched, and says what became of it.
+//!
+//! Invariants:
+//! - A ticket that has ended never counts again, so "never" is final.
+//! - Latching a command ends every ticket that is out. So no command is latched twice, or after one
+//!   that was sent later.
+//! - Each command of a controller has a later tick than the one before, whichever its input.
+
+use super::{Engine, Source};
+use crate::appender::Appender;
+use crate::command::{Command, Hindrance, Outcome, Verdict};
+use crate::offer::{LastTwo, Latched, Need, Offer, challenged_at};
+use crate::ring::Tick;
+use alloc::collections::VecDeque;
+use core::time::Duration;
+use quorum::Epoch;
+
+/// How many commands it can answer for, besides each input's last two.
+const REMEMBERED: usize = 256;
+/// An input that is more ticks than this behind the last command holds up no other input's commands.
+const FAR_BEHIND: Tick = 50;
+
+#[derive(Clone, Debug)]
+pub struct Commands {
+    epoch: Epoch,
+    lease: Duration,
+    /// Of this boot's challenges.
+    offset: u64,
+    /// Whether two recorders have taken up its epoch. Until then, an earlier epoch's last entries may come back.
+    is_established: bool,
+    /// Tickets from before this time have ended.
+    void_before: Duration,
+    /// The tick after the last command's.
+    next_tick: Tick,
+    commits: Progress,
+    /// When the trigger before this one began.
+    last_trigger: Duration,
+    /// Commands that two later ones to the same input have followed, each with its input.
+    earlier: VecDeque<(u32, Latched)>,
+}
+
+/// A count that should keep rising.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    highest: Option<i64>,
+    /// It last rose at this time or later.
+    rose: Option<Duration>,
+}
+
+impl Progress {
+    /// `since` is when it was last looked at, which may be long ago if the controller was paused.
+    fn observe(&mut self, count: i64, since: Duration) {
+        if self.highest.is_some_and(|highest| count > highest) {
+            self.rose = Some(since);
+        }
+        self.highest = self.highest.max(Some(count));
+    }
+
+    fn has_stalled(&self, now: Duration, lease: Duration) -> bool {
+        self.rose.is_none_or(|rose| now >= rose + lease)
+    }
+}
+
+impl Commands {
+    pub fn new() -> Self {
+        let (epoch, lease, offset, void_before, commits, last_trigger) = Default::default();
+        Self {
+            epoch,
+            lease,
+            offset,
+            is_established: false,
+            void_before,
+            next_tick: 0,
+            commits,
+            last_trigger,
+            earlier: VecDeque::with_capacity(REMEMBERED),
+        }
+    }
+
+    #[inline]
+    pub fn begin_trigger(&mut self, log: &Appender, last_trigger: Duration) {
+        self.last_trigger = last_trigger;
+        self.is_established = log.writer.claim().epoch == self.epoch;
+        self.commits.observe(log.committed() as i64, last_trigger);
+        if self.is_established && log.committed() == log.next_index() {
+            self.commits.rose = Some(last_trigger);
+        }
+    }
+
+    /// Makes `latched` an input's last command.
+    pub fn note(&mut self, input: u32, sets: &mut LastTwo, latched: Latched) {
+        if self.earlier.len() == REMEMBERED {
+            self.earlier.pop_front();
+        }
+        self.earlier.push_back((input, sets.before));
+        *sets = LastTwo { before: sets.last, last: latched };
+    }
+
+    /// A challenge counts whole microseconds, and this trigger's must stay good.
+    fn end_tickets(&mut self, now: Duration) {
+        self.void_before = Duration::from_micros(now.as_micros() as u64);
+    }
+}
+
+impl Engine {
+    /// Call it once the log has been replayed. `offset` is that of this boot's challenges.
+    pub fn open_commands(&mut self, epoch: Epoch, lease: Duration, offset: u64, now: Duration) {
+        let commands = &mut self.commands;
+        (commands.epoch, commands.lease, commands.offset) = (epoch, lease, offset);
+        commands.end_tickets(now);
+        for source in &mut self.sources {
+            let Source::Sensor(sensor) = source else { continue };
+            // For the end of a pulse.
+            sensor.backlog.reserve(1);
+            if sensor.sets.last.set.number > 0 {
+                commands.next_tick = commands.next_tick.max(sensor.sets.last.tick as Tick + 1);
+            }
+        }
+    }
+
+    /// The epoch of its tickets, and the time from which a challenge makes a good one.
+    pub fn tickets(&self) -> (Epoch, Duration) {
+        (self.commands.epoch, self.commands.void_before.max(self.thawed))
+    }
+
+    /// What to tell the feeder of a sensor, once a trigger. It changes seldom, so that the cell is mostly idle.
+    pub fn need(&mut self, buffer: usize) -> Need {
+        let (sensor, ring) = self.sensor(buffer);
+        let (rows_from, latched) = (sensor.rows_from(ring), sensor.sets.last.set.number);
+        let need = Need { rows_from, latched, ..Need::default() };
+        let Some(offered) = self.offered(buffer) else { return need };
+        let hindrance = self.hindrance(buffer);
+        // Its process may be about to end, which would leave them in doubt.
+        if hindrance == Some(Hindrance::Held) && offered.iter().flatten().any(|it| self.is_live(it))
+        {
+            self.commands.end_tickets(self.now);
+        }
+        let verdicts = offered.each_ref().map(|command| {
+            let command = command.as_ref()?;
+            Some(Verdict::new(command, self.outcome(buffer, command, hindrance)?))
+        });
+        Need { hindrance, verdicts, ..need }
+    }
+
+    /// The command that a sensor is to latch as its next row. The caller latches it.
+    #[inline]
+    pub(super) fn admit(&mut self, buffer: usize, log: &Appender) -> Option<Command> {
+        let Source::Sensor(sensor) = &self.sources[buffer] else { return None };
+        let is_asked = matches!(sensor.offer, Some(Offer::Commands([Some(_), _])));
+        if !is_asked || !sensor.backlog.is_empty() {
+            return None;
+        }
+        let (tick, number) = (self.rings[buffer].head(), sensor.sets.last.set.number + 1);
+        let may_pulse = tick + 1 < self.tick_limit && log.has_room_for(super::sensor::PULSE_BYTES);
+        let command = self.offered(buffer)?.into_iter().flatten().find(|it| {
+            let is_possible = !it.setting.is_pulse || may_pulse && it.setting.bits != sensor.held;
+            is_possible && !it.is_inquiry && it.ticket.number == number && self.is_live(it)
+        })?;
+        if self.hindrance(buffer).is_some() {
+            return None;
+        }
+        let Source::Sensor(sensor) = &mut self.sources[buffer] else { return None };
+        let latched = Latched { set: command.set_id(), tick: tick as u64 };
+        self.commands.note(sensor.input, &mut sensor.sets, latched);
+        self.commands.end_tickets(self.now);
+        self.commands.next_tick = tick + 1;
+        Some(command)
+    }
+
+    /// The intact commands for a sensor, if it follows commands and its feeder's lease holds.
+    #[inline]
+    fn offered(&self, buffer: usize) -> Option<[Option<Command>; 2]> {
+        let Source::Sensor(sensor) = &self.sources[buffer] else { return None };
+        let Some(Offer::Commands(commands)) = &sensor.offer else { return None };
+        Some(commands.map(|it| it.filter(|it| it.is_intact(sensor.input))))
+    }
+
+    /// Whether its ticket still counts.
+    fn is_live(&self, command: &Command) -> bool {
+        let (epoch, from) = self.tickets();
+        let given = challenged_at(command.ticket.challenge, self.commands.offset);
+        command.ticket.leader.epoch == epoch
+            && given >= from
+            && self.now < given + self.commands.lease + command.round_trip()
+    }
+
+    /// What keeps a sensor's next tick from taking any command.
+    fn hindrance(&mut self, buffer: usize) -> Option<Hindrance> {
+        let Commands { lease, last_trigger, commits, next_tick, .. } = self.commands;
+        let (now, limit, window) = (self.now, self.tick_limit, self.slowest_window(buffer));
+        let (sensor, ring) = self.sensor(buffer);
+        window.inspect(|&end| sensor.readers.observe(end, last_trigger));
+        let is_unread = window.is_some() && sensor.readers.has_stalled(now, lease);
+        let behind = next_tick.max(sensor.commands_from) - sensor.logged(ring);
+        let hindrances = [
+            (sensor.logged(ring) >= limit, Hindrance::Held),
+            (commits.has_stalled(now, lease), Hindrance::CommitsStalled),
+            (is_unread, Hindrance::ReadersStalled),
+            (behind > FAR_BEHIND, Hindrance::FarBehind),
+            (behind > 0, Hindrance::Behind),
+        ];
+        hindrances.into_iter().find_map(|(holds, it)| holds.then_some(it))
+    }
+
+    /// None while it may yet be latched or committed, or only a later epoch can tell.
+    fn outcome(
+        &self,
+        buffer: usize,
+        command: &Command,
+        hindrance: Option<Hindrance>,
+    ) -> Option<Outcome> {
+        let Source::Sensor(sensor) = &self.sources[buffer] else { return None };
+        let (commands, epoch) = (&self.commands, command.ticket.leader.epoch);
+        if epoch > commands.epoch || epoch < commands.epoch && !commands.is_established {
+            return None;
+        }
+        let (set, never) = (command.set_id(), Outcome::Never(hindrance.unwrap_or(Hindrance::Late)));
+        if set.number <= sensor.sets.last.set.number {
+            let earlier = commands.earlier.iter().filter(|it| it.0 == sensor.input);
+            let mut known = earlier.map(|it| &it.1).chain([&sensor.sets.before, &sensor.sets.last]);
+            match known.rfind(|it| it.set.number == set.number) {
+                None => Some(Outcome::Forgotten),
+                Some(other) if other.set != set => Some(never),
+                Some(&Latched { tick, .. }) => {
+                    let is_committed = (tick as Tick) < sensor.committed(&self.rings[buffer]);
+                    is_committed.then_some(Outcome::Latched(tick))
+                }
+            }
+        } else if !self.is_live(command) {
+            Some(never)
+        } else {
+            // Only another command can change what the input holds, and that would end the ticket.
+            let is_futile = command.setting.is_pulse && command.setting.bits == sensor.held;
+            is_futile.then_some(Outcome::Never(Hindrance::AlreadyHolds))
+        }
+    }
+}

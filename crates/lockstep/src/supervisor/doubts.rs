@@ -1,0 +1,63 @@
+//! Follows up the commands that clients have left in doubt, and writes down what became of each.
+//!
+//! A doubt is kept in a file until then, since the stall behind it may end with a restart of every host.
+
+use super::Host;
+use axum::http::StatusCode;
+use axum::{Json, Router, routing::post};
+use client::Doubt;
+use deploy::events::{Command, Fact};
+use deploy::{api, names};
+use protocol::command::Outcome;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::{fs, io};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+/// The route that takes doubts, and the task that resolves them.
+pub fn service(host: Arc<Host>) -> (Router, impl Future<Output = anyhow::Result<()>>) {
+    let (sender, mut taken) = mpsc::unbounded_channel();
+    let kept = fs::read_dir(host.bundle.data.join(names::DOUBTS)).into_iter().flatten().flatten();
+    for doubt in kept.filter_map(|it| serde_json::from_slice(&fs::read(it.path()).ok()?).ok()) {
+        let _ = sender.send(doubt);
+    }
+    let taker = host.clone();
+    let take = async move |Json(doubt): Json<Doubt>| {
+        // A client that hangs up now cannot stop this halfway.
+        let take = move || {
+            taker.events.note(Fact::Command(Command::plain(doubt.event(None))));
+            if let Err(cause) = keep(&taker, &doubt) {
+                tracing::warn!("a command in doubt will not be followed past a restart: {cause}");
+            }
+            sender.send(doubt).ok()
+        };
+        let taken = tokio::task::spawn_blocking(take).await.ok().flatten();
+        taken.map(Json).ok_or(StatusCode::SERVICE_UNAVAILABLE)
+    };
+    let resolve_all = async move {
+        let mut tasks = JoinSet::new();
+        while let Some(doubt) = taken.recv().await {
+            while tasks.try_join_next().is_some() {}
+            tasks.spawn(resolve(host.clone(), net::Client::new(&host.bundle.network)?, doubt));
+        }
+        std::future::pending().await
+    };
+    (Router::new().route(api::DOUBT, post(take)), resolve_all)
+}
+
+fn path(host: &Host, doubt: &Doubt) -> PathBuf {
+    host.bundle.data.join(names::DOUBTS).join(format!("{:016x}.json", doubt.command.id()))
+}
+
+fn keep(host: &Host, doubt: &Doubt) -> io::Result<()> {
+    net::files::create_private_dir(&host.bundle.data.join(names::DOUBTS))?;
+    net::files::write_private(&path(host, doubt), &serde_json::to_vec(doubt)?)
+}
+
+async fn resolve(host: Arc<Host>, client: net::Client, doubt: Doubt) {
+    let is_of_plan = doubt.plan == host.bundle.share.run;
+    let outcome = if is_of_plan { doubt.inquire(&client).await } else { Outcome::Forgotten };
+    host.events.note(Fact::Command(Command::plain(doubt.event(Some(outcome)))));
+    let _ = fs::remove_file(path(&host, &doubt));
+}

@@ -1,0 +1,239 @@
+//! A command is carried out now or never, by `set` and over HTTP.
+
+use crate::console::Console;
+use crate::support::{Background, PATIENCE, Sandbox, eventually, signal, until_met};
+use client::{Error, Setter};
+use deploy::Cluster;
+use deploy::api::Action;
+use node::feeder::api::{SET_PATH, SetRequest, TURN_PATH, Turn, TurnRequest};
+use protocol::command::{Command, LONGEST_ROUND_TRIP, Outcome, Setting, Verdict};
+use rustix::process::Signal;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::{Arc, Once};
+use std::thread;
+use std::time::Duration;
+
+const RUN: &str = "m.lus --placement m.csv";
+
+/// `x` is latched on `west`, and read on `east`.
+fn start(options: &str) -> (Sandbox, Background) {
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(x: int) returns (y: int); let y = x + 0 * (0 -> pre y); tel");
+    site.write("m.csv", "signal,controller\nx,west\ny,east\n");
+    let run = site.start(&format!("{RUN} {options}"));
+    (site, run)
+}
+
+/// The ticks at which `x` has had a value.
+fn ticks_of(site: &Sandbox, value: &str) -> Vec<u64> {
+    site.await_more("run", 25);
+    let inputs = site.ok("export --dir run --inputs");
+    let rows = inputs.lines().filter_map(|row| row.split_once(','));
+    rows.filter(|row| row.1 == value).map(|row| row.0.parse().unwrap()).collect()
+}
+
+#[test]
+fn a_negative_real_with_an_exponent_is_no_option() {
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(x: real) returns (y: bool); let y = x < 0.0; tel");
+    let _run = site.start("m.lus --controllers 1");
+    let tick: u64 = site.ok("set x -1e-7 --dir run").trim().parse().unwrap();
+    site.await_saved(tick + 1);
+    assert!(site.ok("export --dir run y").contains(&format!("\n{tick},true\n")));
+}
+
+#[test]
+fn a_command_that_times_out_or_is_given_up_in_a_stall_is_not_latched_when_that_ends() {
+    let (site, run) = start("");
+    let console = Console::of(&site, &run);
+    site.order("run", Action::Hold, "east");
+    thread::sleep(Duration::from_secs(1));
+    let token = format!("authorization: Bearer {}\r\n", console.token);
+    let hung_up = console.open("POST /v1/inputs/x", &token, "7");
+    let killed = site.spawn("set --dir run x 7 --timeout 600");
+    eventually("it is told the cause", || {
+        let told = site.stderr(1, "set --dir run x 7 --timeout 1");
+        told.contains("was not set: the streams that read it are stalled").then_some(())
+    });
+    signal(killed.pid(), Signal::KILL);
+    drop(hung_up);
+    thread::sleep(Duration::from_secs(1));
+    site.order("run", Action::Restart, "east");
+    assert_eq!(ticks_of(&site, "7"), [0; 0]);
+}
+
+#[test]
+fn a_command_that_arrives_after_a_later_one_was_confirmed_is_refused() {
+    let (site, _run) = start("--standby");
+    let cluster = Cluster::open(&site.path("run")).unwrap();
+    let feeder = cluster.manifest.feeders[cluster.manifest.inputs[0].feeder as usize].endpoint;
+    let (client, runtime) = (cluster.client().unwrap(), net::runtime().unwrap());
+    let lead = |to: &str| {
+        eventually("it leads", || {
+            site.output(&format!("switch --dir run {to}"));
+            let request = TurnRequest { caller: 1, input: 0, round_trip: Duration::ZERO };
+            let turn = client.post_json::<Turn>(feeder, TURN_PATH, &request, PATIENCE);
+            let ticket = runtime.block_on(turn).unwrap().ticket;
+            (ticket.is_ok() == (to == "--home")).then_some(ticket.ok())
+        })
+    };
+
+    for is_at_standby in [false, true] {
+        let setting = Setting { input: 0, bits: 1, is_pulse: false };
+        let command =
+            Command::new(setting, 1, lead("--home").unwrap(), LONGEST_ROUND_TRIP).unwrap();
+        is_at_standby.then(|| lead("west"));
+        site.ok("set --dir run x 2");
+        lead("--home");
+        let held_back = SetRequest { caller: 1, command };
+        let verdict: Verdict = eventually("there is a verdict", || {
+            runtime.block_on(client.post_json(feeder, SET_PATH, &held_back, PATIENCE)).unwrap()
+        });
+        assert!(matches!(verdict.on(&command), Some(Outcome::Never(_))));
+    }
+    assert_eq!(ticks_of(&site, "1"), [0; 0]);
+}
+
+#[test]
+fn a_command_that_is_given_up_once_it_has_its_ticket_is_never_sent() {
+    let (site, _run) = start("");
+    let (cluster, looks) = (Cluster::open(&site.path("run")).unwrap(), AtomicU8::new(0));
+    // The first look is before it has asked for a ticket.
+    let is_given_up = || looks.fetch_add(1, Ordering::Relaxed) > 0;
+    let outcome = Setter::new(&cluster).unwrap().unless(&is_given_up).set("x", "1", PATIENCE);
+    assert!(matches!(outcome, Err(Error::NotSet { .. })), "{outcome:?}");
+    assert_eq!((looks.into_inner(), ticks_of(&site, "1")), (2, Vec::new()));
+}
+
+/// The run as a client sees it whose link to the feeder breaks at its first command, after `fault`.
+/// That command still arrives if it `is_delivered`.
+fn behind_a_breaking_link(
+    site: &Sandbox,
+    is_delivered: bool,
+    fault: impl Fn() + Send + Sync + 'static,
+) -> Cluster {
+    static LINKS: AtomicU8 = AtomicU8::new(1);
+    let mut cluster = Cluster::open(&site.path("run")).unwrap();
+    let (feeder, broken) = (cluster.manifest.feeders[0].endpoint.port, Once::new());
+    let host = cluster.network.directory.hosts.get_mut(&0).unwrap();
+    let target = host.clone();
+    host.address = format!("{}.{}", site.subnet(), LINKS.fetch_add(1, Ordering::Relaxed));
+    let pass = Arc::new(move |near: TcpStream, port: u16| -> io::Result<()> {
+        let (far, mut bytes) = (TcpStream::connect(target.authority(port))?, [0; 4096]);
+        loop {
+            let mut request = Vec::new();
+            while !request.ends_with(b"}") {
+                let count @ 1.. = (&near).read(&mut bytes)? else { return Ok(()) };
+                request.extend(&bytes[..count]);
+            }
+            if port == feeder && broken.is_completed() {
+                return Ok(());
+            } else if request.starts_with(b"POST /set") {
+                broken.call_once(&fault);
+                if is_delivered {
+                    (&far).write_all(&request).and_then(|()| (&far).read(&mut bytes))?;
+                }
+                return Ok(());
+            }
+            let count = (&far).write_all(&request).and_then(|()| (&far).read(&mut bytes))?;
+            (&near).write_all(&bytes[..count])?;
+        }
+    });
+    for port in [deploy::api::supervisor(0).port, feeder] {
+        let (listener, pass) = (TcpListener::bind(host.authority(port)).unwrap(), pass.clone());
+        thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let pass = pass.clone();
+                thread::spawn(move || pass(near, port));
+            }
+        });
+    }
+    cluster
+}
+
+fn leave_in_doubt(cluster: &Cluster, value: &str) {
+    eventually("it is sent", || {
+        let outcome =
+            Setter::new(cluster).unwrap().recorded().set("x", value, Duration::from_secs(1));
+        matches!(outcome.unwrap_err(), Error::InDoubt { is_followed: true, .. }).then_some(())
+    });
+}
+
+/// The tick that `events` comes to give for a command in doubt. It must be the log's.
+fn await_outcome(site: &Sandbox, value: &str) -> Option<u64> {
+    let doubt = site.await_event("run", "command", &[&format!("set x to {value}, in doubt")]);
+    let attempt = doubt["text"].as_str().unwrap().split_once(" (").unwrap().1;
+    let tick = eventually("it has an outcome", || {
+        site.events("run").iter().find_map(|event| {
+            let text = event["text"].as_str()?.strip_suffix(&format!(" ({attempt}"))?;
+            let tick = text.split_once(" at tick ").map(|it| it.1.parse().unwrap());
+            (tick.is_some() || text.ends_with(", never latched")).then_some(tick)
+        })
+    });
+    assert_eq!(ticks_of(site, value).first().copied(), tick);
+    tick
+}
+
+#[test]
+fn events_has_the_tick_of_a_command_whose_answer_was_lost() {
+    let ((site, _run), mut values) = (start(""), 1..);
+    until_met("the command is in time", || {
+        let value = values.next().unwrap().to_string();
+        leave_in_doubt(&behind_a_breaking_link(&site, true, || ()), &value);
+        await_outcome(&site, &value).is_some()
+    });
+}
+
+#[test]
+fn a_command_in_doubt_is_listed_and_resolved_while_its_caller_still_waits() {
+    let (site, _run) = start("");
+    let cluster = behind_a_breaking_link(&site, false, || ());
+    let caller =
+        thread::spawn(move || Setter::new(&cluster)?.recorded().set("x", "7", 10 * PATIENCE));
+    assert_eq!(await_outcome(&site, "7"), None);
+    assert!(!caller.is_finished());
+}
+
+#[test]
+fn events_has_the_outcome_of_a_command_that_was_still_in_doubt_when_the_run_stopped() {
+    let (site, run) = start("");
+    let west = eventually("it is up", || site.pid("run", "west"));
+    leave_in_doubt(&behind_a_breaking_link(&site, true, move || signal(west, Signal::STOP)), "7");
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    let _run = site.start(RUN);
+    assert_eq!(await_outcome(&site, "7"), None);
+}
+
+#[test]
+fn pulses_by_set_and_over_http_each_hold_for_one_tick_and_none_outlives_a_change_or_a_stop() {
+    let (site, run) = start("--standby");
+    let console = Console::of(&site, &run);
+    site.ok("set --dir run x 5");
+    assert!(site.stderr(2, "set --dir run --pulse x 5").contains("x already holds 5"));
+    assert_eq!(console.post("/v1/inputs/x?puls=true", "7").0, 400);
+    let by_set = || site.ok("set --dir run --pulse x 7").trim().parse().unwrap();
+    let by_http = || {
+        let answer = console.post("/v1/inputs/x?pulse=true", "7").1;
+        serde_json::from_str::<serde_json::Value>(&answer).unwrap()["tick"].as_u64().unwrap()
+    };
+    let mut ticks: Vec<u64> = thread::scope(|scope| {
+        let all = Vec::from_iter((0..4).flat_map(|_| [scope.spawn(by_set), scope.spawn(by_http)]));
+        all.into_iter().map(|it| it.join().unwrap()).collect()
+    });
+    thread::scope(|scope| {
+        let change = scope.spawn(|| site.ok(&format!("change --dir run {RUN} --yes")));
+        while !change.is_finished() {
+            ticks.push(by_set());
+        }
+    });
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    let _run = site.start(&format!("{RUN} --standby"));
+    ticks.sort_unstable();
+    assert_eq!(ticks_of(&site, "7"), ticks);
+    let held = ticks_of(&site, "5");
+    assert!(ticks.iter().all(|tick| held.contains(&(tick + 1))), "{ticks:?}");
+}

@@ -1,0 +1,78 @@
+//! A command that has been sent, and whose outcome is not known yet.
+
+use super::{ANSWER, RETRY};
+use futures_util::future::select_all;
+use net::Endpoint;
+use node::feeder::api::{INQUIRY_PATH, LONGEST_WAIT, SET_PATH, SetRequest};
+use protocol::command::{Command, Hindrance, Outcome, Verdict};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+/// All that it takes to learn the outcome. A client that may not wait for that leaves this with a supervisor.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Doubt {
+    /// As `events` lists it, such as "set track_2 to true".
+    pub what: String,
+    /// No other plan's controller can answer.
+    pub plan: u64,
+    /// Of the controller's instances. The first gave the ticket.
+    pub feeders: Vec<Endpoint>,
+    pub command: Command,
+}
+
+impl Doubt {
+    /// Waits for the outcome, however long that takes. For a host that is a neighbour of the feeders.
+    pub async fn inquire(&self, client: &net::Client) -> Outcome {
+        self.ask(client, INQUIRY_PATH, rand::random()).await
+    }
+
+    /// Sends the command for the first time, and waits likewise.
+    pub(super) async fn send(&self, client: &net::Client, caller: u64) -> Outcome {
+        self.ask(client, SET_PATH, caller).await
+    }
+
+    async fn ask(&self, client: &net::Client, path: &str, caller: u64) -> Outcome {
+        let request = &SetRequest { caller, command: self.command };
+        let mut asks = Vec::new();
+        for (place, &feeder) in self.feeders.iter().enumerate() {
+            asks.push(Box::pin(async move {
+                let mut is_unsent = place == 0 && path == SET_PATH;
+                if place > 0 {
+                    // The other instance can only answer after a takeover.
+                    sleep(LONGEST_WAIT).await;
+                }
+                loop {
+                    match client.post_json::<Option<Verdict>>(feeder, path, request, ANSWER).await {
+                        Ok(None) => {}
+                        Ok(Some(verdict)) => match verdict.on(&request.command) {
+                            Some(outcome) => return outcome,
+                            None => sleep(RETRY).await,
+                        },
+                        Err(net::Error::Unreachable { .. }) if is_unsent => {
+                            return Outcome::Never(Hindrance::NotLeading);
+                        }
+                        Err(net::Error::Refused { status: net::OTHER_PLAN, .. }) if is_unsent => {
+                            return Outcome::Never(Hindrance::Held);
+                        }
+                        Err(_) => sleep(RETRY).await,
+                    }
+                    is_unsent = false;
+                }
+            }));
+        }
+        select_all(asks).await.0
+    }
+
+    /// What `events` says of it while there is no outcome, and once there is.
+    pub fn event(&self, outcome: Option<Outcome>) -> String {
+        let state = match outcome {
+            None => ", in doubt".into(),
+            Some(Outcome::Latched(tick)) => format!(" at tick {tick}"),
+            Some(Outcome::Never(_)) => ", never latched".into(),
+            Some(Outcome::Forgotten) => {
+                ", can no longer be latched, and `export --inputs` shows whether it was".into()
+            }
+        };
+        format!("{}{state} (attempt {:08x})", self.what, self.command.id() as u32)
+    }
+}

@@ -1,0 +1,117 @@
+//! Giving a [command](protocol::command): setting an input, or pulsing it.
+
+mod call;
+mod doubt;
+
+pub use doubt::Doubt;
+
+use crate::{Error, find_input};
+use call::{Call, Failure};
+use deploy::{Cluster, InputMode};
+use protocol::command::Setting;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+const RETRY: Duration = Duration::from_millis(20);
+/// A feeder that has not answered in this time is asked again, on a new connection.
+const ANSWER: Duration = Duration::from_secs(10);
+
+/// Sets inputs one after another, on connections that it keeps.
+pub struct Setter<'a> {
+    cluster: &'a Cluster,
+    runtime: tokio::runtime::Runtime,
+    client: net::Client,
+    /// Once the plan has been changed.
+    later: Mutex<Option<Arc<(Cluster, net::Client)>>>,
+    is_recorded: bool,
+    is_given_up: &'a (dyn Fn() -> bool + Sync),
+}
+
+impl<'a> Setter<'a> {
+    pub fn new(cluster: &'a Cluster) -> Result<Self, Error> {
+        Ok(Self {
+            cluster,
+            runtime: net::runtime()?,
+            client: cluster.client()?,
+            later: None.into(),
+            is_recorded: false,
+            is_given_up: &|| false,
+        })
+    }
+
+    /// For an operator: each value that it sets is listed by `events`.
+    pub fn recorded(self) -> Self {
+        Self { is_recorded: true, ..self }
+    }
+
+    /// For a caller that may go away. It may then set another value, which this one must not follow.
+    pub fn unless(self, is_given_up: &'a (dyn Fn() -> bool + Sync)) -> Self {
+        Self { is_given_up, ..self }
+    }
+
+    /// Returns the tick at which the value was latched, once that is committed. After
+    /// [`Error::InDoubt`] the value may or may not have been latched; after any other error it never is.
+    pub fn set(&self, name: &str, value: &str, limit: Duration) -> Result<u64, Error> {
+        self.command((name, value, false), Instant::now() + limit)
+    }
+
+    /// The same for a value that holds for that one tick.
+    pub fn pulse(&self, name: &str, value: &str, limit: Duration) -> Result<u64, Error> {
+        self.command((name, value, true), Instant::now() + limit)
+    }
+
+    fn command(&self, wanted: (&str, &str, bool), deadline: Instant) -> Result<u64, Error> {
+        loop {
+            let later = self.later.lock().expect("nothing panics with it").clone();
+            let (cluster, client) =
+                later.as_ref().map_or((self.cluster, &self.client), |it| (&it.0, &it.1));
+            if let Some(tick) = self.command_in((cluster, client), wanted, deadline)? {
+                return Ok(tick);
+            }
+            let cluster = Cluster::open(&cluster.dir)?;
+            let client = cluster.client()?;
+            *self.later.lock().expect("nothing panics with it") = Some((cluster, client).into());
+        }
+    }
+
+    /// None if another plan has taken over before the value was latched.
+    fn command_in(
+        &self,
+        (cluster, client): (&Cluster, &net::Client),
+        (name, value, is_pulse): (&str, &str, bool),
+        deadline: Instant,
+    ) -> Result<Option<u64>, Error> {
+        if cluster.has_changed() {
+            return Ok(None);
+        }
+        let manifest = &cluster.manifest;
+        let input = find_input(manifest, name)?;
+        let placed = &manifest.inputs[input as usize];
+        let bits = placed
+            .column
+            .kind
+            .parse(value)
+            .map_err(|cause| Error::Value { input: name.into(), cause })?;
+        if cluster.settings.field.is_field(name) {
+            return Err(Error::Field(name.into()));
+        }
+        match cluster.settings.inputs {
+            InputMode::File { .. } => return Err(Error::NotManual("a file")),
+            InputMode::Random => return Err(Error::NotManual("random sensors")),
+            InputMode::Manual => {}
+        }
+        let Self { is_recorded, is_given_up, .. } = *self;
+        let setting = Setting { input, bits, is_pulse };
+        let call = Call { cluster, client, setting, deadline, is_recorded, is_given_up };
+        let input = name.into();
+        match self.runtime.block_on(call.run()) {
+            Ok(tick) => Ok(Some(tick)),
+            Err(Failure::Changed) => Ok(None),
+            Err(Failure::AlreadyHolds) => {
+                Err(Error::AlreadyHolds { input, value: placed.column.kind.format(bits) })
+            }
+            Err(Failure::NotSet(cause)) => Err(Error::NotSet { input, cause }),
+            Err(Failure::InDoubt { is_followed }) => Err(Error::InDoubt { input, is_followed }),
+        }
+    }
+}
