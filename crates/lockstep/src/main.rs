@@ -13,6 +13,7 @@ mod rehearsal;
 mod renames;
 mod supervisor;
 mod takeover;
+mod verdicts;
 mod window;
 
 use clap::Parser;

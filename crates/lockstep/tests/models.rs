@@ -77,10 +77,23 @@ fn a_broken_assertion_is_reported_with_its_tick_and_changes_no_stream() {
     sandbox.write("m.lus", DIVIDER);
     sandbox.write("in.csv", "tick,x\n0,2\n1,3\n2,6\n");
     let arguments = "reference m.lus --inputs in.csv";
-    assert_eq!(sandbox.ok(arguments), "tick,quotient,copy\n0,3,2\n1,2,3\n2,1,6\n");
-    let stderr = sandbox.stderr(0, arguments);
-    assert!(
-        stderr.contains("m.lus:5: assert is broken at tick 1") && stderr.contains("2 of 3 ticks"),
-        "{stderr}"
-    );
+    assert_eq!(sandbox.output(arguments).stdout, b"tick,quotient,copy\n0,3,2\n1,2,3\n2,1,6\n");
+    sandbox.expect(1, "m.lus:5: assert is broken at tick 1 (2 in all)", arguments);
+}
+
+#[test]
+fn a_broken_property_fails_the_reference_and_one_that_cannot_be_evaluated_is_only_listed() {
+    let sandbox = Sandbox::new();
+    let model = "node m(occupied: bool) returns (green: bool); let green = true;
+        --%PROPERTY \"protects\" occupied => not green;
+        --%PROPERTY forall (i: int) i >= i;
+        tel";
+    sandbox.write("m.lus", model);
+    sandbox.write("clear.csv", "tick,occupied\n0,false\n");
+    sandbox.write("train.csv", "tick,occupied\n0,false\n1,true\n");
+    let listed = "warning: m.lus:3: property `forall (i: int) i >= i` is not evaluated";
+    sandbox.expect(0, listed, "check m.lus");
+    sandbox.expect(0, listed, "reference m.lus --inputs clear.csv");
+    let broken = "error: m.lus:2: property `protects` is broken at tick 1";
+    sandbox.expect(1, broken, "reference m.lus --inputs train.csv");
 }

@@ -220,7 +220,8 @@ fn an_undefined_stream_and_a_broken_assert_are_reported_and_are_no_wrong_value()
     assert_eq!(sandbox.ok("export --dir run --inputs --to 2"), "tick\n0\n1\n");
     let stopped = Watcher::new(&sandbox, "q").until(|line| line["event"] == "stopped");
     assert!(stopped["cause"].as_str().unwrap().ends_with("model.lus:4"), "{stopped}");
-    let notes = sandbox.stderr(0, "verify --dir run");
+    let notes = sandbox.stderr(1, "verify --dir run");
+    assert!(!notes.contains("wrong:"), "{notes}");
     assert!(notes.contains("model.lus:5: assert is broken at tick 4 (2 in all)"), "{notes}");
     assert!(notes.contains("q at tick 3: ended"), "{notes}");
 }

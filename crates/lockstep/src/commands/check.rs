@@ -34,6 +34,7 @@ pub fn run(args: Args) -> Result<()> {
         let placement = plan::place(&graph, &placement).bad_input()?;
         counts.push(counted(placement.controllers.len(), "controller"));
     }
+    crate::verdicts::print(&reference::skipped(&model.with_properties()));
     if model.has_reals() {
         eprintln!(
             "note: proofs used exact rationals for `real`, and this runs in IEEE 64-bit floating point, \

@@ -2,13 +2,13 @@
 
 use crate::arguments::ModelArgs;
 use crate::exit::BadInput;
+use crate::verdicts;
 use anyhow::{Result, ensure};
-use reference::{Interpreter, Undefined};
-use std::collections::BTreeMap;
+use reference::{Interpreter, Tally, Undefined};
 use std::path::PathBuf;
 use trace::{InputReader, TraceWriter};
 
-/// Print the model's lockstep outputs for a file of inputs, as a trace.
+/// Print the model's lockstep outputs for a file of inputs, as a trace, and evaluate its properties.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   lockstep reference model.lus --inputs inputs.csv > expected.csv")]
@@ -21,7 +21,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let model = args.model.load()?;
+    let model = args.model.load()?.with_properties();
     let mut interpreter = Interpreter::new(&model).bad_input()?;
     let mut reader =
         InputReader::open(&args.inputs, &model.inputs()).bad_input()?.with_uneven_ends();
@@ -30,7 +30,7 @@ pub fn run(args: Args) -> Result<()> {
 
     let mut is_running = vec![true; columns.len()];
     let (mut stopped, mut has_noted) = (0, false);
-    let mut times_broken = BTreeMap::new();
+    let mut tally = Tally::default();
     let mut inputs = Vec::new();
     for tick in 0u64.. {
         let Some(row) = reader.next_row().bad_input()? else { break };
@@ -46,16 +46,7 @@ pub fn run(args: Args) -> Result<()> {
             }
         }
         let step = interpreter.step(&inputs);
-        for &span in step.broken_asserts {
-            let times = times_broken.entry(span).or_insert(0u64);
-            if *times == 0 {
-                let (file, line) = model.sources.locate(span);
-                eprintln!(
-                    "warning: {file}:{line}: assert is broken at tick {tick}, which voids the proof"
-                );
-            }
-            *times += 1;
-        }
+        tally.note(tick, &step);
         for ((value, is_running), column) in step.outputs.iter().zip(&mut is_running).zip(&columns)
         {
             if let (Err(Undefined::Fault { span, cause }), true) = (value, *is_running) {
@@ -79,13 +70,8 @@ pub fn run(args: Args) -> Result<()> {
         }
     }
     writer.finish()?;
-    for (span, times) in times_broken.into_iter().filter(|&(_, times)| times > 1) {
-        let (file, line) = model.sources.locate(span);
-        eprintln!(
-            "warning: {file}:{line}: assert is broken at {times} of {} ticks",
-            reader.ticks()
-        );
-    }
+    let verdicts = tally.verdicts(&model, &interpreter);
+    verdicts::print(&verdicts);
     ensure!(stopped == 0, "{stopped} of {} streams stopped at an undefined value", columns.len());
-    Ok(())
+    verdicts::require_none_broken(&verdicts)
 }

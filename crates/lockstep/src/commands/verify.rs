@@ -1,4 +1,5 @@
 use crate::arguments::{DirArgs, tell_if_outdated};
+use crate::verdicts;
 use anyhow::ensure;
 use client::verify::Report;
 use deploy::Cluster;
@@ -7,7 +8,7 @@ use std::io::{self, Write};
 /// How many streams of each sort are listed. The earliest fault is nearly always the cause.
 const LISTED: usize = 20;
 
-/// Replay the committed inputs through the reference, and compare every saved value.
+/// Replay the committed inputs through the reference, compare every saved value, and evaluate the model's properties.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  lockstep verify --dir run")]
 pub struct Args {
@@ -19,7 +20,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     print(&crate::reading::on_latest_plan(&args.run.dir, replay)?)
 }
 
-/// Prints the verdict, and fails if any stream differs.
+/// Prints the verdict, and fails unless every value was checked and is right, and no property is broken.
 pub fn check(cluster: &Cluster) -> anyhow::Result<()> {
     print(&replay(cluster)?)
 }
@@ -30,7 +31,7 @@ fn replay(cluster: &Cluster) -> anyhow::Result<Report> {
 }
 
 fn print(report: &Report) -> anyhow::Result<()> {
-    report.broken_asserts.iter().for_each(|broken| eprintln!("warning: {broken}"));
+    verdicts::print(&report.verdicts);
     report.undefined.iter().take(LISTED).for_each(|ended| eprintln!("note: {ended}"));
     report.faults.iter().take(LISTED).for_each(|fault| eprintln!("wrong: {fault}"));
     if report.floor > 0 {
@@ -45,12 +46,26 @@ fn print(report: &Report) -> anyhow::Result<()> {
             report.pruned
         );
     }
-    if report.unchecked > 0 {
-        eprintln!(
-            "warning: {} values were not checked, as their inputs cannot be read yet",
-            report.unchecked
-        );
-    }
     ensure!(report.faults.is_empty(), "{report}");
-    Ok(writeln!(io::stdout(), "{report}")?)
+    // A reader that has closed stdout must not hide a failure.
+    let written = writeln!(io::stdout(), "{report}");
+    verdicts::require_none_broken(&report.verdicts)?;
+    ensure!(
+        report.unchecked == 0,
+        "{} more were not checked, as no recorder within reach has their inputs; try again once `status` shows no fault",
+        report.unchecked
+    );
+    Ok(written?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn verify_fails_if_any_saved_value_was_not_checked() {
+        assert!(print(&Report::default()).is_ok());
+        let error = print(&Report { unchecked: 3, ..Report::default() }).unwrap_err();
+        assert!(error.to_string().starts_with("3 more were not checked"), "{error}");
+    }
 }

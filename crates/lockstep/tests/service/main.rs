@@ -16,6 +16,7 @@ mod keep;
 mod outages;
 mod outposts;
 mod pacing;
+mod properties;
 mod pruning;
 mod readers;
 mod repeated_backup;

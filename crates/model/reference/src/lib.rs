@@ -19,7 +19,7 @@ mod verdicts;
 pub use assumptions::{Breach, Witness, breach};
 pub use checkpoint::{Checkpoint, Fault, UnreadableCheckpoint};
 pub use stimulus::Stimulus;
-pub use verdicts::{Outcome, Tally, Ticks, Unmet, Verdict, verdicts_from};
+pub use verdicts::{Outcome, Tally, Ticks, Unmet, Verdict, skipped, verdicts_from};
 
 use lustre::{Cause, Model, Span};
 use part::{Given, Part};

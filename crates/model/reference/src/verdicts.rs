@@ -2,6 +2,7 @@
 
 use crate::{Checkpoint, Fault, Interpreter, Step, Undefined};
 use lustre::{Model, PropertyKind, Span};
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -61,14 +62,7 @@ impl Tally {
 
     /// The broken ones come first, by their ticks. `interpreter` is the one that made the steps.
     pub fn verdicts(&self, model: &Model, interpreter: &Interpreter) -> Vec<Verdict> {
-        let verdict = |span: Span, instance: String, outcome| {
-            let (file, line) = model.sources.locate(span);
-            let kind = model.properties.written.get(&span).map(|property| property.kind);
-            let subject = model.describe_assertion(span);
-            Verdict { file: file.into(), line, kind, subject, instance, outcome }
-        };
-        let (skipped, paths) =
-            (&model.properties.skipped, std::cell::LazyCell::new(|| model.instances()));
+        let (skipped, paths) = (&model.properties.skipped, LazyCell::new(|| model.instances()));
         let mut seen = Vec::from_iter(self.0.values());
         seen.retain(|(unmet, _)| unmet.undefined.is_none() || !skipped.contains_key(&unmet.span));
         seen.sort_by_key(|(unmet, ticks)| (unmet.undefined.is_some(), ticks.first));
@@ -77,13 +71,18 @@ impl Tally {
                 Some(fault) => Outcome::Undefined(ticks, fault),
                 None => Outcome::Broken(ticks),
             };
-            verdict(span, paths[instance as usize].clone(), outcome)
+            Verdict::new(model, span, &paths[instance as usize], outcome)
         });
-        let skipped = skipped
-            .iter()
-            .map(|(&span, reason)| verdict(span, String::new(), Outcome::Skipped(reason.clone())));
-        seen.chain(skipped).collect()
+        seen.chain(self::skipped(model)).collect()
     }
+}
+
+/// The properties and assertions that cannot be evaluated on any inputs.
+pub fn skipped(model: &Model) -> Vec<Verdict> {
+    let verdict = |(&span, reason): (_, &String)| {
+        Verdict::new(model, span, "", Outcome::Skipped(reason.clone()))
+    };
+    model.properties.skipped.iter().map(verdict).collect()
 }
 
 /// The verdicts on `model` and its properties at `tick`, if it starts there in `state` with these inputs.
@@ -116,6 +115,21 @@ pub fn verdicts_from(
 }
 
 impl Verdict {
+    fn new(model: &Model, span: Span, instance: &str, outcome: Outcome) -> Self {
+        let (file, line) = model.sources.locate(span);
+        let kind = model.properties.written.get(&span).map(|property| property.kind);
+        let subject = model.describe_assertion(span);
+        Verdict { file: file.into(), line, kind, subject, instance: instance.into(), outcome }
+    }
+
+    /// The subject, with its instance.
+    pub fn name(&self) -> String {
+        match self.instance.as_str() {
+            "" => self.subject.clone(),
+            instance => format!("{} in `{instance}`", self.subject),
+        }
+    }
+
     pub fn is_broken(&self) -> bool {
         matches!(self.outcome, Outcome::Broken(_))
     }
@@ -123,11 +137,8 @@ impl Verdict {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { file, line, kind, subject, instance, outcome } = self;
-        write!(f, "{file}:{line}: {subject}")?;
-        if !instance.is_empty() {
-            write!(f, " in `{instance}`")?;
-        }
+        let Self { file, line, kind, outcome, .. } = self;
+        write!(f, "{file}:{line}: {}", self.name())?;
         match (outcome, kind) {
             (Outcome::Broken(ticks), None | Some(PropertyKind::Assumption)) => {
                 write!(f, " is broken {ticks}, which voids the proof")

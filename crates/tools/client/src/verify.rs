@@ -1,4 +1,4 @@
-//! Replays the committed inputs through the reference, and compares every saved value.
+//! Replays the committed inputs through the reference, compares every saved value, and evaluates the properties.
 //!
 //! Columns differ in length, so an input that is not committed at some tick is given as unknown. An
 //! output is saved only after the inputs that it needs, so the reference must still know its value.
@@ -9,8 +9,7 @@ use crate::{Archive, Error, Libraries, describe_stop, rows};
 use deploy::Cluster;
 use protocol::entry::StopCause;
 use recorder::api::Stop;
-use reference::{Checkpoint, Undefined};
-use std::collections::BTreeMap;
+use reference::{Checkpoint, Tally, Undefined};
 use std::{fmt, thread};
 
 #[derive(Clone, Debug, Default)]
@@ -26,7 +25,8 @@ pub struct Report {
     pub undefined: Vec<Finding>,
     /// Saved values of a running cluster whose inputs no recorder within reach could vouch for yet.
     pub unchecked: u64,
-    pub broken_asserts: Vec<BrokenAssert>,
+    /// Each model's properties and assertions that are broken, or were not evaluated.
+    pub verdicts: Vec<reference::Verdict>,
     /// The most ticks of any stream that a prune has deleted.
     pub pruned: u64,
     /// The tick below which inputs and outputs have been dropped.
@@ -39,15 +39,6 @@ pub struct Finding {
     pub stream: String,
     pub tick: u64,
     pub what: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct BrokenAssert {
-    pub file: String,
-    pub line: u32,
-    pub first_tick: u64,
-    /// At how many ticks it is broken.
-    pub ticks: u64,
 }
 
 /// What a stream holds at one tick.
@@ -108,10 +99,13 @@ pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
         let last =
             |_: &mut Timeline| Ok(before.take().expect("the first edition has no other before it"));
         let mut replay = match Some(number) == first {
-            true => Replay::at(&mut timeline, &editions, number, report.floor)?,
-            false => {
-                Replay::at_first_tick(&mut timeline, (edition, edition.model.load()?), None, last)?
-            }
+            true => Replay::with_properties(&mut timeline, &editions, number, report.floor)?,
+            false => Replay::at_first_tick(
+                &mut timeline,
+                (edition, edition.model.load()?.with_properties()),
+                None,
+                last,
+            )?,
         };
         let end = editions.get(number + 1).map(|next| next.from);
         compare(&mut timeline, &mut replay, (number, end), &mut report)?;
@@ -119,9 +113,11 @@ pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
         if let Some((tick, bytes)) =
             chapter.and_then(|it| it.closing.as_ref()).filter(|it| Some(it.0) == end)
         {
-            let stored = Checkpoint::from_bytes(bytes, &replay.model).ok();
+            let running = edition.model.load()?;
+            let stored = Checkpoint::from_bytes(bytes, &running).ok();
             let held = stored.as_ref().map(|it| it.held.clone()).unwrap_or_default();
-            if stored != replay.interpreter.checkpoint(&replay.model, held) {
+            let reached = replay.interpreter.checkpoint(&replay.model, held);
+            if stored != reached.map(|it| it.convert(&replay.model, &running)) {
                 let what = "it is not the one from which the next model's was carried".into();
                 report.faults.push(Finding { stream: "the state".into(), tick: *tick, what });
             }
@@ -163,13 +159,11 @@ fn compare(
     report.pruned = pruned.fold(report.pruned, u64::max);
     report.ticks = (lengths().min().unwrap_or(0), lengths().max().unwrap_or(0));
     let mut faulty = vec![false; streams.len()];
-    let mut asserts = BTreeMap::new();
+    let mut tally = Tally::default();
     rows::for_each::<Error>(timeline, &columns, ticks, false, |row| {
         let (latched, cells) = row.values.split_at(inputs.len());
         let step = reference.step(latched);
-        for &span in step.broken_asserts {
-            asserts.entry(span).or_insert((row.tick, 0)).1 += 1;
-        }
+        tally.note(row.tick, &step);
         for (n, (&saved, expected)) in cells.iter().zip(step.outputs).enumerate() {
             let Some(held) = held(stops[n], row.tick, saved) else { continue };
             let expected = match expected {
@@ -213,26 +207,13 @@ fn compare(
         Ok(())
     })?;
 
-    for (span, (first_tick, ticks)) in asserts {
-        let (file, line) = reference.model.sources.locate(span);
-        report.broken_asserts.push(BrokenAssert { file: file.into(), line, first_tick, ticks });
-    }
+    report.verdicts.extend(tally.verdicts(&reference.model, &reference.interpreter));
     Ok(())
 }
 
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{} at tick {}: {}", self.stream, self.tick, self.what)
-    }
-}
-
-impl fmt::Display for BrokenAssert {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { file, line, first_tick, ticks } = self;
-        write!(
-            f,
-            "{file}:{line}: assert is broken at tick {first_tick} ({ticks} in all), which voids the proof"
-        )
     }
 }
 

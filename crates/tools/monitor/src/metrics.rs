@@ -15,11 +15,12 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 
 const STREAM_STATES: [&str; 6] =
     ["moving", "waiting", "held_back", "finished", "stopped", "unknown"];
-const ALARMS: [&str; 10] = [
+const ALARMS: [&str; 11] = [
     "shadow_differs",
     "values_differ",
     "stream_stopped",
     "broken_assert",
+    "broken_property",
     "wrong_value",
     "unchecked",
     "keep_exceeded",

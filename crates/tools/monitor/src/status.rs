@@ -29,6 +29,8 @@ pub struct Status<'a> {
     /// a lamp has fallen to its own.
     substitutes: u64,
     lamp_falls: u64,
+    /// The model's properties that are not being checked, each with the reason.
+    unevaluated: Vec<String>,
     /// The names of the recorders that are starting, with their reasons.
     #[serde(skip)]
     starting: Vec<(&'a str, &'a str)>,
@@ -123,6 +125,7 @@ impl<'a> Status<'a> {
                 .collect(),
             substitutes: survey.counts(|it| it.substitutes).map(|(_, count)| count).sum(),
             lamp_falls: survey.counts(|it| it.falls).map(|(_, count)| count).sum(),
+            unevaluated: crate::diagnosis::checks::unevaluated(survey),
             starting,
         }
     }
@@ -196,6 +199,7 @@ impl fmt::Display for Status<'_> {
             _ => finding.to_string(),
         });
         list(out, "fault", causes)?;
+        list(out, "note", self.unevaluated.iter().cloned())?;
         list(out, "starting", self.starting.iter().map(|(name, why)| format!("{name}: {why}")))?;
         let takeovers = self.incidents.iter().filter(|it| it.kind == "takeover");
         list(out, "takeover", takeovers.map(|it| format!("{} {}", it.local_time(), it.text)))

@@ -57,7 +57,46 @@ impl Replay {
         Self::showing(timeline, editions, (number, editions[number].model.load()?), None, tick)
     }
 
-    /// The same for an edition whose model is at hand.
+    /// The same for the edition's model [with its properties](Model::with_properties).
+    pub fn with_properties(
+        timeline: &mut Timeline,
+        editions: &[Edition],
+        number: usize,
+        tick: u64,
+    ) -> Result<Self, Error> {
+        let model = editions[number].model.load()?.with_properties();
+        let mut replay = Self::showing(timeline, editions, (number, model), None, tick)?;
+        if replay.interpreter.lacks_history() {
+            replay.recover_history(timeline, editions, number)?;
+        }
+        Ok(replay)
+    }
+
+    /// The checkpoint that closes a plan lacks the properties' own memories. This works them out from the last
+    /// checkpoint that closes none, unless the floor has passed that.
+    fn recover_history(
+        &mut self,
+        timeline: &mut Timeline,
+        editions: &[Edition],
+        number: usize,
+    ) -> Result<(), Error> {
+        let chapters = &timeline.cluster.past.chapters;
+        let closes = |tick| chapters.iter().flat_map(|it| &it.closing).any(|it| it.0 == tick);
+        let (oldest, mut from) = (editions[number].from.max(timeline.ask_floor()?), self.tick);
+        while from > oldest && closes(from) {
+            from = checkpoints::latest(timeline, number, from - 1)?.map_or(oldest, |it| it.tick);
+        }
+        if from < self.tick {
+            let mut earlier =
+                Self::showing(timeline, editions, (number, self.model.clone()), None, from)?;
+            earlier.advance(timeline, self.tick)?;
+            let state = earlier.interpreter.checkpoint(&self.model, Vec::new());
+            state.iter().for_each(|state| self.interpreter.restore(state));
+        }
+        Ok(())
+    }
+
+    /// As [`Self::at`], for an edition whose model is at hand.
     pub fn showing(
         timeline: &mut Timeline,
         editions: &[Edition],
@@ -100,8 +139,10 @@ impl Replay {
                 let mut old = before(timeline)?;
                 let held = old.checkpoint(timeline)?.held;
                 let last = Checkpoint { held, ..old.interpreter.present(&old.model) };
-                let initial = Interpreter::new(&model)?.state();
-                Some(by_name::carry((&old.model, &last), (&model, initial), restarted))
+                let [from, to] = [&old.model, &model].map(Model::without_properties);
+                let (last, initial) =
+                    (last.convert(&old.model, &from), Interpreter::new(&to)?.state());
+                Some(by_name::carry((&from, &last), (&to, initial), restarted).convert(&to, &model))
             }
         };
         Self::new(model, show, *tick, state)

@@ -78,6 +78,7 @@ impl Finding {
     }
 }
 
+/// Checkpoints store it by position, so a new variant goes last.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Flaw {
     BrokenAssert {
@@ -88,6 +89,57 @@ pub enum Flaw {
     WrongValue {
         stream: String,
     },
+    /// `property` is such as "guarantee `safe` in `north`".
+    BrokenProperty {
+        file: String,
+        line: u32,
+        property: String,
+    },
+    /// A property or an `assert` that had no value.
+    UndefinedProperty {
+        file: String,
+        line: u32,
+        property: String,
+        reason: String,
+    },
+    /// One that cannot be evaluated at all. Its finding's ticks are 0.
+    SkippedProperty {
+        file: String,
+        line: u32,
+        property: String,
+        reason: String,
+    },
+}
+
+impl Flaw {
+    /// The kind of alarm that it raises. A property that was not evaluated raises none.
+    pub fn alarm(&self) -> Option<&'static str> {
+        match self {
+            Flaw::BrokenAssert { .. } => Some("broken_assert"),
+            Flaw::WrongValue { .. } => Some("wrong_value"),
+            Flaw::BrokenProperty { .. } => Some("broken_property"),
+            Flaw::UndefinedProperty { .. } | Flaw::SkippedProperty { .. } => None,
+        }
+    }
+
+    /// A sentence, in which `when` gives the ticks.
+    pub fn describe(&self, when: &str) -> String {
+        match self {
+            Flaw::BrokenAssert { file, line } => {
+                format!("{file}:{line}: assert is broken, {when}, which voids the proof")
+            }
+            Flaw::WrongValue { stream } => format!("{stream} differs from the reference, {when}"),
+            Flaw::BrokenProperty { file, line, property } => {
+                format!("{file}:{line}: {property} is broken, {when}")
+            }
+            Flaw::UndefinedProperty { file, line, property, reason } => {
+                format!("{file}:{line}: {property} is not evaluated, {when}: {reason}")
+            }
+            Flaw::SkippedProperty { file, line, property, reason } => {
+                format!("{file}:{line}: {property} is not evaluated: {reason}")
+            }
+        }
+    }
 }
 
 /// It is stored as JSON, which every later release must read.

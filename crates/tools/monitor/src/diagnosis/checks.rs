@@ -1,7 +1,7 @@
 //! The alarms of the reference that runs beside the railway: what it has found, and what it has not done.
 
 use crate::survey::Survey;
-use deploy::events::{Finding, Flaw};
+use deploy::events::Finding;
 use std::time::Duration;
 
 /// Long enough for another host's checker to take over.
@@ -9,20 +9,28 @@ const LONGEST_IDLE: Duration = Duration::from_secs(60);
 /// The three minutes that a recorder needs room for beyond `--keep`.
 const SPARE_TICKS: u64 = 9_000;
 
-pub fn alarms(survey: &Survey, raise: &mut impl FnMut(&'static str, String)) {
+/// What all checkers have found: the kind of alarm, if it is one, and the text.
+fn findings(survey: &Survey) -> impl Iterator<Item = (Option<&'static str>, String)> {
     let mut findings = Vec::new();
     let all = survey.checkers.iter().flat_map(|(_, checking)| &checking.findings);
     all.for_each(|finding| finding.clone().add_to(&mut findings));
-    for Finding { flaw, first_tick, last_tick } in findings {
-        let when = format!("first at tick {first_tick} and last at {last_tick}");
-        match flaw {
-            Flaw::BrokenAssert { file, line } => raise(
-                "broken_assert",
-                format!("{file}:{line}: assert is broken, {when}, which voids the proof"),
-            ),
-            Flaw::WrongValue { stream } => {
-                raise("wrong_value", format!("{stream} differs from the reference, {when}"))
-            }
+    findings.into_iter().map(|Finding { flaw, first_tick, last_tick }| {
+        (
+            flaw.alarm(),
+            flaw.describe(&format!("first at tick {first_tick} and last at {last_tick}")),
+        )
+    })
+}
+
+/// The properties and assertions that the checker has not been able to evaluate, each with the reason.
+pub fn unevaluated(survey: &Survey) -> Vec<String> {
+    findings(survey).filter(|(alarm, _)| alarm.is_none()).map(|(_, text)| text).collect()
+}
+
+pub fn alarms(survey: &Survey, raise: &mut impl FnMut(&'static str, String)) {
+    for (alarm, text) in findings(survey) {
+        if let Some(kind) = alarm {
+            raise(kind, text);
         }
     }
     unchecked(survey).into_iter().for_each(|text| raise("unchecked", text));

@@ -2,7 +2,7 @@
 
 mod cause;
 mod chains;
-mod checks;
+pub(crate) mod checks;
 mod faults;
 mod slowness;
 #[cfg(test)]

@@ -46,7 +46,7 @@ impl Evidence {
         let near = all.filter(|it| it.first_tick < to && it.last_tick >= floor);
         let near = Vec::from_iter(near.filter_map(|it| match &it.flaw {
             Flaw::WrongValue { stream } => Some((stream, it)),
-            Flaw::BrokenAssert { .. } => None,
+            _ => None,
         }));
         let columns = timeline.columns(Side::Streams).into_iter().map(|it| it.1);
         let columns = columns.filter(|column| near.iter().any(|it| *it.0 == column.name));

@@ -1,4 +1,4 @@
-//! The reference, run beside the railway: it checks every saved value and every `assert`, and leaves a
+//! The reference, run beside the railway: it checks every saved value, `assert` and property, and leaves a
 //! checkpoint for each minute of ticks. If history is not kept for ever, it also moves the floor: so
 //! nothing is dropped that it has not checked.
 //!
@@ -121,8 +121,12 @@ impl<'a> Checker<'a> {
                 None => {
                     *timeline = Timeline::new(cluster);
                     let (ends, editions) = (Ends::ask(timeline)?, cluster.editions()?);
-                    let mut replay =
-                        Replay::at(timeline, &editions, cluster.edition().0, ends.least())?;
+                    let mut replay = Replay::with_properties(
+                        timeline,
+                        &editions,
+                        cluster.edition().0,
+                        ends.least(),
+                    )?;
                     self.findings = std::mem::take(&mut replay.findings);
                     let (due, scouts) = (next_checkpoint(replay.tick()), Scouts::default());
                     self.progress.insert(Progress { eras, ends, due, replay, scouts })
@@ -135,10 +139,10 @@ impl<'a> Checker<'a> {
             let mut sightings = Sightings::default();
             let replayed =
                 ends.replay(timeline, replay, ends.least().min(*due), |tick, saved, step| {
-                    sightings.note(tick, step.broken_asserts, wrong(saved, &step));
+                    sightings.note(tick, &step, wrong(saved, &step));
                     Ok(())
                 });
-            sightings.add_to(&mut self.findings, &replay.model, &cluster.manifest);
+            sightings.add_to(&mut self.findings, replay, &cluster.manifest);
             replayed?;
             if replay.tick() < *due {
                 return Ok(());
@@ -203,7 +207,7 @@ impl<'a> Checker<'a> {
         }
         let mut sightings = Sightings::default();
         let outcome = scouts.round(timeline, replay, &tracks, &mut sightings);
-        sightings.add_to(&mut self.findings, &replay.model, manifest);
+        sightings.add_to(&mut self.findings, replay, manifest);
         outcome
     }
 }

@@ -9,7 +9,7 @@ use crate::Error;
 use client::replay::Replay;
 use client::rows;
 use client::timeline::{Timeline, Track};
-use reference::{Interpreter, Undefined, Value};
+use reference::{Interpreter, Step, Undefined, Value};
 use std::ops::Range;
 
 /// The most ticks between the ends of one group, which each round replays anew.
@@ -104,7 +104,10 @@ impl Scout<'_, '_> {
             knows_all &=
                 served.all(|(it, (&serves, saved))| !serves || saved.is_none() || is_known(it));
             let wrong = crate::ends::wrong(saved, &step).filter(|&stream| is_known(stream));
-            self.sightings.note(row.tick, step.broken_asserts, wrong);
+            // A post's undefined values have lost their causes, so those are left to the whole replay.
+            let broken =
+                Vec::from_iter(step.unmet.iter().filter(|it| it.undefined.is_none()).copied());
+            self.sightings.note(row.tick, &Step { unmet: &broken, ..step }, wrong);
             Ok(())
         })?;
         Ok(knows_all)
