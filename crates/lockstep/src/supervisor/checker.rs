@@ -3,7 +3,7 @@
 use super::Host;
 use crate::commands::node;
 use anyhow::Result;
-use deploy::events::{Checking, Finding};
+use deploy::events::{Checking, Fact, Finding, Notice};
 use deploy::{Cluster, stored};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Write};
@@ -38,6 +38,12 @@ impl Reports {
 
     fn lock(&self) -> MutexGuard<'_, (Checking, Instant)> {
         self.0.lock().expect("a panic ends the process")
+    }
+
+    fn new_alarms(&self, findings: &[Finding]) -> Vec<Finding> {
+        let known = &self.lock().0.findings;
+        let is_new = |found: &&Finding| known.iter().all(|it| it.flaw != found.flaw);
+        findings.iter().filter(|it| it.flaw.alarm().is_some()).filter(is_new).cloned().collect()
     }
 
     fn take(&self, (outcome, findings, floor): Report) {
@@ -76,7 +82,11 @@ pub async fn keep_running(host: Arc<Host>, seat: u8) -> Result<()> {
         let stdout = child.stdout.take().expect("it has a pipe");
         let mut lines = BufReader::new(Receiver::from_owned_fd(stdout.into())?).lines();
         while let Ok(Some(line)) = lines.next_line().await {
-            serde_json::from_str(&line).into_iter().for_each(|it| host.checker.take(it));
+            let Ok(report) = serde_json::from_str::<Report>(&line) else { continue };
+            for Finding { flaw, first_tick: tick, .. } in host.checker.new_alarms(&report.1) {
+                host.events.note(Fact::Notice(Notice::Found { flaw, tick }));
+            }
+            host.checker.take(report);
         }
         host.checker.lock().0.failure.get_or_insert_with(|| "its process has ended".into());
     }

@@ -11,4 +11,6 @@ use serde::{Deserialize, Serialize};
 pub enum Notice {
     /// The host's wall clock has been set forward, or back if this is negative.
     ClockStepped { by_ms: i64 },
+    /// The checker has found this, first at that tick.
+    Found { flaw: super::Flaw, tick: u64 },
 }

@@ -7,6 +7,10 @@ use deploy::events::Notice;
 pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
     let new = |kind, text| Event::new(kind, time_ms, text);
     match notice {
+        Notice::Found { flaw, tick } => new(
+            flaw.alarm().unwrap_or("unevaluated"),
+            flaw.describe(&format!("first at tick {tick}")),
+        ),
         Notice::ClockStepped { by_ms } => {
             let way = if *by_ms < 0 { "back" } else { "forward" };
             let by = seconds(by_ms.unsigned_abs());
