@@ -23,6 +23,7 @@ mod check;
 mod generate;
 pub mod plan;
 mod reference;
+mod test;
 
 // Running.
 mod chaos;
@@ -66,6 +67,7 @@ commands! {
     Generate => generate,
     Check => check,
     Reference => reference,
+    Test => test,
     Plan => plan,
 
     // Running.

@@ -1,7 +1,7 @@
 //! What can be wrong with a trace or a placement file.
 
-use crate::ValueError;
 use crate::table::{MAX_ROW_BYTES, MAX_TITLE_ROWS};
+use crate::{Hint, ValueError};
 use std::path::PathBuf;
 use std::{fmt, io};
 
@@ -65,6 +65,14 @@ pub enum Problem {
     MissingTick { expected: u64, found: u64 },
     #[error("tick {found} is repeated: tick {expected} comes next")]
     RepeatedTick { expected: u64, found: u64 },
+    #[error(
+        "tick {found} follows tick {before}, but each row must have a later tick than the last"
+    )]
+    TickOutOfOrder { before: u64, found: u64 },
+    #[error("the column `{column}` is neither a signal of the model nor named `note`{hint}")]
+    UnknownColumn { column: String, hint: Hint },
+    #[error("the file has no rows below its header")]
+    NoRows,
     #[error("the file has more than the limit of {0} rows")]
     TooManyRows(usize),
 }

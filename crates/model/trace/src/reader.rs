@@ -88,8 +88,6 @@ impl<R: Read> InputReader<R> {
         } else if found < expected {
             return Err(Problem::RepeatedTick { expected, found });
         }
-        // A spreadsheet separates with semicolons where its language writes 1.5 as 1,5.
-        let decimal_commas = self.table.separator() == b';';
         for (input, ((column, position), bits)) in
             self.columns.iter().zip(&mut self.row).enumerate()
         {
@@ -100,12 +98,7 @@ impl<R: Read> InputReader<R> {
                 *bits = 0;
                 continue;
             }
-            *bits = if decimal_commas && column.kind == Kind::Real {
-                check_marks(&column.name, text, &mut self.decimal_mark)?;
-                parse(&column.name, &column.kind, &text.replace(',', "."))?
-            } else {
-                parse(&column.name, &column.kind, text)?
-            };
+            *bits = parse_cell(column, text, self.table.separator(), &mut self.decimal_mark)?;
         }
         self.ticks += 1;
         Ok(true)
@@ -134,6 +127,21 @@ pub(crate) fn check_marks(
     Ok(())
 }
 
-fn parse(column: &str, kind: &Kind, text: &str) -> Result<u64, Problem> {
+/// A cell of a file with this separator, whose `decimal_mark` is as for [`check_marks`].
+pub(crate) fn parse_cell(
+    column: &Column,
+    text: &str,
+    separator: u8,
+    decimal_mark: &mut Option<char>,
+) -> Result<u64, Problem> {
+    // A spreadsheet separates with semicolons where its language writes 1.5 as 1,5.
+    if separator == b';' && column.kind == Kind::Real {
+        check_marks(&column.name, text, decimal_mark)?;
+        return parse(&column.name, &column.kind, &text.replace(',', "."));
+    }
+    parse(&column.name, &column.kind, text)
+}
+
+pub(crate) fn parse(column: &str, kind: &Kind, text: &str) -> Result<u64, Problem> {
     kind.parse(text).map_err(|error| Problem::Value { column: column.into(), error: error.into() })
 }

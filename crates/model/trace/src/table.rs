@@ -171,6 +171,10 @@ impl<R: Read> Table<R> {
         named.filter(|&(column, _)| self.cell(column).map_or(true, |cell| !cell.is_empty()))
     }
 
+    pub fn header(&self) -> &[String] {
+        &self.header
+    }
+
     pub fn separator(&self) -> u8 {
         self.row.separator
     }
