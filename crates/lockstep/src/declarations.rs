@@ -7,7 +7,7 @@ use flatten::Graph;
 use planner::report::Age;
 use planner::{Conditions, Placement, Plan};
 use protocol::field::{MAX_INPUTS, feeder_lease};
-use reference::{Breach, Witness};
+use reference::{Breach, Substitutes, Witness};
 use std::collections::HashSet;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -126,11 +126,13 @@ fn check_driven(settings: &FieldSettings, controller: &str, inputs: &[&Column]) 
     Ok(())
 }
 
-/// Refuses safe values that break an `assert` when all stand in, and warns if some of them do.
+/// Refuses safe values that break an `assert` or an assumption when some or all of them stand in.
 pub fn check_assertions(settings: &FieldSettings, model: &lustre::Model) -> Result<()> {
     const SHOWN: usize = 8;
     let safe = Vec::from_iter(model.inputs().iter().map(|input| settings.safe_value(input)));
-    let Some(Breach { span, is_partial, mut inputs }) = reference::breach(model, &safe)? else {
+    let Some(Breach { span, subject, mut inputs }) =
+        reference::breach(model, &Substitutes { safe, flagged: [].into() })?
+    else {
         return Ok(());
     };
     inputs.sort_by_key(|input| !input.is_substitute);
@@ -141,17 +143,12 @@ pub fn check_assertions(settings: &FieldSettings, model: &lustre::Model) -> Resu
     let shown =
         Vec::from_iter(shown.chain((inputs.len() > SHOWN).then(|| "...".into()))).join(", ");
     let (file, line) = model.sources.locate(span);
-    if !is_partial {
-        refuse!(
-            "--safe: the safe values break the `assert` at {file}:{line}, so the model's proof does not \
-             cover them: {shown}. Choose others, or weaken the assertion and verify the model again"
-        );
-    }
-    eprintln!(
-        "warning: the `assert` at {file}:{line} is broken if only some inputs take their safe values, \
-         and the model's proof does not cover that: {shown}"
+    let subject = if subject == "assert" { "`assert`" } else { &subject };
+    refuse!(
+        "--safe: the safe values break the {subject} at {file}:{line}, so the model's proof does not \
+         cover them: {shown}. Any input may take its safe value while the others have readings. Choose \
+         other values, or weaken the assertion and verify the model again"
     );
-    Ok(())
 }
 
 /// Each output's age in calm running. Refuses a safe output that would fall to its safe value then,

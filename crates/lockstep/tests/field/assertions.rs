@@ -20,11 +20,31 @@ fn safe_values_that_break_an_assertion_are_refused_at_a_start_a_resume_and_a_cha
     site.write("new.lus", &assuming("not (track and key)"));
     site.expect(2, "track = true (safe), key = true (read)", change);
     site.write("new.lus", &assuming("train.speed > 0 => not track"));
-    site.expect(0, "warning: the `assert` at new.lus:7 is broken if only some", change);
+    site.expect(2, "the safe values break the `assert` at new.lus:7", change);
 }
 
 #[test]
-fn so_are_safe_values_for_only_some_field_inputs_of_a_record_or_array() {
+fn safe_values_that_break_an_assertion_only_when_some_stand_in_are_refused() {
+    let site = sandbox("a,true\nb,false\n");
+    site.write(
+        "m.lus",
+        "node m(a, b: bool) returns (up, down: bool); let assert a xor b; up = a; down = b; tel",
+    );
+    site.write("hosts.toml", "[[host]]\nname = 'one'\n");
+    for command in ["plan", "run --dir run --ticks 1", "bundle --hosts hosts.toml --out bundles"] {
+        let said = site.stderr(
+            2,
+            &format!("{command} m.lus --controllers 1 --field a --field b --safe safe.csv"),
+        );
+        assert!(
+            ["`assert` at m.lus:1", "(safe)", "(read)"].iter().all(|it| said.contains(it)),
+            "{said}"
+        );
+    }
+}
+
+#[test]
+fn safe_values_for_only_some_field_inputs_of_a_record_or_array_are_refused() {
     let site = sandbox("train.speed,0\n");
     let (torn, plan) =
         ("`train.speed` has a safe value and `train.place` has none", "--placement placement.csv");

@@ -89,6 +89,8 @@ pub struct Node {
     pub asserts: Vec<Assert>,
     /// The expressions from here on serve only properties. See [`Model::with_properties`].
     pub first_property_expr: ExprId,
+    /// A contract is a node with no outputs, which its owner calls on its own inputs and outputs.
+    pub is_contract: bool,
     /// Each [`Form::Pre`] whose first value may be read.
     pub(crate) unguarded: FxHashSet<ExprId>,
 }

@@ -9,6 +9,7 @@
 mod assumptions;
 mod checkpoint;
 mod part;
+mod prover;
 pub mod rule;
 mod schedule;
 mod split;
@@ -16,8 +17,9 @@ mod stimulus;
 pub mod unfold;
 mod verdicts;
 
-pub use assumptions::{Breach, Witness, breach};
+pub use assumptions::{Breach, Substitutes, Witness, breach};
 pub use checkpoint::{Checkpoint, Fault, UnreadableCheckpoint};
+pub use prover::lustre_from;
 pub use stimulus::Stimulus;
 pub use verdicts::{Outcome, Tally, Ticks, Unmet, Verdict, skipped, verdicts_from};
 
@@ -210,7 +212,7 @@ impl Interpreter {
         outputs.extend(split.outputs.iter().map(|&result| at(result)));
         unmet.clear();
         unmet.extend(split.asserts.iter().filter_map(
-            |&Assert { holds, active, span, instance }| {
+            |&Assert { holds, active, span, instance, .. }| {
                 let undefined = match (at(active), at(holds)) {
                     (Ok(0) | Err(Undefined::Unknown), _) | (_, Ok(1) | Err(Undefined::Unknown)) => {
                         return None;

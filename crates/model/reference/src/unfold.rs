@@ -29,6 +29,8 @@ pub struct Instance {
     pub owner: u32,
     /// Whether it is under a lazy operator.
     is_lazy: bool,
+    /// Whether it is the main node's contract, or one that this imports.
+    is_main_contract: bool,
 }
 
 /// One expression of one instance.
@@ -58,6 +60,7 @@ pub struct Assert {
     pub span: Span,
     /// The [`Instance::owner`] of the instance that it is in.
     pub instance: u32,
+    pub is_of_main_contract: bool,
 }
 
 /// An instance's `active` and `reset`, where `None` is always active, and never reset.
@@ -165,14 +168,23 @@ impl Unfolded {
             }
         }
         let instance = self.instances.len() as u32;
-        let (mut owner, mut is_lazy) = (instance, false);
+        let (mut owner, mut is_lazy, mut is_main_contract) = (instance, false, false);
         if let Some(call) = call {
             let caller = &self.instances[call.instance as usize];
             let span = model.nodes[caller.node as usize].exprs[call.expr as usize].span;
             is_lazy = caller.is_lazy || model.properties.lazy_calls.contains(&span);
+            is_main_contract = node.is_contract && (call.instance == 0 || caller.is_main_contract);
             owner = if self.serves_properties(model, call) { caller.owner } else { owner };
         }
-        self.instances.push(Instance { node: id, call, vars, clocks, owner, is_lazy });
+        self.instances.push(Instance {
+            node: id,
+            call,
+            vars,
+            clocks,
+            owner,
+            is_lazy,
+            is_main_contract,
+        });
         for expr in 0..node.exprs.len() as ExprId {
             self.expr(model, node, &exprs, Place { instance, expr });
         }
@@ -184,7 +196,13 @@ impl Unfolded {
                 let doubt = self.add(Rule::Undefined(Cause::Unsupported), span);
                 holds = self.add(Rule::Binary(Binary::Or, [holds, doubt]), span);
             }
-            self.asserts.push(Assert { holds, active, span, instance: owner });
+            self.asserts.push(Assert {
+                holds,
+                active,
+                span,
+                instance: owner,
+                is_of_main_contract: is_main_contract,
+            });
         }
         outputs
     }

@@ -217,3 +217,47 @@ fn a_missing_input_that_only_a_property_remembers_holds_up_no_checkpoint() {
     let bytes = state_after(&judged, "?; 1").to_bytes(&judged);
     assert!(judge_from(text, Some(&bytes), "9")[0].contains("is not evaluated at tick 0"));
 }
+
+/// What is broken in the text for a prover, when that is run as a model: `assert`, or a property's variable.
+fn broken_in_prover_text(text: &str, before: &str, after: &str) -> Vec<(String, u64)> {
+    let model = load(text);
+    let mut interpreter = Interpreter::new(&model).unwrap();
+    interpreter.restore(&state_after(&model, before));
+    let written = reference::lustre_from(&model, &interpreter.present(&model)).unwrap();
+    let written = load(&written).with_properties();
+    let (mut interpreter, mut tally) = (Interpreter::new(&written).unwrap(), Tally::default());
+    for (tick, mut row) in (0..).zip(rows(&model, after)) {
+        row.resize(written.inputs().len(), Some(0));
+        tally.note(tick, &interpreter.step(&row));
+    }
+    let broken = |verdict: Verdict| match verdict.outcome {
+        reference::Outcome::Broken(ticks) => (verdict.subject, ticks.first),
+        _ => panic!("{verdict}"),
+    };
+    tally.verdicts(&written, &interpreter).into_iter().map(broken).collect()
+}
+
+#[test]
+fn the_text_for_a_prover_has_a_called_nodes_contract_as_properties_from_the_given_state() {
+    assert_eq!(
+        broken_in_prover_text(
+            CONTRACT,
+            "true false; true false",
+            "true false; true false; true true"
+        ),
+        [
+            ("property `guarantee_below_b_line_2`".into(), 0),
+            ("property `guarantee_rises_b_line_8`".into(), 1),
+            ("property `assumption_one_button_b_line_7`".into(), 2),
+        ]
+    );
+}
+
+#[test]
+fn the_text_for_a_prover_assumes_the_asserts_and_the_main_nodes_assumptions() {
+    let text = "contract small(x: int) returns (); let assume x < 9; tel
+        node m(x: int) returns (y: int); (*@contract assume x <> 3; import small(x) returns (); *)
+        let y = x; assert x > 0; tel";
+    let broken = broken_in_prover_text(text, "1", "1; 0; 3; 9");
+    assert_eq!(broken, [1, 2, 3].map(|tick| ("assert".to_owned(), tick)));
+}

@@ -196,6 +196,7 @@ impl<'a> Checker<'a> {
             equations: draft.equations,
             asserts: draft.asserts,
             first_property_expr,
+            is_contract: node.is_contract,
             unguarded: std::mem::take(&mut self.body.unguarded),
         });
         Ok(Checked {

@@ -192,7 +192,7 @@ impl<'a> Parser<'a> {
     }
 
     fn clauses(&mut self, signals: Vec<Group<'a>>) -> Result<Node<'a>> {
-        let mut node = Node { inputs: signals, ..Node::default() };
+        let mut node = Node { inputs: signals, is_contract: true, ..Node::default() };
         let is_end = |kind| matches!(kind, T::Tel | T::Noc | T::BlockEnd | T::End);
         let modes = (self.at..).take_while(|&at| !is_end(self.kind_at(at))).filter(|&at| {
             self.sources.text(self.tokens[at].span) == "mode" && self.kind_at(at + 1) == T::Name

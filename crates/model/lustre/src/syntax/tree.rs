@@ -77,6 +77,7 @@ pub struct Node<'a> {
     pub constants: Vec<Declared<'a, Constant<'a>>>,
     pub body: Vec<Item<'a>>,
     pub claims: Vec<Claim>,
+    pub is_contract: bool,
     /// The offset of its `tel`.
     pub end: u32,
 }
