@@ -25,7 +25,8 @@ fn safe_values_that_break_an_assertion_are_refused_at_a_start_a_resume_and_a_cha
 
 #[test]
 fn safe_values_that_break_an_assertion_only_when_some_stand_in_are_refused() {
-    let site = sandbox("a,true\nb,false\n");
+    let site = sandbox("");
+    site.write("safe.csv", "signal,value\na,true\nb,false\n");
     site.write(
         "m.lus",
         "node m(a, b: bool) returns (up, down: bool); let assert a xor b; up = a; down = b; tel",

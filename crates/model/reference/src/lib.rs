@@ -8,6 +8,7 @@
 
 mod assumptions;
 mod checkpoint;
+mod inheritance;
 mod part;
 mod prover;
 pub mod rule;

@@ -25,6 +25,7 @@ pub struct Instance {
     /// The first leaf of each variable.
     pub vars: Vec<Leaf>,
     pub clocks: Clocks,
+    pub first_memory: usize,
     /// Itself, or if it serves only properties, the instance that has them.
     pub owner: u32,
     /// Whether it is under a lazy operator.
@@ -177,6 +178,7 @@ impl Unfolded {
             owner = if self.serves_properties(model, call) { caller.owner } else { owner };
         }
         self.instances.push(Instance {
+            first_memory: self.memories.len(),
             node: id,
             call,
             vars,

@@ -261,3 +261,32 @@ fn the_text_for_a_prover_assumes_the_asserts_and_the_main_nodes_assumptions() {
     let broken = broken_in_prover_text(text, "1", "1; 0; 3; 9");
     assert_eq!(broken, [1, 2, 3].map(|tick| ("assert".to_owned(), tick)));
 }
+
+#[test]
+fn a_change_keeps_the_history_of_a_property_only_where_its_instance_goes_on_as_it_was() {
+    let text = "node sum(x: int) returns (n: int); let n = x + (0 -> pre n); tel
+        node meter(x: int) returns (n: int); let n = sum(x); check \"adds up\" n = sum(x); tel
+        node m(x: int) returns (a, b: int); let a = meter(x); b = meter(2 * x); tel";
+    let old_model = load(text).with_properties();
+    let mut old = Interpreter::new(&old_model).unwrap();
+    old.restore(&state_after(&old_model, "1; 2"));
+    let unevaluated = |text: &str, migrate: fn(u64) -> u64| {
+        let (running, model) = (load(text), load(text).with_properties());
+        let mut carried =
+            old.present(&old_model).convert(&old_model, &old_model.without_properties());
+        carried.memories.iter_mut().for_each(|it| *it = it.map(migrate));
+        let (mut new, mut tally) = (Interpreter::new(&model).unwrap(), Tally::default());
+        new.restore(&carried.convert(&running, &model));
+        new.inherit_history(&model, (&old, &old_model));
+        tally.note(2, &new.step(&[Some(1)]));
+        let verdicts = tally.verdicts(&model, &new);
+        assert!(!verdicts.iter().any(Verdict::is_broken), "{verdicts:?}");
+        verdicts.first().map(|it| it.instance.clone())
+    };
+    assert_eq!(
+        unevaluated(&format!("-- edited\n{}", text.replace("2 * x", "3 * x")), |it| it),
+        None
+    );
+    assert_eq!(unevaluated(text, |it| if it == 6 { 0 } else { it }), Some("b".into()));
+    assert_eq!(unevaluated(&text.replace("n = x + (", "n = x - ("), |it| it), Some("a".into()));
+}

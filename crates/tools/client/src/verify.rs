@@ -107,6 +107,7 @@ pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
                 last,
             )?,
         };
+        before.iter().for_each(|before| replay.inherit_history(before));
         let end = editions.get(number + 1).map(|next| next.from);
         compare(&mut timeline, &mut replay, (number, end), &mut report)?;
         let chapter = cluster.past.chapters.iter().rfind(|it| it.edition == number);

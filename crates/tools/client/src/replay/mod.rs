@@ -66,34 +66,41 @@ impl Replay {
     ) -> Result<Self, Error> {
         let model = editions[number].model.load()?.with_properties();
         let mut replay = Self::showing(timeline, editions, (number, model), None, tick)?;
-        if replay.interpreter.lacks_history() {
-            replay.recover_history(timeline, editions, number)?;
+        match replay.recover_history(timeline, editions, number) {
+            Err(error @ Error::Unavailable { .. }) => Err(error),
+            // If those ticks have been dropped or lost, the properties are listed as not evaluated.
+            _ => Ok(replay),
         }
-        Ok(replay)
     }
 
-    /// The checkpoint that closes a plan lacks the properties' own memories. This works them out from the last
-    /// checkpoint that closes none, unless the floor has passed that.
+    /// The states with which a plan ends and a model begins lack the properties' own memories. This works them
+    /// out from the checker's last checkpoint before.
     fn recover_history(
         &mut self,
         timeline: &mut Timeline,
         editions: &[Edition],
         number: usize,
     ) -> Result<(), Error> {
-        let chapters = &timeline.cluster.past.chapters;
-        let closes = |tick| chapters.iter().flat_map(|it| &it.closing).any(|it| it.0 == tick);
-        let (oldest, mut from) = (editions[number].from.max(timeline.ask_floor()?), self.tick);
-        while from > oldest && closes(from) {
-            from = checkpoints::latest(timeline, number, from - 1)?.map_or(oldest, |it| it.tick);
-        }
-        if from < self.tick {
-            let mut earlier =
-                Self::showing(timeline, editions, (number, self.model.clone()), None, from)?;
-            earlier.advance(timeline, self.tick)?;
-            let state = earlier.interpreter.checkpoint(&self.model, Vec::new());
-            state.iter().for_each(|state| self.interpreter.restore(state));
-        }
+        let mut closings = timeline.cluster.past.chapters.iter().flat_map(|it| &it.closing);
+        let (edition, before) = match self.tick {
+            tick if !self.interpreter.lacks_history() || tick <= timeline.ask_floor()? => {
+                return Ok(());
+            }
+            tick if tick == editions[number].from && number > 0 => (number - 1, tick),
+            tick if closings.any(|it| it.0 == tick) => (number, tick - 1),
+            _ => return Ok(()),
+        };
+        let mut earlier = Self::with_properties(timeline, editions, edition, before)?;
+        earlier.advance(timeline, self.tick)?;
+        self.inherit_history(&earlier);
         Ok(())
+    }
+
+    /// Takes over what still holds of the properties' own memories, from a replay that is before the same tick.
+    pub fn inherit_history(&mut self, earlier: &Replay) {
+        if self.interpreter.lacks_history() {
+            self.interpreter.inherit_history(&self.model, (&earlier.interpreter, &earlier.model));
+        }
     }
 
     /// As [`Self::at`], for an edition whose model is at hand.
