@@ -101,7 +101,7 @@ fn check_seed(&seed: &u64) {
     );
 }
 
-/// The trace that `reference` prints. A cluster must export the same bytes, and exit alike.
+/// The trace that `reference` prints. A cluster must export the same bytes, and fail exactly if a stream stops.
 fn run_both_ways(sandbox: &Sandbox, files: &str, model: &Model) -> String {
     let reference = sandbox.output(&format!("reference {files}"));
     let trace = String::from_utf8(reference.stdout).unwrap();
@@ -109,7 +109,12 @@ fn run_both_ways(sandbox: &Sandbox, files: &str, model: &Model) -> String {
     let mut run =
         sandbox.command(&format!("run {files} --placement placement.csv --seed 1 --dir run"));
     run.stderr(Stdio::null());
-    assert_eq!(Background::spawn(run).exit_code(), reference.status.code());
+    // Some of the models break their properties on purpose.
+    let said = String::from_utf8(reference.stderr).unwrap();
+    let (has_stopped, is_broken) =
+        (said.contains("stops before tick"), said.contains("is broken at"));
+    assert_eq!(reference.status.code(), Some((has_stopped || is_broken).into()), "{said}");
+    assert_eq!(Background::spawn(run).exit_code(), Some(has_stopped.into()));
     assert_eq!(sandbox.ok("export --dir run"), trace);
     trace
 }

@@ -24,5 +24,6 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
 pub(super) fn subject(notice: &Notice) -> Option<String> {
     match notice {
         Notice::ClockStepped { .. } => None,
+        Notice::Found { flaw, tick } => Some(flaw.describe(&tick.to_string())),
     }
 }
