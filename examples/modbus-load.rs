@@ -36,11 +36,13 @@ fn main() -> Result<()> {
     let args = Args::parse();
     let each = args.sections / args.devices;
     ensure!(each * args.devices == args.sections, "the devices must share the sections evenly");
-    let mut map = "device,signal,table,address,type,order,on\n".to_string();
+    let mut map =
+        "device,signal,table,address,type,order,on,answer_ms,timeout_ms,watchdog_ms\n".to_string();
     let mut devices = Vec::new();
     for first in (0..args.sections).step_by(each) {
         let device = Device::new(Limits::default())?;
         let address = device.listen(0)?;
+        writeln!(map, "{address},,,,,,,1,100,300")?;
         for (place, n) in (first..first + each).enumerate() {
             let (register, coil) = (place * REGISTERS, place * COILS);
             writeln!(map, "{address},track_{n},discrete,{place}")?;

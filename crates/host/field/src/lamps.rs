@@ -145,6 +145,12 @@ impl Driver {
         }
     }
 
+    /// The controller that saves it, unless a change has dropped it.
+    pub fn stream_controller(&self, Stream(number): Stream) -> Option<&str> {
+        let &(port, _) = self.streams.entries[number].places.first()?;
+        Some(&self.host.port(port).controller)
+    }
+
     /// The run's `--max-age-ms`.
     pub fn max_age(&self) -> Duration {
         Duration::from_millis(self.host.catalogue().max_age_ms)

@@ -28,8 +28,8 @@ pub enum Format {
 /// The default is `ABCD`: the most significant byte comes first.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Order {
-    reverses_words: bool,
-    swaps_bytes: bool,
+    pub reverses_words: bool,
+    pub swaps_bytes: bool,
 }
 
 impl Coding {

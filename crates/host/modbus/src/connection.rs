@@ -1,62 +1,58 @@
 //! A TCP connection, as frames of Modbus.
 
+use crate::cycle::HEADER;
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
-use std::pin::pin;
-use std::task::{Context, Poll, Waker};
 use std::time::Duration;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
-use tokio::time::timeout;
-
-/// A frame's bytes before its unit: transaction, protocol and length.
-pub const HEAD: usize = 6;
-/// The longest wait for a name's address, and for the device to accept.
-pub const CONNECT: Duration = Duration::from_secs(1);
+use tokio::task::JoinSet;
 
 pub struct Connection {
     socket: TcpStream,
-    inbox: Vec<u8>,
-    pub has_answered: bool,
+    /// Each channel has its own copy from the kernel.
+    inboxes: [Vec<u8>; 2],
 }
 
 impl Connection {
-    pub async fn open(server: &str, patience: Duration) -> io::Result<Self> {
-        let addresses = Vec::from_iter(timeout(CONNECT, lookup_host(server)).await??);
-        let socket = timeout(patience, TcpStream::connect(&addresses[..])).await??;
+    /// With no `known` address, it looks the name up, and takes the first address that accepts.
+    pub async fn open(server: String, known: Option<SocketAddr>) -> io::Result<Self> {
+        let socket = match known {
+            Some(address) => TcpStream::connect(address).await?,
+            None => connect_to_any(lookup_host(server).await?).await?,
+        };
         // A write that we have given up on must not be delivered later.
         socket.set_zero_linger()?;
         socket.set_nodelay(true)?;
-        Ok(Self { socket, inbox: Vec::new(), has_answered: false })
+        Ok(Self { socket, inboxes: Default::default() })
+    }
+
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.socket.peer_addr().ok()
     }
 
     /// Returns false if it has sent nothing, since the `deadline` has passed.
-    pub async fn send(&mut self, frame: &[u8], deadline: Option<Duration>) -> io::Result<bool> {
-        let Some(deadline) = deadline else {
-            return self.socket.write_all(frame).await.map(|()| true);
+    pub fn send(&mut self, frame: &[u8], deadline: Option<Duration>) -> io::Result<bool> {
+        let sent = match deadline {
+            Some(deadline) => {
+                let left = || deadline.saturating_sub(field::since_boot());
+                cells::punctual::send(self.socket.as_fd(), frame, left)?
+            }
+            None => self.socket.try_write(frame)?,
         };
-        let left = || deadline.saturating_sub(field::since_boot());
-        match cells::punctual::send(self.socket.as_fd(), frame, left)? {
-            sent if sent == 0 || sent == frame.len() => Ok(sent != 0),
-            _ => Err(io::Error::other("it takes no more requests")),
+        match sent == 0 || sent == frame.len() {
+            true => Ok(sent != 0),
+            false => Err(io::Error::other("it takes no more requests")),
         }
     }
 
-    /// The next frame, if it has come. The next request finds out if the connection has failed.
-    pub fn received(&mut self) -> Option<Vec<u8>> {
-        match pin!(self.receive()).poll(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(frame) => frame.ok(),
-            Poll::Pending => None,
-        }
-    }
-
-    /// The next frame, which has at least a unit and a function. If it is cancelled, no byte is lost.
-    pub async fn receive(&mut self) -> io::Result<Vec<u8>> {
+    /// Each channel's copy of the next frame. If it is cancelled, no byte is lost.
+    pub async fn receive(&mut self) -> io::Result<[Vec<u8>; 2]> {
         loop {
-            match self.inbox[..] {
+            match self.inboxes[0][..] {
                 [_, _, 0, 0, 0, length @ 2..=254, ref rest @ ..] if rest.len() >= length.into() => {
-                    self.has_answered = true;
-                    return Ok(self.inbox.drain(..HEAD + usize::from(length)).collect());
+                    let end = HEADER + usize::from(length);
+                    return Ok(self.inboxes.each_mut().map(|inbox| inbox.drain(..end).collect()));
                 }
                 [_, _, 0, 0, 0, 2..=254, ..] => {}
                 [_, _, _, _, _, _, ..] => {
@@ -64,10 +60,25 @@ impl Connection {
                 }
                 _ => {}
             }
-            self.inbox.reserve(HEAD + 254);
-            if self.socket.read_buf(&mut self.inbox).await? == 0 {
+            let [mut first, mut second] = [[0; HEADER + 254]; 2];
+            let peeked = self.socket.peek(&mut second).await?;
+            if peeked == 0 {
                 return Err(io::Error::other("it was closed"));
             }
+            let count = self.socket.try_read(&mut first[..peeked])?;
+            self.inboxes[0].extend(&first[..count]);
+            self.inboxes[1].extend(&second[..count]);
         }
     }
+}
+
+async fn connect_to_any(addresses: impl Iterator<Item = SocketAddr>) -> io::Result<TcpStream> {
+    let mut attempts: JoinSet<_> = addresses.map(TcpStream::connect).collect();
+    let mut outcome = Err(io::Error::other("its name has no address"));
+    while outcome.is_err()
+        && let Some(attempt) = attempts.join_next().await
+    {
+        outcome = attempt?;
+    }
+    outcome
 }

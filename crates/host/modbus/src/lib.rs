@@ -5,41 +5,42 @@
 //! | `map`, `coding` | the map file, and a value as bits or registers |
 //! | `requests` | neighbouring addresses, joined within a device's limits |
 //! | `layout` | maps on which a lamp or a record could be seen in parts |
-//! | `margins` | lamps whose age leaves too little time for their device |
-//! | `connection`, `link`, `peak` | the one connection to a device, and how long its answers take |
-//! | `units` | which units are silent, and when they are asked |
-//! | `inputs` | a unit's scans |
-//! | `heads`, `lamps`, `outputs` | what a device's lamps are to show, and the writes for that |
-//! | `cuts` | a refused write in parts |
-//! | `doubts` | writes that a device may still carry out, after later ones |
-//! | `device` | the cycle that takes turns between inputs and outputs |
+//! | `deadlines` | maps whose cycles take too long |
+//! | `channel`, `inputs`, `outputs` | a device's rows, and the drivers of their signals |
+//! | [`cycle`] | the fixed cycle, as a state machine with no clock or socket |
+//! | `monitor` | the second channel, which checks each write and each scan |
+//! | `image` | the two channels, as the cycle sees them |
+//! | `device`, `connection` | the cycle on a real clock and socket |
 
+mod channel;
 mod coding;
 mod connection;
-mod cuts;
+pub mod cycle;
+mod deadlines;
 mod device;
-mod doubts;
-mod heads;
+mod image;
 mod inputs;
-mod lamps;
 mod layout;
-mod link;
 mod map;
-mod margins;
+mod monitor;
 mod outputs;
-mod peak;
 mod requests;
 mod troubles;
-mod units;
-mod watchdogs;
 
-use device::{Device, Setup};
+pub use map::{Place, Table};
+pub use requests::Span;
+
+use cycle::Cycle;
+use device::Device;
 use field::Driver;
+use image::Cells;
+use monitor::Monitor;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 use tokio::task::JoinSet;
+use troubles::Troubles;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -50,6 +51,10 @@ pub enum Error {
     Map(String),
     #[error("a device has not acknowledged its safe values, so a lamp may still be lit")]
     NotLeftSafe,
+    #[error(
+        "the gateway's two channels differ about {0}, so this machine's memory or processor may be faulty"
+    )]
+    ChannelsDiffer(String),
     #[error(transparent)]
     Driver(#[from] field::Error),
 }
@@ -58,21 +63,32 @@ pub enum Error {
 pub struct Gateway(Vec<Device>);
 
 impl Gateway {
-    /// Each unit's inputs get [another](Driver::another) driver like `first`, and so a lease of their own.
-    /// Each device is scanned once a `period`. `tell` hears of its troubles as they begin and end.
+    /// The two `drivers` must have been opened separately, so that the channels share nothing. No
+    /// cycle is shorter than the `period`. `tell` hears of each device's troubles as they begin and end.
     pub fn new(
-        first: &Driver,
+        drivers: &[Driver; 2],
         map: &Path,
         period: Duration,
         tell: fn(String),
     ) -> Result<Self, Error> {
-        let (input_lines, units, layout) = Default::default();
-        let devices = map::read(map)?;
-        let signals = devices.iter().flat_map(|it| &it.rows).map(|it| it.signal.clone()).collect();
-        let mut setup = Setup { map, first, period, tell, signals, input_lines, units, layout };
-        let devices = devices.into_iter().map(|mapped| Device::new(mapped, &mut setup));
-        let devices = devices.collect::<Result<_, _>>()?;
-        setup.layout.check().map_err(|(line, cause)| map::fault(map, line, cause))?;
+        let refuse = |(line, cause): (u64, String)| map::fault(map, line, cause);
+        let mapped = map::read(map)?;
+        // A pipe can be read only once.
+        let again = if map.is_file() { map::read(map)? } else { mapped.clone() };
+        map::check_names(map, &mapped)?;
+        let first = channel::load(map, &mapped, &drivers[0], false)?.into_iter().zip(&mapped);
+        let second = channel::load(map, &again, &drivers[1], true)?.into_iter().zip(&again);
+        let (mut devices, mut notes) = (Vec::new(), Vec::new());
+        for ((channel, device), (other, again)) in first.zip(second) {
+            let timing = deadlines::timing(device, &channel, period).map_err(refuse)?;
+            notes.extend(deadlines::check(device, &channel, &timing).map_err(refuse)?);
+            let plan = channel.plan(timing, device.limits.has_single_writes == Some(true));
+            let timing = deadlines::timing(again, &other, period).map_err(refuse)?;
+            let troubles = Troubles::new(&device.server, tell);
+            let cells = Cells::new(channel, Monitor::new(other, timing), troubles);
+            devices.push(Device::new(Cycle::new(plan, rand::random()), cells));
+        }
+        notes.into_iter().for_each(|note| tell(refuse(note).to_string()));
         Ok(Self(devices))
     }
 
@@ -80,7 +96,7 @@ impl Gateway {
         self.0.len()
     }
 
-    /// Serves until `stop` is set or a driver fails, and leaves the outputs safe.
+    /// Serves until `stop` is set or a driver fails, and leaves the lamps safe.
     pub async fn run(self, stop: Arc<AtomicBool>) -> Result<(), Error> {
         let devices: JoinSet<_> = self.0.into_iter().map(|it| it.serve(stop.clone())).collect();
         devices.join_all().await.into_iter().collect()

@@ -2,15 +2,14 @@
 //! says in a way that has two readings, is refused.
 
 use crate::Error;
-use crate::units::MOST_UNITS;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::ops::RangeInclusive;
 use std::path::Path;
 use trace::{Hint, Kind, excerpt};
 
-const HEADER: [&str; 14] = [
+const HEADER: [&str; 18] = [
     "signal",
     "device",
     "table",
@@ -20,11 +19,15 @@ const HEADER: [&str; 14] = [
     "order",
     "on",
     "codes",
+    "fallback",
     "writes",
     "max_registers",
     "max_bits",
+    "max_requests",
     "connect_wait_ms",
     "answer_ms",
+    "timeout_ms",
+    "watchdog_ms",
 ];
 const REQUIRED: usize = 4;
 /// Columns that are not read, besides those whose names begin with `#`.
@@ -35,9 +38,11 @@ const MAX_BITS: i128 = 2_000;
 const MAX_REGISTERS: i128 = 125;
 
 /// All that the map says of one `host:port`.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Mapped {
     pub server: String,
+    /// The first that names it.
+    pub line: u64,
     pub limits: Limits,
     pub rows: Vec<Row>,
 }
@@ -49,8 +54,11 @@ pub struct Limits {
     pub has_single_writes: Option<bool>,
     pub registers: Option<usize>,
     pub bits: Option<usize>,
+    pub requests: Option<usize>,
     pub connect_wait_ms: Option<usize>,
     pub answer_ms: Option<usize>,
+    pub timeout_ms: Option<usize>,
+    pub watchdog_ms: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -109,6 +117,8 @@ pub struct Row {
     pub place: Place,
     has_unit: bool,
     pub spelling: Spelling,
+    /// Whether `fallback` says that the output holds its last value, if it says anything.
+    pub holds: Option<bool>,
 }
 
 /// The cells that say how a value is coded. Their meaning depends on the signal's type.
@@ -134,13 +144,11 @@ pub fn read(map: &Path) -> Result<Vec<Mapped>, Error> {
         return Err(fault(map, row.line, trace::Problem::AboveHeader));
     }
     let mut devices = BTreeMap::<String, Mapped>::new();
-    let mut first_lines = BTreeMap::new();
     for row in sheet.rows {
         let line = row.line;
         let (server, limits, row) = parse(row).map_err(|cause| fault(map, line, cause))?;
-        first_lines.entry(server.clone()).or_insert(line);
         let device =
-            devices.entry(server.clone()).or_insert(Mapped { server, ..Mapped::default() });
+            devices.entry(server.clone()).or_insert(Mapped { server, line, ..Mapped::default() });
         device.limits.add(limits).map_err(|cause| fault(map, line, cause))?;
         device.rows.extend(row);
     }
@@ -150,10 +158,7 @@ pub fn read(map: &Path) -> Result<Vec<Mapped>, Error> {
     }
     if let Some(idle) = devices.values().find(|device| device.rows.is_empty()) {
         let cause = format!("no signal is on {}, whose limits these are", idle.server);
-        return Err(fault(map, first_lines[&idle.server], cause));
-    } else if let Some([one, other]) = aliases(devices.keys()) {
-        let cause = format!("{one} and {other} are one device: give it one name");
-        return Err(fault(map, first_lines[one].max(first_lines[other]), cause));
+        return Err(fault(map, idle.line, cause));
     } else if devices.is_empty() {
         return Err(Error::Map(format!("{} maps no signal", map.display())));
     }
@@ -179,10 +184,11 @@ fn unknown_column(column: &str) -> String {
 }
 
 /// A row with only a device and its limits has no signal.
-fn parse(row: trace::Row<14>) -> Result<(String, Limits, Option<Row>), String> {
-    let [signal, device, table, address, unit, format, order, on, codes, limits @ ..] = row.cells;
+fn parse(row: trace::Row<18>) -> Result<(String, Limits, Option<Row>), String> {
+    let [signal, device, table, address, unit, format, order, on, codes, fallback, limits @ ..] =
+        row.cells;
     let (server, limits) = (server(&device)?, Limits::parse(limits)?);
-    let cells = [&signal, &table, &address, &unit, &format, &order, &on, &codes];
+    let cells = [&signal, &table, &address, &unit, &format, &order, &on, &codes, &fallback];
     if cells.iter().all(|cell| cell.is_empty()) && limits != Limits::default() {
         return Ok((server, limits, None));
     } else if signal.is_empty() {
@@ -195,7 +201,13 @@ fn parse(row: trace::Row<14>) -> Result<(String, Limits, Option<Row>), String> {
     let (address, unit) = (parse_address(table, &address)?, optional("unit", &unit, 0..=255)?);
     let place = Place { unit: unit.unwrap_or(1) as u8, table, address };
     let spelling = Spelling { format, order, on, codes };
-    let row = Row { line: row.line, signal, place, has_unit: unit.is_some(), spelling };
+    let holds = match fallback.to_ascii_lowercase().as_str() {
+        "" => None,
+        "safe" => Some(false),
+        "hold" => Some(true),
+        _ => return Err("column `fallback`: write safe or hold".into()),
+    };
+    let row = Row { line: row.line, signal, place, has_unit: unit.is_some(), spelling, holds };
     Ok((server, limits, Some(row)))
 }
 
@@ -256,19 +268,24 @@ fn server(device: &str) -> Result<String, String> {
     Ok(format!("{host}:{port}"))
 }
 
-/// Two names of one device, whose rows could overlap unseen. Look-ups end at the first that fails,
-/// since each may then take seconds.
-fn aliases<'a>(servers: impl Iterator<Item = &'a String>) -> Option<[&'a String; 2]> {
+/// Refuses two names of one device, whose rows could overlap unseen. Look-ups end at the first that
+/// fails, since each may then take seconds.
+pub fn check_names(map: &Path, devices: &[Mapped]) -> Result<(), Error> {
     let mut names = HashMap::new();
-    let resolved = servers.map_while(|server| Some((server, server.to_socket_addrs().ok()?)));
-    let mut pairs = resolved.flat_map(|(server, addresses)| addresses.map(move |it| (it, server)));
-    pairs.find_map(|(address, server)| {
-        names.insert(address, server).filter(|&other| other != server).map(|it| [it, server])
-    })
+    let resolved = devices.iter().map_while(|it| Some((it, it.server.to_socket_addrs().ok()?)));
+    for (device, address) in resolved.flat_map(|(it, all)| all.map(move |address| (it, address))) {
+        if let Some(other) = names.insert(address, device).filter(|it| it.server != device.server) {
+            let (one, two) = (&other.server, &device.server);
+            let cause = format!("{one} and {two} are one device: give it one name");
+            return Err(fault(map, device.line.max(other.line), cause));
+        }
+    }
+    Ok(())
 }
 
 impl Limits {
-    fn parse([writes, registers, bits, wait, answer]: [String; 5]) -> Result<Self, String> {
+    fn parse(cells: [String; 8]) -> Result<Self, String> {
+        let [writes, registers, bits, requests, wait, answer, timeout, watchdog] = cells;
         Ok(Self {
             has_single_writes: match writes.to_ascii_lowercase().as_str() {
                 "" => None,
@@ -278,8 +295,11 @@ impl Limits {
             },
             registers: optional("max_registers", &registers, 1..=MAX_REGISTERS)?,
             bits: optional("max_bits", &bits, 1..=MAX_BITS)?,
+            requests: optional("max_requests", &requests, 1..=1_000_000)?,
             connect_wait_ms: optional("connect_wait_ms", &wait, 0..=10_000)?,
             answer_ms: optional("answer_ms", &answer, 1..=10_000)?,
+            timeout_ms: optional("timeout_ms", &timeout, 1..=10_000)?,
+            watchdog_ms: optional("watchdog_ms", &watchdog, 1..=60_000)?,
         })
     }
 
@@ -299,8 +319,11 @@ impl Limits {
         add("writes", &mut self.has_single_writes, row.has_single_writes)?;
         add("max_registers", &mut self.registers, row.registers)?;
         add("max_bits", &mut self.bits, row.bits)?;
+        add("max_requests", &mut self.requests, row.requests)?;
         add("connect_wait_ms", &mut self.connect_wait_ms, row.connect_wait_ms)?;
-        add("answer_ms", &mut self.answer_ms, row.answer_ms)
+        add("answer_ms", &mut self.answer_ms, row.answer_ms)?;
+        add("timeout_ms", &mut self.timeout_ms, row.timeout_ms)?;
+        add("watchdog_ms", &mut self.watchdog_ms, row.watchdog_ms)
     }
 
     pub fn most_read(self, table: Table) -> usize {
@@ -323,17 +346,6 @@ impl Limits {
 impl Mapped {
     /// A spreadsheet's empty cell often means "as above". Behind a gateway, unit 0 is every unit.
     fn check_units(&self) -> Result<(), (u64, String)> {
-        let mut units = BTreeSet::new();
-        if let Some(row) =
-            self.rows.iter().find(|it| units.insert(it.place.unit) && units.len() > MOST_UNITS)
-        {
-            let cause = format!(
-                "{} has over {MOST_UNITS} units, so a sound one could wait too long for those that \
-                 fall silent: reach some of them by another address or port",
-                self.server
-            );
-            return Err((row.line, cause));
-        }
         let vague = self.rows.iter().find(|row| !row.has_unit || row.place.unit == 0);
         let Some(row) = vague else { return Ok(()) };
         let other = self.rows.iter().find(|other| other.place.unit != row.place.unit);

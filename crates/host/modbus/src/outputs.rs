@@ -1,411 +1,270 @@
-//! The writes that bring one device's lamps to what is due, and how long they take.
+//! One device's outputs: their streams, and the words that stand for each stream's value.
 
-use crate::coding::Words;
-use crate::cuts::{self, Rank};
-use crate::doubts::Write;
-use crate::heads::{At, Setting};
-use crate::lamps::Lamps;
-use crate::link::{ANSWER, Failed, Link, Perishable};
-use crate::requests::Span;
-use crate::watchdogs::{Feeds, Turns};
-use field::since_boot;
+use crate::coding::Coding;
+use crate::cycle::{Block, Duty, Live, Order};
+use crate::layout::{Fault, Layout, check_unnamed};
+use crate::map::{Row, Table};
+use crate::requests::{self, Point, Span};
+use crate::troubles::Troubles;
+use field::{Driver, Output, Stream, since_boot};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::time::Duration;
+use trace::record_of;
 
-/// For a late timer, and a new connection.
-const SLACK: Duration = Duration::from_millis(10);
-/// No watchdog is taken to trip in a shorter time without writes.
-const UNWATCHED: Duration = Duration::from_millis(100);
+/// A stream that is live for this long, and never shown, is reported.
+const UNSHOWN: Duration = Duration::from_secs(1);
 
 pub struct Outputs {
-    pub lamps: Lamps,
-    period: Duration,
-    /// One for each request, with the sums of their usual times and of their longest.
-    paces: Vec<Pace>,
-    round: [Duration; 2],
-    /// The two kinds of repeat take turns to go first.
-    repeats: [(Sweep, Turns); 2],
-    feeds: Feeds,
-    /// The head that the last request found [unfed](Self::is_unfed).
-    unfed: Option<usize>,
-    /// Where a sweep begins: after the last request that failed, so that it starves no other.
-    first: usize,
-    /// When the last write would have ended, if nothing had held it up.
-    written: Duration,
+    pub driver: Driver,
+    requests: Vec<Vec<Point<Source>>>,
+    /// In the order of their places.
+    pub heads: Vec<Head>,
+    lamps: Vec<Lamp>,
 }
 
-/// How long one request takes.
-#[derive(Clone, Copy, Default)]
-struct Pace {
-    /// Its last two writes, of which one may have been held up on this side.
-    writes: [Duration; 2],
-    /// Its last two that changed something. A relay may answer only once it has moved.
-    changes: [Duration; 2],
-    /// Whether its last write failed.
-    has_failed: bool,
+/// What one point shows.
+pub struct Source {
+    pub stream: Stream,
+    /// The last safe value that the map could express. None if the output holds its last value.
+    pub safe: Option<u64>,
 }
 
-impl Pace {
-    /// The usual time, and the longest.
-    fn times(self) -> [Duration; 2] {
-        let usual = self.writes[0].min(self.writes[1]);
-        [usual, usual.max(self.changes[0]).max(self.changes[1])]
-    }
+pub struct Head {
+    pub span: Span,
+    request: usize,
+    points: Range<usize>,
+    lamp: usize,
+    /// The epoch of its last order, and the values for which that was made.
+    epoch: u64,
+    ordered: Vec<Output>,
+    /// Whether what the device last acknowledged in that epoch was live.
+    shown: Option<bool>,
 }
 
-/// Which requests to write.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Sweep {
-    /// Those that take a value off a head that is lit.
-    Fall,
-    Change,
-    /// Those that a lost write may have undone by now.
-    Guard,
-    Repeat,
+/// An output, or a record whose fields show one tick together.
+struct Lamp {
+    name: String,
+    streams: Vec<Stream>,
+    heads: Vec<usize>,
+    /// When it was last shown as its streams have it.
+    kept_up: Duration,
 }
 
-/// The plan has grown too old to go on with.
-struct Outdated;
+fn lamp_name<T>(point: &Point<T>) -> &str {
+    record_of(&point.name).unwrap_or(&point.name)
+}
 
 impl Outputs {
-    pub fn new(lamps: Lamps, period: Duration) -> Self {
-        let paces = vec![Pace::default(); lamps.requests.len()];
-        let turns = Turns::new(lamps.requests.iter().map(|points| points[0].place.unit));
-        Self {
-            lamps,
-            period,
-            paces,
-            round: Default::default(),
-            repeats: [(Sweep::Repeat, turns.clone()), (Sweep::Guard, turns)],
-            feeds: Feeds::default(),
-            unfed: None,
-            first: 0,
-            written: since_boot(),
+    pub fn new(driver: Driver) -> Self {
+        Self { driver, requests: Vec::new(), heads: Vec::new(), lamps: Vec::new() }
+    }
+
+    /// Rows come in the order of their places.
+    pub fn add(&mut self, row: &Row, stream: Stream, most: usize) -> Result<Span, String> {
+        let (signal, name) = (self.driver.stream_signal(stream), &row.signal);
+        let holds = row.holds == Some(true);
+        if !row.place.table.is_writable() {
+            return Err(format!("`{name}` is an output, so it needs a coil or a holding register"));
+        } else if !holds && signal.safe.is_none() {
+            return Err(format!(
+                "`{name}` has no safe value to write during a stall: give it one with --safe, or \
+                 write hold under `fallback` if it is to keep its last value"
+            ));
         }
-    }
-
-    /// Whether the lamps must be planned and written before anything else is asked.
-    pub fn is_pressed(&self, link: &Link) -> bool {
-        self.time_before(self.lamps.deadline, link) < link.slowest() + self.period
-            || self.time_before(self.lamps.sound_deadline, link) < link.longest() + self.period
-    }
-
-    /// How long a request may keep the connection. A lamp that the device has failed to put out
-    /// leaves the others the time that they usually take.
-    pub fn limit(&self, link: &Link) -> Duration {
-        self.time_before(self.lamps.deadline, link).max(link.slowest() + self.period)
-    }
-
-    /// How long the writes that put every lamp out can wait, if they must end by `deadline`.
-    fn time_before(&self, deadline: Option<Duration>, link: &Link) -> Duration {
-        let needed = since_boot() + self.round[1] + link.hold_up() + SLACK;
-        deadline.map_or(Duration::MAX, |deadline| deadline.saturating_sub(needed))
-    }
-
-    /// How long a value must have left, to be written.
-    pub fn margin(&self, link: &Link) -> Duration {
-        link.longest() + self.round[0] + self.round[1] + link.hold_up() + self.period + SLACK
-    }
-
-    /// How long a [suspect](crate::units) may take the line from the other units' lamps.
-    pub fn room(&self, link: &Link) -> Duration {
-        let (Lamps { requests, heads, .. }, now) = (&self.lamps, since_boot());
-        let others = requests.iter().filter(|it| !link.is_suspect(it[0].place.unit)).flatten();
-        let times = others.filter_map(|point| {
-            let head = &heads[point.state.head];
-            // What is left of a head on several units may be waiting for the suspect itself.
-            let is_out = head.is_split && head.aims_at_safety() && !point.state.goes(false);
-            head.lit_until.filter(|&until| head.aim.is_some() && !is_out && now < until)
-        });
-        self.time_before(times.min(), link)
-    }
-
-    pub fn plan(&mut self, link: &mut Link) -> Result<(), field::Error> {
-        if !self.lamps.is_ending {
-            self.lamps.driver.sample()?;
+        let (coding, safe) =
+            (Coding::new(row, &signal.column.kind, false)?, signal.safe.filter(|_| !holds));
+        if safe.is_some_and(|safe| coding.encode(safe, &signal.column.kind).is_none()) {
+            return Err(format!("the safe value of `{name}` does not fit its register"));
         }
-        if self.lamps.plan(self.margin(link), link.delivery(), &mut link.troubles) {
-            // What stays at its safe value would never be timed again. It is when it is next lit.
-            for request in 0..self.paces.len() {
-                let mut points = self.lamps.requests[request].iter();
-                if points.all(|it| self.lamps.heads[it.state.head].lit_until.is_none()) {
-                    self.retime(request, |pace| pace.changes = Default::default());
-                }
-            }
-        }
-        Ok(())
+        let point = Point::new(row, coding, Source { stream, safe });
+        let span = point.span();
+        requests::add(&mut self.requests, point, most);
+        Ok(span)
     }
 
-    /// Plans, and writes what has changed. If it `repeats`, it then writes the rest again, for the
-    /// device's watchdog: one request, and more in turn for half a period.
-    pub async fn write(&mut self, link: &mut Link, repeats: bool) -> Result<(), field::Error> {
-        let repeat_until = repeats.then(|| since_boot() + self.period / 2);
-        for _ in 0..2 {
-            self.plan(link)?;
-            let outcome = self.sweep(link, repeat_until).await;
-            self.lamps.review();
-            if outcome.is_ok() {
-                break;
-            }
-        }
-        self.lamps.acknowledge()
-    }
-
-    async fn sweep(
-        &mut self,
-        link: &mut Link,
-        repeat_until: Option<Duration>,
-    ) -> Result<(), Outdated> {
-        let (count, first) = (self.paces.len(), self.first);
-        let mut is_written = vec![false; count];
-        let unit = |request: usize| (request, self.lamps.requests[request][0].place.unit);
-        let order = Vec::from_iter((first..count).chain(0..first).map(unit));
-        for &(request, _) in &order {
-            is_written[request] = self.send(request, Sweep::Fall, link).await?;
-        }
-        if is_written.contains(&true) {
-            self.lamps.review();
-        }
-        // Later sweeps are for coils that have waited for others to go off. A unit has its own while it is fed.
-        let units = order.chunk_by(|a, b| a.1 == b.1);
-        let sweeps = units.flat_map(|unit| [(unit, true), (unit, false), (unit, false)]);
-        for (requests, is_first) in Vec::from_iter(sweeps.chain([(&order[..], false)])) {
-            for &(request, _) in requests {
-                let is_behind =
-                    self.lamps.requests[request].iter().any(|it| it.state.has_changed());
-                if is_behind && (is_first || !self.paces[request].has_failed) {
-                    is_written[request] |= self.send(request, Sweep::Change, link).await?;
-                    self.begin_again(request, link).await?;
-                }
-            }
-        }
-        let Some(repeat_until) = repeat_until else { return Ok(()) };
-        self.repeats.reverse();
-        for turn in 0..self.repeats.len() {
-            let sweep = self.repeats[turn].0;
-            self.repeats[turn].1.begin_round();
-            while let Some(request) = self.repeats[turn].1.next_request() {
-                if !is_written[request]
-                    && (self.send(request, sweep, link).await? || self.unfed.is_some())
-                {
-                    self.begin_again(request, link).await?;
-                    is_written[request] = true;
-                    self.repeats[turn].1.pass();
-                    if since_boot() >= repeat_until {
-                        return Ok(());
-                    }
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// If this request has found its head unfed, it follows the head's others at once. Behind those of all
-    /// heads, it might always be too late.
-    async fn begin_again(&mut self, request: usize, link: &mut Link) -> Result<(), Outdated> {
-        let Some(head) = self.unfed else { return Ok(()) };
-        let others = self.lamps.heads[head].points.iter().map(|it| it.0);
-        let others = others.filter(|&it| it != request && !self.paces[it].has_failed);
-        for request in Vec::from_iter(others.chain([request])) {
-            self.send(request, Sweep::Change, link).await?;
-        }
-        Ok(())
-    }
-
-    /// Returns whether it wrote anything. One refusal keeps no other request from the device.
-    async fn send(
-        &mut self,
-        request: usize,
-        sweep: Sweep,
-        link: &mut Link,
-    ) -> Result<bool, Outdated> {
-        let (mut has_written, mut failed) = (false, None);
-        self.unfed = None;
-        for (rank, run) in self.runs(request, sweep) {
-            if rank != Rank::Sound && failed == Some(rank) {
-                continue;
-            }
-            let values = Vec::from_iter(run.clone().map(|at| self.value((request, at), &run)));
-            let Lamps { requests, heads, .. } = &self.lamps;
-            let points = &requests[request][run.clone()];
-            let is_new = |at: &usize| points[*at].state.shown != Some(values[*at]);
-            let changed = Vec::from_iter((0..points.len()).filter(is_new));
-            let is_change = !changed.is_empty();
-            let moves = changed.iter().any(|&at| points[at].state.shown.is_some());
-            let is_due = match sweep {
-                Sweep::Fall => {
-                    changed.iter().any(|&at| heads[points[at].state.head].lit_until.is_some())
-                }
-                Sweep::Change => is_change,
-                Sweep::Guard => {
-                    !is_change && points.iter().any(|it| heads[it.state.head].has_lost_a_write())
-                }
-                Sweep::Repeat => !is_change,
-            };
-            let span = Span::of(points);
-            if !is_due || !link.may_ask(span.first.unit) {
-                continue;
-            }
-            // One reading, or a pause between two would go unseen.
-            let checked = since_boot();
-            if checked > self.written + UNWATCHED {
-                self.written = checked;
-                if self.lamps.doubt(|_| true) {
-                    return Err(Outdated);
-                }
-            }
-            let lit = self.split_heads_lit(request, &run, &values);
-            if let Some(&head) =
-                lit.iter().find(|&&it| self.is_unfed(it, request, &run, checked, link))
-            {
-                // The other lamps go out first, and a repeat costs no more than one head's writes.
-                if sweep != Sweep::Fall {
-                    self.lamps.heads[head].forget(&mut self.lamps.requests);
-                    self.unfed = Some(head);
-                }
-                continue;
-            }
-            let Lamps { requests, heads, deadline, .. } = &self.lamps;
-            let points = &requests[request][run.clone()];
-            let expires = points.iter().filter_map(|it| heads[it.state.head].aim_until).min();
-            let others = deadline.filter(|_| sweep != Sweep::Fall);
-            if self.time_before(expires, link) <= link.longest()
-                || self.time_before(others, link) <= link.slowest()
-            {
-                return Err(Outdated);
-            }
-            let is_split = points.iter().any(|it| heads[it.state.head].is_split);
-            let watched = is_split.then_some(self.written + UNWATCHED);
-            let times = expires.map(|expires| Perishable {
-                expires,
-                send_by: watched.map_or(expires, |it| it.min(expires)),
-            });
-            let words =
-                points.iter().zip(&values).flat_map(|(it, words)| &words[..it.coding.words()]);
-            let (words, began) = (Vec::from_iter(words.copied()), since_boot());
-            self.lamps.deadline = earlier(self.lamps.deadline, expires);
-            // The time in hand is kept for these very writes, so they are not cut short.
-            let puts_out = sweep == Sweep::Fall && expires.is_none();
-            let limit = if puts_out { Duration::MAX } else { self.limit(link) };
-            let outcome = link.write(span, &words, limit, times, !lit.is_empty()).await;
-            let (is_acknowledged, took) = (outcome.is_ok(), since_boot() - began);
-            let points = &mut self.lamps.requests[request][run.clone()];
-            if let Err(Failed::Refused) = outcome {
-                cuts::halve(points);
-            }
-            for (point, value) in points.iter_mut().zip(values) {
-                (point.state.shown, point.state.tried) = (is_acknowledged.then_some(value), began);
-                let head = &mut self.lamps.heads[point.state.head];
-                head.lit_until = head.lit_until.or(head.aim_until);
-                head.has_failed |= !is_acknowledged;
-                if link.is_in_doubt() {
-                    let aim = head.aim.filter(|_| point.state.wanted == Some(value));
-                    head.doubts.add(aim.map_or(Write::Between, Write::Of), began);
-                }
-            }
-            self.paces[request].has_failed = !is_acknowledged;
-            if let Err(Failed::Late) = outcome {
-                return Err(Outdated);
-            } else if is_acknowledged {
-                self.retime(request, |pace| {
-                    pace.writes = [took, pace.writes[0]];
-                    if moves {
-                        pace.changes = [took, pace.changes[0]];
-                    } else if is_change {
-                        // On a new connection, a quick write may have found nothing to change.
-                        pace.changes[0] = pace.changes[0].max(took);
-                    }
+    /// Finds the heads, once all rows have been added. `mapped` has the signals of all devices.
+    pub fn arrange(&mut self, layout: &mut Layout, mapped: &HashSet<String>) -> Result<(), Fault> {
+        let (mut numbers, mut coils) = (HashMap::new(), BTreeMap::<_, Vec<_>>::new());
+        for (request, all) in self.requests.iter().enumerate() {
+            let mut first = 0;
+            for points in all.chunk_by(|a, b| lamp_name(a) == lamp_name(b)) {
+                layout.add_head(points);
+                let name = lamp_name(&points[0]);
+                let lamp = *numbers.entry(name).or_insert_with(|| {
+                    let (name, (streams, heads)) = (name.into(), Default::default());
+                    self.lamps.push(Lamp { name, streams, heads, kept_up: since_boot() });
+                    self.lamps.len() - 1
                 });
-                has_written = true;
-            } else {
-                self.first = (request + 1) % self.paces.len();
-                failed = Some(rank);
+                self.lamps[lamp].heads.push(self.heads.len());
+                self.lamps[lamp].streams.extend(points.iter().map(|it| it.state.stream));
+                let (span, points) = (Span::of(points), first..first + points.len());
+                first = points.end;
+                let (epoch, ordered, shown) = Default::default();
+                self.heads.push(Head { span, request, points, lamp, epoch, ordered, shown });
             }
-            // No answer is waited for as long, so such a time is that of two pauses.
-            let usual = Some(self.paces[request].times()[0]).filter(|&it| it < ANSWER);
-            self.written = checked + usual.unwrap_or_default();
-            if is_acknowledged {
-                self.feeds.note(span.first.unit, checked, self.written);
+            for coil in all.iter().filter(|it| it.place.table == Table::Coil) {
+                coils.entry(coil.state.stream).or_default().push(coil);
             }
         }
-        Ok(has_written)
+        for (stream, coils) in coils {
+            check_unnamed(self.driver.stream_signal(stream), &coils)?;
+        }
+        for lamp in 0..self.lamps.len() {
+            let line = self.points(self.lamps[lamp].heads[0])[0].line;
+            let streams = &mut self.lamps[lamp].streams;
+            streams.sort_unstable();
+            streams.dedup();
+            if streams.len() > 1 {
+                let remedy = "compute them on one controller from a signal that they share, or from \
+                              an input record that this map reads, or make them variables of their own";
+                let refuse = |cause| (line, format!("{cause}: {remedy}"));
+                self.driver.tie(streams, |input| mapped.contains(input)).map_err(refuse)?;
+            }
+        }
+        Ok(())
     }
 
-    /// The heads of several requests in which this write would light a coil.
-    fn split_heads_lit(&self, request: usize, run: &Range<usize>, values: &[Words]) -> Vec<usize> {
-        let lit = run.clone().zip(values).filter(|(_, value)| **value != Words::default());
-        let lit = lit.map(|(at, _)| self.lamps.requests[request][at].state.head);
-        lit.filter(|&head| self.lamps.heads[head].is_split).collect()
+    pub fn points(&self, head: usize) -> &[Point<Source>] {
+        let Head { request, points, .. } = &self.heads[head];
+        &self.requests[*request][points.clone()]
     }
 
-    /// Whether a unit's watchdog, or a dropped connection, may have lit a coil that this write leaves on.
-    fn is_unfed(
+    pub fn holds(&self, head: usize) -> bool {
+        self.points(head)[0].state.safe.is_none()
+    }
+
+    /// The points that fall to a safe value.
+    pub fn lamp_points(&self) -> impl Iterator<Item = &Point<Source>> {
+        self.requests.iter().flatten().filter(|it| it.state.safe.is_some())
+    }
+
+    /// A write leaves out the heads of a controller that the other host leads, and outputs that hold
+    /// and have no live value. At worst that is every other stretch of a request.
+    pub fn blocks(&self) -> Vec<Block> {
+        let fate = |head: usize| {
+            let (stream, holds) = (self.points(head)[0].state.stream, self.holds(head));
+            let is_always_written = self.driver.is_sole(stream) && !holds;
+            (self.driver.stream_controller(stream).filter(|_| !is_always_written), holds)
+        };
+        let numbers = Vec::from_iter(0..self.heads.len());
+        let blocks = numbers.chunk_by(|&a, &b| self.heads[a].request == self.heads[b].request);
+        let block = |heads: &[usize]| Block {
+            heads: heads[0]..heads[0] + heads.len(),
+            slots: heads.chunk_by(|&a, &b| fate(a) == fate(b)).count().div_ceil(2) as u32,
+        };
+        blocks.map(block).collect()
+    }
+
+    /// Takes the safe values that a change has given a head, if the map can express them all.
+    pub fn renew_safe(&mut self, head: usize) {
+        let Head { request, points, .. } = &self.heads[head];
+        let points = &mut self.requests[*request][points.clone()];
+        let new = |point: &Point<Source>| {
+            let signal = self.driver.stream_signal(point.state.stream);
+            let fits = |&bits: &u64| point.coding.encode(bits, &signal.column.kind).is_some();
+            point.state.safe.and_then(|old| signal.safe.filter(|new| *new == old || fits(new)))
+        };
+        if points.iter().all(|point| new(point).is_some()) {
+            points.iter_mut().for_each(|point| point.state.safe = new(point));
+        }
+    }
+
+    /// When a head's value is too old, if it has a live one.
+    pub fn until(&self, head: usize) -> Option<Duration> {
+        let streams = &self.lamps[self.heads[head].lamp].streams;
+        streams.iter().map(|&it| until(self.driver.output(it))).min()?
+    }
+
+    pub fn order(&mut self, number: usize, margin: Duration, troubles: &mut Troubles) -> Order {
+        self.renew_safe(number);
+        let head = &mut self.heads[number];
+        let Lamp { name, streams, kept_up, .. } = &mut self.lamps[head.lamp];
+        let (epoch, is_shared) =
+            (self.driver.tenure(streams[0]).epoch, !self.driver.is_sole(streams[0]));
+        let duty = match self.driver.due_together(streams, margin, false) {
+            Some(_) if streams.iter().all(|&it| self.driver.tenure(it).repeats) => Duty::Lead,
+            Some(_) => Duty::Answer { is_due: true },
+            None if self.driver.due_together(streams, margin, true).is_some() => {
+                Duty::Answer { is_due: false }
+            }
+            None => Duty::Leave,
+        };
+        if std::mem::replace(&mut head.epoch, epoch) != epoch || duty == Duty::Leave {
+            head.shown = None;
+        }
+        head.ordered.clear();
+        head.ordered.extend(streams.iter().map(|&it| self.driver.output(it)));
+        let until = head.ordered.iter().map(|&it| until(it)).min().flatten();
+        let (now, is_tied) = (since_boot(), self.driver.is_held_by_tie(streams[0]));
+        let is_short = until.is_some_and(|until| until <= now + margin + crate::cycle::HYSTERESIS);
+        if duty != Duty::Lead || head.shown == Some(true) || !is_tied && !is_short {
+            *kept_up = now;
+        } else if now > *kept_up + UNSHOWN {
+            let cause = match is_tied {
+                true => "its fields have no young tick in common".into(),
+                false => format!(
+                    "its values come too old: it can take {} ms to replace one, so raise --max-age-ms",
+                    margin.as_millis()
+                ),
+            };
+            troubles.note(None, &format!("`{name}` is held at its safe value"), &cause);
+        }
+        let live =
+            until.and_then(|until| Some(Live { words: self.live(number, troubles)?, until }));
+        let safe = self.encode(number, |source| source.safe).unwrap_or_default();
+        Order { duty, epoch, is_shared, live, safe }
+    }
+
+    /// The words for the values of a head's last order, if the map can express them.
+    fn live(&self, number: usize, troubles: &mut Troubles) -> Option<Vec<u16>> {
+        let Head { lamp, ordered, .. } = &self.heads[number];
+        let streams = &self.lamps[*lamp].streams;
+        let bits = |source: &Source| ordered[streams.binary_search(&source.stream).ok()?].bits();
+        let tell = |point: &Point<Source>| {
+            let kind = &self.driver.stream_signal(point.state.stream).column.kind;
+            let value = bits(&point.state).map(|it| kind.format(it)).unwrap_or_default();
+            let kept = if self.holds(number) { "last" } else { "safe" };
+            let what = format!("`{}` is held at its {kept} value", point.name);
+            troubles.note(None, &what, &format!("the map has no way to write {value}"));
+        };
+        self.encode(number, bits).map_err(tell).ok()
+    }
+
+    /// The error is a point that has no value, or no words for it.
+    fn encode(
         &self,
         head: usize,
-        request: usize,
-        run: &Range<usize>,
-        now: Duration,
-        link: &Link,
-    ) -> bool {
-        self.lamps.heads[head].points.iter().any(|&(other, at)| {
-            let point = &self.lamps.requests[other][at];
-            point.state.wanted == Some(Words::default())
-                && point.state.tried < self.feeds.fed_since(point.place.unit, now).max(link.dropped)
-                && !(other == request && run.contains(&at))
-        })
-    }
-
-    /// The parts of a request that may be written, in the order in which to try them.
-    fn runs(&self, request: usize, sweep: Sweep) -> Vec<(Rank, Range<usize>)> {
-        let (points, mut runs) = (&self.lamps.requests[request], Vec::<Range<usize>>::new());
-        for (at, point) in points.iter().enumerate() {
-            let (setting, head) = (&point.state, &self.lamps.heads[point.state.head]);
-            // It may be on already, and nothing says that it may be.
-            let is_unknown = setting.shown.is_none() && self.waits(setting, |it| it.0 == request);
-            // A write that is in doubt may yet turn another coil on.
-            let is_early = head.is_split && setting.goes(true) && head.is_in_doubt();
-            // The device may be refusing a neighbour's value.
-            let is_risk = sweep == Sweep::Fall && self.paces[request].has_failed;
-            if setting.wanted.is_none()
-                || is_unknown
-                || is_early
-                || is_risk && head.aim_until.is_some()
-            {
-                continue;
-            }
-            match runs.last_mut().filter(|run| run.end == at && !setting.is_cut) {
-                Some(run) => run.end += 1,
-                None => runs.push(at..at + 1),
-            }
+        bits: impl Fn(&Source) -> Option<u64>,
+    ) -> Result<Vec<u16>, &Point<Source>> {
+        let mut all = Vec::with_capacity(self.heads[head].span.count);
+        for point @ Point { coding, state, .. } in self.points(head) {
+            let kind = &self.driver.stream_signal(state.stream).column.kind;
+            let words = bits(state).and_then(|bits| coding.encode(bits, kind)).ok_or(point)?;
+            all.extend(&words[..coding.words()]);
         }
-        let ranked = |run| (cuts::rank(points, &run, &self.lamps.heads), run);
-        let mut runs = Vec::from_iter(runs.into_iter().map(ranked));
-        runs.sort_by_key(|(rank, run)| (*rank, points[run.start].state.tried));
-        runs
+        Ok(all)
     }
 
-    /// What a write of this run gives a point.
-    fn value(&self, at: At, run: &Range<usize>) -> Words {
-        let setting = self.lamps.setting(at);
-        let waits = self.waits(setting, |other| other.0 == at.0 && run.contains(&other.1));
-        setting.wanted.filter(|_| !waits).unwrap_or_default()
-    }
-
-    /// A coil goes on only with, or after, the acknowledged end of its head's other coils.
-    fn waits(&self, setting: &Setting, is_written_too: impl Fn(At) -> bool) -> bool {
-        let mut others = self.lamps.heads[setting.head].points.iter();
-        setting.goes(true)
-            && others.any(|&at| self.lamps.setting(at).goes(false) && !is_written_too(at))
-    }
-
-    fn retime(&mut self, request: usize, change: impl FnOnce(&mut Pace)) {
-        let before = self.paces[request].times();
-        change(&mut self.paces[request]);
-        let after = self.paces[request].times();
-        self.round = [0, 1].map(|it| self.round[it] + after[it] - before[it]);
+    /// Tells the driver of a lamp whose heads have all been written.
+    pub fn note_shown(&mut self, number: usize, is_live: bool) -> Result<(), field::Error> {
+        self.heads[number].shown = Some(is_live);
+        let head = &self.heads[number];
+        let Lamp { streams, heads, .. } = &self.lamps[head.lamp];
+        let epoch = self.driver.tenure(streams[0]).epoch;
+        let shown = heads.iter().map(|&it| &self.heads[it]);
+        let Some(Some(is_live)) = shown.map(|it| it.shown.filter(|_| it.epoch == epoch)).min()
+        else {
+            return Ok(());
+        };
+        for (&stream, &ordered) in streams.iter().zip(&head.ordered) {
+            let safe = self.driver.stream_signal(stream).safe.map_or(Output::Stale, Output::Safe);
+            self.driver.acknowledge(stream, if is_live { ordered } else { safe })?;
+        }
+        Ok(())
     }
 }
 
-fn earlier(one: Option<Duration>, other: Option<Duration>) -> Option<Duration> {
-    one.into_iter().chain(other).min()
+fn until(output: Output) -> Option<Duration> {
+    if let Output::Live { until, .. } = output { Some(until) } else { None }
 }

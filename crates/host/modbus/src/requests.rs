@@ -27,7 +27,7 @@ impl<T> Point<T> {
 }
 
 /// A run of bits or registers.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Span {
     pub first: Place,
     pub count: usize,
@@ -35,7 +35,7 @@ pub struct Span {
 
 impl Span {
     /// That of neighbouring points.
-    pub fn of<T>(points: &[Point<T>]) -> Self {
+    pub(crate) fn of<T>(points: &[Point<T>]) -> Self {
         Self { first: points[0].place, count: points.iter().map(|it| it.coding.words()).sum() }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 const CALM: Duration = Duration::from_secs(2);
 
 pub struct Troubles {
-    server: String,
+    pub server: String,
     tell: fn(String),
     /// When each was last seen, by its unit if it has one.
     seen: BTreeMap<(Option<u8>, String), Duration>,

@@ -11,20 +11,21 @@ use std::time::Duration;
   lockstep modbus --dir run --map io.csv
 
 io.csv:
-  signal,device,table,address,on,type,order,codes
-  track_17,10.0.0.5,discrete,0,false,,,
+  signal,device,table,address,on,type,order,codes,answer_ms,timeout_ms,watchdog_ms
+  track_17,10.0.0.5,discrete,0,false,,,,10,50,300
   speed_17,10.0.0.5,input,4,,f32,CDAB,
   points_17,10.0.0.5,input,6,,,,Normal=1 Reverse=2
   aspect_17,10.0.0.5,coil,0,Green,,,")]
 pub struct Args {
     #[command(flatten)]
     host: HostArgs,
-    /// A CSV file with the header `signal,device,table,address`, and if need be `unit`, `on`, `type`,
-    /// `order`, `codes`, and a device's `writes`, `max_registers`, `max_bits`, `connect_wait_ms`
-    /// and `answer_ms`.
+    /// A CSV file with the header `signal,device,table,address`, and each device's `answer_ms`,
+    /// `timeout_ms` and `watchdog_ms`. If need be it has `unit`, `on`, `type`, `order`, `codes` and
+    /// `fallback`, and a device's `writes`, `max_registers`, `max_bits`, `max_requests` and
+    /// `connect_wait_ms`.
     #[arg(long, value_name = "CSV")]
     map: PathBuf,
-    /// How often each device is written and read.
+    /// The least time from one cycle of a device to the next.
     #[arg(long, value_name = "MS", default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=50))]
     scan_ms: u64,
     /// End as soon as this parent process does.
@@ -36,13 +37,13 @@ pub fn run(Args { host, map, scan_ms, parent }: Args) -> anyhow::Result<()> {
     super::node::end_with(parent)?;
     let blame = |error| match error {
         Error::Driver(error) => blame(error),
-        error @ Error::NotLeftSafe => error.into(),
+        error @ (Error::NotLeftSafe | Error::ChannelsDiffer(_)) => error.into(),
         error => Refusal(error.into()).into(),
     };
     // Each device's drivers keep files open.
     net::open_files();
     let (period, tell) = (Duration::from_millis(scan_ms), |line| tracing::info!("{line}"));
-    let gateway = Gateway::new(&host.open()?, &map, period, tell).map_err(blame)?;
+    let gateway = Gateway::new(&[host.open()?, host.open()?], &map, period, tell).map_err(blame)?;
     let runtime = net::runtime_for(gateway.devices())?;
     let served = gateway.run(stop_flag()?);
     let outcome = runtime.block_on(served);

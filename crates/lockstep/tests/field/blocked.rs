@@ -59,8 +59,13 @@ fn a_full_stderr_holds_up_neither_scans_nor_a_drivers_end() {
 
     let device = Device::new(Limits { addresses: 1, ..Limits::default() }).unwrap();
     let address = device.listen(0).unwrap();
-    let rows = format!("aspect,{address},coil,0,Green\naspect,{address},holding,9,,Red=1 Green=2");
-    site.write("map.csv", &format!("signal,device,table,address,on,codes\n{rows}\n"));
+    let rows = format!(
+        "aspect,{address},coil,0,Green\naspect,{address},holding,9,,Red=1 Green=2,5,100,500"
+    );
+    site.write(
+        "map.csv",
+        &format!("signal,device,table,address,on,codes,answer_ms,timeout_ms,watchdog_ms\n{rows}\n"),
+    );
     let mut gateway = site.command("modbus --dir run --map map.csv");
     let gateway = Process(gateway.stderr(stderr).spawn().unwrap());
     eventually("it is green", || (device.get(Table::Coil.at(0), 1) == [1]).then_some(()));

@@ -7,7 +7,7 @@ use std::process::Command;
 #[test]
 fn a_seventeenth_unit_is_refused_and_one_that_finds_no_seat_ends_no_other() {
     let model = "node main(a: bool^17) returns (x: bool); let x = a[0]; tel";
-    let (site, _run) = hut(model, "a x", "a,false\nx,false", "--field a");
+    let (site, _run) = hut(model, "a x", "a,false\nx,false", "--field a --max-age-ms 1500");
     let (device, address) = device(Limits { units: (1..=17).collect(), ..Limits::default() });
     let map = |count| {
         let rows = (0..count).map(|n| format!("\na[{n}],discrete,0,{}", n + 1));
@@ -34,7 +34,10 @@ fn a_gateway_raises_its_limit_of_open_files_before_it_opens_them() {
     let (site, _run) = hut(model, "x", "x,false", "");
     let device = Device::new(Limits::default()).unwrap();
     let rows = (0..40).map(|n| format!("\nx[{n}],{},coil,{n}", device.listen(0).unwrap()));
-    site.write("map.csv", &format!("signal,device,table,address{}", String::from_iter(rows)));
+    site.write(
+        "map.csv",
+        &timed(&format!("signal,device,table,address{}", String::from_iter(rows))),
+    );
     let mut gateway = Command::new("sh");
     gateway.args(["-c", r#"ulimit -Sn 32 && exec "$0" modbus --dir run --map map.csv"#]);
     gateway.arg(env!("CARGO_BIN_EXE_lockstep")).current_dir(site.path(""));
@@ -47,8 +50,10 @@ fn a_gateway_that_waits_for_a_device_still_counts_as_its_lamps_driver() {
     // A driver counts as gone after half the age limit, which is longer than a stall of this machine.
     let model = "node main() returns (x: bool); let x = true; tel";
     let (site, _run) = hut(model, "x", "x,false", "--standby --max-age-ms 8000");
-    let (_device, address) = device(Limits::default());
-    let map = write_map(&site, address, "signal,table,address,connect_wait_ms\nx,coil,1,10000");
+    let (device, address) = device(Limits::default());
+    device.misbehave(|_| Some(Fault::Ignored));
+    let map = "signal,table,address,answer_ms,timeout_ms,watchdog_ms\nx,coil,1,1,7500,500";
+    let map = write_map(&site, address, map);
     let _gateway = site.spawn(&format!("modbus --dir run --map {map} --instance home"));
     let is_only_driver = || {
         let status = site.output("status --dir run").stdout;

@@ -96,30 +96,14 @@ fn the_largest_requests_that_the_specification_allows_are_used_and_none_larger()
 fn a_device_is_left_alone_for_its_wait_after_connecting() {
     let site = sandbox("");
     let (device, address) = device(Limits { connect_wait: ms(400), ..Limits::default() });
-    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    let _run = site.spawn(&format!("{RUN} {DECLARED} --max-age-ms 1200"));
     let map = STATION.replace(",on", ",on,connect_wait_ms") + ",600";
     let _gateway = gateway(&site, address, &map);
     device.set(CLEAR, &[1]);
     await_words(&device, RED, &[0, 1]);
 }
 
-#[test]
-fn a_lamp_that_takes_several_requests_never_shows_two_values() {
-    let (site, (device, address)) = (sandbox(""), device(Limits::default()));
-    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
-    let _gateway = gateway(&site, address, &(STATION.replace(",on", ",on,writes") + ",single"));
-    for clear in [0, 1, 0, 1, 0] {
-        device.set(CLEAR, &[clear]);
-        await_words(&device, RED, &[1 - clear, clear]);
-    }
-    let mut lit = [0, 0];
-    for write in take_writes(&device) {
-        lit = [write.word(RED).unwrap_or(lit[0]), write.word(GREEN).unwrap_or(lit[1])];
-        assert_ne!(lit, [1, 1]);
-    }
-}
-
-pub fn frame(mut from: &TcpStream) -> Option<Vec<u8>> {
+fn frame(mut from: &TcpStream) -> Option<Vec<u8>> {
     let mut frame = vec![0; 6];
     from.read_exact(&mut frame).ok()?;
     frame.resize(6 + usize::from(frame[5]), 0);
@@ -189,7 +173,9 @@ fn a_reply_that_comes_late_on_another_connection_is_never_latched() {
 fn a_device_may_close_each_connection_after_one_answer() {
     let (site, (device, address)) = (sandbox(""), device(Limits::default()));
     let _run = site.spawn(&format!("{RUN} {DECLARED}"));
-    let _gateway = gateway(&site, relay(address, |_, _, answer| (answer, false)), STATION);
+    let address = relay(address, |_, _, answer| (answer, false));
+    await_told(&gateway(&site, address, STATION), "set `max_requests`");
+    let _gateway = gateway(&site, address, &(STATION.replace(",on", ",on,max_requests") + ",1"));
     device.set(CLEAR, &[1]);
     await_words(&device, RED, &[0, 1]);
 }
@@ -223,7 +209,7 @@ fn an_answer_of_another_shape_or_unit_is_never_latched() {
 }
 
 #[test]
-fn a_silent_unit_holds_up_no_other_on_its_connection() {
+fn a_silent_unit_is_named_and_taken_back_while_the_others_are_read() {
     let site = sandbox("");
     let (device, address) = device(Limits { units: vec![1, 2], ..Limits::default() });
     let _run = site.spawn(&format!("{RUN} {DECLARED}"));
@@ -237,11 +223,10 @@ fn a_silent_unit_holds_up_no_other_on_its_connection() {
     await_told(&gateway, "unit 2: no answer");
     device.take_record();
     let mut asked = [0; 3];
-    eventually("unit 2 is asked now and then", || {
+    eventually("unit 2 is asked in the spare slots", || {
         device.take_record().iter().for_each(|it| asked[usize::from(it.first.unit)] += 1);
-        (asked[2] >= 6).then_some(())
+        (asked[1] >= 30 && asked[2] >= 6).then_some(())
     });
-    assert!(asked[1] > 5 * asked[2], "{asked:?}");
     is_silent.store(false, Ordering::SeqCst);
     await_told(&gateway, "unit 2: well again");
 }

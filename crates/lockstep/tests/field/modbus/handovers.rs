@@ -19,7 +19,7 @@ fn a_repeater_that_is_off_leaves_the_head_with_one_writer() {
 
 /// Lights the lamp from the home, starts what `spare` does beside the standby, and moves the lead.
 fn assert_put_out<T>(pair: &Pair, map: &str, spare: impl FnOnce() -> T) {
-    pair.site.write("home.csv", map);
+    pair.site.write("home.csv", &timed(map));
     let _home = pair.site.spawn("modbus --dir run --map home.csv --instance home");
     pair.settle();
     let _spare = spare();
@@ -45,21 +45,21 @@ fn a_head_is_not_left_to_a_host_that_writes_only_its_repeater() {
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
     for devices in [&[silent.local_addr().unwrap(), repeater][..], &[repeater]] {
         let pair = Pair::new(Limits::default());
-        pair.site.write("spare.csv", &greens(devices));
+        pair.site.write("spare.csv", &timed(&greens(devices)));
         let spare = || pair.site.spawn("modbus --dir run --map spare.csv --instance standby");
         assert_put_out(&pair, &greens(&[pair.ports[0], repeater]), spare);
     }
 }
 
 #[test]
-fn nor_to_a_program_that_only_follows_its_stream() {
+fn a_head_is_not_left_to_a_program_that_only_follows_its_stream() {
     let pair = Pair::new(Limits::default());
     let spare = || Field::start(&pair.site, "--instance standby aspect");
     assert_put_out(&pair, &greens(&pair.ports[..1]), spare);
 }
 
 #[test]
-fn nor_to_the_writer_of_the_stream_that_has_the_same_bit() {
+fn a_head_is_not_left_to_the_writer_of_the_stream_that_has_the_same_bit() {
     let model = "type Aspect = enum { Red, Green };
         node main() returns (aspect: Aspect^65); let aspect = Green^65; tel";
     let pair = Pair::of(model, Limits::default());

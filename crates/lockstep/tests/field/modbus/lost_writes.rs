@@ -1,4 +1,4 @@
-//! Writes that a device carries out after later ones, within its `answer_ms`.
+//! Writes that a device carries out late, within its `timeout_ms`.
 
 use super::pairs::{Pair, switch};
 use super::*;
@@ -6,11 +6,8 @@ use crate::Field;
 use crate::support::until_met;
 
 const LATE: Duration = ms(2_900);
-const YELLOW: Place = Table::Coil.at(8);
-const TOGETHER: &str =
-    "signal,table,address,on,unit,answer_ms\naspect,coil,0,Red,1,3000\naspect,coil,1,Green,1";
-const APART: &str = "signal,table,address,on,unit,answer_ms
-aspect,coil,1,Green,1,3000\naspect,coil,8,Yellow,1\naspect,coil,16,Red,1";
+const TOGETHER: &str = "signal,table,address,on,unit,answer_ms,timeout_ms,watchdog_ms
+aspect,coil,0,Red,1,1,3000,4000\naspect,coil,1,Green,1";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Loss {
@@ -54,8 +51,7 @@ fn assert_guarded(device: &Device) {
 struct Head {
     device: Device,
     gateway: Background,
-    sensors: Field,
-    _run: (Background, Sandbox),
+    _run: (Field, Background, Sandbox),
 }
 
 impl Head {
@@ -82,45 +78,40 @@ impl Head {
                 take_writes(&device).pop().filter(|it| it.connection > killed)
             });
         }
-        Self { device, gateway, sensors, _run: (run, site) }
+        Self { device, gateway, _run: (sensors, run, site) }
     }
 }
 
+/// The gateway's own write is waited for. Another's may come at any moment.
 fn assert_doubted(loss: Loss) {
     let head = Head::new(&format!("{TOGETHER}\naspect,coil,2,Yellow,1"), ("Green", GREEN), loss);
-    assert_left_safe(&head.device, [head.gateway]);
+    head.device.take_record();
+    assert_ended_at_red(&head.device, [head.gateway]);
+    if loss == Loss::Gateway { assert_guarded(&head.device) } else { assert_in_order(&head.device) }
+}
 
-    let coils = [GREEN, YELLOW, Table::Coil.at(16)];
-    for lost in [("Green", coils[0]), ("Red", coils[2])] {
-        let Head { device, sensors, .. } = &Head::new(APART, lost, loss);
-        sensors.scan(r#"{"wanted": "Yellow"}"#);
-        await_late_writes(device);
-        await_words(device, YELLOW, &[1]);
-        let mut lit = [0; 3];
-        for write in take_writes(device) {
-            lit = [0, 1, 2].map(|it| write.word(coils[it]).unwrap_or(lit[it]));
-            assert!(lit.iter().sum::<u16>() <= 1, "{lit:?} after {write:?}");
-        }
-    }
+fn assert_in_order(device: &Device) {
+    let reds = Vec::from_iter(take_writes(device).iter().filter_map(|it| it.word(RED)));
+    assert!(reds.is_sorted(), "a Green came after a Red: {reds:?}");
 }
 
 #[test]
-fn a_write_that_is_lost_with_its_connection_is_doubted() {
+fn a_write_that_is_lost_with_its_connection_leaves_no_green() {
     assert_doubted(Loss::Connection);
 }
 
 #[test]
-fn so_is_one_that_is_given_up_for_another_unit() {
+fn a_write_that_times_out_beside_another_unit_leaves_no_green() {
     assert_doubted(Loss::OtherUnit);
 }
 
 #[test]
-fn and_one_of_a_gateway_that_was_killed() {
+fn a_late_write_of_a_gateway_that_was_killed_leaves_no_green() {
     assert_doubted(Loss::Gateway);
 }
 
 #[test]
-fn and_one_before_a_switch() {
+fn a_late_write_from_before_a_switch_leaves_no_green() {
     let pair = Pair::new(Limits::default());
     let gateways = [0, 1].map(|side| pair.gateway_of(side, &TOGETHER.replace("3000", "1500")));
     let old = pair.settle().last().unwrap().port;
@@ -137,46 +128,6 @@ fn and_one_before_a_switch() {
 }
 
 #[test]
-fn a_gateway_that_ends_writes_each_lamp_anew_once_no_lost_write_can_be_carried_out() {
-    assert_written_anew(&[]);
-}
-
-#[test]
-fn and_waits_for_the_last_of_several() {
-    assert_written_anew(&[0, 2, 4, 6]);
-}
-
-/// A write to each of these coils is lost in turn, and then one more.
-fn assert_written_anew(earlier: &[u16]) {
-    let model = "node main() returns (x: bool^4); let x = true^4; tel";
-    let (site, _run) = hut(model, "x", "x,false", "--max-age-ms 600000");
-    let (device, address) = device(Limits::default());
-    // So that a cycle has time to repeat only one.
-    device.delay(Delays { write: ms(6), ..Delays::default() });
-    let rows = String::from_iter((0..4).map(|n| format!("\nx[{n}],coil,{},3500", 2 * n)));
-    let gateway = gateway(&site, address, &format!("signal,table,address,answer_ms{rows}"));
-    await_words(&device, RED, &[1, 0, 1, 0, 1, 0, 1]);
-    earlier.iter().for_each(|&at| lose(&device, Table::Coil.at(at), Fault::Ignored));
-    device.take_record();
-    let mut writes = vec![eventually("a write is answered", || take_writes(&device).pop())];
-    let ((sender, lost), mut first) = (std::sync::mpsc::channel(), None);
-    device.misbehave(move |it| {
-        let is_lost = *first.get_or_insert(it.connection) == it.connection;
-        is_lost.then(|| sender.send(it.connection)).map(|_| Fault::Ignored)
-    });
-    let reset = eventually("a write is lost", || lost.try_recv().ok());
-    signal(gateway.pid(), Signal::TERM);
-    gateway.expect(0, "");
-    writes.extend(take_writes(&device));
-    let answered = writes.iter().rfind(|it| it.connection <= reset).unwrap();
-    // The reset comes after 250 ms.
-    for coil in [0, 2, 4, 6].map(|at| Table::Coil.at(at)) {
-        let last = writes.iter().rfind(|it| it.first == coil).unwrap();
-        assert!(last.words == [0] && last.at > answered.at + ms(3_750), "{last:?}, {answered:?}");
-    }
-}
-
-#[test]
 fn a_late_green_is_put_out_at_once_although_no_instance_leads() {
     let model = "type Aspect = enum { Red, Green };
         node main() returns (aspect: Aspect); let aspect = Green; tel";
@@ -189,11 +140,11 @@ fn a_late_green_is_put_out_at_once_although_no_instance_leads() {
     pause(&site, ["hut", "hut+standby"]);
     await_late_writes(&device);
     await_words(&device, RED, &[1, 0]);
-    assert_guarded(&device);
+    assert_in_order(&device);
 }
 
 #[test]
-fn so_is_one_from_before_a_switch() {
+fn a_late_green_from_before_a_switch_is_put_out_although_no_instance_leads() {
     switch_and_lose_the_lead(Duration::ZERO, |device, _gateways| {
         await_late_writes(device);
         await_words(device, RED, &[1, 0]);
@@ -201,7 +152,7 @@ fn so_is_one_from_before_a_switch() {
 }
 
 #[test]
-fn also_if_the_gateways_are_ended_meanwhile() {
+fn a_late_green_from_before_a_switch_is_put_out_by_gateways_that_end_with_no_leader() {
     // By then, no lead is known any more.
     switch_and_lose_the_lead(ms(300), assert_ended_at_red);
 }
@@ -223,37 +174,12 @@ fn hold_a_write_over_a_switch(after: Duration, then: fn(&Device, [Background; 2]
     site.await_more("run", 200);
     lose(&device, GREEN, Fault::Held(ms(2_900)));
     site.ok("set --dir run key true");
-    await_words(&device, RED, &[1, 0]);
     switch(&site);
+    await_words(&device, RED, &[1, 0]);
     site.await_more("run", 5);
     pause(&site, ["hut", "hut+standby"]);
     std::thread::sleep(after);
     let is_under_way = device.holds_a_write();
     then(&device, gateways);
     is_under_way
-}
-
-/// Each write to a device that closes its connections is sent twice, and so is in doubt.
-#[test]
-fn many_writes_in_doubt_hold_up_no_scan() {
-    let model = "node main(a: bool) returns (x: bool^16); let x = a^16; tel";
-    let (site, _run) = hut(model, "a x", "x,false", "--field a --max-age-ms 600000");
-    let (device, address) = device(Limits::default());
-    device.delay(Delays { write: ms(6), ..Delays::default() });
-    let rows = String::from_iter((0..16).map(|n| format!("\nx[{n}],coil,{n},single,10000")));
-    let map = format!("signal,table,address,writes,answer_ms\na,discrete,3{rows}");
-    let _gateway = gateway(&site, devices::relay(address, |_, _, answer| (answer, false)), &map);
-    for word in [1, 0] {
-        device.set(CLEAR, &[word]);
-        await_words(&device, RED, &[word; 16]);
-    }
-    device.take_record();
-    let mut record = Vec::new();
-    eventually("it scans on", || {
-        record.extend(device.take_record());
-        record.iter().filter(|it| !it.is_write).nth(20).map(drop)
-    });
-    // A connection that a stall has reset is followed by a whole round.
-    let rounds = record.split(|it| !it.is_write).take(20).filter(|writes| writes.len() > 1);
-    assert!(rounds.count() < 10);
 }

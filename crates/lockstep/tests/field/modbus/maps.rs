@@ -10,7 +10,7 @@ returns (set: Points; total: int; unsafe: bool);
 let set = lie; total = count + small; unsafe = track or spare or key or speed > 1.0; tel";
 
 /// Each case is a map without its column `device`, and a part of the message.
-const CASES: [(&str, &str); 44] = [
+const CASES: [(&str, &str); 48] = [
     ("\ntrak,coil,0", "map.csv:2: no controller on this machine has the field input or stream"),
     ("\ntotl,holding,0", "did you mean `total`?"),
     ("\nkey,coil,0", "`key` is not a field input"),
@@ -54,6 +54,10 @@ const CASES: [(&str, &str); 44] = [
     (",codes\nsmall,input,0,1=2", "a number takes no `codes`"),
     (",type,order,writes\ntotal,holding,0,i32,ABCD,single", "so it could be torn"),
     (",max_bits\ntrack,coil,0,8\nspare,coil,1,16", "map.csv:3: an earlier row gives"),
+    (",fallback\nunsafe,coil,0,keep", "column `fallback`: write safe or hold"),
+    (",fallback\ntrack,coil,0,hold", "`track` is an input, so it takes no `fallback`"),
+    (",fallback\nunsafe,coil,0,safe", "has no safe value"),
+    (",on,fallback\nset,coil,0,Normal,hold\nset,coil,1,Reverse", "another `fallback` on line 2"),
     (",max_registers\n,,,8", "no signal is on 127.0.0.1:1"),
 ];
 
@@ -83,8 +87,8 @@ fn a_wrong_or_open_map_is_refused_with_its_line() {
 fn a_map_may_have_a_title_notes_and_hexadecimal_numbers() {
     let (site, (device, address)) = (sandbox(""), device(Limits::default()));
     let map = format!(
-        "\u{feff}Hut 7;I/O list\r\n\r\nSignal;Device;Table;Address;On;Notes;# terminal;Spare;Max bits\r\n\
-         track;{address};Discrete;0x3;FALSE;\"relay; up if clear\";X1;;8\r\n\
+        "\u{feff}Hut 7;I/O list\r\n\r\nSignal;Device;Table;Address;On;Notes;# terminal;Spare;Max bits;Answer ms;Timeout ms;Watchdog ms\r\n\
+         track;{address};Discrete;0x3;FALSE;\"relay; up if clear\";X1;;8;5;100;500\r\n\
          aspect;{address};COIL;0;red\r\naspect;{address};coil;1.0;Green\r\n;;;;;to be wired\r\n"
     );
     site.write("map.csv", &map);

@@ -1,22 +1,20 @@
 //! `lockstep modbus`, against a server that shares no code with it.
 
+mod bad_bits;
 mod crowds;
+mod deadlines;
 mod devices;
 mod handovers;
 mod heads;
-mod known_issues;
+mod holds;
 mod lost_writes;
 mod maps;
-mod margins;
+mod ordinary;
 mod pairs;
 mod random;
 mod records;
-mod recovery;
-mod silences;
-mod slow_writes;
 mod timing;
 mod units;
-mod watchdogs;
 
 use crate::support::{Background, Sandbox, eventually, signal};
 use crate::{DECLARED, RUN, sandbox};
@@ -100,12 +98,28 @@ fn device(limits: Limits) -> (Device, SocketAddr) {
     (device, address)
 }
 
+/// The times of a device that has room for a busy machine, and that fit the default age limit.
+const TIMES: &str = "1,150,500";
+/// Several units must time out within the lease.
+const TIMES_OF_UNITS: &str = "1,60,500";
+
+/// Gives each device of a map the usual times, unless the map has any.
+fn timed(map: &str) -> String {
+    let (header, rows) = map.split_once('\n').unwrap();
+    if header.contains("answer_ms") {
+        return map.into();
+    }
+    let times = if header.contains("unit") { TIMES_OF_UNITS } else { TIMES };
+    let rows = String::from_iter(rows.lines().map(|row| format!("\n{times},{row}")));
+    format!("answer_ms,timeout_ms,watchdog_ms,{header}{rows}")
+}
+
 /// Writes a map whose rows are all on one device, and gives its name.
 fn write_map(site: &Sandbox, device: SocketAddr, map: &str) -> String {
     let (header, rows) = map.split_once('\n').unwrap();
     let rows = String::from_iter(rows.lines().map(|row| format!("{device},{row}\n")));
     let name = format!("{}.csv", device.port());
-    site.write(&name, &format!("device,{header}\n{rows}"));
+    site.write(&name, &timed(&format!("device,{header}\n{rows}")));
     name
 }
 
@@ -113,21 +127,6 @@ fn gateway(site: &Sandbox, device: SocketAddr, map: &str) -> Background {
     await_start(site);
     site.spawn(&format!("modbus --dir run --map {}", write_map(site, device, map)))
 }
-
-/// Its reads count time in steps of 10 ms, but none in which the gateway or the device stands still.
-const CLOCK: Place = Table::Discrete.at(99);
-
-/// It also reads the input `clock`, through a port and so a connection of its own.
-fn clocked_gateway(site: &Sandbox, device: &Device, address: SocketAddr, map: &str) -> Background {
-    await_start(site);
-    let (name, port) = (write_map(site, address, map), device.listen(0).unwrap());
-    let map = std::fs::read_to_string(site.path(&name)).unwrap();
-    site.write(&name, &format!("{map}{port},clock,discrete,{}\n", CLOCK.address));
-    site.spawn(&format!("modbus --dir run --map {name}"))
-}
-
-/// The default `answer_ms`, and one that hides no fault in the timing of a device.
-const ALLOWANCES: [&str; 2] = ["", "1"];
 
 fn await_told(gateway: &Background, text: &str) {
     eventually(text, || gateway.stderr().contains(text).then_some(()));
@@ -164,7 +163,7 @@ fn a_device_drives_the_model_and_its_lamps_fall_to_red_at_any_failure() {
         "place,holding,7,i32,ABCD,",
     ];
     let rows = rows.map(|row| format!("127.0.0.1:{port},{row}\n")).concat();
-    site.write("map.csv", &format!("device,signal,table,address,type,order,on\n{rows}"));
+    site.write("map.csv", &timed(&format!("device,signal,table,address,type,order,on\n{rows}")));
     let _run = site.spawn(&format!("{RUN} {DECLARED}"));
     await_start(&site);
     let gateway = site.spawn("modbus --dir run --map map.csv");
@@ -207,7 +206,10 @@ fn an_address_that_a_device_refuses_is_named_and_holds_up_no_other() {
     let (site, (port, _reserved)) = (sandbox("place,-1\n"), reserve_port());
     let rows = ["aspect,coil,500,Red,", "place,holding,7,,i16"]
         .map(|row| format!("127.0.0.1:{port},{row}\n"));
-    site.write("map.csv", &format!("device,signal,table,address,on,type\n{}", rows.concat()));
+    site.write(
+        "map.csv",
+        &timed(&format!("device,signal,table,address,on,type\n{}", rows.concat())),
+    );
     let _run = site.spawn(&format!("{RUN} {DECLARED}"));
     await_start(&site);
     let (device, gateway) = (start(port), site.spawn("modbus --dir run --map map.csv"));

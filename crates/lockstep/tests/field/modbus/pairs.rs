@@ -148,21 +148,28 @@ fn a_lamp_follows_the_lead_on_a_device_that_takes_one_connection() {
 /// Its instance may be dead by then, and the other's gateway at work, although the lead is not yet in doubt.
 #[test]
 fn a_lamp_that_falls_ahead_of_its_time_is_not_written_again_at_once() {
-    assert_falls_once("node main(a: bool) returns (x: bool); let x = a; tel", "x,coil,0,4000");
+    assert_falls_once(
+        "node main(a: bool) returns (x: bool); let x = a; tel",
+        "x,coil,0,1,4000,500",
+    );
 }
 
 #[test]
-fn nor_is_a_record_of_which_one_field_was_safe_already() {
+fn a_record_of_which_one_field_was_safe_already_falls_only_once_too() {
     let model = "type Head = struct { green: bool; yellow: bool };
         node main(a: bool) returns (x: Head); let x = Head { green = a; yellow = not a }; tel";
-    assert_falls_once(model, "x.green,coil,0,4000\nx.yellow,coil,1");
+    assert_falls_once(model, "x.green,coil,0,1,4000,500\nx.yellow,coil,1");
 }
 
 fn assert_falls_once(model: &str, rows: &str) {
     let (site, _run) = hut(model, "a x", "x,false", "--standby --field a --max-age-ms 6000");
     let ((device, address), sensors) = (device(Limits::default()), crate::Field::start(&site, ""));
     sensors.scan(r#"{"a": true}"#);
-    let map = write_map(&site, address, &format!("signal,table,address,answer_ms\n{rows}"));
+    let map = write_map(
+        &site,
+        address,
+        &format!("signal,table,address,answer_ms,timeout_ms,watchdog_ms\n{rows}"),
+    );
     let _gateway = site.spawn(&format!("modbus --dir run --map {map} --instance home"));
     await_words(&device, RED, &[1]);
     drop(sensors);
@@ -172,5 +179,5 @@ fn assert_falls_once(model: &str, rows: &str) {
         let lit = writes.iter().rposition(|it| it.word(RED) == Some(1))?;
         Some((writes[lit].at, writes.get(lit + 2)?.at))
     });
-    assert!(next > fall + ms(500), "{:?}", next - fall);
+    assert!(next > fall + field::LEASE, "{:?}", next - fall);
 }

@@ -25,9 +25,9 @@ const FAULTS: [Fault; 6] = [
     Fault::Misfit,
     Fault::Ignored,
 ];
-/// Each is within the default `answer_ms`.
+/// Each is within the time-out.
 const LATE_WRITES: [Fault; 4] =
-    [Fault::Held(ms(60)), Fault::Held(ms(240)), Fault::Dropped(ms(60)), Fault::Dropped(ms(240))];
+    [Fault::Held(ms(14)), Fault::Held(ms(55)), Fault::Dropped(ms(14)), Fault::Dropped(ms(55))];
 
 type Unit = (usize, u8);
 
@@ -49,7 +49,7 @@ struct Station {
     tracks: [Unit; LAMPS],
     /// The one unit that misbehaves, and with what share of its requests.
     ailing: Arc<Mutex<Option<(Unit, f64)>>>,
-    /// One for each instance, or else one for both. Only that one may have heads that take several writes.
+    /// One for each instance, or else one for both.
     gateways: Vec<Option<Background>>,
     _run: Background,
 }
@@ -88,7 +88,7 @@ impl Station {
                     );
                 }
             }
-            site.write(&format!("{side}.csv"), &map);
+            site.write(&format!("{side}.csv"), &timed(&map));
         }
         let gateways = (0..sides).map(|_| None).collect();
         Self { site, random, devices, heads, tracks, ailing, gateways, _run: run }
@@ -235,7 +235,7 @@ fn misbehaving(
 }
 
 fn trial(seed: u64, sides: usize, faults: &[Fault]) {
-    let mut station = Station::new(seed, sides, sides == 1, faults);
+    let mut station = Station::new(seed, sides, false, faults);
     let sensors = Field::start(&station.site, "");
     station.start_gateways();
     for step in 0..8 {
@@ -271,25 +271,24 @@ fn no_head_shows_two_aspects_or_stays_lit_and_no_sound_unit_suffers_for_another(
 }
 
 #[test]
-fn nor_with_a_gateway_on_each_host() {
+fn no_head_shows_two_aspects_or_stays_lit_with_a_gateway_on_each_host() {
     trials(2, &FAULTS);
 }
 
-/// The maps are those that one gateway is tried on.
 #[test]
 fn two_gateways_refuse_heads_that_take_several_writes_before_they_write_any() {
     for seed in 0..3 {
         let mut station = Station::new(seed, 2, true, &FAULTS);
         station.start_gateways();
         for gateway in station.gateways.drain(..).flatten() {
-            gateway.expect(2, "the other host's gateway could light a second coil");
+            gateway.expect(2, "takes several writes");
         }
         assert!(station.devices.iter().all(|it| it.take_record().is_empty()));
     }
 }
 
 #[test]
-fn nor_if_writes_are_carried_out_late_and_gateways_are_killed() {
+fn no_head_shows_two_aspects_or_stays_lit_if_writes_are_carried_out_late_and_gateways_are_killed() {
     trials(1, &LATE_WRITES);
     trials(2, &LATE_WRITES);
 }

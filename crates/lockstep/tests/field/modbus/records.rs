@@ -81,7 +81,7 @@ fn a_map_that_parts_the_coils_of_one_field_is_refused() {
     let ((site, _run), (device, address)) = (station("false", ""), device(Limits::default()));
     let rows = format!("{address},head.aspect,coil,0,Red\n{address},head.green,coil,1,");
     let start = |more: &str| {
-        site.write("map.csv", &format!("device,signal,table,address,on\n{rows}\n{more}"));
+        site.write("map.csv", &timed(&format!("device,signal,table,address,on\n{rows}\n{more}")));
         site.spawn("modbus --dir run --map map.csv")
     };
     start(&format!("{address},head.aspect,coil,8,Green")).expect(2, "could be torn");
@@ -94,7 +94,7 @@ fn a_map_that_parts_the_coils_of_one_field_is_refused() {
 }
 
 #[test]
-fn so_is_a_record_with_a_field_that_could_run_ahead_for_good() {
+fn a_record_with_a_field_that_could_run_ahead_for_good_is_refused() {
     let address = "127.0.0.1:1".parse().unwrap();
     for lit in ["flash", "key"] {
         let (site, _run) = station(lit, "");
@@ -124,7 +124,7 @@ fn a_flasher_that_keeps_step_is_shown_after_a_stall_that_outlasts_the_age_limit(
 }
 
 #[test]
-fn one_whose_fields_a_change_has_let_drift_apart_is_safe_and_named() {
+fn a_record_whose_fields_a_change_has_let_drift_apart_is_safe_and_named() {
     let ((site, _run), (device, address)) = (station("clear", ""), device(Limits::default()));
     let (gateway, sensors) = (gateway(&site, address, HEAD), Field::start(&site, ""));
     sensors.scan(IS_CLEAR);

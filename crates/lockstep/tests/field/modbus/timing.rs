@@ -5,20 +5,16 @@ use crate::Field;
 use field::{Driver, Output};
 
 /// Four reads, of inputs on which the lamp does not depend.
-const BUSY: &str = "signal,table,address,on,answer_ms
+const BUSY: &str = "signal,table,address,on,answer_ms,timeout_ms,watchdog_ms
 a[0],discrete,0,
 a[1],discrete,2,
 a[2],discrete,4,
 a[3],discrete,6,
 aspect,coil,0,Red
-aspect,coil,1,Green";
+aspect,coil,1,Green,10,150,500";
 
 #[test]
 fn a_green_never_outlives_its_time_behind_slow_reads() {
-    ALLOWANCES.into_iter().for_each(stall_behind_slow_reads);
-}
-
-fn stall_behind_slow_reads(answer_ms: &str) {
     let site = Sandbox::new();
     let model = "type Aspect = enum { Red, Green };
         node main(a: bool^4) returns (b: bool^4; aspect: Aspect); let b = a; aspect = Green; tel";
@@ -27,7 +23,7 @@ fn stall_behind_slow_reads(answer_ms: &str) {
     site.write("safe.csv", "signal,value\naspect,Red\n");
     let _run = site.spawn(&format!("{RUN} --field a --safe safe.csv --max-age-ms 1000"));
     let (device, address) = device(Limits::default());
-    let _gateway = gateway(&site, address, &format!("{BUSY},{answer_ms}"));
+    let _gateway = gateway(&site, address, BUSY);
     let mut observer = eventually("the run starts", || Driver::open(&site.path("run")).ok());
     let aspect = observer.listen("aspect").unwrap();
     let slow = |read, is_shared| Delays { read: ms(read), write: ms(0), is_shared };
@@ -56,16 +52,18 @@ fn stall_behind_slow_reads(answer_ms: &str) {
 }
 
 #[test]
-fn nor_behind_one_request_that_is_suddenly_slow_on_a_serial_line() {
+fn a_green_never_outlives_its_time_behind_one_request_that_is_suddenly_slow_on_a_serial_line() {
     let model = "node main(a: bool) returns (x: bool); let x = a; tel";
     let (site, _run) = hut(model, "a x", "x,false", "--field a --max-age-ms 2000");
     let mut observer = Driver::open(&site.path("run")).unwrap();
     let lamp = observer.listen("x").unwrap();
-    for (column, longest) in [("", ms(250)), ("900", ms(900))] {
+    for (column, longest) in [("250", ms(250)), ("900", ms(900))] {
         let (device, address) = device(Limits::default());
         device.delay(Delays { is_shared: true, ..Delays::default() });
         device.set(CLEAR, &[1]);
-        let map = format!("signal,table,address,answer_ms\na,discrete,3,{column}\nx,coil,0");
+        let map = format!(
+            "signal,table,address,answer_ms,timeout_ms,watchdog_ms\na,discrete,3,1,{column},500\nx,coil,0"
+        );
         let _gateway = gateway(&site, address, &map);
         site.await_more("run", 20);
         await_words(&device, RED, &[1]);
@@ -109,7 +107,7 @@ fn a_device_that_is_too_slow_is_named() {
     let lamps = super::gateway(&site, address, &STATION.replace("track,discrete,3,false\n", ""));
     await_words(&device, RED, &[0, 1]);
     device.delay(Delays { write: ms(200), ..Delays::default() });
-    await_told(&lamps, "too slow for its outputs: `aspect` is held at its safe value");
+    await_told(&lamps, "no answer: waited 150 ms");
     await_words(&device, RED, &[1, 0]);
 }
 
@@ -122,7 +120,7 @@ fn a_gateway_that_wakes_in_mid_cycle_writes_no_old_green() {
     let (device, address) = device(Limits::default());
     // Half of each cycle goes on the counter, and the lamp's turn comes after that.
     device.delay(Delays { write: ms(30), ..Delays::default() });
-    let map = "signal,table,address,on,type\ncount,holding,0,,u16\naspect,coil,0,Red\naspect,coil,1,Green";
+    let map = "signal,table,address,on,type,answer_ms,timeout_ms,watchdog_ms\ncount,holding,0,,u16,35,100,500\naspect,coil,0,Red\naspect,coil,1,Green";
     let gateway = gateway(&site, address, map);
     for round in 0..6 {
         await_words(&device, RED, &[0, 1]);

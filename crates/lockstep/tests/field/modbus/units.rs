@@ -5,7 +5,7 @@ use crate::Field;
 use std::sync::mpsc::channel;
 
 const MODEL: &str = "type Aspect = enum { Red, Green };
-node main(track, clock: bool) returns (aspect, other: Aspect);
+node main(track: bool) returns (aspect, other: Aspect);
 let aspect = if track then Red else Green; other = Green; tel";
 /// Unit 1 has a lamp, and unit 2 a track and its signal.
 const MAP: &str = "signal,table,address,on,unit
@@ -21,8 +21,7 @@ struct Site {
 impl Site {
     fn new() -> Self {
         let safe = "track,true\naspect,Red\nother,Red";
-        let (site, run) =
-            hut(MODEL, "track clock aspect other", safe, "--field * --max-age-ms 1500");
+        let (site, run) = hut(MODEL, "track aspect other", safe, "--field * --max-age-ms 1500");
         let (device, address) = device(Limits { units: vec![1, 2], ..Limits::default() });
         device.set(CLEAR.of_unit(2), &[1]);
         Self { site, device, address, _run: run }
@@ -44,7 +43,7 @@ impl Site {
         let (sender, requests) = channel();
         self.device.misbehave(move |request| {
             let _ = sender.send(request.clone());
-            (units.contains(&request.first.unit) && request.first != CLOCK).then_some(fault)
+            units.contains(&request.first.unit).then_some(fault)
         });
         requests
     }
@@ -106,22 +105,6 @@ fn addresses_that_are_refused_keep_no_neighbour_from_its_values() {
 }
 
 #[test]
-fn a_silent_unit_that_is_lit_is_asked_for_its_safe_value_again_and_again() {
-    let site = Site::new();
-    let _gateway = site.light();
-    let requests = site.afflict(&[1], Fault::Ignored);
-    let is_safe = |it: &Access| it.word(GREEN) == Some(0);
-    next(&requests, is_safe);
-    // The other unit is read a hundred times a second at most.
-    let (mut tries, mut reads) = (0, 0);
-    while tries < 8 {
-        let request = next(&requests, |it| is_safe(it) || !it.is_write);
-        *if request.is_write { &mut tries } else { &mut reads } += 1;
-    }
-    assert!(reads < 8 * 30, "{reads}");
-}
-
-#[test]
 fn a_gateway_that_ends_tries_until_its_lamps_are_safe_or_else_fails() {
     let site = Site::new();
     let gateway = site.light();
@@ -158,54 +141,6 @@ fn units_that_come_back_together_are_soon_all_asked_again() {
         (!reads.contains(&0)).then_some(())
     });
     assert!(reads.iter().all(|&count| count < 600), "{reads:?}");
-}
-
-#[test]
-fn a_connection_that_has_fallen_silent_is_not_kept_with_a_green_in_it() {
-    let site = Site::new();
-    let _gateway = clocked_gateway(&site.site, &site.device, site.address, MAP);
-    for _ in 0..3 {
-        let requests = site.afflict(&[], Fault::Ignored);
-        next(&requests, |it| it.word(GREEN) == Some(1));
-        let requests = site.afflict(&[1, 2], Fault::Ignored);
-        let first = next(&requests, |it| it.first != CLOCK);
-        let (kept, _) = clocked(&requests, |it| it.connection != first.connection);
-        assert!(kept < ms(700), "{kept:?}");
-    }
-}
-
-/// The next request that is wanted, and the time until then by the [`CLOCK`].
-fn clocked(requests: &Receiver<Access>, is_wanted: impl Fn(&Access) -> bool) -> (Duration, Access) {
-    let mut time = Duration::ZERO;
-    loop {
-        assert!(time < crate::support::PATIENCE);
-        match next(requests, |it| it.first == CLOCK || is_wanted(it)) {
-            tick if tick.first == CLOCK => time += ms(10),
-            wanted => return (time, wanted),
-        }
-    }
-}
-
-#[test]
-fn a_unit_that_is_off_from_the_start_costs_the_others_no_connection() {
-    let site = Site::new();
-    let requests = site.afflict(&[1], Fault::Ignored);
-    let map = "signal,table,address,on,unit\ntrack,discrete,3,false,1\naspect,coil,1,Green,2";
-    let _gateway = clocked_gateway(&site.site, &site.device, site.address, map);
-    let (mut seen, mut judged, began) = (Vec::new(), 0, std::time::Instant::now());
-    while judged < 3 {
-        assert!(began.elapsed() < crate::support::PATIENCE, "{judged} were judged");
-        seen.push(clocked(&requests, |_| true));
-        // The sound unit is not given up so soon, so it has answered.
-        if let [.., (_, before), (_, sound), (_, probe), (wait, after)] = &seen[..]
-            && [before, sound, probe].map(|it| it.first.unit) == [2, 2, 1]
-            && probe.at < before.at + ms(30)
-        {
-            assert!(*wait < field::LEASE, "{wait:?}");
-            assert!(after.connection == probe.connection || after.at >= sound.at + ms(250));
-            judged += 1;
-        }
-    }
 }
 
 #[test]

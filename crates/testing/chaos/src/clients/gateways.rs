@@ -7,9 +7,9 @@ use crate::Result;
 use crate::driven::lamp_values;
 use crate::record::{self, Event, Time, TrackEvent};
 use remote_io::{Access, Device, Limits, Table};
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
-use std::net::SocketAddr;
 use std::process::{Child, Stdio};
 use std::sync::atomic::Ordering::SeqCst;
 use std::{thread, time::Duration};
@@ -18,11 +18,14 @@ const TURN: Duration = Duration::from_millis(5);
 /// An input fails only 200 ms after its last scan began, and that spans three gaps between reads
 /// at most. So a gateway with no longer gap than this has kept scanning.
 const LONGEST_GAP: Time = 60_000;
+/// A write leaves out the lamps of controllers that the other host leads, so each controller may add
+/// to a device's cycle. The lamps of so many share a port, and so a cycle.
+const CONTROLLERS_A_PORT: u32 = 32;
 /// What the gateways said.
 const LOG: &str = "gateways.log";
 
 struct Gateway {
-    address: SocketAddr,
+    ports: Vec<u16>,
     arguments: Vec<String>,
     child: Option<Child>,
     /// Its last read of the inputs: when, and on which connection.
@@ -34,7 +37,10 @@ pub fn run(clients: &Clients, seed: u64) -> Result<()> {
     let device = Device::new(Limits::default())?;
     let instances: &[_] =
         if manifest.standbys.is_empty() { &["home"] } else { &["home", "standby"] };
-    let gateways = instances.iter().map(|instance| Gateway::new(clients, &device, instance));
+    // Each controller's lamps are neighbours.
+    let mut coils = Vec::from_iter(0..driven.streams.len());
+    coils.sort_by_key(|&lamp| manifest.streams[driven.streams[lamp]].controller);
+    let gateways = instances.iter().map(|it| Gateway::new(clients, &device, &coils, it));
     let mut gateways = gateways.collect::<Result<Vec<_>>>()?;
     *lock(&clients.drivers) = vec![None; gateways.len()];
     let mut trains = Trains::new(driven.inputs.len(), seed);
@@ -51,11 +57,11 @@ pub fn run(clients: &Clients, seed: u64) -> Result<()> {
         let (now, clock) = (record.now(), field::since_boot());
         for access in device.take_record() {
             let at = now.saturating_sub(clock.saturating_sub(access.at).as_micros() as Time);
-            let number = gateways.iter().position(|it| it.address.port() == access.port);
+            let number = gateways.iter().position(|it| it.ports.contains(&access.port));
             let number = number.expect("each port is a gateway's");
             if access.is_write {
                 events.extend(
-                    changes(&access, &mut lamps).map(|(lamp, is_lit)| TrackEvent::Lamp {
+                    changes(&access, &coils, &mut lamps).map(|(lamp, is_lit)| TrackEvent::Lamp {
                         at,
                         gateway: number,
                         lamp,
@@ -80,25 +86,43 @@ pub fn run(clients: &Clients, seed: u64) -> Result<()> {
 }
 
 /// The lamps that a write turns on or off.
-fn changes(write: &Access, lamps: &mut [bool]) -> impl Iterator<Item = (usize, bool)> {
-    let written = (usize::from(write.first.address)..).zip(write.words.iter().map(|&it| it != 0));
+fn changes(
+    write: &Access,
+    coils: &[usize],
+    lamps: &mut [bool],
+) -> impl Iterator<Item = (usize, bool)> {
+    let written = coils[usize::from(write.first.address)..]
+        .iter()
+        .copied()
+        .zip(write.words.iter().map(|&it| it != 0));
     written.filter(|&(lamp, is_lit)| std::mem::replace(&mut lamps[lamp], is_lit) != is_lit)
 }
 
 impl Gateway {
-    /// Input n is the device's discrete input n, and lamp n its coil n.
-    fn new(clients: &Clients, device: &Device, instance: &str) -> Result<Self> {
+    /// Input n is the device's discrete input n. `coils` has each coil's lamp.
+    fn new(clients: &Clients, device: &Device, coils: &[usize], instance: &str) -> Result<Self> {
         let (Clients { record, manifest, driven, .. }, address) = (clients, device.listen(0)?);
-        let mut map = String::from("signal,device,table,address,on\n");
+        let mut map =
+            String::from("signal,device,table,address,on,answer_ms,timeout_ms,watchdog_ms\n");
         for (number, &input) in driven.inputs.iter().enumerate() {
-            map +=
-                &format!("{},{address},discrete,{number},\n", manifest.inputs[input].column.name);
+            map += &format!(
+                "{},{address},discrete,{number},,1,250,\n",
+                manifest.inputs[input].column.name
+            );
         }
+        let mut addresses = BTreeMap::new();
         for (number, &stream) in driven.streams.iter().enumerate() {
             let trace::Column { name, kind } = &manifest.streams[stream].column;
             let [_, lit] = lamp_values(kind).expect("it was chosen as a lamp");
-            map += &format!("{name},{address},coil,{number},{lit}\n");
+            let address =
+                match addresses.entry(manifest.streams[stream].controller / CONTROLLERS_A_PORT) {
+                    Entry::Occupied(known) => *known.get(),
+                    Entry::Vacant(new) => *new.insert(device.listen(0)?),
+                };
+            let coil = coils.iter().position(|&it| it == number).expect("each lamp has a coil");
+            map += &format!("{name},{address},coil,{coil},{lit},1,100,500\n");
         }
+        let ports = addresses.into_values().chain([address]).map(|it| it.port()).collect();
         let path = record.dir.join(format!("map-{instance}.csv"));
         fs::write(&path, map)?;
         let arguments = vec![
@@ -106,7 +130,7 @@ impl Gateway {
             format!("--instance={instance}"),
             format!("--parent={}", std::process::id()),
         ];
-        Ok(Self { address, arguments, child: None, last_read: (0, None) })
+        Ok(Self { ports, arguments, child: None, last_read: (0, None) })
     }
 
     fn keep_running(&mut self, clients: &Clients, number: usize) -> Result<()> {

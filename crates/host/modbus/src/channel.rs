@@ -1,0 +1,178 @@
+//! One copy of all that the gateway knows of a device: its rows, checked against the model, and the
+//! drivers of their signals. Each device has two, which share no memory.
+
+use crate::Error;
+use crate::cycle::{Head, Plan, Timing};
+use crate::inputs::Inputs;
+use crate::layout::Layout;
+use crate::map::{Mapped, Row, fault};
+use crate::outputs::Outputs;
+use crate::requests::Span;
+use field::{Driver, MAX_DRIVERS};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::Path;
+use trace::record_of;
+
+pub struct Channel {
+    pub outputs: Outputs,
+    pub units: BTreeMap<u8, Inputs>,
+}
+
+/// What the devices so far have taken.
+#[derive(Default)]
+struct Taken {
+    /// The line of each input.
+    inputs: HashMap<String, u64>,
+    /// Whether each output or record holds its last value, with a line that says so.
+    fallbacks: HashMap<String, (bool, u64)>,
+    /// How many units have inputs of each controller.
+    units: HashMap<String, usize>,
+    layout: Layout,
+}
+
+/// A channel for each device. Each unit's inputs get [another](Driver::another) driver like `first`,
+/// and so a lease of their own. Channels that `only_watch` play no part in a lamp's handover.
+pub fn load(
+    map: &Path,
+    devices: &[Mapped],
+    first: &Driver,
+    only_watch: bool,
+) -> Result<Vec<Channel>, Error> {
+    let signals = devices.iter().flat_map(|it| &it.rows).map(|it| it.signal.clone());
+    let (signals, mut taken) = (HashSet::from_iter(signals), Taken::default());
+    let refuse = |(line, cause): (u64, String)| fault(map, line, cause);
+    let mut channels = Vec::new();
+    for device in devices {
+        let mut channel = Channel::new(map, device, first, only_watch, &mut taken)?;
+        channel.outputs.arrange(&mut taken.layout, &signals).map_err(refuse)?;
+        channel.units.values().try_for_each(|it| taken.add_unit(it)).map_err(refuse)?;
+        channels.push(channel);
+    }
+    taken.layout.check().map_err(refuse)?;
+    Ok(channels)
+}
+
+impl Channel {
+    fn new(
+        map: &Path,
+        Mapped { server, limits, rows, .. }: &Mapped,
+        first: &Driver,
+        only_watch: bool,
+        taken: &mut Taken,
+    ) -> Result<Self, Error> {
+        let another = |is_wanted: &dyn Fn(&Row) -> bool| {
+            first.another(rows.iter().filter(|row| is_wanted(row)).map(|row| row.signal.clone()))
+        };
+        let is_output = |row: &Row| first.has_stream(&row.signal);
+        let (mut outputs, mut units) = (Outputs::new(another(&is_output)?), BTreeMap::new());
+        if only_watch {
+            outputs.driver.only_watch();
+        }
+        let mut last: Option<(Span, u64)> = None;
+        for row in rows {
+            let refuse = |cause| fault(map, row.line, cause);
+            let (name, table) = (&row.signal, row.place.table);
+            let (span, most) = if is_output(row) {
+                taken.add_fallback(row).map_err(refuse)?;
+                let (stream, most) = (outputs.driver.listen(name)?, limits.most_written(table));
+                // Each host may have a port of its own at the device. It must allow the other's writes as long.
+                let host = server.rsplit_once(':').map(|it| it.0);
+                outputs
+                    .driver
+                    .wire(stream, (host, row.place, limits.timeout_ms, row.holds == Some(true)))?;
+                (outputs.add(row, stream, most).map_err(refuse)?, most)
+            } else if let Err(no_input) = first.input(name).map_err(|cause| unknown(first, cause)) {
+                return Err(refuse(no_input.to_string()));
+            } else if let Some(line) = taken.inputs.insert(name.clone(), row.line) {
+                return Err(refuse(format!("`{name}` is on line {line} too")));
+            } else {
+                let inputs = match units.entry(row.place.unit) {
+                    Entry::Occupied(known) => known.into_mut(),
+                    Entry::Vacant(new) => {
+                        let is_its =
+                            |other: &Row| other.place.unit == row.place.unit && !is_output(other);
+                        new.insert(Inputs::new(another(&is_its)?))
+                    }
+                };
+                let most = limits.most_read(table);
+                (inputs.add(row, most).map_err(refuse)?, most)
+            };
+            if span.end() > 1 << u16::BITS {
+                return Err(refuse(format!("`{name}` runs past the last address")));
+            } else if span.count > most {
+                let cause = "which is more than the device takes at once, so it could be torn";
+                return Err(refuse(format!("`{name}` has {} registers, {cause}", span.count)));
+            } else if let Some((other, line)) = last.replace((span, row.line))
+                && other.gap_to(row.place).is_some_and(|gap| gap < 0)
+            {
+                return Err(refuse(format!(
+                    "`{name}` shares its address with line {line}, at {other}"
+                )));
+            }
+        }
+        Ok(Self { outputs, units })
+    }
+
+    pub fn plan(&self, timing: Timing, has_single_writes: bool) -> Plan {
+        let heads = self.outputs.heads.iter().enumerate();
+        Plan {
+            timing,
+            heads: heads.map(|(at, head)| Head::new(head.span, self.outputs.holds(at))).collect(),
+            blocks: self.outputs.blocks(),
+            scans: self.units.keys().copied().collect(),
+            has_single_writes,
+        }
+    }
+
+    /// Lets each driver join a change of model, and show that it is alive. Gives their notices.
+    pub fn review(&mut self) -> Result<Vec<field::Error>, field::Error> {
+        let (inputs, mut notices) = (self.units.values_mut().map(|it| &mut it.driver), Vec::new());
+        for driver in inputs.chain([&mut self.outputs.driver]) {
+            match driver.sample() {
+                // A change has put too many units on one controller. The unit's next scan says so.
+                Err(field::Error::Crowded(_)) => {}
+                outcome => outcome?,
+            }
+            notices.extend(driver.take_notices());
+        }
+        Ok(notices)
+    }
+}
+
+impl Taken {
+    /// A spreadsheet's empty cell often means "as above".
+    fn add_fallback(&mut self, row: &Row) -> Result<(), String> {
+        let (name, holds) =
+            (record_of(&row.signal).unwrap_or(&row.signal), row.holds == Some(true));
+        match self.fallbacks.insert(name.into(), (holds, row.line)) {
+            Some((other, line)) if other != holds => Err(format!(
+                "`{name}` has another `fallback` on line {line}: write hold on all of its rows, or on none"
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    fn add_unit(&mut self, inputs: &Inputs) -> Result<(), (u64, String)> {
+        inputs.requests.iter().for_each(|points| self.layout.add_request(points));
+        for (controller, line) in inputs.controllers() {
+            let count = self.units.entry(controller.into()).or_default();
+            *count += 1;
+            if *count > MAX_DRIVERS {
+                let cause = format!(
+                    "controller `{controller}` takes inputs from at most {MAX_DRIVERS} units: place \
+                     some of them on another controller"
+                );
+                return Err((line, cause));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// For a name that is no stream either.
+fn unknown(driver: &Driver, no_input: field::Error) -> field::Error {
+    let field::Error::Unknown { name, hint, .. } = no_input else { return no_input };
+    let hint = trace::Hint(hint.0.or_else(|| driver.nearest_stream(&name).0));
+    field::Error::Unknown { what: "field input or stream", name, hint }
+}

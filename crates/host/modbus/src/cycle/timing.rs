@@ -1,0 +1,71 @@
+//! How long a device's cycles take, by the times that its map declares.
+
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing {
+    /// The longest that a sound unit takes to answer, or the device to accept a connection.
+    pub answer: Duration,
+    /// After this long, a request is neither answered nor carried out any more.
+    pub timeout: Duration,
+    pub connect_wait: Duration,
+    /// The most requests that the device answers on one connection.
+    pub max_requests: Option<u32>,
+    /// The least time from one cycle's start to the next.
+    pub period: Duration,
+    pub units: u32,
+    /// How many of them have inputs.
+    pub scans: u32,
+    /// The requests of one cycle.
+    pub writes: u32,
+    pub reads: u32,
+    /// The most of those writes that are for one [block](super::Block).
+    pub slots: u32,
+}
+
+impl Timing {
+    /// From the loss of a connection until the next takes requests.
+    pub fn connecting(&self) -> Duration {
+        self.answer + self.connect_wait
+    }
+
+    /// For so many requests that are answered, with the connections that they use up.
+    fn requests(&self, count: u32) -> Duration {
+        let connections = self.max_requests.map_or(0, |most| count.div_ceil(most));
+        count * self.answer + connections * self.connecting()
+    }
+
+    /// The requests of a cycle in which one other unit times out.
+    pub fn cycle(&self) -> Duration {
+        let spare = if self.units > 1 { self.timeout } else { Duration::ZERO };
+        // The spare slot's request may use up a connection too.
+        let extra = u32::from(self.units > 1);
+        self.requests(self.writes + self.reads + extra) - extra * self.answer + spare
+    }
+
+    /// From the start of a unit's scan of so many `reads` to the end of its next, over such a cycle.
+    pub fn reading_age(&self, reads: u32) -> Duration {
+        self.period.max(self.requests(reads)) + self.cycle()
+    }
+
+    /// The longest that a sound unit goes without a write, over such a cycle.
+    pub fn write_gap(&self) -> Duration {
+        self.reading_age(1)
+    }
+
+    /// The time in which every unit times out. A connection with no answer for so long is replaced.
+    pub fn silence(&self) -> Duration {
+        self.units * self.timeout.max(self.period)
+    }
+
+    /// How long it can take to replace a value that has just been sent: a whole cycle, a time-out
+    /// of every unit, a new connection, and its own block again.
+    pub fn margin(&self) -> Duration {
+        let idle = self.period + self.requests(self.writes.saturating_sub(1));
+        let cycle = self.requests(self.writes + self.reads).max(idle);
+        // While the gateway does not lead, it asks a unit with no inputs nothing. The others' silence
+        // then looks like the connection's, and costs one more.
+        let connections = 1 + u32::from(self.units > 1 && self.scans < self.units);
+        cycle + self.silence() + connections * self.connecting() + self.requests(self.slots)
+    }
+}

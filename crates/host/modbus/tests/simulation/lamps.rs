@@ -1,0 +1,252 @@
+//! Lamps on slow lines, lost writes and handovers.
+
+use crate::device::Fault;
+use crate::world::*;
+use modbus::cycle::Duty;
+
+const NO_LEAD: Duty = Duty::Answer { is_due: false };
+/// A serial line whose gateway waits for seconds. The loader accepts it only under a limit that covers its margin.
+const SLOW_LINE: Map = Map { units: 3, reads: 0, timeout: 4_000, ..GATEWAY };
+
+/// Returns when the next write of Green has met the fault.
+fn lose_a_green(world: &mut World, fault: Fault) {
+    let (mut fault, before) = (Some(fault), world.sent.len());
+    world.misbehave(move |it| fault.take_if(|_| it.words.contains(&GREEN)));
+    world.run_until(|world| world.sent[before..].iter().any(|it| it.words.contains(&GREEN)));
+}
+
+/// A train enters, and unit 0 must show it before its last Green is too old.
+fn assert_falls_for_a_train(world: &mut World) {
+    world.each_lamp(|lamp| lamp.aspect = RED);
+    world.run(2 * world.field.life);
+    assert_eq!((world.shown()[0], world.lateness(|unit| unit == 0)), (RED, 0));
+}
+
+#[test]
+fn dead_units_on_a_slow_serial_line_keep_no_other_units_green_on() {
+    for (dead, answer, own_timeout) in [(1..2, 1, 3_000), (1..3, 1, 3_000), (1..2, 60, 3_950)] {
+        let mut world = World::new(Map { answer, writes: 2, ..SLOW_LINE });
+        (world.device.own_timeout, world.device.reports_absence) = (own_timeout, true);
+        world.device.dead.extend(dead);
+        world.run(200);
+        assert_falls_for_a_train(&mut world);
+        assert_eq!(world.device.collisions, 0);
+    }
+}
+
+#[test]
+fn a_dead_unit_that_another_gateway_keeps_asking_keeps_no_green_on_if_the_map_allows_for_it() {
+    let mut world = World::new(Map { units: 1, answer: 3_010, timeout: 6_100, ..SLOW_LINE });
+    let mut its_end = 0;
+    world.device.answer = 10;
+    for aspect in [GREEN, RED] {
+        world.each_lamp(|lamp| lamp.aspect = aspect);
+        for _ in 0..2 * world.field.life {
+            world.device.serve_another_master(world.field.now, 3_000, &mut its_end);
+            world.run(1);
+        }
+        assert_eq!((world.shown()[0], world.lateness(|_| true)), (aspect, 0));
+    }
+}
+
+#[test]
+fn a_gateway_whose_only_unit_is_dead_keeps_one_request_on_the_line_at_most() {
+    let mut world = World::new(Map { units: 1, ..SLOW_LINE });
+    world.device.dead.insert(0);
+    world.run(60_000);
+    assert!(world.sent.len() > 10 && world.device.collisions == 0);
+}
+
+#[test]
+fn a_dropped_or_silent_connection_leaves_no_green_on_through_the_wait_after_connecting() {
+    for (connect_wait, is_dropped) in [(9_000, true), (3_900, false), (50, false)] {
+        let mut world = World::new(Map { units: 2, connect_wait, ..SLOW_LINE });
+        match is_dropped {
+            true => lose_a_green(&mut world, Fault::Dropped(0)),
+            false => world.device.silent = Some(world.connection),
+        }
+        assert_falls_for_a_train(&mut world);
+        assert_eq!(world.connection, 2);
+    }
+}
+
+#[test]
+fn a_slow_answer_within_its_time_out_is_waited_for_also_at_the_last_moment() {
+    let mut world = World::new(Map { reads: 0, connect_wait: 9_000, ..DEVICE });
+    lose_a_green(&mut world, Fault::Slow(59));
+    world.misbehave(|it| it.words.contains(&RED).then_some(Fault::Slow(59)));
+    world.stall();
+    assert_eq!((world.connection, world.lateness(|_| true)), (1, 0));
+}
+
+#[test]
+fn reads_that_hang_keep_no_green_on() {
+    let mut world = World::new(Map { reads: 4, answer: 5, ..DEVICE });
+    world.misbehave(|it| (!it.is_write()).then_some(Fault::Ignored));
+    world.run(2_000);
+    assert_eq!(world.field.lamps[0].needless_falls, 0);
+    world.stall();
+    assert_eq!(world.lateness(|_| true), 0);
+}
+
+#[test]
+fn forty_slow_relays_all_fall_in_time_whenever_the_stall_comes() {
+    for start in (0..4_000).step_by(130) {
+        let map = Map { writes: 40, heads: 1, reads: 0, answer: 40, ..DEVICE };
+        let mut world = World::cold(map, 200);
+        // A relay answers at once unless it has to move.
+        let mut relays = [RED; 40];
+        world.misbehave(move |it| {
+            let last = std::mem::replace(&mut relays[usize::from(it.address / 200)], it.words[0]);
+            (last == it.words[0]).then_some(Fault::Slow(0))
+        });
+        world.run(start);
+        world.stall();
+        assert_eq!(world.lateness(|_| true), 0);
+    }
+}
+
+/// Nothing can hurry a device. The gateway's part is to send no old value, and the safe one at its first chance.
+#[test]
+fn a_device_that_is_suddenly_slower_than_its_map_says_is_sent_the_safe_value_before_the_limit() {
+    for start in 0..300 {
+        let mut world = World::new(DEVICE);
+        let limit = world.field.now + world.field.life;
+        world.each_lamp(|lamp| lamp.is_stalled = true);
+        world.run(start);
+        world.device.answer = 240;
+        world.run(3_000);
+        let writes = Vec::from_iter(world.sent.iter().filter(|it| it.is_write()));
+        let fall = writes.iter().position(|it| it.words[0] == RED).unwrap();
+        assert!(writes[fall].at < limit && writes[fall..].iter().all(|it| it.words[0] == RED));
+        assert_eq!(world.shown()[0], RED);
+    }
+}
+
+#[test]
+fn a_device_that_stays_far_slower_than_its_map_says_has_its_lamps_kept_safe() {
+    let mut world = World::new(Map { writes: 16, heads: 1, reads: 0, answer: 1, ..DEVICE });
+    world.device.answer = 40;
+    world.run(4_000);
+    assert!(world.field.troubles.contains("too slow for its lamps, which stay safe"));
+    assert_eq!(world.shown(), [RED; 16]);
+    world.device.answer = 1;
+    world.run(1_000);
+    assert_eq!(world.shown(), [GREEN; 16]);
+}
+
+#[test]
+fn no_lost_write_lights_a_lamp_after_its_gateway_has_ended() {
+    for (units, fault) in [(1, Fault::Dropped(2_900)), (2, Fault::Held(2_900))] {
+        let mut world = World::new(Map { units, writes: 4, timeout: 3_000, ..SLOW_LINE });
+        (0..4).for_each(|_| lose_a_green(&mut world, Fault::Ignored));
+        lose_a_green(&mut world, fault);
+        world.cycle.end();
+        world.run_until(|world| world.has_ended);
+        world.run(3_000);
+        assert!(!world.shown().contains(&GREEN) && world.device.collisions == 0);
+    }
+}
+
+#[test]
+fn the_safe_value_is_repeated_for_as_long_as_another_gateways_write_may_come() {
+    for (is_restarted, is_ended) in [(true, true), (false, true), (false, false)] {
+        let mut world = World::new(Map { units: 1, timeout: 3_000, ..SLOW_LINE });
+        let began = world.field.now;
+        world.each_lamp(|lamp| lamp.aspect = RED);
+        if is_restarted {
+            world.restart()
+        } else {
+            world.field.epoch += 1
+        }
+        world.run(50);
+        if is_ended {
+            world.cycle.end()
+        } else {
+            world.each_lamp(|lamp| lamp.duty = NO_LEAD)
+        }
+        world.run(10_000);
+        assert!(world.sent.windows(2).all(|pair| pair[1].at < pair[0].at + 20));
+        assert!((3_000..3_200).contains(&(world.sent.last().unwrap().at - began)));
+        assert_eq!(world.has_ended, is_ended);
+    }
+}
+
+#[test]
+fn a_gateway_that_loses_the_lead_puts_all_its_lamps_out_with_one_write_and_frees_the_device() {
+    let mut world = World::new(Map { reads: 0, ..DEVICE });
+    world.each_lamp(|lamp| lamp.aspect = lamp.address / 2 % 2);
+    world.run(100);
+    world.each_lamp(|lamp| lamp.duty = NO_LEAD);
+    world.sent.clear();
+    world.stall();
+    world.run(1_000);
+    assert_eq!((world.sent.len(), world.lateness(|_| true), world.is_connected), (1, 0, false));
+}
+
+#[test]
+fn a_lamp_outlasts_a_gap_of_its_spare_time() {
+    for map in [DEVICE, GATEWAY] {
+        let mut world = World::new(map);
+        world.each_lamp(|lamp| lamp.is_stalled = true);
+        world.run(199);
+        world.each_lamp(|lamp| lamp.is_stalled = false);
+        world.run(500);
+        assert!(world.sent.iter().all(|it| !it.words.contains(&RED)));
+    }
+}
+
+#[test]
+fn a_new_leader_whose_first_value_is_old_leaves_the_lamp_until_that_has_run_out() {
+    let mut world = World::cold(DEVICE, 0);
+    world.each_lamp(|lamp| lamp.shown = GREEN);
+    world.run(1);
+    world.each_lamp(|lamp| lamp.is_stalled = true);
+    world.run(60);
+    assert!(!world.sent.is_empty() && world.sent.iter().all(|it| !it.is_write()));
+    world.stall();
+    assert_eq!(world.lateness(|_| true), 0);
+}
+
+#[test]
+fn an_output_that_holds_is_not_written_while_it_has_no_live_value() {
+    let mut world = World::new(Map { holds: true, ..DEVICE });
+    world.stall();
+    world.sent.clear();
+    world.restart();
+    world.run(1_000);
+    assert!(world.sent.iter().all(|it| !it.is_write()) && world.shown() == [GREEN; 16]);
+    world.each_lamp(|lamp| (lamp.aspect, lamp.is_stalled) = (YELLOW, false));
+    world.run(100);
+    world.cycle.end();
+    world.run_until(|world| world.has_ended);
+    assert_eq!(world.shown(), [YELLOW; 16]);
+}
+
+#[test]
+fn refused_addresses_keep_no_neighbour_lit_and_cost_a_scan_one_write_more() {
+    let mut world = World::new(Map { heads: 40, answer: 5, ..DEVICE });
+    world.misbehave(|it| (26..42).find_map(|at| it.word(at)).map(|_| Fault::Refused(2)));
+    world.run(2_000);
+    world.field.units.fill(Seen::default());
+    for aspect in [YELLOW, RED, GREEN] {
+        world.each_lamp(|lamp| lamp.aspect = aspect);
+        world.run(500);
+        let mut sound = world.field.lamps.iter().filter(|it| !(26..42).contains(&it.address));
+        assert!(sound.all(|lamp| lamp.shown == aspect && lamp.late == 0));
+    }
+    // The two sound stretches, one refused head, and two reads.
+    assert!(world.field.units[0].oldest <= 5 * 5);
+    world.device.faults = None;
+    world.run(500);
+    assert_eq!(world.sent.iter().rfind(|it| it.is_write()).unwrap().count, 80);
+}
+
+#[test]
+fn a_lit_device_that_is_slow_to_accept_is_waited_for_in_the_end() {
+    let mut world = World::new(DEVICE);
+    world.device.accepts_in = 900;
+    lose_a_green(&mut world, Fault::Dropped(0));
+    world.stall();
+    assert!(world.run_until(|world| world.shown()[0] == RED) < 2_000);
+}

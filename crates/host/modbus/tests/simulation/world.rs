@@ -1,0 +1,363 @@
+//! One gateway's cycle between its streams and a device, with a checker for each promise.
+//!
+//! Each head is two registers that must be equal, and its safe value is 0.
+
+use crate::device::{Device, Fault, Happening, Request};
+use modbus::cycle::{Action, Block, Cycle, Duty, Event, Head, Image, Live, Order, Plan, Timing};
+use modbus::{Place, Span, Table};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+pub const RED: u16 = 0;
+pub const GREEN: u16 = 1;
+pub const YELLOW: u16 = 2;
+pub const LEASE: u64 = 100;
+
+pub fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Units are numbered from 0, and all have the same.
+#[derive(Clone, Copy, Debug)]
+pub struct Map {
+    pub units: u8,
+    pub writes: u16,
+    /// In each write.
+    pub heads: u16,
+    pub reads: u16,
+    pub holds: bool,
+    pub answer: u64,
+    pub timeout: u64,
+    pub connect_wait: u64,
+    pub max_requests: Option<u32>,
+    pub period: u64,
+}
+
+pub const GATEWAY: Map = Map {
+    units: 4,
+    writes: 1,
+    heads: 1,
+    reads: 1,
+    holds: false,
+    answer: 5,
+    timeout: 30,
+    connect_wait: 0,
+    max_requests: None,
+    period: 10,
+};
+pub const DEVICE: Map = Map { units: 1, heads: 16, answer: 20, timeout: 60, ..GATEWAY };
+
+impl Map {
+    pub fn timing(self) -> Timing {
+        Timing {
+            answer: ms(self.answer),
+            timeout: ms(self.timeout),
+            connect_wait: ms(self.connect_wait),
+            max_requests: self.max_requests,
+            period: ms(self.period),
+            units: self.units.into(),
+            scans: if self.reads > 0 { self.units.into() } else { 0 },
+            slots: 1,
+            writes: u32::from(self.units) * u32::from(self.writes),
+            reads: u32::from(self.units) * u32::from(self.reads),
+        }
+    }
+
+    pub fn margin(self) -> u64 {
+        self.timing().margin().as_millis() as u64
+    }
+}
+
+pub struct Lamp {
+    pub unit: u8,
+    pub address: u16,
+    pub duty: Duty,
+    /// What its stream saves, unless that is stalled.
+    pub aspect: u16,
+    pub is_stalled: bool,
+    saved: u16,
+    /// When the last saved tick with each aspect is too old.
+    until: [u64; 3],
+    pub shown: u16,
+    /// For how long it has shown a value that was too old, and how often it was put out while its stream ran.
+    pub late: u64,
+    pub needless_falls: u32,
+}
+
+/// What is seen of one unit.
+#[derive(Clone, Default)]
+pub struct Seen {
+    last_scan: Option<u64>,
+    last_write: Option<u64>,
+    pub scans: u32,
+    /// The greatest age of its latest reading, and its longest time with no write.
+    pub oldest: u64,
+    pub unfed: u64,
+}
+
+pub struct Field {
+    map: Map,
+    pub now: u64,
+    /// How long a new value lasts.
+    pub life: u64,
+    pub epoch: u64,
+    pub lamps: Vec<Lamp>,
+    pub units: Vec<Seen>,
+    pub troubles: BTreeSet<String>,
+    /// When the present scan began, and its reads so far.
+    scan: (u64, u16),
+}
+
+impl Image for Field {
+    fn sample(&mut self) {}
+
+    fn order(&mut self, head: usize, _: Duration) -> Order {
+        let Lamp { duty, saved, until, .. } = self.lamps[head];
+        let until = until[usize::from(saved)];
+        let live = (self.now < until).then(|| Live { words: vec![saved; 2], until: ms(until) });
+        let safe = if self.map.holds { Vec::new() } else { vec![RED; 2] };
+        Order { duty, epoch: self.epoch, is_shared: false, live, safe }
+    }
+
+    fn note_shown(&mut self, head: usize, is_live: bool) {
+        let lamp = &self.lamps[head];
+        assert!(is_live || lamp.shown == RED, "head {head} is said to be safe, and is not");
+    }
+
+    fn begin_scan(&mut self, unit: u8) -> Vec<Span> {
+        self.scan = (self.now, 0);
+        let first = |address| Place { unit, table: Table::Input, address };
+        (0..self.map.reads).map(|it| Span { first: first(2 * it), count: 1 }).collect()
+    }
+
+    fn take(&mut self, span: Span, words: &[u16]) {
+        assert_eq!(words, [2 * self.scan.1], "the scan was given another read's answer");
+        self.scan.1 += 1;
+        if self.scan.1 == self.map.reads {
+            let unit = &mut self.units[usize::from(span.first.unit)];
+            (unit.last_scan, unit.scans) = (Some(self.scan.0), unit.scans + 1);
+        }
+    }
+
+    fn trouble(&mut self, _: Option<u8>, what: &str, _: &str) {
+        self.troubles.insert(what.into());
+    }
+}
+
+pub struct World {
+    pub cycle: Cycle,
+    pub field: Field,
+    pub device: Device,
+    /// All that the gateway has sent.
+    pub sent: Vec<Request>,
+    /// The number of the last connection, and whether the gateway still has it.
+    pub connection: u64,
+    pub is_connected: bool,
+    pub is_paused: bool,
+    pub has_ended: bool,
+    unheard: Vec<Happening>,
+}
+
+impl World {
+    /// All is Green, and has been running for a while. A new value has 200 ms to spare.
+    pub fn new(map: Map) -> Self {
+        let mut world = Self::cold(map, 200);
+        world.run(2 * map.margin() + LEASE);
+        assert!(world.field.lamps.iter().all(|lamp| lamp.shown == GREEN));
+        world.sent.clear();
+        world
+    }
+
+    pub fn cold(map: Map, spare: u64) -> Self {
+        let lamp = |head: &Head| Lamp {
+            unit: head.span.first.unit,
+            address: head.span.first.address,
+            duty: Duty::Lead,
+            aspect: GREEN,
+            is_stalled: false,
+            saved: RED,
+            until: [0; 3],
+            shown: RED,
+            late: 0,
+            needless_falls: 0,
+        };
+        let field = Field {
+            map,
+            now: 1_000_000,
+            life: map.margin() + spare,
+            epoch: 1,
+            lamps: plan(map).heads.iter().map(lamp).collect(),
+            units: vec![Seen::default(); map.units.into()],
+            troubles: BTreeSet::new(),
+            scan: (0, 0),
+        };
+        let mut device = Device::default();
+        (device.answer, device.accepts_in, device.own_timeout) =
+            (map.answer, map.answer, map.timeout);
+        (device.connect_wait, device.max_requests) = (map.connect_wait, map.max_requests);
+        let (sent, connection, is_connected, is_paused, has_ended, unheard) = Default::default();
+        let cycle = Cycle::new(plan(map), 65_000);
+        Self { cycle, field, device, sent, connection, is_connected, is_paused, has_ended, unheard }
+    }
+
+    /// Kills the gateway, and starts another.
+    pub fn restart(&mut self) {
+        (self.cycle, self.is_connected) = (Cycle::new(plan(self.field.map), 7), false);
+    }
+
+    pub fn each_lamp(&mut self, change: impl FnMut(&mut Lamp)) {
+        self.field.lamps.iter_mut().for_each(change);
+    }
+
+    pub fn shown(&self) -> Vec<u16> {
+        self.field.lamps.iter().map(|lamp| lamp.shown).collect()
+    }
+
+    pub fn misbehave(&mut self, choose: impl FnMut(&Request) -> Option<Fault> + 'static) {
+        self.device.faults = Some(Box::new(choose));
+    }
+
+    /// Stalls all streams until their values are too old.
+    pub fn stall(&mut self) {
+        self.each_lamp(|lamp| lamp.is_stalled = true);
+        self.run(self.field.life + 1);
+    }
+
+    /// For how long the lamps of these units have outlasted their values, at worst.
+    pub fn lateness(&self, is_meant: impl Fn(u8) -> bool) -> u64 {
+        let lamps = self.field.lamps.iter().filter(|lamp| is_meant(lamp.unit));
+        lamps.map(|lamp| lamp.late).max().unwrap_or(0)
+    }
+
+    pub fn run_until(&mut self, is_met: impl Fn(&Self) -> bool) -> u64 {
+        let began = self.field.now;
+        while !is_met(self) {
+            assert!(self.field.now < began + 200_000, "it never happened");
+            self.run(1);
+        }
+        self.field.now - began
+    }
+
+    pub fn run(&mut self, time: u64) {
+        for _ in 0..time {
+            self.field.tick();
+            self.deliver();
+            while !self.is_paused && !self.has_ended && self.act() {
+                self.deliver();
+            }
+            let now = self.field.now;
+            self.each_lamp(|lamp| {
+                lamp.late +=
+                    u64::from(lamp.shown != RED && now >= lamp.until[usize::from(lamp.shown)]);
+            });
+        }
+    }
+
+    fn deliver(&mut self) {
+        while let Some(happening) = self.device.next(self.field.now) {
+            match happening {
+                Happening::CarriedOut(request) => self.field.carry_out(&request),
+                other => self.unheard.push(other),
+            }
+        }
+        let heard = if self.is_paused { 0 } else { self.unheard.len() };
+        for happening in self.unheard.drain(..heard) {
+            let (connection, event) = match &happening {
+                Happening::Answer(connection, frame) => (connection, Event::Received(frame)),
+                Happening::Accepted(connection) => (connection, Event::Connected),
+                Happening::Closed(connection) => (connection, Event::Closed("it was closed")),
+                Happening::CarriedOut(_) => continue,
+            };
+            if self.is_connected && *connection == self.connection {
+                self.is_connected = !matches!(event, Event::Closed(_));
+                self.cycle.handle(event, ms(self.field.now), &mut self.field);
+            }
+        }
+    }
+
+    /// Returns false once the gateway waits.
+    fn act(&mut self) -> bool {
+        let now = self.field.now;
+        match self.cycle.poll(ms(now), &mut self.field) {
+            Action::Connect => {
+                (self.connection, self.is_connected) = (self.connection + 1, true);
+                self.device.connect(self.connection, now);
+            }
+            Action::Close => self.is_connected = false,
+            Action::Send { frame, by } => {
+                assert!(self.is_connected && by.is_none_or(|by| by > ms(now)));
+                let request = Request::parse(frame, now, self.connection);
+                self.field.judge_sent(&request, by);
+                self.cycle.handle(Event::Sent, ms(now), &mut self.field);
+                self.sent.push(request.clone());
+                self.device.receive(request);
+            }
+            Action::Wait(until) => {
+                assert!(until > ms(now), "the gateway would spin");
+                return false;
+            }
+            Action::End => self.has_ended = true,
+        }
+        true
+    }
+}
+
+impl Field {
+    fn tick(&mut self) {
+        self.now += 1;
+        for lamp in self.lamps.iter_mut().filter(|lamp| !lamp.is_stalled) {
+            lamp.saved = lamp.aspect;
+            lamp.until[usize::from(lamp.saved)] = self.now + self.life;
+        }
+        for unit in &mut self.units {
+            unit.oldest = unit.oldest.max(unit.last_scan.map_or(0, |began| self.now - began));
+            unit.unfed = unit.unfed.max(unit.last_write.map_or(0, |at| self.now - at));
+        }
+    }
+
+    /// These hold whatever the device does.
+    fn judge_sent(&mut self, request: &Request, by: Option<Duration>) {
+        let mut words = 0;
+        for lamp in self.lamps.iter_mut().filter(|lamp| lamp.unit == request.unit) {
+            let Some(word) = request.word(lamp.address) else { continue };
+            assert_eq!(request.word(lamp.address + 1), Some(word), "{request:?} tears a head");
+            assert_ne!(lamp.duty, Duty::Leave, "{request:?} writes another gateway's lamp");
+            let until = lamp.until[usize::from(word)];
+            if word != RED || self.map.holds {
+                let margin = if self.map.holds { self.map.timeout } else { self.map.margin() };
+                assert!(word == lamp.saved && lamp.duty == Duty::Lead, "{request:?} is not due");
+                assert!(
+                    by.is_some_and(|by| by + ms(margin) <= ms(until)),
+                    "{request:?} is too old"
+                );
+            }
+            lamp.needless_falls += u32::from(word != lamp.saved && !lamp.is_stalled);
+            words += 2;
+        }
+        assert_eq!(words, request.words.len(), "{request:?} writes what is not mapped");
+    }
+
+    fn carry_out(&mut self, request: &Request) {
+        if request.is_write() {
+            self.units[usize::from(request.unit)].last_write = Some(self.now);
+        }
+        for lamp in self.lamps.iter_mut().filter(|lamp| lamp.unit == request.unit) {
+            lamp.shown = request.word(lamp.address).unwrap_or(lamp.shown);
+        }
+    }
+}
+
+fn plan(map: Map) -> Plan {
+    let (mut heads, mut blocks) = (Vec::new(), Vec::new());
+    for unit in 0..map.units {
+        for write in 0..map.writes {
+            let first = |at| Place { unit, table: Table::Holding, address: 200 * write + 2 * at };
+            let head = |at| Head::new(Span { first: first(at), count: 2 }, map.holds);
+            heads.extend((0..map.heads).map(head));
+            blocks
+                .push(Block { heads: heads.len() - usize::from(map.heads)..heads.len(), slots: 1 });
+        }
+    }
+    let scans = (0..map.units).filter(|_| map.reads > 0).collect();
+    Plan { timing: map.timing(), heads, blocks, scans, has_single_writes: false }
+}

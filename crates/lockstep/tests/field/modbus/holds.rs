@@ -1,0 +1,36 @@
+//! Outputs that hold their last value.
+
+use super::*;
+use crate::Field;
+
+#[test]
+fn a_point_machine_is_not_written_in_a_stall_or_at_the_end_while_the_lamp_beside_it_falls() {
+    let model = "type Lie = enum { Normal, Reverse };
+        node main(go: bool) returns (points, spare: Lie; lamp: bool);
+        let points = if go then Reverse else Normal; spare = points; lamp = go; tel";
+    // Only one of the two has a safe value.
+    let (site, _run) = hut(model, "go points spare lamp", "lamp,false\nspare,Normal", "--field go");
+    let ((device, address), sensors) = (device(Limits::default()), Field::start(&site, ""));
+    let map = "signal,table,address,on,fallback
+points,coil,0,Normal,hold\npoints,coil,1,Reverse,Hold\nlamp,coil,2\nspare,coil,3,Reverse,hold";
+    let first = gateway(&site, address, map);
+    for (go, coils) in [(false, [1, 0, 0, 0]), (true, [0, 1, 1, 1])] {
+        sensors.scan(&format!(r#"{{"go": {go}}}"#));
+        await_words(&device, RED, &coils);
+    }
+    site.signal("hut", Signal::STOP);
+    await_words(&device, RED, &[0, 1, 0, 1]);
+    let stale = field::since_boot() + ms(500);
+    eventually("no value is live", || take_writes(&device).pop().filter(|it| it.at > stale));
+    signal(first.pid(), Signal::TERM);
+    first.expect(0, "");
+    let (_second, mut writes) = (gateway(&site, address, map), Vec::new());
+    eventually("the lamp is written on", || {
+        writes.extend(take_writes(&device));
+        (writes.len() > 50).then_some(())
+    });
+    assert!(writes.iter().all(|it| it.first.address == 2 && it.words == [0]), "{writes:?}");
+    sensors.scan(r#"{"go": false}"#);
+    site.signal("hut", Signal::CONT);
+    await_words(&device, RED, &[1, 0, 0, 0]);
+}
