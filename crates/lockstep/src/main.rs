@@ -6,6 +6,7 @@ mod cursor_file;
 mod declarations;
 mod exit;
 mod launch;
+mod migration;
 mod notice;
 mod progress;
 mod reading;

@@ -3,16 +3,16 @@
 use crate::notice;
 use crate::takeover::{blame, tell};
 use anyhow::Result;
-use carry::{Answers, Difference, Rehearsed};
+use carry::{Difference, Migration, Rehearsed};
 use deploy::Cluster;
 use std::io::{self, Write};
 use std::time::Duration;
 use trace::counted;
 
 /// Prints a line for each stream that would have differed.
-pub fn run(cluster: &Cluster, new: (&lustre::Model, &Answers), time: Duration) -> Result<()> {
+pub fn run(cluster: &Cluster, new: (&lustre::Model, &Migration), time: Duration) -> Result<()> {
     let wanted = (time.as_secs_f64() * trace::TICK_HZ).ceil() as u64;
-    let (ticks, Rehearsed { compared, differences, assumed, broken_asserts }) =
+    let (ticks, Rehearsed { compared, differences, assumed, broken_asserts }, draft) =
         service::rehearse(cluster, new, wanted, &tell).map_err(blame)?;
     notice::flush();
     let (count, mut out) = (ticks.end - ticks.start, io::BufWriter::new(io::stdout().lock()));
@@ -23,6 +23,11 @@ pub fn run(cluster: &Cluster, new: (&lustre::Model, &Answers), time: Duration) -
         )?;
     }
     out.flush()?;
+    if !draft.is_confirmed() {
+        eprintln!(
+            "note: the change needs a migration file that is not confirmed yet, so this went by its draft"
+        );
+    }
     for (input, value) in assumed {
         eprintln!("note: the new input {input} was taken to be {value} throughout");
     }

@@ -74,7 +74,8 @@ fn the_past_of_a_constant_is_its_old_value_after_a_change() {
         site.write(&format!("{delay}.lus"), &format!("node m() returns (y: int); {body}"));
     }
     let _run = site.start("1.0.lus --controllers 1");
-    let tick = site.ok("change --dir run 0.58.lus --controllers 1 --yes");
+    site.write("carry.csv", "signal,from\ndelay,keep\n");
+    let tick = site.ok("change --dir run 0.58.lus --controllers 1 --carry carry.csv --yes");
     site.await_more("run", 5);
     assert_eq!(values(&site, "run")[tick.trim().parse().unwrap()..][..3], [50, 29, 29]);
     site.ok("verify --dir run");

@@ -1,13 +1,14 @@
 use crate::arguments::duration;
 use crate::exit::{BadInput, refuse};
 use crate::launch::LaunchArgs;
+use crate::migration::{MigrationArgs, identities};
 use crate::takeover::{blame, tell};
 use crate::{notice, renames};
 use anyhow::Result;
-use carry::Listing;
+use carry::Refusal::Unconfirmed;
 use deploy::{Cluster, Form, InputMode};
 use provision::{Deployment, NextPlan, Planned, Roster, RunOptions, bundles};
-use service::Error::{Abandoned, Stalled};
+use service::Error::{Abandoned, Carry, Stalled};
 use service::{Change, Course};
 use std::collections::{BTreeSet, HashMap};
 use std::io::{self, Write};
@@ -19,6 +20,7 @@ const LISTED: usize = 20;
 
 /// Move a running cluster to a new model, placement, set of hosts or timing, at one tick.
 ///
+/// State that is not proved to stay the same needs a migration file, which it drafts for you to confirm.
 /// It lists what is carried over, started afresh and dropped. With `--yes` it makes the change, and
 /// prints the new plan's first tick. Inputs, field declarations, the seed, `--ticks` and `--keep` stay
 /// as they are unless they are given. Give the plan's options again.
@@ -44,9 +46,8 @@ pub struct Args {
     hosts: Option<PathBuf>,
     #[command(flatten)]
     launch: LaunchArgs,
-    /// What becomes of state that would otherwise have to be guessed: a CSV with the header `signal,from`.
-    #[arg(long, value_name = "CSV")]
-    carry: Option<PathBuf>,
+    #[command(flatten)]
+    migration: MigrationArgs,
     /// Change nothing, and list each stream that would have differed if the change had been made this
     /// long ago, such as `10m`.
     #[arg(long, value_name = "DURATION", value_parser = duration, conflicts_with = "yes")]
@@ -68,13 +69,14 @@ pub fn run(args: Args) -> Result<()> {
 fn change(args: &Args, may_begin_again: bool) -> Result<Option<u64>> {
     let Args { launch, yes, .. } = args;
     let deployment = args.hosts.as_deref().map(Deployment::load).transpose()?;
-    let answers = args.carry.as_deref().map(carry::Answers::open).transpose().bad_input()?;
+    let migration = args.migration.open()?;
     let cluster = open(args)?;
-    let (text, model) = launch.model.load_after(&cluster.model()?)?;
+    let stored = cluster.model()?;
+    let (text, model) = launch.model.load_after(&stored)?;
     flatten::flatten(&model).bad_input()?;
-    let answers = answers.unwrap_or_default();
+    migration.check_models(&identities([&stored, &text])).bad_input()?;
     if let Some(time) = args.rehearse {
-        return crate::rehearsal::run(&cluster, (&model, &answers), time).map(|()| None);
+        return crate::rehearsal::run(&cluster, (&model, &migration), time).map(|()| None);
     }
 
     let deployment = deployment.map(|it| it.after(&cluster)).transpose()?;
@@ -84,16 +86,19 @@ fn change(args: &Args, may_begin_again: bool) -> Result<Option<u64>> {
     {
         refuse!("this run reads its inputs from a file, so give the new model's with --inputs");
     }
-    let change = Change::new(&cluster, (&text, model.clone()), &answers, &tell).map_err(blame)?;
+    let change = match Change::new(&cluster, (&text, model.clone()), &migration, &tell) {
+        Err(Carry(Unconfirmed(draft))) => match args.migration.refuse(&draft, [&stored, &text])? {},
+        outcome => outcome.map_err(blame)?,
+    };
     let graph = launch.placement.flatten(&model, &change.begins())?;
     let planned = launch.plan((text, graph), deployment.as_ref())?;
     let run_options = run_options(launch, &cluster, &planned)?;
     if let (Course::Even(carry), None) = (&change.course, &run_options.file) {
         renames::check(&launch.field, &cluster, (carry, &planned.graph, &run_options.field))?;
     }
-    if !answers.is_empty() {
-        let old = cluster.model()?.load()?;
-        let renamed = answers.renamed_constructors(&old, &model).bad_input()?;
+    if !migration.is_empty() {
+        let old = stored.load()?;
+        let renamed = migration.renamed_constructors(&old, &model).bad_input()?;
         let earlier = &cluster.settings.field;
         renames::check_constructors(&renamed, (&old, earlier), (&model, &run_options.field))?;
     }
@@ -180,9 +185,9 @@ struct Lists {
 }
 
 impl Lists {
-    fn add(&mut self, title: &str, names: Vec<&str>, is_always: bool) {
+    fn add(&mut self, title: &str, names: Vec<&str>) {
         let Self { text, most } = self;
-        if is_always || !names.is_empty() {
+        if !names.is_empty() {
             *text += &format!("{title}: {}\n", names.len());
             names.iter().take(*most).for_each(|name| *text += &format!("  {name}\n"));
             if names.len() > *most {
@@ -199,12 +204,8 @@ impl Lists {
     ) -> Result<()> {
         let (roster, known) = (Roster::new(deployment, cluster)?, &cluster.network.directory.hosts);
         let new = roster.hosts.iter().filter(|it| !known.contains_key(it.0));
-        self.add("new hosts", new.map(|it| &*it.1.name).collect(), false);
-        self.add(
-            "hosts that are retired",
-            roster.leaving.values().map(|it| &*it.name).collect(),
-            false,
-        );
+        self.add("new hosts", new.map(|it| &*it.1.name).collect());
+        self.add("hosts that are retired", roster.leaving.values().map(|it| &*it.name).collect());
 
         // Their drivers have to be where they are.
         let instances = cluster.manifest.nodes.iter().filter(|it| it.role.fires());
@@ -223,11 +224,7 @@ impl Lists {
                 }
             }
         }
-        self.add(
-            "controllers and standbys that move",
-            moves.iter().map(String::as_str).collect(),
-            false,
-        );
+        self.add("controllers and standbys that move", moves.iter().map(String::as_str).collect());
         deployment.crowding().inspect(|warning| self.text += &format!("warning: {warning}\n"));
         Ok(())
     }
@@ -244,35 +241,23 @@ impl Lists {
                 );
             }
         };
-        for (number, (title, names)) in state.sections().into_iter().enumerate() {
-            self.add(
-                title,
-                names.iter().map(String::as_str).collect(),
-                number < Listing::ALWAYS_SHOWN,
-            );
+        for (title, names) in state.sections() {
+            self.add(title, names.iter().map(String::as_str).collect());
         }
         let (old, graph) = (&cluster.manifest, &planned.graph);
         let old_inputs = BTreeSet::from_iter(old.inputs.iter().map(|it| it.column.name.as_str()));
         let old_streams = BTreeSet::from_iter(old.streams.iter().map(|it| it.column.name.as_str()));
         let inputs = BTreeSet::from_iter(graph.inputs.iter().map(|it| it.column.name.as_str()));
         let streams = BTreeSet::from_iter(graph.outputs.iter().map(|it| it.column.name.as_str()));
-        self.add("new inputs", inputs.difference(&old_inputs).copied().collect(), false);
-        self.add(
-            "inputs that are dropped",
-            old_inputs.difference(&inputs).copied().collect(),
-            false,
-        );
-        self.add("new streams", streams.difference(&old_streams).copied().collect(), false);
-        self.add(
-            "streams that are dropped",
-            old_streams.difference(&streams).copied().collect(),
-            false,
-        );
+        self.add("new inputs", inputs.difference(&old_inputs).copied().collect());
+        self.add("inputs that are dropped", old_inputs.difference(&inputs).copied().collect());
+        self.add("new streams", streams.difference(&old_streams).copied().collect());
+        self.add("streams that are dropped", old_streams.difference(&streams).copied().collect());
         let stopped = change.stopped().map(|it| it.name.as_str()).filter(|it| streams.contains(it));
         let undefined = BTreeSet::from_iter(change.undefined.iter().map(String::as_str));
         let (ended, revived) = stopped.partition(|it| undefined.contains(it));
-        self.add("streams that have stopped, and go on after a gap", revived, false);
-        self.add("streams that have stopped, and still have no value", ended, false);
+        self.add("streams that have stopped, and go on after a gap", revived);
+        self.add("streams that have stopped, and still have no value", ended);
 
         let [lead, rest] = [change.lead(), change.spread() - change.lead()];
         let [lead, rest] = [lead, rest].map(|ticks| ticks as f64 / trace::TICK_HZ);
@@ -285,7 +270,8 @@ impl Lists {
                 "warning: some streams are {rest:.0} s ahead of others, and will wait about that long for them\n"
             );
         }
-        if !state.carried.is_empty() && !cluster.model().is_ok_and(|it| it.is_same(&planned.model))
+        if state.proved.len() + state.kept.len() + state.given.len() > 0
+            && !cluster.model().is_ok_and(|it| it.is_same(&planned.model))
         {
             self.text += "note: the new model begins in the state that is carried over, which a proof from its initial state may not cover\n";
         }

@@ -53,7 +53,7 @@ fn all_that_happens_on_one_machine_outlives_a_crash_a_stop_a_backup_and_a_restor
     site.ok("restart --dir run rec-0b");
     site.await_more("run", 10);
     site.write("new.lus", &MODEL.replace("b + 1", "b + 2"));
-    let change = site.ok("change --dir run new.lus --placement placement.csv --yes");
+    let change = site.migrate("change --dir run new.lus --placement placement.csv --yes");
     site.await_more("run", 10);
     site.order("run", Action::Hold, "c2");
     await_standstill(&site);

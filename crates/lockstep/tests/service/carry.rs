@@ -31,7 +31,7 @@ fn locked() -> (Sandbox, crate::support::Background) {
 /// Makes the change, and gives some streams' values at the first ticks of the new model.
 fn changed(site: &Sandbox, model: &str, options: &str, streams: &[&str]) -> Vec<String> {
     site.write("new.lus", model);
-    let tick: u64 = site.ok(&format!("{CHANGE} {options} --yes")).trim().parse().unwrap();
+    let tick: u64 = site.migrate(&format!("{CHANGE} {options} --yes")).trim().parse().unwrap();
     streams.iter().for_each(|stream| _ = await_more(site, "run", stream, 3));
     let saved = site.ok(&format!("export --dir run --from {tick} --to {}", tick + 2));
     site.ok("verify --dir run");
@@ -63,7 +63,7 @@ fn locks_and_inputs_keep_their_meaning_through_two_changes_in_a_row() {
 }
 
 #[test]
-fn a_guess_is_refused_until_the_carry_file_says_what_the_state_becomes() {
+fn unproved_state_is_refused_until_each_row_of_the_draft_is_confirmed() {
     let (site, _run) = locked();
     let new = (MODEL
         .replace("clear, lock:", "clear, free:")
@@ -74,21 +74,35 @@ fn a_guess_is_refused_until_the_carry_file_says_what_the_state_becomes() {
     );
     site.write("new.lus", &new);
     let refusal = site.stderr(2, &format!("{CHANGE} --yes"));
-    assert!(refusal.contains("  free is new, and may take the place of `lock`\n"), "{refusal}");
-    assert!(refusal.contains("  speed cannot take the value 80\n"), "{refusal}");
+    for part in ["has 3 rows to confirm", "  free: afresh.", "Branch): drop.", "  speed: afresh."] {
+        assert!(refusal.contains(part), "{refusal}");
+    }
+    let name = refusal.split_whitespace().find(|it| it.ends_with(".csv")).unwrap();
+    let draft = std::fs::read_to_string(site.path(name)).unwrap();
+    site.expect(
+        2,
+        "has 3 rows to confirm, from line 4, 5, 6",
+        &format!("{CHANGE} --carry {name} --yes"),
+    );
+    // An engineer's work is not overwritten.
+    let edited = draft.replace("free,afresh", "free,FALSE").replace("speed,afresh", "speed,60");
+    let edited = edited.replace(",no,", ",yes,");
+    site.write(name, &edited);
+    site.expect(2, &name.replace(".csv", "-2.csv"), &format!("{CHANGE} --yes"));
+    site.write("other.lus", &new.replace("true -> pre free", "false -> pre free"));
+    let other = format!("change --dir run other.lus --controllers 2 --carry {name} --yes");
+    site.expect(2, "was drafted for another new model", &other);
     site.write("carry.csv", "signal,from\nfre,false\n");
     site.expect(
         2,
-        "carry.csv:2: the new model has no variable `fre`",
+        "carry.csv:2: the new model has no state `fre`",
         &format!("{CHANGE} --carry carry.csv --yes"),
     );
     site.expect(2, "none.csv: cannot be read", &format!("{CHANGE} --carry none.csv --yes"));
     assert_eq!(deploy::Cluster::open(&site.path("run")).unwrap().edition(), (0, 0));
 
-    // As a spreadsheet saves it.
-    site.write("carry.csv", "\u{feff}Signal;From;Note\r\nfree;FALSE;was `lock`\r\nspeed;60;\r\n");
     assert_eq!(
-        changed(&site, &new, "--carry carry.csv", &["free", "shown"]),
+        changed(&site, &new, &format!("--carry {name}"), &["free", "shown"]),
         ["false false", "60 60"]
     );
 }

@@ -22,6 +22,7 @@ pub fn site_with_new_model() -> Sandbox {
             .replace("sum, late", "fresh, sum")
             .replace("100 div (20 - n)", "1");
     site.write("new.lus", &model);
+    site.confirm_changes_to("new.lus");
     site.write(
         "new.csv",
         &placement.replace("late,east", "fresh,north").replace("sum,west", "sum,east"),
@@ -82,11 +83,11 @@ fn a_new_model_takes_over_at_one_tick_with_the_state_and_the_inputs_that_it_shar
     let mut watch = watch(&site, "run", "sum late broken");
 
     let listed = site.stderr(0, &format!("change --dir run {NEW}"));
-    let afresh = "state that starts afresh: 4\n  fresh:";
+    let afresh = "state that starts afresh: 2\n  fresh\n  broken\n";
     for part in [
-        "  sum:pre sum\n",
+        "by a row: 1\n  sum\n",
         afresh,
-        "  broken:pre broken\n",
+        "by proof: 3\n  ring\n  done/count\n  n\n",
         "go on after a gap: 1\n  broken\n",
         "may not cover",
     ] {

@@ -64,7 +64,7 @@ fn the_listing_tells_a_stream_that_is_mended_from_one_that_stays_stopped() {
         listing.contains("still have no value: 1\n  y\n").then_some(())
     });
     site.write("m.lus", &model("(0 -> pre y) + b"));
-    site.expect(0, "go on after a gap: 1\n  y\n", &change);
+    site.expect(0, "go on after a gap: 1\n  y\n", &site.confirmed(&change));
 }
 
 #[test]

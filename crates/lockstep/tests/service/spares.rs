@@ -91,10 +91,14 @@ fn change_with_an_input_behind(old: &str, new: &str, code: i32, why: &str) {
     // Its last reading holds for a few ticks.
     site.await_more("run", 25);
     write(new);
+    site.write(
+        "carry.csv",
+        if new.contains("pre b") { "signal,from\nb,compute" } else { "signal,from" },
+    );
     let mut change = None;
     feed("a", &mut || {
         if change.is_none() && site.ok("export --dir run --inputs a").contains("true") {
-            change = Some(site.spawn(CHANGE));
+            change = Some(site.spawn(&format!("{CHANGE} --carry carry.csv")));
         }
         change.as_mut().is_some_and(|it| it.child.try_wait().unwrap().is_some())
     });
@@ -108,8 +112,13 @@ fn even_if_another_input_is_further_behind() {
 }
 
 #[test]
-fn nor_is_state_then_made_up_that_needs_it() {
-    change_with_an_input_behind("let y = false -> x;", "let y = false -> pre b;", 1, "a guess");
+fn no_state_is_made_up_from_an_input_that_has_lost_its_driver() {
+    change_with_an_input_behind(
+        "let y = false -> x;",
+        "let y = false -> pre b;",
+        1,
+        "b needs a value of the last tick",
+    );
 }
 
 #[test]
@@ -128,12 +137,7 @@ fn with_lock(y: &str) -> String {
 fn no_state_is_carried_that_needs_such_an_input() {
     for (old, new, code, why) in [
         (&*with_lock("x"), &*with_lock("not seen"), 1, "spare stands still at tick 0"),
-        (
-            "let y = false -> x;",
-            "let y = false -> pre spare;",
-            2,
-            "cannot be carried without a guess",
-        ),
+        ("let y = false -> x;", "let y = false -> pre spare;", 2, "has 1 row to confirm"),
     ] {
         let (site, _run) = start(old);
         write_model(&site, new);
@@ -143,8 +147,7 @@ fn no_state_is_carried_that_needs_such_an_input() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-rehearsal-ends-at-a-spare-input.md"]
-fn but_such_state_holds_nothing_up_if_no_stream_reads_it() {
+fn state_that_needs_a_spare_input_holds_nothing_up_if_no_stream_reads_it() {
     let (site, _run) = start(&with_lock("x"));
     site.await_saved(100);
     write_model(&site, &with_lock("not x"));

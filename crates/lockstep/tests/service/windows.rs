@@ -59,7 +59,7 @@ fn a_cursor_has_lost_nothing_of_a_stream_that_ended_before_changes_and_a_prune()
     for step in [2, 3] {
         await_more(&site, "run", "n", 10);
         write(step);
-        last = site.ok("change --dir run m.lus --controllers 1 --yes");
+        last = site.migrate("change --dir run m.lus --controllers 1 --yes");
     }
     await_more(&site, "run", "n", 10);
     site.ok("stop --dir run");

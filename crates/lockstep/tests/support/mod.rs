@@ -4,6 +4,7 @@
 mod floor;
 mod full_disk;
 mod hold;
+mod migration;
 mod process;
 
 #[allow(unused_imports, reason = "each test file uses a part of this")]
@@ -115,6 +116,7 @@ impl Sandbox {
 
     /// `lockstep` with these arguments, which are split at spaces.
     pub fn command(&self, arguments: &str) -> Command {
+        let arguments = self.with_standing_confirmation(arguments);
         let mut command = Command::new(env!("CARGO_BIN_EXE_lockstep"));
         command.current_dir(self.dir.path()).args(arguments.split_whitespace());
         command

@@ -144,12 +144,23 @@ impl Interpreter {
     /// The state before the next tick, with [`Checkpoint::held`] as given. There is none while an
     /// unknown input has a say in it.
     pub fn checkpoint(&self, model: &Model, held: Vec<Option<u64>>) -> Option<Checkpoint> {
-        let (now, last_inputs) = (self.state(), self.last_inputs.clone());
-        if now.iter().zip(&self.of_properties).any(|it| it == (&Err(Undefined::Unknown), &false)) {
-            return None;
-        }
-        let memories = if last_inputs.is_some() { self.memories_in(&self.results[1]) } else { now };
-        Some(Checkpoint { last_inputs, held, ..Checkpoint::of(memories, model, &self.faults) })
+        self.is_known().then(|| self.partial_checkpoint(model, held))
+    }
+
+    /// Whether no unknown input has a say in the state.
+    pub fn is_known(&self) -> bool {
+        !self
+            .state()
+            .iter()
+            .zip(&self.of_properties)
+            .any(|it| it == (&Err(Undefined::Unknown), &false))
+    }
+
+    /// A checkpoint in which memories may be unknown. No replay can go on from it, but another model may.
+    pub fn partial_checkpoint(&self, model: &Model, held: Vec<Option<u64>>) -> Checkpoint {
+        let last_inputs = self.last_inputs.clone();
+        let memories = self.memories_in(&self.results[usize::from(last_inputs.is_some())]);
+        Checkpoint { last_inputs, held, ..Checkpoint::of(memories, model, &self.faults) }
     }
 
     /// The memories alone, as they are before the next tick.

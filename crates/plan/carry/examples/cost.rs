@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p carry --example cost`
 
-use carry::{Answers, Carry};
+use carry::{Carry, Migration};
 use lustre::{Form, Model};
 use railway::{Kind, Railway};
 use reference::{Checkpoint, Interpreter, Stimulus};
@@ -50,12 +50,10 @@ fn railway(kind: Kind) -> Result<(), Box<dyn Error>> {
     for (name, edits) in EDITS {
         let new = edits.iter().fold(text.clone(), |text, (from, to)| text.replace(from, to));
         let new = lustre::load_text("model.lus", &new, None)?;
-        match timed(|| Carry::new(&old, &new, &Answers::default(), &now)) {
-            (Ok(carry), ms) => {
-                println!("  {name}: compared {ms:.0}, applied {:.1}", timed(|| carry.apply(&now)).1)
-            }
-            (Err(_), ms) => println!("  {name}: refused {ms:.0}"),
-        }
+        let (drafted, ms) = timed(|| Carry::drafted(&old, &new, &Migration::default(), &now));
+        let (carry, draft) = drafted?;
+        let (applied, rows) = (timed(|| carry.apply(&now)).1, draft.groups().len());
+        println!("  {name}: compared {ms:.0}, applied {applied:.1}; {rows} confirmations");
     }
     Ok(())
 }
@@ -72,7 +70,7 @@ fn corpus() -> Result<(), Box<dyn Error>> {
             *bits += 1;
         }
         for (which, new) in [&old, &edited].into_iter().enumerate() {
-            let (carry, ms) = timed(|| Carry::new(&old, new, &Answers::default(), &now));
+            let (carry, ms) = timed(|| Carry::new(&old, new, &Migration::default(), &now));
             times[which].push(ms);
             refused[which] += usize::from(carry.is_err());
         }
@@ -84,7 +82,7 @@ fn corpus() -> Result<(), Box<dyn Error>> {
         if let Some(worst) = times.last() {
             let (count, median) = (times.len(), times[times.len() / 2]);
             println!(
-                "corpus, {name}: median {median:.1}, worst {worst:.0}; {refused} of {count} refused"
+                "corpus, {name}: median {median:.1}, worst {worst:.0}; {refused} of {count} need a file"
             );
         }
     }

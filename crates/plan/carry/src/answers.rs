@@ -1,347 +1,284 @@
-//! The carry file, in which the user says what a variable becomes.
+//! What the rows of a migration file say of each name.
 
 use crate::Refusal;
-use crate::graph::{Graph, Renames, Variable};
-use crate::numbered::{Both, Numbered};
-use lustre::{Model, Type};
+use crate::graph::{Renames, Variable};
+use crate::migration::{Migration, OLD, Row};
+use crate::names::{Side, StateId};
+use crate::numbered::Both;
 use reference::rule::Leaf;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
-use std::fmt::Display;
-use std::path::{Path, PathBuf};
-use trace::{FileError, Hint, Kind, Row, excerpt};
+use std::mem::discriminant;
+use trace::{Hint, excerpt};
 
+pub const KEEP: &str = "keep";
+pub const DROP: &str = "drop";
 const AFRESH: &str = "afresh";
+const COMPUTE: &str = "compute";
+const STARTED: &str = "started";
 
-/// The rows of a file with the header `signal,from`.
-#[derive(Clone, Debug, Default)]
-pub struct Answers {
-    file: PathBuf,
-    rows: Vec<Row<2>>,
-}
-
-/// What a row says of one leaf of a new variable.
+/// What a name of the new model begins with.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Answer {
-    /// It has no past.
+    /// As at tick 0.
     Afresh,
-    /// It had these bits at the last tick.
+    /// These bits. A `->` that has had its first tick holds 0.
     Value(u64),
-    /// It is this leaf of the old model.
-    From(Leaf),
-    /// It lies in a call below a prefix that stays as it is: whatever it is paired with is right.
-    AsPaired,
+    /// What the new model's equations give for the last tick.
+    Compute,
+    /// The value of this state of the old model.
+    State(StateId),
+    /// The last value of this old variable, which no `pre` remembers.
+    Variable(Leaf),
 }
 
-#[derive(Clone, Copy, Debug)]
-pub struct Told {
-    pub answer: Answer,
-    /// The row has no `*`.
-    pub is_exact: bool,
-    pub line: u64,
-    /// The row is about an argument of the call that the variable is in.
-    pub is_passed: bool,
-    /// Of two rows, the one with the higher rank counts.
-    rank: usize,
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Standing {
+    Confirmed,
+    /// This line of the file has to be confirmed.
+    Unconfirmed(u64),
+    /// The file does not name it in full, so the next draft lists it.
+    Suggested,
 }
 
-impl Told {
-    /// Whether it keeps an old variable, and is not merely a wider row than the other.
-    pub fn keeps_against(&self, other: &Self) -> bool {
-        matches!(self.answer, Answer::From(_)) && (self.is_exact || self.rank > other.rank)
+#[derive(Clone, Default)]
+pub struct Answers {
+    pub of_states: BTreeMap<StateId, (Answer, Standing)>,
+    /// The old states that may be dropped.
+    pub drops: BTreeMap<StateId, Standing>,
+    /// The new name and the old name of each renamed constructor.
+    pub constructors: Vec<([String; 2], Standing)>,
+}
+
+impl Answer {
+    /// As the draft writes it.
+    pub fn text(self, sides: Both<&Side>, state: StateId) -> String {
+        let old = match self {
+            Self::Afresh => return AFRESH.into(),
+            Self::Compute => return COMPUTE.into(),
+            Self::Value(_) if sides.new.is_arrow_state(state) => return STARTED.into(),
+            Self::Value(bits) => return sides.new.states[state].kind.format(bits),
+            Self::State(old) => &sides.old.states[old].name,
+            Self::Variable(old) => &sides.old.variable(old).expect("it is a variable").path,
+        };
+        if *old == sides.new.states[state].name { KEEP.into() } else { format!("{OLD}{old}") }
     }
-}
 
-/// All that the rows say of the new model.
-pub struct Resolved {
-    pub of_leaves: FxHashMap<Leaf, Told>,
-    /// The values of the `pre`s that rows give by [their own names](Graph::own_name).
-    pub of_memories: FxHashMap<u32, u64>,
-    /// For each new instance, the old one that a row such as `north/*,south/*` gives it.
-    pub instances: Numbered<Option<u32>>,
+    /// The old variable whose last value it is.
+    pub fn old_variable(self, old: &Side) -> Option<Leaf> {
+        match self {
+            Self::State(state) => old.states[state].variable,
+            Self::Variable(leaf) => Some(leaf),
+            _ => None,
+        }
+    }
+
+    fn of_old_name(old: &Side, name: &str) -> Option<Self> {
+        old.state_named(name)
+            .map(Self::State)
+            .or_else(|| old.variable_named(name).map(Self::Variable))
+    }
+
+    /// `rest` is what the state's name has after the row's `signal`.
+    fn read(sides: Both<&Side>, row: &Row, (id, rest): (StateId, &str)) -> Result<Self, String> {
+        let (Both { old, new }, from) = (sides, row.from.as_str());
+        let (state, is_arrow) = (&new.states[id], new.is_arrow_state(id));
+        let lacks = |name: &str| {
+            let hint = Hint::new(name, old.states.iter().map(|it| &*it.name));
+            format!("the old model has no `{}`{hint}", excerpt(name))
+        };
+        let word = |word: &str| match word {
+            KEEP => Some(Self::of_old_name(old, &state.name).ok_or_else(|| lacks(&state.name))),
+            AFRESH => Some(Ok(Self::Afresh)),
+            COMPUTE if !is_arrow => Some(Ok(Self::Compute)),
+            STARTED if is_arrow => Some(Ok(Self::Value(0))),
+            DROP => Some(Err(format!("only old state is dropped, as in `{OLD}{}`", state.name))),
+            _ => None,
+        };
+        let path = row.old_name().trim_end_matches('*');
+        let named = Self::of_old_name(old, &format!("{path}{rest}")).or_else(|| {
+            Self::of_old_name(old, row.old_name()).filter(|_| !rest.contains(['/', ':']))
+        });
+        let value =
+            row.value.clone().and_then(|it| state.kind.parse(&it).map_err(|it| it.to_string()));
+        let answer = match (word(from), named, value) {
+            (Some(answer), ..) => answer?,
+            (_, Some(_), Ok(bits)) if state.kind.format(bits) == from => {
+                return Err(format!(
+                    "`{from}` is also a variable of the old model; write `{OLD}{from}` for that"
+                ));
+            }
+            (_, Some(answer), _) => answer,
+            (.., Ok(bits)) if !is_arrow => Self::Value(bits),
+            (.., value) => word(&from.to_ascii_lowercase()).ok_or_else(|| match value {
+                Err(_) if from.starts_with(OLD) => lacks(path),
+                Err(cause) if !is_arrow => {
+                    format!("no value for `{}`: {cause}; and {}", state.name, lacks(path))
+                }
+                _ => format!("a `->` takes `{AFRESH}`, `{STARTED}` or an old `->`"),
+            })??,
+        };
+        let (name, kind, was_arrow) = match answer {
+            Self::State(it) => (&old.states[it].name, &old.states[it].kind, old.is_arrow_state(it)),
+            Self::Variable(it) => {
+                old.variable(it).map(|it| (&it.path, &it.kind, false)).expect("it was looked up")
+            }
+            _ => return Ok(answer),
+        };
+        let is_alike = discriminant(kind) == discriminant(&state.kind) && was_arrow == is_arrow;
+        is_alike
+            .then_some(answer)
+            .ok_or_else(|| format!("`{}` and the old `{name}` differ in type", state.name))
+    }
 }
 
 impl Answers {
-    pub fn is_empty(&self) -> bool {
-        self.rows.is_empty()
+    pub fn answer(&self, state: StateId) -> Option<Answer> {
+        self.of_states.get(&state).map(|it| it.0)
     }
 
-    pub fn open(path: &Path) -> Result<Self, FileError> {
-        let sheet = trace::open_sheet(path, ["signal", "from"], 2)?;
-        // No name or value has a space, and any word may be one.
-        let is_word = |cell: &String| cell.split_whitespace().count() == 1;
-        match sheet.title.iter().find(|row| row.cells.iter().all(is_word)) {
-            Some(row) => Err(row.above_header(path)),
-            None => Ok(Self { file: path.into(), rows: sheet.rows }),
-        }
-    }
-
-    pub(crate) fn refuse(&self, line: u64, cause: impl Display) -> Refusal {
-        Refusal::File(format!("{}:{line}: {cause}", self.file.display()))
-    }
-
-    /// The new name of each constructor that a row gives another.
-    pub fn renamed_constructors(
-        &self,
-        old: &Model,
-        new: &Model,
-    ) -> Result<BTreeMap<String, String>, Refusal> {
-        Ok(self.renames(Both { old, new })?.into_iter().filter(|(was, now)| was != now).collect())
-    }
-
-    /// The rows that name a constructor of each model.
-    pub(crate) fn renames(&self, models: Both<&Model>) -> Result<Renames, Refusal> {
-        let (mut renames, constructors) = (Renames::default(), models.map(constructors));
-        let is_variable = |name: &str| models.new.main().vars.iter().any(|var| var.name == name);
-        for Row { line, cells: [signal, from], .. } in &self.rows {
-            if !constructors.new.contains(&**signal) || is_variable(signal) {
-                continue;
-            } else if !constructors.old.contains(&**from) {
-                let hint = Hint::new(from, constructors.old.iter().copied());
-                let cause = format!("the old model has no constructor `{}`{hint}", excerpt(from));
-                return Err(self.refuse(*line, cause));
-            } else if renames.insert(from.clone(), signal.clone()).is_some_and(|it| it != *signal) {
-                return Err(self.refuse(*line, format!("`{from}` is given two new names")));
-            }
-        }
-        Ok(renames)
-    }
-
-    fn values_of_pres(
-        &self,
-        graph: &Graph,
-        rows: &[&Row<2>],
-    ) -> Result<FxHashMap<u32, u64>, Refusal> {
-        let mut by_name = FxHashMap::<_, Vec<_>>::default();
-        for memory in
-            (0..graph.memories.len() as u32).filter(|&it| !rows.is_empty() && !graph.is_arrow(it))
-        {
-            by_name.entry(graph.name_for_value(memory)).or_default().push(memory);
-        }
-        let mut values = FxHashMap::default();
-        for row @ Row { line, cells: [signal, _], .. } in rows {
-            let refuse =
-                |cause| self.refuse(*line, format!("no value for `{}`: {cause}", excerpt(signal)));
-            let named = by_name
-                .get(signal)
-                .ok_or_else(|| refuse("the new model has no such `pre`".into()))?;
-            for &memory in named {
-                values.insert(memory, value_in(row, &graph.memory_kinds[memory]).map_err(refuse)?);
-            }
-        }
-        Ok(values)
-    }
-
-    /// The longest `signal` that names a leaf counts.
-    pub(crate) fn resolve(
-        &self,
-        graphs: Both<&Graph>,
-        renames: &Renames,
-    ) -> Result<Resolved, Refusal> {
-        let instances = Numbered::new(graphs.new.instances.len(), None);
-        let mut resolved = Resolved {
-            of_leaves: FxHashMap::default(),
-            of_memories: FxHashMap::default(),
-            instances,
-        };
-        let is_rename = |row: &&Row<2>| renames.get(&row.cells[1]) == Some(&row.cells[0]);
-        let mut rows = Vec::from_iter(self.rows.iter().filter(|row| !is_rename(row)));
-        if rows.is_empty() {
-            return Ok(resolved);
-        }
-        rows.sort_by_key(|&Row { cells: [signal, _], .. }| {
-            (signal.trim_end_matches('*').len(), !signal.ends_with('*'), signal)
+    /// The old leaf of each input that a row gives an old input, and of each stream that it gives another old stream.
+    pub fn renamed_columns(&self, Both { old, new }: Both<&Side>) -> FxHashMap<Leaf, Leaf> {
+        let renamed = self.of_states.iter().filter_map(|(&state, (answer, _))| {
+            let (now, was) = (new.states[state].variable?, answer.old_variable(old)?);
+            let is_gone = |it: &Variable| new.state_named(&it.path).is_none();
+            let is_rename = new.holds_nothing(state) || old.variable(was).is_some_and(is_gone);
+            let are_streams = is_rename && new.is_output(now) && old.is_output(was);
+            (are_streams || now < new.input_count && was < old.input_count).then_some((now, was))
         });
-        for pair in rows.windows(2) {
-            let [[signal, first], [same, second]] = [&pair[0].cells, &pair[1].cells];
-            if signal == same && first != second {
-                let cause = format!("`{}` is also on line {}", excerpt(signal), pair[0].line);
-                return Err(self.refuse(pair[1].line, cause));
-            }
-        }
-        let paths = graphs.map(Paths::of);
-        let names_pre =
-            |signal: &str| signal.contains(':') && paths.new.matching(signal).next().is_none();
-        let (of_pres, rows): (Vec<_>, Vec<_>) =
-            rows.into_iter().partition(|it| names_pre(&it.cells[0]));
-        resolved.of_memories = self.values_of_pres(graphs.new, &of_pres)?;
-        for (rank, row) in rows.into_iter().enumerate() {
-            resolved
-                .add((rank, row), paths.each_ref())
-                .map_err(|cause| self.refuse(row.line, cause))?;
-        }
-        // What is said of `x` in `x = Latch(a)` is said of the output that the call remembers.
-        // A `condact` holds its call's last output, so that had the same value.
-        let held = graphs.new.held_variables();
-        for variable in graphs.new.variables.iter() {
-            if let Some(&told) = resolved.of_leaves.get(&variable.leaf)
-                && let Some(output) = graphs.new.defining_output(variable).or_else(|| {
-                    held.get(&variable.leaf)
-                        .copied()
-                        .filter(|_| matches!(told.answer, Answer::Value(_)))
-                })
-            {
-                let own = resolved.of_leaves.entry(output).or_insert(told);
-                *own = if own.rank < told.rank { told } else { *own };
-            }
-        }
-        // A `condact` goes on holding a value that is given to that output, or to what that copies.
-        let graph = graphs.new;
-        let outputs = (0..graph.memories.len() as u32).filter_map(|it| graph.held_output(it));
-        let outputs = FxHashSet::from_iter(outputs.chain(held.values().copied()));
-        // Inner calls come first.
-        for &Variable { leaf, .. } in graph.variables.iter().rev() {
-            let Some(output) = held.get(&leaf).or(outputs.get(&leaf)).copied() else { continue };
-            let is_own = |it: &Leaf| graph.variable(*it).is_none_or(|it| !it.is_input);
-            let sources = std::iter::once(output).chain(graph.copied(output).take_while(is_own));
-            let mut rows = sources.filter_map(|it| resolved.of_leaves.get(&it).copied());
-            if let Some(told) = rows.find(|it| matches!(it.answer, Answer::Value(_))) {
-                resolved.of_leaves.insert(leaf, told);
-            }
-        }
-        resolved.share_values(graph);
-        Ok(resolved)
-    }
-}
-
-impl Resolved {
-    pub fn answer(&self, leaf: Leaf) -> Option<Answer> {
-        self.of_leaves.get(&leaf).map(|told| told.answer)
+        renamed.collect()
     }
 
-    /// The `afresh` that most other rows overrule.
-    pub fn widest_afresh(&self) -> Option<&Told> {
-        self.of_leaves.values().filter(|it| it.answer == Answer::Afresh).min_by_key(|it| it.rank)
-    }
-
-    /// A variable's value is that of its plain copies and of the parameters that it is passed to, unless they have a
-    /// more exact row. It never goes the other way, or a row for a new copy of a lock would free the lock.
-    fn share_values(&mut self, graph: &Graph) {
-        // A clocked call remembers its last active tick, which may be long ago.
-        let is_current = |it: &&Variable| !(it.is_input && graph.is_clocked(it.instance));
-        let inherited = |copy: &Variable| {
-            let copied = graph.copied(copy.leaf).filter_map(|leaf| graph.variable(leaf));
-            let is_given = |it: &&Variable| matches!(self.answer(it.leaf), Some(Answer::Value(_)));
-            let given = copied.take_while(is_current).find(is_given)?;
-            let told = Told {
-                is_passed: copy.is_input || given.instance < copy.instance,
-                ..self.of_leaves[&given.leaf]
+    pub fn read(
+        migration: &Migration,
+        sides: Both<&Side>,
+        renames: &Renames,
+    ) -> Result<Self, Refusal> {
+        let (mut answers, mut rows) = (Self::default(), Vec::from_iter(&migration.rows));
+        // The longest `signal` that covers a name counts.
+        rows.sort_by_key(|it| (it.signal.trim_end_matches('*').len(), !it.signal.ends_with('*')));
+        for row in rows {
+            let standing = row.unconfirmed.map_or(Standing::Confirmed, Standing::Unconfirmed);
+            let outcome = if renames.get(row.old_name()) == Some(&row.signal) {
+                answers.constructors.push(([row.signal.clone(), row.old_name().into()], standing));
+                Ok(())
+            } else if let Some(name) = row.signal.strip_prefix(OLD) {
+                answers.add_drop(sides.old, (name, &row.from), standing)
+            } else if migration.is_drafted() {
+                answers.add_named(sides, row, standing)
+            } else {
+                answers.add_pattern(sides, row)
             };
-            let own = self.of_leaves.get(&copy.leaf);
-            own.is_none_or(|own| !own.is_exact && own.rank < told.rank).then_some((copy.leaf, told))
-        };
-        let copies =
-            Vec::from_iter(graph.variables.iter().filter(is_current).filter_map(inherited));
-        self.of_leaves.extend(copies);
+            outcome.map_err(|cause| migration.refuse(row.line, cause))?;
+        }
+        Ok(answers)
     }
 
-    fn add(&mut self, (rank, row): (usize, &Row<2>), paths: Both<&Paths>) -> Result<(), String> {
-        let [signal, from] = &row.cells;
-        if signal.is_empty() || from.is_empty() {
-            return Err(format!("a row needs a `signal`, and a path, a value or `{AFRESH}`"));
+    fn add_drop(
+        &mut self,
+        old: &Side,
+        (name, from): (&str, &str),
+        standing: Standing,
+    ) -> Result<(), String> {
+        let state = old.state_named(name).ok_or_else(|| unknown(old, "old", name))?;
+        self.drops.insert(state, standing);
+        let other = || {
+            format!(
+                "old state takes only `{DROP}`; to keep it, write `{OLD}{name}` in the `from` of a new name"
+            )
+        };
+        from.eq_ignore_ascii_case(DROP).then_some(()).ok_or_else(other)
+    }
+
+    fn add_named(
+        &mut self,
+        sides: Both<&Side>,
+        row: &Row,
+        standing: Standing,
+    ) -> Result<(), String> {
+        if row.signal.ends_with('*') {
+            return Err("a drafted file has no patterns; list each name under a group".into());
         }
-        let named = Vec::from_iter(paths.new.matching(signal));
-        if named.is_empty() {
-            return Err(paths.new.unknown("new", signal));
-        }
-        let is_afresh = from.eq_ignore_ascii_case(AFRESH);
-        let value = |kind: &Kind| value_in(row, kind);
-        let is_path = paths.old.matching(from).next().is_some();
-        // A constructor's case may differ, so it yields to a variable unless it is spelt alike.
-        let is_spelt =
-            |it: &&Variable| value(&it.kind).is_ok_and(|bits| it.kind.format(bits) == *from);
-        if is_path && (is_afresh || named.iter().any(is_spelt)) {
+        let state = sides.new.state_named(&row.signal);
+        let state = state.ok_or_else(|| unknown(sides.new, "new", &row.signal))?;
+        let answer = Answer::read(sides, row, (state, ""))?;
+        if sides.new.holds_nothing(state) && answer.old_variable(sides.old).is_none() {
             return Err(format!(
-                "`{from}` is also a variable of the old model; write `{from}*` for that"
+                "no `pre` remembers `{}`, so its row can only name an old stream",
+                row.signal
             ));
         }
+        self.of_states.insert(state, (answer, standing));
+        Ok(())
+    }
 
-        let (is_exact, mut is_used) = (!signal.ends_with('*'), false);
-        for variable in named {
-            let rest = &variable.path[signal.trim_end_matches('*').len()..];
-            let answer = if is_afresh {
-                Answer::Afresh
-            } else if !is_path {
-                Answer::Value(value(&variable.kind).map_err(|cause| {
-                    let unknown = paths.old.unknown("old", from);
-                    format!("no value for `{}`: {cause}; and {unknown}", variable.path)
-                })?)
-            } else if let Some(old) = paths.old.source(from, (!is_exact, rest)) {
-                if std::mem::discriminant(&old.kind) != std::mem::discriminant(&variable.kind) {
-                    return Err(format!("`{}` and `{}` differ in type", variable.path, old.path));
-                } else if signal.ends_with("/*") && from.ends_with("/*") {
-                    self.instances[variable.instance] = Some(old.instance);
-                }
-                Answer::From(old.leaf)
-            } else if signal == from {
-                Answer::AsPaired
-            } else {
-                // It is paired by itself, whatever a shorter row says.
-                self.of_leaves.remove(&variable.leaf);
+    /// A plain file's row is confirmed for the variable that it names in full. For whatever else it covers, which is
+    /// the state of that variable's equation and calls or all that has a prefix, it is only a suggestion.
+    fn add_pattern(&mut self, sides: Both<&Side>, row: &Row) -> Result<(), String> {
+        let (new, prefix) = (sides.new, row.signal.trim_end_matches('*'));
+        let is_prefix = prefix != row.signal;
+        // `x` in `x = Latch(a)` has the value of the call's output.
+        let behind = |leaf: &Leaf| new.output_behind(new.variable(*leaf)?);
+        let outputs = Vec::from_iter(std::iter::successors(new.variable_named(prefix), behind));
+        let keeps_all = row.signal == row.from || row.from.eq_ignore_ascii_case(KEEP);
+        let (mut is_known, mut is_used) = (!outputs.is_empty(), keeps_all);
+        for (id, rest) in new.states_after(prefix) {
+            if !is_prefix && !rest.is_empty() && !rest.starts_with(['[', '.', '/', ':']) {
                 continue;
-            };
-            self.of_leaves.insert(
-                variable.leaf,
-                Told { answer, is_exact, line: row.line, is_passed: false, rank },
-            );
-            is_used = true;
-        }
-        let unlike =
-            || format!("`{}` and `{}` have no part in common", excerpt(signal), excerpt(from));
-        is_used.then_some(()).ok_or_else(unlike)
-    }
-}
-
-fn value_in(row: &Row<2>, kind: &Kind) -> Result<u64, String> {
-    let text = row.value(1, "from").map_err(|cause| cause.to_string())?;
-    kind.parse(&text).map_err(|cause| cause.to_string())
-}
-
-/// A model's variables, sorted by their paths.
-struct Paths<'a>(Vec<&'a Variable>);
-
-impl<'a> Paths<'a> {
-    fn of(graph: &'a Graph) -> Self {
-        let mut sorted = Vec::from_iter(graph.variables.iter());
-        sorted.sort_unstable_by_key(|variable| &variable.path);
-        Self(sorted)
-    }
-
-    fn matching(&self, pattern: &str) -> impl Iterator<Item = &'a Variable> {
-        let prefix = pattern.trim_end_matches('*');
-        let later = &self.0[self.0.partition_point(|it| *it.path < *prefix)..];
-        let begin_so = later.iter().take_while(move |it| it.path.starts_with(prefix));
-        begin_so.filter(move |it| trace::matches(pattern, &it.path)).copied()
-    }
-
-    /// The old variable for a new one whose path goes on with `rest` after a row's `signal`. Paths
-    /// count nested calls by position, so a prefix never pairs what lies in a call below it.
-    fn source(&self, from: &str, (is_prefix, rest): (bool, &str)) -> Option<&'a Variable> {
-        let is_one_for_all = is_prefix && !from.ends_with('*');
-        let path = from.trim_end_matches('*').to_owned() + if is_one_for_all { "" } else { rest };
-        let at = self.0.binary_search_by(|it| it.path.cmp(&path)).ok()?;
-        (!rest.contains('/')).then_some(self.0[at])
-    }
-
-    fn unknown(&self, which: &str, path: &str) -> String {
-        let hint = Hint::new(path, self.0.iter().map(|it| &*it.path));
-        format!("the {which} model has no variable `{}`{hint}", excerpt(path))
-    }
-}
-
-fn constructors(model: &Model) -> FxHashSet<&str> {
-    let vars = model.nodes.iter().flat_map(|node| &node.vars);
-    let (mut waiting, mut names) = (Vec::from_iter(vars.map(|var| &var.ty)), FxHashSet::default());
-    while let Some(ty) = waiting.pop() {
-        match ty {
-            Type::Enum { constructors, .. } => {
-                names.extend(constructors.iter().map(String::as_str))
             }
-            Type::Array { element, .. } => waiting.push(element),
-            Type::Record { fields, .. } => waiting.extend(fields.iter().map(|(_, ty)| ty)),
-            Type::Tuple(members) => waiting.extend(members.iter()),
-            _ => {}
+            is_known = true;
+            let state = &new.states[id];
+            let is_output = state.variable.is_some_and(|it| outputs.contains(&it));
+            let is_new = sides.old.state_named(&state.name).is_none();
+            let told = match Answer::read(sides, row, (id, rest)) {
+                answer if !is_prefix && !rest.contains(['/', ':']) => {
+                    (answer?, Standing::Confirmed)
+                }
+                // A `->` goes with its `pre`s.
+                _ if state.memories.iter().any(|&it| new.is_guarding[it]) => continue,
+                // Paths count nested calls by position, which the draft's own suggestions do not.
+                answer
+                    if keeps_all
+                        || is_new
+                            && rest.contains(")/")
+                            && matches!(answer, Ok(Answer::State(_))) =>
+                {
+                    is_used = true;
+                    self.of_states.remove(&id);
+                    continue;
+                }
+                Ok(Answer::Value(_)) if !is_prefix && !is_output => continue,
+                Ok(answer) => (answer, Standing::Suggested),
+                Err(_) => continue,
+            };
+            if !new.holds_nothing(id) || !keeps_all && told.0.old_variable(sides.old).is_some() {
+                self.of_states.insert(id, told);
+                is_used = true;
+            }
         }
+        if !is_known && !new.variables.iter().any(|it| trace::matches(&row.signal, &it.path)) {
+            return Err(unknown(new, "new", &row.signal));
+        }
+        let (signal, from) = (excerpt(&row.signal), excerpt(&row.from));
+        is_used.then_some(()).ok_or_else(|| {
+            format!("no state of `{signal}` takes `{from}`; leave out --carry for a draft with the names of the state")
+        })
     }
-    names
+
+    /// The states in the calls of each variable that has old state, and is given a value. That value reaches only
+    /// a `pre` of the variable, so these need rows of their own.
+    pub fn behind_values(&self, Both { old, new }: Both<&Side>) -> FxHashSet<StateId> {
+        let given = self.of_states.iter().filter(|it| matches!(it.1.0, Answer::Value(_)));
+        let has_past =
+            |name: &&String| old.state_named(name).is_some_and(|it| !old.holds_nothing(it));
+        let names = given.map(|it| &new.states[*it.0].name).filter(has_past);
+        let below = names
+            .flat_map(|name| Vec::from_iter(new.states_after(&format!("{name}/")).map(|it| it.0)));
+        below.collect()
+    }
+}
+
+fn unknown(side: &Side, which: &str, name: &str) -> String {
+    let hint = Hint::new(name, side.states.iter().map(|it| &*it.name));
+    format!("the {which} model has no state `{}`{hint}", excerpt(name))
 }

@@ -20,38 +20,32 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 pub type Atoms = Numbered<Option<Leaf>>;
 pub type Class = u32;
 
-/// Whether numbers and truth values count. A constructor always does, as it often names a route.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Constants {
-    Compared,
-    Ignored,
-}
-
 /// Nested uses of one operator are regrouped up to this many operands, so a long chain stays cheap.
 const MAX_REGROUPED: usize = 64;
 
-/// The class of each leaf.
+/// The class of each leaf. Two memories share a class only if they have the same mark.
 pub fn classes(
     graphs: Both<&Graph>,
     atoms: Both<&Atoms>,
-    constants: Constants,
+    marks: Option<Both<&Numbered<u128>>>,
 ) -> Both<Numbered<Class>> {
-    let mut terms = Terms::new(constants);
-    let of_leaves = graphs.zip(atoms).map(|(graph, atoms)| terms.add_graph(graph, atoms));
+    let (mut terms, marks) = (Terms::new(), marks.map(|it| it.map(Some)).unwrap_or_default());
+    let sides = graphs.zip(atoms).zip(marks);
+    let of_leaves = sides.map(|((graph, atoms), marks)| terms.add_graph(graph, atoms, marks));
     let classes = refine(&terms);
     of_leaves.map(|terms| terms.iter().map(|&term| classes[term]).collect())
 }
 
-/// The leaf that gives a variable its value, past any other name of the same atom.
-pub fn definition(graph: &Graph, atoms: &Atoms, leaf: Leaf) -> Leaf {
-    let mut last = leaf;
-    for source in graph.copied(leaf) {
-        last = source;
-        if atoms[source].is_some_and(|atom| Some(atom) != atoms[leaf]) {
-            break;
+/// The atoms of both models, from pairs of a new leaf and an old leaf. Two new leaves are never one atom, so
+/// only the first pair of each old leaf counts.
+pub fn atoms(graphs: Both<&Graph>, pairs: impl Iterator<Item = (Leaf, Leaf)>) -> Both<Atoms> {
+    let mut atoms = graphs.map(|it| Numbered::new(it.rules.len(), None));
+    for (new, old) in pairs {
+        if atoms.old[old].is_none() {
+            (atoms.old[old], atoms.new[new]) = (Some(old), Some(old));
         }
     }
-    last
+    atoms
 }
 
 /// What a term does, apart from its operands.
@@ -62,8 +56,11 @@ enum Label {
     Stranger(u32),
     Number(u64),
     Constructor(String),
-    Arrow,
-    Pre(std::mem::Discriminant<trace::Kind>),
+    /// With its mark.
+    Arrow(u128),
+    Pre(std::mem::Discriminant<trace::Kind>, u128),
+    /// An operation that reads the positions of constructors, such as `<`, with the hash of their order.
+    OnPositions(Rule, u128),
     Commuting(Binary),
     /// By the hash of the values that it can give.
     Lookup(u128),
@@ -79,7 +76,6 @@ struct Term {
 
 /// Both graphs in one, simplified.
 struct Terms {
-    constants: Constants,
     all: Numbered<Term>,
     operands: Vec<u32>,
     labels: FxHashMap<Label, u32>,
@@ -89,9 +85,8 @@ struct Terms {
 }
 
 impl Terms {
-    fn new(constants: Constants) -> Self {
+    fn new() -> Self {
         Self {
-            constants,
             all: Numbered(Vec::new()),
             operands: Vec::new(),
             labels: FxHashMap::default(),
@@ -101,7 +96,12 @@ impl Terms {
     }
 
     /// Gives the term of each leaf.
-    fn add_graph(&mut self, graph: &Graph, atoms: &Atoms) -> Numbered<u32> {
+    fn add_graph(
+        &mut self,
+        graph: &Graph,
+        atoms: &Atoms,
+        marks: Option<&Numbered<u128>>,
+    ) -> Numbered<u32> {
         let mut terms = Numbered::new(graph.rules.len(), 0);
         let (mut tables, mut delays, mut operands) = (FxHashMap::default(), Vec::new(), Vec::new());
         for &leaf in &graph.order {
@@ -116,8 +116,13 @@ impl Terms {
                 (_, &Rule::Memory(memory)) => {
                     delays.push((self.operands.len(), graph.memories[memory].next));
                     let kind = discriminant(&graph.memory_kinds[memory]);
+                    let mark = marks.map_or(0, |it| it[memory]);
                     self.add(
-                        if graph.is_arrow(memory) { Label::Arrow } else { Label::Pre(kind) },
+                        if graph.is_arrow(memory) {
+                            Label::Arrow(mark)
+                        } else {
+                            Label::Pre(kind, mark)
+                        },
                         &[0],
                     )
                 }
@@ -129,24 +134,25 @@ impl Terms {
                 {
                     terms[flag]
                 }
+                // A restart gives a `pre` its enum's first constructor, which a reordering changes.
+                _ if constructors().is_some() && hides_restart(graph, leaf) => operands[2],
                 _ if let Some(chosen) = self.chosen(rule, &operands) => chosen,
                 _ if let Some(bits) = self.folded(rule, &terms) => {
                     self.constant(bits, constructors())
+                }
+                _ if let Some(order) = order_read(graph, rule) => {
+                    self.add(Label::OnPositions(without_operands(rule), order), &operands)
                 }
                 (_, &Rule::Lookup { ref table, position, width, .. }) => {
                     let key = (Arc::as_ptr(&table.0), position, width, constructors());
                     let hash = *tables.entry(key).or_insert_with(|| {
                         let values = table.0[position as usize..].iter().step_by(width as usize);
-                        digest(values.map(|&it| self.meaning(it, constructors())))
+                        digest(values.map(|&it| meaning(it, constructors())))
                     });
                     self.add(Label::Lookup(hash), &operands)
                 }
                 (_, &Rule::Binary(op, _)) => self.binary(op, [operands[0], operands[1]]),
-                _ => {
-                    let mut form = rule.clone();
-                    form.operands_mut().fill(0);
-                    self.add(Label::Other(form), &operands)
-                }
+                _ => self.add(Label::Other(without_operands(rule)), &operands),
             };
         }
         delays.into_iter().for_each(|(operand, next)| self.operands[operand] = terms[next]);
@@ -171,15 +177,8 @@ impl Terms {
         rule.evaluate(&lustre::Span::default(), |operand| constant(operand).ok_or(unknown)).ok()
     }
 
-    fn meaning(&self, bits: u64, constructors: Option<&Arc<[String]>>) -> Label {
-        match constructors.and_then(|names| names.get(bits as usize)) {
-            Some(name) => Label::Constructor(name.clone()),
-            None => Label::Number(if self.constants == Constants::Compared { bits } else { 0 }),
-        }
-    }
-
     fn constant(&mut self, bits: u64, constructors: Option<&Arc<[String]>>) -> u32 {
-        let term = self.add(self.meaning(bits, constructors), &[]);
+        let term = self.add(meaning(bits, constructors), &[]);
         self.all[term].constant = Some(bits);
         term
     }
@@ -227,6 +226,45 @@ impl Terms {
         self.all.push(Term { label, operands: start..self.operands.len(), constant: None });
         self.all.len() as u32 - 1
     }
+}
+
+/// A constructor goes by its name, unless a rename has given that name to two constructors.
+fn meaning(bits: u64, constructors: Option<&Arc<[String]>>) -> Label {
+    let named = constructors.and_then(|all| Some((all, all.get(bits as usize)?)));
+    match named {
+        Some((all, name)) if all.iter().filter(|it| *it == name).count() == 1 => {
+            Label::Constructor(name.clone())
+        }
+        Some((_, name)) => Label::Constructor(format!("{name} {bits}")),
+        None => Label::Number(bits),
+    }
+}
+
+/// Whether a leaf is a `pre` that can be restarted, and is read only as the right side of a `->` that restarts with it.
+fn hides_restart(graph: &Graph, leaf: Leaf) -> bool {
+    let restarted = |leaf: Leaf| match graph.rules[leaf] {
+        Rule::If([restart, _, kept]) if let Rule::Memory(memory) = graph.rules[kept] => {
+            (graph.memories[memory].value == leaf).then(|| (restart, graph.is_arrow(memory)))
+        }
+        _ => None,
+    };
+    let Some((restart, false)) = restarted(leaf) else { return false };
+    graph.readers(leaf).iter().all(|&reader| {
+        matches!(graph.rules[reader], Rule::If([flag, left, _]) if left != leaf && restarted(flag) == Some((restart, true)))
+    })
+}
+
+/// The hash of an enum's constructors, if a rule's value depends on their order.
+fn order_read(graph: &Graph, rule: &Rule) -> Option<u128> {
+    let is_equality = matches!(rule, Rule::Binary(Binary::Eq(_) | Binary::Ne(_), _));
+    let first = rule.operands().first().filter(|_| !is_equality)?;
+    Some(digest(graph.constructors.get(first)?.iter()))
+}
+
+fn without_operands(rule: &Rule) -> Rule {
+    let mut form = rule.clone();
+    form.operands_mut().fill(0);
+    form
 }
 
 /// Begins with a class for each label, and splits classes until all members of each have operands of

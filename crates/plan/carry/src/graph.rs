@@ -7,10 +7,13 @@ use petgraph::{algo::kosaraju_scc, graph::DiGraph, unionfind::UnionFind};
 use reference::Value;
 use reference::rule::{Leaf, Rule};
 use reference::unfold::{Instance, Memory, Place, Unfolded, width_of};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use trace::{Column, Kind};
+
+/// An expression is quoted up to this length.
+const MAX_WORDS: usize = 24;
 
 /// The new name of each constructor that the user says is renamed.
 pub type Renames = FxHashMap<String, String>;
@@ -34,7 +37,7 @@ pub struct Graph {
     variable_at: Numbered<Option<u32>>,
     /// The `const` parameters of each node.
     pub parameters: Numbered<Vec<(Column, u64)>>,
-    /// The constructors of each constant, choice and table that is of an enum.
+    /// The constructors of each leaf that is of an enum.
     pub constructors: FxHashMap<Leaf, Arc<[String]>>,
     pub homes: Numbered<Homes>,
     readers: OnceLock<Lists<Leaf>>,
@@ -43,19 +46,12 @@ pub struct Graph {
 
 /// One leaf of a variable of one instance.
 pub struct Variable {
-    /// As `replay` takes it.
+    /// As `replay` takes it, but for [calls in arrays](Graph::name_calls_by_homes).
     pub path: String,
     pub kind: Kind,
     pub leaf: Leaf,
     pub instance: u32,
     pub is_input: bool,
-}
-
-/// The first atoms and memories that some leaves read within a tick.
-#[derive(Default)]
-pub struct Reach {
-    pub atoms: FxHashSet<Leaf>,
-    pub memories: Vec<u32>,
 }
 
 impl Variable {
@@ -113,6 +109,7 @@ impl Graph {
             from_inputs: OnceLock::new(),
         };
         graph.memory_kinds = graph.memory_columns().map(|it| renamed(it).kind).collect();
+        graph.name_calls_by_homes();
         graph.name_held_outputs();
         graph.constructors = graph.infer_constructors();
         Ok(graph)
@@ -155,14 +152,6 @@ impl Graph {
         self.clocked_output(self.memories[memory].of).filter(|_| self.is_hold(memory))
     }
 
-    /// For each variable that is no more than a `condact`, the output of its call.
-    pub fn held_variables(&self) -> FxHashMap<Leaf, Leaf> {
-        let holds = (0..self.memories.len() as u32).filter(|&memory| self.is_hold(memory));
-        let held = holds.filter_map(|memory| self.variable(self.memories[memory].of));
-        held.filter_map(|it| Some((it.leaf, self.clocked_output(self.copied(it.leaf).last()?)?)))
-            .collect()
-    }
-
     fn clocked_output(&self, condact: Leaf) -> Option<Leaf> {
         match self.rules[condact] {
             Rule::If([_clock, output, _idle]) => {
@@ -196,10 +185,8 @@ impl Graph {
                 enums.insert(alike[leaf], constructors);
             }
         }
-        let named = self.rules.numbered().filter_map(|(leaf, rule)| {
-            matches!(rule, Rule::Const(_) | Rule::If(_) | Rule::Lookup { .. }).then_some(())?;
-            Some((leaf, Arc::clone(enums.get(&alike[leaf])?)))
-        });
+        let named =
+            alike.numbered().filter_map(|(leaf, set)| Some((leaf, Arc::clone(enums.get(set)?))));
         named.collect()
     }
 
@@ -211,10 +198,10 @@ impl Graph {
         &self.node(place.instance).exprs[place.expr as usize]
     }
 
-    /// The text of an expression, on one line.
+    /// The first words of an expression, on one line.
     pub fn text(&self, place: Place) -> String {
         let words = self.model.sources.text(self.expr(place).span).split_whitespace();
-        Vec::from_iter(words).join(" ")
+        Vec::from_iter(words.take(MAX_WORDS)).join(" ")
     }
 
     pub fn variable(&self, leaf: Leaf) -> Option<&Variable> {
@@ -259,40 +246,16 @@ impl Graph {
         self.copied(leaf).last().unwrap_or(leaf)
     }
 
-    /// Whether a variable is no more than a constant.
-    pub fn is_constant(&self, leaf: Leaf) -> bool {
-        self.copied(leaf).last().is_some_and(|source| matches!(self.rules[source], Rule::Const(_)))
-    }
-
-    /// The bits of a leaf that is no more than a constant.
-    pub fn constant(&self, leaf: Leaf) -> Option<u64> {
-        match self.rules[self.end_of_copies(leaf)] {
-            Rule::Const(bits) => Some(bits),
-            _ => None,
-        }
-    }
-
-    /// Whether a leaf reads its own past, by way of leaves that all pass.
-    pub fn reads_itself(&self, leaf: Leaf, passes: impl Fn(Leaf) -> bool) -> bool {
-        let reads = |it| self.reads(it).iter().copied().filter(|&it| passes(it));
-        nearest([leaf], usize::MAX, reads).into_iter().any(|it| self.reads(it).contains(&leaf))
-    }
-
-    /// For each leaf that reads its own past by way of memories that pass, a number that all on that loop share.
-    pub fn loops(&self, passes: impl Fn(u32) -> bool) -> Numbered<Option<usize>> {
-        let open =
-            self.rules.numbered().filter(|it| !matches!(*it.1, Rule::Memory(it) if !passes(it)));
-        let edges = open.flat_map(|(leaf, _)| self.reads(leaf).iter().map(move |&it| (leaf, it)));
+    /// For each leaf that reads its own past, a number that all leaves on that loop share.
+    pub fn loops(&self) -> Numbered<Option<usize>> {
+        let reads = |leaf| self.reads(leaf).iter().map(move |&it| (leaf, it));
+        let edges = (0..self.rules.len() as Leaf).flat_map(reads);
         let mut loops = Numbered::new(self.rules.len(), None);
         let all = kosaraju_scc(&DiGraph::<(), ()>::from_edges(edges));
         for (number, leaves) in all.iter().filter(|it| it.len() > 1).enumerate() {
             leaves.iter().for_each(|it| loops.0[it.index()] = Some(number));
         }
         loops
-    }
-
-    pub fn has_varying_argument(&self, call: u32) -> bool {
-        self.variables_in(call).iter().any(|it| it.is_input && !self.is_constant(it.leaf))
     }
 
     /// The variable that a memory remembers, unless its operand is more than that.
@@ -303,10 +266,24 @@ impl Graph {
     }
 
     /// The output of a call, if a variable is no more than that. It is a later one of `variables`.
-    pub fn defining_output(&self, variable: &Variable) -> Option<Leaf> {
+    fn defining_output(&self, variable: &Variable) -> Option<Leaf> {
         let source = self.copied(variable.leaf).find_map(|leaf| self.variable(leaf))?;
         let caller = self.instances[source.instance].call?.instance;
         (caller == variable.instance).then_some(source.leaf)
+    }
+
+    /// The same, or the output that a `condact` holds.
+    pub fn output_behind(&self, variable: &Variable) -> Option<Leaf> {
+        self.defining_output(variable).or_else(|| {
+            let output = self.variable(self.clocked_output(self.end_of_copies(variable.leaf))?)?;
+            let call = self.instances[output.instance].call?;
+            let has_clock = matches!(self.expr(call).form, Form::Call { clock: Some(_), .. });
+            (has_clock && call.instance == variable.instance).then_some(output.leaf)
+        })
+    }
+
+    pub fn is_output(&self, leaf: Leaf) -> bool {
+        self.outputs.binary_search(&leaf).is_ok()
     }
 
     /// The leaves that a leaf reads, in this tick or from the last.
@@ -323,14 +300,10 @@ impl Graph {
         self.flood(roots, |leaf| if passes(leaf) { self.reads(leaf) } else { &[] })
     }
 
-    /// `roots` and all that reads them.
-    pub fn downstream(&self, roots: impl IntoIterator<Item = Leaf>) -> Numbered<bool> {
-        self.flood(roots, |leaf| self.readers(leaf))
-    }
-
     /// Whether a leaf depends on any input, in any tick.
     pub fn reads_input(&self, leaf: Leaf) -> bool {
-        self.from_inputs.get_or_init(|| self.downstream(0..self.input_count))[leaf]
+        self.from_inputs.get_or_init(|| self.flood(0..self.input_count, |it| self.readers(it)))
+            [leaf]
     }
 
     /// The leaves that read a leaf, in its tick or the next.
@@ -357,37 +330,6 @@ impl Graph {
         reached
     }
 
-    /// Unlike [`Self::upstream`], it takes no more time than what it reaches.
-    pub fn reach(&self, roots: Vec<Leaf>, atom: impl Fn(Leaf) -> Option<Leaf>) -> Reach {
-        self.walk(roots, atom, |leaf| self.rules[leaf].operands())
-    }
-
-    /// As [`Self::reach`], but it goes on through each memory.
-    pub fn reach_back(&self, root: Leaf, atom: impl Fn(Leaf) -> Option<Leaf>) -> Reach {
-        self.walk(vec![root], atom, |leaf| self.reads(leaf))
-    }
-
-    fn walk<'a>(
-        &self,
-        mut waiting: Vec<Leaf>,
-        atom: impl Fn(Leaf) -> Option<Leaf>,
-        next: impl Fn(Leaf) -> &'a [Leaf],
-    ) -> Reach {
-        let (mut reach, mut seen) = (Reach::default(), FxHashSet::default());
-        while let Some(leaf) = waiting.pop() {
-            if !seen.insert(leaf) {
-                continue;
-            } else if let Some(atom) = atom(leaf) {
-                reach.atoms.insert(atom);
-                continue;
-            } else if let Rule::Memory(memory) = self.rules[leaf] {
-                reach.memories.push(memory);
-            }
-            waiting.extend(next(leaf));
-        }
-        reach
-    }
-
     /// The value of every leaf at one tick. `given` must give those of inputs and memories, and may
     /// overrule any other.
     pub fn evaluate(&self, mut given: impl FnMut(Leaf, &Rule) -> Option<Value>) -> Numbered<Value> {
@@ -399,22 +341,6 @@ impl Graph {
         }
         values
     }
-}
-
-/// `roots` and the leaves that the fewest steps lead to from them, until there are `count`.
-pub fn nearest<I: Iterator<Item = Leaf>>(
-    roots: impl IntoIterator<Item = Leaf>,
-    count: usize,
-    steps: impl Fn(Leaf) -> I,
-) -> Vec<Leaf> {
-    let (mut seen, mut done) = (FxHashSet::default(), 0);
-    let mut all = Vec::from_iter(roots.into_iter().filter(|&it| seen.insert(it)));
-    while let Some(&leaf) = all.get(done) {
-        let room = count.saturating_sub(all.len());
-        all.extend(steps(leaf).filter(|&it| seen.insert(it)).take(room));
-        done += 1;
-    }
-    all
 }
 
 fn rename(kind: Kind, renames: &Renames) -> Kind {

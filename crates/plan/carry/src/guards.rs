@@ -16,13 +16,12 @@ pub struct Guard {
 
 pub struct Guards {
     pub at: Numbered<Option<Guard>>,
-    /// For each leaf that is an arrow's flag or its negation: the arrow, and the leaf's first value.
-    pub flags: Numbered<Option<(u32, bool)>>,
 }
 
 impl Guards {
     pub fn of(graph: &Graph) -> Self {
         let mut at = Numbered::new(graph.rules.len(), None);
+        // For each leaf that is an arrow's flag or its negation: the arrow, and the leaf's first value.
         let mut flags = Numbered::new(graph.rules.len(), None);
         for (arrow, memory) in graph.memories.numbered().filter(|it| graph.is_arrow(it.0)) {
             flags[memory.value] = Some((arrow, true));
@@ -52,7 +51,7 @@ impl Guards {
                 _ => {}
             }
         }
-        Self { at, flags }
+        Self { at }
     }
 
     pub fn all(&self) -> impl Iterator<Item = (Leaf, Guard)> {

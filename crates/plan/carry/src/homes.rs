@@ -7,6 +7,7 @@ use crate::graph::{Graph, Variable};
 use crate::numbered::Numbered;
 use lustre::{Form, Node};
 use reference::unfold::Place;
+use rustc_hash::FxHashMap;
 use std::ops::Range;
 
 /// A run of one instance's [`Homes::targets`].
@@ -108,18 +109,6 @@ impl Graph {
         self.instances[instance].call.map(|call| self.home(call))
     }
 
-    /// Whether a variable is no more than an output of this call.
-    pub fn is_whole_value(&self, call: u32) -> bool {
-        let first = self.home_of_call(call).and_then(|home| self.targets(home).next());
-        let output = first.and_then(|variable| self.variable(self.defining_output(variable)?));
-        output.is_some_and(|output| output.instance == call)
-    }
-
-    /// A home, that of the call which it is in, and so on up to the main node.
-    pub fn outwards(&self, home: Home) -> impl Iterator<Item = Home> {
-        std::iter::successors(Some(home), |home| self.home_of_call(home.instance))
-    }
-
     pub fn targets(&self, Home { instance, start, end }: Home) -> impl Iterator<Item = &Variable> {
         let (targets, variables) =
             (&self.homes[self.instances[instance].node].targets, self.variables_in(instance));
@@ -127,10 +116,43 @@ impl Graph {
     }
 
     /// The targets that are of a home's first variable, which stands for the rest as in `replay`.
-    pub fn first_targets(&self, home: Home) -> impl Iterator<Item = &Variable> {
+    fn first_targets(&self, home: Home) -> impl Iterator<Item = &Variable> {
         let first = self.targets(home).next().map(|it| trace::variable_of(it.split_path().1));
         self.targets(home)
             .take_while(move |it| Some(trace::variable_of(it.split_path().1)) == first)
+    }
+
+    /// Names a call that serves part of an array or record by that part, as in `lock[2]/q`. `replay` counts such
+    /// calls from the last, so its paths would all change when the array grows.
+    pub fn name_calls_by_homes(&mut self) {
+        let mut counts = FxHashMap::default();
+        let mut count = |key| *counts.entry(key).and_modify(|it| *it += 1).or_insert(1);
+        let (mut segments, mut names) =
+            (Numbered::new(self.instances.len(), None), FxHashMap::default());
+        for call in (1..self.instances.len() as u32).rev() {
+            let (home, node) =
+                (self.home_of_call(call).expect("it is a call"), &*self.node(call).name);
+            let path = names.entry(home).or_insert_with(|| self.name_of(home));
+            let part = path.rsplit('/').next().unwrap_or_default();
+            let number = (count((path.clone(), "")) > 1).then(|| count((path.clone(), node)));
+            segments[call] = (trace::variable_of(part) != part).then(|| match number {
+                None => format!("{part}/"),
+                Some(1) => format!("{part}/{node}()/"),
+                Some(number) => format!("{part}/{node}({number})/"),
+            });
+        }
+        // For each instance, the length of its path in `replay`, and its path here.
+        let mut paths = Numbered(vec![(0, String::new())]);
+        for call in 1..self.instances.len() as u32 {
+            let (start, caller) = &paths[self.instances[call].call.expect("it is a call").instance];
+            let was = self.variables_in(call).first().map_or("", |it| it.split_path().0);
+            let segment = segments[call].as_deref().or(was.get(*start..)).unwrap_or_default();
+            let (length, path) = (was.len().max(*start), format!("{caller}{segment}"));
+            for variable in self.variables_of[call].clone() {
+                self.variables[variable].path.replace_range(..length, &path);
+            }
+            paths.push((length, path));
+        }
     }
 
     /// The longest path that names all of [`Self::first_targets`].
@@ -144,36 +166,5 @@ impl Graph {
         let common = first.path.bytes().zip(last.path.bytes()).take_while(|(a, b)| a == b).count();
         let end = first.path.as_bytes()[..common].iter().rposition(|it| b"[.".contains(it));
         first.path[..end.expect("two leaves of a variable differ in a selector")].to_owned()
-    }
-
-    /// The name under which a user says what a memory becomes.
-    pub fn name_of_memory(&self, memory: u32) -> String {
-        let remembered = self.remembered(memory).map(|variable| variable.path.clone());
-        remembered.unwrap_or_else(|| self.name_of(self.home_of_memory(memory)))
-    }
-
-    /// The name under which a row can always give a `pre` its value.
-    pub fn name_for_value(&self, memory: u32) -> String {
-        let variable = self.remembered(memory).or_else(|| self.variable(self.held_output(memory)?));
-        variable.map_or_else(|| self.own_name(memory), |it| it.path.clone())
-    }
-
-    /// A `pre`'s home and whole text, with no spaces or commas, such as `lock:pre(lock_and_not_rel)`.
-    pub fn own_name(&self, memory: u32) -> String {
-        let it = self.memories[memory];
-        let text = self.text(it.place).replace("pre (", "pre(").replace([' ', ',', '"'], "_");
-        let part = (self.expr(it.place).width > 1).then(|| format!("#{}", it.position));
-        format!("{}:{text}{}", self.name_of(self.home_of_memory(memory)), part.unwrap_or_default())
-    }
-
-    /// A memory's home and text, such as `north/count:pre count`.
-    pub fn label(&self, memory: u32) -> String {
-        let place = self.memories[memory].place;
-        let text = match (self.is_arrow(memory), self.remembered(memory)) {
-            (true, _) => "->".to_owned(),
-            (_, Some(variable)) => format!("pre {}", variable.split_path().1),
-            _ => trace::excerpt(&self.text(place)),
-        };
-        format!("{}:{text}", self.name_of(self.home_of_memory(memory)))
     }
 }

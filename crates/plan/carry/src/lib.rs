@@ -1,101 +1,87 @@
 //! What a model's state becomes in the model that takes over from it, at some tick K.
 //!
-//! A lock that silently starts afresh, or passes to another route, is a wrong value. So what is certain
-//! is carried, and the rest is refused until the user says what it becomes.
+//! A memory goes over by itself only if it is proved to have the same value in both models at every later tick.
+//! All other new, changed or dropped state needs a confirmed row in a migration file.
 //!
 //! ```text
-//! graph        each model as scalar leaves, with homes and guards
-//! answers      what the carry file says of each new variable
-//! pairs        which calls and variables are the old ones, by names and by classes
-//! matches      which old memories each new one is
-//! mapping      each `pre`'s source: an old memory, its operand at K - 1, or none
-//! arrows       which side each `->` takes
-//! shifts       how tick K differs from tick 0
-//! starts       refuses a first tick that is missing, or that frees a lock
-//! rivals       finds state whose place says one thing and whose sources say another
-//! moves        refuses such memories
-//! losses       refuses lost state, and new state that may stand in for it
-//! delays       refuses a new `pre` of old variables that cannot be worked out
-//! codes        refuses a number whose constants have changed with its meaning
-//! bench        both models on the same random inputs
-//! rewrites     finds state that is both given and read in another way
-//! translations refuses state that the new model keeps in other values
-//! trial        refuses state whose old value would alter a stream that the edit has not
-//! values       the new state from the old
-//! rehearsal    the new model beside the old, on past inputs
+//! graph, names  each model as scalar leaves, and the names of its state
+//! classes       which leaves compute the same thing
+//! pairs         what stands in the same place in both models
+//! proof         which memories need no row
+//! migration     reads the file
+//! answers       what its rows say of each name
+//! suggestions   an answer and a reason for each name that has no row
+//! draft         writes the file
+//! mapping       the source of each new memory
+//! values        the new state from the old
+//! rehearsal     the new model beside the old, on past inputs
 //! ```
 //!
-//! All of it is pure, and gives the same for the same arguments.
+//! Apart from reading the file, all of it is pure, and gives the same for the same arguments.
 
 mod answers;
-mod arrows;
-mod bench;
 mod classes;
-mod codes;
-mod comparison;
-mod delays;
+mod draft;
 mod graph;
 mod guards;
 mod homes;
-mod losses;
 mod mapping;
-mod matches;
-mod moves;
+mod migration;
+mod names;
 mod numbered;
 mod pairs;
+mod proof;
 mod refusal;
 mod rehearsal;
-mod rewrites;
-mod rivals;
-mod shifts;
-mod starts;
-mod translations;
-mod trial;
+mod suggestions;
 mod values;
 
-pub use answers::Answers;
-pub use refusal::{Question, Reason, Refusal};
+pub use draft::{Draft, DraftRow};
+pub use migration::Migration;
+pub use refusal::{Obstacle, Refusal};
 pub use rehearsal::{Difference, Rehearsal, Rehearsed};
 
-use comparison::Comparison;
+use answers::{Answer, Answers};
 use flatten::Begins;
+use graph::Graph;
 use lustre::Model;
 use mapping::{Mapping, Source};
-use numbered::Both;
+use names::{Side, StateId};
+use numbered::{Both, Numbered};
+use pairs::Pairs;
+use proof::Proof;
 use reference::Checkpoint;
-use rustc_hash::{FxHashMap, FxHashSet};
+use values::Present;
 
-/// A way from each state of one model to a state of another.
+/// A way from each later state of the old model to a state of the new model.
 pub struct Carry {
     mapping: Mapping,
-    dropped: Vec<u32>,
+    sources: Numbered<Source>,
+    dropped: Vec<StateId>,
+    /// Whether the old model has run a tick, so that each `->` with no clock has had its first.
+    has_run: bool,
 }
 
-/// What a user should read before a change. A memory is shown as its variable and its text.
+/// The names of the state, by what becomes of it.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Listing {
-    pub carried: Vec<String>,
-    /// Memories that take a value from the old model's last tick, or from the carry file.
-    pub worked_out: Vec<String>,
+    pub proved: Vec<String>,
+    /// State that a row gives an old value.
+    pub kept: Vec<String>,
     pub afresh: Vec<String>,
-    /// Memories of the old model.
     pub dropped: Vec<String>,
-    /// Variables that have another definition, but whose past is carried, or is in a call that is.
-    pub redefined: Vec<String>,
+    pub given: Vec<String>,
 }
 
 impl Listing {
-    /// This many of the [`Self::sections`] are worth showing even if they are empty.
-    pub const ALWAYS_SHOWN: usize = 3;
-
     /// Each list with its title.
     pub fn sections(&self) -> [(&'static str, &[String]); 5] {
         [
-            ("state that is carried over", &self.carried),
+            ("state that is carried over by proof", &self.proved),
+            ("state that is carried over by a row", &self.kept),
             ("state that starts afresh", &self.afresh),
             ("state that is dropped", &self.dropped),
-            ("state that is worked out from the last tick, or given", &self.worked_out),
-            ("variables that are now defined otherwise, while their past is kept", &self.redefined),
+            ("state that is computed from the last tick, or given", &self.given),
         ]
     }
 }
@@ -105,93 +91,131 @@ impl Carry {
     pub fn new(
         old: &Model,
         new: &Model,
-        answers: &Answers,
+        migration: &Migration,
         now: &Checkpoint,
     ) -> Result<Self, Refusal> {
-        let (mapping, exposed) = Mapping::new(Comparison::new(Both { old, new }, answers)?, now);
-        if let Some(line) = mapping.idle_row() {
-            let cause = "no `pre` remembers this variable, so give the value to one that it is computed from";
-            return Err(answers.refuse(line, cause));
-        }
-        let (both, matches) = (&mapping.both, &mapping.matches);
-        let dropped = matches.dropped(both);
-        let (calls, of_calls): (FxHashSet<_>, Vec<_>) =
-            both.disputed_calls(|memory| matches.is_certain(both, memory)).into_iter().unzip();
-        let disputed = [of_calls, matches.disputed(both), mapping.moves(&calls)];
-        let unfit = mapping.apply(now).err().unwrap_or_default();
-        let losses =
-            [mapping.losses(&dropped), mapping.borrowed_counts(), mapping.ignored_values()]
-                .concat();
-        let delays = [mapping.unknown_delays(), mapping.unknown_holds()].concat();
-        Refusal::check([disputed.concat(), losses, exposed, delays, unfit].concat())?;
-        let (tried, translated) = rayon::join(|| mapping.trial(), || mapping.translations());
-        Refusal::check([tried, mapping.recodings(), translated].concat())?;
-        Ok(Self { mapping, dropped })
+        let (carry, draft) = Self::drafted(old, new, migration, now)?;
+        if draft.is_confirmed() { Ok(carry) } else { Err(Refusal::Unconfirmed(draft)) }
     }
 
-    /// The new model's state at K, from the old one's. It is refused if a value no longer fits, as when
+    /// The same, as if each row of the draft were confirmed. It is for trying a change, and not for making one.
+    pub fn drafted(
+        old: &Model,
+        new: &Model,
+        migration: &Migration,
+        now: &Checkpoint,
+    ) -> Result<(Self, Draft), Refusal> {
+        let renames = migration.renames(Both { old, new })?;
+        let (old, new) = rayon::join(
+            || Graph::new(old, &renames).map(Side::new),
+            || Graph::new(new, &Default::default()).map(Side::new),
+        );
+        let sides = Both { old: old?, new: new? };
+        let (both @ Both { old, new }, present) = (sides.each_ref(), Present::new(&sides.old, now));
+        let mut answers = Answers::read(migration, both, &renames)?;
+        let mut reasons = suggestions::for_new_inputs(both, &mut answers);
+        let pairs = Pairs::new(both, &answers.renamed_columns(both));
+        let behind_values = answers.behind_values(both);
+        let proof = Proof::new(both, &pairs, &present.memories, |memory, twin| {
+            let (state, kinds) =
+                (new.state_of[memory], [&old.memory_kinds[twin], &new.memory_kinds[memory]]);
+            let agrees = |answer: Answer| {
+                let is_same_input = new.is_input(state)
+                    && answer.old_variable(old).is_some_and(|it| it < old.input_count);
+                answer == Answer::State(old.state_of[twin]) || is_same_input
+            };
+            !answers.answer(state).map_or(!behind_values.contains(&state), agrees)
+                || values::convert(present.memories[twin], kinds[0], kinds[1]).is_err()
+        });
+
+        let mut mapping = Mapping { sides, pairs, proof, answers };
+        mapping.suggest(&present, &mut reasons);
+        let sources = mapping.settle(&present, &mut reasons).map_err(|it| refuse(&mapping, it))?;
+        let dropped = mapping.dropped(&sources);
+        let draft = Draft::new(&mapping, &reasons, &dropped);
+        Ok((Self { mapping, sources, dropped, has_run: now.last_inputs.is_some() }, draft))
+    }
+
+    /// The new model's state at K, from the old model's. It is refused if a value no longer fits, as when
     /// a counter has left a narrowed range since this was made.
     pub fn apply(&self, old: &Checkpoint) -> Result<Checkpoint, Refusal> {
-        self.mapping.apply(old).map_err(|it| Refusal::check(it).expect_err("there is a question"))
+        let present = Present::new(&self.mapping.sides.old, old);
+        self.mapping.apply(&self.sources, &present).map_err(|it| refuse(&self.mapping, it))
     }
 
-    /// For each input of the new model, the position of the old one that it is, if any.
+    /// For each memory of the new model, the old memory that it is proved to equal, if any.
+    pub fn proved(&self) -> &[Option<u32>] {
+        &self.mapping.proof.proved
+    }
+
+    /// For each input of the new model, the position of the old input that it is, if any.
     pub fn inputs(&self) -> impl Iterator<Item = Option<usize>> {
-        let count = self.mapping.both.graphs.new.input_count;
-        (0..count).map(|it| Some(self.mapping.old_input(it)? as usize))
+        (0..self.mapping.sides.new.input_count).map(|it| Some(self.mapping.old_input(it)? as usize))
     }
 
-    /// For each stream of the new model, the position of the old one that has its name, or else of one
+    /// For each stream of the new model, the position of the old stream that has its name, or else of a stream
     /// that is dropped and behaved as it does.
     pub fn streams(&self) -> Vec<Option<usize>> {
-        let (both, graphs) = (&self.mapping.both, &self.mapping.both.graphs);
-        let mut dropped = FxHashMap::from_iter(graphs.old.outputs.iter().copied().zip(0..));
-        let paired = |&it: &u32| dropped.remove(&both.pairs.variables[it]?);
-        let paired = Vec::from_iter(graphs.new.outputs.iter().map(paired));
-        let alike = pairs::sole(dropped.into_iter().map(|(it, at)| (both.behaviours.old[it], at)));
-        let stream = |(&new, old): (&u32, Option<u32>)| {
-            Some(old.or_else(|| *alike.get(&both.behaviours.new[new])?)? as usize)
-        };
-        graphs.new.outputs.iter().zip(paired).map(stream).collect()
+        let (Both { old, new }, proof) = (&self.mapping.sides, &self.mapping.proof);
+        let named = Vec::from_iter(new.outputs.iter().map(|&it| self.mapping.pairs.variables[it]));
+        let kept = rustc_hash::FxHashSet::from_iter(named.iter().flatten());
+        let dropped = old.outputs.iter().filter(|it| !kept.contains(it));
+        let alike = pairs::sole(dropped.map(|&it| (proof.classes.old[it], it)));
+        // Of several dropped streams that behaved alike, any may be meant.
+        let is_certain =
+            |leaf: u32, named| named == Some(leaf) || alike[&proof.classes.old[leaf]].is_some();
+        proof
+            .streams
+            .iter()
+            .zip(&named)
+            .map(|(it, &named)| it.filter(|&it| is_certain(old.outputs[it], named)))
+            .collect()
     }
 
     /// How each new memory begins, whatever K is.
     pub fn begins(&self) -> Vec<Begins> {
-        let begins = |source: &Source| match source {
+        let Both { old, new } = &self.mapping.sides;
+        let has_started =
+            |it: u32| self.has_run && !old.is_clocked(old.memories[it].place.instance);
+        let begins = |(memory, source): (u32, &Source)| match *source {
             Source::Afresh => Begins::Afresh,
-            Source::Running => Begins::Running,
-            Source::Begun(_) | Source::Given(_) | Source::Old(_) | Source::WorkedOut => {
-                Begins::Carried
-            }
+            Source::Value(_) if new.is_arrow(memory) => Begins::Running,
+            Source::Memory(it) if new.is_arrow(memory) && has_started(it) => Begins::Running,
+            _ => Begins::Carried,
         };
-        self.mapping.sources.iter().map(begins).collect()
+        self.sources.numbered().map(begins).collect()
     }
 
+    /// A `->` that goes with its `pre`s is left out.
     pub fn listing(&self) -> Listing {
-        let (mapping, both) = (&self.mapping, &self.mapping.both);
-        let (graphs, mut listing) = (&both.graphs, Listing::default());
-        for (memory, source) in mapping.sources.numbered() {
-            let label = graphs.new.label(memory);
-            match source {
-                Source::Afresh | Source::Begun(_) => listing.afresh.push(label),
-                Source::WorkedOut | Source::Given(_) => listing.worked_out.push(label),
-                Source::Running => listing.carried.push(label),
-                Source::Old(_) => {
-                    let old = mapping.matches.old(memory).filter(|_| !graphs.new.is_arrow(memory));
-                    listing.carried.push(match old.map(|old| graphs.old.label(old)) {
-                        Some(old) if old != label => format!("{label}, from {old}"),
-                        _ => label,
-                    });
+        let (Both { old, new }, mut listing) = (&self.mapping.sides, Listing::default());
+        for state in new.states.iter() {
+            let Some(&memory) = state.memories.first().filter(|&&it| !new.is_guarding[it]) else {
+                continue;
+            };
+            let name = state.name.clone();
+            let with_source =
+                |was: &str| if was == name { name.clone() } else { format!("{name}, from {was}") };
+            match self.sources[memory] {
+                Source::Afresh => listing.afresh.push(name),
+                Source::Value(_) | Source::Computed | Source::Variable(_) => {
+                    listing.given.push(name)
                 }
+                Source::Memory(it) if self.proved()[memory as usize].is_some() => {
+                    listing.proved.push(with_source(old.name(it)))
+                }
+                Source::Memory(it) => listing.kept.push(with_source(old.name(it))),
             }
         }
-        listing.dropped = self.dropped.iter().map(|&memory| graphs.old.label(memory)).collect();
-        let is_remembered = both.under_pre(mapping.pres().filter(|&it| !mapping.is_new(it)));
-        let redefined = graphs.new.variables.iter().filter(|it| {
-            (is_remembered[it.leaf] || it.is_input && it.instance != 0)
-                && both.is_redefined(it.leaf)
-        });
-        listing.redefined = redefined.map(|it| it.path.clone()).collect();
+        listing.dropped = self.dropped.iter().map(|&it| old.states[it].name.clone()).collect();
         listing
     }
+}
+
+fn refuse(mapping: &Mapping, obstacles: Vec<(StateId, Obstacle)>) -> Refusal {
+    let named = |(state, obstacle)| (mapping.sides.new.states[state].name.clone(), obstacle);
+    let mut obstacles = Vec::from_iter(obstacles.into_iter().map(named));
+    obstacles.sort_by(|a, b| a.0.cmp(&b.0));
+    obstacles.dedup_by(|a, b| a.0 == b.0);
+    Refusal::Obstacles(obstacles)
 }

@@ -47,18 +47,17 @@ impl Rehearsal {
     /// `state` is the old model's before the first tick to rehearse. At tick 0 there is none, and the
     /// new model begins in its initial state.
     pub fn new(carry: Carry, state: Option<&Checkpoint>) -> Result<Self, Refusal> {
-        let mut interpreter = Interpreter::new(&carry.mapping.both.graphs.new.model)?;
+        let mut interpreter = Interpreter::new(&carry.mapping.sides.new.model)?;
         if let Some(state) = state {
             interpreter.restore(&carry.apply(state)?);
         }
-        let (both, graphs) = (&carry.mapping.both, &carry.mapping.both.graphs);
-        let assumed = (0..graphs.new.input_count).map(|input| match both.answers.answer(input) {
+        let (mapping, sides) = (&carry.mapping, &carry.mapping.sides);
+        let assumed = (0..sides.new.input_count).map(|input| match mapping.answers.answer(input) {
             Some(Answer::Value(bits)) => bits,
-            _ => graphs.new.variables[input].kind.zero(),
+            _ => sides.new.variables[input].kind.zero(),
         });
-        let streams = graphs.new.outputs.iter().enumerate().filter_map(|(new, &leaf)| {
-            Some((graphs.old.outputs.binary_search(&both.pairs.variables[leaf]?).ok()?, new, None))
-        });
+        let streams =
+            (0..).zip(&mapping.proof.streams).filter_map(|(new, old)| Some(((*old)?, new, None)));
         let (assumed, streams) = (assumed.collect(), streams.collect());
         Ok(Self {
             mapping: carry.mapping,
@@ -71,21 +70,21 @@ impl Rehearsal {
 
     /// Runs one tick, at which the old model had these inputs and outputs.
     pub fn step(&mut self, tick: u64, inputs: &[Option<u64>], outputs: &[Value]) {
-        let (mapping, graphs) = (&self.mapping, &self.mapping.both.graphs);
+        let (mapping, sides) = (&self.mapping, &self.mapping.sides);
         let input = |(input, &assumed)| mapping.input(input, inputs).unwrap_or(Some(assumed));
         let Step { outputs: new_outputs, broken_asserts, .. } =
             self.interpreter.step(&Vec::from_iter((0..).zip(&self.assumed).map(input)));
         broken_asserts.iter().for_each(|&span| _ = self.broken_asserts.entry(span).or_insert(tick));
         for (old, new, difference) in &mut self.streams {
             let (was, would_be) = (outputs[*old], new_outputs[*new]);
-            let (from, to) = mapping.kinds(graphs.old.outputs[*old], graphs.new.outputs[*new]);
+            let (from, to) = mapping.kinds(sides.old.outputs[*old], sides.new.outputs[*new]);
             let is_same = match (was, would_be) {
                 (Ok(was), Ok(would_be)) => from.convert(was, to) == Some(would_be),
                 _ => shown(was, from) == shown(would_be, to),
             };
             if !is_same {
                 let first = || Difference {
-                    stream: graphs.new.variables[graphs.new.input_count + *new as u32].path.clone(),
+                    stream: sides.new.variables[sides.new.input_count + *new as u32].path.clone(),
                     ticks: 0,
                     first: tick,
                     was: shown(was, from),
@@ -97,19 +96,19 @@ impl Rehearsal {
     }
 
     pub fn finish(self) -> Rehearsed {
-        let (graphs, compared) = (&self.mapping.both.graphs, self.streams.len());
+        let (sides, compared) = (&self.mapping.sides, self.streams.len());
         let mut differences = Vec::from_iter(self.streams.into_iter().filter_map(|it| it.2));
         differences.sort_by_key(|it| it.first);
-        let unknown = vec![None; graphs.old.input_count as usize];
+        let unknown = vec![None; sides.old.input_count as usize];
         let new = (0..)
             .zip(self.assumed)
             .filter(|&(input, _)| self.mapping.input(input, &unknown).is_none());
         let assumed = new.map(|(input, bits)| {
-            let variable = &graphs.new.variables[input];
+            let variable = &sides.new.variables[input];
             (variable.path.clone(), variable.kind.format(bits))
         });
         let broken_asserts = self.broken_asserts.into_iter().map(|(span, tick)| {
-            let (file, line) = graphs.new.model.sources.locate(span);
+            let (file, line) = sides.new.model.sources.locate(span);
             (format!("{file}:{line}"), tick)
         });
         Rehearsed {

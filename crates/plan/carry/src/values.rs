@@ -1,122 +1,124 @@
-//! The new model's state, from the old one's.
+//! The new model's state, from the old model's.
 
 use crate::answers::Answer;
 use crate::mapping::{Mapping, Source};
-use crate::matches::Group;
-use crate::numbered::Numbered;
-use crate::{Question, Reason};
+use crate::names::{Side, StateId};
+use crate::numbered::{Both, Numbered};
+use crate::refusal::Obstacle;
 use reference::rule::{Leaf, Rule};
 use reference::{Checkpoint, Fault, Undefined, Value};
 use trace::Kind;
 
-pub struct Values {
-    /// The old model's leaves at K - 1.
-    pub old: Numbered<Value>,
-    /// The new model's memories at K.
-    pub memories: Numbered<Result<Value, Reason>>,
-    /// The cause of each [`Undefined::Carried`] among those.
-    pub faults: Vec<Fault>,
+const UNKNOWN: Value = Err(Undefined::Unknown);
+
+/// The old model before tick K.
+pub struct Present<'a> {
+    pub at: &'a Checkpoint,
+    /// Each leaf at K - 1.
+    pub last: Numbered<Value>,
+    /// Each memory at K.
+    pub memories: Numbered<Value>,
+    /// The cause of each undefined value among those, none of which refers to the old model's text.
+    faults: Vec<Fault>,
 }
 
-impl Mapping {
-    /// `at` is the old state at K.
-    pub fn values(&self, at: &Checkpoint) -> Values {
-        let graphs = &self.both.graphs;
-        assert_eq!(at.memories.len(), graphs.old.memories.len(), "it is the old model's state");
-        let unknown = Err(Undefined::Unknown);
-        let old = graphs.old.evaluate(|_, rule| match (rule, &at.last_inputs) {
-            (_, None) => Some(unknown),
+impl<'a> Present<'a> {
+    pub fn new(old: &Side, at: &'a Checkpoint) -> Self {
+        assert_eq!(at.memories.len(), old.memories.len(), "it is the old model's state");
+        let last = old.evaluate(|_, rule| match (rule, &at.last_inputs) {
+            (_, None) => Some(UNKNOWN),
             (&Rule::Input(column), Some(inputs)) => {
-                Some(inputs[column as usize].map_or(unknown, Ok))
+                Some(inputs[column as usize].map_or(UNKNOWN, Ok))
             }
             (&Rule::Memory(memory), _) => Some(at.memories[memory as usize]),
             _ => None,
         });
+        if at.last_inputs.is_none() {
+            let memories = Numbered(at.memories.clone());
+            return Self { at, last, memories, faults: at.faults.clone() };
+        }
+        let Checkpoint { memories: last, faults, .. } =
+            Checkpoint::of(last.0, &old.model, &at.faults);
+        let last = Numbered(last);
+        Self { at, memories: old.memories.iter().map(|it| last[it.next]).collect(), last, faults }
+    }
+}
 
-        let mut faults = Vec::new();
-        let mut convert = |value: Value, from: &Kind, to: &Kind| match value {
-            Ok(bits) => convert(bits, from, to).map(Ok),
-            Err(undefined) => {
-                faults.push(
-                    Fault::of(undefined, &graphs.old.model, &at.faults)
-                        .ok_or(Reason::NotYetKnown)?,
-                );
-                Ok(Err(Undefined::Carried(faults.len() as u32 - 1)))
-            }
-        };
-        let mut before = Agreed::new(self, |memory| {
-            at.last_inputs.as_ref().map_or(unknown, |_| at.memories[memory as usize])
-        });
-        let mut now = Agreed::new(self, |memory| match at.last_inputs {
-            Some(_) => old[graphs.old.memories[memory].next],
-            None => at.memories[memory as usize],
-        });
+/// What a new leaf's value at K - 1 is computed from. The worst of its operands counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Basis {
+    /// Inputs and proved state, so it is the value that the new model would have had.
+    Proved,
+    /// Also rows, and the counterparts of variables.
+    Named,
+    Unknown,
+}
 
-        // A value that cannot be had is unknown, and this says why.
-        let mut reasons = Numbered::new(0, None);
-        let new = self.sources.contains(&Source::WorkedOut).then(|| {
-            reasons = Numbered::new(graphs.new.rules.len(), None);
-            graphs.new.evaluate(|leaf, rule| {
-                let value = match (self.both.answers.answer(leaf), self.old_value(leaf), rule) {
-                    (Some(Answer::Value(bits)), ..) => Ok(Ok(bits)),
-                    (Some(Answer::Afresh), ..) => Ok(unknown),
-                    (_, Some(source), _) => {
-                        convert(old[source], self.kinds(source, leaf).0, self.kinds(source, leaf).1)
-                    }
-                    (.., &Rule::Memory(memory)) if let Some(group) = self.earlier_group(memory) => {
-                        before.of(group).and_then(|(value, kind)| {
-                            convert(value, kind, &graphs.new.memory_kinds[memory])
-                        })
-                    }
-                    (.., Rule::Input(_) | Rule::Memory(_)) => Ok(unknown),
-                    _ => {
-                        reasons[leaf] = rule.operands().iter().find_map(|&it| reasons[it].clone());
-                        return None;
-                    }
-                };
-                Some(value.unwrap_or_else(|reason| {
-                    reasons[leaf] = Some(reason);
-                    unknown
-                }))
-            })
-        });
+/// A value in another type. An undefined value stays as it is.
+pub fn convert(value: Value, from: &Kind, to: &Kind) -> Result<Value, Obstacle> {
+    let Ok(bits) = value else { return Ok(value) };
+    from.convert(bits, to).map(Ok).ok_or_else(|| Obstacle::DoesNotFit(from.format(bits)))
+}
 
-        let memories = self.sources.numbered().map(|(number, source)| {
-            let memory = &graphs.new.memories[number];
-            let value = match *source {
-                Source::Afresh => Ok(Ok(memory.initial)),
-                Source::Begun(bits) | Source::Given(bits) => Ok(Ok(bits)),
-                Source::Running => Ok(Ok(0)),
-                Source::Old(group) => now.of(group).and_then(|(value, kind)| {
-                    convert(value, kind, &graphs.new.memory_kinds[number])
-                }),
-                Source::WorkedOut => {
-                    match new.as_ref().expect("it was evaluated")[self.operand(number)] {
-                        Err(Undefined::Unknown) => Err(reasons[self.operand(number)]
-                            .clone()
-                            .unwrap_or(Reason::NotYetKnown)),
-                        value => Ok(value),
-                    }
+impl Mapping {
+    /// The basis of each new leaf, and its source if it is not computed from its operands.
+    pub fn bases(&self) -> Numbered<(Basis, Source)> {
+        let Both { old, new } = &self.sides;
+        let mut told = Numbered::new(new.rules.len(), None);
+        for (&id, &(answer, _)) in &self.answers.of_states {
+            let state = &new.states[id];
+            let leaf = state.variable.filter(|_| new.is_input(id) || !state.memories.is_empty());
+            leaf.inspect(|&leaf| told[leaf] = Some(answer));
+        }
+        // The variables of a call with a clock mean nothing while that call is idle.
+        let is_current =
+            |&it: &Leaf| old.variable(it).is_some_and(|it| !old.is_clocked(it.instance));
+        let mut bases = Numbered::new(new.rules.len(), (Basis::Unknown, Source::Afresh));
+        for &leaf in &new.order {
+            let rule = &new.rules[leaf];
+            let own = match *rule {
+                Rule::Input(_) => {
+                    self.old_input(leaf).map(|it| (Basis::Proved, Source::Variable(it)))
+                }
+                Rule::Memory(it) => {
+                    self.proof.proved[it].map(|it| (Basis::Proved, Source::Memory(it)))
+                }
+                _ => {
+                    let worst = rule.operands().iter().map(|&it| bases[it].0).max();
+                    Some((worst.unwrap_or(Basis::Proved), Source::Computed))
                 }
             };
-            // What no output depends on is not worth a refusal.
-            value.or_else(|it| {
-                if self.both.is_live.new[memory.value] { Err(it) } else { Ok(Ok(memory.initial)) }
-            })
-        });
-        Values { memories: memories.collect(), old, faults }
+            let own = own.unwrap_or(bases[leaf]);
+            let counterpart =
+                new.variable(leaf).filter(|it| !it.is_input).and(self.pairs.variables[leaf]);
+            let named =
+                |it: Option<Leaf>| Some((Basis::Named, Source::Variable(it.filter(is_current)?)));
+            bases[leaf] = match told[leaf] {
+                Some(Answer::Value(bits)) => (Basis::Named, Source::Value(bits)),
+                None | Some(Answer::Compute) if own.0 == Basis::Proved => own,
+                None | Some(Answer::Compute) => named(counterpart).unwrap_or(own),
+                Some(answer) => named(answer.old_variable(old)).unwrap_or(bases[leaf]),
+            };
+        }
+        bases
     }
 
-    /// Those of an old variable and a new one.
+    /// What `compute` evaluates. For the hold of a call that has gained a clock, that is the call's output.
+    pub fn operand(&self, memory: u32) -> Leaf {
+        let new = &self.sides.new;
+        let output = new.held_output(memory).filter(|&it| self.pairs.variables[it].is_some());
+        output.unwrap_or(new.memories[memory].of)
+    }
+
+    /// The kinds of an old variable and a new variable.
     pub fn kinds(&self, old: Leaf, new: Leaf) -> (&Kind, &Kind) {
-        let graphs = &self.both.graphs;
-        let both = graphs.old.variable(old).zip(graphs.new.variable(new));
-        both.map(|(old, new)| (&old.kind, &new.kind)).expect("an atom is a variable")
+        let both = self.sides.old.variable(old).zip(self.sides.new.variable(new));
+        both.map(|(old, new)| (&old.kind, &new.kind)).expect("both are variables")
     }
 
-    /// The old input that a new one is. One that was a variable is a new sensor.
+    /// The old input that a new input is. An input that was a variable is a new sensor.
     pub fn old_input(&self, input: Leaf) -> Option<Leaf> {
-        self.both.pairs.variables[input].filter(|&old| old < self.both.graphs.old.input_count)
+        self.pairs.variables[input].filter(|&old| old < self.sides.old.input_count)
     }
 
     /// A new input's value in a row of the old inputs, if it is one of those. It may be unknown.
@@ -126,74 +128,145 @@ impl Mapping {
         Some(old.get(source as usize)?.and_then(|bits| from.convert(bits, to)))
     }
 
-    /// The whole new state at K, or each name that cannot take its value.
-    pub fn apply(&self, at: &Checkpoint) -> Result<Checkpoint, Vec<Question>> {
-        let (graphs, Values { old, memories, faults }) = (&self.both.graphs, self.values(at));
-        let mut questions = Vec::new();
-        let mut ask = |name, reason| questions.push(Question { name, reason });
-        let is_needed = std::cell::LazyCell::new(|| self.feeds_streams(&old, false));
-        let is_harmless = |it| !is_needed[graphs.new.leaf_of(it)] || self.may_be_undefined(it);
-        let memories = Vec::from_iter((0..).zip(memories.0).filter_map(|(memory, value)| {
-            let value = value.and_then(|it| match it.is_ok() || is_harmless(memory) {
-                true => Ok(it),
-                false => Err(Reason::Undefined),
-            });
-            value.map_err(|reason| ask(graphs.new.name_of_memory(memory), reason)).ok()
-        }));
-        let held = Vec::from_iter((0..graphs.new.input_count).map(|input| {
-            let source = match self.both.answers.answer(input) {
-                Some(Answer::Value(bits)) => return Some(bits),
-                Some(Answer::Afresh) => return None,
-                Some(Answer::From(source)) => source,
-                _ => self.old_input(input)?,
-            };
-            let bits = if source < graphs.old.input_count {
-                Ok(at.held.get(source as usize).copied().unwrap_or(old[source].ok())?)
-            } else {
-                // A variable of a clocked call means nothing while that is idle.
-                let value = self.old_value(input).map(|it| old[it]);
-                value.and_then(Result::ok).ok_or(Reason::Undefined)
-            };
-            let (from, to) = self.kinds(source, input);
-            let fitting = bits.and_then(|bits| {
-                let fits = from.convert(bits, to).filter(|&it| to.contains(it));
-                fits.ok_or_else(|| Reason::DoesNotFit(from.format(bits)))
-            });
-            fitting.map_err(|reason| ask(graphs.new.variables[input].path.clone(), reason)).ok()
-        }));
-        if !questions.is_empty() {
-            return Err(questions);
+    fn last_value(&self, present: &Present, leaf: Leaf, to: &Kind) -> Result<Value, Obstacle> {
+        let variable = self.sides.old.variable(leaf).expect("it is a variable");
+        if self.sides.old.is_clocked(variable.instance) {
+            return Err(Obstacle::Clocked);
         }
-        Ok(Checkpoint { held, ..Checkpoint::of(memories, &graphs.new.model, &faults) })
-    }
-}
-
-fn convert(bits: u64, from: &Kind, to: &Kind) -> Result<u64, Reason> {
-    from.convert(bits, to).ok_or_else(|| Reason::DoesNotFit(from.format(bits)))
-}
-
-/// The one value of each group of old memories.
-struct Agreed<'a, F> {
-    mapping: &'a Mapping,
-    value: F,
-    /// For each group that has been looked at, a member that differs from the first.
-    dissenters: Numbered<Option<Option<u32>>>,
-}
-
-impl<'a, F: Fn(u32) -> Value> Agreed<'a, F> {
-    fn new(mapping: &'a Mapping, value: F) -> Self {
-        Self { mapping, value, dissenters: Numbered::new(mapping.matches.groups.len(), None) }
+        convert(present.last[leaf], &variable.kind, to)
     }
 
-    fn of(&mut self, group: Group) -> Result<(Value, &'a Kind), Reason> {
-        let (old, members) = (&self.mapping.both.graphs.old, &self.mapping.matches.groups[group]);
-        let value = (self.value)(members[0]);
-        let find = || members.iter().copied().find(|&it| (self.value)(it).ok() != value.ok());
-        match *self.dissenters[group].get_or_insert_with(find) {
-            None => Ok((value, &old.memory_kinds[members[0]])),
-            Some(other) => {
-                Err(Reason::EitherOf([members[0], other].map(|it| old.name_of_memory(it))))
+    /// Each new leaf at K - 1.
+    fn computed(&self, present: &Present) -> Numbered<Value> {
+        let (Both { old, new }, bases) = (&self.sides, self.bases());
+        new.evaluate(|leaf, rule| {
+            let value = match (bases[leaf], rule) {
+                ((Basis::Unknown, _), _) => Ok(UNKNOWN),
+                ((_, Source::Value(bits)), _) => Ok(Ok(bits)),
+                ((_, Source::Variable(it)), _) => {
+                    self.last_value(present, it, self.kinds(it, leaf).1)
+                }
+                ((_, Source::Memory(it)), &Rule::Memory(own)) => {
+                    let before = present.last[old.leaf_of(it)];
+                    convert(before, &old.memory_kinds[it], &new.memory_kinds[own])
+                }
+                _ => return None,
+            };
+            Some(value.unwrap_or(UNKNOWN))
+        })
+    }
+
+    /// The value that a new input keeps until it is given another.
+    pub fn held(&self, present: &Present, input: Leaf) -> Result<Option<u64>, Obstacle> {
+        let Both { old, new } = &self.sides;
+        let source = match self.answers.answer(input) {
+            Some(Answer::Value(bits)) => return Ok(Some(bits)),
+            None | Some(Answer::Compute) => self.old_input(input),
+            Some(answer) => answer.old_variable(old),
+        };
+        let (Some(source), to) = (source, &new.variables[input].kind) else { return Ok(None) };
+        let value = if source < old.input_count {
+            let held = present.at.held.get(source as usize).copied();
+            let Some(bits) = held.unwrap_or(present.last[source].ok()) else { return Ok(None) };
+            convert(Ok(bits), &old.variables[source].kind, to)?
+        } else {
+            self.last_value(present, source, to)?
+        };
+        let bits = value.or(Err(Obstacle::Undefined))?;
+        to.contains(bits).then_some(Some(bits)).ok_or_else(|| Obstacle::DoesNotFit(to.format(bits)))
+    }
+
+    /// Whether each new leaf feeds a stream that an undefined value has `ended`, or else any other stream.
+    pub fn feeds_streams(&self, present: &Present, ended: bool) -> Numbered<bool> {
+        let has_ended = |old: &Option<usize>| {
+            let value = old.map(|it| present.last[self.sides.old.outputs[it]]);
+            value.is_some_and(|it| it.is_err() && it != UNKNOWN)
+        };
+        let streams = self.sides.new.outputs.iter().zip(&self.proof.streams);
+        self.sides
+            .new
+            .upstream(streams.filter(|it| has_ended(it.1) == ended).map(|it| *it.0), |_| true)
+    }
+
+    /// The whole new state at K, or each name that cannot take its value.
+    pub fn apply(
+        &self,
+        sources: &Numbered<Source>,
+        present: &Present,
+    ) -> Result<Checkpoint, Vec<(StateId, Obstacle)>> {
+        use std::cell::LazyCell;
+        let Both { old, new } = &self.sides;
+        let computed = LazyCell::new(|| (self.computed(present), self.bases()));
+        let is_live = LazyCell::new(|| new.upstream(new.outputs.iter().copied(), |_| true));
+        let is_needed = LazyCell::new(|| self.feeds_streams(present, false));
+        let (mut obstacles, mut faults) = (self.parted_twins(present), Vec::new());
+        let mut first_value = |memory: u32| {
+            let (kind, leaf) = (&new.memory_kinds[memory], new.leaf_of(memory));
+            let mut is_proved = self.proof.proved[memory].is_some();
+            let mut origin = &old.model;
+            let value = match sources[memory] {
+                Source::Afresh => Ok(new.memories[memory].initial),
+                Source::Value(bits) => Ok(bits),
+                Source::Memory(it) => convert(present.memories[it], &old.memory_kinds[it], kind)?,
+                Source::Variable(it) => self.last_value(present, it, kind)?,
+                Source::Computed if new.is_clocked(new.memories[memory].place.instance) => {
+                    return Err(Obstacle::Clocked);
+                }
+                Source::Computed => {
+                    let operand = self.operand(memory);
+                    (is_proved, origin) = (computed.1[operand].0 == Basis::Proved, &new.model);
+                    computed.0[operand]
+                }
+            };
+            let Err(undefined) = value else { return Ok(value) };
+            faults.push(match Fault::of(undefined, origin, &present.faults) {
+                None if is_live[leaf] => return Err(Obstacle::Unknown),
+                None => {
+                    let span = new.expr(new.memories[memory].place).span;
+                    let (file, line) = new.model.sources.locate(span);
+                    Fault {
+                        file: file.into(),
+                        line,
+                        cause: "no value was known at a change".into(),
+                    }
+                }
+                Some(_) if !is_proved && is_needed[leaf] => return Err(Obstacle::Undefined),
+                Some(fault) => fault,
+            });
+            Ok(Err(Undefined::Carried(faults.len() as u32 - 1)))
+        };
+        let memories = Vec::from_iter(new.all_memories().filter_map(|memory| {
+            first_value(memory).map_err(|it| obstacles.push((new.state_of[memory], it))).ok()
+        }));
+        let held = Vec::from_iter((0..new.input_count).filter_map(|input| {
+            self.held(present, input).map_err(|it| obstacles.push((input, it))).ok()
+        }));
+        if !obstacles.is_empty() {
+            return Err(obstacles);
+        }
+        Ok(Checkpoint { held, ..Checkpoint::of(memories, &new.model, &faults) })
+    }
+
+    /// The proof rests on the old memories of one class having one value. In any one history they keep that.
+    fn parted_twins(&self, present: &Present) -> Vec<(StateId, Obstacle)> {
+        let (Both { old, new }, classes) = (&self.sides, &self.proof.classes);
+        let (mut firsts, mut parted) =
+            (rustc_hash::FxHashMap::default(), rustc_hash::FxHashSet::default());
+        for memory in old.all_memories() {
+            let class = classes.old[old.leaf_of(memory)];
+            let first = *firsts.entry(class).or_insert(memory);
+            let text =
+                |it: u32| present.memories[it].ok().map(|bits| old.memory_kinds[it].format(bits));
+            if present.memories[first] != present.memories[memory] && text(first) != text(memory) {
+                parted.insert(class);
             }
         }
+        let rests_on_it = |&it: &u32| {
+            self.proof.proved[it].is_some() && parted.contains(&classes.new[new.leaf_of(it)])
+        };
+        new.all_memories()
+            .filter(rests_on_it)
+            .map(|it| (new.state_of[it], Obstacle::OtherHistory))
+            .collect()
     }
 }

@@ -117,8 +117,8 @@ pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
             let running = edition.model.load()?;
             let stored = Checkpoint::from_bytes(bytes, &running).ok();
             let held = stored.as_ref().map(|it| it.held.clone()).unwrap_or_default();
-            let reached = replay.interpreter.checkpoint(&replay.model, held);
-            if stored != reached.map(|it| it.convert(&replay.model, &running)) {
+            let reached = replay.interpreter.partial_checkpoint(&replay.model, held);
+            if stored != Some(reached.convert(&replay.model, &running)) {
                 let what = "it is not the one from which the next model's was carried".into();
                 report.faults.push(Finding { stream: "the state".into(), tick: *tick, what });
             }

@@ -2,7 +2,7 @@
 
 use crate::ends::Ends;
 use crate::{Error, Tell};
-use carry::{Answers, Carry, Rehearsal, Rehearsed};
+use carry::{Carry, Draft, Migration, Rehearsal, Rehearsed};
 use client::replay::Replay;
 use client::rows;
 use client::timeline::Timeline;
@@ -11,13 +11,13 @@ use lustre::Model;
 use std::ops::Range;
 
 /// Runs `model` as if it had taken over `count` ticks ago, and gives the ticks that it ran. They reach no
-/// further back than the present model's, or than the floor.
+/// further back than the present model's, or than the floor. State with no confirmed row goes by the draft.
 pub fn rehearse(
     cluster: &Cluster,
-    (model, answers): (&Model, &Answers),
+    (model, migration): (&Model, &Migration),
     count: u64,
     tell: Tell,
-) -> Result<(Range<u64>, Rehearsed), Error> {
+) -> Result<(Range<u64>, Rehearsed, Draft), Error> {
     let (mut timeline, editions, (number, first)) =
         (Timeline::new(cluster), cluster.editions()?, cluster.edition());
     let ends = Ends::ask(&mut timeline)?;
@@ -29,18 +29,17 @@ pub fn rehearse(
     let mut replay_to = |tick| {
         let mut replay = Replay::at(&mut timeline, &editions, number, tick)?;
         replay.advance(&mut timeline, tick)?;
-        Ok::<_, Error>((replay.checkpoint(&mut timeline)?, replay))
+        Ok::<_, Error>((replay.partial_checkpoint(&mut timeline)?, replay))
     };
     let (state, mut old) = replay_to(ticks.start)?;
-    let mut rehearsal = if ticks.start == 0 {
-        Rehearsal::new(Carry::new(&old.model, model, answers, &replay_to(end)?.0)?, None)?
-    } else {
-        Rehearsal::new(Carry::new(&old.model, model, answers, &state)?, Some(&state))?
-    };
+    let at_end = (ticks.start == 0).then(|| replay_to(end)).transpose()?.map(|it| it.0);
+    let (carry, draft) =
+        Carry::drafted(&old.model, model, migration, at_end.as_ref().unwrap_or(&state))?;
+    let mut rehearsal = Rehearsal::new(carry, at_end.is_none().then_some(&state))?;
     rows::for_each::<Error>(&mut timeline, &ends.inputs, ticks.clone(), false, |row| {
         tell("rehearsing", row.tick, end);
         rehearsal.step(row.tick, row.values, old.step(row.values).outputs);
         Ok(())
     })?;
-    Ok((ticks, rehearsal.finish()))
+    Ok((ticks, rehearsal.finish(), draft))
 }

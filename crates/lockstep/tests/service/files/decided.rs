@@ -16,7 +16,8 @@ fn killed_run() -> (Sandbox, u64) {
             fs::copy(file.path(), site.path("killed").join(file.file_name())).unwrap();
         }
     }
-    let tick = site.ok("change --dir run new.lus --controllers 1 --yes").trim().parse().unwrap();
+    let tick =
+        site.migrate("change --dir run new.lus --controllers 1 --yes").trim().parse().unwrap();
     site.await_more("run", 5);
     site.ok("stop --dir run");
     run.expect(0, "");

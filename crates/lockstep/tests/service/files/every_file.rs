@@ -132,7 +132,7 @@ fn no_one_file_of_a_run_or_its_backup_loses_or_changes_a_saved_value() {
         site.write(&format!("{dir}.lus"), &MODEL.replace("+ 1", step));
         let run = site.spawn(&format!("run {PLAN} --random-inputs --dir {dir}"));
         site.await_more(dir, 5);
-        site.ok(&format!("change --dir {dir} {dir}.lus --controllers 1 --keep 1s --yes"));
+        site.migrate(&format!("change --dir {dir} {dir}.lus --controllers 1 --keep 1s --yes"));
         site.await_floor(dir, floor);
         site.ok(&format!("stop --dir {dir}"));
         run.expect(0, "");

@@ -46,7 +46,7 @@ fn each_file_of_a_run_and_of_its_backup_is_tied_to_its_plan() {
         let run = site.spawn(&format!("run {PLAN} --dir {dir}"));
         site.await_more(dir, 5);
         site.write("new.lus", &super::MODEL.replace("+ 1", step));
-        site.ok(&format!("change --dir {dir} new.lus --controllers 1 --yes"));
+        site.migrate(&format!("change --dir {dir} new.lus --controllers 1 --yes"));
         site.await_more(dir, 5);
         site.ok(&format!("stop --dir {dir}"));
         run.expect(0, "");

@@ -1,4 +1,4 @@
-//! The carry file.
+//! Plain files, and the drafts that they seed.
 
 use crate::run::{LIBRARY, after, load, main_of};
 
@@ -16,7 +16,7 @@ fn a_prefix_renames_inputs_and_calls_and_the_longest_row_counts() {
     let run = after(&stations(["east", "west"]), "east_a=true; east_a=false");
     let new = stations(["north", "west"]);
     assert!(run.questions(&new, "").contains("north_a north_b"));
-    let values = |rows| run.changed(&new, &format!("north*,east* {rows}")).ticks("");
+    let values = |rows| run.confirmed(&new, &format!("north*,east* {rows}")).ticks("");
     assert_eq!(values(""), "north=true north_n=3 west=false west_n=3");
     assert_eq!(values("north,afresh"), "north=false north_n=1 west=false west_n=3");
     assert_eq!(values("north/*,afresh north/n,70"), "north=false north_n=71 west=false west_n=3");
@@ -40,16 +40,16 @@ fn afresh_and_values_reach_only_what_they_name() {
     let text = "node m(a: bool) returns (lock: bool^2; phase, n: int); var was: int; let
         lock[i] = a or (false -> pre lock[i]); was = 7 -> pre phase; phase = was + 1; n = 0 -> pre (n + 1); tel";
     let run = after(text, "a=true; a=false");
-    let values = |rows| run.changed(text, rows).ticks("");
+    let values = |rows| run.confirmed(text, rows).ticks("");
     assert_eq!(values("lock[1],afresh"), "lock[0]=true lock[1]=false n=2 phase=10");
     assert_eq!(values("phase,afresh lock,false"), "lock[0]=false lock[1]=false n=2 phase=8");
-    assert_eq!(values("n,40"), "lock[0]=true lock[1]=true n=41 phase=10");
+    assert_eq!(values("n:pre(n_+_1),41"), "lock[0]=true lock[1]=true n=41 phase=10");
 }
 
 #[test]
 fn a_value_reaches_a_call_that_has_never_run() {
     let text = main_of("x: int", "let x = condact(a, Count(v), 0); tel");
-    assert_eq!(after(&text, "v=1").changed(&text, "x/n,40").ticks("a=true"), "x=41");
+    assert_eq!(after(&text, "v=1").confirmed(&text, "x/n,40").ticks("a=true"), "x=41");
 }
 
 #[test]
@@ -60,14 +60,14 @@ fn a_wrong_row_is_refused_with_its_line() {
     );
     let run = after(&text, "");
     for (rows, message) in [
-        ("lok,afresh", ":2: the new model has no variable `lok`; did you mean `lock`?"),
+        ("lok,afresh", ":2: the new model has no state `lok`; did you mean `lock`?"),
         ("n,1 lock,lok", ":3: no value for `lock`: `lok` is not a boolean"),
-        ("lock,lok", "the old model has no variable `lok`; did you mean `lock`?"),
-        ("lock,n", "`lock` and `n` differ in type"),
+        ("lock,lok", "the old model has no `lok`; did you mean `lock`?"),
+        ("lock,n", "`lock` and the old `n` differ in type"),
         ("lock,", "a row needs"),
         ("lock,true lock,false", ":3: `lock` is also on line 2"),
-        ("idle,true", ":2: no `pre` remembers this variable"),
-        ("lock/*,n/*", "have no part in common"),
+        ("idle,true", ":2: no state of `idle` takes `true`"),
+        ("lock/*,n/*", "no state of `lock/*` takes `n/*`"),
         ("Main,Mian", "the old model has no constructor `Mian`; did you mean `Main`?"),
     ] {
         let refusal = run.carry(&load(&text), rows).err().expect(rows).to_string();
@@ -84,28 +84,28 @@ fn a_value_holds_for_the_copies_of_a_lock_and_not_for_what_it_copies() {
     );
     for row in ["lock/q,true", "lock,true"] {
         assert_eq!(
-            after(&text, "").changed(&text, row).ticks(""),
+            after(&text, "").confirmed(&text, row).ticks(""),
             "rises=false shown=true",
             "{row}"
         );
     }
-    let apart = after(&text, "").changed(&text, "lock,true shown,false").ticks("");
+    let apart = after(&text, "").confirmed(&text, "lock,true shown,false").ticks("");
     assert_eq!(apart, "rises=true shown=true");
-    let held = after(&text, "a=true; a=false").changed(&text, "shown*,false").ticks("");
+    let held = after(&text, "a=true; a=false").confirmed(&text, "shown*,false").ticks("");
     assert_eq!(held, "rises=true shown=true");
 }
 
 #[test]
-fn and_for_a_call_that_it_is_passed_to() {
+fn a_value_is_suggested_for_a_call_that_its_variable_is_passed_to() {
     let text = main_of("lock, rises: bool", "let lock = Latch(a, rel); rises = Edge(lock); tel");
-    assert_eq!(after(&text, "").changed(&text, "lock,true").ticks(""), "lock=true rises=false");
+    assert_eq!(after(&text, "").confirmed(&text, "lock,true").ticks(""), "lock=true rises=false");
 }
 
 #[test]
-fn but_not_for_one_that_was_idle() {
+fn a_value_is_not_suggested_for_a_call_that_was_idle() {
     let body = "let lock = Latch(a, rel); rises = condact(b, Edge(lock), false); tel";
     let text = main_of("lock, rises: bool", body);
-    let mut changed = after(&text, "b=true; b=false").changed(&text, "lock,true");
+    let mut changed = after(&text, "b=true; b=false").confirmed(&text, "lock,true");
     assert_eq!(changed.ticks("b=true"), "lock=true rises=true");
 }
 

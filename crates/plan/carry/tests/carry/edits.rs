@@ -1,12 +1,16 @@
 //! What engineers do to a model goes through unaided, and keeps every lock.
 
-use crate::run::{LIBRARY, Run, after, assert_unnoticed, main_of};
+use crate::run::{LIBRARY, Run, after, assert_proved, assert_unnoticed, main_of};
 
-/// Each of these bodies for the output `x` can follow each other one.
+/// Each of these bodies for the output `x` can follow each other one with no file.
 #[track_caller]
 fn all_alike(outputs: &str, bodies: &[&str]) {
+    each_pair(assert_proved, outputs, bodies);
+}
+
+fn each_pair(check: fn(&str, &str), outputs: &str, bodies: &[&str]) {
     for (old, new) in bodies.iter().flat_map(|old| bodies.iter().map(move |new| (old, new))) {
-        assert_unnoticed(&main_of(outputs, old), &main_of(outputs, new), "");
+        check(&main_of(outputs, old), &main_of(outputs, new));
     }
 }
 
@@ -27,7 +31,8 @@ fn calls_keep_their_state_when_operands_change_places_or_get_names() {
 
 #[test]
 fn a_lock_outlasts_a_second_pre_and_commuting_under_its_pre() {
-    all_alike(
+    each_pair(
+        assert_unnoticed,
         "x: bool",
         &[
             "let x = false -> (pre (x or a) and not rel); tel",
@@ -85,8 +90,8 @@ fn a_calls_outputs_and_inputs_are_reordered_and_all_is_renamed() {
         node m(a, b: bool) returns (x, y: bool); let x, y = Two(a, b); tel";
     let reordered = (old.replace("Two(a, b", "Two(b, a").replace("(p, q:", "(q, p:"))
         .replace("x, y =", "y, x =");
-    assert_unnoticed(old, &reordered, "");
-    assert_unnoticed(old, &reordered.replace("Two", "Pair").replace('q', "z"), "");
+    assert_proved(old, &reordered);
+    assert_proved(old, &reordered.replace("Two", "Pair").replace('q', "z"));
 
     let renamed =
         main_of("lamp: bool", "var held: bool; let held = Latch(a, rel); lamp = not held; tel");
@@ -110,7 +115,7 @@ fn a_rename_or_an_extraction_goes_with_a_change_further_up() {
         "p = Latch(fast, rel); q = a; x = Edge(p) or p;",
         "p = Latch(fast, rel); q = a; x = p or Edge(p);",
     ] {
-        assert_eq!(run.changed(&text(60, rest), "").ticks(""), "x=true");
+        assert_eq!(run.confirmed(&text(60, rest), "").ticks(""), "x=true");
     }
     let renamed = text(60, "q = a; p = fast or (not rel and (false -> pre p)); x = Edge(p) or p;");
     let renamed = renamed
@@ -118,7 +123,7 @@ fn a_rename_or_an_extraction_goes_with_a_change_further_up() {
         .replace(" p ", " lock ")
         .replace("p)", "lock)")
         .replace(" p;", " lock;");
-    assert_eq!(run.changed(&renamed.replace("stelock", "step"), "").ticks(""), "x=true");
+    assert_eq!(run.confirmed(&renamed.replace("stelock", "step"), "").ticks(""), "x=true");
 }
 
 #[test]
@@ -131,8 +136,8 @@ fn a_node_is_edited_under_calls_that_have_no_names() {
     )
     .replace("on, off: bool", "on, stop, off: bool")
     .replace("not off and", "not off and not stop and");
-    assert_eq!(after(&old, "cmd=Main; cmd=Nothing").changed(&new, "").ticks(""), "x=true");
-    assert_eq!(after(&old, "cmd=Branch; cmd=Nothing").changed(&new, "").ticks(""), "x=false");
+    assert_eq!(after(&old, "cmd=Main; cmd=Nothing").confirmed(&new, "").ticks(""), "x=true");
+    assert_eq!(after(&old, "cmd=Branch; cmd=Nothing").confirmed(&new, "").ticks(""), "x=false");
 
     let by_parameter = |step, calls| {
         main_of("x: int", &format!("let x = {calls}; tel")).replace("node m(", &format!(
@@ -143,7 +148,7 @@ fn a_node_is_edited_under_calls_that_have_no_names() {
         "cmd=Main;; cmd=Branch",
     );
     let new = by_parameter(2, "Uses((cmd), Branch) + 100 * Uses((cmd), Main)");
-    assert_eq!(run.changed(&new, "").ticks(""), "x=203");
+    assert_eq!(run.confirmed(&new, "").ticks(""), "x=203");
 }
 
 #[test]
@@ -161,7 +166,7 @@ fn a_timer_keeps_its_count_when_its_limit_changes() {
     ] {
         let text = |long, body| main_of("x: bool", &format!("const LONG = {long}; let {body} tel"));
         assert_eq!(
-            after(&text(9, old), "a=true;;").changed(&text(3, new), "").ticks(""),
+            after(&text(9, old), "a=true;;").confirmed(&text(3, new), "").ticks(""),
             "x=true",
             "{new}"
         );
@@ -171,16 +176,16 @@ fn a_timer_keeps_its_count_when_its_limit_changes() {
 #[test]
 fn a_constant_changes_under_a_pre() {
     let text = |limit| main_of("x: bool", &format!("let x = false -> pre (v > {limit}); tel"));
-    assert_eq!(after(&text(80), "v=70").changed(&text(60), "").ticks("v=0"), "x=true");
+    assert_eq!(after(&text(80), "v=70").confirmed(&text(60), "").ticks("v=0"), "x=true");
 
     let passed =
         |limit| main_of("x: bool", &format!("let x = Latch(false -> pre (v > {limit}), rel); tel"));
-    assert_eq!(after(&passed(80), "v=70").changed(&passed(60), "").ticks("v=0"), "x=true");
+    assert_eq!(after(&passed(80), "v=70").confirmed(&passed(60), "").ticks("v=0"), "x=true");
 
     let nested = |limit| {
         main_of("x: bool", &format!("let x = false -> pre (false -> pre (v > {limit})); tel"))
     };
-    let mut run = after(&nested(80), "v=90; v=70").changed(&nested(60), "");
+    let mut run = after(&nested(80), "v=90; v=70").confirmed(&nested(60), "");
     assert_eq!([run.ticks("v=0"), run.ticks(""), run.ticks("")], ["x=true", "x=true", "x=false"]);
 
     // The operand's last value is not known where the call has been idle, so the memory stays.
@@ -191,7 +196,7 @@ fn a_constant_changes_under_a_pre() {
         )
     };
     assert_eq!(
-        after(&clocked(80), "a=true v=90; a=false v=0").changed(&clocked(60), "").ticks("a=true"),
+        after(&clocked(80), "a=true v=90; a=false v=0").confirmed(&clocked(60), "").ticks("a=true"),
         "x=true"
     );
 }
@@ -203,7 +208,7 @@ fn a_new_pre_of_old_variables_has_their_last_values() {
         "x, y: bool; z: int",
         "let x = Edge(a); y = false -> not pre a; z = 0 -> pre (2 * v + 1); tel",
     );
-    assert_eq!(run.changed(&new, "").ticks("a=true v=0"), "x=true y=true z=9");
+    assert_eq!(run.confirmed(&new, "").ticks("a=true v=0"), "x=true y=true z=9");
 }
 
 #[test]
@@ -215,7 +220,7 @@ fn new_state_starts_as_at_tick_0_and_hides_no_old_state() {
         x = a or (false -> pre x) or Timer(b, 1) or (false -> pre (up > 5));
         n = 0 -> pre n + 1; up = 3 -> pre up + n; sum = Count(1); boot = true -> false; tel",
     );
-    let mut run = after(&old, "a=true; a=false").changed(&new, "");
+    let mut run = after(&old, "a=true; a=false").confirmed(&new, "");
     assert_eq!(run.ticks(""), "boot=true n=2 sum=1 up=3 x=true");
     assert_eq!(run.ticks(""), "boot=false n=3 sum=2 up=6 x=true");
 
@@ -223,14 +228,14 @@ fn new_state_starts_as_at_tick_0_and_hides_no_old_state() {
         "x: bool; n, up: int",
         "let x = a or (false -> pre x); n = 0 -> pre n + 1; up = 0 -> pre up + 1; tel",
     );
-    assert_eq!(after(&old, ";").changed(&counters, "").ticks(""), "n=2 up=0 x=false");
+    assert_eq!(after(&old, ";").confirmed(&counters, "").ticks(""), "n=2 up=0 x=false");
 }
 
 #[test]
 fn a_second_call_like_the_first_has_its_lock() {
     let run = after(&main_of("x: bool", "let x = Latch(a, rel); tel"), "a=true; a=false");
     let new = main_of("x, green: bool", "let x = Latch(a, rel); green = not Latch(a, rel); tel");
-    assert_eq!(run.changed(&new, "").ticks(""), "green=false x=true");
+    assert_eq!(run.confirmed(&new, "").ticks(""), "green=false x=true");
 }
 
 #[test]
@@ -247,10 +252,10 @@ fn arrays_grow_and_shrink() {
                 "{LIBRARY} const N = {n}; node m(ok: bool; on: bool^N) returns (lock: bool^N); {body}"
             )
         };
-        let run = after(&text(2), "ok=true; on[1]=true; on[1]=false").changed(&text(3), "");
+        let run = after(&text(2), "ok=true; on[1]=true; on[1]=false").confirmed(&text(3), "");
         let mut run = run.changed(&text(3), "");
         assert_eq!(run.ticks(""), "lock[0]=false lock[1]=true lock[2]=false", "{body}");
-        assert_eq!(run.changed(&text(2), "").ticks(""), "lock[0]=false lock[1]=true", "{body}");
+        assert_eq!(run.confirmed(&text(2), "").ticks(""), "lock[0]=false lock[1]=true", "{body}");
     }
 }
 
@@ -266,7 +271,7 @@ fn a_record_gains_a_field_that_starts_with_its_initial_value() {
     for body in ["Next(START -> pre s, a)", "START -> Next(pre s, a)"] {
         let run = after(&text("", "", "", body), "; a=true; a=false");
         let new = text("left: int;", "left = 40;", "left = s.left - 1;", body);
-        assert_eq!(run.changed(&new, "").ticks(""), "s.left=39 s.lock=true");
+        assert_eq!(run.confirmed(&new, "").ticks(""), "s.left=39 s.lock=true");
     }
 }
 
@@ -295,11 +300,14 @@ fn twins_that_a_change_has_parted_stay_apart_through_the_next() {
     let text =
         |names: &str, body: &str| main_of(&format!("{names}: int"), &format!("let {body} tel"));
     let both = text("x, y", "x = Count(v); y = Count(v);");
-    let mut run = after(&text("x", "x = Count(v);"), "v=1;;").changed(&both, "y,afresh");
+    let mut run = after(&text("x", "x = Count(v);"), "v=1;;").confirmed(&both, "y,afresh");
     assert_eq!(run.ticks(""), "x=4 y=1");
     assert_eq!(run.changed(&both, "").ticks(""), "x=5 y=2");
     assert_eq!(run.changed(&text("z, x", "z = Count(v); x = Count(v);"), "").ticks(""), "x=5 z=2");
-    assert_eq!(run.questions(&text("p, q", "p = Count(v); q = Count(v);"), ""), "p/n q/n");
+    assert_eq!(
+        run.questions(&text("p, q", "p = Count(v); q = Count(v);"), ""),
+        "p/n q/n old x/n old y/n"
+    );
 }
 
 #[test]
@@ -310,9 +318,12 @@ fn a_new_pre_of_one_twin_does_not_take_the_past_of_the_other() {
             &format!("let x = Count(v); y = Count(v); p = false -> pre (x > 2); q = {last}; tel"),
         )
     };
-    let mut run = after(&text("a"), "v=1;;").changed(&text("a"), "y,afresh");
+    let mut run = after(&text("a"), "v=1;;").confirmed(&text("a"), "y,afresh");
     run.ticks("");
-    assert_eq!(run.changed(&text("false -> pre (y > 2)"), "").ticks(""), "p=true q=false x=5 y=2");
+    assert_eq!(
+        run.confirmed(&text("false -> pre (y > 2)"), "").ticks(""),
+        "p=true q=false x=5 y=2"
+    );
 }
 
 #[test]
@@ -324,7 +335,7 @@ fn a_pre_is_not_worked_out_from_names_that_have_changed_places() {
         )
     };
     let run = after(&text(["p", "q", "x", "y"]), "v=2");
-    assert_eq!(run.changed(&text(["q", "p", "y", "x"]), "").ticks(""), "p=0 q=2 x=1 y=3");
+    assert_eq!(run.confirmed(&text(["q", "p", "y", "x"]), "").ticks(""), "p=0 q=2 x=1 y=3");
 }
 
 #[test]
@@ -342,9 +353,9 @@ fn a_call_that_has_not_run_yet_is_still_at_its_first_tick() {
 fn a_call_gains_a_clock_or_a_restart_and_keeps_its_state() {
     let text = |call| main_of("x: int", &format!("let x = {call}; tel"));
     let run = after(&text("Count(v)"), "v=2;");
-    assert_eq!(run.changed(&text("condact(a, Count(v), 0)"), "").ticks("a=false"), "x=4");
-    assert_eq!(run.changed(&text("condact(a, Count(v), 0)"), "").ticks("a=true"), "x=6");
-    assert_eq!(run.changed(&text("(restart Count every a)(v)"), "").ticks(""), "x=6");
+    assert_eq!(run.confirmed(&text("condact(a, Count(v), 0)"), "").ticks("a=false"), "x=4");
+    assert_eq!(run.confirmed(&text("condact(a, Count(v), 0)"), "").ticks("a=true"), "x=6");
+    assert_eq!(run.confirmed(&text("(restart Count every a)(v)"), "").ticks(""), "x=6");
 }
 
 #[test]
@@ -357,7 +368,7 @@ fn an_undefined_value_is_carried_unless_an_edit_mends_the_stream_that_it_ended()
     };
     let run = after(&text("10 div v"), "a=true v=0; a=false v=1");
     assert_eq!(run.changed(&text("10 div v"), "").ticks(""), "x=? y=true");
-    assert_eq!(run.changed(&text("v"), "").ticks(""), "x=1 y=true");
+    assert_eq!(run.confirmed(&text("v"), "").ticks(""), "x=1 y=true");
 
     let harmless = |limit| {
         main_of(
@@ -366,21 +377,20 @@ fn an_undefined_value_is_carried_unless_an_edit_mends_the_stream_that_it_ended()
         )
     };
     assert_eq!(
-        after(&harmless(5), "a=true; a=false").changed(&harmless(6), "").ticks(""),
+        after(&harmless(5), "a=true; a=false").confirmed(&harmless(6), "").ticks(""),
         "x=true"
     );
 }
 
 #[test]
-fn the_listing_names_each_memory_and_each_remembered_variable_that_is_redefined() {
+fn the_listing_names_the_state_by_what_becomes_of_it() {
     let old = main_of("x, y, z, gone: bool", "var t, p: bool; let
         t = a; x = false -> pre t; p = Latch(a, b); y = p; z = Timer(b, 3); gone = false -> pre rel; tel");
     let new = main_of("x, y, z: bool; n: int", "var t, q: bool; let
         t = a and b; x = false -> pre t and pre (v > 1); q = Latch(a, b); y = q; z = Timer(b, 4); n = Count(1); tel");
     let listing = after(&old, "").listing(&new);
-    assert!(listing.carried.contains(&"q/q:pre q, from p/q:pre q".to_owned()), "{listing:?}");
-    assert_eq!(listing.worked_out, ["x:pre (v > 1)"]);
-    assert_eq!(listing.afresh, ["n/n:->", "n/n:pre n"]);
-    assert_eq!(listing.dropped, ["gone:pre rel"]);
-    assert_eq!(listing.redefined, ["t", "z/limit"]);
+    assert_eq!(listing.proved, ["q/q, from p/q", "z/count"]);
+    assert_eq!(listing.given, ["t", "x:pre(v_>_1)"]);
+    assert_eq!(listing.afresh, ["n/n"]);
+    assert_eq!(listing.dropped, ["rel"]);
 }

@@ -1,6 +1,7 @@
 //! Changes of model, judged by the values that follow them.
 
 mod answers;
+mod drafts;
 mod edits;
 mod moves;
 mod pasts;

@@ -34,7 +34,7 @@ fn a_value_for_a_clocked_call_reaches_its_state() {
     let new = main_of("x: bool", "let x = condact(b, Latch(a, rel), false); tel");
     for old in [&new, &main_of("x: bool", "let x = a; tel")] {
         for clock in ["b=true;", "b=false; b=true"] {
-            assert_eq!(after(old, "b=true").changed(&new, "x,true").ticks(clock), "x=true");
+            assert_eq!(after(old, "b=true").confirmed(&new, "x,true").ticks(clock), "x=true");
         }
     }
 }
@@ -50,20 +50,20 @@ fn a_new_delay_of_old_variables_whose_past_is_not_known_is_refused() {
     };
     let run = after(&lock("a, b, rel", "false"), "b=true rel=true; a=true; a=false;;");
     let clocked = lock("a, b, rel", "condact(b, Rises(rel), false)");
-    assert_eq!(run.questions(&clocked, ""), "x/s");
-    assert_eq!(run.questions(&clocked, "*,*"), "x/s");
-    assert_eq!(run.changed(&clocked, "x/s,true").ticks(";"), "x=true");
+    assert_eq!(run.questions(&clocked, ""), "x x/s x:condact(b__Rises(rel)__false)");
+    assert_eq!(run.questions(&clocked, "*,*"), "x x/s x:condact(b__Rises(rel)__false)");
+    assert_eq!(run.confirmed(&clocked, "x/s,true").ticks(";"), "x=true");
     let deep = lock("a, b, rel", "rel and not (false -> pre (false -> pre rel))");
-    assert_eq!(run.questions(&deep, ""), "x:pre(false_->_pre_rel)");
-    assert_eq!(run.questions(&lock("a, b, rel, key", "Rises(rel or key)"), ""), "x/s");
+    assert_eq!(run.questions(&deep, ""), "rel x x:pre(false_->_pre_rel)");
+    assert_eq!(run.questions(&lock("a, b, rel, key", "Rises(rel or key)"), ""), "x x/s");
 }
 
 #[test]
 fn a_call_in_an_expression_that_gains_a_clock_holds_its_last_output() {
     let text = |call| main_of("x: bool", &format!("let x = v = 0 and not {call}; tel"));
     let (old, new) = (text("Latch(a, rel)"), text("condact(b, Latch(a, rel), false)"));
-    assert_eq!(after(&old, "a=true; a=false").changed(&new, "").ticks(";"), "x=false");
-    assert_eq!(after(&old, "").changed(&new, "").ticks(";"), "x=true");
+    assert_eq!(after(&old, "a=true; a=false").confirmed(&new, "").ticks(";"), "x=false");
+    assert_eq!(after(&old, "").confirmed(&new, "").ticks(";"), "x=true");
 }
 
 #[test]
@@ -74,11 +74,12 @@ fn an_undefined_value_that_the_new_model_would_not_have_made_is_refused() {
     let new = text("if v = 0 then 0 else 60 div v", "false -> pre share > 5");
     for x in ["v > 0 and share > 5", "false -> pre v > 0 and pre share > 5"] {
         let old = text("60 div v", x);
-        assert_eq!(after(&old, "v=0").questions(&new, "x,x"), "share");
-        assert_eq!(after(&old, "v=0").changed(&new, "x,x share,9").ticks(""), "x=true");
+        after(&old, "v=0").assert_asked(&new, "x,x", "share");
+        assert_eq!(after(&old, "v=0").suggestions(&new, "share,share"), "share,Undefined");
+        assert_eq!(after(&old, "v=0").confirmed(&new, "x,x share,9").ticks(""), "x=true");
 
         let (mut run, model) = (after(&old, "v=2"), load(&new));
-        let carry = run.carry(&model, "x,x").unwrap();
+        let carry = run.carry_confirmed(&model, "share,share").unwrap();
         run.ticks("v=0");
         assert!(run.carried(&model, &carry).is_err());
     }
@@ -88,7 +89,7 @@ fn an_undefined_value_that_the_new_model_would_not_have_made_is_refused() {
 fn a_stream_that_ends_while_its_mending_is_prepared_does_not_hold_up_the_change() {
     let text = |step| main_of("x: int", &format!("let x = (0 -> pre x) + {step}; tel"));
     let (mut run, model) = (after(&text("10 div v"), "v=1"), load(&text("v")));
-    let carry = run.carry(&model, "").unwrap();
+    let carry = run.carry_confirmed(&model, "").unwrap();
     run.ticks("v=0");
     assert!(run.carried(&model, &carry).is_ok());
 }
@@ -113,7 +114,7 @@ fn a_value_for_the_output_of_an_idle_call_is_what_its_condact_holds() {
         let new =
             main_of("x: bool", &format!("let x = {around} condact(b, Latch(a, rel), false); tel"));
         for old in [&new, &main_of("x: bool", "let x = a; tel")] {
-            let mut run = after(old, "").changed(&new, "x/q,true");
+            let mut run = after(old, "").confirmed(&new, "x/q,true");
             assert_eq!([run.ticks(""), run.ticks("b=true")], ["x=true"; 2], "{old}\n{new}");
         }
     }
@@ -125,7 +126,7 @@ fn a_new_stream_sees_no_false_edge_of_an_old_and_a_new_input() {
     let new = "node m(a, key: bool) returns (x, up: bool); var s: bool;
         let x = a; s = a and not key; up = s and (true -> not pre s); tel";
     assert_eq!(after(old, "a=true").questions(new, ""), "s");
-    assert_eq!(after(old, "a=true").changed(new, "key,false").ticks(""), "up=false x=true");
+    assert_eq!(after(old, "a=true").confirmed(new, "key,false").ticks(""), "up=false x=true");
 }
 
 #[test]
@@ -135,7 +136,7 @@ fn a_value_for_what_an_idle_call_passes_out_is_what_its_condact_holds() {
         let lock = "node Lock(on: bool) returns (out: bool); var kept: bool;
             let kept = on or (false -> pre kept); out = kept; tel node m(";
         let text = text.replace("node m(", lock);
-        let mut run = after(&text, "").changed(&text, "x/kept,true");
+        let mut run = after(&text, "").confirmed(&text, "x/kept,true");
         assert_eq!([run.ticks(""), run.ticks("b=true")], ["x=true"; 2], "{text}");
     }
 }
@@ -154,10 +155,10 @@ fn a_new_lock_that_would_see_a_false_edge_at_its_first_tick_is_asked_about() {
     let text = |first| {
         main_of("x, y: bool", &format!("let x = b; y = {first} -> a and not pre a or pre y; tel"))
     };
-    assert_eq!(run.questions(&text("a"), ""), "y");
-    assert_eq!(run.changed(&text("a"), "y,false").ticks(""), "x=false y=false");
-    assert_eq!(run.changed(&text("a"), "y,afresh").ticks(""), "x=false y=true");
-    assert_eq!(run.changed(&text("false"), "").ticks(""), "x=false y=false");
+    assert_eq!(run.questions(&text("a"), ""), "a y");
+    assert_eq!(run.confirmed(&text("a"), "y,false").ticks(""), "x=false y=false");
+    assert_eq!(run.confirmed(&text("a"), "y,true").ticks(""), "x=false y=true");
+    assert_eq!(run.confirmed(&text("false"), "").ticks(""), "x=false y=false");
 }
 
 #[test]
@@ -168,13 +169,16 @@ fn a_call_with_no_state_that_gains_a_clock_in_an_expression_is_asked_about() {
     };
     let (run, new) =
         (after(&text("Either(a, b)"), "a=true"), text("condact(rel, Either(a, b), false)"));
-    assert_eq!(run.questions(&new, ""), "x/any");
-    assert_eq!(run.changed(&new, "x/any,true").ticks(""), "x=false");
-    assert_eq!(run.changed(&new, "x,afresh").ticks(""), "x=true");
+    assert_eq!(run.questions(&new, ""), "x:condact(rel__Either(a__b)__false)");
+    assert_eq!(
+        run.confirmed(&new, "x:condact(rel__Either(a__b)__false),true").ticks(""),
+        "x=false"
+    );
+    assert_eq!(run.confirmed(&new, "x,afresh").ticks(""), "x=true");
 }
 
 #[test]
-fn so_is_one_inside_another_that_has_no_state() {
+fn a_call_that_gains_a_clock_inside_a_call_with_no_state_is_asked_about() {
     let text = |call| {
         let nodes = format!(
             "node Either(l, r: bool) returns (any: bool); let any = l or r; tel

@@ -1,6 +1,6 @@
 //! Edits to a generated railway, in which a safety code shows any wrong value in a stream.
 
-use crate::run::{after, assert_unnoticed, load};
+use crate::run::{Run, after, assert_proved, confirm, csv, load, random_rows};
 use railway::{Kind, Railway};
 
 const SECTIONS: usize = 20;
@@ -18,18 +18,19 @@ fn renames_and_new_constructors_change_no_value() {
     .replace("Route(", "Path(")
     .replace("telegram_", "message_")
     .replace("released_", "freed_");
-    assert_unnoticed(&railway(), &new, "");
+    assert_proved(&railway(), &new);
 }
 
 #[test]
-fn a_changed_timer_keeps_all_state() {
-    let listing =
-        after(&railway(), ";;").listing(&railway().replace("CLEAR_TICKS = 10", "CLEAR_TICKS = 15"));
-    assert_eq!(listing.carried.len(), after(&railway(), "").checkpoint().memories.len());
-    assert_eq!(
-        (listing.redefined.len(), &*listing.redefined[0]),
-        (SECTIONS, "occupied_0/clear_for")
-    );
+fn one_edited_timer_in_3200_blocks_takes_a_few_confirmations_and_keeps_all_state() {
+    let old = Railway::new(Kind::Junctions, 640, 1).unwrap().model();
+    let (mut run, new) =
+        (Run::new(&old), load(&old.replace("CLEAR_TICKS = 10", "CLEAR_TICKS = 15")));
+    random_rows(&run.model, 60).iter().for_each(|row| _ = run.step(row));
+    let draft = run.draft(&new, "").unwrap();
+    assert!((1..=8).contains(&csv(&draft).matches(",no,").count()));
+    let carry = carry::Carry::new(&run.model, &new, &confirm(&draft), &run.checkpoint()).unwrap();
+    assert_eq!(run.carried(&new, &carry).unwrap().state(), run.state());
 }
 
 #[test]
@@ -43,12 +44,14 @@ fn a_timer_in_another_unit_is_refused_in_every_section() {
         SECTIONS,
         "{names}"
     );
-    let rows = Vec::from_iter(names.split(' ').map(|name| format!("{name},afresh")));
-    assert!(after(&railway(), "").carry(&load(&new), &rows.join(" ")).is_ok());
+    let timers = names.split(' ').filter(|it| it.ends_with("/clear_for"));
+    let rows = Vec::from_iter(timers.map(|name| format!("{name},afresh")));
+    let carry = after(&railway(), "").carry_confirmed(&load(&new), &rows.join(" "));
+    assert_eq!(carry.unwrap().listing().afresh.len(), SECTIONS);
 }
 
 #[test]
-fn a_line_gains_a_section_unaided() {
+fn the_draft_drops_nothing_when_a_line_gains_a_section() {
     let old = Railway::new(Kind::Line, SECTIONS, 1).unwrap().model();
     let (start, last) = old.split_at(old.find("-- Section 19").unwrap());
     let heard = "SILENT -> pre telegram_18";
@@ -66,7 +69,7 @@ fn a_line_gains_a_section_unaided() {
 }
 
 #[test]
-fn each_limit_and_length_changes_unaided() {
+fn the_draft_restarts_nothing_when_a_limit_or_a_length_changes() {
     let (old, run) = (railway(), after(&railway(), ";;"));
     let numbers = old.lines().filter(|it| it.starts_with("const ") && !it.contains('{'));
     for line in numbers.filter(|it| !it.contains("MODULUS")) {
@@ -76,7 +79,7 @@ fn each_limit_and_length_changes_unaided() {
 }
 
 #[test]
-fn logic_and_limits_change_together_unaided_where_sections_read_each_other_within_a_tick() {
+fn the_draft_restarts_nothing_where_edited_sections_read_each_other_within_a_tick() {
     for kind in [Kind::Ring, Kind::Mesh, Kind::Emergency, Kind::Clique] {
         let old = Railway::new(kind, 2 * SECTIONS, 1).unwrap().model();
         let new = (old.replace("CLEAR_TICKS = 10", "CLEAR_TICKS = 15"))

@@ -1,6 +1,6 @@
-//! What would be a guess is refused, and a row for each name that is listed lets it through.
+//! What is not proved is refused, and a row for each name that is listed lets it through.
 
-use crate::run::{after, assert_unnoticed, load, main_of};
+use crate::run::{after, assert_proved, load, main_of};
 
 #[test]
 fn names_that_change_places_are_refused() {
@@ -13,9 +13,10 @@ fn names_that_change_places_are_refused() {
     ] {
         let text = |body| main_of("p, q: bool", &format!("let {body} tel"));
         let run = after(&text(old), "a=true; a=false");
-        assert!(run.questions(&text(new), "").starts_with("p "));
-        assert_eq!(run.changed(&text(new), "p,q q,p").ticks(""), "p=false q=true");
-        assert_eq!(run.changed(&text(new), "p,p q,q").ticks(""), "p=true q=false");
+        assert!(run.questions(&text(new), "").starts_with('p'));
+        let kept = if old.contains("Latch") { "p/q,keep q/q,keep" } else { "p,p q,q" };
+        assert_eq!(run.confirmed(&text(new), "p,q q,p").ticks(""), "p=false q=true");
+        assert_eq!(run.changed(&text(new), kept).ticks(""), "p=true q=false");
     }
 }
 
@@ -32,7 +33,7 @@ fn calls_whose_arguments_change_places_are_refused_whatever_else_has_changed() {
     };
     assert_eq!(
         after(&text(5, "Main", "Branch"), "").questions(&text(6, "Branch", "Main"), ""),
-        "p q"
+        "p/q q/q"
     );
 }
 
@@ -41,7 +42,7 @@ fn a_name_that_passes_to_another_lock_is_refused() {
     let run = after(&main_of("p: bool", "let p = a or (false -> pre p); tel"), "a=true; a=false");
     let new =
         main_of("p, q: bool", "let q = a or (false -> pre q); p = b or (false -> pre p); tel");
-    assert_eq!(run.questions(&new, ""), "p");
+    assert_eq!(run.questions(&new, ""), "p q");
     assert_eq!(run.changed(&new, "p,afresh q,p").ticks(""), "p=false q=true");
 }
 
@@ -59,7 +60,7 @@ fn a_lock_does_not_pass_to_another_route() {
     ] {
         let (run, new) =
             (after(&text(old[0], old[1]), "cmd=Main v=1; cmd=Nothing v=0"), text(new[0], new[1]));
-        assert_eq!(run.questions(&new, ""), "x x/Latch()/q");
+        assert_eq!(run.questions(&new, ""), "x/Latch()/q");
         assert_eq!(run.changed(&new, "x,x x/Latch()/q,afresh").ticks(""), "x=false");
         assert_eq!(run.changed(&new, "x,x x/Latch()/q,x/Latch()/q").ticks(""), "x=true");
     }
@@ -75,23 +76,23 @@ fn a_lock_with_another_name_and_another_number_is_another_lock() {
             ),
         )
     };
-    assert_eq!(after(&text(3), "v=3").questions(&text(4), ""), "l4 x");
+    assert_eq!(after(&text(3), "v=3").questions(&text(4), ""), "l4 old l3");
     let text = |n| {
         main_of(
             "x: bool",
             &format!("var l{n}: bool; let l{n} = Latch(v = {n}, rel); x = not l{n}; tel"),
         )
     };
-    assert_eq!(after(&text(3), "v=3").questions(&text(4), ""), "l4/q");
+    assert_eq!(after(&text(3), "v=3").questions(&text(4), ""), "l4/q old l3/q");
 }
 
 #[test]
 fn a_lock_that_is_renamed_and_rewritten_is_refused() {
     let run = after(&main_of("lock: bool", "let lock = Latch(a, rel); tel"), "a=true; a=false");
     let new = main_of("free: bool", "let free = not a and (rel or (true -> pre free)); tel");
-    assert_eq!(run.questions(&new, ""), "free");
-    assert_eq!(run.changed(&new, "free,false").ticks(""), "free=false");
-    assert_eq!(run.changed(&new, "free,afresh").ticks(""), "free=true");
+    assert_eq!(run.questions(&new, ""), "free old lock/q");
+    assert_eq!(run.confirmed(&new, "free,false").ticks(""), "free=false");
+    assert_eq!(run.confirmed(&new, "free,afresh").ticks(""), "free=true");
 }
 
 #[test]
@@ -103,10 +104,10 @@ fn a_lock_is_not_taken_for_kept_because_another_equation_remembers_it() {
         )
     };
     let run = after(&text("free = a; lock = a or (false -> pre lock);"), "a=true; a=false");
-    assert_eq!(run.questions(&text("free = a; lock = a;"), ""), "lock");
+    assert_eq!(run.questions(&text("free = a; lock = a;"), ""), "lock x/x");
     assert_eq!(
         run.questions(&text("free = a; lock = Count(if a then 1 else 0) > v;"), ""),
-        "lock lock/n"
+        "lock lock/n x/x"
     );
 }
 
@@ -120,8 +121,8 @@ fn an_equation_that_would_lose_its_state_is_refused() {
         ("false -> pre (false -> pre a)", "false -> pre b"),
     ] {
         let run = after(&text(old), "");
-        assert_eq!(run.questions(&text(new), ""), "x");
-        assert_eq!(run.changed(&text(new), "x,x").ticks(""), "x=false");
+        assert!(run.suggestions(&text(new), "x,x").ends_with(",drop"));
+        assert_eq!(run.confirmed(&text(new), "x,x").ticks(""), "x=false");
     }
 }
 
@@ -155,7 +156,7 @@ fn new_state_that_repeats_old_state_in_another_form_is_refused() {
     let old = main_of("x, y: bool", "let x = Latch(a, rel); y = not x; tel");
     let new =
         main_of("x, y: bool", "let x = Latch(a, rel); y = not a and (rel or (true -> pre y)); tel");
-    assert_eq!(after(&old, "a=true; a=false").changed(&new, "").ticks(""), "x=true y=false");
+    assert_eq!(after(&old, "a=true; a=false").confirmed(&new, "").ticks(""), "x=true y=false");
     let new = main_of(
         "x, y: bool",
         "var free: bool; let x = Latch(a, rel);
@@ -170,9 +171,9 @@ fn the_past_of_a_new_input_is_not_guessed_beside_old_state() {
     let new =
         "node m(a, b: bool) returns (x: bool); let x = a or (false -> pre x and not pre b); tel";
     let run = after(old, "a=true; a=false");
-    assert_eq!(run.questions(new, ""), "b");
-    assert_eq!(run.changed(new, "b,false").ticks(""), "x=true");
-    assert_eq!(run.changed(new, "b,true").ticks(""), "x=false");
+    assert_eq!(run.questions(new, ""), "b x");
+    assert_eq!(run.confirmed(new, "b,false").ticks(""), "x=true");
+    assert_eq!(run.confirmed(new, "b,true").ticks(""), "x=false");
 }
 
 #[test]
@@ -181,7 +182,7 @@ fn an_input_that_may_have_been_renamed_is_refused() {
         format!("node m({name}: int) returns (x, y: int); let x = {name}; y = 0 -> pre {name}; tel")
     };
     let run = after(&text("speed"), "speed=80");
-    assert_eq!(run.questions(&text("kmh"), ""), "kmh y");
+    assert_eq!(run.questions(&text("kmh"), ""), "kmh");
     assert_eq!(run.changed(&text("kmh"), "kmh,speed").ticks(""), "x=80 y=80");
 }
 
@@ -210,7 +211,6 @@ fn a_constructor_that_is_gone_is_refused_until_it_has_a_new_name() {
     assert_eq!(run.changed(&text("Held"), "Held,Locked").ticks(""), "x=Held");
 }
 
-/// The edit changes each stream that shows the state, so the trial has nothing to compare.
 #[test]
 fn a_code_that_is_renumbered_beside_another_edit_of_its_stream_is_refused() {
     let codes = |locked, failed| {
@@ -247,7 +247,7 @@ fn a_limit_that_is_both_stored_and_compared_is_no_code() {
         let text = |limit| {
             main_of("x: bool", &format!("const LIMIT = {limit}; var s: int; let {body} tel"))
         };
-        assert_eq!(after(&text(9), "v=3;;").changed(&text(3), "").ticks(""), "x=true");
+        assert_eq!(after(&text(9), "v=3;;").confirmed(&text(3), "").ticks(""), "x=true");
     }
 }
 
@@ -278,11 +278,11 @@ fn a_new_lock_is_refused_in_an_equation_that_no_longer_reads_the_old_one() {
     ] {
         let text = |x| main_of("x, y: bool", &format!("let {kept} x = {x}; tel"));
         let run = after(&text(old), "a=true; a=false");
-        assert_eq!(run.questions(&text(new), ""), "x/q", "{kept} {new}");
-        assert_eq!(run.changed(&text(new), "x/q,true").ticks(""), "x=true y=true");
+        run.assert_asked(&text(new), "", "x/q");
+        assert_eq!(run.confirmed(&text(new), "x/q,true").ticks(""), "x=true y=true");
     }
     let text = |x| main_of("x, y: bool", &format!("let {was} x = {x}; tel"));
-    assert_unnoticed(&text("a or not rel and y"), &text("Latch(a, rel)"), "");
+    assert_proved(&text("a or not rel and y"), &text("Latch(a, rel)"));
 }
 
 #[test]
@@ -296,18 +296,18 @@ fn an_equation_loses_its_lock_although_another_has_the_same() {
         let run = after(&text(&form.replace('#', "Latch(a, rel)")), "a=true; a=false");
         let new = text(&form.replace('#', "Lock(a, rel, b)"));
         assert!(run.questions(&new, "").contains("x/held"), "{form}");
-        assert_eq!(run.changed(&new, "x/held,true").ticks(""), "x=false y=true", "{form}");
+        assert_eq!(run.confirmed(&new, "x/held,true").ticks(""), "x=false y=true", "{form}");
     }
     let run = after(&text("not Latch(a, rel)"), "a=true; a=false");
-    assert_eq!(run.changed(&text("not y and not b"), "").ticks(""), "x=false y=true");
+    assert_eq!(run.confirmed(&text("not y and not b"), "").ticks(""), "x=false y=true");
 }
 
 #[test]
-fn so_does_one_whose_new_lock_is_in_another_old_variable() {
+fn a_lock_that_moves_into_another_old_variable_is_asked_about() {
     let text =
         |h, x| main_of("x, y, h: bool", &format!("let y = false -> pre x; h = {h}; x = {x}; tel"));
     let run = after(&text("a", "h or y and not rel"), "a=true; a=false");
-    assert_eq!(run.questions(&text("Latch(a, rel or b)", "h"), ""), "h/q");
+    assert_eq!(run.questions(&text("Latch(a, rel or b)", "h"), ""), "h/q x");
 }
 
 #[test]
@@ -333,19 +333,20 @@ fn new_state_before_an_old_lock_is_asked_about_although_a_pre_of_that_remains() 
         for rows in ["", "x,x"] {
             assert!(run.questions(&text(new), rows).contains(name), "{new}");
         }
-        assert!(run.changed(&text(new), &format!("x,x {name},1")).ticks("").ends_with("x=true"));
+        assert!(run.confirmed(&text(new), &format!("x,x {name},1")).ticks("").ends_with("x=true"));
     }
     let count = |value| main_of("x: int", &format!("let x = {value}; tel"));
     let run = after(&count("(0 -> pre x) + 1"), ";;");
-    assert_eq!(run.questions(&count("condact(not b, Count(1), 0)"), ""), "x/n");
+    assert_eq!(run.questions(&count("condact(not b, Count(1), 0)"), ""), "x x/n");
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-moved-lock-leaves-a-pre-behind.md"]
-fn so_is_a_lock_that_moves_between_two_delays() {
+fn a_lock_that_moves_between_two_delays_is_asked_about() {
     let text = |x| main_of("x, h: bool", &format!("let h = false -> pre a; x = {x}; tel"));
     let new = text("h or (false -> pre Latch(h, rel)) or b and (false -> pre x)");
-    after(&text("h or (false -> pre x)"), "a=true; a=false;;").questions(&new, "");
+    let run = after(&text("h or (false -> pre x)"), "a=true; a=false;;");
+    run.assert_asked(&new, "", "x/q");
+    assert_eq!(run.confirmed(&new, "x/q,true").ticks(""), "h=false x=true");
 }
 
 #[test]
@@ -353,8 +354,8 @@ fn a_new_timer_that_would_release_an_old_lock_is_asked_about() {
     let text = |h| main_of("x, h: bool", &format!("let h = {h}; x = Latch(a, Edge(not h)); tel"));
     let run = after(&text("b"), "a=true b=true; a=false;;;;");
     for (new, name) in [("Timer(b, 3)", "h/count"), ("b and Count(1) > 3", "h/n")] {
-        assert_eq!(run.questions(&text(new), ""), name);
-        assert_eq!(run.changed(&text(new), &format!("*,* {name},9")).ticks(""), "h=true x=true");
+        run.assert_asked(&text(new), "", name);
+        assert_eq!(run.confirmed(&text(new), &format!("*,* {name},9")).ticks(""), "h=true x=true");
     }
 }
 
@@ -363,8 +364,11 @@ fn a_lock_that_no_stream_read_is_not_lost_when_one_does() {
     let text = |body| main_of("x: bool", &format!("var {body} tel"));
     let run = after(&text("l: bool; let l = Latch(a, rel); x = b;"), "a=true; a=false");
     for (new, name) in [
-        ("free: bool; let free = not a and (rel or (true -> pre free)); x = b and free;", "free"),
-        ("l: bool; let l = a; x = b and not l;", "l"),
+        (
+            "free: bool; let free = not a and (rel or (true -> pre free)); x = b and free;",
+            "free old l/q",
+        ),
+        ("l: bool; let l = a; x = b and not l;", "old l/q"),
     ] {
         assert_eq!(run.questions(&text(new), ""), name);
     }

@@ -1,6 +1,6 @@
 //! Rehearsals.
 
-use crate::run::{answers, load};
+use crate::run::{load, plain};
 use carry::{Carry, Difference, Rehearsal, Rehearsed};
 use reference::Interpreter;
 
@@ -14,7 +14,7 @@ fn rehearse(new: &str, rows: &str, from: u64) -> Rehearsed {
     let mut interpreter = Interpreter::new(&old).unwrap();
     (0..from).for_each(|tick| _ = interpreter.step(&[Some(tick)]));
     let state = interpreter.checkpoint(&old, vec![None]).unwrap();
-    let carry = Carry::new(&old, &new, &answers(rows), &state).unwrap();
+    let carry = Carry::drafted(&old, &new, &plain(rows).unwrap(), &state).unwrap().0;
     let mut rehearsal = Rehearsal::new(carry, (from > 0).then_some(&state)).unwrap();
     (from..10).for_each(|tick| {
         rehearsal.step(tick, &[Some(tick)], interpreter.step(&[Some(tick)]).outputs)

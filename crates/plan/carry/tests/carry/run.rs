@@ -1,6 +1,6 @@
 //! A model that runs in the reference, and is changed as it goes.
 
-use carry::{Answers, Carry, Listing, Refusal};
+use carry::{Carry, Draft, Listing, Migration, Refusal};
 use lustre::Model;
 use reference::{Checkpoint, Interpreter, Stimulus};
 use std::collections::BTreeMap;
@@ -26,10 +26,24 @@ pub fn main_of(outputs: &str, body: &str) -> String {
     format!("{LIBRARY} node m(a, b, rel: bool; cmd: Route; v: int) returns ({outputs}); {body}")
 }
 
-pub fn answers(rows: &str) -> Answers {
+pub fn open(text: &str) -> Result<Migration, Refusal> {
     let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, format!("signal,from\n{}", rows.replace(' ', "\n"))).unwrap();
-    Answers::open(file.path()).unwrap()
+    std::fs::write(&file, text).unwrap();
+    Migration::open(file.path())
+}
+
+/// A plain file with these rows, which have spaces between them.
+pub fn plain(rows: &str) -> Result<Migration, Refusal> {
+    open(&format!("signal,from\n{}", rows.replace(' ', "\n")))
+}
+
+pub fn csv(draft: &Draft) -> String {
+    draft.to_csv(&["sha256:01".into(), "sha256:02".into()])
+}
+
+/// The draft as an engineer who agrees with every row hands it back.
+pub fn confirm(draft: &Draft) -> Migration {
+    open(&csv(draft).replace(",no,", ",yes,")).unwrap()
 }
 
 /// Values as text, by the names of their columns. An undefined one is `?`.
@@ -76,8 +90,80 @@ impl Run {
         self.interpreter.checkpoint(&self.model, self.held.clone()).unwrap()
     }
 
+    pub fn set_state(&mut self, state: &[reference::Value]) {
+        self.interpreter.set_state(state);
+    }
+
+    pub fn state(&self) -> Vec<reference::Value> {
+        self.interpreter.state()
+    }
+
     pub fn carry(&self, new: &Model, rows: &str) -> Result<Carry, Refusal> {
-        Carry::new(&self.model, new, &answers(rows), &self.checkpoint())
+        Carry::new(&self.model, new, &plain(rows)?, &self.checkpoint())
+    }
+
+    /// The draft that a plain file with these rows seeds.
+    pub fn draft(&self, new: &Model, rows: &str) -> Result<Draft, Refusal> {
+        Ok(Carry::drafted(&self.model, new, &plain(rows)?, &self.checkpoint())?.1)
+    }
+
+    pub fn carry_confirmed(&self, new: &Model, rows: &str) -> Result<Carry, Refusal> {
+        Carry::new(&self.model, new, &confirm(&self.draft(new, rows)?), &self.checkpoint())
+    }
+
+    /// A change that needs no more than these rows of a plain file.
+    #[track_caller]
+    pub fn changed(&self, text: &str, rows: &str) -> Self {
+        let model = load(text);
+        let carried = self.carry(&model, rows).and_then(|carry| self.carried(&model, &carry));
+        carried.unwrap_or_else(|refusal| panic!("{refusal:#?}\n{text}"))
+    }
+
+    /// A change that is made with the draft that these rows seed, with each of its rows confirmed.
+    #[track_caller]
+    pub fn confirmed(&self, text: &str, rows: &str) -> Self {
+        let model = load(text);
+        let carried = self.carry_confirmed(&model, rows).and_then(|it| self.carried(&model, &it));
+        carried.unwrap_or_else(|refusal| panic!("{refusal:#?}\n{text}"))
+    }
+
+    /// That of the change with its draft confirmed.
+    pub fn listing(&self, text: &str) -> Listing {
+        self.carry_confirmed(&load(text), "").unwrap().listing()
+    }
+
+    /// The names for which the change is refused, with spaces between them.
+    #[track_caller]
+    pub fn questions(&self, text: &str, rows: &str) -> String {
+        let all = self.suggestions(text, rows);
+        let mut names = Vec::from_iter(all.split("; ").map(|it| it.split(',').next().unwrap()));
+        names.sort_unstable_by_key(|it| (it.starts_with("old "), *it));
+        names.join(" ")
+    }
+
+    #[track_caller]
+    pub fn assert_asked(&self, text: &str, rows: &str, name: &str) {
+        let all = self.suggestions(text, rows);
+        assert!(
+            all.split("; ").any(|it| it.starts_with(&format!("{name},"))),
+            "{name} is not in {all}\n{text}"
+        );
+    }
+
+    /// The same names, each with the `from` that the draft suggests or with its obstacle.
+    #[track_caller]
+    pub fn suggestions(&self, text: &str, rows: &str) -> String {
+        let all: Vec<_> = match self.carry(&load(text), rows).map(|it| it.listing()) {
+            Err(Refusal::Unconfirmed(draft)) => {
+                let open = draft.rows.iter().filter(|it| !it.is_confirmed());
+                open.map(|it| format!("{},{}", it.signal, it.from)).collect()
+            }
+            Err(Refusal::Obstacles(all)) => {
+                all.iter().map(|it| format!("{},{:?}", it.0, it.1)).collect()
+            }
+            other => panic!("no question was asked: {other:#?}"),
+        };
+        all.join("; ")
     }
 
     pub fn carried(&self, model: &Model, carry: &Carry) -> Result<Self, Refusal> {
@@ -85,29 +171,6 @@ impl Run {
             (carry.apply(&self.checkpoint())?, Interpreter::new(model).unwrap());
         interpreter.restore(&state);
         Ok(Self { model: model.clone(), interpreter, held: state.held })
-    }
-
-    /// `rows` are those of a carry file, with spaces between them.
-    #[track_caller]
-    pub fn changed(&self, text: &str, rows: &str) -> Self {
-        let model = load(text);
-        let carried = self.carry(&model, rows).and_then(|carry| self.carried(&model, &carry));
-        carried.unwrap_or_else(|refusal| panic!("{refusal}\n{text}"))
-    }
-
-    pub fn listing(&self, text: &str) -> Listing {
-        self.carry(&load(text), "").unwrap().listing()
-    }
-
-    /// The names that are asked about, with spaces between them.
-    #[track_caller]
-    pub fn questions(&self, text: &str, rows: &str) -> String {
-        match self.carry(&load(text), rows).map(|it| it.listing()) {
-            Err(Refusal::Questions(all)) => {
-                Vec::from_iter(all.into_iter().map(|it| it.name)).join(" ")
-            }
-            other => panic!("no question was asked: {other:#?}"),
-        }
     }
 }
 
@@ -128,15 +191,23 @@ pub fn random_rows(model: &Model, ticks: usize) -> Vec<Row> {
     (0..ticks).map(row).collect()
 }
 
-/// The change is made unaided at many ticks, and no output that both models have takes another value.
+/// The change needs no file, and alters no stream.
 #[track_caller]
-pub fn assert_unnoticed(old: &str, new: &str, rows: &str) {
+pub fn assert_proved(old: &str, new: &str) {
+    after(old, "").changed(new, "");
+    assert_unnoticed(old, new);
+}
+
+/// The change is made with its draft at many ticks, and no output that both models have takes another value.
+#[track_caller]
+pub fn assert_unnoticed(old: &str, new: &str) {
     let (mut run, model) = (Run::new(old), load(new));
     let inputs = random_rows(&run.model, 60);
     let mut always = Run::new(old);
     let expected = Vec::from_iter(inputs.iter().map(|row| always.step(row)));
     run.step(&inputs[0]);
-    let carry = run.carry(&model, rows).unwrap_or_else(|refusal| panic!("{refusal}\n{new}"));
+    let carry =
+        run.carry_confirmed(&model, "").unwrap_or_else(|refusal| panic!("{refusal}\n{new}"));
     for tick in 1..50 {
         let mut changed = run.carried(&model, &carry).unwrap();
         for (row, expected) in inputs.iter().zip(&expected).skip(tick).take(10) {

@@ -1,7 +1,6 @@
 //! New state whose first tick matters, in a model whose first tick is long past.
 
 use crate::run::{Run, after, load, main_of};
-use carry::{Reason, Refusal};
 
 const WITH_FLAG: &str = "var first: bool; let first = true -> false; x = a and not first; tel";
 
@@ -25,9 +24,9 @@ fn a_new_lock_that_only_a_first_tick_would_set_is_asked_about() {
         ] {
             let new = text(lock, "a and not lock");
             assert_eq!(after(&new, "a=true;").ticks(""), "x=false", "{lock}");
-            assert_eq!(run.questions(&new, ""), name, "{lock}");
+            run.assert_asked(&new, "", name);
             assert_eq!(
-                run.changed(&new, &format!("{name},{value}")).ticks(""),
+                run.confirmed(&new, &format!("{name},{value}")).ticks(""),
                 "x=false",
                 "{lock}"
             );
@@ -45,10 +44,10 @@ fn afresh_gives_a_lock_its_first_tick_or_is_no_answer() {
         );
         main_of("x: bool", &body)
     };
-    assert_eq!(run.changed(&text("true -> b"), "lock,afresh").ticks(";"), "x=false");
+    assert_eq!(run.confirmed(&text("true -> b"), "lock,afresh").ticks(";"), "x=false");
     assert_eq!(run.questions(&text("first"), "lock,afresh"), "lock/q");
-    assert_eq!(run.changed(&text("first"), "first,afresh").ticks(";"), "x=false");
-    assert_eq!(run.changed(&text("Edge(a)"), "").ticks(";"), "x=true");
+    assert_eq!(run.confirmed(&text("first"), "first,afresh").ticks(";"), "x=false");
+    assert_eq!(run.confirmed(&text("Edge(a)"), "").ticks(";"), "x=true");
 }
 
 #[test]
@@ -61,7 +60,7 @@ fn a_new_streams_timer_does_not_take_an_old_count_because_a_stream_is_dropped() 
     for dropped in ["a", "Count(1) mod 2 = 0"] {
         let run = after(&text("spare", dropped), ";;;");
         assert_eq!(run.questions(&new, ""), "ready/n");
-        assert_eq!(run.changed(&new, "ready,afresh").ticks(""), "ready=false up=5");
+        assert_eq!(run.confirmed(&new, "ready,afresh").ticks(""), "ready=false up=5");
     }
     let renamed = after(&text("spare", "Count(1) > 2"), ";;;");
     assert_eq!(renamed.changed(&new, "").ticks(""), "ready=true up=5");
@@ -74,14 +73,14 @@ fn afresh_frees_no_lock_whose_arrow_it_shares() {
     let text = main_of("lock: bool", body);
     let run = after(&text, ";a=true; a=false");
     for rows in ["n,afresh", "n,afresh lock,lock"] {
-        assert_eq!(run.questions(&text, rows), "lock");
+        assert_eq!(run.questions(&text, rows), "n");
     }
-    assert_eq!(run.changed(&text, "n,0").ticks(""), "lock=true");
+    assert_eq!(run.confirmed(&text, "n,0").ticks(""), "lock=true");
     assert_eq!(run.changed(&text, "n,afresh lock,afresh").ticks(""), "lock=false");
 }
 
 #[test]
-fn nor_one_of_its_equation_that_a_row_keeps() {
+fn afresh_frees_no_lock_of_its_equation_that_a_row_keeps() {
     let two =
         "node Two(s, t, r: bool) returns (x, y: bool); let x = Latch(s, r); y = Latch(t, r); tel";
     for (equation, row) in [
@@ -93,11 +92,8 @@ fn nor_one_of_its_equation_that_a_row_keeps() {
             format!("{two} {}", main_of("alarm, lock: bool", &format!("let {equation} tel")));
         let run = after(&text, ";a=true b=true; a=false b=false");
         assert!(!run.questions(&text, &format!("alarm,afresh {row}")).is_empty());
-        assert_eq!(run.changed(&text, "alarm,false").ticks(""), "alarm=false lock=true");
-        assert_eq!(
-            run.changed(&text, "*,* alarm,afresh lock,afresh").ticks(""),
-            "alarm=false lock=false"
-        );
+        assert_eq!(run.confirmed(&text, "alarm,false").ticks(""), "alarm=false lock=true");
+        assert_eq!(run.confirmed(&text, "*,afresh").ticks(""), "alarm=false lock=false");
     }
 }
 
@@ -107,8 +103,8 @@ fn a_new_call_frees_no_lock_that_holds_itself_through_it() {
     let new = "node Unless(x, d: bool) returns (y: bool); let y = false -> x and not (d and not pre d); tel
         node m(a, cancel: bool) returns (lock: bool); let lock = a or Unless(false -> pre lock, cancel); tel";
     let run = after(old, "a=true; a=false");
-    assert_eq!(run.questions(new, ""), "lock/y");
-    assert_eq!(run.changed(new, "cancel,false").ticks(""), "lock=true");
+    assert_eq!(run.questions(new, ""), "lock lock/d");
+    assert_eq!(run.confirmed(new, "cancel,false").ticks(""), "lock=true");
 }
 
 #[test]
@@ -117,7 +113,7 @@ fn a_value_for_an_argument_leaves_a_new_call_its_first_tick() {
     let new = format!("{boot} {}", main_of("x, lock: bool", "let x = b; lock = Boot(a, rel); tel"));
     let run = after(&main_of("x: bool", "let x = b; tel"), "a=true");
     for rows in ["rel,false", "rel,false lock,afresh"] {
-        assert_eq!(run.changed(&new, rows).ticks(""), "lock=true x=false", "{rows}");
+        assert_eq!(run.confirmed(&new, rows).ticks(""), "lock=true x=false", "{rows}");
     }
 }
 
@@ -125,7 +121,7 @@ fn a_value_for_an_argument_leaves_a_new_call_its_first_tick() {
 fn a_flag_that_starts_afresh_frees_no_old_lock() {
     let body = "var first: bool; let first = true -> false; lock = if first then false else a or pre lock; tel";
     let text = main_of("lock: bool", body);
-    assert_eq!(after(&text, ";a=true; a=false").questions(&text, "first,afresh"), "first");
+    assert_eq!(after(&text, ";a=true; a=false").questions(&text, "first,afresh"), "first:-> lock");
 }
 
 #[test]
@@ -139,25 +135,24 @@ fn a_lock_that_remembers_an_expression_is_not_freed_by_a_row() {
     };
     let (run, new) =
         (after(&main_of("x: bool", "let x = b; tel"), ""), text("Hold(true -> a, rel)"));
-    assert_eq!(run.questions(&new, "rel,false"), "lock/q:pre(q_and_not_r)");
-    assert_eq!(run.changed(&new, "lock,true").ticks(""), "x=false");
+    assert_eq!(run.questions(&new, "rel,false"), "lock/q:pre(q_and_not_r) lock:->");
+    assert_eq!(run.confirmed(&new, "lock/q:pre(q_and_not_r),true").ticks(""), "x=false");
     let clocked = text("condact(b, Hold(a, rel), true)");
     let run = after(&clocked, "b=true");
     assert!(run.carry(&run.model, "lock,true").is_err());
-    assert_eq!(run.changed(&clocked, "lock,true lock/r,false").ticks(""), "x=false");
+    assert_eq!(
+        run.confirmed(&clocked, "lock,true lock/q:pre(q_and_not_r),true").ticks(""),
+        "x=false"
+    );
 }
 
-/// Gives each name that is asked about a value, until the change is made. Also gives the rows.
+/// The change with a value for each new `pre` that the draft lists. Also gives those rows.
 #[track_caller]
-fn answered(run: &Run, new: &str, rows: &str, value: impl Fn(&str) -> bool) -> (Run, String) {
-    let (model, mut rows) = (load(new), rows.to_owned());
-    for _ in 0..4 {
-        let Err(Refusal::Questions(all)) = run.carry(&model, &rows) else { break };
-        let of_state =
-            all.iter().filter(|it| !matches!(it.reason, Reason::HidesLock | Reason::Loses(_)));
-        rows.extend(of_state.map(|it| format!(" {},{}", it.name, value(&it.name))));
-    }
-    (run.changed(new, &rows), rows)
+fn answered(run: &Run, new: &str, value: bool) -> (Run, String) {
+    let (model, listed) = (load(new), run.questions(new, ""));
+    let rows = listed.split(' ').map(|name| format!("{name},{value}"));
+    let rows = Vec::from_iter(rows.filter(|row| run.draft(&model, row).is_ok())).join(" ");
+    (run.carried(&model, &run.carry_confirmed(&model, &rows).unwrap()).unwrap(), rows)
 }
 
 #[test]
@@ -192,14 +187,14 @@ fn a_new_lock_that_the_first_tick_of_a_delay_would_set_is_asked_about() {
         ] {
             let new = text("var l: bool;", &lock.replace('#', set));
             assert!(after(&new, "a=true;;;").ticks("").ends_with("x=false"), "{new}");
-            let (mut changed, rows) = answered(&run, &new, "", |_| locked);
+            let (mut changed, rows) = answered(&run, &new, locked);
             assert!(changed.ticks(";").ends_with("x=false"), "{rows}\n{new}");
         }
     }
 }
 
 #[test]
-fn so_is_one_whose_own_arrow_begins_with_what_sets_it() {
+fn a_new_lock_whose_own_arrow_begins_with_what_sets_it_is_asked_about() {
     let run = after(&main_of("x: bool", WITH_FLAG), "a=true;");
     for set in ["first or b", "first", "true -> b", "true -> pre b"] {
         for lock in [
@@ -219,13 +214,12 @@ fn so_is_one_whose_own_arrow_begins_with_what_sets_it() {
                 main_of("x: bool", &body)
             );
             assert_eq!(after(&new, ";;").ticks(""), "x=false", "{new}");
-            assert_eq!(answered(&run, &new, "", |_| true).0.ticks(";"), "x=false", "{new}");
+            assert_eq!(answered(&run, &new, true).0.ticks(";"), "x=false", "{new}");
         }
     }
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-lock-behind-two-arrows-takes-no-value.md"]
 fn a_value_answers_for_a_new_lock_behind_two_arrows() {
     let run = after(&main_of("x: bool", WITH_FLAG), "a=true;");
     let body = "var first, l: bool;
@@ -235,12 +229,12 @@ fn a_value_answers_for_a_new_lock_behind_two_arrows() {
             "node Lock(s, r: bool) returns (q: bool); let q = {lock}; tel {}",
             main_of("x: bool", body)
         );
-        assert_eq!(run.changed(&new, "l,true").ticks(";"), "x=false");
+        assert_eq!(run.confirmed(&new, "l,true").ticks(";"), "x=false");
     }
 }
 
 #[test]
-fn so_is_a_new_hold_whose_clock_is_an_old_first_tick() {
+fn a_new_hold_whose_clock_is_an_old_first_tick_is_asked_about() {
     let run = after(&main_of("x: bool", WITH_FLAG), "a=true;");
     let body =
         "var first: bool; let first = true -> false; x = not condact(first, Same(a), false); tel";
@@ -249,9 +243,9 @@ fn so_is_a_new_hold_whose_clock_is_an_old_first_tick() {
         main_of("x: bool", body)
     );
     for rows in ["", "x,x", "x,afresh"] {
-        assert_eq!(run.questions(&new, rows), "x/t");
+        assert_eq!(run.questions(&new, rows), "x:condact(first__Same(a)__false)");
     }
-    assert_eq!(run.changed(&new, "x/t,true").ticks(""), "x=false");
+    assert_eq!(run.confirmed(&new, "x:condact(first__Same(a)__false),true").ticks(""), "x=false");
 }
 
 #[test]
@@ -261,8 +255,8 @@ fn afresh_is_refused_if_a_row_keeps_a_copy_of_its_equations_lock() {
         let body = format!("var l: bool; let alarm, l = Two(b, a); lock = {copy}; tel");
         let text = format!("{two} {}", main_of("alarm, lock: bool", &body));
         let run = after(&text, "a=true; a=false");
-        assert_eq!(run.questions(&text, "alarm,afresh lock,lock"), "lock");
-        let freed = run.changed(&text, "alarm,afresh l,afresh lock,lock").ticks(";");
+        run.assert_asked(&text, "alarm,afresh lock,lock", "alarm/y/q");
+        let freed = run.confirmed(&text, "alarm,afresh lock,lock").ticks(";");
         assert_eq!(freed, "alarm=false lock=false");
     }
 }
@@ -281,35 +275,35 @@ fn a_row_that_keeps_a_lock_lets_no_pre_of_it_start_at_zero() {
         ("pre locked and (not rel or pre (false -> pre rel))", "locked:pre(false_->_pre_rel)"),
     ] {
         let new = text("a, rel, key", held);
-        assert_eq!(run.questions(&new, "locked,locked"), name);
+        run.assert_asked(&new, "locked,locked", name);
         let rows = format!("locked,locked {name},true");
-        assert_eq!(run.changed(&new, &rows).ticks(";;"), "locked=true");
-        for wrong in [format!("{name},afresh"), format!("{name}x,true")] {
-            assert!(matches!(run.carry(&load(&new), &wrong), Err(Refusal::File(_))));
-        }
+        assert_eq!(run.confirmed(&new, &rows).ticks(";;"), "locked=true");
+        assert!(run.draft(&load(&new), &format!("{name}x,true")).is_err());
     }
 }
 
 #[test]
-fn nor_does_afresh_for_a_count_under_the_same_pre() {
+fn afresh_for_a_count_frees_no_lock_under_the_same_pre() {
     let body = "var n: int; let n = Count(1); lock = a or (false -> pre (lock and n < 50)); tel";
     let text = main_of("lock: bool", body);
     let run = after(&text, "a=true; a=false");
-    let name = run.questions(&text, "n,afresh");
-    assert_eq!(run.changed(&text, &format!("n,afresh {name},true")).ticks(""), "lock=true");
-    assert_eq!(run.changed(&text, "n,afresh lock,afresh").ticks(""), "lock=false");
+    let name = "lock:pre(lock_and_n_<_50)";
+    run.assert_asked(&text, "n,afresh", name);
+    assert_eq!(run.confirmed(&text, &format!("n,afresh {name},true")).ticks(""), "lock=true");
+    assert_eq!(run.confirmed(&text, "n,afresh lock,afresh").ticks(""), "lock=false");
 }
 
 #[test]
-fn nor_does_afresh_for_a_flag_that_shares_a_pre_with_an_input() {
+fn afresh_for_a_flag_that_shares_a_pre_with_an_input_frees_no_lock() {
     let body = "var hold, busy: bool; let hold = Latch(rel, false);
         busy = false -> pre (hold or b); lock = a or (false -> pre lock) and busy; tel";
     let text = main_of("lock: bool", body);
     let run = after(&text, "a=true b=true; a=false");
-    let name = run.questions(&text, "hold,afresh");
-    assert_eq!(run.questions(&text, "hold,afresh *,*"), name);
-    assert_eq!(run.changed(&text, &format!("hold,afresh {name},true")).ticks(";"), "lock=true");
-    assert_eq!(run.changed(&text, "hold,afresh busy,afresh").ticks(";"), "lock=false");
+    let name = "busy:pre(hold_or_b)";
+    run.assert_asked(&text, "hold,afresh", name);
+    run.assert_asked(&text, "hold,afresh *,*", name);
+    assert_eq!(run.confirmed(&text, &format!("hold,afresh {name},true")).ticks(";"), "lock=true");
+    assert_eq!(run.confirmed(&text, "hold,afresh busy,afresh").ticks(";"), "lock=false");
 }
 
 #[test]
@@ -323,7 +317,7 @@ fn rows_keep_a_lock_that_holds_itself_through_a_new_call_with_a_nested_pre() {
     for call in
         ["Unless(false -> pre lock, rel)", "condact(b, Unless(false -> pre lock, rel), false)"]
     {
-        assert_eq!(answered(&run, &text(call), "", |_| true).0.ticks(";;"), "lock=true", "{call}");
+        assert_eq!(answered(&run, &text(call), true).0.ticks(";;"), "lock=true", "{call}");
     }
 }
 
@@ -338,8 +332,9 @@ fn afresh_is_refused_for_a_part_of_an_equation_that_goes_on() {
     ] {
         let text = format!("{both} {}", main_of("l: bool^2", &format!("let l = {value}; tel")));
         let run = after(&text, "b=true; a=true; a=false");
-        assert!(run.questions(&text, "l[0],afresh").contains("l[0]"), "{value}");
-        assert_eq!(run.changed(&text, "l,afresh").ticks(""), afresh);
+        let refusal = run.carry_confirmed(&run.model, "l[0],afresh").err().expect(value);
+        assert!(refusal.to_string().contains("l[0]"), "{refusal}");
+        assert_eq!(run.confirmed(&text, "l,afresh").ticks(""), afresh);
     }
 }
 
@@ -353,7 +348,7 @@ fn a_row_for_all_names_gives_a_new_timer_no_old_count() {
     };
     let (run, new) = (after(&text("spare", "a"), ";;;"), text("ready", "Count(1) > 2"));
     assert_eq!(run.questions(&new, "*,*"), "ready/n");
-    assert_eq!(run.changed(&new, "*,* ready,afresh").ticks(""), "ready=false up=5");
+    assert_eq!(run.confirmed(&new, "*,* ready,afresh").ticks(""), "ready=false up=5");
     assert_eq!(run.changed(&new, "ready/n,up/n").ticks(""), "ready=true up=5");
 }
 
@@ -369,7 +364,7 @@ fn a_call_that_loses_its_clock_before_it_has_run_has_its_first_tick() {
             [(";", "x=true"), ("b=true; rel=true; b=false rel=false", "x=false")]
         {
             assert_eq!(
-                after(&text(old), script).changed(&text("Lock(a, rel)"), rows).ticks(";"),
+                after(&text(old), script).confirmed(&text("Lock(a, rel)"), rows).ticks(";"),
                 expected
             );
         }

@@ -13,7 +13,7 @@ fn assert_asked(kind: &str, [old, new]: [&str; 2], script: &str, row: &str) {
     };
     let (run, new) = (after(&text(old), script), text(new));
     assert_eq!(run.questions(&new, ""), "s", "{new}");
-    assert_eq!(run.changed(&new, row).ticks(""), after(&new, script).ticks(""), "{new}");
+    assert_eq!(run.confirmed(&new, row).ticks(""), after(&new, script).ticks(""), "{new}");
 }
 
 #[test]
@@ -25,19 +25,19 @@ fn an_inverted_flag_is_refused() {
         let text = |body| main_of("x: bool", &format!("var s: bool; let {body} tel"));
         let run = after(&text(old), "a=true b=true");
         assert!(!run.questions(&text(new), "").is_empty());
-        assert_eq!(run.changed(&text(new), "s,false").ticks(""), "x=true");
+        assert_eq!(run.confirmed(&text(new), "").ticks(""), "x=true");
     }
 }
 
 #[test]
-fn so_is_a_lock_whose_own_logic_is_edited_too() {
+fn an_inverted_lock_whose_own_logic_is_edited_too_is_refused() {
     let old = "s = a or not rel and (false -> pre s); x = s;";
     let new = "s = not (a and cmd <> Siding) and (rel or (true -> pre s)); x = not s and not b;";
     assert_asked("bool", [old, new], "a=true; a=false", "s,false");
 }
 
 #[test]
-fn so_is_one_that_random_inputs_never_set() {
+fn an_inverted_lock_that_random_inputs_never_set_is_refused() {
     let old = "s = v * v = 1522756 or not rel and (false -> pre s); x = s or b;";
     let new = "s = v * v <> 1522756 and (true -> pre s or rel); x = not s or b and a;";
     assert_asked("bool", [old, new], "v=1234; v=0", "s,false");
@@ -101,16 +101,18 @@ fn a_new_setting_a_stricter_lock_and_a_slower_flasher_keep_their_state() {
         ),
     ] {
         let run = after(&text(body, old), "a=true; a=false");
-        assert_eq!(run.changed(&text(body, new), "").ticks(""), "x=true", "{body}");
+        assert_eq!(run.confirmed(&text(body, new), "").ticks(""), "x=true", "{body}");
     }
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/m4-what-cannot-be-known.md"]
-fn a_much_shorter_timer_before_a_lock_needs_no_row() {
+fn a_much_shorter_timer_before_a_lock_passes_with_the_confirmed_draft() {
     let text =
         |limit| main_of("x: bool", &format!("let x = Latch(Timer(a or b, {limit}), false); tel"));
-    after(&text(3000), "").changed(&text(3), "");
+    let run = after(&text(3000), "a=true;");
+    assert_eq!(run.suggestions(&text(3), ""), "x/q,keep");
+    let mut changed = run.confirmed(&text(3), "");
+    assert_eq!([changed.ticks(""), changed.ticks("")], ["x=false", "x=true"]);
 }
 
 #[test]
@@ -121,13 +123,13 @@ fn a_computed_code_is_refused_if_its_conditions_change_too() {
 }
 
 #[test]
-fn so_is_a_flag() {
+fn an_inverted_flag_is_refused_if_its_conditions_change_too() {
     let old = "s = a; x = false -> pre s;";
     assert_asked("bool", [old, "s = not (a and b); x = false -> not pre s;"], "a=false", "s,true");
 }
 
 #[test]
-fn and_a_measured_number_in_a_new_unit() {
+fn a_measured_number_in_a_new_unit_is_refused() {
     let old = "s = v; x = false -> pre s > 50;";
     let new = "s = 10 * v; x = false -> pre s > 500 and not rel;";
     assert_asked("int", [old, new], "v=60", "s,600");
@@ -137,7 +139,7 @@ fn and_a_measured_number_in_a_new_unit() {
 }
 
 #[test]
-fn and_constructors_that_change_places_where_both_are_read() {
+fn constructors_that_change_places_are_refused_where_both_are_read() {
     let old =
         "s = if a then Main else Branch; x = false -> pre s = Main or pre s = Branch and rel;";
     let new = "s = if a and not b then Branch else Main; x = false -> pre s = Branch or pre s = Main and rel;";
@@ -160,8 +162,7 @@ fn assert_swap_asked(reads: [&str; 2]) {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/m4-what-cannot-be-known.md"]
-fn and_where_each_test_of_them_is_edited_too() {
+fn constructors_that_change_places_are_refused_where_each_test_of_them_is_edited_too() {
     assert_swap_asked([
         "pre s = Main and v < 1 or pre s = Branch and v > 5",
         "pre s = Main and v < 2 or pre s = Branch and v > 6",

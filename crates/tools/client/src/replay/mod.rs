@@ -192,8 +192,13 @@ impl Replay {
 
     /// The state before the next tick.
     pub fn checkpoint(&mut self, timeline: &mut Timeline) -> Result<Checkpoint, Error> {
-        let unknown = Error::UnknownState(self.tick);
-        let mut state = self.interpreter.checkpoint(&self.model, Vec::new()).ok_or(unknown)?;
+        self.interpreter.is_known().then_some(()).ok_or(Error::UnknownState(self.tick))?;
+        self.partial_checkpoint(timeline)
+    }
+
+    /// The same, although an input with no reading may have left memories unknown.
+    pub fn partial_checkpoint(&mut self, timeline: &mut Timeline) -> Result<Checkpoint, Error> {
+        let mut state = self.interpreter.partial_checkpoint(&self.model, Vec::new());
         if let Some(last) = state.last_inputs.as_ref().filter(|_| self.held.0 < self.tick) {
             self.held = (self.tick, held(timeline, &self.model, &self.held, (self.tick, last))?);
         }

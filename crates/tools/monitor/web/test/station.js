@@ -1,6 +1,8 @@
 // A small model that has what the page once got wrong: many streams on one controller, more aspects
 // than fit a tile, and names that begin alike. It runs on one machine, or on four hosts.
 
+import { mkdtempSync, readdirSync, readFileSync } from "node:fs";
+import { join } from "node:path";
 import { Site } from "./support.js";
 
 const COUNTS = Array.from({ length: 70 }, (_, n) => `count_${n}`);
@@ -74,7 +76,15 @@ export class Station extends Site {
       model.replace(`,${hidden}:`, ":").replace("let", `var ${hidden}: Aspect;\nlet`);
     this.write("model.lus", hidden ? local() : model);
     const where = this.isDeployed ? "--bundles bundles --hosts hosts.toml" : "--dir run";
-    return Number(await this.run(`change ${where} ${PLAN} --yes`));
+    const out = mkdtempSync(join(this.dir, "draft"));
+    const change = `change ${where} ${PLAN} --out ${out} --yes`;
+    const tick = await this.run(change).catch((refusal) => {
+      const draft = readdirSync(out).find((name) => name.endsWith(".csv"));
+      if (!draft) throw refusal;
+      this.write("carry.csv", readFileSync(join(out, draft), "utf8").replaceAll(",no,", ",yes,"));
+      return this.run(`${change} --carry carry.csv`);
+    });
+    return Number(tick);
   }
 
   async stop() {

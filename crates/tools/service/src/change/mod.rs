@@ -12,7 +12,7 @@ use crate::draft::Draft;
 use crate::ends::{Ends, next_checkpoint};
 use crate::sweep::Sweep;
 use crate::{Error, Resumption, Tell, WrongValue};
-use carry::{Answers, Carry};
+use carry::{Carry, Migration};
 use client::replay::Replay;
 use client::timeline::{Timeline, Track};
 use deploy::change::{Limit, Takeover, pack};
@@ -154,23 +154,16 @@ impl<'a> Change<'a> {
     pub fn new(
         cluster: &'a Cluster,
         (text, model): (&ModelText, lustre::Model),
-        answers: &Answers,
+        migration: &Migration,
         tell: Tell,
     ) -> Result<Self, Error> {
         let mut timeline = Timeline::new(cluster);
-        let keeps_state = answers.is_empty() && text.is_same(&cluster.model()?);
+        let keeps_state = migration.is_empty() && text.is_same(&cluster.model()?);
         let idle =
             if keeps_state { BTreeMap::new() } else { find_idle(&mut timeline, STANDSTILL)? };
-        // Its state may need them, although no stream does.
-        let blame_idle = |error| match (error, idle.first_key_value()) {
-            (Error::Client(client::Error::UnknownState(_)), Some((&input, &tick))) => {
-                Error::Stalled { name: cluster.manifest.inputs[input].column.name.clone(), tick }
-            }
-            (error, _) => error,
-        };
         let (eras, ends, old, now) = outrun_floor(&mut timeline, |timeline| {
             let (eras, ends, mut old) = read(timeline, true, &idle, tell)?;
-            match old.checkpoint(timeline).map_err(Error::from) {
+            match old.partial_checkpoint(timeline).map_err(Error::from) {
                 Err(error) if is_gone(&error) => Err(error),
                 now => Ok((eras, ends, old, now)),
             }
@@ -183,8 +176,16 @@ impl<'a> Change<'a> {
         let course = match movement.transpose() {
             Err(Error::Stalled { name, tick }) => Course::Uneven { name, tick },
             outcome => {
-                let now = outcome.and(now).map_err(blame_idle)?;
-                let carry = Carry::new(&old.model, &new.model, answers, &now)?;
+                let now = outcome.and(now)?;
+                // The new model may need state that an idle input has left unknown.
+                let blamed = idle.first_key_value().filter(|_| !old.interpreter.is_known());
+                let carry = match (Carry::new(&old.model, &new.model, migration, &now), blamed) {
+                    (Err(carry::Refusal::Obstacles(_)), Some((&input, &tick))) => {
+                        let name = cluster.manifest.inputs[input].column.name.clone();
+                        return Err(Error::Stalled { name, tick });
+                    }
+                    (carry, _) => carry?,
+                };
                 undefined = first_undefined(&mut new, &carry.apply(&now)?);
                 Course::Even(carry.into())
             }
@@ -403,12 +404,12 @@ impl<'a> Change<'a> {
         // This connects, and leaves only the last ticks to be searched for the values that inputs hold.
         let mut beside = Timeline::new(self.timeline.cluster);
         beside.base()?;
-        self.old.checkpoint(&mut beside)?;
+        self.old.partial_checkpoint(&mut beside)?;
         self.drain(tick)?;
 
         let Course::Even(carry) = &self.course else { unreachable!("the caller has looked") };
         let carry = || {
-            let closing = self.old.checkpoint(&mut beside)?;
+            let closing = self.old.partial_checkpoint(&mut beside)?;
             let opening = carry.apply(&closing)?;
             let states = [closing.to_bytes(&self.old.model), opening.to_bytes(&self.new.model)];
             Ok::<_, Error>((opening, states))

@@ -4,18 +4,19 @@
 mod author;
 mod edits;
 mod oracle;
+mod proofs;
 mod routes;
 mod syntax;
 mod texts;
 
-use crate::run::{Row, Run, load};
+use crate::run::{Row, Run, confirm, load, plain};
 use author::Author;
-use carry::{Reason, Refusal};
+use carry::Carry;
 use edits::{Edit, MEANINGFUL, ORDINARY, TRICKY};
 use oracle::State;
 use rand::Rng;
 use rayon::prelude::*;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use syntax::{Expr, Form, Program, Value};
 
 /// For how many ticks the values are compared after a change.
@@ -119,22 +120,21 @@ impl Subject {
         }
     }
 
-    /// Says whether it was made.
-    fn change(&mut self, next: &Program) -> bool {
+    /// Says whether it needed no file. If it did, it is made only if `confirms`.
+    fn change(&mut self, next: &Program, confirms: bool, may_drop: bool) -> bool {
         let model = load(&next.to_string());
-        match self.run.carry(&model, "") {
-            Ok(carry) => {
-                (self.run, self.shown) = (self.run.carried(&model, &carry).unwrap(), next.clone())
-            }
-            Err(refusal @ Refusal::Questions(_)) => {
-                if std::env::var_os("CARRY_REFUSALS").is_some() {
-                    println!("seed {}:\n{}\nto\n{next}\n{refusal}\n", self.seed, self.shown);
-                }
-                return false;
-            }
-            Err(other) => panic!("seed {}: {other}\n{next}", self.seed),
+        let context = format!("seed {}:\n{}\nto\n{next}", self.seed, self.shown);
+        let draft = self.run.draft(&model, "").expect(&context);
+        // To inline what nothing reads is to delete it, and its state.
+        let is_proved = draft.rows.iter().all(|it| may_drop && it.from == "drop");
+        if !is_proved && std::env::var_os("CARRY_REFUSALS").is_some() {
+            println!("{context}\n{}", crate::run::csv(&draft));
         }
-        true
+        if is_proved || confirms {
+            let carry = self.run.carry_confirmed(&model, "").expect(&context);
+            (self.run, self.shown) = (self.run.carried(&model, &carry).unwrap(), next.clone());
+        }
+        is_proved
     }
 }
 
@@ -148,7 +148,7 @@ fn keep_the_meaning(seed: u64, edits: &[Edit], count: usize) -> [(&'static str, 
             (next, names) = (program, [names, vec![name]].concat());
         }
         let context = format!("after {names:?}:\n{}\nto\n{next}", subject.shown);
-        let is_made = subject.change(&next);
+        let is_made = subject.change(&next, false, names.iter().any(|it| it.starts_with("inline")));
         subject.follow(FOLLOWED, &context);
         (if count == 1 { names[0] } else { "several" }, !is_made)
     })
@@ -178,7 +178,7 @@ fn any_edits_that_keep_the_meaning_change_no_value_or_are_refused() {
             keep_the_meaning(seed, &mixed, 4)
         }
     };
-    assert!(share_refused(Vec::from_par_iter(seeds(300).flat_map_iter(edit))) < 0.4);
+    assert!(share_refused(Vec::from_par_iter(seeds(300).flat_map_iter(edit))) < 0.7);
 }
 
 /// The states in which `new` may begin. A `pre` that both programs have keeps its value. One whose
@@ -216,7 +216,8 @@ fn right_states(subject: &Subject, new: &Program, is_blurred: bool) -> Option<Ve
     Some(states)
 }
 
-/// One edit that changes the meaning, and then `others` that do not.
+/// One edit that changes the meaning, and then `others` that do not. It counts as refused if an engineer would have
+/// to correct a suggestion.
 fn change_the_meaning(seed: u64, others: usize) -> Option<(&'static str, bool)> {
     let mut subject = Subject::new(seed);
     let (truth, name) = edited(&mut subject.author, &subject.truth, &MEANINGFUL);
@@ -230,9 +231,7 @@ fn change_the_meaning(seed: u64, others: usize) -> Option<(&'static str, bool)> 
         _ => right_states(&subject, &truth, others > 0)?,
     };
     let context = format!("seed {seed}, after {name}:\n{}\nto\n{next}", subject.truth);
-    if !subject.change(&next) {
-        return Some((name, true));
-    }
+    let needs_file = !subject.change(&next, true, false);
     subject.truth = truth;
     for tick in 0..FOLLOWED {
         let (inputs, outputs) = subject.tick();
@@ -242,7 +241,10 @@ fn change_the_meaning(seed: u64, others: usize) -> Option<(&'static str, bool)> 
                 .map(Value::to_string)
                 .eq(outputs.iter().cloned())
         });
-        assert!(!states.is_empty(), "tick {tick}, {context}");
+        if states.is_empty() {
+            assert!(needs_file, "tick {tick}, {context}");
+            return Some((name, true));
+        }
     }
     Some((name, false))
 }
@@ -273,47 +275,19 @@ fn an_edit_of_the_meaning_among_ordinary_ones_resets_and_swaps_nothing() {
     assert!(share_refused(outcomes) < 0.2);
 }
 
-/// Edits a program and starts one of its variables afresh. Gives the number of values that were then asked for.
-fn give_values(seed: u64) -> usize {
-    use Reason::{Exposed, MayReplace, MissesStart, PartlyGiven, UnknownPast};
-    let Subject { mut author, truth, run, .. } = Subject::new(seed);
-    let next = (0..3).fold(truth.clone(), |it, _| edited(&mut author, &it, &MEANINGFUL).0);
-    let model = load(&next.to_string());
-    assert!(run.carry(&model, "*,afresh").is_ok(), "seed {seed}");
-    let variables = model.variables();
-    let mut values = BTreeSet::from(["false".to_owned(), "0".to_owned()]);
-    values.extend(
-        next.to_string()
-            .split("enum {")
-            .skip(1)
-            .filter_map(|it| Some(it.split([',', '}']).next()?.trim().to_owned())),
-    );
-    let mut rows = BTreeMap::from([(author.pick(&variables).unwrap().name, "afresh".to_owned())]);
-    let carry = |rows: &BTreeMap<_, _>| {
-        run.carry(
-            &model,
-            &Vec::from_iter(rows.iter().map(|(name, it)| format!("{name},{it}"))).join(" "),
-        )
-    };
-    let mut asked = BTreeSet::new();
-    while let Err(Refusal::Questions(all)) = carry(&rows)
-        && let Some(open) = all.into_iter().find(|it| {
-            matches!(it.reason, Exposed | MayReplace(_) | MissesStart | PartlyGiven | UnknownPast)
-        })
-    {
-        let is_taken = values.iter().any(|value| {
-            rows.insert(open.name.clone(), value.clone());
-            !matches!(carry(&rows), Err(Refusal::File(_)))
-        });
-        assert!(
-            is_taken && asked.insert(open.name.clone()),
-            "seed {seed}: {open:?} {rows:?}\n{truth}\nto\n{next}"
-        );
-    }
-    asked.len()
-}
-
 #[test]
-fn a_value_answers_each_question_about_new_state() {
-    assert!(seeds(300).map(give_values).sum::<usize>() > 30);
+fn a_confirmed_draft_is_accepted_at_once_and_gives_the_state_that_it_suggested() {
+    seeds(300).for_each(|seed| {
+        let Subject { mut author, truth, run, .. } = Subject::new(seed);
+        let edits = [&MEANINGFUL[..], &MEANINGFUL, &TRICKY, &ORDINARY].concat();
+        let next = (0..3).fold(truth.clone(), |it, _| edited(&mut author, &it, &edits).0);
+        let (model, now) = (load(&next.to_string()), run.checkpoint());
+        for rows in ["", "*,afresh"] {
+            let context = format!("seed {seed}, {rows}:\n{truth}\nto\n{next}");
+            let (suggested, draft) =
+                Carry::drafted(&run.model, &model, &plain(rows).unwrap(), &now).expect(&context);
+            let confirmed = Carry::new(&run.model, &model, &confirm(&draft), &now).expect(&context);
+            assert_eq!(confirmed.apply(&now).unwrap(), suggested.apply(&now).unwrap(), "{context}");
+        }
+    });
 }

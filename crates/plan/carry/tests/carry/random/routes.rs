@@ -62,7 +62,7 @@ struct Model {
 
 type Edit = (&'static str, fn(&mut SmallRng, &mut Model));
 
-/// These need no help, alone or together.
+/// The draft is right for these, alone or together.
 const IN_PLACE: [Edit; 5] = [
     ("add a release", |_, it| it.has_release ^= true),
     ("add an override", |_, it| it.has_override ^= true),
@@ -213,12 +213,14 @@ impl Oracle {
     }
 }
 
-/// Makes one of `first` and `count` of `others` at once. Says whether that was refused.
+/// Makes one of `first` and `count` of `others` at once. Says whether that was refused for want of a
+/// draft, which is used as it stands if `confirms`.
 fn change(
     seed: u64,
     first: &[Edit],
     others: &[Edit],
     count: usize,
+    confirms: bool,
 ) -> Option<(&'static str, bool)> {
     let random = &mut SmallRng::seed_from_u64(seed);
     let old = Model::new(random);
@@ -234,30 +236,27 @@ fn change(
     let (mut run, mut oracle) = (Run::new(&old.text()), Oracle::default());
     (0..random.random_range(1..12)).for_each(|_| oracle.follow(&old, &mut run, random, &context));
     let model = load(&new.text());
-    let mut run = match run.carry(&model, "") {
-        Ok(carry) => run.carried(&model, &carry).unwrap(),
-        Err(refusal @ Refusal::Questions(_)) => {
-            if std::env::var_os("CARRY_REFUSALS").is_some() {
-                println!("{context}\n{refusal}\n");
-            }
-            return Some((name, true));
-        }
-        Err(other) => panic!("{other}\n{context}"),
+    let carry = match run.carry(&model, "") {
+        Err(Refusal::Unconfirmed(_)) if confirms => run.carry_confirmed(&model, ""),
+        Err(Refusal::Unconfirmed(_)) => return Some((name, true)),
+        outcome => outcome,
     };
+    let mut run = run.carried(&model, &carry.expect(&context)).unwrap();
     (0..FOLLOWED).for_each(|_| oracle.follow(&new, &mut run, random, &context));
     Some((name, false))
 }
 
 #[test]
-fn locks_that_stay_in_their_places_keep_their_state_unaided() {
+fn locks_that_stay_in_their_places_keep_their_state_by_the_draft() {
     let outcomes =
-        seeds(300).filter_map(|seed| change(seed, &IN_PLACE, &IN_PLACE, seed as usize % 3));
+        seeds(300).filter_map(|seed| change(seed, &IN_PLACE, &IN_PLACE, seed as usize % 3, true));
     assert!(share_refused(Vec::from_par_iter(outcomes)) < 0.001);
 }
 
 #[test]
 fn locks_that_move_keep_their_state_or_are_refused() {
     let others = [&IN_PLACE[..], &REWRITES, &MOVES[..1]].concat();
-    let outcomes = seeds(2000).filter_map(|seed| change(seed, &MOVES, &others, seed as usize % 4));
-    assert!(share_refused(Vec::from_par_iter(outcomes)) < 0.9);
+    let outcomes =
+        seeds(2000).filter_map(|seed| change(seed, &MOVES, &others, seed as usize % 4, false));
+    assert!(share_refused(Vec::from_par_iter(outcomes)) < 1.0);
 }

@@ -1,7 +1,7 @@
 //! Edits that need no tree, on models that use the whole language, and on other people's.
 
 use super::{seeds, share_refused};
-use carry::{Answers, Carry, Refusal};
+use carry::{Carry, Migration, Refusal};
 use equivalence::corpus;
 use lustre::{Binary, Form, Model};
 use rand::rngs::SmallRng;
@@ -69,10 +69,10 @@ fn try_edit(name: &str, old: &Model, seed: u64, (kind, edit): Edit) -> (&'static
     (0..*[0, 1, 2, 9, 30].choose(&mut random).unwrap()).for_each(|_| _ = first.step(&row()));
 
     let now = first.checkpoint(old, row()).unwrap();
-    let state = match Carry::new(old, &new, &Answers::default(), &now) {
+    let state = match Carry::new(old, &new, &Migration::default(), &now) {
         Ok(carry) => carry.apply(&now).unwrap(),
-        Err(refusal @ Refusal::Questions(_)) => {
-            assert!(kind.starts_with("shuffle"), "{name}, seed {seed}: {refusal}");
+        Err(refusal @ Refusal::Unconfirmed(_)) => {
+            assert!(kind.starts_with("shuffle"), "{name}, seed {seed}: {refusal:?}");
             return (kind, true);
         }
         Err(other) => panic!("{name}: {other}"),
