@@ -10,7 +10,8 @@ use std::path::Path;
 const MAX_SCENARIO_TICK: u64 = 4_320_000;
 const TICK_KIND: Kind = Kind::Int { min: 0, max: MAX_SCENARIO_TICK as i128 };
 /// The headers of columns that are for people, unless a signal has that name.
-const REMARKS: [&str; 5] = ["note", "notes", "comment", "comments", "description"];
+const REMARKS: [&str; 7] =
+    ["note", "notes", "comment", "comments", "remark", "remarks", "description"];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ScenarioRow {

@@ -178,7 +178,13 @@ impl Assertions {
             .iter()
             .enumerate()
             .for_each(|(it, &group)| groups.entry(group).or_default().push(it));
-        let search = solver::Search { all: &self.all, ranks: &ranks, columns, substitutes };
+        let search = solver::Search {
+            all: &self.all,
+            ranks: &ranks,
+            columns,
+            substitutes,
+            group_count: groups.len(),
+        };
         Ok(groups.par_iter().find_map_first(|(_, group)| search.run(group)))
     }
 

@@ -21,6 +21,8 @@ const LEAF_VALUES: usize = 48;
 /// The clauses for one group of assertions, and the solver's steps on them.
 const CLAUSES: usize = 1_000_000;
 const SOLVER_STEPS: usize = 1_000_000;
+/// The clauses for all groups, of which each gets an equal share.
+const ALL_CLAUSES: usize = 100_000_000;
 
 /// Values, of whose literals exactly one is true.
 type Choice = Rc<[(Value, Lit)]>;
@@ -33,6 +35,7 @@ pub struct Search<'a> {
     pub ranks: &'a [u32],
     pub columns: &'a [Column],
     pub substitutes: &'a Substitutes,
+    pub group_count: usize,
 }
 
 impl Search<'_> {
@@ -161,7 +164,7 @@ impl Search<'_> {
         };
         read.insert(leaf, on_readings);
         latched.insert(leaf, on_latched);
-        (formula.clauses < CLAUSES).then_some(())
+        (formula.clauses < CLAUSES.min(ALL_CLAUSES / self.group_count)).then_some(())
     }
 }
 
