@@ -88,4 +88,4 @@ Offsets in the text, stored once for each node, do that for less.
 
 Evaluating each `assert` on the safe values finds `not (a and b)` with both true, and misses it when only `a` has a safe value. So the assertions are run
 twice, on readings and on substitutes, and a finding needs the first run to be sound. Refusing also where only some inputs are substituted would leave no legal safe
-values for two complementary contacts, `a xor b`. That is a warning.
+values for two complementary contacts, `a xor b`. That was a warning, and is [now refused](safe-values-and-assumptions.md).

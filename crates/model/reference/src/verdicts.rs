@@ -1,5 +1,7 @@
 //! What became of a model's assertions and properties over some ticks.
 
+use crate::assumptions::upstream;
+use crate::unfold::Unfolded;
 use crate::{Checkpoint, Fault, Interpreter, Step, Undefined};
 use lustre::{Model, PropertyKind, Span};
 use std::cell::LazyCell;
@@ -97,21 +99,46 @@ pub fn verdicts_from(
 ) -> Result<Vec<Verdict>, lustre::Error> {
     let judged = model.with_properties();
     let (mut interpreter, mut tally) = (Interpreter::new(&judged)?, Tally::default());
+    let inputs = &steady_inputs(&judged, &mut interpreter, inputs);
     interpreter.restore(&state.convert(model, &judged));
     tally.note(tick, &interpreter.step(inputs));
     let open = BTreeMap::from_iter(tally.0.extract_if(.., |&(is_undefined, _), _| is_undefined));
     let step = interpreter.step(inputs);
-    let is_ruled_out = step.unmet.iter().any(|unmet| {
-        let property = judged.properties.written.get(&unmet.span);
-        unmet.undefined.is_none() && property.is_none_or(|it| it.kind == PropertyKind::Assumption)
-    });
-    if is_ruled_out {
+    if step.unmet.iter().any(|unmet| unmet.breaks_assumption(&judged)) {
         tally.0.extend(open);
     } else {
         let unmet = step.unmet.iter().filter(|it| open.contains_key(&(true, it.span)));
         tally.note(tick + 1, &Step { unmet: &Vec::from_iter(unmet.copied()), ..step });
     }
     Ok(tally.verdicts(&judged, &interpreter))
+}
+
+/// `inputs`, but with those unknown that break an assumption by standing still, even from the initial state. No
+/// other state is to blame for that. `interpreter` is before tick 0.
+fn steady_inputs(
+    model: &Model,
+    interpreter: &mut Interpreter,
+    inputs: &[Option<u64>],
+) -> Vec<Option<u64>> {
+    interpreter.step(inputs);
+    let unmet = interpreter.step(inputs).unmet.iter();
+    let broken = Vec::from_iter(unmet.filter(|it| it.breaks_assumption(model)).map(|it| it.span));
+    if broken.is_empty() {
+        return inputs.to_vec();
+    }
+    let all = Unfolded::new(model);
+    let asserts = all.asserts.iter().filter(|it| broken.contains(&it.span));
+    let read = upstream(&all, asserts.map(|it| it.holds).collect());
+    (0..).zip(inputs).map(|(leaf, input)| input.filter(|_| !read.contains(&leaf))).collect()
+}
+
+impl Unmet {
+    /// A called node's assumption is not assumed: its caller must prove it.
+    fn breaks_assumption(&self, model: &Model) -> bool {
+        let is_assumed = |kind| kind == PropertyKind::Assumption && self.instance == 0;
+        self.undefined.is_none()
+            && model.properties.written.get(&self.span).is_none_or(|it| is_assumed(it.kind))
+    }
 }
 
 impl Verdict {

@@ -290,3 +290,17 @@ fn a_change_keeps_the_history_of_a_property_only_where_its_instance_goes_on_as_i
     assert_eq!(unevaluated(text, |it| if it == 6 { 0 } else { it }), Some("b".into()));
     assert_eq!(unevaluated(&text.replace("n = x + (", "n = x - ("), |it| it), Some("a".into()));
 }
+
+#[test]
+fn a_state_is_not_blamed_for_an_input_that_may_not_stand_still() {
+    let model = load(
+        "node m(beat, set: bool) returns (on: bool); let on = set and (false -> pre set);
+        assert true -> beat <> pre beat; check \"off\" not on; tel",
+    );
+    let verdicts = |set: bool| {
+        let state = state_after(&model, &format!("false {set}; true {set}"));
+        lines(reference::verdicts_from(&model, &state, 2, &[Some(1), Some(set.into())]).unwrap())
+    };
+    assert_eq!(verdicts(false), [""; 0]);
+    assert_eq!(verdicts(true), ["m:2: property `off` is broken at tick 2"]);
+}
