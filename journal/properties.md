@@ -72,6 +72,9 @@ Tried by hand with JKind 4.6.1 and Z3. Two routes each lock six ticks after they
 
 The last row is why the file exists: no check of one tick can see it. Kind 2 has not been tried on such a file.
 
+JKind also parsed and type-checked the files of 21 corpus models. On four, Z3 stopped with an error, which in the two that were looked at was a sort mismatch in a function of its own, `fold-rec`.
+It does so on some of the corpus's own files too, and JKind's default solver ran all four.
+
 ## Scenarios
 
 `lockstep test` refuses a column that is no signal, where a trace passes over it, since a misspelt expectation always passes. Of 63 ways to save one scenario, 48 gave the same result and none was misread.
