@@ -74,6 +74,16 @@ fn spoilt_stores_deleted_ports_and_a_paused_supervisor_lose_nothing() {
 }
 
 #[test]
+fn bad_memory_and_bad_processors_give_no_wrong_value_and_no_lasting_stall() {
+    let report = keeps_every_promise(
+        &Sandbox::new(),
+        "--kind line --controllers 6 --standby --rounds 0 --outage 0 --faults 60 \
+         --only flip-controller,flip-medium,flip-feeder,flip-code,bad-processor -- --random-inputs",
+    );
+    assert_eq!(report["faults"].as_object().unwrap().len(), 5);
+}
+
+#[test]
 fn the_rate_before_and_after_the_faults_is_judged_only_on_request() {
     let sandbox = Sandbox::with_passing_loop();
     keeps_every_promise(

@@ -93,6 +93,12 @@ impl Channel {
         self.controller.warm();
     }
 
+    /// How many incoming and outgoing cells a port has.
+    #[inline(never)]
+    pub fn cells(&self, port: usize) -> (usize, usize) {
+        self.ports[port].raw().cells()
+    }
+
     /// Takes the new contents of an incoming cell. The channel checks their seal when it samples them.
     #[inline(never)]
     pub fn deliver(&mut self, port: usize, cell: usize, bytes: &[u8]) {
@@ -114,6 +120,12 @@ impl Channel {
     #[inline(never)]
     pub fn hold(&mut self, tick: Option<u64>) {
         self.controller.hold(tick);
+    }
+
+    /// As [`Controller::mark_faulty`].
+    #[inline(never)]
+    pub fn mark_faulty(&mut self, is_faulty: bool) {
+        self.controller.mark_faulty(is_faulty);
     }
 
     /// Whether a trigger's `count` and time agree with this channel's `own` readings, which were taken later: of

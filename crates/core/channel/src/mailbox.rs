@@ -89,6 +89,11 @@ impl Mailbox {
     }
 
     #[inline]
+    pub fn cells(&self) -> (usize, usize) {
+        (self.incoming.slots.len(), self.outgoing.slots.len())
+    }
+
+    #[inline]
     pub fn warm(&self) {
         warm(&self.incoming.slots);
         warm(&self.outgoing.slots);

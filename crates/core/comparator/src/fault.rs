@@ -30,6 +30,8 @@ pub enum Fault {
     Cell,
     #[error("its tables are damaged in memory")]
     Tables,
+    #[error("it was about to offer a value that its source does not have")]
+    Offer,
 }
 
 impl Fault {
@@ -39,7 +41,7 @@ impl Fault {
 
     pub fn of_exit_code(code: i32) -> Option<Self> {
         use Fault::*;
-        let all = [ChannelsDiffer, Timer, Program, Code, Cell, Tables];
+        let all = [ChannelsDiffer, Timer, Program, Code, Cell, Tables, Offer];
         all.into_iter().find(|it| it.exit_code() == code)
     }
 

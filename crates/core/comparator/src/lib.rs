@@ -11,7 +11,7 @@ pub use channel::{Job, PORTS};
 pub use fault::Fault;
 
 use core::time::Duration;
-use port::{Cells, Layout, MAX_PAYLOAD, SEAL_BYTES};
+use port::{Cells, MAX_PAYLOAD, SEAL_BYTES};
 use protocol::Controller;
 
 /// What [`channel::Channel::load`] decodes. Each channel's bytes come from a read of their own.
@@ -52,9 +52,6 @@ pub trait Host {
 pub struct Comparator {
     a: channel::Channel,
     b: channel_b::Channel,
-    /// How many cells each port has.
-    incoming: [usize; PORTS],
-    outgoing: [usize; PORTS],
     triggers: usize,
     scratch: [u8; SEAL_BYTES + MAX_PAYLOAD],
 }
@@ -64,17 +61,15 @@ impl Comparator {
     pub fn load(
         [a, b]: [Files; 2],
         Boot { nonce, machine, timetable }: Boot,
-        ports: [(&dyn Cells, &Layout); PORTS],
+        ports: [&dyn Cells; PORTS],
     ) -> Option<Self> {
-        let left = |port: usize, cell, into: &mut [u8]| ports[port].0.read_back(cell, into);
+        let left = |port: usize, cell, into: &mut [u8]| ports[port].read_back(cell, into);
         let mut a = channel::Channel::load(a.job, a.starts, [nonce, machine], &left)?;
         let mut b = channel_b::Channel::load(b.job, b.starts, [nonce, machine], &left)?;
         let Timetable { origin_ns, period_ns, jitter_ns } = timetable;
         a.expect_triggers(origin_ns, period_ns, jitter_ns);
         b.expect_triggers(origin_ns, period_ns, jitter_ns);
-        let incoming = ports.map(|(_, layout)| layout.incoming.len());
-        let outgoing = ports.map(|(_, layout)| layout.outgoing.len());
-        Some(Self { a, b, incoming, outgoing, triggers: 0, scratch: [0; _] })
+        Some(Self { a, b, triggers: 0, scratch: [0; _] })
     }
 
     /// Channel A's, for observers.
@@ -92,6 +87,12 @@ impl Comparator {
     pub fn hold(&mut self, tick: Option<u64>) {
         self.a.hold(tick);
         self.b.hold(tick);
+    }
+
+    /// As [`Controller::mark_faulty`].
+    pub fn mark_faulty(&mut self, is_faulty: bool) {
+        self.a.mark_faulty(is_faulty);
+        self.b.mark_faulty(is_faulty);
     }
 
     /// One trigger of both channels. `count` is the timer's. After a fault, the caller must not go on.
@@ -124,9 +125,10 @@ impl Comparator {
 
     #[inline]
     fn sample(&mut self, port: usize, cells: &mut (impl Cells + ?Sized)) {
+        let (incoming, _) = self.a.cells(port);
         // One cell in rotation is read although it has not changed, in case its last read was faulty.
-        let again = self.triggers.checked_rem(self.incoming[port]);
-        for cell in 0..self.incoming[port] {
+        let again = self.triggers.checked_rem(incoming);
+        for cell in 0..incoming {
             let has_changed = cells.changed(cell);
             if has_changed || Some(cell) == again {
                 let length = cells.read(cell, &mut self.scratch);
@@ -160,7 +162,7 @@ impl Comparator {
     /// A steady cell is never written again, and only its writer can tell that it is damaged.
     #[inline]
     fn is_next_cell_intact(&mut self, port: usize, cells: &(impl Cells + ?Sized)) -> bool {
-        self.triggers.checked_rem(self.outgoing[port]).is_none_or(|cell| {
+        self.triggers.checked_rem(self.a.cells(port).1).is_none_or(|cell| {
             let length = cells.read_back(cell, &mut self.scratch);
             self.a.may_hold(port, cell, &self.scratch[..length])
         })

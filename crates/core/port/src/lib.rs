@@ -33,6 +33,10 @@ pub trait Cells {
     }
     /// As [`Port::publish`].
     fn publish(&mut self) {}
+    /// Between two triggers. Says whether the cells' own tables are intact, if it is to be thorough.
+    fn check(&mut self, _is_thorough: bool) -> bool {
+        true
+    }
 }
 
 /// Cells whose samples are known to come whole from their writer in this run. A sample may still

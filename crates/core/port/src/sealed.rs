@@ -9,6 +9,7 @@ use alloc::vec::Vec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub const SEAL_BYTES: usize = 8;
+const THOROUGH_EVERY: usize = 64;
 const USUAL_SAMPLE: usize = 128;
 /// Raise it in each release that changes what any cell holds. Hosts of two versions then hear
 /// nothing of each other, where they might have misread a value.
@@ -24,8 +25,10 @@ pub struct Sealed<C> {
     /// The incoming and the outgoing cells whose other end is a controller, and the era in their keys.
     links: [Box<[usize]>; 2],
     era: u64,
-    /// The outgoing cell that was checked last.
-    checked: usize,
+    /// How many checks it has made.
+    checks: usize,
+    /// Of all keys.
+    key_sum: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -44,15 +47,23 @@ impl<C: Cells> Sealed<C> {
             };
             (0..cells.len()).filter(is_link).collect()
         });
-        Self {
+        let mut sealed = Self {
             cells,
             links,
             era: 0,
-            checked: 0,
+            checks: 0,
+            key_sum: 0,
             incoming_keys: layout.incoming.iter().map(key).collect(),
             outgoing: layout.outgoing.iter().map(shown).collect(),
             scratch: vec![0; SEAL_BYTES + MAX_PAYLOAD],
-        }
+        };
+        sealed.key_sum = sealed.sum_keys();
+        sealed
+    }
+
+    fn sum_keys(&self) -> u64 {
+        let outgoing = self.outgoing.iter().map(|it| it.key);
+        self.incoming_keys.iter().copied().chain(outgoing).fold(0, u64::wrapping_add)
     }
 
     pub fn cells(&mut self) -> &mut C {
@@ -71,10 +82,16 @@ impl<C: Cells> Sealed<C> {
 
     /// Reads one of its outgoing cells back, in rotation, and panics if that is not as it was shown. A
     /// steady cell is never written again but by a new boot, and only its writer can tell that it is damaged.
+    /// Now and then it checks the keys and the cells' tables too. Call it between any two triggers.
     pub fn check_next(&mut self) {
-        self.checked = (self.checked + 1) % self.outgoing.len().max(1);
-        if let Some(&Shown { seal: Some(_), .. }) = self.outgoing.get(self.checked) {
-            assert!(self.recall(self.checked).is_some(), "a cell of this node's port is damaged");
+        self.checks = self.checks.wrapping_add(1);
+        let is_thorough = self.checks.is_multiple_of(THOROUGH_EVERY);
+        let is_intact =
+            self.cells.check(is_thorough) && (!is_thorough || self.sum_keys() == self.key_sum);
+        assert!(is_intact, "the tables of this node's port are damaged");
+        let cell = self.checks % self.outgoing.len().max(1);
+        if let Some(&Shown { seal: Some(_), .. }) = self.outgoing.get(cell) {
+            assert!(self.recall(cell).is_some(), "a cell of this node's port is damaged");
         }
     }
 
@@ -113,10 +130,15 @@ impl<C: Cells> Port for Sealed<C> {
     fn enter_era(&mut self, era: [u8; 8]) {
         let era = u64::from_le_bytes(era);
         let change = era ^ core::mem::replace(&mut self.era, era);
+        if change == 0 {
+            return;
+        }
+        self.key_sum = self.key_sum.wrapping_sub(self.sum_keys());
         self.links[0].iter().for_each(|&cell| self.incoming_keys[cell] ^= change);
-        self.links[1].iter().filter(|_| change != 0).for_each(|&cell| {
+        self.links[1].iter().for_each(|&cell| {
             self.outgoing[cell] = Shown { key: self.outgoing[cell].key ^ change, seal: None };
         });
+        self.key_sum = self.key_sum.wrapping_add(self.sum_keys());
     }
 
     fn publish(&mut self) {

@@ -238,6 +238,11 @@ impl Controller {
         self.tick_limit.into_iter().chain(self.summary.hold).min()
     }
 
+    /// While its machine is marked as faulty, it leads only if the other instance cannot.
+    pub fn mark_faulty(&mut self, is_faulty: bool) {
+        self.punctuality.is_faulty = is_faulty;
+    }
+
     /// Has an instance that leads ask for the other to be elected. It runs on until that is.
     pub fn resign(&mut self) {
         self.log.writer.resign();

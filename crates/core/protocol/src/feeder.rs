@@ -102,6 +102,16 @@ impl Feeder {
         }
     }
 
+    /// Whether its tables are still those that `image` gives.
+    pub fn is_wired_as(&self, image: &FeederImage) -> bool {
+        fn wiring(pair: &Pair) -> (&FeedCells, usize, usize) {
+            (&pair.cells, pair.queue, pair.needs.len())
+        }
+        let fresh = Self::new(image);
+        self.inputs == fresh.inputs
+            && self.pairs.iter().map(wiring).eq(fresh.pairs.iter().map(wiring))
+    }
+
     pub fn has_callers(&self) -> bool {
         self.queues.iter().any(|queue| !queue.is_empty())
     }

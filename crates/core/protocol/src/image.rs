@@ -1,7 +1,7 @@
 //! What each node loads at its start. No image grows with the size of the whole cluster.
 
 use crate::link;
-use crate::offer::FeedCells;
+use crate::offer::{Echo, FeedCells, Offer};
 use crate::routes::RouteWiring;
 use alloc::vec::Vec;
 use core::ops::Range;
@@ -79,6 +79,25 @@ pub struct FeederImage {
 }
 
 impl FeederImage {
+    /// Whether `payload` has an offer for each input of outgoing `cell`, with only values that `is_true` accepts.
+    /// That is given the input, the tick of a file's row, and the bits.
+    pub fn offers_only(
+        &self,
+        cell: usize,
+        mut payload: &[u8],
+        is_true: &mut dyn FnMut(u32, Option<u64>, u64) -> bool,
+    ) -> bool {
+        let pair = self.cells.iter().find(|it| it.outgoing == cell);
+        let Some((pair, _)) = pair.zip(Echo::take(&mut payload)) else { return false };
+        pair.sensors.iter().all(|&input| match Offer::take(&mut payload) {
+            Some(Offer::Rows(rows)) => {
+                rows.iter().all(|(tick, bits)| is_true(input, Some(tick), bits))
+            }
+            Some(Offer::Level(bits)) => is_true(input, None, bits),
+            _ => false,
+        })
+    }
+
     /// The input columns that this feeder serves.
     pub fn inputs(&self) -> impl Iterator<Item = u32> {
         self.cells.iter().flat_map(|cells| cells.sensors.iter().copied())

@@ -83,6 +83,11 @@ impl Rows {
         rows
     }
 
+    /// Each row with its tick.
+    pub fn iter(&self) -> impl Iterator<Item = (u64, u64)> {
+        (self.first..).zip(self.values[..self.count].iter().copied())
+    }
+
     pub fn get(&self, tick: u64) -> Option<u64> {
         self.values[..self.count].get(tick.checked_sub(self.first)? as usize).copied()
     }

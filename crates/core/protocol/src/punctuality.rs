@@ -17,6 +17,8 @@ pub struct Punctuality {
     count: Option<u64>,
     /// A bit for each span in which a trigger was slept through, the present one lowest.
     missed: u32,
+    /// Whether the machine has computed wrongly, which is worse than any stall.
+    pub is_faulty: bool,
 }
 
 impl Punctuality {
@@ -33,6 +35,7 @@ impl Punctuality {
     pub fn timing(&self, stands_by: bool, other: impl FnOnce() -> Option<Note>) -> Timing {
         let is_asked = || other().is_some_and(|it| it.timing == Timing::Late);
         match stands_by {
+            _ if self.is_faulty => Timing::Faulty,
             true if self.missed == 0 && is_asked() => Timing::Punctual,
             false if (self.missed % (1 << LATE.1)).count_ones() >= LATE.0 => Timing::Late,
             _ => Timing::Unsaid,

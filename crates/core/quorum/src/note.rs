@@ -11,7 +11,7 @@ pub struct Note {
     pub lacks: Lacks,
     /// Of two that lack as many, one that is known to miss fewer neighbours and feeders is elected.
     pub unheard: Unheard,
-    /// Or else a punctual one in place of a late one.
+    /// Or else a sound machine in place of a faulty one, or a punctual machine in place of a late one.
     pub timing: Timing,
     /// It means nothing to the log: a standby's latest question, or a leader's answer, in 63 bits.
     pub question: u64,
@@ -61,12 +61,15 @@ pub enum Timing {
     Late,
     /// It has not stalled for a long time.
     Punctual,
+    /// It has computed wrongly, and no operator has cleared it since.
+    Faulty,
 }
 
 impl Note {
     /// Whether this instance would lead better than the other.
     pub(crate) fn outdoes(&self, other: &Self) -> bool {
-        let is_steadier = (self.timing, other.timing) == (Timing::Punctual, Timing::Late);
+        let is_steadier = (self.timing, other.timing) == (Timing::Punctual, Timing::Late)
+            || other.timing == Timing::Faulty && self.timing != Timing::Faulty;
         let is_better = match (self.unheard.count(), other.unheard.count()) {
             (Some(own), Some(others)) if own != others => own < others,
             (Some(1..), None) => false,

@@ -1,7 +1,7 @@
 //! Where each cell lies in a port file, in words.
 //!
 //! ```text
-//! | fingerprint, alarm, dirty bits | states out | states in | heads out | heads in | tails ... |
+//! | fingerprint, alarm, dirty bits, pulse | states out | states in | heads out | heads in | tails ... |
 //! ```
 //!
 //! Everything that an ordinary trigger touches is at the front, so it takes few pages and cache
@@ -30,7 +30,7 @@ pub const BITS: usize = u64::BITS as usize;
 
 /// Where a cell is in its port: its state, and the first of its two heads and of its two tails. The
 /// second follows at once.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 pub struct Place {
     state: u32,
     head: u32,
@@ -84,6 +84,7 @@ impl Place {
 }
 
 /// The cells of one direction.
+#[derive(Hash)]
 pub struct Bank {
     states: usize,
     pub places: Vec<Place>,
@@ -112,9 +113,12 @@ impl Bank {
 }
 
 /// The map of a whole file.
+#[derive(Hash)]
 pub struct Banks {
     /// One bit for each outgoing cell, set by the node and cleared by the medium.
     pub dirty: Range<usize>,
+    /// A word that the node changes at each trigger.
+    pub pulse: usize,
     pub outgoing: Bank,
     pub incoming: Bank,
     pub words: usize,
@@ -124,7 +128,8 @@ impl Banks {
     pub fn of(layout: &Layout) -> Self {
         let mut end = ALARM + 1;
         let dirty = end..end + layout.outgoing.len().div_ceil(BITS);
-        end = dirty.end;
+        let pulse = dirty.end;
+        end = pulse + 1;
         // The two sides write different banks, so each bank starts on a cache line of its own.
         let mut banks = [&layout.outgoing, &layout.incoming].map(|cells| {
             let states = end.next_multiple_of(LINE_WORDS);
@@ -157,7 +162,7 @@ impl Banks {
             place.tail = reserve(&mut end, place.tail_words);
         }
         let [outgoing, incoming] = banks;
-        Self { dirty, outgoing, incoming, words: end }
+        Self { dirty, pulse, outgoing, incoming, words: end }
     }
 }
 

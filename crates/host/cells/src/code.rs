@@ -25,6 +25,11 @@ impl Rotation {
         self.turn = (self.turn + 1) % self.digests.len();
         digest(&self.spans, self.turn, self.digests.len()) == self.digests[self.turn]
     }
+
+    /// Whether the last turn has completed a pass.
+    pub fn has_come_round(&self) -> bool {
+        self.turn == 0
+    }
 }
 
 fn digest(spans: &[&[u8]], turn: usize, turns: usize) -> u64 {

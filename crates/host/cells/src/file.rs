@@ -6,6 +6,7 @@ use crate::lock::try_lock;
 use memmap2::{MmapOptions, MmapRaw};
 use port::Layout;
 use std::fs::File;
+use std::hash::{Hash, Hasher};
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -14,7 +15,7 @@ use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Part of the fingerprint, so a file in another format is refused.
-const FORMAT_VERSION: u64 = 5;
+const FORMAT_VERSION: u64 = 6;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -82,6 +83,12 @@ impl Mapping {
         // atomic, so other processes may write at any time. If the file is cut short, an access
         // raises SIGBUS, which ends the process like any other crash.
         unsafe { std::slice::from_raw_parts(self.memory.as_ptr().cast(), self.banks.words) }
+    }
+}
+
+impl Hash for Mapping {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (self.memory.as_ptr(), &self.banks).hash(hasher);
     }
 }
 

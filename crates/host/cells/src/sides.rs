@@ -6,6 +6,8 @@ use crate::claim::claim;
 use crate::file::{Error, Mapping, Side};
 use port::Layout;
 use port::cache::{warm, warm_at};
+use rustc_hash::FxBuildHasher;
+use std::hash::BuildHasher;
 use std::path::Path;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
@@ -17,6 +19,8 @@ pub struct NodeSide {
     /// A bit for each outgoing cell that the latest batch wrote.
     batch: Vec<Written>,
     in_batch: bool,
+    /// Of the mapping.
+    digest: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -36,7 +40,8 @@ impl NodeSide {
             vec![UNREAD; layout.incoming.len()],
             vec![Written::default(); mapping.banks.dirty.len()],
         );
-        let side = Self { mapping, seen, batch, in_batch: false };
+        let digest = FxBuildHasher.hash_one(&mapping);
+        let side = Self { mapping, seen, batch, in_batch: false, digest };
         // The last holder may have died between a write and its dirty bit.
         (0..layout.outgoing.len())
             .for_each(|cell| side.mark_dirty(cell / BITS, 1 << (cell % BITS)));
@@ -91,6 +96,18 @@ impl NodeSide {
         self.mapping.words()[ALARM].store(at_ns, Release);
     }
 
+    /// Shows [observers](Observer::pulse) that the node's loop goes round.
+    #[inline]
+    pub fn beat(&self) {
+        let pulse = &self.mapping.words()[self.mapping.banks.pulse];
+        pulse.store(pulse.load(Relaxed).wrapping_add(1), Relaxed);
+    }
+
+    /// Whether its map of the file is as it was made.
+    pub fn is_intact(&self) -> bool {
+        FxBuildHasher.hash_one(&self.mapping) == self.digest
+    }
+
     #[inline]
     fn mark_dirty(&self, index: usize, bits: u64) {
         let dirty = &self.mapping.words()[self.mapping.banks.dirty.clone()];
@@ -131,6 +148,12 @@ impl port::Cells for NodeSide {
         sample.map_or(0, |(_, length)| length)
     }
 
+    fn check(&mut self, is_thorough: bool) -> bool {
+        self.beat();
+        self.end_batch();
+        !is_thorough || self.is_intact()
+    }
+
     #[inline]
     fn publish(&mut self) {
         for index in 0..self.batch.len() {
@@ -153,6 +176,7 @@ fn cells_of(index: usize, mut bits: u64) -> impl Iterator<Item = usize> {
 }
 
 /// The medium's side: it collects the outgoing cells and delivers to the incoming ones.
+#[derive(Hash)]
 pub struct MediumSide(Observer);
 
 impl MediumSide {
@@ -247,6 +271,7 @@ impl MediumSide {
 }
 
 /// Reads a node's outgoing cells in place. It takes no lock, and neither side notices it.
+#[derive(Hash)]
 pub struct Observer(Mapping);
 
 impl Observer {
@@ -260,6 +285,11 @@ impl Observer {
     pub fn read(&self, cell: usize, into: &mut [u8]) -> usize {
         let sample = self.0.banks.outgoing.cell(self.0.words(), cell).read(into);
         sample.map_or(0, |(_, length)| length)
+    }
+
+    /// A number that changes for as long as the node's loop goes round.
+    pub fn pulse(&self) -> u64 {
+        self.0.words()[self.0.banks.pulse].load(Relaxed)
     }
 
     /// The same cells with their seals checked: `sample(k)` gives the node's outgoing cell k.

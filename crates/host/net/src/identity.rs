@@ -9,7 +9,9 @@ const CLIENT: &str = "client.lockstep";
 const READER: &str = "reader.lockstep";
 
 /// Which machine is a host. The greater replaces the lesser for good, and no two are equal.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Tenure {
     pub generation: u32,
     /// Tells apart two bundles of one generation, which two copies of the authority can make.

@@ -36,6 +36,11 @@ impl Clock {
         (1.0 + drift) / self.period.as_secs_f64()
     }
 
+    /// The longest that it takes between two triggers.
+    pub fn longest_gap(&self) -> Duration {
+        Duration::from_secs_f64(1.0 / self.rate_hz()) + 2 * self.jitter
+    }
+
     /// The seed's draw number `index`, uniform from -1 to 1.
     fn draw(&self, index: u64) -> f64 {
         xxh3_64_with_seed(&index.to_le_bytes(), self.seed) as i64 as f64 / i64::MAX as f64

@@ -3,7 +3,7 @@
 
 use crate::Error;
 use crate::clock::{Clock, Timer, clock_identity, now_ns, since_boot};
-use crate::fault::{self, Fault};
+use crate::fault::{self, Fault, FaultyMark, LastTick};
 use crate::hold::{self, Hold};
 use cells::NodeSide;
 use cells::code::{self, Rotation};
@@ -55,6 +55,8 @@ pub struct Process {
     ports: [NodeSide; 2],
     timer: Timer,
     hold: Hold,
+    mark: FaultyMark,
+    last_tick: LastTick,
     machine: ThisMachine,
     code: Rotation,
 }
@@ -74,10 +76,11 @@ impl Process {
         let machine = clock_identity().unwrap_or_else(rand::random);
         let boot = Boot { nonce: rand::random(), machine, timetable: timer.timetable() };
         let channels =
-            Comparator::load(files, boot, [(&ports[0], &layouts[0]), (&ports[1], &layouts[1])])
-                .ok_or(Error::Undecodable)?;
+            Comparator::load(files, boot, [&ports[0], &ports[1]]).ok_or(Error::Undecodable)?;
         let (hold, machine) = (Hold::beside(&port), ThisMachine { shared_code });
-        Ok(Self { channels, ports, timer, hold, machine, code })
+        let (mark, last_tick) =
+            (FaultyMark::among(&port.with_file_name("")), LastTick::beside(&port));
+        Ok(Self { channels, ports, timer, hold, mark, last_tick, machine, code })
     }
 
     /// Fires at every trigger until the process is ended, or finds a fault.
@@ -88,7 +91,16 @@ impl Process {
         let must_look = Arc::new(AtomicBool::new(true));
         signal_hook::flag::register(hold::LOOK.as_raw(), must_look.clone())
             .expect("it may be handled");
-        let Self { channels, ports: [port, field_port], timer, hold, machine, code } = self;
+        let Self {
+            channels,
+            ports: [port, field_port],
+            timer,
+            hold,
+            mark,
+            last_tick,
+            machine,
+            code,
+        } = self;
         loop {
             timer.wait_at(port);
             port.warm();
@@ -99,10 +111,20 @@ impl Process {
             if is_signalled || hold.is_on() {
                 channels.hold(hold.tick(is_signalled));
             }
+            if is_signalled {
+                channels.mark_faulty(mark.is_set());
+            }
             port.begin_batch();
             let outcome = channels.trigger([port, field_port], timer.count(), machine);
             port.end_batch();
-            if let Err(fault) = outcome.and_then(|()| Fault::Code.unless(code.is_next_intact())) {
+            port.beat();
+            let outcome = outcome.and_then(|()| {
+                Fault::Code.unless(code.is_next_intact())?;
+                Fault::Tables
+                    .unless(!code.has_come_round() || port.is_intact() && field_port.is_intact())
+            });
+            if let Err(fault) = outcome {
+                last_tick.write(channels.controller().tick());
                 fault::end(fault);
             }
         }

@@ -30,6 +30,8 @@ pub enum Error {
     NoHost(u32),
     #[error("input number {0} has no column")]
     NoColumn(u32),
+    #[error(transparent)]
+    Faulty(#[from] fault::Fault),
     #[error("its files were written by another version")]
     Undecodable,
     #[error("cannot find its own machine code in /proc/self/maps: {0}")]

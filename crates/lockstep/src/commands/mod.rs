@@ -27,6 +27,7 @@ mod test;
 
 // Running.
 mod chaos;
+mod clear;
 pub mod console;
 mod demo;
 mod events;
@@ -79,6 +80,7 @@ commands! {
     Console => console,
     Restart => restart,
     Switch => switch,
+    Clear => clear,
     Stop => stop,
     Prune => prune,
     Chaos => chaos,

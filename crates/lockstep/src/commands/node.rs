@@ -54,6 +54,11 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
         Kind::Cleaner => Ok(memory::remove_when_orphaned(&file)?),
     };
     let outcome = be().inspect_err(|error| give_up_port(error, &file));
+    if let Some(&node::Error::Faulty(fault)) =
+        outcome.as_ref().err().and_then(|it| it.downcast_ref())
+    {
+        node::fault::end(fault);
+    }
     outcome.with_context(|| file.file_stem().unwrap_or_default().display().to_string())
 }
 

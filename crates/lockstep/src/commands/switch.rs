@@ -152,9 +152,13 @@ async fn unfit_successors(cluster: &Cluster, goals: &Goals) -> Result<BTreeMap<u
     loop {
         tokio::time::sleep(REPORT).await;
         // An idle standby hears nothing anyway, so it cannot tell.
-        let cut_off = surveyor.cut_off_standbys().await;
+        let (cut_off, faulty) = surveyor.cut_off_standbys_and_faulty_hosts().await;
         let now = cluster.pairs(&controllers).await?;
         let trouble = |(controller, &goal): (&u32, &Instance)| {
+            let is_faulty = |instance| faulty.contains(&node(cluster, *controller, instance).host);
+            if is_faulty(goal) && !is_faulty(goal.other()) {
+                return Some((*controller, "is on a faulty host, until `lockstep clear`"));
+            }
             let (own, leader) = (now[controller].of(goal), now[controller].of(goal.other()));
             let runs = first[controller].of(goal).zip(own).is_some_and(|(before, own)| {
                 own.triggers != before.triggers && leader.is_none_or(|it| it.latest <= own.latest)

@@ -8,6 +8,7 @@ use node::medium::{Cut, Cuts, LinkReport, Panel};
 use port::NodeId;
 use protocol::health::Health;
 use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 type Sampler = Box<dyn FnMut() -> Option<Health> + Send>;
 
@@ -18,12 +19,14 @@ pub struct Instruments {
     media: BTreeMap<u32, (Panel, Cuts)>,
     /// Each node's segment, and its port's name unless it is the medium.
     places: HashMap<String, (u32, Option<NodeId>)>,
+    /// Each node that has a pulse, with the longest that its timer lets it sleep.
+    pulses: Vec<(String, Observer, Duration)>,
 }
 
 impl Instruments {
     pub fn add(&mut self, node: &Node, id: Option<NodeId>, config: &Config) -> anyhow::Result<()> {
         self.places.insert(node.name.clone(), (node.segment, id));
-        match config {
+        let (observer, clock) = match config {
             Config::Controller(config) => {
                 let (layout, cells) = (&config.job.image.layout, config.job.image.health.clone());
                 let mut port = Observer::open(&config.port, layout)?.sealed(layout, config.job.run);
@@ -32,13 +35,23 @@ impl Instruments {
                     config.job.image.instance().unwrap_or_default(),
                     Box::new(move || Health::sample(&mut port, cells.clone())),
                 ));
+                (Observer::open(&config.port, layout)?, config.clock)
             }
             Config::Medium(config) => {
                 self.media.insert(node.segment, (Panel::open(config)?, Cuts::default()));
+                (Panel::open(config)?.into_observer(), config.clock)
             }
-            _ => {}
-        }
+            Config::Feeder(config) => {
+                (Observer::open(&config.port, &config.image.layout)?, config.clock)
+            }
+            Config::Recorder(_) => return Ok(()),
+        };
+        self.pulses.push((node.name.clone(), observer, clock.longest_gap()));
         Ok(())
+    }
+
+    pub fn pulses(&self) -> impl Iterator<Item = (&str, u64, Duration)> {
+        self.pulses.iter().map(|(name, observer, gap)| (&**name, observer.pulse(), *gap))
     }
 
     pub fn health(&mut self) -> Vec<ControllerHealth> {

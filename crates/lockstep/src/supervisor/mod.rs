@@ -8,6 +8,7 @@ mod change;
 pub mod checker;
 mod doubts;
 mod events;
+mod faults;
 mod former;
 mod instruments;
 pub mod memory;
@@ -17,6 +18,7 @@ mod processes;
 pub mod quarters;
 mod relief;
 mod routes;
+mod watchdog;
 mod watches;
 mod witness;
 
@@ -93,6 +95,7 @@ pub struct Host {
     footing: watch::Sender<Footing>,
     watches: watches::Watches,
     events: &'static EventLog,
+    faults: faults::Faults,
     checker: checker::Reports,
     /// How many lines of [`api::ENDING`] are due. Each receiver is a client that holds that.
     ended: watch::Sender<usize>,
@@ -138,6 +141,7 @@ impl Host {
             tracing::warn!("drivers cannot join until this is mended: {cause}");
         }
         node::hold::write(path, self.prospect.hold())?;
+        self.faults.mark(path)?;
         let Quarters { mut memory, instruments, catalogue } = quarters;
         *self.catalogue() = catalogue;
         memory.take_inventory()?;
@@ -172,7 +176,9 @@ impl Supervisor {
             bundle.socket(api::supervisor(bundle.number()).port),
         )?;
         let (quarters, seat) = (relief.take_quarters(), bundle.share.first_zone_seat());
+        let (found, faults) = tokio::sync::mpsc::unbounded_channel();
         let host = Arc::new(Host {
+            faults: faults::Faults::read(&bundle),
             events: EventLog::of(&bundle, is_put_back)?,
             footing: watch::Sender::new(if bundle.is_local() {
                 Footing::Firm
@@ -180,7 +186,7 @@ impl Supervisor {
                 Footing::Asking
             }),
             bundle,
-            processes: Processes::new(policy, relief).into(),
+            processes: Processes::new(policy, relief, found).into(),
             instruments: Mutex::default(),
             memory: Mutex::default(),
             catalogue: Mutex::default(),
@@ -201,6 +207,7 @@ impl Supervisor {
             .merge(change::routes(host.clone()))
             .merge(watches::routes(host.clone()))
             .merge(events::routes(host.clone()))
+            .merge(faults::routes(host.clone()))
             .merge(more_routes(&host));
         let (data, is_local) = (host.bundle.data.clone(), host.bundle.is_local());
         let tidy = move || (node::idle::enter(), deploy::litter::tidy(&data, is_local));
@@ -215,6 +222,8 @@ impl Supervisor {
         tasks.spawn(events::keep_copying(host.clone()));
         tasks.spawn(resolve_doubts);
         tasks.spawn(former::keep_dropping(host.clone()));
+        tasks.spawn(faults::keep_judging(host.clone(), faults));
+        tasks.spawn(watchdog::keep_watching(host.clone()));
         let _witness_writer = WitnessWriter::start(host.clone())?;
         Ok(Self { host, tasks, interrupts, _witness_writer })
     }

@@ -5,16 +5,19 @@
 
 use super::relief::Relief;
 use crate::commands::node;
+use ::node::fault::LastTick;
 use anyhow::bail;
 use deploy::api::NodeStatus;
-use deploy::events::{Fact, Mishap};
-use deploy::{Node, Role};
+use deploy::events::{Fact, Mishap, unix_ms};
+use deploy::faults::{Fault, Found};
+use deploy::{Node, Role, STANDBY_SUFFIX};
 use rustix::process::{
     Pid, Signal, WaitOptions, WaitStatus, kill_process, setpriority_process, wait, waitpid,
 };
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
+use tokio::sync::mpsc::UnboundedSender;
 
 /// How long starts may keep the supervisor from its clients. A start waits until its child has run,
 /// which on an overloaded host takes longer than this.
@@ -23,6 +26,9 @@ const STARTING: Duration = Duration::from_millis(3);
 const SOUND: Duration = Duration::from_secs(5);
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// For an instance that has found a fault. The other is elected meanwhile, where this one might take its log back
+/// only to fail again.
+const TAKEOVER: Duration = Duration::from_millis(300);
 /// A node that has never been sound and fails this often in a row cannot start.
 const HOPELESS: u32 = 7;
 /// With more controllers to a core, their timers starve the media and recorders that they wait for.
@@ -56,6 +62,8 @@ struct Process {
     /// In a row, by its own doing.
     failures: u32,
     was_sound: bool,
+    /// Whether it is being killed because its loop has stopped.
+    is_wedged: bool,
 }
 
 pub struct Processes {
@@ -69,11 +77,14 @@ pub struct Processes {
     by_name: HashMap<String, usize>,
     by_pid: HashMap<Pid, usize>,
     pub relief: Relief,
+    /// For the faults that nodes have found in themselves.
+    faults: UnboundedSender<Found>,
 }
 
 impl Processes {
-    pub fn new(policy: Policy, relief: Relief) -> Self {
+    pub fn new(policy: Policy, relief: Relief, faults: UnboundedSender<Found>) -> Self {
         Self {
+            faults,
             relief,
             policy,
             halted: false,
@@ -111,6 +122,7 @@ impl Processes {
             started: None,
             failures: 0,
             was_sound: false,
+            is_wedged: false,
         });
     }
 
@@ -145,8 +157,11 @@ impl Processes {
     }
 
     pub fn status(&self, index: usize) -> NodeStatus {
-        let Process { status, pid, .. } = &self.all[index];
-        NodeStatus { pid: pid.map(|pid| pid.as_raw_pid() as u32), ..status.clone() }
+        NodeStatus { pid: self.pid(index), ..self.all[index].status.clone() }
+    }
+
+    pub fn pid(&self, index: usize) -> Option<u32> {
+        self.all[index].pid.map(|pid| pid.as_raw_pid() as u32)
     }
 
     pub fn release(&mut self, chosen: impl Fn(&NodeStatus) -> bool) {
@@ -175,6 +190,11 @@ impl Processes {
 
     pub fn hold(&mut self, index: usize) {
         self.all[index].desired = DesiredState::StayDown;
+        self.signal(index, Signal::KILL);
+    }
+
+    pub fn end_wedged(&mut self, index: usize) {
+        self.all[index].is_wedged = true;
         self.signal(index, Signal::KILL);
     }
 
@@ -225,6 +245,19 @@ impl Processes {
         }
     }
 
+    /// For a node that has ended because it found `fault`.
+    fn report(&mut self, index: usize, fault: Fault) {
+        let Process { status, file, desired, .. } = &mut self.all[index];
+        let standby = format!("{}{STANDBY_SUFFIX}", status.name.trim_end_matches(STANDBY_SUFFIX));
+        if let (DesiredState::Start(due), true) = (desired, self.by_name.contains_key(&standby)) {
+            *due = (*due).max(Instant::now() + TAKEOVER);
+        }
+        let tick = LastTick::beside(file).read().filter(|_| fault == Fault::ChannelsDiffer);
+        // Nobody listens once the supervisor is ending.
+        let _ =
+            self.faults.send(Found { time_ms: unix_ms(), node: status.name.clone(), fault, tick });
+    }
+
     /// Reaps, starts some of what is due, and says when more will be.
     pub fn step(&mut self, note: impl Fn(Fact)) -> anyhow::Result<Option<Instant>> {
         let changes = WaitOptions::NOHANG | WaitOptions::UNTRACED | WaitOptions::CONTINUED;
@@ -237,16 +270,21 @@ impl Processes {
             };
             self.all[index].status.paused = change.stopped();
             let node = self.all[index].status.name.clone();
+            let has_ended = change.exited() || change.signaled();
+            let was_wedged = has_ended && std::mem::take(&mut self.all[index].is_wedged);
+            let how =
+                if was_wedged { "was ended because it hung".into() } else { describe(change) };
             match change {
                 _ if self.halted || self.is_superseded => {}
                 _ if change.continued() => note(Fact::Recovered { node, from: Mishap::Paused }),
                 _ if change.stopped() => note(Fact::mishap(node, Mishap::Paused)),
-                _ => note(Fact::Mishap { node, mishap: Mishap::Died, how: Some(describe(change)) }),
+                _ => note(Fact::Mishap { node, mishap: Mishap::Died, how: Some(how.clone()) }),
             }
-            if change.exited() || change.signaled() {
+            if has_ended {
                 self.by_pid.remove(&pid);
                 self.all[index].pid = None;
-                self.all[index].ended(describe(change), Some(change), self.policy)?;
+                self.all[index].ended(how, Some(change), self.policy)?;
+                fault_of(change).into_iter().for_each(|fault| self.report(index, fault));
             }
         }
         let now = Instant::now();
@@ -314,7 +352,11 @@ impl Process {
         // With no second try, a crash does not show that it cannot start. Only its giving up does.
         let has_given_up = !policy.restart && end.is_none_or(WaitStatus::exited);
         let hopeless = own_doing && !self.was_sound && (self.failures >= HOPELESS || has_given_up);
-        if hopeless && policy.fail_fast && *role != Role::Recorder {
+        if hopeless
+            && policy.fail_fast
+            && *role != Role::Recorder
+            && end.and_then(fault_of).is_none()
+        {
             bail!("{name} cannot start: it {how}");
         }
         let backoff =
@@ -331,7 +373,14 @@ impl Process {
     }
 }
 
+fn fault_of(end: WaitStatus) -> Option<Fault> {
+    end.exit_status().and_then(Fault::of_exit_code)
+}
+
 fn describe(end: WaitStatus) -> String {
+    if let Some(fault) = fault_of(end) {
+        return format!("found that {fault}, and exited with code {}", fault.exit_code());
+    }
     match end.terminating_signal() {
         Some(signal) if signal == Signal::BUS.as_raw() => {
             "was ended by SIGBUS, as happens when /dev/shm is full".into()

@@ -45,7 +45,8 @@ fn statuses(host: &Host, indices: impl IntoIterator<Item = usize>) -> Vec<NodeSt
 async fn nodes(host: Shared) -> Json<HostStatus> {
     let count = host.processes().len();
     let nodes = statuses(&host, 0..count);
-    Json(HostStatus { host: host.bundle.host().clone(), pid: std::process::id(), nodes })
+    let faults = host.faults.record().clone();
+    Json(HostStatus { host: host.bundle.host().clone(), pid: std::process::id(), nodes, faults })
 }
 
 async fn instruments(host: Shared) -> Packed<(Vec<ControllerHealth>, Vec<MediumReport>)> {

@@ -14,7 +14,7 @@ struct Image {
 }
 
 /// Stops a process in a system call, and returns that with its stack pointer and its address.
-fn stop_asleep(pid: u32, wanted: impl Fn(&str) -> bool) -> String {
+pub fn stop_asleep(pid: u32, wanted: impl Fn(&str) -> bool) -> String {
     eventually("it is stopped in its sleep", || {
         signal(pid, Signal::STOP);
         let call = eventually("it has stopped", || {

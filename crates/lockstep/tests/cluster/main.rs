@@ -10,6 +10,7 @@ mod diagnosis;
 mod endings;
 mod events;
 mod far;
+mod faulty_machines;
 mod fixture;
 mod histories;
 mod hosts;

@@ -44,6 +44,11 @@ pub enum Fault {
     DamagedDisk,
     PauseSupervisor,
     DeletePorts,
+    FlipController,
+    FlipMedium,
+    FlipFeeder,
+    FlipCode,
+    BadProcessor,
     Restore,
     Rewind,
     Change,
@@ -133,6 +138,16 @@ impl Fault {
         })
     }
 
+    /// For a fault that makes one random node compute wrongly.
+    pub(crate) fn damages(self) -> Option<fn(Role) -> bool> {
+        Some(match self {
+            Self::FlipController | Self::FlipCode | Self::BadProcessor => Role::fires,
+            Self::FlipMedium => |role| role == Role::Medium,
+            Self::FlipFeeder => |role| role == Role::Feeder,
+            _ => return None,
+        })
+    }
+
     /// How often it is drawn in a storm.
     pub(crate) fn weight(self) -> u32 {
         match self {
@@ -146,6 +161,8 @@ impl Fault {
             Self::KillAll | Self::KillRun | Self::LoneRecorder => 2,
             Self::DeleteLive | Self::OverwriteLive => 2,
             Self::MixedDisk | Self::DamagedDisk | Self::PauseSupervisor => 4,
+            Self::FlipController | Self::FlipCode | Self::BadProcessor => 35,
+            Self::FlipMedium | Self::FlipFeeder => 12,
             Self::OldZone | Self::DeletePorts => 1,
             Self::Restore | Self::Rewind | Self::Change => 2,
             Self::KillDriver | Self::PauseDriver => 12,
@@ -171,6 +188,7 @@ impl Fault {
     pub fn lacks(self, has_standbys: bool, has_driver: bool) -> Option<&'static str> {
         match self {
             Self::KillDriver | Self::PauseDriver => (!has_driver).then_some("--drive or --trains"),
+            Self::BadProcessor => cfg!(not(target_arch = "x86_64")).then_some("an x86-64 machine"),
             Self::Rewind => has_driver.then_some("a run without drivers"),
             _ => (self.is_takeover() && !has_standbys).then_some("--standby"),
         }

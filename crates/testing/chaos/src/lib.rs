@@ -13,6 +13,7 @@ mod clients;
 mod driven;
 mod faults;
 mod kinds;
+pub mod memory;
 mod options;
 mod program;
 pub mod record;

@@ -1,6 +1,7 @@
 //! What a host's supervisor answers. Bodies are JSON, unless a route says otherwise.
 
 use crate::change::Succession;
+use crate::faults::FaultRecord;
 use crate::starts::Starts;
 use crate::{DiskStanding, Node, Role};
 use net::Endpoint;
@@ -35,6 +36,8 @@ pub const COMMAND: &str = "/v1/command";
 pub const DOUBT: &str = "/v1/doubt";
 /// `POST` an [`Order`]: answers, once it is carried out, with the nodes' [`NodeStatus`]es.
 pub const ORDER: &str = "/v1/order";
+/// `POST`: empties the host's [`FaultRecord`], and answers with what that had.
+pub const CLEAR: &str = "/v1/clear";
 /// `POST`: ends the host's share of the run. Answers with a [`Farewell`].
 pub const STOP: &str = "/v1/stop";
 /// `GET`: a stream that is silent until the run ends, and then sends one line. From that line on
@@ -59,6 +62,9 @@ pub const CHECKING: &str = "/peer/checking";
 pub const COPY_EVENTS: &str = "/peer/plan/events";
 /// `GET`, from any host to such a host: its wall clock, in Unix milliseconds.
 pub const CLOCK: &str = "/peer/plan/clock";
+/// `POST` a [`Difference`](crate::faults::Difference), to a host with a recorder of that controller: answers with
+/// whether the other instance has had the same.
+pub const DIFFERENCE: &str = "/peer/plan/difference";
 
 /// `POST` a [`crate::change::Step`], with the host's own token as the path's last part.
 pub const CHANGE: &str = "/v1/plan/change";
@@ -78,6 +84,8 @@ pub struct HostStatus {
     pub host: net::Host,
     pub pid: u32,
     pub nodes: Vec<NodeStatus>,
+    #[serde(default)]
+    pub faults: FaultRecord,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

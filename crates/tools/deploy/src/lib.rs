@@ -13,6 +13,7 @@ mod cluster;
 mod disk;
 mod error;
 pub mod events;
+pub mod faults;
 mod field;
 pub mod gathered;
 pub mod handover;

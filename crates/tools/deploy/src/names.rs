@@ -4,7 +4,7 @@
 //! |---|---|---|---|
 //! | manifest, model, plan info | yes | yes | |
 //! | network, settings, moves | yes | yes | yes |
-//! | share, feed, recorders, witness, events | yes | | yes |
+//! | share, feed, recorders, witness, events, faults | yes | | yes |
 //! | origin | yes | | |
 //! | past | yes | yes | |
 //! | opening | yes | | yes |
@@ -33,6 +33,8 @@ pub const WITNESS: &str = "witness";
 pub const EVENTS: &str = "events";
 /// The commands in doubt whose outcomes the host has yet to write down.
 pub const DOUBTS: &str = "doubts";
+/// There once a node of the host has found that it computes wrongly.
+pub const FAULTS: &str = "faults.json";
 pub const ORIGIN: &str = "origin.bin";
 /// There from a run's first file until its last.
 pub const CREATING: &str = "creating";

@@ -15,7 +15,7 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 
 const STREAM_STATES: [&str; 6] =
     ["moving", "waiting", "held_back", "finished", "stopped", "unknown"];
-const ALARMS: [&str; 11] = [
+const ALARMS: [&str; 13] = [
     "shadow_differs",
     "values_differ",
     "stream_stopped",
@@ -24,6 +24,8 @@ const ALARMS: [&str; 11] = [
     "wrong_value",
     "unchecked",
     "keep_exceeded",
+    "faulty_host",
+    "software_fault",
     "history_damaged",
     "low_disk",
     "supervisor_silent",
@@ -175,6 +177,12 @@ fn of_survey(out: &mut Families, survey: &Survey) -> fmt::Result {
     out.add((Gauge, "node_up", "node"), "1 while a node's process exists.", up)?;
     let restarts = nodes().map(|node| (&*node.name, node.restarts.into()));
     out.add((Counter, "node_restarts", "node"), "Restarts since its host began.", restarts)?;
+
+    let hosts = || survey.hosts.iter().filter(|it| it.answer.is_ok());
+    let faulty = hosts().map(|it| (&*it.host.name, it.faults.why_faulty().is_some().into()));
+    out.add((Gauge, "host_faulty", "host"), "1 while it counts as computing wrongly.", faulty)?;
+    let faults = hosts().map(|it| (&*it.host.name, it.faults.machine.len() as u64));
+    out.add((Gauge, "host_faults", "host"), "Failed self-checks on its record.", faults)?;
 
     let disks =
         || survey.saved.recorders.iter().map(|it| (recorder_name(&survey.manifest, it), &it.disk));

@@ -45,6 +45,9 @@ struct Host<'a> {
     /// Why it does not answer. Its nodes then have no `pid`.
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<&'a String>,
+    /// Why it counts as a machine that computes wrongly.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    faulty: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -82,10 +85,11 @@ impl<'a> Status<'a> {
     pub fn of(diagnosis: &'a Diagnosis) -> Self {
         let survey = diagnosis.survey;
         let (manifest, saved) = (&*survey.manifest, &survey.saved);
-        let host = |HostSurvey { host, answer, .. }: &'a HostSurvey| Host {
+        let host = |HostSurvey { host, answer, faults, .. }: &'a HostSurvey| Host {
             host,
             pid: answer.as_ref().ok().copied(),
             error: answer.as_ref().err(),
+            faulty: faults.why_faulty(),
         };
         let held =
             survey.nodes.iter().filter_map(|it| Some((it.name.as_str(), it.held.as_deref()?)));

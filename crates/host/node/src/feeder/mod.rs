@@ -2,14 +2,17 @@
 //! random changes or from `set`. It keeps nothing, so it may crash like any other node.
 
 pub mod api;
+mod proofreader;
 mod random;
 mod sets;
 pub mod spool;
 
 use crate::Error;
 use crate::clock::{Clock, Timer, since_boot};
+use crate::fault::{self, Fault};
 use cells::NodeSide;
 use port::Sealed;
+use proofreader::Proofreader;
 use protocol::{Feeder, FeederImage, Supply};
 use random::Sensors;
 use serde::{Deserialize, Serialize};
@@ -19,6 +22,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 use trace::{Column, TICK_MS};
+
+/// In triggers.
+const WIRING_CHECK_EVERY: u8 = 100;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Config {
@@ -46,35 +52,45 @@ pub fn run(config: Config) -> Result<(), Error> {
     let Config { image, run, port, clock, columns, source } = config;
     let column = |input| Ok((input, columns.get(&input).ok_or(Error::NoColumn(input))?.clone()));
     let columns = image.inputs().map(column).collect::<Result<BTreeMap<_, _>, Error>>()?;
-    let mut port = Sealed::new(NodeSide::open(&port, &image.layout)?, &image.layout, run);
+    let port = Sealed::new(NodeSide::open(&port, &image.layout)?, &image.layout, run);
     let mut feeder = Feeder::new(&image);
     let mut timer = Timer::new(clock);
+    fault::watch_code()?;
+    let mut turns = (0..WIRING_CHECK_EVERY).cycle();
+    let mut check = |feeder: &Feeder| {
+        Fault::Tables.unless(turns.next() != Some(0) || feeder.is_wired_as(&image))
+    };
     match source {
         Source::Spool(path) => {
-            let mut spool = Spool::open(&path)?;
+            let (mut spool, mut copy) = (Spool::open(&path)?, Spool::open(&path)?);
+            let ticks = copy.ticks();
+            let is_true =
+                |input, tick: Option<u64>, bits| tick.is_some_and(|it| copy.has(input, it, bits));
+            let mut checked = Proofreader { port, image: image.clone(), is_true };
             let mut failure = None;
             loop {
                 let mut value = |input, tick| {
                     spool.value(input, tick).map_err(|error| failure = Some(error)).ok()?
                 };
-                feeder.trigger(&mut port, Supply::Rows(&mut value), since_boot());
+                feeder.trigger(&mut checked, Supply::Rows(&mut value), since_boot());
                 if let Some(error) = failure {
                     return Err(error.into());
                 }
-                port.check_next();
+                checked.port.check_next();
+                check(&feeder).and(Fault::Tables.unless(spool.ticks() == ticks))?;
                 timer.wait();
             }
         }
         Source::Random => {
-            let mut sensors = Sensors::new(columns, clock.period, rand::rng());
+            let mut sensors = Sensors::new(columns.clone(), clock.period, rand::rng());
+            let is_true = |input, _, bits| random::may_draw(&columns[&input].kind, bits);
+            let mut checked = Proofreader { port, image: image.clone(), is_true };
             loop {
-                feeder.trigger(
-                    &mut port,
-                    Supply::Levels(&mut |input| sensors.read(input)),
-                    since_boot(),
-                );
+                let mut level = |input| sensors.read(input);
+                feeder.trigger(&mut checked, Supply::Levels(&mut level), since_boot());
                 sensors.advance();
-                port.check_next();
+                checked.port.check_next();
+                check(&feeder)?;
                 timer.wait();
             }
         }
@@ -84,6 +100,7 @@ pub fn run(config: Config) -> Result<(), Error> {
             // With no caller waiting, one trigger a tick keeps the lease.
             let idle = Duration::from_secs_f64(TICK_MS / 1e3).saturating_sub(clock.period);
             loop {
+                check(&service.machine().0)?;
                 timer.wait_at_least(if service.trigger() { Duration::ZERO } else { idle });
             }
         }

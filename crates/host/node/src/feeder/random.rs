@@ -46,6 +46,19 @@ impl<R: Rng> Sensors<R> {
     }
 }
 
+/// Whether [`Sensors`] could give these bits.
+pub fn may_draw(kind: &Kind, bits: u64) -> bool {
+    kind.contains(bits)
+        && match *kind {
+            Kind::Bool | Kind::Enum(_) => true,
+            Kind::Real => f64::from_bits(bits).abs() <= SPREAD as f64,
+            Kind::Int { min, max } => {
+                let distance = bits.wrapping_sub(0.clamp(min, max) as u64) as i64;
+                i128::from(distance).abs() <= SPREAD
+            }
+        }
+}
+
 fn draw(kind: &Kind, rng: &mut impl Rng) -> u64 {
     match *kind {
         Kind::Bool => rng.random_range(0..=1),

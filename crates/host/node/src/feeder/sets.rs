@@ -58,7 +58,7 @@ impl SetService {
         machine
     }
 
-    fn machine(&self) -> MutexGuard<'_, (Feeder, Sealed<NodeSide>)> {
+    pub fn machine(&self) -> MutexGuard<'_, (Feeder, Sealed<NodeSide>)> {
         self.machine.lock().expect("a panic ends the feeder")
     }
 

@@ -207,6 +207,17 @@ impl Spool {
         value.transpose().map_err(at(&self.path))
     }
 
+    /// Whether that value is `bits`. It has its own copy of the machine code of [`Self::value`].
+    #[inline(never)]
+    pub fn has(&mut self, input: u32, tick: u64, bits: u64) -> bool {
+        tick < self.ticks && self.read(input, tick).is_ok_and(|it| it == bits)
+    }
+
+    pub fn ticks(&self) -> u64 {
+        self.ticks
+    }
+
+    #[inline(always)]
     fn read(&mut self, input: u32, tick: u64) -> io::Result<u64> {
         let missing = || invalid(format!("it lacks input number {input}"));
         let Input { coding, offset, cache } = self.inputs.get_mut(&input).ok_or_else(missing)?;

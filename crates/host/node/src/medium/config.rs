@@ -69,7 +69,7 @@ impl Peer {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
 pub struct NextHop {
     /// The least time between two sendings, if that is more than a refresh.
     pub period: Duration,
@@ -80,7 +80,7 @@ pub struct NextHop {
 }
 
 /// Who serves a segment, and where.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Station {
     pub segment: u32,
     /// Of the segment's host.

@@ -11,14 +11,14 @@ use super::frame::{Encoded, Envelope, Kind};
 /// packing and jitter part two of them by more.
 const VOUCHED_NS: u64 = 60 * MILLISECOND_NS;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 pub struct Route {
     /// A position among the medium's packers.
     pub packer: usize,
     pub via_segment: Option<u32>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 pub struct Courier {
     /// This medium's segment, and the peer's.
     ends: [u32; 2],

@@ -1,5 +1,6 @@
 //! A segment's ports, and where each of their cells goes.
 
+use super::inspection::{Finding, finding};
 use super::{Attached, Config, Cut, Cuts};
 use crate::Error;
 use cells::{MediumSide, Place};
@@ -18,21 +19,21 @@ struct Number {
 }
 
 /// The same by its place.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 pub struct End {
     port: u32,
     place: Place,
 }
 
 /// Where a cell for a peer goes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 pub struct Remote {
     pub link: u32,
     pub slot: u32,
     pub is_prompt: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 enum Route {
     /// Observers read it in place.
     Nowhere,
@@ -47,6 +48,7 @@ pub struct Shared {
     pub incoming: Vec<End>,
 }
 
+#[derive(Hash)]
 struct Attachment {
     side: MediumSide,
     node: NodeId,
@@ -124,6 +126,14 @@ impl Fabric {
             Self { ports, written: Vec::new(), remote: Vec::new(), swept, first_port: 0, sample },
             shared,
         ))
+    }
+
+    pub fn ports(&self) -> usize {
+        self.ports.len()
+    }
+
+    pub fn inspect(&self, port: usize) -> Finding {
+        finding(true, (&self.ports[port], self.sample.len()))
     }
 
     pub fn outgoing_cells(&self) -> usize {

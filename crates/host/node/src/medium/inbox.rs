@@ -2,6 +2,7 @@
 
 use super::fabric::{CELLS_AT_ONCE, End, Fabric};
 use super::frame::Samples;
+use super::inspection::{Finding, finding};
 use super::window::Receipt;
 use port::cache::warm_at;
 
@@ -25,6 +26,13 @@ impl Inbox {
     pub fn new(cells: Vec<End>) -> Self {
         let (written_by, receipt) = (vec![0; cells.len()], Receipt::default());
         Self { cells, written_by, receipt, highest_ns: 0, by_first_route: 0 }
+    }
+
+    pub fn inspect(&self) -> Finding {
+        finding(
+            self.written_by.iter().all(|&it| it <= self.receipt.highest),
+            (&self.cells, self.written_by.len()),
+        )
     }
 
     /// For a peer whose numbers start again.

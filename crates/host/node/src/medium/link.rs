@@ -11,6 +11,7 @@ use super::fabric::{End, Fabric, Shared};
 use super::frame::{Contents, Frame, Header, Kind, MAX_DATAGRAM, TAG_BYTES};
 use super::gauge::Gauge;
 use super::inbox::Inbox;
+use super::inspection::{Finding, finding};
 use super::outbox::Outbox;
 use super::pace::Pace;
 use super::packer::Packer;
@@ -35,6 +36,8 @@ const UNUSED_NS: u64 = 4 * HEARTBEAT_NS;
 /// The same for a session that has worked. A peer that restarts greets by itself, so this is
 /// rarely needed, and key exchanges would only add to the load of one that is late.
 const SILENCE_NS: u64 = 1_000 * MILLISECOND_NS;
+/// A link that has greeted this often in vain, which takes five seconds, makes its greeting anew.
+const STALE_GREETINGS: u8 = 125;
 
 /// What all of a medium's links work with.
 pub struct Context {
@@ -71,6 +74,8 @@ pub struct Link {
     /// How long it waits before it greets the peer again.
     patience_ns: u64,
     greet_at_ns: u64,
+    /// How often it has sent its present greeting.
+    greetings: u8,
     /// Cells for the spare room of the next frame: the last ones sent if the network is lossy, and
     /// at a heartbeat all that lack a receipt.
     repeats: Vec<u32>,
@@ -105,6 +110,7 @@ impl Link {
             waiting_since_ns: 0,
             patience_ns: 0,
             greet_at_ns: 0,
+            greetings: 0,
             repeats: Vec::new(),
             rested: false,
             receipt_at: 0,
@@ -126,6 +132,10 @@ impl Link {
         self.sessions.peer
     }
 
+    pub fn address(&self) -> Option<std::net::SocketAddr> {
+        self.sessions.address()
+    }
+
     pub fn locate(&mut self, peer: Station) {
         let before = self.sessions.peer;
         self.sessions.locate(peer);
@@ -142,6 +152,16 @@ impl Link {
             waiting_since_ns: self.is_waiting().then_some(self.waiting_since_ns),
             quality: self.gauge.quality(),
         }
+    }
+
+    pub fn inspect(&self, now_ns: u64) -> Finding {
+        let is_possible = self.sent_ns.max(self.waiting_since_ns) <= now_ns
+            && self.greet_at_ns <= now_ns + HEARTBEAT_NS
+            && self.patience_ns <= SILENCE_NS
+            && self.asked.max(self.receipted) <= self.number
+            && self.outbox.is_consistent()
+            && self.sessions.is_consistent(now_ns);
+        finding(is_possible, (&self.outgoing, self.inbox.inspect()?, self.courier.renewed()))
     }
 
     fn is_waiting(&self) -> bool {
@@ -209,7 +229,11 @@ impl Link {
     }
 
     fn greet(&mut self, now_ns: u64, context: &mut Context) {
+        if self.greetings >= STALE_GREETINGS {
+            self.sessions.forget_handshakes();
+        }
         let cost = usize::from(!self.sessions.is_initiating());
+        self.greetings = if cost == 0 { self.greetings + 1 } else { 0 };
         let Some(left) = context.initiations_left.checked_sub(cost) else { return };
         (context.initiations_left, self.greet_at_ns) = (left, now_ns + HEARTBEAT_NS);
         let kind = Kind::Initiation { generation: context.identity.station.tenure.generation };

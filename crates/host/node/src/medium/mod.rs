@@ -17,6 +17,7 @@ mod fabric;
 mod frame;
 mod gauge;
 mod inbox;
+mod inspection;
 mod link;
 mod locator;
 mod outbox;

@@ -26,6 +26,13 @@ impl Outbox {
         Self { carriers, queue: VecDeque::new(), in_flight: VecDeque::new() }
     }
 
+    /// Whether the queue has just the cells that count as queued.
+    pub fn is_consistent(&self) -> bool {
+        let queued = (0..).zip(&self.carriers).filter(|it| *it.1 == QUEUED).map(|it| it.0);
+        let weight = |slot: u32| u64::from(slot) + 1;
+        queued.map(weight).sum::<u64>() == self.queue.iter().copied().map(weight).sum::<u64>()
+    }
+
     #[inline]
     pub fn warm(&self, slot: u32) {
         warm_at(&self.carriers, slot as usize);

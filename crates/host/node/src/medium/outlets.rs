@@ -23,6 +23,19 @@ impl Outlets {
         Self { from, sockets: FxHashMap::default() }
     }
 
+    /// Whether each socket still leads where it should.
+    pub fn are_intact(&self, from: IpAddr) -> bool {
+        let leads_there = |to: &SocketAddr| {
+            let peer = self.sockets.get(to).and_then(|it| it.peer_addr().ok());
+            peer.is_some_and(|it| {
+                it.port() == to.port()
+                    && (to.ip().is_unspecified()
+                        || it.ip().to_canonical() == to.ip().to_canonical())
+            })
+        };
+        self.from == from && self.sockets.keys().all(leads_there)
+    }
+
     /// A datagram that cannot be sent is lost like any other.
     pub fn send(&mut self, to: SocketAddr, datagram: &[u8]) {
         let socket = match self.sockets.entry(to) {

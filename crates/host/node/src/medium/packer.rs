@@ -5,6 +5,7 @@
 //! comes after a quiet period waits for nothing, and nor does a cell that the plan calls prompt.
 
 use super::frame::MAX_DATAGRAM;
+use super::inspection::{Finding, finding};
 use super::{NextHop, Wire};
 use port::bytes::Put;
 use std::net::SocketAddr;
@@ -47,6 +48,15 @@ impl Packer {
     pub fn share_buffer(&mut self, bytes: usize) {
         let periods = self.refresh.div_duration_f64(BURST_PERIOD).max(1.0) as usize;
         self.burst = BURST.min(bytes.max(periods * BURST * MAX_DATAGRAM) / self.datagram);
+    }
+
+    pub fn inspect(&self, now_ns: u64) -> Finding {
+        let senders = self.senders.iter().fold(self.senders.len(), |sum, &it| sum.wrapping_add(it));
+        let constants = (self.plan, self.link, self.datagram, self.refresh, self.burst, senders);
+        finding(
+            u128::from(self.turn_ns.saturating_sub(now_ns)) <= self.plan.period.as_nanos(),
+            constants,
+        )
     }
 
     pub fn has_turn(&self, now_ns: u64) -> bool {

@@ -65,7 +65,7 @@ pub struct Report {
 }
 
 /// Which of its traffic something loses.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cut {
     pub inbound: bool,
     pub outbound: bool,
@@ -98,6 +98,11 @@ impl Panel {
         Ok(Self { path: config.panel.clone(), layout, observer })
     }
 
+    /// For the medium's [pulse](Observer::pulse).
+    pub fn into_observer(self) -> Observer {
+        self.observer
+    }
+
     pub fn report(&self) -> Report {
         let summary = decode::<Summary>(|into| self.observer.read(SUMMARY, into));
         let (counts, replaced_by, late_percent) = summary.unwrap_or_default();
@@ -127,12 +132,17 @@ impl Display {
     }
 
     pub fn show_summary(&mut self, counts: Counts, replaced_by: Option<Station>, late_percent: u8) {
+        self.0.beat();
         self.write::<Summary>(SUMMARY, &(counts, replaced_by, late_percent));
     }
 
     /// `position` is the peer's in the configuration.
     pub fn show_link(&mut self, position: usize, link: LinkReport) {
         self.write(FIRST_LINK + position, &link);
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.0.is_intact()
     }
 
     pub fn new_cuts(&mut self) -> Option<Cuts> {

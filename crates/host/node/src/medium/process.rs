@@ -4,7 +4,8 @@ use super::locator;
 use super::outlets::{BUFFER_BYTES, Outlets};
 use super::{Boot, Config, MAX_LOOPBACK_DATAGRAM, Medium, Rest};
 use crate::Error;
-use crate::clock::{Schedule, now_ns, sleep_until, timespec};
+use crate::clock::{Timer, now_ns, sleep_until, timespec};
+use crate::fault::{self, Fault};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::sockopt::{set_socket_recv_buffer_size, socket_recv_buffer_size};
@@ -18,6 +19,8 @@ const MAX_BACKLOG: usize = 1_024;
 /// A timer that is only this late has kept nothing waiting.
 const LATE_NS: u64 = super::MILLISECOND_NS / 2;
 
+const SECOND_NS: u64 = 1_000 * super::MILLISECOND_NS;
+
 /// Serves the segment until the process is ended or the host is replaced.
 pub fn run(config: Config) -> Result<(), Error> {
     let started_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
@@ -25,18 +28,24 @@ pub fn run(config: Config) -> Result<(), Error> {
     let address = config.listen;
     let failed = |cause| Error::Socket { address, cause };
     let socket = bind(address).map_err(failed)?;
+    let bound = socket.local_addr().map_err(failed)?;
     medium.note_buffer(socket_recv_buffer_size(&socket).unwrap_or(0));
-    let mut schedule = Schedule::new(config.clock, now_ns());
+    let mut timer = Timer::new(config.clock);
+    fault::watch_code()?;
     let located = locator::spawn(&config).map_err(Error::Thread)?;
     drop(config);
     let mut outlets = Outlets::new(address.ip());
-    let mut wire = |to, datagram: &[u8]| outlets.send(to, datagram);
     // One byte more, so that a longer datagram is not cut down to an authentic one.
     let mut datagram = [0; MAX_LOOPBACK_DATAGRAM + 1];
-    let mut rest = Rest::NONE;
+    let (mut rest, mut second) = (Rest::NONE, 0);
     loop {
         let mut now = now_ns();
-        let due = schedule.next_ns(now.max(rest.until_ns));
+        if std::mem::replace(&mut second, now / SECOND_NS) != second {
+            let listens = socket.local_addr().is_ok_and(|it| it == bound);
+            Fault::Tables.unless(listens && outlets.are_intact(address.ip()))?;
+        }
+        let mut wire = |to, datagram: &[u8]| outlets.send(to, datagram);
+        let due = timer.next_ns(now.max(rest.until_ns));
         let mut take = |now| {
             let arrival = socket.recv(&mut datagram);
             arrival.map(|length| medium.receive(now, &datagram[..length], &mut wire)).is_ok()

@@ -4,6 +4,7 @@ use super::courier::{Courier, Route};
 use super::fabric::{Fabric, Shared};
 use super::frame::{Contents, Envelope, Frame, MAX_DATAGRAM, MAX_LOOPBACK_DATAGRAM};
 use super::gauge::Lateness;
+use super::inspection::{Finding, Inspection, finding};
 use super::link::{Context, Link};
 use super::packer::Packer;
 use super::panel::Display;
@@ -33,11 +34,12 @@ pub struct Medium {
     replaced_by: Option<Station>,
     sleeper: Sleeper,
     lateness: Lateness,
-    /// In cells.
-    sweep_per_ns: f64,
+    /// Its outgoing cells, and how many of them are due to be swept.
+    cells: u32,
     sweep_owed: f64,
     refreshed_ns: Option<u64>,
     report_at_ns: u64,
+    inspection: Inspection,
 }
 
 impl Medium {
@@ -50,7 +52,7 @@ impl Medium {
         let (packers, links) = connect(config, shared)?;
         let station = config.station(config.segment, config.endpoint)?;
         let relayed = packers.iter().zip(0..).filter(|it| it.0.plan.is_relayed_to);
-        Ok(Self {
+        let mut medium = Self {
             onward: relayed.map(|(it, at)| (config.peers[it.link].segment, at)).collect(),
             context: Context {
                 identity: Identity { run: config.run, station, private_key: config.key, boot },
@@ -71,11 +73,38 @@ impl Medium {
             replaced_by: None,
             sleeper: Sleeper::new(config.clock.period),
             lateness: Lateness::new(config.clock.period),
-            sweep_per_ns: cells as f64 / SWEEP_NS as f64,
+            cells: cells as u32,
             refreshed_ns: None,
             sweep_owed: 0.0,
             report_at_ns: 0,
-        })
+            inspection: Inspection::default(),
+        };
+        medium.note_constants(0);
+        Ok(medium)
+    }
+
+    /// After each change to what [`Self::inspect`] hashes.
+    fn note_constants(&mut self, now_ns: u64) {
+        let parts = self.context.fabric.ports() + self.links.len() + 1;
+        self.inspection =
+            Inspection::new((0..parts).map(|part| self.inspect(part, now_ns)).collect());
+    }
+
+    /// The parts are the ports, the links, and all else.
+    fn inspect(&self, part: usize, now_ns: u64) -> Finding {
+        let Context { identity, packers, fabric, .. } = &self.context;
+        let Some(link) = part.checked_sub(fabric.ports()) else { return fabric.inspect(part) };
+        if let Some(link) = self.links.get(link) {
+            let places =
+                [&self.link_of_segment, &self.onward].map(|it| it.get(&link.peer().segment));
+            return finding(true, (link.inspect(now_ns)?, places));
+        }
+        let packers =
+            packers.iter().try_fold(0, |sum, it| finding(true, (sum, it.inspect(now_ns)?)))?;
+        finding(
+            self.display.is_intact(),
+            (identity, packers, self.cut, self.cells, self.arrival.len(), self.links.len()),
+        )
     }
 
     /// Takes the size that the kernel gives for the socket's receive buffer. Half of that is its own
@@ -84,6 +113,7 @@ impl Medium {
         let share = bytes / 2 / (2 * self.context.packers.len()).max(1);
         let near = self.context.packers.iter_mut().filter(|it| it.datagram > MAX_DATAGRAM);
         near.for_each(|packer| packer.share_buffer(share));
+        self.note_constants(self.refreshed_ns.unwrap_or(0));
     }
 
     /// Takes in where a segment, this one included, is now served.
@@ -112,14 +142,17 @@ impl Medium {
             if self.context.fabric.cut(&cuts) {
                 self.rejoin(now_ns);
             }
+            self.note_constants(now_ns);
         }
         if std::mem::take(&mut self.context.is_rolled_back) {
             self.rejoin(now_ns);
         }
+        let turns = self.inspection.take_turns(now_ns);
+        self.inspection.judge(turns, |part| self.inspect(part, now_ns))?;
         self.lateness.note_refresh(now_ns);
         let elapsed_ns = self.refreshed_ns.replace(now_ns).map_or(0, |last_ns| now_ns - last_ns);
-        self.sweep_owed += self.sweep_per_ns * elapsed_ns.min(SWEEP_NS) as f64;
-        self.context.fabric.sweep(self.sweep_owed as usize);
+        self.sweep_owed += self.cells as f64 * (elapsed_ns as f64 / SWEEP_NS as f64);
+        self.context.fabric.sweep(self.cells.min(self.sweep_owed as u32) as usize);
         self.sweep_owed = self.sweep_owed.fract();
         self.context.fabric.collect(|cells| {
             cells.iter().for_each(|cell| self.links[cell.link as usize].warm(cell.slot));
@@ -160,7 +193,7 @@ impl Medium {
 
     fn flush(&mut self, now_ns: u64, packer: usize, wire: &mut impl Wire) {
         let Context { packers, counts, .. } = &mut self.context;
-        let address = self.links[packers[packer].link].peer().address;
+        let address = self.links[packers[packer].link].address();
         let to = address.filter(|_| !self.cut.outbound);
         packers[packer].flush(now_ns, to, &mut |to, datagram: &[u8]| {
             counts.sent += 1;
@@ -241,6 +274,7 @@ impl Medium {
         *boot = Boot { started_ns: boot.started_ns + 1, nonce: boot.nonce.rotate_left(1) ^ now_ns };
         fabric.sweep(fabric.outgoing_cells());
         self.links = self.links.drain(..).map(Link::renewed).collect();
+        self.note_constants(now_ns);
     }
 }
 

@@ -32,7 +32,7 @@ const SESSIONS: usize = 3;
 const REKEY_NS: u64 = 120_000 * MILLISECOND_NS;
 
 /// Names one start of one medium.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Boot {
     /// By the wall clock. If that is right, no flood of recordings can delay a handshake.
     pub started_ns: u64,
@@ -41,6 +41,7 @@ pub struct Boot {
 }
 
 /// A medium, as its handshakes need it.
+#[derive(Hash)]
 pub struct Identity {
     pub run: u64,
     pub station: Station,
@@ -91,12 +92,24 @@ pub struct Sessions {
     /// Made when first needed.
     vouchers: OnceCell<Box<Vouchers>>,
     rekey_at_ns: u64,
+    /// A copy of `peer`, to show damage.
+    located: Station,
 }
 
 impl Sessions {
     pub fn new(peer: Station) -> Self {
         let (live, offers, initiation, greatest, vouchers) = Default::default();
-        Self { peer, live, offers, initiation, initiations: 0, greatest, vouchers, rekey_at_ns: 0 }
+        Self {
+            peer,
+            live,
+            offers,
+            initiation,
+            initiations: 0,
+            greatest,
+            vouchers,
+            rekey_at_ns: 0,
+            located: peer,
+        }
     }
 
     /// Takes in news of where the peer is, unless it is about a machine that has been replaced.
@@ -105,7 +118,22 @@ impl Sessions {
             *self = Self { initiations: self.initiations, ..Self::new(peer) };
         } else if peer.tenure == self.peer.tenure {
             self.peer.address = peer.address.or(self.peer.address);
+            self.located.address = peer.address.or(self.located.address);
         }
+    }
+
+    /// None if the two copies differ, so that a damaged address gets no datagram.
+    pub fn address(&self) -> Option<std::net::SocketAddr> {
+        self.peer.address.filter(|&it| Some(it) == self.located.address)
+    }
+
+    pub fn is_consistent(&self, now_ns: u64) -> bool {
+        self.peer == self.located && self.rekey_at_ns <= now_ns + REKEY_NS
+    }
+
+    /// Has the next handshake made from scratch, in case what it keeps for one is damaged.
+    pub fn forget_handshakes(&mut self) {
+        (self.initiation, self.vouchers) = Default::default();
     }
 
     /// The peer's boot whose cells are accepted.

@@ -50,7 +50,7 @@ impl Injector<'_> {
         Ok(send(Signal::CONT)?)
     }
 
-    fn await_pid(&self, node: &str) -> Result<u32> {
+    pub(super) fn await_pid(&self, node: &str) -> Result<u32> {
         await_some(&format!("{node} runs"), || self.subject.pid_of(node))
     }
 }

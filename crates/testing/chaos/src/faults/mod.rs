@@ -5,6 +5,7 @@
 
 mod changes;
 mod disks;
+mod hardware;
 mod host;
 mod outage;
 mod restores;

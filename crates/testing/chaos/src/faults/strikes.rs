@@ -50,6 +50,7 @@ impl Injector<'_> {
             Fault::Change => self.change(lasts),
             Fault::KillDriver => self.hit_driver(None),
             Fault::PauseDriver => self.hit_driver(Some(2 * lasts)),
+            _ if fault.damages().is_some() => self.damage(fault, &nodes[0]),
             _ if fault.is_takeover() => self.depose(fault, &victims, lasts),
             Fault::LoneRecorder => {
                 let (lone, others) = nodes.split_at(1);
@@ -105,6 +106,13 @@ impl Injector<'_> {
         let of = |role| (0..nodes.len()).filter(move |&node| nodes[node].role == role);
         if let Some((role, _)) = fault.single() {
             return of(role).choose(rng).into_iter().collect();
+        }
+        if let Some(is_victim) = fault.damages() {
+            return (0..nodes.len())
+                .filter(|&it| is_victim(nodes[it].role))
+                .choose(rng)
+                .into_iter()
+                .collect();
         }
         let controller = rng.random_range(0..neighbours.len());
         let near = neighbours[controller].iter().map(|&neighbour| neighbour as usize);

@@ -4,6 +4,7 @@
 //! `docs/reference/events.md`. A variant is stored as JSON, so its name and fields are fixed once it is released.
 //! It also travels as postcard, which allows no `skip_serializing_if`.
 
+use crate::faults::Found;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -13,4 +14,10 @@ pub enum Notice {
     ClockStepped { by_ms: i64 },
     /// The checker has found this, first at that tick.
     Found { flaw: super::Flaw, tick: u64 },
+    /// A node has found that it computes wrongly, and this counts against its machine.
+    MachineFault(Found),
+    /// From now on the host leads only where nothing else can.
+    HostFaulty { why: String },
+    /// The channels have differed in the controller's other instance too.
+    SoftwareSuspected(Found),
 }

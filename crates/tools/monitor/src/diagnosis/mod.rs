@@ -4,6 +4,7 @@ mod cause;
 mod chains;
 pub(crate) mod checks;
 mod faults;
+pub(crate) mod machines;
 mod slowness;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -228,6 +229,7 @@ impl<'a> Diagnosis<'a> {
             }
         }
         checks::alarms(survey, &mut raise);
+        machines::alarms(survey, &mut raise);
         for status in &survey.saved.recorders {
             let name = recorder_name(&survey.manifest, status);
             status

@@ -103,7 +103,7 @@ pub(super) fn healthy() -> Survey {
         stopped: false,
         tick_limit: None,
         slowest_clock: 1.0,
-        hosts: vec![HostSurvey { host, answer: Ok(1), takeovers: 0 }],
+        hosts: vec![HostSurvey { host, answer: Ok(1), faults: Default::default(), takeovers: 0 }],
         nodes: manifest.nodes.iter().map(up).collect(),
         health: vec![Some(health); CONTROLLERS as usize],
         hung: vec![false; CONTROLLERS as usize],

@@ -1,16 +1,31 @@
 //! The wording of each [`Notice`].
 
 use super::{Event, seconds};
+use crate::diagnosis::machines::{faulty_host, software_fault};
 use deploy::events::Notice;
+use deploy::faults::Found;
 
 /// The event of a notice that `host` has written down.
 pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
     let new = |kind, text| Event::new(kind, time_ms, text);
+    let of_node = |kind, found: &Found, text| Event {
+        hosts: vec![host.into()],
+        nodes: vec![found.node.clone()],
+        tick: found.tick,
+        ..new(kind, text)
+    };
     match notice {
         Notice::Found { flaw, tick } => new(
             flaw.alarm().unwrap_or("unevaluated"),
             flaw.describe(&format!("first at tick {tick}")),
         ),
+        Notice::MachineFault(found) => {
+            of_node("machine_fault", found, format!("on host {host}, {found}"))
+        }
+        Notice::SoftwareSuspected(found) => of_node("software_fault", found, software_fault(found)),
+        Notice::HostFaulty { why } => {
+            Event { hosts: vec![host.into()], ..new("faulty_host", faulty_host(host, why)) }
+        }
         Notice::ClockStepped { by_ms } => {
             let way = if *by_ms < 0 { "back" } else { "forward" };
             let by = seconds(by_ms.unsigned_abs());
@@ -25,5 +40,6 @@ pub(super) fn subject(notice: &Notice) -> Option<String> {
     match notice {
         Notice::ClockStepped { .. } => None,
         Notice::Found { flaw, tick } => Some(flaw.describe(&tick.to_string())),
+        Notice::MachineFault(_) | Notice::HostFaulty { .. } | Notice::SoftwareSuspected(_) => None,
     }
 }

@@ -72,6 +72,7 @@ pub(crate) struct HostSurvey {
     pub answer: Result<u32, String>,
     /// Since its supervisor began.
     pub takeovers: u64,
+    pub faults: deploy::faults::FaultRecord,
 }
 
 /// Takes surveys, and remembers enough of each to tell a hung controller in the next.
@@ -120,12 +121,16 @@ impl Surveyor {
         Ok(survey)
     }
 
-    /// The controllers whose instance that does not lead is cut off from its recorders.
-    pub async fn cut_off_standbys(&mut self) -> Vec<u32> {
+    /// The controllers whose instance that does not lead is cut off from its recorders, and the faulty hosts.
+    pub async fn cut_off_standbys_and_faulty_hosts(&mut self) -> (Vec<u32>, BTreeSet<u32>) {
         let survey = self.look().await;
         let faults = crate::diagnosis::Faults::new(&survey);
         let is_cut_off = |it: &&deploy::StandbyNode| faults.is_cut_off(it.node as usize);
-        survey.manifest.standbys.iter().filter(is_cut_off).map(|it| it.controller).collect()
+        let cut_off = survey.manifest.standbys.iter().filter(is_cut_off).map(|it| it.controller);
+        let hosts = self.cluster.network.directory.hosts.keys().zip(&survey.hosts);
+        let faulty =
+            hosts.filter(|(_, it)| it.faults.why_faulty().is_some()).map(|(&number, _)| number);
+        (cut_off.collect(), faulty.collect())
     }
 
     pub(crate) async fn look(&mut self) -> Survey {
@@ -147,7 +152,7 @@ impl Surveyor {
         let mut health = vec![None; self.pulses.len()];
         let (mut checkers, mut recovered) = (Vec::new(), Vec::new());
         for ((number, host), answer) in cluster.network.directory.all().into_iter().zip(answers) {
-            let mut takeovers = 0;
+            let (mut takeovers, mut faults) = Default::default();
             let answer = answer.map(|(status, (controllers, reports), mut recent)| {
                 self.history.hear(number, &mut recent);
                 takeovers = recent.takeovers;
@@ -160,9 +165,10 @@ impl Surveyor {
                         report;
                 }
                 media.extend(reports.into_iter().map(|report| (report.segment, report)));
+                faults = status.faults;
                 status.pid
             });
-            hosts.push(HostSurvey { host, answer, takeovers });
+            hosts.push(HostSurvey { host, answer, faults, takeovers });
         }
         let known = |node: &deploy::Node| {
             let down = || NodeStatus::down(node, cluster.data_dir(node));

@@ -1,0 +1,174 @@
+//! Decides whom to blame when a node has found that it computes wrongly, and keeps a faulty host from leading.
+//!
+//! A controller's two instances share no cell, but they share their recorders. So each host reports a difference
+//! between channels to those recorders' hosts, which tell it if the other instance has had the same.
+
+use super::Host;
+use axum::extract::State;
+use axum::routing::post;
+use axum::{Json, Router, http::StatusCode};
+use deploy::events::{Command, Fact, Notice};
+use deploy::faults::{Difference, Fault, FaultRecord, Found};
+use deploy::share::Job;
+use deploy::{HostBundle, api};
+use futures_util::future::join_all;
+use node::fault::FaultyMark;
+use port::NodeId;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::task::{JoinSet, spawn_blocking};
+
+/// Long enough for the other instance to take over and come to the same tick.
+const PATIENCE: Duration = Duration::from_secs(3);
+const PAUSE: Duration = Duration::from_millis(500);
+const KEPT_DIFFERENCES: usize = 4_096;
+
+pub struct Faults {
+    record: Mutex<FaultRecord>,
+    /// Held from a change to the record until that is stored.
+    storing: tokio::sync::Mutex<()>,
+    /// The latest that any host has reported here.
+    differences: Mutex<VecDeque<Difference>>,
+}
+
+impl Faults {
+    pub fn read(bundle: &HostBundle) -> Self {
+        let (storing, differences) = Default::default();
+        Self { record: FaultRecord::read(&bundle.data).into(), storing, differences }
+    }
+
+    pub fn record(&self) -> MutexGuard<'_, FaultRecord> {
+        self.record.lock().expect("a panic ends the process")
+    }
+
+    /// Tells the controllers whose ports are in this directory, once they look.
+    pub fn mark(&self, ports: &std::path::Path) -> std::io::Result<()> {
+        FaultyMark::among(ports).write(self.record().why_faulty().is_some())
+    }
+
+    /// Notes a difference, and says whether the other instance has had it too.
+    fn compare(&self, difference: Difference) -> bool {
+        let mut all = self.differences.lock().expect("a panic ends the process");
+        if !all.contains(&difference) {
+            all.truncate(KEPT_DIFFERENCES - 1);
+            all.push_front(difference);
+        }
+        all.iter().any(|other| difference.is_matched_by(other))
+    }
+}
+
+pub fn routes(host: Arc<Host>) -> Router {
+    let compare = async |host: State<Arc<Host>>, Json(it)| Json(host.faults.compare(it));
+    Router::new()
+        .route(api::DIFFERENCE, post(compare))
+        .route(api::CLEAR, post(clear))
+        .with_state(host)
+}
+
+async fn clear(State(host): State<Arc<Host>>) -> Result<Json<FaultRecord>, (StatusCode, String)> {
+    host.events.note(Fact::Command(Command::plain("clear")));
+    let (cleared, stored) = amend(&host, std::mem::take).await;
+    stored.map_err(|cause| {
+        (StatusCode::INSUFFICIENT_STORAGE, format!("it is cleared only until it restarts: {cause}"))
+    })?;
+    Ok(Json(cleared))
+}
+
+pub async fn keep_judging(
+    host: Arc<Host>,
+    mut faults: UnboundedReceiver<Found>,
+) -> anyhow::Result<()> {
+    let mut cases = JoinSet::new();
+    loop {
+        tokio::select! {
+            Some(found) = faults.recv() => drop(cases.spawn(judge(host.clone(), found))),
+            Some(closed) = cases.join_next() => closed?,
+        }
+    }
+}
+
+async fn judge(host: Arc<Host>, found: Found) {
+    let is_software = is_met_by_other_instance(&host, &found).await;
+    let blame = |record: &mut FaultRecord| {
+        if is_software {
+            let is_news = record.software.iter().all(|it| it.node != found.node);
+            record.blame_software(found.clone());
+            return Vec::from_iter(is_news.then_some(Notice::SoftwareSuspected(found)));
+        }
+        let was_faulty = record.why_faulty().is_some();
+        record.blame_machine(found.clone());
+        let faulty =
+            record.why_faulty().filter(|_| !was_faulty).map(|why| Notice::HostFaulty { why });
+        [Notice::MachineFault(found)].into_iter().chain(faulty).collect()
+    };
+    let (notices, stored) = amend(&host, blame).await;
+    notices.into_iter().for_each(|notice| host.events.note(Fact::Notice(notice)));
+    if let Err(cause) = stored {
+        tracing::warn!("this host will forget its faults when it restarts: {cause}");
+    }
+}
+
+/// Changes the record, has the controllers act on it, and then stores it.
+async fn amend<T>(
+    host: &Host,
+    change: impl FnOnce(&mut FaultRecord) -> T,
+) -> (T, anyhow::Result<()>) {
+    let _turn = host.faults.storing.lock().await;
+    let outcome = change(&mut host.faults.record());
+    // If the ports are gone, new ones get the mark.
+    let _ = host.memory().as_ref().map(|memory| host.faults.mark(memory.path()));
+    host.processes().signal_controllers(node::hold::LOOK);
+    let (record, data) = (host.faults.record().clone(), host.bundle.data.clone());
+    let stored = async { Ok(spawn_blocking(move || record.write(&data)).await??) };
+    (outcome, stored.await)
+}
+
+async fn is_met_by_other_instance(host: &Host, found: &Found) -> bool {
+    let Some((difference, others)) = difference(&host.bundle, found) else { return false };
+    let (client, began) = (net::Client::new(&host.bundle.network).ok(), Instant::now());
+    loop {
+        let asked = client.iter().flat_map(|client| {
+            others.iter().map(|&it| {
+                client.post_json::<bool>(
+                    api::supervisor(it),
+                    api::DIFFERENCE,
+                    &difference,
+                    2 * PAUSE,
+                )
+            })
+        });
+        let asked = Vec::from_iter(asked);
+        let is_matched = join_all(asked).await.into_iter().any(|it| it.unwrap_or(false));
+        if host.faults.compare(difference) || is_matched {
+            return true;
+        }
+        if began.elapsed() >= PATIENCE {
+            return false;
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+}
+
+/// With the other hosts of the controller's recorders. None for any other fault, or if there is no other instance.
+fn difference(bundle: &HostBundle, found: &Found) -> Option<(Difference, BTreeSet<u32>)> {
+    let members = &bundle.share.members;
+    let member = members.iter().find(|it| it.node.name == found.node)?;
+    let (Job::Controller { image, .. }, Fault::ChannelsDiffer) = (&member.job, found.fault) else {
+        return None;
+    };
+    let readers = image.layout.outgoing.iter().filter_map(|cell| cell.peer);
+    let recorders = BTreeSet::from_iter(readers.filter(|it| matches!(it, NodeId::Recorder { .. })));
+    let peers = members.iter().flat_map(|it| match &it.job {
+        Job::Medium { peers, .. } => peers.as_slice(),
+        _ => &[],
+    });
+    let peers = peers.filter(|peer| peer.nodes.iter().any(|it| recorders.contains(it)));
+    let others = peers.map(|peer| peer.endpoint.host).filter(|&it| it != bundle.number());
+    let (plan, controller) = (bundle.plan(), image.controller);
+    Some((
+        Difference { plan, controller, instance: image.instance()?, tick: found.tick? },
+        others.collect(),
+    ))
+}

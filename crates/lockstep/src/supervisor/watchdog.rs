@@ -1,0 +1,114 @@
+//! Ends a controller, medium or feeder whose loop no longer goes round, as one damaged bit can bring about.
+//!
+//! Such a node either sleeps for ever or spins. One that is paused, waits for a disk, or gets no turn on the
+//! processor is left alone.
+
+use super::Host;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+const PERIOD: Duration = Duration::from_secs(1);
+/// The processor time, or the sleep beyond its timer's longest, that a node may take for one turn. The former doubles
+/// each time a node has been ended for spinning, so that a long trigger is finished in the end.
+const FIRST_ALLOWANCE: Duration = Duration::from_secs(2);
+
+/// What the kernel says of a process's main thread.
+#[derive(Clone, Copy)]
+struct Activity {
+    is_asleep: bool,
+    used: Duration,
+}
+
+impl Activity {
+    fn of(pid: u32) -> Option<Self> {
+        let stat = std::fs::read_to_string(format!("/proc/{pid}/task/{pid}/stat")).ok()?;
+        let mut fields = stat.rsplit_once(") ")?.1.split(' ');
+        let is_asleep = fields.next()? == "S";
+        let ticks: u64 =
+            fields.skip(10).take(2).map(|it| it.parse::<u64>().ok()).sum::<Option<_>>()?;
+        Some(Self {
+            is_asleep,
+            used: Duration::from_millis(ticks * 1_000 / rustix::param::clock_ticks_per_second()),
+        })
+    }
+}
+
+#[derive(Default)]
+struct Watch {
+    pulse: u64,
+    pid: Option<u32>,
+    /// Whether this process has shown a pulse. Until then it is loading, which may take long.
+    has_begun: bool,
+    /// Since the pulse stopped: the processor time that it had used by then, and how long it has slept on end.
+    stopped: Option<(Duration, Duration)>,
+    times_ended: u32,
+}
+
+impl Watch {
+    /// Once a [`PERIOD`].
+    fn is_wedged(
+        &mut self,
+        (pid, pulse): (Option<u32>, u64),
+        longest_sleep: Duration,
+        activity: impl FnOnce(u32) -> Option<Activity>,
+    ) -> bool {
+        let is_same = std::mem::replace(&mut self.pid, pid) == pid;
+        let has_beaten = std::mem::replace(&mut self.pulse, pulse) != pulse;
+        self.has_begun = has_beaten || is_same && self.has_begun;
+        let is_still = self.has_begun && is_same && !has_beaten;
+        let Some(Activity { is_asleep, used }) = pid.filter(|_| is_still).and_then(activity) else {
+            self.stopped = None;
+            return false;
+        };
+        let (used_before, slept) = self.stopped.get_or_insert((used, Duration::ZERO));
+        *slept = if is_asleep { *slept + PERIOD } else { Duration::ZERO };
+        let spins =
+            used.saturating_sub(*used_before) >= FIRST_ALLOWANCE * (1 << self.times_ended.min(16));
+        self.times_ended += u32::from(spins);
+        spins || *slept > longest_sleep + FIRST_ALLOWANCE
+    }
+}
+
+pub async fn keep_watching(host: Arc<Host>) -> anyhow::Result<()> {
+    let mut watches = HashMap::<usize, Watch>::new();
+    loop {
+        tokio::time::sleep(PERIOD).await;
+        let (mut processes, instruments) = (host.processes(), host.instruments());
+        for (name, pulse, longest_sleep) in instruments.pulses() {
+            let Some(index) = processes.find(name) else { continue };
+            let signs = (processes.pid(index), pulse);
+            if watches.entry(index).or_default().is_wedged(signs, longest_sleep, Activity::of) {
+                processes.end_wedged(index);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The second at which a node is ended whose pulse stops at once, and which uses this share of a core.
+    fn ended_at(watch: &mut Watch, pid: u32, is_asleep: bool, percent: u32) -> Option<u32> {
+        (0..1_000).find(|&second| {
+            let activity = Activity { is_asleep, used: PERIOD * second * percent / 100 };
+            watch.is_wedged((Some(pid), pid.into()), Duration::from_millis(26), |_| Some(activity))
+        })
+    }
+
+    #[test]
+    fn a_node_that_sleeps_or_spins_is_ended_but_not_one_that_is_paused_and_a_starved_one_only_late()
+    {
+        let cases = [(true, 0), (false, 100), (false, 1), (false, 0)];
+        let ends = cases
+            .map(|(is_asleep, percent)| ended_at(&mut Watch::default(), 1, is_asleep, percent));
+        assert_eq!(ends, [Some(3), Some(3), Some(201), None]);
+    }
+
+    #[test]
+    fn a_node_that_was_ended_for_spinning_gets_twice_as_long_the_next_time() {
+        let mut watch = Watch::default();
+        assert_eq!([1, 2, 3].map(|pid| ended_at(&mut watch, pid, false, 100)), [3, 5, 9].map(Some));
+    }
+}

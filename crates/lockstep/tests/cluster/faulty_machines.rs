@@ -1,0 +1,307 @@
+//! Machines that compute wrongly: bad memory in real processes, and hosts whose program has a bad table.
+
+use crate::console::Console;
+use crate::fixture::{RUN, copy, sandbox, steps};
+use crate::support::{Background, Sandbox, eventually, signal};
+use chaos::memory::{CHANNELS, Memory};
+use rustix::process::Signal;
+use serde_json::Value;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+use std::time::Duration;
+
+fn find(bytes: &[u8], wanted: &[u8]) -> Vec<usize> {
+    (0..bytes.len()).filter(|&at| bytes[at..].starts_with(wanted)).collect()
+}
+
+/// The memory of a node, and each place in its data that has these bytes.
+fn search(site: &Sandbox, node: &str, wanted: &[u8]) -> (Memory, Vec<u64>) {
+    let memory = Memory::of(site.pid("run", node).unwrap()).unwrap();
+    let in_page = |(start, page): (u64, Vec<u8>)| {
+        find(&page, wanted).into_iter().map(move |at| start + at as u64)
+    };
+    let places = Vec::from_iter(memory.data().unwrap().into_iter().flat_map(in_page));
+    assert!(!places.is_empty(), "{node} has no {wanted:x?}");
+    (memory, places)
+}
+
+/// A search finds both channels' copies of a word, and others in freed memory, and cannot tell them apart.
+fn damage_each_differently(memory: &Memory, words: Vec<u64>) {
+    memory.flip(words.into_iter().zip((1..=u8::MAX).cycle())).unwrap();
+}
+
+/// Waits until a node has started again so often, and the streams move. Gives how it last ended.
+fn await_restart(site: &Sandbox, node: &str, restarts: usize) -> String {
+    let status = eventually("it starts again", || {
+        site.node("run", node).filter(|it| it["restarts"] == restarts)
+    });
+    site.await_more("run", 20);
+    status["last_exit"].as_str().unwrap().to_owned()
+}
+
+fn start(site: &Sandbox, options: &str) -> Background {
+    let run = site.spawn(&format!("{RUN} {options}"));
+    site.await_more("run", 20);
+    run
+}
+
+#[test]
+fn a_flip_in_one_channels_state_saves_no_wrong_value() {
+    let site = sandbox();
+    let model = "node main(step: int) returns (a, b, c: int);
+        let a = (step + 1234567) * 7654321 -> pre a; b = a mod 1000; c = b; tel";
+    site.write("model.lus", model);
+    let _run = start(&site, "");
+    let (memory, places) = search(&site, "c0", &(1_234_567u64 * 7_654_321).to_le_bytes());
+    damage_each_differently(&memory, places);
+    assert!(await_restart(&site, "c0", 1).starts_with("found that its "));
+    site.ok("verify --dir run");
+}
+
+#[test]
+fn a_flip_in_a_constant_that_decides_nothing_yet_is_found() {
+    let site = sandbox();
+    let model = "node main(step: int) returns (a, b, c: int);
+        let a = if step = 123456789012 then 1 else 0; b = a; c = b; tel";
+    site.write("model.lus", model);
+    let _run = start(&site, "--standby");
+    let (memory, places) = search(&site, "c0+standby", &123_456_789_012u64.to_le_bytes());
+    damage_each_differently(&memory, places);
+    site.await_event("run", "machine_fault", &["its program is damaged in memory"]);
+}
+
+#[test]
+fn a_flip_in_either_channels_code_is_found_although_it_never_runs_and_makes_the_host_faulty() {
+    let site = sandbox();
+    let run = start(&site, "");
+    for (section, restarts) in CHANNELS.into_iter().zip(1..) {
+        let memory = Memory::of(site.pid("run", "c1").unwrap()).unwrap();
+        let section = memory.section(section).unwrap();
+        let message = find(&memory.read(&section).unwrap(), b"the start is this program's")[0];
+        memory.flip([(section.start + message as u64, 1)]).unwrap();
+        let expected = "found that its machine code is damaged in memory, and exited with code 73";
+        assert_eq!(await_restart(&site, "c1", restarts), expected);
+        site.await_event("run", "faulty_host", &["c1 found that its machine code is damaged"]);
+    }
+    let console = Console::of(&site, &run);
+    eventually("the metrics name the host", || {
+        let metrics = console.get("/metrics").1;
+        metrics
+            .lines()
+            .find(|it| it.starts_with("lockstep_host_faulty{") && it.ends_with("} 1"))
+            .map(drop)
+    });
+}
+
+#[test]
+fn a_timer_that_runs_at_twice_its_rate_is_found_by_the_channels() {
+    let site = sandbox();
+    let _run = start(&site, "--drift-ppm 0");
+    // Both of the timer's own copies, so that only the channels can tell.
+    let (memory, places) = search(&site, "c0", &2e7f64.to_le_bytes());
+    memory.flip(places.into_iter().map(|at| (at + 6, 0x10))).unwrap();
+    assert!(await_restart(&site, "c0", 1).contains("its timer disagrees with the clock"));
+}
+
+#[test]
+fn pauses_at_any_moment_raise_no_false_alarm() {
+    let site = sandbox();
+    let _run = start(&site, "--random-inputs --jitter-ms 30");
+    let nodes = ["c0", "c1", "med-0", "feed-0"];
+    let pids = nodes.map(|node| site.pid("run", node).unwrap());
+    for pause_us in (0..600).map(|it| it * 7).chain([5_000_000]) {
+        for (how, us) in [(Signal::STOP, pause_us), (Signal::CONT, pause_us % 300)] {
+            pids.iter().for_each(|&pid| signal(pid, how));
+            std::thread::sleep(Duration::from_micros(us));
+        }
+    }
+    site.await_more("run", 60);
+    assert_eq!(nodes.map(|node| site.pid("run", node).unwrap()), pids);
+}
+
+#[test]
+fn a_flip_in_a_feeders_copy_of_the_input_file_logs_no_false_input() {
+    let site = sandbox();
+    site.write("inputs.csv", &steps(250));
+    let run = site.spawn(&format!("{RUN} --inputs inputs.csv"));
+    site.await_more("run", 1);
+    site.signal("c0", Signal::STOP);
+    let rows = Vec::from_iter((0..250u64).map(|tick| (tick * tick % 7) as u8));
+    let (memory, places) = search(&site, "feed-0", &rows);
+    memory.flip([(places[0] + 249, 8)]).unwrap();
+    site.signal("c0", Signal::CONT);
+    run.expect(0, "feed-0 found that it was about to offer a value that its source does not have");
+    site.assert_equals_reference("run");
+}
+
+#[test]
+fn a_medium_that_has_lost_the_way_to_a_port_starts_again() {
+    let site = sandbox();
+    let _run = start(&site, "");
+    let segment = site.node("run", "c0").unwrap()["segment"].clone();
+    let medium = format!("med-{segment}");
+    let maps =
+        fs::read_to_string(format!("/proc/{}/maps", site.pid("run", &medium).unwrap())).unwrap();
+    let port = maps.lines().find(|it| it.ends_with("/c0.port")).unwrap().split('-').next().unwrap();
+    let (memory, places) =
+        search(&site, &medium, &u64::from_str_radix(port, 16).unwrap().to_le_bytes());
+    site.signal("c0", Signal::STOP);
+    memory.flip(places.into_iter().map(|at| (at, 16))).unwrap();
+    site.await_event("run", "machine_fault", &[&medium, "its tables are damaged"]);
+    site.signal("c0", Signal::CONT);
+    site.await_more("run", 100);
+    site.ok("verify --dir run");
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn a_node_that_spins_for_ever_is_ended_and_started_again() {
+    const JUMP_TO_ITSELF: [u8; 2] = [0xeb, 0xfe];
+    let site = sandbox();
+    let _run = start(&site, "");
+    let pid = site.pid("run", "c1").unwrap();
+    let memory = Memory::of(pid).unwrap();
+    // Channel B runs first, and each of its functions begins at a multiple of 16.
+    let section = memory.section(CHANNELS[1]).unwrap();
+    let code = memory.read(&section).unwrap();
+    crate::images::stop_asleep(pid, |_| true);
+    memory
+        .flip(
+            section
+                .zip(code)
+                .map(|(at, byte)| (at, byte ^ JUMP_TO_ITSELF[at as usize % 2]))
+                .filter(|(at, _)| at % 16 < 2),
+        )
+        .unwrap();
+    signal(pid, Signal::CONT);
+    assert_eq!(await_restart(&site, "c1", 1), "was ended because it hung");
+}
+
+const HOSTS: [&str; 3] = ["east", "north", "west"];
+
+/// Three hosts with standbys. On the `bad` ones, channel B gets `a` wrong from tick 128 on, at every start.
+struct Railway {
+    site: Sandbox,
+    bad: Vec<String>,
+}
+
+impl Railway {
+    fn new(bad: &[&str]) -> Self {
+        let site = sandbox();
+        let model = "node main(step: int) returns (a: uint8; b, c: int); var n: int;
+            let n = 0 -> if pre n < 128 then pre n + 1 else 128; a = uint8(n + step); b = int(a); c = b; tel";
+        site.write("model.lus", model);
+        site.write("placement.csv", &format!("{}n,c0\n", crate::fixture::PLACEMENT));
+        let host =
+            |(name, at)| format!("[[host]]\nname = '{name}'\naddress = '{}.{at}'\n", site.subnet());
+        site.write(
+            "hosts.toml",
+            &format!("standby = true\n{}", String::from_iter(HOSTS.iter().zip(1..).map(host))),
+        );
+        site.ok("bundle model.lus --placement placement.csv --hosts hosts.toml --out b");
+        let mut program = fs::read(env!("CARGO_BIN_EXE_lockstep")).unwrap();
+        let powers = (0..65).flat_map(|exponent| 1u64.unbounded_shl(exponent).to_le_bytes());
+        for table in find(&program, &Vec::from_iter(powers)) {
+            program[table + 8 * 8..][..8].copy_from_slice(&128u64.to_le_bytes());
+        }
+        // Only another process may open the program for writing, or a child of another test could inherit that.
+        fs::write(site.path("draft"), program).unwrap();
+        fs::set_permissions(site.path("draft"), fs::Permissions::from_mode(0o700)).unwrap();
+        copy(&site.path("draft"), &site.path("bad"));
+        Self { site, bad: bad.iter().map(|&it| it.into()).collect() }
+    }
+
+    fn boot(&self, host: &str) -> Background {
+        let is_bad = self.bad.iter().any(|it| it == host);
+        let mut command = Command::new(if is_bad {
+            self.site.path("bad")
+        } else {
+            env!("CARGO_BIN_EXE_lockstep").into()
+        });
+        command.current_dir(self.site.path(".")).args(["host", &format!("b/hosts/{host}")]);
+        Background::spawn(command)
+    }
+
+    fn begin(&self) -> [Background; 3] {
+        let hosts = HOSTS.map(|host| self.boot(host));
+        self.site.ok("begin --bundles b");
+        hosts
+    }
+
+    fn host_of(&self, node: &str) -> String {
+        self.site.node("b/client", node).unwrap()["host"].as_str().unwrap().into()
+    }
+
+    fn alarms(&self, kind: &str) -> Vec<String> {
+        let status = self.site.status_of("b/client").unwrap();
+        let alarms = status["alarms"].as_array().unwrap().iter().filter(|it| it["kind"] == kind);
+        alarms.map(|it: &Value| it["text"].as_str().unwrap().into()).collect()
+    }
+
+    fn await_leader(&self, controller: &str, is_wanted: impl Fn(&str) -> bool) {
+        eventually("the lead is where it should be", || {
+            is_wanted(&self.host_of(controller)).then_some(())
+        });
+    }
+}
+
+#[test]
+fn a_host_that_computes_wrongly_twice_is_named_and_leads_only_where_it_must_until_it_is_cleared() {
+    let railway = Railway::new(&["east"]);
+    let site = &railway.site;
+    let [east, _north, _west] = railway.begin();
+    // Another controller with an instance there, which the bad table does no harm.
+    let is_there = |it: &&str| {
+        [railway.host_of(it), railway.host_of(&format!("{it}+standby"))].contains(&"east".into())
+    };
+    assert!(is_there(&"c0"));
+    let other = ["c1", "c2"].into_iter().find(is_there).unwrap();
+    site.await_more("b/client", 150);
+    eventually("east is faulty", || {
+        for controller in [other, "c0"].into_iter().filter(|it| railway.host_of(it) != "east") {
+            site.output(&format!("switch --dir b/client {controller}"));
+        }
+        railway.alarms("faulty_host").pop().filter(|it| it.starts_with("host east is faulty"))
+    });
+    site.await_event("b/client", "faulty_host", &["host east", "its two channels differ"]);
+    railway.await_leader(other, |host| host != "east");
+
+    drop(east);
+    let _east = railway.boot("east");
+    eventually("east is still faulty", || railway.alarms("faulty_host").pop());
+    site.expect(1, "is on a faulty host", &format!("switch --dir b/client {other}"));
+    let sound = site.pid("b/client", other).unwrap();
+    signal(sound, Signal::STOP);
+    railway.await_leader(other, |host| host == "east");
+    site.await_more("b/client", 100);
+    signal(sound, Signal::CONT);
+    railway.await_leader(other, |host| host != "east");
+
+    site.expect(2, "there is no host `eats`", "clear --dir b/client eats");
+    site.expect(0, "host east may lead again", "clear --dir b/client east");
+    assert!(railway.alarms("faulty_host").is_empty());
+    eventually("east leads again", || {
+        let is_there = railway.host_of(other) == "east";
+        (is_there || site.output(&format!("switch --dir b/client {other}")).status.success())
+            .then_some(())
+    });
+    site.ok("verify --dir b/client");
+}
+
+#[test]
+fn channels_that_differ_in_both_instances_at_one_tick_stall_the_streams_and_no_host_is_blamed() {
+    let railway = Railway::new(&HOSTS);
+    let (site, _hosts) = (&railway.site, railway.begin());
+    site.await_event("b/client", "software_fault", &["both instances of c0 at tick"]);
+    eventually("each instance has failed again and again", || {
+        let restarts = |node| site.node("b/client", node).unwrap()["restarts"].as_u64().unwrap();
+        (restarts("c0").min(restarts("c0+standby")) >= 9).then_some(())
+    });
+    assert_eq!(
+        [railway.alarms("software_fault").len(), railway.alarms("faulty_host").len()],
+        [1, 0]
+    );
+    assert!((120..=128).contains(&site.count("b/client")));
+    site.ok("verify --dir b/client");
+}
