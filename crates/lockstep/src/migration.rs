@@ -18,7 +18,7 @@ pub struct MigrationArgs {
     /// The migration file: what becomes of state that is not proved to be the same in both models.
     #[arg(long, value_name = "CSV")]
     carry: Option<PathBuf>,
-    /// Where to write the draft of that file. No file is ever overwritten.
+    /// Where to write the draft of that file, and the model for your prover. No file is ever overwritten.
     #[arg(long, value_name = "DIR", default_value = ".")]
     out: PathBuf,
 }
@@ -55,6 +55,22 @@ impl MigrationArgs {
             path.display(),
             counted(open.len(), "row")
         )
+    }
+
+    /// Writes the new model as it starts from the carried state, if it has properties. The change may have been
+    /// made by now, so a failure is only a warning.
+    pub fn write_for_prover(&self, model: &lustre::Model, change: &service::Change) {
+        let Some((tick, state)) = change.carried.as_ref().filter(|_| change.needs_proof()) else {
+            return;
+        };
+        let text = reference::lustre_from(model, state).map_err(anyhow::Error::from);
+        match text.and_then(|text| self.write(&format!("carried-{tick}"), "lus", &text)) {
+            Ok(path) => eprintln!(
+                "note: {} is the new model, begun in the state that is carried at tick {tick}; give it to your prover",
+                path.display()
+            ),
+            Err(error) => eprintln!("warning: there is no file for your prover: {error:#}"),
+        }
     }
 
     /// Writes under the first name that is free, unless a file of such a name has the text already.

@@ -12,7 +12,7 @@ use trace::counted;
 /// Prints a line for each stream that would have differed.
 pub fn run(cluster: &Cluster, new: (&lustre::Model, &Migration), time: Duration) -> Result<()> {
     let wanted = (time.as_secs_f64() * trace::TICK_HZ).ceil() as u64;
-    let (ticks, Rehearsed { compared, differences, assumed, broken_asserts }, draft) =
+    let (ticks, Rehearsed { compared, differences, assumed, verdicts }, draft) =
         service::rehearse(cluster, new, wanted, &tell).map_err(blame)?;
     notice::flush();
     let (count, mut out) = (ticks.end - ticks.start, io::BufWriter::new(io::stdout().lock()));
@@ -31,8 +31,8 @@ pub fn run(cluster: &Cluster, new: (&lustre::Model, &Migration), time: Duration)
     for (input, value) in assumed {
         eprintln!("note: the new input {input} was taken to be {value} throughout");
     }
-    for (place, tick) in broken_asserts {
-        eprintln!("warning: {place}: assert is broken at tick {tick}, which voids the proof");
+    for verdict in &verdicts {
+        eprintln!("{}: {verdict}", if verdict.is_broken() { "error" } else { "warning" });
     }
     if count < wanted {
         eprintln!(
@@ -44,6 +44,11 @@ pub fn run(cluster: &Cluster, new: (&lustre::Model, &Migration), time: Duration)
     eprintln!(
         "{differing} of {streams} that both models have would have differed after a change at tick {}; nothing was changed",
         ticks.start
+    );
+    let broken = verdicts.iter().filter(|it| it.is_broken()).count();
+    anyhow::ensure!(
+        broken == 0,
+        "the new model would have broken {broken} of its properties and assertions"
     );
     Ok(())
 }

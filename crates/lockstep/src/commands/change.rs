@@ -86,7 +86,7 @@ fn change(args: &Args, may_begin_again: bool) -> Result<Option<u64>> {
     {
         refuse!("this run reads its inputs from a file, so give the new model's with --inputs");
     }
-    let change = match Change::new(&cluster, (&text, model.clone()), &migration, &tell) {
+    let mut change = match Change::new(&cluster, (&text, model.clone()), &migration, &tell) {
         Err(Carry(Unconfirmed(draft))) => match args.migration.refuse(&draft, [&stored, &text])? {},
         outcome => outcome.map_err(blame)?,
     };
@@ -119,6 +119,7 @@ fn change(args: &Args, may_begin_again: bool) -> Result<Option<u64>> {
     eprint!("{}", listing.text);
 
     if !yes {
+        args.migration.write_for_prover(&model, &change);
         eprintln!("nothing was changed; add --yes to make the change");
         return Ok(None);
     }
@@ -139,7 +140,11 @@ fn change(args: &Args, may_begin_again: bool) -> Result<Option<u64>> {
             tell("a stream has come to stand still, so the change begins again", 0, 0);
             self::change(args, false)
         }
-        outcome => outcome.map(Some).map_err(blame),
+        Err(error) => Err(blame(error)),
+        Ok(tick) => {
+            args.migration.write_for_prover(&model, &change);
+            Ok(Some(tick))
+        }
     }
 }
 
@@ -233,6 +238,11 @@ impl Lists {
         if let Some(wrong) = &change.wrong_value {
             self.text += &format!("warning: {wrong}; the new plan gets the reference's state\n");
         }
+        change
+            .verdicts
+            .iter()
+            .take(self.most)
+            .for_each(|it| self.text += &format!("warning: {it}\n"));
         let state = match &change.course {
             Course::Even(carry) => carry.listing(),
             Course::Uneven { name, tick } => {

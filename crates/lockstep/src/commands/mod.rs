@@ -53,6 +53,7 @@ mod modbus;
 // In service.
 mod backup;
 mod change;
+mod model;
 mod replay;
 
 // Several hosts.
@@ -98,6 +99,7 @@ commands! {
 
     // In service.
     Change => change,
+    Model => model,
     Replay => replay,
     Backup => backup,
 

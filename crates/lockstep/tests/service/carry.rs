@@ -135,3 +135,66 @@ fn a_rehearsal_lists_the_streams_that_would_have_differed_and_changes_nothing() 
     site.expect(0, "0 of 4 streams", "change --dir run model.lus --controllers 2 --rehearse 1h");
     assert_eq!(site.ok("export --dir run"), saved);
 }
+
+/// `second` is set by `go`. The new model, which is safe from tick 0, lets it be set only if `first` is not.
+fn routes(is_interlocked: bool) -> String {
+    let (guard, property) = match is_interlocked {
+        true => ("and not first", "--%PROPERTY \"apart\" not (first and second);"),
+        false => ("", ""),
+    };
+    format!(
+        "node m(go: bool) returns (first, second: bool); var n: int; let
+        n = if go then (0 -> pre n) + 1 else 0;
+        first = true -> pre first;
+        second = (n > 0 {guard}) or (false -> pre second);
+        {property}
+        tel"
+    )
+}
+
+#[test]
+fn a_state_that_breaks_a_property_is_refused_also_if_that_shows_only_at_the_last_tick() {
+    let site = Sandbox::new();
+    site.write("model.lus", &routes(false));
+    site.write("new.lus", &routes(true));
+    site.write("carry.csv", "signal,from\nsecond,keep\n");
+    let _run = site.start("model.lus --controllers 2");
+    let change = format!("{CHANGE} --carry carry.csv");
+    site.ok(&change);
+
+    // `change` reads the placement after its first look at the state, and so waits at this pipe.
+    let pipe = site.path("pipe.csv");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    let late = site.spawn("change --dir run new.lus --placement pipe.csv --carry carry.csv --yes");
+    let mut placement = std::fs::File::options().write(true).open(pipe).unwrap();
+    site.ok("set --dir run go true");
+    std::io::Write::write_all(&mut placement, b"signal,controller\ngo,a\nn,a\nfirst,a\nsecond,a\n")
+        .unwrap();
+    drop(placement);
+    late.expect(2, "and the old plan goes on");
+    site.await_more("run", 20);
+    assert_eq!(deploy::Cluster::open(&site.path("run")).unwrap().edition(), (0, 0));
+
+    site.expect(2, "new.lus:5: property `apart` is broken at tick", &change);
+    site.expect(1, "property `apart` is broken at tick", &format!("{change} --rehearse 0.2s"));
+    site.write("carry.csv", "signal,from\nsecond,false\n");
+    site.ok(&format!("{change} --rehearse 0.2s"));
+    site.ok(&format!("{change} --yes"));
+}
+
+#[test]
+fn the_file_for_the_prover_begins_in_the_state_that_was_carried() {
+    let site = Sandbox::new();
+    let model = |property| {
+        format!("node m(x: bool) returns (n: int); let n = 0 -> pre n + 1;\n{property}\ntel")
+    };
+    site.write("model.lus", &model(""));
+    site.write("new.lus", &model("--%PROPERTY n >= 0;"));
+    let _run = site.start("model.lus --controllers 1");
+    let change = "change --dir run new.lus --controllers 1 --out proofs";
+    site.expect(0, "proofs/carried-", change);
+    let tick = site.ok(&format!("{change} --yes"));
+    site.write("one.csv", "tick,x\n0,false\n");
+    let first = site.ok(&format!("reference proofs/carried-{}.lus --inputs one.csv", tick.trim()));
+    assert_eq!(column(&first, "n"), [tick.trim()]);
+}

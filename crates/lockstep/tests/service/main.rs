@@ -10,6 +10,7 @@ mod endings;
 mod every_step;
 mod files;
 mod full_disk;
+mod going_back;
 mod hosts;
 mod interruptions;
 mod keep;

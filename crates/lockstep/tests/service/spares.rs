@@ -154,3 +154,12 @@ fn state_that_needs_a_spare_input_holds_nothing_up_if_no_stream_reads_it() {
     site.ok("change --dir run m.lus --controllers 1 --rehearse 0.2s");
     site.ok(CHANGE);
 }
+
+#[test]
+fn a_change_of_placement_beside_a_spare_input_reports_the_tick_of_the_streams() {
+    let (site, _run) = start("let y = x;");
+    site.await_saved(30);
+    let tick: u64 = site.ok(CHANGE).trim().parse().unwrap();
+    assert!(tick >= 30, "{tick}");
+    site.await_event("run", "change", &[&format!("from tick {tick},")]);
+}

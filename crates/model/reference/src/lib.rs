@@ -22,7 +22,7 @@ pub use assumptions::{Breach, Substitutes, Witness, breach};
 pub use checkpoint::{Checkpoint, Fault, UnreadableCheckpoint};
 pub use prover::lustre_from;
 pub use stimulus::Stimulus;
-pub use verdicts::{Outcome, Tally, Ticks, Unmet, Verdict, skipped, verdicts_from};
+pub use verdicts::{Outcome, StartJudge, Tally, Ticks, Unmet, Verdict, skipped};
 
 use lustre::{Cause, Model, Span};
 use part::{Given, Part};
@@ -48,8 +48,6 @@ pub enum Undefined {
 pub struct Step<'a> {
     /// In the order of `Model::outputs`.
     pub outputs: &'a [Value],
-    /// Each assertion that is false in some active instance, once.
-    pub broken_asserts: &'a [Span],
     /// Each assertion that is false in some active instance, once, and likewise each that is undefined.
     pub unmet: &'a [Unmet],
 }
@@ -73,7 +71,6 @@ pub struct Interpreter {
     /// Those of the checkpoint that it began from.
     faults: Vec<Fault>,
     outputs: Vec<Value>,
-    broken_asserts: Vec<Span>,
     unmet: Vec<Unmet>,
 }
 
@@ -119,7 +116,6 @@ impl Interpreter {
             last_inputs: None,
             faults: Vec::new(),
             outputs: Vec::new(),
-            broken_asserts: Vec::new(),
             unmet: Vec::new(),
         })
     }
@@ -201,8 +197,7 @@ impl Interpreter {
     /// Runs the next tick on one value for each of `Model::inputs`, where `None` is unknown.
     pub fn step(&mut self, inputs: &[Option<u64>]) -> Step<'_> {
         inputs.clone_into(self.last_inputs.get_or_insert_default());
-        let Self { split, threads, input_count, results, outputs, broken_asserts, unmet, .. } =
-            self;
+        let Self { split, threads, input_count, results, outputs, unmet, .. } = self;
         let [last, next] = results;
         assert_eq!(inputs.len(), *input_count, "one value for each input column");
         let (given, mut rest) =
@@ -236,8 +231,6 @@ impl Interpreter {
         ));
         unmet.sort_by_key(|it| (it.span, it.undefined.is_some()));
         unmet.dedup_by_key(|it| (it.span, it.undefined.is_some()));
-        broken_asserts.clear();
-        broken_asserts.extend(unmet.iter().filter(|it| it.undefined.is_none()).map(|it| it.span));
-        Step { outputs, broken_asserts, unmet }
+        Step { outputs, unmet }
     }
 }

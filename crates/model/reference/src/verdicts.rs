@@ -87,30 +87,52 @@ pub fn skipped(model: &Model) -> Vec<Verdict> {
     model.properties.skipped.iter().map(verdict).collect()
 }
 
-/// The verdicts on `model` and its properties at `tick`, if it starts there in `state` with these inputs.
-///
-/// A property under a `->` of its own has no value at such a start, so a second tick is run on the same inputs.
-/// That tick counts only for those properties, and only if the model's assumptions allow it.
-pub fn verdicts_from(
-    model: &Model,
-    state: &Checkpoint,
-    tick: u64,
-    inputs: &[Option<u64>],
-) -> Result<Vec<Verdict>, lustre::Error> {
-    let judged = model.with_properties();
-    let (mut interpreter, mut tally) = (Interpreter::new(&judged)?, Tally::default());
-    let inputs = &steady_inputs(&judged, &mut interpreter, inputs);
-    interpreter.restore(&state.convert(model, &judged));
-    tally.note(tick, &interpreter.step(inputs));
-    let open = BTreeMap::from_iter(tally.0.extract_if(.., |&(is_undefined, _), _| is_undefined));
-    let step = interpreter.step(inputs);
-    if step.unmet.iter().any(|unmet| unmet.breaks_assumption(&judged)) {
-        tally.0.extend(open);
-    } else {
-        let unmet = step.unmet.iter().filter(|it| open.contains_key(&(true, it.span)));
-        tally.note(tick + 1, &Step { unmet: &Vec::from_iter(unmet.copied()), ..step });
+/// Judges the states in which a model may start. Making it reads the model again, and using it is quick.
+pub struct StartJudge {
+    model: Model,
+    judged: Model,
+    interpreter: Interpreter,
+    initial: Vec<crate::Value>,
+}
+
+impl StartJudge {
+    pub fn new(model: &Model) -> Result<Self, lustre::Error> {
+        let judged = model.with_properties();
+        let interpreter = Interpreter::new(&judged)?;
+        Ok(Self { model: model.clone(), initial: interpreter.state(), interpreter, judged })
     }
-    Ok(tally.verdicts(&judged, &interpreter))
+
+    /// Whether the model has anything to prove.
+    pub fn has_properties(&self) -> bool {
+        !self.judged.properties.written.is_empty()
+    }
+
+    /// The verdicts on the model and its properties at `tick`, if it starts there in `state` with these inputs.
+    ///
+    /// A property under a `->` of its own has no value at such a start, so a second tick is run on the same inputs.
+    /// That tick counts only for those properties, and only if the model's assumptions allow it.
+    pub fn verdicts(
+        &mut self,
+        state: &Checkpoint,
+        tick: u64,
+        inputs: &[Option<u64>],
+    ) -> Vec<Verdict> {
+        let (Self { model, judged, interpreter, initial }, mut tally) = (self, Tally::default());
+        interpreter.set_state(initial);
+        let inputs = &steady_inputs(judged, interpreter, inputs);
+        interpreter.restore(&state.convert(model, judged));
+        tally.note(tick, &interpreter.step(inputs));
+        let open =
+            BTreeMap::from_iter(tally.0.extract_if(.., |&(is_undefined, _), _| is_undefined));
+        let step = interpreter.step(inputs);
+        if step.unmet.iter().any(|unmet| unmet.breaks_assumption(judged)) {
+            tally.0.extend(open);
+        } else {
+            let unmet = step.unmet.iter().filter(|it| open.contains_key(&(true, it.span)));
+            tally.note(tick + 1, &Step { unmet: &Vec::from_iter(unmet.copied()), ..step });
+        }
+        tally.verdicts(judged, interpreter)
+    }
 }
 
 /// `inputs`, but with those unknown that break an assumption by standing still, even from the initial state. No

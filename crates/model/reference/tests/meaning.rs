@@ -22,7 +22,11 @@ fn run(text: &str, inputs: &str) -> String {
                 Err(Undefined::Unknown | Undefined::Carried(_)) => "?".to_owned(),
                 Err(Undefined::Fault { span, cause }) => format!("!{cause:?}@{}", line(span)),
             });
-        let broken = step.broken_asserts.iter().map(|&span| format!("assert@{}", line(span)));
+        let broken = step
+            .unmet
+            .iter()
+            .filter(|it| it.undefined.is_none())
+            .map(|it| format!("assert@{}", line(it.span)));
         outputs.chain(broken).collect::<Vec<_>>().join(" ")
     });
     rows.collect::<Vec<_>>().join("; ")

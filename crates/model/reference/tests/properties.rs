@@ -199,9 +199,11 @@ fn a_state_is_judged_also_by_a_property_that_passes_over_its_first_tick() {
         ));
         let mut interpreter = Interpreter::new(&model).unwrap();
         interpreter.restore(&state_after(&model, before));
-        lines(
-            reference::verdicts_from(&model, &interpreter.present(&model), 7, &[Some(0)]).unwrap(),
-        )
+        lines(reference::StartJudge::new(&model).unwrap().verdicts(
+            &interpreter.present(&model),
+            7,
+            &[Some(0)],
+        ))
     };
     let (now, later) = ("check \"off\" not on;", "check \"off\" true -> not on;");
     assert_eq!(verdicts(now, "true"), ["m:1: property `off` is broken at tick 7"]);
@@ -299,7 +301,11 @@ fn a_state_is_not_blamed_for_an_input_that_may_not_stand_still() {
     );
     let verdicts = |set: bool| {
         let state = state_after(&model, &format!("false {set}; true {set}"));
-        lines(reference::verdicts_from(&model, &state, 2, &[Some(1), Some(set.into())]).unwrap())
+        lines(reference::StartJudge::new(&model).unwrap().verdicts(
+            &state,
+            2,
+            &[Some(1), Some(set.into())],
+        ))
     };
     assert_eq!(verdicts(false), [""; 0]);
     assert_eq!(verdicts(true), ["m:2: property `off` is broken at tick 2"]);

@@ -143,6 +143,18 @@ impl Carry {
         self.mapping.apply(&self.sources, &present).map_err(|it| refuse(&self.mapping, it))
     }
 
+    /// The new model's inputs, if they stay as they were in the last tick before `old`, which `new` comes from.
+    pub fn last_inputs(&self, old: &Checkpoint, new: &Checkpoint) -> Vec<Option<u64>> {
+        let (mapping, last) = (&self.mapping, old.last_inputs.as_deref().unwrap_or_default());
+        let input = |(input, held): (u32, &Option<u64>)| {
+            let is_told =
+                matches!(mapping.answers.answer(input), Some(Answer::Value(_) | Answer::Afresh));
+            let own = held.or(Some(mapping.sides.new.variables[input].kind.zero()));
+            mapping.input(input, last).filter(|_| !is_told).unwrap_or(own)
+        };
+        (0..).zip(&new.held).map(input).collect()
+    }
+
     /// For each memory of the new model, the old memory that it is proved to equal, if any.
     pub fn proved(&self) -> &[Option<u32>] {
         &self.mapping.proof.proved

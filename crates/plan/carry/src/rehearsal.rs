@@ -3,20 +3,21 @@
 use crate::answers::Answer;
 use crate::mapping::Mapping;
 use crate::{Carry, Refusal};
-use lustre::Span;
-use reference::{Checkpoint, Interpreter, Step, Undefined, Value};
-use std::collections::BTreeMap;
+use lustre::Model;
+use reference::{Checkpoint, Interpreter, Tally, Undefined, Value, Verdict};
 use trace::Kind;
 
 /// The new model, which runs beside the old one on the same inputs.
 pub struct Rehearsal {
     mapping: Mapping,
+    /// The new model with its properties.
+    judged: Model,
     interpreter: Interpreter,
     /// For each new input, the value that it keeps if the old model lacks it.
     assumed: Vec<u64>,
     /// For each stream that both models have: its old position, its new one, and how it has differed.
     streams: Vec<(usize, usize, Option<Difference>)>,
-    broken_asserts: BTreeMap<Span, u64>,
+    tally: Tally,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,17 +40,19 @@ pub struct Rehearsed {
     pub differences: Vec<Difference>,
     /// Each input that has no past, and the value that it was given.
     pub assumed: Vec<(String, String)>,
-    /// Each assertion of the new model that was broken, as a file and a line, and the first such tick.
-    pub broken_asserts: Vec<(String, u64)>,
+    /// The new model's assertions and properties that were broken, or not evaluated.
+    pub verdicts: Vec<Verdict>,
 }
 
 impl Rehearsal {
     /// `state` is the old model's before the first tick to rehearse. At tick 0 there is none, and the
     /// new model begins in its initial state.
     pub fn new(carry: Carry, state: Option<&Checkpoint>) -> Result<Self, Refusal> {
-        let mut interpreter = Interpreter::new(&carry.mapping.sides.new.model)?;
+        let model = &carry.mapping.sides.new.model;
+        let judged = model.with_properties();
+        let mut interpreter = Interpreter::new(&judged)?;
         if let Some(state) = state {
-            interpreter.restore(&carry.apply(state)?);
+            interpreter.restore(&carry.apply(state)?.convert(model, &judged));
         }
         let (mapping, sides) = (&carry.mapping, &carry.mapping.sides);
         let assumed = (0..sides.new.input_count).map(|input| match mapping.answers.answer(input) {
@@ -64,7 +67,8 @@ impl Rehearsal {
             interpreter,
             assumed,
             streams,
-            broken_asserts: BTreeMap::new(),
+            judged,
+            tally: Tally::default(),
         })
     }
 
@@ -72,11 +76,10 @@ impl Rehearsal {
     pub fn step(&mut self, tick: u64, inputs: &[Option<u64>], outputs: &[Value]) {
         let (mapping, sides) = (&self.mapping, &self.mapping.sides);
         let input = |(input, &assumed)| mapping.input(input, inputs).unwrap_or(Some(assumed));
-        let Step { outputs: new_outputs, broken_asserts, .. } =
-            self.interpreter.step(&Vec::from_iter((0..).zip(&self.assumed).map(input)));
-        broken_asserts.iter().for_each(|&span| _ = self.broken_asserts.entry(span).or_insert(tick));
+        let step = self.interpreter.step(&Vec::from_iter((0..).zip(&self.assumed).map(input)));
+        self.tally.note(tick, &step);
         for (old, new, difference) in &mut self.streams {
-            let (was, would_be) = (outputs[*old], new_outputs[*new]);
+            let (was, would_be) = (outputs[*old], step.outputs[*new]);
             let (from, to) = mapping.kinds(sides.old.outputs[*old], sides.new.outputs[*new]);
             let is_same = match (was, would_be) {
                 (Ok(was), Ok(would_be)) => from.convert(was, to) == Some(would_be),
@@ -107,15 +110,11 @@ impl Rehearsal {
             let variable = &sides.new.variables[input];
             (variable.path.clone(), variable.kind.format(bits))
         });
-        let broken_asserts = self.broken_asserts.into_iter().map(|(span, tick)| {
-            let (file, line) = sides.new.model.sources.locate(span);
-            (format!("{file}:{line}"), tick)
-        });
         Rehearsed {
             compared,
             differences,
             assumed: assumed.collect(),
-            broken_asserts: broken_asserts.collect(),
+            verdicts: self.tally.verdicts(&self.judged, &self.interpreter),
         }
     }
 }

@@ -32,6 +32,7 @@ fn error_after(turn: StatusCode, answer: (StatusCode, &'static str)) -> Error {
         hosts: 1,
         blocks: 1,
         standbys: Vec::new(),
+        placement: None,
         gaps: Default::default(),
         bound_hz: 50.0,
     };

@@ -30,6 +30,9 @@ pub struct Past {
     pub sites: Vec<Site>,
     /// What stands for the ticks that have been dropped.
     pub base: Option<Base>,
+    /// By chapter, each [`Manifest::placement`] that differs from the placement before it.
+    #[serde(deserialize_with = "stored::unless_at_end")]
+    pub placements: BTreeMap<usize, Option<String>>,
     /// Of the file that it was read from.
     #[serde(skip)]
     pub stamp: Option<[u8; 12]>,
@@ -95,11 +98,22 @@ impl Chapter {
         self.heads.iter().all(|head| head.is_below(floor))
     }
 
-    /// The first tick that a column lacks which has not stopped.
-    pub fn least(&self) -> Option<u64> {
-        let open = self.inputs.iter().chain(&self.streams).filter(|it| it.stop.is_none());
-        open.map(|it| it.ticks.end).min()
+    /// The first tick that a stream lacks which has not stopped.
+    pub fn end_of_streams(&self) -> Option<u64> {
+        self.streams.iter().filter(|it| it.stop.is_none()).map(|it| it.ticks.end).min()
     }
+
+    /// The same, or the first tick that an input lacks if every stream has stopped.
+    pub fn least(&self) -> Option<u64> {
+        self.end_of_streams().or_else(|| self.inputs.iter().map(|it| it.ticks.end).min())
+    }
+}
+
+/// A plan that a run has or had.
+pub struct PlanRecord<'a> {
+    pub from: u64,
+    pub edition: usize,
+    pub placement: Option<&'a str>,
 }
 
 /// What a chapter has of one column.
@@ -165,7 +179,11 @@ impl Past {
                 *state = FirstState::Initial;
             }
         }
-        // For inputs and for streams, by name: the types that later chapters have below the floor, each with
+        let first_kept = self.chapters.iter().take_while(|it| it.is_below(floor)).count();
+        if let Some((&first_needed, _)) = self.placements.range(..=first_kept).next_back() {
+            self.placements.retain(|&chapter, _| chapter >= first_needed);
+        }
+        // For streams and for inputs, by name: the types that later chapters have below the floor, each with
         // whether it has ticks there.
         let mut later = [(); 2].map(|()| HashMap::<String, Vec<(Kind, bool)>>::new());
         let mut next_edition = None;
@@ -176,7 +194,7 @@ impl Past {
             let mut least = chapter.least().filter(|_| is_replanned);
             chapter.closing.take_if(|_| is_dropped);
             for (side, later) in
-                [&mut chapter.inputs, &mut chapter.streams].into_iter().zip(&mut later)
+                [&mut chapter.streams, &mut chapter.inputs].into_iter().zip(&mut later)
             {
                 side.retain(|Kept { column, ticks, stop, .. }| {
                     let (known, has_ticks) =
@@ -244,11 +262,37 @@ impl Past {
         let (streams, edition) = (streams.collect(), self.editions.len() - 1);
         let chapter =
             Chapter { plan: manifest.run, edition, inputs, streams, heads, closing: None };
+        if self.placement(self.chapters.len()) != manifest.placement.as_deref() {
+            self.placements.insert(self.chapters.len(), manifest.placement.clone());
+        }
         self.chapters.push(chapter);
+    }
+
+    fn placement(&self, chapter: usize) -> Option<&str> {
+        self.placements.range(..=chapter).next_back()?.1.as_deref()
     }
 }
 
 impl Cluster {
+    /// Every plan, with the present plan last.
+    pub fn plans(&self) -> Vec<PlanRecord<'_>> {
+        let Past { chapters, editions, .. } = &*self.past;
+        let ended =
+            chapters.iter().enumerate().map(|(at, it)| (it.edition, self.past.placement(at)));
+        let goes_on = chapters.last().is_none_or(|it| it.plan != self.manifest.run);
+        let present = goes_on.then(|| (self.edition().0, self.manifest.placement.as_deref()));
+        let record = |(at, (edition, placement)): (usize, (usize, _))| {
+            let before = chapters[..at].last().filter(|it| it.edition == edition);
+            let first = editions.get(edition).map_or(0, |it| it.from);
+            PlanRecord {
+                from: before.and_then(Chapter::least).unwrap_or(0).max(first),
+                edition,
+                placement,
+            }
+        };
+        ended.chain(present).enumerate().map(record).collect()
+    }
+
     /// Makes a backup of `dir`, whose shelf has the volumes of this [ended](Self::ended) cluster. The
     /// files of an earlier backup there give way in one durable step.
     pub fn write_backup(&self, dir: &Path) -> Result<(), Error> {

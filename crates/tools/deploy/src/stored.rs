@@ -3,7 +3,7 @@
 //! A binary file is the format's number, a checksum, and a postcard value.
 
 use crate::error::{At, Error};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
 use std::{fs, path::Path};
 use trace::checked;
 use xxhash_rust::xxh3::xxh3_64;
@@ -80,6 +80,13 @@ pub(crate) fn read_up_to<T>(
         }
         _ => Err(damaged(path, "its checksum is wrong")),
     }
+}
+
+/// For a last field, which the files of earlier releases lack.
+pub fn unless_at_end<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 pub fn json(value: &impl Serialize) -> Vec<u8> {

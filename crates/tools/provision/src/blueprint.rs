@@ -25,6 +25,24 @@ pub struct Planned {
     pub plan: Plan,
 }
 
+/// No name of a signal or a controller has a comma or a quote.
+fn placement_file(graph: &Graph, placement: &Placement) -> String {
+    let blocks =
+        (0..).zip(&graph.blocks).filter_map(|(block, it)| Some((it.names.first()?, block)));
+    let parts = graph.parts.iter().map(|(name, &block)| (name, block));
+    let is_listed =
+        |&(name, block): &(&String, u32)| graph.blocks[block as usize].names.first() == Some(name);
+    let rows = blocks.chain(BTreeMap::from_iter(parts.filter(|it| !is_listed(it)))).map(
+        |(name, block)| {
+            format!(
+                "{name},{}\n",
+                placement.controllers[placement.of_block[block as usize] as usize]
+            )
+        },
+    );
+    "signal,controller\n".to_owned() + &String::from_iter(rows)
+}
+
 pub struct Blueprint {
     pub manifest: Manifest,
     /// In the order of their hosts' numbers.
@@ -166,6 +184,7 @@ impl Blueprint {
             blocks: graph.blocks.iter().filter(|block| !block.is_input).count() as u32,
             bound_hz: plan.bound_hz,
             standbys,
+            placement: Some(placement_file(graph, placement)),
             gaps: Default::default(),
         };
         let run = manifest.run;

@@ -16,7 +16,7 @@ use net::Network;
 use planner::{Options, Placement};
 use recorder::Error::{Outdated, TooFewDisks};
 use recorder::Stopped;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -31,7 +31,7 @@ pub struct Origin {
     /// The planner's options, as text, so that a later version can still read this file.
     options: String,
     /// Release 0.4.0 did not store them.
-    #[serde(deserialize_with = "unless_at_end")]
+    #[serde(deserialize_with = "stored::unless_at_end")]
     parts: Option<Parts>,
 }
 
@@ -41,10 +41,6 @@ type Parts = BTreeMap<String, u32>;
 fn parts(graph: &Graph, placement: &Placement) -> Parts {
     let controller = |block: u32| placement.of_block[block as usize];
     graph.parts.iter().map(|(name, &block)| (name.clone(), controller(block))).collect()
-}
-
-fn unless_at_end<'a, D: Deserializer<'a>>(from: D) -> Result<Option<Parts>, D::Error> {
-    Ok(Option::deserialize(from).unwrap_or_default())
 }
 
 impl Origin {

@@ -41,6 +41,11 @@ pub enum Error {
         "{name} stands still at tick {tick}, and `lockstep status` says what for. Until it moves, a change must keep the model and have no --carry"
     )]
     Stalled { name: String, tick: u64 },
+    #[error(
+        "the carried state breaks a property of the new model:{}\nGive that state other values in the migration file, or make the change at another time",
+        String::from_iter(.0.iter().take(20).map(|it| format!("\n  {it}")))
+    )]
+    BreaksProperties(Vec<reference::Verdict>),
     #[error("{0} had no reading when the change began, and has one now")]
     Woken(String),
     #[error(

@@ -49,7 +49,8 @@ fn renamed_columns_follow_the_carry_file_and_new_inputs_stand_still() {
         (3, vec![difference("shown", 8, 2, "2", "102")])
     );
     assert_eq!(rehearsed.assumed, [("extra".into(), "100".into())]);
-    assert_eq!(rehearsed.broken_asserts, [("m.lus:3".into(), 8)]);
+    let verdicts = Vec::from_iter(rehearsed.verdicts.iter().map(ToString::to_string));
+    assert_eq!(verdicts, ["m.lus:3: assert is broken at tick 8 (2 in all), which voids the proof"]);
 }
 
 #[test]

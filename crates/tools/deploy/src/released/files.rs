@@ -100,6 +100,7 @@ pub fn manifest(dir: &Path) -> Result<Manifest, Error> {
         blocks: old.blocks,
         bound_hz: old.bound_hz,
         standbys: Vec::new(),
+        placement: None,
         gaps: Default::default(),
     })
 }

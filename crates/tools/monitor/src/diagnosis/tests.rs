@@ -45,6 +45,7 @@ pub(super) fn healthy() -> Survey {
         hosts: 1,
         blocks: CONTROLLERS,
         standbys: Vec::new(),
+        placement: None,
         gaps: Default::default(),
         bound_hz: 50.0,
     };

@@ -5,6 +5,7 @@
 
 mod hosts;
 mod pacing;
+mod properties;
 mod standstill;
 mod watches;
 
@@ -23,6 +24,7 @@ use hosts::Hosts;
 use provision::{NextPlan, Planned};
 use quorum::Epoch;
 use recorder::api::Seal;
+use reference::{Checkpoint, StartJudge, Verdict};
 use standstill::{await_movement, find_idle};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant, SystemTime};
@@ -55,6 +57,12 @@ pub struct Change<'a> {
     /// The inputs without which the old plan ends, each with its own end.
     idle: BTreeMap<usize, u64>,
     plan: PlanInfo,
+    /// For the properties of a new model, or of a state that rows alter.
+    judge: Option<StartJudge>,
+    /// The state that was last carried, and its tick. It is the new model's first once the change is made.
+    pub carried: Option<(u64, Checkpoint)>,
+    /// The properties that were not evaluated on the present state, and the assumptions that are broken now.
+    pub verdicts: Vec<Verdict>,
     pub course: Course,
     /// The new model's streams that would have no value if it took over now, with the inputs as they are.
     pub undefined: Vec<String>,
@@ -76,7 +84,7 @@ type Closed = (Vec<Volume>, Handover);
 
 /// All that the hosts need of a plan that has reached its last tick.
 pub(crate) struct Ending {
-    /// The first that any column lacks.
+    /// The first that any stream lacks.
     pub tick: u64,
     pub tally: u64,
     pub floor: u64,
@@ -173,6 +181,10 @@ impl<'a> Change<'a> {
         let mut ends = ends.passing_wrong_values(wrong_value.is_some());
         let movement = keeps_state.then(|| await_movement(&mut timeline, &mut ends, STANDSTILL));
         let (mut new, mut undefined) = (Replay::new(model, None, 0, None)?, Vec::new());
+        let judge = (!keeps_state).then(|| StartJudge::new(&new.model));
+        let mut judge =
+            judge.transpose().map_err(client::Error::from)?.filter(StartJudge::has_properties);
+        let (mut carried, mut verdicts) = (None, Vec::new());
         let course = match movement.transpose() {
             Err(Error::Stalled { name, tick }) => Course::Uneven { name, tick },
             outcome => {
@@ -186,7 +198,10 @@ impl<'a> Change<'a> {
                     }
                     (carry, _) => carry?,
                 };
-                undefined = first_undefined(&mut new, &carry.apply(&now)?);
+                let state = carry.apply(&now)?;
+                verdicts = properties::check(judge.as_mut(), (&carry, &now), &state, old.tick())?;
+                undefined = first_undefined(&mut new, &state);
+                carried = Some((old.tick(), state));
                 Course::Even(carry.into())
             }
         };
@@ -199,11 +214,19 @@ impl<'a> Change<'a> {
             ends,
             idle,
             plan,
+            judge,
+            carried,
+            verdicts,
             course,
             undefined,
             keeps_state,
             wrong_value,
         })
+    }
+
+    /// Whether the new model has properties, and another text or state than the old model.
+    pub fn needs_proof(&self) -> bool {
+        self.judge.is_some()
     }
 
     /// How each memory begins, for the new plan's graph.
@@ -230,7 +253,7 @@ impl<'a> Change<'a> {
     }
 
     /// Returns the new plan's first tick. The old plan goes on after an error, unless that says otherwise.
-    pub fn make(mut self, planned: &Planned, next: &NextPlan, tell: Tell) -> Result<u64, Error> {
+    pub fn make(&mut self, planned: &Planned, next: &NextPlan, tell: Tell) -> Result<u64, Error> {
         let (mut attempts, cluster) = (ATTEMPTS, self.timeline.cluster);
         // The next plan has the settings of the start that it was made for.
         let is_same_start = || {
@@ -312,7 +335,8 @@ impl<'a> Change<'a> {
         let openings = next.shares.iter().map(|it| (it.host, opening.for_share(it))).collect();
         let [hosts, client] = parcels.map(|it| it.name());
         let takeover = Takeover { hosts, client, openings, past: stored::encode(&handover.past) };
-        let (tick, tally) = (self.ends.least(), self.ends.tally());
+        let tick = handover.past.chapters.last().and_then(|it| it.end_of_streams());
+        let (tick, tally) = (tick.unwrap_or(self.ends.least()), self.ends.tally());
         let (floor, turn) = (handover.past.floor(), handover.past.chapters.len());
         Ok(Ending { tick, tally, floor, rests, takeover, turn })
     }
@@ -411,6 +435,7 @@ impl<'a> Change<'a> {
         let carry = || {
             let closing = self.old.partial_checkpoint(&mut beside)?;
             let opening = carry.apply(&closing)?;
+            properties::check(self.judge.as_mut(), (carry, &closing), &opening, tick)?;
             let states = [closing.to_bytes(&self.old.model), opening.to_bytes(&self.new.model)];
             Ok::<_, Error>((opening, states))
         };
@@ -425,7 +450,8 @@ impl<'a> Change<'a> {
 
         self.new.jump(tick, &opening);
         draft.take_state(&self.new, &mut past)?;
-        draft.hold(opening.held.into_iter());
+        draft.hold(opening.held.iter().copied());
+        self.carried = Some((tick, opening));
         Ok((rests, draft.finish(past)))
     }
 
@@ -477,7 +503,7 @@ impl<'a> Change<'a> {
 }
 
 /// The streams that have no value at the first tick after `state`.
-fn first_undefined(replay: &mut Replay, state: &reference::Checkpoint) -> Vec<String> {
+fn first_undefined(replay: &mut Replay, state: &Checkpoint) -> Vec<String> {
     let (inputs, streams) = (replay.model.inputs(), replay.model.outputs());
     let held = inputs.iter().zip(&state.held).map(|(input, it)| it.or(Some(input.kind.zero())));
     replay.jump(0, state);
