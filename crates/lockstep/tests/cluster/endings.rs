@@ -71,7 +71,7 @@ fn one_hosts_farewell_ends_the_run_neither_for_a_watch_nor_for_the_console() {
     };
     assert!(await_status("host_silent").contains(r#""state":"stalled""#));
     drop((north, west));
-    assert!(await_status(r#""running":false"#).contains(r#""state":"stalled""#));
+    assert!(await_status(r#""running":false"#).contains(r#""state":"unknown""#));
     let _back = ["east", "north", "west"].map(|name| deployment.boot(name));
     assert_goes_on(site, &watch);
     site.ok("stop --dir client");

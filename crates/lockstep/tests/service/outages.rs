@@ -1,4 +1,4 @@
-//! What `events` has afterwards of hosts that died, froze or were stopped.
+//! What `events` and `status` say of hosts that died, froze or were stopped.
 
 use crate::hosts::Deployment;
 use crate::support::{Sandbox, eventually, signal};
@@ -99,4 +99,19 @@ fn hosts_that_are_stopped_one_after_the_other_have_a_line_each() {
     for text in ["host h2 stopped", "host h3 stopped"] {
         it.await_event("client", "stop", &[text]);
     }
+}
+
+#[test]
+fn status_follows_a_takeover_onto_a_host_whose_supervisor_is_paused() {
+    let mut it = deployment();
+    signal(it.hosts[1].as_ref().unwrap().pid(), Signal::STOP);
+    crate::files::cut_power(&mut it, [1]);
+    it.await_more(100);
+    let status = eventually("the stream is seen to move", || {
+        it.status_of("client").filter(|it| it["streams"][0]["state"] == "moving")
+    });
+    assert_eq!([&status["state"], &status["nodes"][0]["host"]], ["degraded", "h2"], "{status:#}");
+    assert!(
+        status["alarms"].as_array().unwrap().iter().any(|it| it["kind"] == "supervisor_silent")
+    );
 }

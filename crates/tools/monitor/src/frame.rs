@@ -35,6 +35,8 @@ pub struct Frame {
     /// The latest first, and how many more there are.
     incidents: Vec<Event>,
     earlier_incidents: usize,
+    /// How many hosts do not answer, whose last events may be missing.
+    silent_hosts: usize,
     /// The inputs whose safe value stands in for a reading.
     substituted: Vec<String>,
     /// None for a stream that does not move or is too old, whose last value must not be believed.
@@ -60,6 +62,9 @@ struct Node {
     /// Whether a controller is led from its standby's place, so that the two have changed places.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     away: bool,
+    /// Whether its supervisor does not answer, so that it may have a fault which is not shown.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    unreported: bool,
 }
 
 /// The recent past, from which rates come.
@@ -112,6 +117,11 @@ impl History {
             reaction_p99_ms: quantile(&reactions, 99),
             incidents: survey.events.latest_first().take(LISTED).cloned().collect(),
             earlier_incidents: survey.events.0.len().saturating_sub(LISTED),
+            silent_hosts: survey
+                .hosts
+                .iter()
+                .filter(|it| it.answer.is_err() && !survey.stopped)
+                .count(),
             substituted: survey.substituted().iter().map(|it| it.column.name.clone()).collect(),
             nodes: nodes(&diagnosis, &rates),
             aspects: map::aspects(&survey.manifest).map(aspect).collect(),
@@ -166,6 +176,7 @@ fn nodes(diagnosis: &Diagnosis, rates: &[Option<f32>]) -> Vec<Node> {
             state: worst.map(|stream| diagnosis.stream_states[stream].word()),
             hz: streams.iter().filter_map(|&stream| rates[stream]).min_by(f32::total_cmp),
             away: survey.away.contains(&(at as u32)),
+            unreported: survey.is_up(at).is_none(),
             lag: worst.and_then(lag),
             stream: worst.map(|stream| survey.manifest.streams[stream].column.name.clone()),
         }

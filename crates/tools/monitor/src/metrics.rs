@@ -98,6 +98,7 @@ fn of_diagnosis(out: &mut Families, diagnosis: &Diagnosis) -> fmt::Result {
         ("healthy", State::Healthy),
         ("degraded", State::Degraded),
         ("stalled", State::Stalled),
+        ("unknown", State::Unknown),
         ("stopped", State::Stopped),
     ];
     let states = states.map(|(word, state)| (word, u64::from(state == verdict.state)));
@@ -119,17 +120,24 @@ fn of_diagnosis(out: &mut Families, diagnosis: &Diagnosis) -> fmt::Result {
 
 fn of_standbys(out: &mut Families, diagnosis: &Diagnosis) -> fmt::Result {
     use MetricType::{Counter, Gauge};
-    let (survey, lost) = (diagnosis.survey, diagnosis.chains.faults.lost_standbys().count());
+    let survey = diagnosis.survey;
     let standbys = &survey.manifest.standbys;
-    let states = [("ready", (standbys.len() - lost) as u64), ("lost", lost as u64)];
+    let states =
+        [("ready", Some(true)), ("lost", Some(false)), ("unknown", None)].map(|(word, state)| {
+            let is_so = |it: &&deploy::StandbyNode| {
+                diagnosis.chains.faults.is_ready(it.node as usize) == state
+            };
+            (word, standbys.iter().filter(is_so).count() as u64)
+        });
     out.add(
         (Gauge, "standbys", "state"),
         "Standbys that could take over, and the others.",
         states,
     )?;
-    let away = standbys.iter().map(|it| {
-        (survey.name(it.controller as usize), survey.away.contains(&it.controller).into())
-    });
+    let away = standbys
+        .iter()
+        .map(|it| it.controller as usize)
+        .filter_map(|it| Some((survey.name(it), (!survey.is_at_home(it)?).into())));
     out.add((Gauge, "led_away", "controller"), "1 while it is not led from its home.", away)?;
     let hosts = survey.hosts.iter().filter(|it| it.answer.is_ok());
     let taken = hosts.map(|it| (&*it.host.name, it.takeovers));

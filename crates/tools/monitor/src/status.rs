@@ -102,9 +102,10 @@ impl<'a> Status<'a> {
                 up: survey.is_up(at),
                 host: &survey.hosts[node.host as usize].host.name,
                 segment: node.segment,
-                at_home: survey.standby_of(at).map(|_| !survey.away.contains(&(at as u32))),
+                at_home: survey.is_at_home(at),
                 ready: (node.role == Role::Standby)
-                    .then(|| diagnosis.chains.faults.of_node(at).is_none()),
+                    .then(|| diagnosis.chains.faults.is_ready(at))
+                    .flatten(),
                 starting: starting.iter().find(|it| it.0 == node.name).map(|it| it.1),
                 disk: disks.get(node.name.as_str()).copied().cloned(),
             });

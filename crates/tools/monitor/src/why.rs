@@ -43,10 +43,10 @@ impl<'a> Lead<'a> {
             let node = &survey.manifest.nodes[it];
             place(node, survey.hosts.len(), &survey.hosts[node.host as usize].host.name)
         });
-        let home =
-            if survey.away.contains(&(controller as u32)) { "away from home" } else { "its home" };
+        let home = if survey.is_at_home(controller)? { "its home" } else { "away from home" };
         let state = match diagnosis.chains.faults.of_node(standby) {
             Some(fault) => format!("is lost, as {}", fault.describe(survey).text),
+            None if survey.is_up(standby).is_none() => "has not reported".into(),
             None => "is ready".into(),
         };
         let text = format!("{name} is led from {here}, {home}; its standby on {there} {state}");
@@ -133,7 +133,9 @@ impl<'a> Why<'a> {
                 format!("{name} stands{at}: the run has stopped")
             }
             StreamState::Unknown => {
-                format!("{name} is{at}; a supervisor that could say more is silent")
+                format!(
+                    "whether {name} moves{at} is unknown: a supervisor that could say is silent"
+                )
             }
         };
         let (controller, state) = (survey.name(start.controller as usize), stream_state.word());

@@ -37,6 +37,7 @@ export interface FrameNode {
   lag?: number;
   stream?: string;
   away?: true;
+  unreported?: true;
 }
 
 export interface Cause {
@@ -44,6 +45,21 @@ export interface Cause {
   nodes: string[];
   text: string;
   detail?: string;
+  remedy?: string;
+}
+
+export interface Incident {
+  kind: string;
+  time_ms: number;
+  text: string;
+}
+
+export interface IncidentPage {
+  from: number;
+  to: number;
+  total: number;
+  incidents: Incident[];
+  silent_hosts: number;
 }
 
 export interface Timed {
@@ -52,13 +68,14 @@ export interface Timed {
 
 export interface Frame extends Timed {
   run: string;
-  state: "healthy" | "degraded" | "stalled" | "stopped";
+  state: "healthy" | "degraded" | "stalled" | "unknown" | "stopped";
   summary: string;
   causes: (Cause & { streams_waiting: number; streams_held_back: number })[];
-  alarms: { kind: string; text: string }[];
+  alarms: { kind: string; text: string; remedy?: string }[];
   unlisted: number;
-  incidents: { kind: string; time_ms: number; text: string }[];
+  incidents: Incident[];
   earlier_incidents: number;
+  silent_hosts: number;
   substituted: string[];
   slowest_hz: number | null;
   median_hz: number | null;

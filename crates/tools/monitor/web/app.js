@@ -4,7 +4,8 @@
 import { Lease, ask, messageOf, repeat } from "./ask.js";
 import { Controls } from "./controls.js";
 import { byId, counted, make, setList, setText } from "./dom.js";
-import { listIncidents, listTrouble } from "./findings.js";
+import { listTrouble } from "./findings.js";
+import { Incidents } from "./incidents.js";
 import { ClusterMap } from "./map.js";
 import { Panel } from "./panel.js";
 import { Plot } from "./plot.js";
@@ -17,6 +18,7 @@ const layout = await findLayout();
 const map = new ClusterMap(layout, (node) => panel.choose(node));
 const controls = new Controls(new URLSearchParams(location.hash.slice(1)).get("token"));
 const panel = new Panel(map, controls);
+const incidents = new Incidents();
 const lamps = new Lease(() => map.showAspects([]));
 const rate = new Plot("rate", {
   main: "slowest",
@@ -46,7 +48,7 @@ async function refresh() {
   /** @type {Frame | undefined} */
   const frame = await ask("v1/frame").catch((error) => goOffline(messageOf(error)));
   if (!frame) return;
-  if (frame.run !== layout.run) return location.reload();
+  if (frame.run !== layout.run) return panel.reload();
   // The answer of a console that has hung meanwhile tells of the past.
   const left = asked + frame.read_after_ms + SILENCE_MS - performance.now();
   if (left <= 0) return goOffline();
@@ -61,7 +63,7 @@ async function refresh() {
   rate.add(frame.slowest_hz, frame.median_hz);
   reaction.add(frame.reaction_p99_ms, frame.reaction_p50_ms);
   listTrouble(frame, (name) => panel.choose(map.numbers.get(name)));
-  listIncidents(frame);
+  incidents.update(frame);
 }
 
 /**
@@ -70,9 +72,14 @@ async function refresh() {
  */
 function announce(state, summary) {
   document.body.dataset.state = state;
-  document.title = `${state} · lockstep`;
+  setTitle(["degraded", "stalled"].includes(state) ? `${state}: ${summary}` : summary);
   setText(byId("summary"), summary);
   byId("summary").title = summary;
+}
+
+/** A hidden page asks nothing, so its tab must not go on saying that all is well. @param {string} text */
+function setTitle(text) {
+  document.title = `${document.hidden ? "not updated while hidden" : text} · lockstep`;
 }
 
 function goOffline(why = "no contact with the console") {
@@ -120,5 +127,7 @@ byId("kill-one").onclick = () => {
 };
 // An address with a token differs only in its hash, for which a browser loads nothing.
 addEventListener("hashchange", () => location.reload());
+document.addEventListener("visibilitychange", () => setTitle("updating"));
 describeModel();
+panel.restore();
 repeat(refresh);

@@ -46,6 +46,24 @@ export class Panel {
     this.update(this.#frame);
   }
 
+  /** Loads the page anew for another plan, and has it open the same node and column. */
+  reload() {
+    const node = this.#chosen === undefined ? undefined : this.map.layout.nodes[this.#chosen].name;
+    history.replaceState({ node, column: this.#picked }, "");
+    location.reload();
+  }
+
+  /** A change may have moved the column to another controller, or dropped it. */
+  restore() {
+    const { node, column } = history.state ?? {};
+    history.replaceState(null, "");
+    const owner = this.map.layout.nodes.findIndex((it) =>
+      [...it.streams, ...it.inputs].includes(column),
+    );
+    if (owner >= 0) this.choose(owner, column);
+    else if (node) this.choose(this.map.numbers.get(node));
+  }
+
   /** @param {Frame | undefined} frame None while there is no contact. */
   update(frame) {
     this.#frame = frame;
@@ -56,6 +74,7 @@ export class Panel {
     const [node, now] = [this.map.layout.nodes[number], frame.nodes[number]];
     const facts = [
       `${node.role} on ${this.map.place(number, frame)}`,
+      now.unreported && "no report from its host",
       now.away && "away from home",
       node.role === "controller" && `hears ${counted(node.hears.length, "controller")}`,
       now.hz !== undefined && `${now.hz.toFixed(1)} Hz`,
@@ -91,7 +110,10 @@ export class Panel {
     if (other === undefined) return;
     const { name, role } = this.map.layout.nodes[other];
     const fault = frame.nodes[other].fault?.replace("_", " ");
-    const duty = role === "standby" ? "stands by" : "leads";
+    // The recorders tell who leads, but only its own host knows that an instance stands by.
+    const isUnknown =
+      frame.nodes[other].unreported && (role === "standby" || frame.state === "unknown");
+    const duty = isUnknown ? "is in an unknown state" : role === "standby" ? "stands by" : "leads";
     const state = frame.state === "stopped" ? "has stopped" : fault ? `is lost (${fault})` : duty;
     setList(byId("partner"), [` ${state} on ${this.map.place(other, frame)}`], (text) => {
       const button = make("button", "link", name);

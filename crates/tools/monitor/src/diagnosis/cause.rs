@@ -82,7 +82,7 @@ pub enum Cause {
         node: usize,
         leader: usize,
     },
-    /// Every standby that could not take over, with the first one's fault. No stream waits on it.
+    /// Standbys that could not take over, with the first one's fault. No stream waits on it.
     StandbysLost {
         nodes: Vec<usize>,
         first: Box<Cause>,
@@ -99,6 +99,9 @@ pub struct Described {
     /// What a node has said of itself, or how it ended.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub detail: Option<String>,
+    /// The operator's next step.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub remedy: Option<&'static str>,
 }
 
 impl Cause {
@@ -114,7 +117,15 @@ impl Cause {
             Self::StandbysLost { ref first, .. } => Some(first.words(survey).1),
             _ => None,
         };
-        Described { kind, nodes: names.collect(), text, detail }
+        Described { kind, nodes: names.collect(), text, detail, remedy: super::remedies::of(kind) }
+    }
+
+    /// Whether it is inferred from a host's lack of an answer.
+    pub fn is_silence(&self) -> bool {
+        match self {
+            Self::NoQuorum { because, .. } => because.iter().any(Self::is_silence),
+            other => matches!(other, Self::HostSilent(_)),
+        }
     }
 
     pub fn kind(&self, survey: &Survey) -> &'static str {

@@ -57,6 +57,7 @@ impl<'a> Faults<'a> {
                 self.own[node] = Some(Cause::Deaf(node));
             }
             if self.own[node].is_none()
+                && latest(node).and(latest(leader)).is_some()
                 && self.survey.summary_of(node).lacks_driver_of(&self.survey.summary_of(leader))
             {
                 self.own[node] = Some(Cause::Undriven { node, leader });
@@ -66,6 +67,11 @@ impl<'a> Faults<'a> {
 
     pub fn is_cut_off(&self, standby: usize) -> bool {
         matches!(self.own[standby], Some(Cause::CutOff(_) | Cause::Deaf(_)))
+    }
+
+    /// Whether a standby could take over now. None if it has not reported, and has no known fault.
+    pub fn is_ready(&self, standby: usize) -> Option<bool> {
+        if self.own[standby].is_some() { Some(false) } else { self.survey.is_up(standby) }
     }
 
     /// The standbys that could not take over now.
@@ -181,7 +187,7 @@ fn is_silent(silence_ms: Option<u64>) -> bool {
     silence_ms.is_none_or(|ms| ms > LINK_SILENCE_MS)
 }
 
-/// Whether a host's recorders answer or its media are heard. Nodes outlive a paused supervisor.
+/// Whether a host's recorders answer, its media are heard, or its streams move. Nodes outlive a paused supervisor.
 fn shows_life(survey: &Survey, host: u32) -> bool {
     let manifest = &survey.manifest;
     let mut answered = survey.saved.recorders.iter();
@@ -202,7 +208,14 @@ fn shows_life(survey: &Survey, host: u32) -> bool {
         });
         silences.map(|&ms| !is_silent(ms)).min().unwrap_or(false)
     };
+    let is_led_here =
+        |stream: usize| manifest.nodes[manifest.streams[stream].controller as usize].host == host;
     survey.hosts[host as usize].answer.is_ok()
+        || survey
+            .saved
+            .has_moved
+            .iter()
+            .any(|(&stream, &has_moved)| has_moved && is_led_here(stream))
         || answered
             .any(|it| manifest.zones[it.zone as usize][it.seat as usize].endpoint.host == host)
         || segments.any(is_heard)

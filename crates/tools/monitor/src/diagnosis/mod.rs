@@ -5,6 +5,7 @@ mod chains;
 pub(crate) mod checks;
 mod faults;
 pub(crate) mod machines;
+mod remedies;
 mod slowness;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -51,6 +52,8 @@ pub(crate) enum State {
     /// There is a fault, an alarm or a slow stream, and no stream waits.
     Degraded,
     Stalled,
+    /// No stream is known to wait, and nothing tells whether some move.
+    Unknown,
     Stopped,
 }
 
@@ -66,6 +69,9 @@ pub(crate) struct Finding {
     /// The rate of the slowest of them.
     #[serde(skip)]
     slowest: Option<Slow>,
+    /// Whether every stream's state is known.
+    #[serde(skip)]
+    is_complete: bool,
 }
 
 /// Something that needs a person, and that no restart mends.
@@ -73,6 +79,8 @@ pub(crate) struct Finding {
 pub(crate) struct Alarm {
     pub kind: &'static str,
     pub text: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub remedy: Option<&'static str>,
 }
 
 /// The answer that `status` leads with.
@@ -133,12 +141,19 @@ impl<'a> Diagnosis<'a> {
             return Verdict { state: State::Stopped, summary, causes: Vec::new(), alarms };
         }
         let causes = self.findings();
+        let unknown = self.stream_states.iter().filter(|it| **it == StreamState::Unknown).count();
         let state = match causes.first() {
             Some(first) if first.streams() > 0 => State::Stalled,
+            _ if unknown > 0 => State::Unknown,
             None if alarms.is_empty() => State::Healthy,
             _ => State::Degraded,
         };
+        let Survey { hosts, saved, .. } = self.survey;
+        let is_mute = hosts.iter().all(|it| it.answer.is_err()) && saved.recorders.is_empty();
         let summary = match (causes.split_first(), alarms.first()) {
+            _ if is_mute => {
+                "no host answers: the run has stopped, is down or is out of reach".into()
+            }
             (Some((first, [])), _) => first.to_string(),
             (Some((first, others)), _) => {
                 format!("{first} (and {})", counted(others.len(), "other fault"))
@@ -171,19 +186,19 @@ impl<'a> Diagnosis<'a> {
         if !self.survey.substituted().is_empty() {
             counts.entry(&Cause::Substituted).or_default();
         }
-        let nodes = Vec::from_iter(self.chains.faults.lost_standbys());
-        let first = nodes.first().and_then(|&node| self.chains.faults.of_node(node));
-        let lost = first.map(|first| Cause::StandbysLost { nodes, first: first.clone().into() });
+        let lost = self.lost_standbys();
         counts.extend(lost.iter().map(|cause| (cause, [0, 0])));
         let mut slowed: BTreeMap<&Cause, Vec<&Slow>> = BTreeMap::new();
         for slow in self.slow.iter().flatten() {
             slowed.entry(&slow.cause).or_default().push(slow);
             counts.entry(&slow.cause).or_default();
         }
+        let is_complete = !self.stream_states.contains(&StreamState::Unknown);
         let finding = |(cause, [waiting, held_back]): (&Cause, [usize; 2])| {
             let slowed = slowed.get(cause).into_iter().flatten().copied();
             Finding {
                 cause: cause.describe(self.survey),
+                is_complete,
                 streams_waiting: waiting,
                 streams_held_back: held_back,
                 streams_slowed: slowed.clone().count(),
@@ -193,6 +208,21 @@ impl<'a> Diagnosis<'a> {
         let mut findings: Vec<Finding> = counts.into_iter().map(finding).collect();
         findings.sort_by_key(|finding| Reverse((finding.streams(), finding.streams_slowed)));
         findings
+    }
+
+    /// One cause for each silent host, and one for all other faults.
+    fn lost_standbys(&self) -> Vec<Cause> {
+        let (faults, mut groups) = (&self.chains.faults, BTreeMap::new());
+        for (node, fault) in faults.lost_standbys().filter_map(|it| Some((it, faults.of_node(it)?)))
+        {
+            let silence = Some(fault).filter(|it| it.is_silence());
+            groups.entry(silence).or_insert((fault, Vec::new())).1.push(node);
+        }
+        let cause = |(first, nodes): (&Cause, _)| Cause::StandbysLost {
+            nodes,
+            first: first.clone().into(),
+        };
+        groups.into_values().map(cause).collect()
     }
 
     /// One that no stream needs still holds up a change, and the floor.
@@ -210,7 +240,7 @@ impl<'a> Diagnosis<'a> {
     fn alarms(&self) -> Vec<Alarm> {
         let survey = self.survey;
         let mut alarms = Vec::new();
-        let mut raise = |kind, text| alarms.push(Alarm { kind, text });
+        let mut raise = |kind, text| alarms.push(Alarm { kind, text, remedy: remedies::of(kind) });
         for (health, controller) in survey.health.iter().zip(0..) {
             for buffer in health.iter().flat_map(|health| &health.buffers) {
                 let at = BufferRef { controller, buffer: buffer.buffer };
@@ -288,6 +318,7 @@ impl std::fmt::Display for Finding {
             return write!(out, "it slows {} to {slowest}", counted(self.streams_slowed, "stream"));
         }
         match (self.streams_waiting, self.streams_held_back) {
+            (0, 0) if !self.is_complete => write!(out, "whether streams wait on it is unknown"),
             (0, 0) => write!(out, "no stream waits on it"),
             (0, held) => write!(out, "{} on it by back-pressure", wait(held)),
             (waiting, 0) => write!(out, "{} on it", wait(waiting)),
@@ -319,8 +350,13 @@ fn stream_state(survey: &Survey, chains: &mut Chains, stream: usize) -> StreamSt
         return StreamState::Unknown;
     }
     let chain = chains.from(source(survey, stream));
+    let has_moved = survey.saved.has_moved.get(&stream).copied();
+    let is_reported = survey.is_up(source(survey, stream).controller as usize).is_some();
     match chain.end {
         End::Moving => StreamState::Moving,
+        End::Unseen if has_moved == Some(true) => StreamState::Moving,
+        End::Blocked(cause) if has_moved == Some(true) && cause.is_silence() => StreamState::Moving,
+        End::Blocked(_) if has_moved.is_none() && !is_reported => StreamState::Unknown,
         End::Blocked(Cause::CatchingUp(_)) if idle(survey, chains, stream) < NOTICEABLE_WAIT => {
             StreamState::Moving
         }

@@ -1,5 +1,6 @@
 //! Surveys made by hand, for what real processes cannot be made to do.
 
+mod silences;
 pub(crate) mod standbys;
 
 use super::*;
@@ -112,6 +113,7 @@ pub(super) fn healthy() -> Survey {
         saved: Saved::of(&manifest, []),
         events: Default::default(),
         away: Default::default(),
+        unknown_leads: Default::default(),
         manifest: manifest.into(),
         plan_info: plan_info.into(),
     }

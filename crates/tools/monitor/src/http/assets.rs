@@ -6,7 +6,7 @@ use axum::{Router, http::header, routing::get};
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 14] = [
+const FILES: [(&str, &str, &str); 15] = [
     ("/", "text/html; charset=utf-8", include_str!("../../web/index.html")),
     ("/icon.svg", "image/svg+xml", include_str!("../../web/icon.svg")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../../web/style.css")),
@@ -14,6 +14,7 @@ const FILES: [(&str, &str, &str); 14] = [
     ("/ask.js", SCRIPT, include_str!("../../web/ask.js")),
     ("/controls.js", SCRIPT, include_str!("../../web/controls.js")),
     ("/findings.js", SCRIPT, include_str!("../../web/findings.js")),
+    ("/incidents.js", SCRIPT, include_str!("../../web/incidents.js")),
     ("/past.js", SCRIPT, include_str!("../../web/past.js")),
     ("/search.js", SCRIPT, include_str!("../../web/search.js")),
     ("/values.js", SCRIPT, include_str!("../../web/values.js")),

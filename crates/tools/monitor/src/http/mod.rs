@@ -6,6 +6,7 @@
 mod assets;
 mod changes;
 mod ending;
+mod incidents;
 mod past;
 mod site;
 mod values;
@@ -96,6 +97,7 @@ fn routes(guarded: Guarded) -> Router {
         .route("/v1/why/{stream}", get(why))
         .route("/v1/map", get(map))
         .route("/v1/frame", get(frame))
+        .route("/v1/incidents", get(incidents::page))
         .route("/v1/latest/{node}", get(latest))
         .route("/v1/past/{name}", get(past::changes))
         .route("/v1/inputs/{input}", post(changes::set))

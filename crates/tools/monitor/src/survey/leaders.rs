@@ -24,6 +24,13 @@ impl Survey {
         Some(self.manifest.instances(controller as u32)?[1])
     }
 
+    /// Whether a controller with a standby is led from its own host, if anything tells.
+    pub(crate) fn is_at_home(&self, controller: usize) -> Option<bool> {
+        self.standby_of(controller)
+            .filter(|_| !self.unknown_leads.contains(&(controller as u32)))?;
+        Some(!self.away.contains(&(controller as u32)))
+    }
+
     /// An empty one for an instance that does not report.
     pub(crate) fn summary_of(&self, node: usize) -> Summary {
         self.health[node].as_ref().map(|it| it.summary).unwrap_or_default()
@@ -45,10 +52,18 @@ impl Survey {
 
     fn with_names_swapped(mut self) -> Self {
         let summary = |node: u32| self.health[node as usize].as_ref().map(|it| it.summary);
-        let leads = |it: &StandbyNode| {
-            Pair([it.controller, it.node].map(summary)).leader() == Instance::Standby
+        let epochs = self.saved.epochs(&self.manifest);
+        let leader = |it: &StandbyNode| match [it.controller, it.node].map(summary) {
+            both @ [Some(_), Some(_)] => Some(Pair(both).leader()),
+            [home, standby] => {
+                let logged = epochs.get(&it.controller).copied();
+                Some(logged.max(home.or(standby).map(|it| it.latest))?.instance())
+            }
         };
-        let leading = Vec::from_iter(self.manifest.standbys.iter().copied().filter(leads));
+        let led_by =
+            |instance| self.manifest.standbys.iter().filter(move |it| leader(it) == instance);
+        let leading = Vec::from_iter(led_by(Some(Instance::Standby)).copied());
+        self.unknown_leads = led_by(None).map(|it| it.controller).collect();
         if leading.is_empty() {
             return self;
         }

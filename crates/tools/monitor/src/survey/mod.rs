@@ -51,6 +51,8 @@ pub struct Survey {
     pub(crate) recovered: Vec<String>,
     /// The controllers that their standbys lead.
     pub(crate) away: BTreeSet<u32>,
+    /// The pairs of which no instance and no recorder says who leads.
+    pub(crate) unknown_leads: BTreeSet<u32>,
     /// Of each host that has a checker, with its name.
     pub(crate) checkers: Vec<(String, deploy::events::Checking)>,
     /// How much history the run is to keep.
@@ -145,7 +147,14 @@ impl Surveyor {
             let (client, patience) = (&self.client, &Patience::begin());
             let ask = |&host| ask_host(client, patience, host, self.history.cursor(host));
             let hosts = cluster.network.directory.hosts.keys().map(ask);
-            tokio::join!(join_all(hosts), Saved::survey(client, patience, &cluster.manifest))
+            let saved = async {
+                (Saved::survey(client, patience, &cluster.manifest).await, Instant::now())
+            };
+            let (answers, (mut saved, counted)) = tokio::join!(join_all(hosts), saved);
+            if answers.iter().any(Result::is_err) && !saved.recorders.is_empty() {
+                saved.find_movement(client, &cluster.manifest, counted).await;
+            }
+            (answers, saved)
         };
 
         let (mut hosts, mut nodes, mut media) = (Vec::new(), HashMap::new(), BTreeMap::new());
@@ -196,6 +205,7 @@ impl Surveyor {
             keep_ticks: self.cluster.settings.keep_ticks(),
             recovered,
             away: BTreeSet::new(),
+            unknown_leads: BTreeSet::new(),
         };
         let survey = survey.with_leaders_first();
         Survey { events: self.history.events(&self.cluster, &survey), ..survey }

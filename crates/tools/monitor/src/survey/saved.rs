@@ -9,7 +9,7 @@ use net::Client;
 use recorder::api::{self, Column, History, Phase, Progress, Status};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::time::timeout;
 
 /// For opening a stopped run's disks.
@@ -19,6 +19,8 @@ const STRAGGLERS: Duration = Duration::from_millis(40);
 /// How long two recorders get to commit what they have stored, and the pause before each question.
 const CONFIRMATION: Duration = Duration::from_millis(400);
 const ASK_AGAIN: Duration = Duration::from_millis(10);
+/// A stream that moves at all saves a tick within this time, unless it is very slow.
+const MOVEMENT: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Debug)]
 pub struct Saved {
@@ -31,6 +33,9 @@ pub struct Saved {
     pub(crate) silent: Vec<String>,
     /// By zone and seat: the ticks that each of them vouches for, summed over its columns.
     pub(crate) reach: HashMap<(u32, u8), u64>,
+    /// By stream: whether the recorders stored more of it during the survey. They are asked that only while a host
+    /// is silent, and a stream is missing if none of them answered twice.
+    pub(crate) has_moved: HashMap<usize, bool>,
     /// A stream that has had no value since its gap counts as it did before.
     gaps: BTreeMap<usize, Range<u64>>,
 }
@@ -54,6 +59,7 @@ impl Saved {
             recorders,
             silent: Vec::new(),
             reach,
+            has_moved: HashMap::new(),
         }
     }
 
@@ -83,18 +89,65 @@ impl Saved {
                 return;
             }
             tokio::time::sleep(ASK_AGAIN).await;
-            let ask = |it: &Status| {
-                let seat = &manifest.zones[it.zone as usize][usize::from(it.seat)];
-                client.get_packed::<Status>(seat.endpoint, api::PACKED_STATUS, CONFIRMATION)
-            };
-            let is_asked = |it: &&Status| zones.contains(&it.zone) && it.phase == Phase::Serving;
-            let answers = join_all(self.recorders.iter().filter(is_asked).map(ask)).await;
-            let mut known = Furthest::default();
-            answers.into_iter().flatten().for_each(|status| known.add(status.columns));
+            let known = self.ask_again(client, manifest, |zone| zones.contains(&zone)).await;
             for it in self.streams.iter_mut().flatten() {
                 known.get(it.column, 1).inspect(|&later| Furthest::renew(it, later));
             }
         }
+    }
+
+    /// Since the time at which the ticks were `counted`.
+    pub(super) async fn find_movement(
+        &mut self,
+        client: &Client,
+        manifest: &Manifest,
+        counted: Instant,
+    ) {
+        tokio::time::sleep_until((counted + MOVEMENT).into()).await;
+        let later = self.ask_again(client, manifest, |_| true).await;
+        let ticks = |it: Progress| it.stored.max(it.next);
+        let has_moved = |(stream, &first): (usize, &Option<Progress>)| {
+            Some((stream, ticks(later.get(first?.column, 1)?)? > ticks(first?)?))
+        };
+        self.has_moved = self.streams.iter().enumerate().filter_map(has_moved).collect();
+    }
+
+    /// Asks those of some zones that have answered, and serve.
+    async fn ask_again(
+        &self,
+        client: &Client,
+        manifest: &Manifest,
+        is_wanted: impl Fn(u32) -> bool,
+    ) -> Furthest {
+        let ask = |it: &Status| {
+            let seat = &manifest.zones[it.zone as usize][usize::from(it.seat)];
+            client.get_packed::<Status>(seat.endpoint, api::PACKED_STATUS, CONFIRMATION)
+        };
+        let is_asked = |it: &&Status| is_wanted(it.zone) && it.phase == Phase::Serving;
+        let answers = join_all(self.recorders.iter().filter(is_asked).map(ask)).await;
+        let mut known = Furthest::default();
+        answers.into_iter().flatten().for_each(|status| known.add(status.columns));
+        known
+    }
+
+    /// By controller: the latest epoch that has written its log at any recorder that serves.
+    pub(crate) fn epochs(&self, manifest: &Manifest) -> HashMap<u32, quorum::Epoch> {
+        let mut zones = HashMap::<_, Vec<u32>>::new();
+        for (node, controller) in manifest.nodes.iter().zip(0..) {
+            (node.role == deploy::Role::Controller)
+                .then(|| zones.entry(node.zone).or_default().push(controller));
+        }
+        let mut all = HashMap::new();
+        for status in self.recorders.iter().filter(|it| it.phase == Phase::Serving) {
+            for (&controller, &epoch) in
+                zones.get(&Some(status.zone)).into_iter().flatten().zip(&status.epochs)
+            {
+                all.entry(controller)
+                    .and_modify(|latest| *latest = epoch.max(*latest))
+                    .or_insert(epoch);
+            }
+        }
+        all
     }
 
     async fn ask_with(
@@ -158,6 +211,7 @@ impl Saved {
             recorders: Vec::new(),
             silent: Vec::new(),
             reach: HashMap::new(),
+            has_moved: HashMap::new(),
             gaps: BTreeMap::new(),
         }
         .for_good()

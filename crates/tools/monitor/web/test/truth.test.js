@@ -63,7 +63,7 @@ test("one host's farewell is not the run's, even once no host answers", async (c
   await Promise.all(others.map((host) => station.machines[host].exit));
   await assert.rejects(station.stop(), /did not confirm/);
   await station.machines[reached].exit;
-  await page.locator("#summary", { hasText: /hosts? .*(not answer|silent)/ }).waitFor();
+  await page.locator("#summary", { hasText: /^no host answers/ }).waitFor();
   await station.boot();
   await awaitState(page, "healthy");
   assert.equal(await page.evaluate(() => window.name), "");
