@@ -80,6 +80,9 @@ fn keepers(share: &Share) -> BTreeSet<u32> {
 
 pub async fn keep_copying(host: Arc<Host>) -> anyhow::Result<()> {
     let (network, keepers) = (&host.bundle.network, keepers(&host.bundle.share));
+    if lock(&host.events.author).compared == 0 {
+        clock::compare(&host, &keepers).await;
+    }
     loop {
         tokio::time::sleep(Duration::from_millis(rand::random_range(PAUSE_MS))).await;
         let (is_done, _) =

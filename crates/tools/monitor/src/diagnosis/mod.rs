@@ -69,7 +69,7 @@ pub(crate) struct Finding {
     /// The rate of the slowest of them.
     #[serde(skip)]
     slowest: Option<Slow>,
-    /// Whether every stream's state is known.
+    /// False if streams whose state is unknown may wait on it too.
     #[serde(skip)]
     is_complete: bool,
 }
@@ -148,10 +148,8 @@ impl<'a> Diagnosis<'a> {
             None if alarms.is_empty() => State::Healthy,
             _ => State::Degraded,
         };
-        let Survey { hosts, saved, .. } = self.survey;
-        let is_mute = hosts.iter().all(|it| it.answer.is_err()) && saved.recorders.is_empty();
         let summary = match (causes.split_first(), alarms.first()) {
-            _ if is_mute => {
+            _ if self.survey.is_unanswered() => {
                 "no host answers: the run has stopped, is down or is out of reach".into()
             }
             (Some((first, [])), _) => first.to_string(),
@@ -186,7 +184,7 @@ impl<'a> Diagnosis<'a> {
         if !self.survey.substituted().is_empty() {
             counts.entry(&Cause::Substituted).or_default();
         }
-        let lost = self.lost_standbys();
+        let lost = if self.survey.is_unanswered() { Vec::new() } else { self.lost_standbys() };
         counts.extend(lost.iter().map(|cause| (cause, [0, 0])));
         let mut slowed: BTreeMap<&Cause, Vec<&Slow>> = BTreeMap::new();
         for slow in self.slow.iter().flatten() {
@@ -198,7 +196,8 @@ impl<'a> Diagnosis<'a> {
             let slowed = slowed.get(cause).into_iter().flatten().copied();
             Finding {
                 cause: cause.describe(self.survey),
-                is_complete,
+                is_complete: is_complete
+                    || matches!(cause, Cause::StandbysLost { .. } | Cause::Substituted),
                 streams_waiting: waiting,
                 streams_held_back: held_back,
                 streams_slowed: slowed.clone().count(),

@@ -38,6 +38,13 @@ pub(super) struct Spell<'a> {
     is_deposed: bool,
 }
 
+impl Spell<'_> {
+    pub fn awaited_controller<'a>(&self, places: &Places<'a>) -> Option<&'a str> {
+        let &Awaited::Controller(number) = self.awaited? else { return None };
+        places.controller(self.term.plan, number)
+    }
+}
+
 /// The stalls, and the substitutions.
 pub(super) fn all<'a>(
     timeline: &Timeline<'a>,

@@ -8,7 +8,7 @@ use super::groups::{LOOK_MS, Likeness, Span};
 use super::hosts::{self, Absence};
 use super::places::Places;
 use super::spells::{Spell, Subject};
-use super::{AFTER_MS, Event, Grouping, controller_of, first_and_more, near, sorted};
+use super::{AFTER_MS, Event, Grouping, controller_of, first_and_more, near, other_than, sorted};
 use deploy::events::{Awaited, STALL_MS};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -57,14 +57,12 @@ fn trace_to_origins<'a>(
     suspects: &Suspects<'a>,
     places: &Places<'a>,
 ) -> Vec<Stall<'a>> {
-    let awaited = |it: &Spell| match it.awaited {
-        Some(&Awaited::Controller(number)) => places.controller(it.term.plan, number),
-        _ => None,
-    };
     // By controller, start and position: the spells that wait for it, and its own.
     let (mut waiting, mut own) = (Vec::new(), Vec::new());
     for (at, spell) in spells.iter().enumerate() {
-        waiting.extend(awaited(spell).map(|controller| (controller, spell.span.began(), at)));
+        waiting.extend(
+            spell.awaited_controller(places).map(|controller| (controller, spell.span.began(), at)),
+        );
         own.push((controller_of(&spell.node), spell.span.began(), at));
     }
     waiting.sort_unstable();
@@ -80,7 +78,7 @@ fn trace_to_origins<'a>(
     let mut origins =
         Vec::from_iter(spells.iter().enumerate().map(|(at, it)| (at, suspects.own(it))));
     origins.sort_by_cached_key(|&(at, cause)| {
-        (cause.is_none(), awaited(&spells[at]).is_some(), spells[at].span.began())
+        (cause.is_none(), spells[at].awaited_controller(places).is_some(), spells[at].span.began())
     });
     let (mut stalls, mut is_taken) = (Vec::new(), vec![false; spells.len()]);
     origins.iter().for_each(|&(at, cause)| is_taken[at] = cause.is_some());
@@ -99,8 +97,10 @@ fn trace_to_origins<'a>(
             members.extend(next.into_iter().map(|at| &spells[at]));
             done += 1;
         }
-        stalls
-            .push(Stall { cause: cause.or_else(|| suspects.awaited(members[0])), spells: members });
+        stalls.push(Stall {
+            cause: cause.or_else(|| suspects.awaited(members[0], places)),
+            spells: members,
+        });
     }
     stalls
 }
@@ -140,7 +140,7 @@ impl<'a> Suspects<'a> {
     }
 
     /// A fault of the kind of node that the spell waited for, or a silence that its own host heard.
-    fn awaited(&self, spell: &Spell) -> Option<Cause<'a>> {
+    fn awaited(&self, spell: &Spell, places: &Places) -> Option<Cause<'a>> {
         let (prefixes, crosses_hosts): (&[_], _) = match spell.awaited {
             Some(Awaited::Itself | Awaited::Change) => return None,
             Some(Awaited::Recorders) => (&["rec-", "med-"], true),
@@ -149,7 +149,22 @@ impl<'a> Suspects<'a> {
         };
         let is_heard_here =
             |it: &Absence| crosses_hosts && it.span.first.host == spell.host && !it.is_standstill();
-        self.likeliest(spell, |node| prefixes.iter().any(|it| node.starts_with(it)), is_heard_here)
+        // If a whole zone is dead, nobody has recorded the stall of the awaited controller.
+        let of_awaited = spell.awaited_controller(places).and_then(|home| {
+            let hosts = [home, &other_than(home)]
+                .map(|it| places.instance(spell.term.plan, it).map(|it| it.host.to_owned()));
+            let is_its = |it: &Absence| {
+                is_heard_here(it) && hosts.iter().flatten().any(|host| host == it.host)
+            };
+            self.likeliest(spell, |_| false, is_its)
+        });
+        of_awaited.or_else(|| {
+            self.likeliest(
+                spell,
+                |node| prefixes.iter().any(|it| node.starts_with(it)),
+                is_heard_here,
+            )
+        })
     }
 
     /// Of those that began with the spell, the one that lasted through most of it. One that was over is no cause.

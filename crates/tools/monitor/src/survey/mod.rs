@@ -60,6 +60,10 @@ pub struct Survey {
 }
 
 impl Survey {
+    pub(crate) fn is_unanswered(&self) -> bool {
+        self.hosts.iter().all(|it| it.answer.is_err()) && self.saved.recorders.is_empty()
+    }
+
     /// Whether a node's process exists. Nobody knows while its host does not answer.
     pub(crate) fn is_up(&self, node: usize) -> Option<bool> {
         let host = &self.hosts[self.manifest.nodes[node].host as usize];

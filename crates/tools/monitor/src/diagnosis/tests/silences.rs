@@ -104,4 +104,5 @@ fn a_stall_behind_a_silent_host_is_told_only_if_a_recorder_sees_it() {
     let status = mute.status();
     assert_eq!([&status["state"], &status["streams"][0]["state"]], ["unknown"; 2]);
     assert_eq!(status["nodes"][0].get("at_home"), None);
+    assert!(status["causes"].as_array().unwrap().iter().all(|it| it["kind"] == "host_silent"));
 }

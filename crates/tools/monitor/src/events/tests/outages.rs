@@ -55,3 +55,14 @@ fn a_frozen_host_is_the_cause_of_its_stall() {
         ["the supervisor of host east stood still for 8 s"]
     );
 }
+
+#[test]
+fn of_two_silent_hosts_a_stall_is_put_down_to_that_of_the_awaited_controller() {
+    let stall =
+        [(10_050, waits("c1+standby", 1, Awaited::Controller(0))), (18_000, moved("c1+standby"))];
+    let west = [silence("east", 10_000, 18_000), silence("north", 10_040, 18_000), stall].concat();
+    assert_eq!(
+        texts("stall", &ALL, &[], &west),
+        ["1 stream stalled for 8 s, after host east fell silent"]
+    );
+}
