@@ -151,12 +151,10 @@ impl Surveyor {
             let (client, patience) = (&self.client, &Patience::begin());
             let ask = |&host| ask_host(client, patience, host, self.history.cursor(host));
             let hosts = cluster.network.directory.hosts.keys().map(ask);
-            let saved = async {
-                (Saved::survey(client, patience, &cluster.manifest).await, Instant::now())
-            };
-            let (answers, (mut saved, counted)) = tokio::join!(join_all(hosts), saved);
+            let saved = Saved::survey(client, patience, &cluster.manifest);
+            let (answers, (mut saved, sample)) = tokio::join!(join_all(hosts), saved);
             if answers.iter().any(Result::is_err) && !saved.recorders.is_empty() {
-                saved.find_movement(client, &cluster.manifest, counted).await;
+                saved.find_movement(client, &cluster.manifest, sample).await;
             }
             (answers, saved)
         };

@@ -9,8 +9,8 @@ use net::Client;
 use recorder::api::{self, Column, History, Phase, Progress, Status};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
-use std::time::{Duration, Instant};
-use tokio::time::timeout;
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 /// For opening a stopped run's disks.
 const DISK_LIMIT: Duration = Duration::from_millis(750);
@@ -21,6 +21,9 @@ const CONFIRMATION: Duration = Duration::from_millis(400);
 const ASK_AGAIN: Duration = Duration::from_millis(10);
 /// A stream that moves at all saves a tick within this time, unless it is very slow.
 const MOVEMENT: Duration = Duration::from_millis(150);
+
+/// The streams' progress at some time.
+type Sample = (Instant, Vec<Option<Progress>>);
 
 #[derive(Clone, Debug)]
 pub struct Saved {
@@ -68,15 +71,20 @@ impl Saved {
     }
 
     /// A survey waits for the last recorder too, since a zone is not healthy without it.
-    pub(super) async fn survey(client: &Client, patience: &Patience, manifest: &Manifest) -> Self {
+    pub(super) async fn survey(
+        client: &Client,
+        patience: &Patience,
+        manifest: &Manifest,
+    ) -> (Self, Sample) {
         let mut saved = Self::ask_with(client, patience, manifest, AT_MOST).await;
         let answered =
             HashSet::<_>::from_iter(saved.recorders.iter().map(|it| recorder_name(manifest, it)));
         let names = manifest.zones.iter().flatten().map(|seat| &seat.name);
         saved.silent = names.filter(|name| !answered.contains(name.as_str())).cloned().collect();
+        let first = (Instant::now(), saved.streams.clone());
         // Two that answer alone have seldom committed all that they have stored.
         let _ = timeout(CONFIRMATION, saved.confirm(client, manifest)).await;
-        saved
+        (saved, first)
     }
 
     /// Asks again those that have answered, until each count that has a bound has reached it.
@@ -96,20 +104,21 @@ impl Saved {
         }
     }
 
-    /// Since the time at which the ticks were `counted`.
     pub(super) async fn find_movement(
         &mut self,
         client: &Client,
         manifest: &Manifest,
-        counted: Instant,
+        (at, first): Sample,
     ) {
-        tokio::time::sleep_until((counted + MOVEMENT).into()).await;
-        let later = self.ask_again(client, manifest, |_| true).await;
+        sleep_until(at + MOVEMENT).await;
+        let later =
+            timeout_at(at + MOVEMENT + CONFIRMATION, self.ask_again(client, manifest, |_| true));
+        let later = later.await.unwrap_or_default();
         let ticks = |it: Progress| it.stored.max(it.next);
         let has_moved = |(stream, &first): (usize, &Option<Progress>)| {
             Some((stream, ticks(later.get(first?.column, 1)?)? > ticks(first?)?))
         };
-        self.has_moved = self.streams.iter().enumerate().filter_map(has_moved).collect();
+        self.has_moved = first.iter().enumerate().filter_map(has_moved).collect();
     }
 
     /// Asks those of some zones that have answered, and serve.
