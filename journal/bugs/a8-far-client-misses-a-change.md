@@ -17,6 +17,9 @@ to send each volume over a slow link. If a host that keeps none of it tells of a
 
 Cost: on a link with a long round trip, the first volume is asked of all three. `tests/service/away.rs` shows it, with one, two and three keepers paused.
 
-## Still open
+## A far `status`
 
-A `status` over a link with a round trip of 100 ms ends before the second round. It says that hosts do not answer until a `watch`, an `export` or a console has run on that bundle.
+A `status` over a link with a round trip of 100 ms ended before the second round, and said that hosts do not answer. Its own survey waits longer than the first round, and so does hear
+that the hosts run another plan. It now fetches that plan and surveys again. The test in `tests/cluster/far.rs` leaves the first round out, since a real delay would have to fall between 250 and 400 ms.
+
+Beyond a round trip of about 130 ms, a new connection takes longer than a survey waits (argued from its three round trips). `status` then says that no host answers, and that the state is unknown.

@@ -35,9 +35,9 @@ Outside testing found the first three of these, and reading the others.
 
 The cost: after a lost disk, `events` exits 1 for good unless `--from` is after the gap. Data that is only moved after a crash leaves a gap too.
 
-## Still open
+## A limit
 
 No gap follows a known stop. So a start after it is lost in silence, if the host passes nothing on and its disk is then lost or put back. No other host has a trace of that start. To list a gap there all the same would
-fail `events` for good after every planned replacement and every restore. `so_does_one_from_a_stop_after_which_its_host_ran_unheard` is expected to fail. Nor can an image of a whole disk be told from a crash, if it has all that was passed on.
+fail `events` for good after every planned replacement and every restore. The two histories "stop, then put back" and "stop, run unheard, then put back" leave the same bytes on every disk. `a_start_that_nobody_heard_after_a_stop_is_listed_if_the_hosts_disk_survives` tests what does hold. Nor can an image of a whole disk be told from a crash, if it has all that was passed on.
 
 Tests: `crates/lockstep/tests/service/outposts.rs`, and the first of `retiring.rs`.

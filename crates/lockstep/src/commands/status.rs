@@ -19,11 +19,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let cluster = Cluster::open(&args.run.dir)?;
+    let mut cluster = Cluster::open(&args.run.dir)?;
     if cluster.form == deploy::Form::Backup {
         crate::exit::refuse!("{} is a backup; `verify` says what it holds", args.run.dir.display());
     }
-    let survey = Surveyor::new(&cluster)?.once()?;
+    let survey = Surveyor::once(&mut cluster)?;
     print(&Status::of(&Diagnosis::of(&survey)), args.json)
 }
 

@@ -19,8 +19,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let cluster = Cluster::open(&args.run.dir)?;
+    let mut cluster = Cluster::open(&args.run.dir)?;
+    let survey = Surveyor::once(&mut cluster)?;
     let stream = client::find_stream(&cluster.manifest, &args.stream).map_err(blame)?;
-    let survey = Surveyor::new(&cluster)?.once()?;
     super::status::print(&Why::of(&Diagnosis::of(&survey), stream), args.json)
 }

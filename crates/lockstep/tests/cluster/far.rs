@@ -52,6 +52,26 @@ fn a_client_that_no_host_answers_in_a_quarter_of_a_second_still_gets_the_next_pl
 }
 
 #[test]
+fn a_status_whose_first_question_for_a_later_plan_went_unanswered_still_surveys_that_plan() {
+    let deployment = Deployment::new("");
+    let (site, _hosts) = (&deployment.site, deployment.begin());
+    site.await_more("client", 5);
+    site.ok(
+        "change --bundles bundles model.lus --placement placement.csv --hosts hosts.toml --yes",
+    );
+    let mut cluster = Cluster::read(&site.path("client")).unwrap();
+    let old = cluster.manifest.run;
+    eventually("the hosts answer", || {
+        let survey = monitor::Surveyor::once(&mut cluster).unwrap();
+        monitor::Status::of(&monitor::Diagnosis::of(&survey))
+            .to_string()
+            .starts_with("healthy")
+            .then_some(())
+    });
+    assert_ne!(cluster.manifest.run, old);
+}
+
+#[test]
 fn a_far_set_gets_in_while_a_near_client_keeps_setting_the_same_input() {
     let site = Sandbox::new();
     site.write("m.lus", "node m(x: int) returns (y: int); let y = x; tel");

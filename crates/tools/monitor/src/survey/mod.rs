@@ -90,6 +90,8 @@ pub struct Surveyor {
     /// Each controller's process and trigger count, and since when it has surely had them.
     pulses: Vec<Option<(Pulse, Instant)>>,
     history: History,
+    /// Whether the only hosts that answered the last look run another plan.
+    is_outdated: bool,
 }
 
 type Pulse = (Option<u32>, u64);
@@ -104,13 +106,30 @@ impl Surveyor {
             client: cluster.client()?,
             pulses: vec![None; plan_info.controllers.len() + cluster.manifest.standbys.len()],
             history: History::new(cluster)?,
+            is_outdated: false,
             plan_info,
         })
     }
 
-    /// For a command that looks once. A hung controller still shows its last, healthy report, so
-    /// if streams stand still for no reason that one survey shows, it takes another.
-    pub fn once(mut self) -> std::io::Result<Survey> {
+    /// For a command that looks once. Behind a slow link, `cluster` may have been opened too quickly to hear of a
+    /// change. It is then brought up to date.
+    pub fn once(cluster: &mut Cluster) -> Result<Survey, deploy::Error> {
+        let mut surveyor = Self::new(cluster)?;
+        let survey =
+            surveyor.look_closely().map_err(|it| deploy::Error::Refused(it.to_string()))?;
+        if surveyor.is_outdated && !cluster.manifest.local {
+            deploy::moves::follow(cluster, deploy::moves::Whom::All)?;
+            if cluster.has_changed() {
+                *cluster = Cluster::read(&cluster.dir)?;
+                return Self::once(cluster);
+            }
+        }
+        Ok(survey)
+    }
+
+    /// A hung controller still shows its last, healthy report, so if streams stand still for no reason that one
+    /// survey shows, this takes another.
+    fn look_closely(&mut self) -> std::io::Result<Survey> {
         let (runtime, began) = (net::runtime_for(self.manifest.hosts as usize)?, Instant::now());
         let survey = runtime.block_on(async {
             let (first, pause) = (self.look().await, hang_limit(&self.cluster.settings));
@@ -156,7 +175,11 @@ impl Surveyor {
             if answers.iter().any(Result::is_err) && !saved.recorders.is_empty() {
                 saved.find_movement(client, &cluster.manifest, sample).await;
             }
-            (answers, saved)
+            let has_other_plan =
+                |it: &_| matches!(it, &Err(net::Error::Refused { status: net::OTHER_PLAN, .. }));
+            self.is_outdated =
+                answers.iter().all(Result::is_err) && answers.iter().any(has_other_plan);
+            (answers.into_iter().map(|it| it.map_err(|error| error.to_string())).collect(), saved)
         };
 
         let (mut hosts, mut nodes, mut media) = (Vec::new(), HashMap::new(), BTreeMap::new());
@@ -253,11 +276,11 @@ async fn ask_host(
     patience: &Patience,
     host: u32,
     cursor: u64,
-) -> Result<HostAnswer, String> {
+) -> Result<HostAnswer, net::Error> {
     let path = format!("{}/{cursor}", api::SURVEY);
     let answer = patience.wait(|| client.get_packed(api::supervisor(host), &path, AT_MOST));
-    let (status, instruments, recent): (String, _, _) =
-        answer.await.map_err(|error| error.to_string())?;
-    let status = serde_json::from_str(&status).map_err(|error| error.to_string())?;
+    let (status, instruments, recent): (String, _, _) = answer.await?;
+    let status =
+        serde_json::from_str(&status).map_err(|error| net::Error::Broken(error.to_string()))?;
     Ok((status, instruments, recent))
 }

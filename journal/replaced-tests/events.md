@@ -1,0 +1,12 @@
+# Tests that the redesign of events and `status` replaced
+
+| Old | New | What differs |
+|---|---|---|
+| `but_one_that_spreads_slowly_is_one_event` (expected to fail) | `a_stall_that_spreads_slowly_is_one_event` | The later stalls name the controller that they wait for, as hosts now record. One comes 20 s late. The expected text is the same. |
+| `nor_is_an_input_that_fails_later_dated_by_another_of_its_controller` (expected to fail) | `an_input_that_fails_later_is_not_dated_by_another_of_its_controller` | Only the name. |
+| `stalls_that_overlap_on_several_hosts_are_one` | `a_stall_that_spreads_to_another_host_is_one` | Overlap alone no longer joins stalls, so each names what it waits for. The expected texts are the same. A spell that grows is now in `the_lines_of_an_earlier_release_are_read_and_a_new_start_follows_them`. |
+| `so_does_one_from_a_stop_after_which_its_host_ran_unheard` (expected to fail) | `a_start_that_nobody_heard_after_a_stop_is_listed_if_the_hosts_disk_survives` | The old claim is impossible. The disk is not put back, the start must reach a keeper, and no gap may be listed. |
+| `a_disk_that_is_put_back_leaves_a_gap_too` | `a_disk_that_is_put_back_after_a_crash_leaves_a_gap` | It demands the gap, where the old test also accepted the lost start. |
+| `so_do_those_of_a_host_that_takes_the_stop_two_seconds_late` | `the_last_events_of_a_host_that_takes_the_stop_two_seconds_late_reach_the_keepers` | Only the name. |
+| `pages_are_read_and_dropped_by_whole_days` | `pages_are_read_by_whole_days`, `a_page_goes_by_the_time_run_since_it_last_grew_whatever_its_date` | Deletion no longer goes by date. |
+| `one_hosts_farewell_ends_the_run_neither_for_a_watch_nor_for_the_console`, and the page's "one host's farewell is not the run's, even once no host answers" | The same names | With no host left, they expect `unknown` and "no host answers", where they expected `stalled` and one named host. Both still forbid `stopped`. |
