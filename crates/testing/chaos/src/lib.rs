@@ -10,6 +10,7 @@
 
 pub mod check;
 mod clients;
+mod damaged;
 mod driven;
 mod faults;
 mod kinds;

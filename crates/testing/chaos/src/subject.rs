@@ -1,5 +1,6 @@
 //! The `run` process under test, and orders to its supervisor.
 
+use crate::damaged::Damaged;
 use crate::program::{Program, old_zones};
 use crate::record::{Event, Record};
 use crate::wait::await_some;
@@ -30,6 +31,9 @@ pub struct Subject {
     pub cluster: Arc<Cluster>,
     process: Process,
     excused: Excused,
+    pub damaged: Arc<Damaged>,
+    /// When its supervisor first answered.
+    pub began: std::time::Instant,
     client: net::Client,
     runtime: tokio::runtime::Runtime,
 }
@@ -58,9 +62,10 @@ impl Subject {
             command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
         let (said, log) = (child.stderr.take().expect("it is piped"), record.clone());
         let excused = Excused::new(excused.to_vec().into());
-        let names = excused.clone();
+        let damaged = Arc::<Damaged>::default();
+        let (names, victims) = (excused.clone(), damaged.clone());
         let log_reader =
-            Some(thread::spawn(move || transcribe(BufReader::new(said), &log, &names)));
+            Some(thread::spawn(move || transcribe(BufReader::new(said), &log, &names, &victims)));
         let (mut process, runtime) = (Process { child, log_reader }, net::runtime()?);
         let (cluster, client) = await_some("the run answers", || {
             if let Some(status) = process.child.try_wait()? {
@@ -76,7 +81,15 @@ impl Subject {
                 && runtime.block_on(host(&client)).is_ok_and(|it| it.pid == process.child.id());
             Ok(answers.then_some((Arc::new(cluster), client)))
         })?;
-        Ok(Self { cluster, process, excused, client, runtime })
+        Ok(Self {
+            cluster,
+            process,
+            excused,
+            damaged,
+            began: std::time::Instant::now(),
+            client,
+            runtime,
+        })
     }
 
     pub fn order(&self, action: Action, nodes: &[String]) -> Result<Vec<NodeStatus>> {
@@ -159,7 +172,12 @@ async fn host(client: &net::Client) -> Result<HostStatus, net::Error> {
 
 /// Copies the run's messages to the log, and notes each error that no fault explains. Gives its
 /// refusal of old disks, if any.
-fn transcribe(said: impl BufRead, record: &Record, excused: &Excused) -> Result<Option<String>> {
+fn transcribe(
+    said: impl BufRead,
+    record: &Record,
+    excused: &Excused,
+    damaged: &Damaged,
+) -> Result<Option<String>> {
     let mut refusal = None;
     let mut log = File::options().create(true).append(true).open(record.dir.join(LOG))?;
     for line in said.lines() {
@@ -174,7 +192,13 @@ fn transcribe(said: impl BufRead, record: &Record, excused: &Excused) -> Result<
             .chain(excused.lock().expect("the injector does not panic").iter().map(String::as_str))
             .any(|cause| message.contains(cause));
         let is_signalled = message.contains("ended by signal") && !message.contains("signal 9");
+        let is_false_alarm =
+            [" found that ", "because it hung"].iter().any(|it| message.contains(it));
+        if damaged.explains(&message) {
+            continue;
+        }
         if is_signalled
+            || is_false_alarm
             || message.contains("panicked")
             || message.starts_with("error") && !is_provoked
         {

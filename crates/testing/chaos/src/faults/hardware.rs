@@ -6,9 +6,12 @@ use crate::kinds::Fault;
 use crate::memory::{CHANNELS, Memory, random_bit};
 use rand::prelude::*;
 use std::io::{self, ErrorKind};
+use std::time::Duration;
 
 /// Most single bits are never read again.
 const FLIPS: usize = 8;
+/// A run gives up on a node that crashes again and again before it has once lived this long.
+const PROBATION: Duration = Duration::from_secs(6);
 
 /// Gives the byte and the bits that make an x86-64 instruction another, if these bytes begin with it. A jump on
 /// overflow tells the model's sums and products from those of a checksum, which would be too easy to notice.
@@ -39,9 +42,11 @@ impl Injector<'_> {
     pub(super) fn damage(&mut self, fault: Fault, node: &str) -> Result<()> {
         // The victim may be held down by an earlier fault.
         self.await_remedies()?;
+        self.wait(PROBATION.saturating_sub(self.subject.began.elapsed()))?;
         // What a process's memory holds must not steer the later faults of this seed.
         let mut rng = StdRng::from_rng(&mut self.rng);
-        let damaged = Memory::of(self.await_pid(node)?).and_then(|memory| {
+        let pid = self.await_pid(node)?;
+        let damaged = Memory::of(pid).and_then(|memory| {
             let bits = match fault {
                 Fault::BadProcessor => {
                     miswired(&memory, *MISWIRINGS.choose(&mut rng).expect("there are some"))?
@@ -52,6 +57,7 @@ impl Injector<'_> {
                 }
                 _ => memory.random_data_bits(FLIPS, &mut rng)?,
             };
+            self.subject.damaged.add(pid)?;
             memory.flip(bits)
         });
         match damaged {

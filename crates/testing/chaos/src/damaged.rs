@@ -1,0 +1,55 @@
+//! The processes whose memory has been damaged. Each may end in any way, once.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::{Mutex, MutexGuard};
+use std::{fs, io};
+
+/// By the supervisor's name for a process, the ids of its threads, as a panic prints them.
+#[derive(Default)]
+pub struct Damaged(Mutex<HashMap<String, Vec<String>>>);
+
+impl Damaged {
+    fn all(&self) -> MutexGuard<'_, HashMap<String, Vec<String>>> {
+        self.0.lock().expect("no holder panics")
+    }
+
+    pub fn add(&self, pid: u32) -> io::Result<()> {
+        let arguments = fs::read_to_string(format!("/proc/{pid}/cmdline"))?;
+        let file = arguments.split('\0').find(|it| it.ends_with(".node"));
+        let name = file.and_then(|it| Path::new(it).file_stem()).ok_or(io::ErrorKind::NotFound)?;
+        let threads = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
+        let threads = threads.map(|it| format!("({}) panicked", it.file_name().display()));
+        self.all().insert(name.display().to_string(), threads.collect());
+        Ok(())
+    }
+
+    /// Whether one of the run's messages is about the end of such a process.
+    pub fn explains(&self, message: &str) -> bool {
+        let name =
+            message.trim_start_matches("error: ").split([' ', ':']).next().unwrap_or_default();
+        let mut all = self.all();
+        if message.ends_with("; restarting it") {
+            return all.remove(name).is_some();
+        }
+        all.contains_key(name) || all.values().flatten().any(|thread| message.contains(thread))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damage_explains_one_end_of_that_process_and_no_other() {
+        let damaged = Damaged(HashMap::from([("c1".into(), vec!["(7) panicked".into()])]).into());
+        let end = "c1 was ended by signal 11; restarting it";
+        let others =
+            ["thread 'main' (17) panicked", "c1+standby was ended by signal 11; restarting it"];
+        assert_eq!(others.map(|it| damaged.explains(it)), [false; 2]);
+        assert_eq!(
+            ["thread 'main' (7) panicked", end, end].map(|it| damaged.explains(it)),
+            [true, true, false]
+        );
+    }
+}
