@@ -18,6 +18,6 @@ Where the digests differ, each group takes a round trip. The drivers of a run on
 
 ## Tests
 
-`trains_all_over_a_large_controller_are_not_repeated_at_a_switch_nor_is_one_among_them_lost`, `a_dead_standby_is_waited_for_only_once` and
+`trains_all_over_a_large_controller_are_not_repeated_at_a_switch_nor_is_one_among_them_lost`, `a_dead_standby_holds_up_no_substitute` and
 `drivers_that_restart_at_once_leave_no_break_whichever_seats_they_take` in `crates/testing/sim/tests/watches`, `a_scan_stays_whole_while_one_of_its_inputs_waits_for_a_takeover` in `field.rs` beside it, and
 `a_change_that_wires_an_input_or_renames_one_substitutes_nothing` in `crates/lockstep/tests/field/watches.rs`.

@@ -51,6 +51,6 @@ A status fits its cell at any length of the log only since two of a promise's co
 
 ## Tests
 
-`a_train_that_the_standby_tells_of_late_is_not_taken_for_an_earlier_one`, `a_standby_catches_up_with_seventy_trains_a_second` and `drivers_that_disagree_all_over_a_large_controller_cost_one_round_trip_a_group` in `crates/testing/sim/tests/watches`, and
-`so_does_one_that_a_standby_has_not_told_its_leader_of` in `crates/lockstep/tests/field/moves.rs`.
+`a_train_that_the_standby_tells_of_late_is_not_taken_for_an_earlier_one`, `a_standby_catches_up_with_seventy_trains_a_second` and `drivers_that_disagree_all_over_a_large_controller_lose_no_train_and_repeat_none` in `crates/testing/sim/tests/watches`, and
+`a_train_that_a_standby_has_not_told_its_leader_of_moves_with_its_controller` in `crates/lockstep/tests/field/moves.rs`.
 `a_standby_with_many_trains_to_tell_of_keeps_two_apart_that_are_close` failed before each train had its time, and `a_slow_round_trip_does_not_make_a_train_pass_for_the_one_before` before the last fix.

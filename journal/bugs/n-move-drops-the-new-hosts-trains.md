@@ -29,4 +29,4 @@ An old host's driver [counts only until the survey](n-move-drops-the-old-hosts-l
 
 ## Tests
 
-`so_is_an_earlier_one_that_only_the_next_homes_driver_has_reported` and the next, in `crates/lockstep/tests/field/moves.rs`, failed before. The one in `crates/core/protocol/src/field/handover.rs` covers a slow survey.
+`a_train_that_only_the_next_homes_driver_has_seen_before_a_move_is_latched` and the next, in `crates/lockstep/tests/field/moves.rs`, failed before. The one in `crates/core/protocol/src/field/handover.rs` covers a slow survey.

@@ -14,4 +14,4 @@ To count a silent driver as holding a train would invent one whenever an input l
 
 ## Test
 
-`or_one_that_only_the_old_homes_driver_reports_after_the_survey`, in `crates/lockstep/tests/field/moves.rs`, is expected to fail.
+`a_train_that_only_the_old_homes_driver_sees_after_its_ledger_is_read_is_latched`, in `crates/lockstep/tests/field/moves.rs`, is expected to fail.

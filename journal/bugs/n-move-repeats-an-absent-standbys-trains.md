@@ -17,4 +17,4 @@ By reading, a train from before the new machine's boot has no time on its clock,
 
 ## Test
 
-`nor_does_one_while_that_host_is_down`, in `crates/lockstep/tests/field/moves.rs`, failed before.
+`a_move_while_the_standbys_host_is_down_repeats_no_logged_train`, in `crates/lockstep/tests/field/moves.rs`, failed before.

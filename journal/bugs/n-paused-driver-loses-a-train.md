@@ -21,4 +21,4 @@ A train that both drivers saw, and that left during the pause, is latched again 
 
 ## Tests
 
-`a_train_that_a_paused_driver_reports_late_is_not_taken_for_an_earlier_one`, in `crates/testing/sim/tests/watches`, failed before. The next one shows the cost, and is expected to fail.
+`a_train_that_a_paused_driver_reports_late_is_not_repeated`, in `crates/testing/sim/tests/watches`, failed before. The next one shows the cost, and is expected to fail.

@@ -16,4 +16,4 @@ A standby that waits for an answer shows no new reading. A question that was ans
 
 ## Tests
 
-`a_question_that_is_held_up_invents_none_although_the_standby_never_repeats_it` and the next, and `through_any_faults_of_the_standby_and_the_recorders_a_train_that_both_report_is_latched_once`, in `crates/testing/sim/tests/watches`.
+`a_standby_that_dies_in_a_stall_of_the_recorders_invents_no_train` and the next, and `through_any_faults_of_the_standby_and_the_recorders_a_train_that_both_report_is_latched_once`, in `crates/testing/sim/tests/watches`.

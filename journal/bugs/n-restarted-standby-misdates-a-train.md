@@ -8,4 +8,4 @@ A question now has a date only once two readings have come equally fast. Until t
 
 Outside testing of that still lost it in 8 of 8 rounds, with pauses of 300 ms. A repeat that came in time and had no date was dated at the leader's last answer. It now takes the guess too.
 
-Test: `a_standby_that_has_just_restarted_does_not_date_a_train_back_to_a_logged_one`, in `sim/tests/watches/dates.rs`.
+Test: `a_standby_that_has_just_restarted_does_not_take_a_train_for_a_logged_one`, in `sim/tests/watches/dates.rs`.

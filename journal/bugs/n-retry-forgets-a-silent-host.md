@@ -20,4 +20,4 @@ A host that dies during a move costs one marked substitute on each of its inputs
 
 ## Tests
 
-`or_if_its_holder_is_silent_for_so_long_that_it_passes_for_dead`, in `crates/lockstep/tests/field/slow_moves.rs`, failed before. `nor_does_one_that_dies`, in `moves.rs`, passed before and is now expected to fail.
+`a_logged_train_moves_from_a_host_that_falls_silent_and_passes_for_dead`, in `crates/lockstep/tests/field/slow_moves.rs`, failed before. `a_standbys_host_that_dies_as_the_standby_leaves_it_invents_no_train`, in `moves.rs`, passed before and is now expected to fail.

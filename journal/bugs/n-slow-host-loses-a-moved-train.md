@@ -1,6 +1,6 @@
 # New: a move lost a train that a slow host held
 
-Found by running the tests at a load of 650. `so_does_one_that_a_standby_has_not_told_its_leader_of` missed its train in 1 of 11 runs. 0.4.0 lost all such trains.
+Found by running the tests at a load of 650. `a_train_that_a_standby_has_not_told_its_leader_of_moves_with_its_controller` missed its train in 1 of 11 runs. 0.4.0 lost all such trains.
 
 ## Cause
 
@@ -22,5 +22,5 @@ A host that is silent for 4 s before it has staged the plan passes for dead, and
 
 ## Tests
 
-`crates/lockstep/tests/field/slow_moves.rs`. Its first two failed before, and `or_if_it_is_silent_from_before_the_change` is expected to fail. The one in `crates/tools/service/src/change/watches.rs` covers the verdict.
+`crates/lockstep/tests/field/slow_moves.rs`. Its first two failed before, and `a_logged_train_moves_from_a_host_that_is_silent_from_before_the_change` is expected to fail. The one in `crates/tools/service/src/change/watches.rs` covers the verdict.
 The first fix alone invented a train on each input, which `a_standbys_host_that_is_paused_as_the_standby_leaves_it_invents_no_train` in `moves.rs` showed. A host that dies [still does](n-retry-forgets-a-silent-host.md).

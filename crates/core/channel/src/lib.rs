@@ -51,12 +51,12 @@ pub struct Channel {
 impl Channel {
     /// `job` begins with a [`Job`] in postcard's format, and `starts` with a map from controllers to their
     /// [`Start`]s. `left` copies what the last boot left in an outgoing cell of a port, and gives its length.
-    /// `nonce` and `machine` are as for a [`Controller`]. None if the bytes do not decode.
+    /// `nonce` is as for a [`Controller`]. None if the bytes do not decode.
     #[inline(never)]
     pub fn load(
         job: &[u8],
         starts: &[u8],
-        [nonce, machine]: [u64; 2],
+        nonce: u64,
         left: &dyn Fn(usize, usize, &mut [u8]) -> usize,
     ) -> Option<Self> {
         let Job { mut image, field, run, tick_limit, committed } =
@@ -72,7 +72,7 @@ impl Channel {
         let last = Health::sample(&mut Sealed::new(observed, &layout, run), image.health.clone());
         let witnessed = Witnessed::new(committed, last);
         let mut controller = Controller::new(&image, nonce, tick_limit, witnessed);
-        controller.connect(field, machine);
+        controller.connect(field);
         let parts = ProgramPart::all(&image.program);
         Some(Self { controller, ports, timekeeper: Timekeeper::default(), parts, turn: 0 })
     }

@@ -24,9 +24,8 @@ pub struct Files<'a> {
 /// What both channels are told of a boot.
 #[derive(Clone, Copy)]
 pub struct Boot {
-    /// As for [`Controller::new`] and [`Controller::connect`].
+    /// As for [`Controller::new`].
     pub nonce: u64,
-    pub machine: u64,
     pub timetable: Timetable,
 }
 
@@ -60,12 +59,12 @@ impl Comparator {
     /// None if the files do not decode.
     pub fn load(
         [a, b]: [Files; 2],
-        Boot { nonce, machine, timetable }: Boot,
+        Boot { nonce, timetable }: Boot,
         ports: [&dyn Cells; PORTS],
     ) -> Option<Self> {
         let left = |port: usize, cell, into: &mut [u8]| ports[port].read_back(cell, into);
-        let mut a = channel::Channel::load(a.job, a.starts, [nonce, machine], &left)?;
-        let mut b = channel_b::Channel::load(b.job, b.starts, [nonce, machine], &left)?;
+        let mut a = channel::Channel::load(a.job, a.starts, nonce, &left)?;
+        let mut b = channel_b::Channel::load(b.job, b.starts, nonce, &left)?;
         let Timetable { origin_ns, period_ns, jitter_ns } = timetable;
         a.expect_triggers(origin_ns, period_ns, jitter_ns);
         b.expect_triggers(origin_ns, period_ns, jitter_ns);

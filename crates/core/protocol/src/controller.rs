@@ -10,21 +10,21 @@
 //!
 //! | | Step | Why here |
 //! |---|---|---|
-//! | 1 | Sample the drivers' scans. | The clock is read after it, so no scan is from the future. A standby takes scans too, since step 2 may start it. |
+//! | 1 | Sample the other instance's challenge, and the drivers' scans. | The clock is read after it, so no scan is from the future. A standby takes scans too, since step 2 may start it. |
 //! | 2 | Sample the recorders' receipts, start or drop the engine, and count the inputs that have no good reading. | The commit index and the log's room are then fixed for the whole trigger. |
-//! | 3 | Sample the feeder's offers, log the times of trains that have left, and sample the neighbours' rows and acknowledgements. | Leases and windows are judged on the newest samples. |
+//! | 3 | Sample the feeder's offers and the other instance's reports, log the trains that are counted, and sample the neighbours' rows and acknowledgements. | Leases and windows are judged on the newest samples. |
 //! | 4 | Time the commit, free committed inputs, and earn a token for this trigger and for each that was slept through. | Once only, since these count triggers, and before anything is appended. |
 //! | 5 | Latch and fire until nothing can, and log inputs and outputs. | A replay samples again between rounds. |
 //! | 6 | Note a committed snapshot, then show rows and acknowledgements. | The acknowledgements release what that snapshot covers. A neighbour's standby that has invited it is shown all since then. Neighbours wait for these cells, so they are published at once. |
-//! | 7 | Log the times of new trains and the exported rows, close the entry, and go on with a snapshot. | A snapshot follows every record that it covers. |
-//! | 8 | Note the safe readings that are logged, and show the feeder what is needed next. | Both depend on what was latched. A starting controller shows its challenge alone. One that has met a sign of two histories then asks for an audit, and drops the engine. |
-//! | 9 | Show the drivers its receipts and role, the recorders its entries and note, and observers its health, and publish. | Nothing more is appended. The next boot finds a receipt for each entry with an alarm. The note says which lamps the drivers have written, and what a [probe](crate::probe) has found. |
+//! | 7 | Log the exported rows, close the entry, and go on with a snapshot. | A snapshot follows every record that it covers. |
+//! | 8 | Show the feeder what is needed next. | That depends on what was latched. A starting controller shows its challenge alone. One that has met a sign of two histories then asks for an audit, and drops the engine. |
+//! | 9 | Show the other instance its reports, the drivers its role, the recorders its entries and note, and observers its health, and publish. | Nothing more is appended. The note says which lamps the drivers have written, and what a [probe](crate::probe) has found. |
 //! | 10 | Show the drivers committed outputs. | No medium carries these, so nobody else waits for them. |
 
 use crate::age::{Dial, Lead};
 use crate::appender::Appender;
 use crate::engine::{Engine, RowLog};
-use crate::field::{Clocks, FieldImage};
+use crate::field::FieldImage;
 use crate::health::{self, HEALTH_INTERVAL, Health, Item, Lapses, Speedometer, Summary};
 use crate::image::ControllerImage;
 use crate::link::ages::LinkAges;
@@ -64,6 +64,8 @@ pub struct Controller {
     forks: Box<[Option<Tick>]>,
     /// Whether it has invited its neighbours, for the recorders' present alert.
     has_invited: bool,
+    /// The last era in which it has stood by and shown reports.
+    reported_in: Option<[u8; 8]>,
     summary: Summary,
 }
 
@@ -184,6 +186,7 @@ impl Controller {
             probe: Probe::new(image, nonce),
             running: None,
             has_invited: false,
+            reported_in: None,
             forks,
             summary,
         }
@@ -206,9 +209,8 @@ impl Controller {
     }
 
     /// Before the first trigger. Without it, the feeder supplies every input and none has a safe value.
-    /// `machine` is random, and the same for all boots that share a clock.
-    pub fn connect(&mut self, field: FieldImage, machine: u64) {
-        self.io.connect(&self.image.feed, field, self.nonce, Clocks::new(machine));
+    pub fn connect(&mut self, field: FieldImage) {
+        self.io.connect(&self.image, field);
     }
 
     /// Its end of the log, for observers.
@@ -262,19 +264,20 @@ impl Controller {
         clock: impl Fn() -> Duration,
     ) {
         if let Some(field) = &mut field {
-            self.io.sample_field(*field);
+            self.io.inputs().sample(port, *field, &clock);
         }
         let now = clock();
         if let Some(stall) = self.lapses.observe(now).filter(|_| self.running.is_some()) {
             self.summary.stood_still_ms = Some(stall);
         }
         self.sample_log(port, now, &clock);
-        self.io.judge_drivers(&self.log.writer, now, &clock);
+        self.follow_era(port);
+        self.io.inputs().judge_drivers(&self.log.writer, now);
         let feed = &self.image.feed;
         if let Some((running, routes)) = &mut self.running {
             self.io.sample(feed, port, &mut running.engine, now);
             self.log.count_room();
-            self.io.date_trains(&mut running.engine, &mut self.log, now);
+            self.io.inputs().offer(port, &mut running.engine, &mut self.log, now);
             running.exchange(
                 &mut self.log,
                 &mut routes.follow(&self.image.routes, port),
@@ -282,9 +285,7 @@ impl Controller {
                 &self.leads,
                 &clock,
             );
-            self.io.date_trains(&mut running.engine, &mut self.log, now);
             running.close_entry(&mut self.log);
-            self.io.follow_log(&mut running.engine, &self.log, &clock);
             self.io.show(feed, port, Some(&mut running.engine), now);
             // An audit has passed since a fork that it meets again, so that is a node's fault.
             if let Some((buffer, tick)) = running.engine.take_fork()
@@ -300,7 +301,7 @@ impl Controller {
             self.io.show(feed, port, None, now);
         }
         if let Some(field) = &mut field {
-            self.io.show_receipts(*field, now);
+            self.io.inputs().show(port, *field, self.running.is_some(), now);
             self.io.show_role(*field, &self.log.writer, now);
         }
         if self.summary.is_paired {
@@ -327,10 +328,10 @@ impl Controller {
         let event = self.log.writer.sample(port);
         let mut has_thawed = false;
         for (lead, code) in self.leads.iter_mut().zip(self.log.writer.clocks()) {
-            has_thawed |= code.is_some_and(|code| lead.has_leapt(code, now, &clock));
-        }
-        if has_thawed {
-            self.io.thaw(self.nonce);
+            if code.is_some_and(|code| lead.has_leapt(code, now, &clock)) {
+                has_thawed = true;
+                self.io.inputs().thaw(lead.gain(), clock());
+            }
         }
         match event {
             Some(Event::Started) => {
@@ -359,6 +360,18 @@ impl Controller {
         let answered = settled || self.log.committed() > committed;
         self.summary.log_silence =
             if answered { 0 } else { self.summary.log_silence.saturating_add(1) };
+    }
+
+    /// Cells between controllers count only within an era, so an instance that stands by follows the leader's.
+    #[inline]
+    fn follow_era(&mut self, port: &mut impl Port) {
+        if self.io.inputs().has_reports()
+            && let Some(era) = self.log.writer.stands_by_in()
+            && self.reported_in.replace(era) != Some(era)
+        {
+            port.enter_era(era);
+            self.io.inputs().reseal();
+        }
     }
 
     /// For a leader that has stood still for a round, and for a standby that might do better.
@@ -428,7 +441,6 @@ impl Controller {
             self.summary.stands_by = self.log.writer.stands_by();
             self.summary.lacks = self.io.note().lacks;
             self.summary.lacked = if self.summary.is_paired { self.io.lacked() } else { 0 };
-            self.summary.holds_gap = self.io.holds_gap();
             self.summary.substitutes = self.log.substitutes;
             self.summary.falls = self.io.falls();
             let engine = self.running.as_mut().map(|(Running { engine, speedometer, .. }, _)| {

@@ -2,7 +2,7 @@
 //!
 //! An entry is a list of records. Through one log, the ticks of a column's `Input` or `Output`
 //! records rise by one from 0. A `Piece` has an entry to itself, and the empty entry is valid, so a
-//! store reclaims an old snapshot by emptying its entries. It drops `Born`, `Echo` and `Train` then too.
+//! store reclaims an old snapshot by emptying its entries. It drops `Born`, `Echo` and `Ledger` then too.
 
 mod ages;
 
@@ -14,7 +14,7 @@ use alloc::vec::Vec;
 use port::bytes::{MAX_VARINT, Number, Put, Take};
 use serde::{Deserialize, Serialize};
 
-/// The most bytes that a record other than a piece takes.
+/// The most bytes that a record other than a piece or a ledger takes.
 pub const MAX_RECORD: usize = 5 * MAX_VARINT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,13 +47,13 @@ pub enum Record<'a> {
         seat: u8,
         echo: Echo,
     },
-    /// An input's safe value has been latched for a train, no earlier than `at`. That is on
-    /// the [clock](crate::field::Clocks) of the writer's machine, or else of the other instance's.
-    Train {
+    /// A change to an input's [ledger](crate::field::Ledger), other than by a tick.
+    Ledger {
         input: u32,
-        is_own: bool,
-        at: Code,
+        change: &'a [u8],
     },
+    /// The time of a train, in a store of format 5. Nothing reads it.
+    Obsolete,
     /// Part of a snapshot. A snapshot that has no last piece was cut short by a crash.
     Piece {
         first: bool,
@@ -100,8 +100,9 @@ const SUBSTITUTE: i64 = 5;
 const BORN: i64 = 6;
 /// In a record of kind `BORN`, the two bits after the kind. The lower ones are seats, for an `Echo`.
 const TIME: i64 = 3;
-/// A `Train` has the form of an `Echo` for this seat or the next, so every reader of the format passes over it.
-const TRAIN: i64 = 4;
+/// An `Obsolete` has the form of an `Echo` for this seat or the next.
+const OBSOLETE: i64 = 4;
+const LEDGER: i64 = 8;
 /// Beside a piece's `first` and `last`, it makes the record one of rows.
 const OF_ROWS: i64 = 4;
 const KIND_BITS: u32 = 3;
@@ -114,7 +115,6 @@ struct Previous {
     tick: u64,
     /// Zero while it is unknown.
     born: Code,
-    trains: [Code; 2],
 }
 
 /// Builds one entry.
@@ -178,11 +178,14 @@ impl Encoder {
                 self.bytes.put(echo.reader);
                 self.bytes.put(echo.writer);
             }
-            Record::Train { input, is_own, at } => {
-                let last = core::mem::replace(&mut self.previous.trains[usize::from(is_own)], at);
-                self.bytes.put((TRAIN | i64::from(is_own)) << KIND_BITS | BORN);
-                self.bytes.put(i64::from(input));
-                self.bytes.put(at.wrapping_sub(last));
+            Record::Ledger { input, change } => {
+                self.bytes.put(LEDGER << KIND_BITS | BORN);
+                self.bytes.put(input);
+                self.bytes.put(change.len());
+                self.bytes.extend_from_slice(change);
+            }
+            Record::Obsolete => {
+                [OBSOLETE << KIND_BITS | BORN, 0, 0].into_iter().for_each(|it| self.bytes.put(it))
             }
             Record::Piece { first, last, bytes } | Record::Rows { first, last, bytes } => {
                 let of_rows = if matches!(record, Record::Rows { .. }) { OF_ROWS } else { 0 };
@@ -241,15 +244,18 @@ fn take_record<'a>(bytes: &mut &'a [u8], previous: &mut Previous) -> Option<Reco
         previous.born = previous.born.wrapping_add(rest >> 2);
         return Some(Record::Born((previous.born != 0).then_some(previous.born)));
     }
-    if kind == BORN && rest & !1 == TRAIN {
-        let (input, is_own) = (bytes.number::<i64>()?.try_into().ok()?, rest & 1 == 1);
-        let at = &mut previous.trains[usize::from(is_own)];
-        *at = at.wrapping_add(bytes.number()?);
-        return Some(Record::Train { input, is_own, at: *at });
+    if kind == BORN && rest == LEDGER {
+        let (input, length) = (bytes.number()?, bytes.number()?);
+        return Some(Record::Ledger { input, change: bytes.run(length)? });
     }
     if kind == BORN {
         let echo = Echo { reader: bytes.number()?, writer: bytes.number()? };
-        return Some(Record::Echo { seat: rest.try_into().ok()?, echo });
+        let seat = rest.try_into().ok()?;
+        return Some(if rest & !1 == OBSOLETE {
+            Record::Obsolete
+        } else {
+            Record::Echo { seat, echo }
+        });
     }
     let column = u32::try_from(i64::from(*previous.column(kind)) + rest).ok()?;
     let tick = previous.tick.wrapping_add_signed(bytes.number()?);
@@ -304,7 +310,8 @@ mod tests {
                     seat: (column % 3) as u8,
                     echo: Echo { reader: bits as Code, writer: id as Code },
                 },
-                6 => Record::Train { input: column, is_own: id % 2 == 0, at: bits as Code },
+                6 if id % 4 == 0 => Record::Obsolete,
+                6 => Record::Ledger { input: column, change: &[7, 0, 255][..id as usize % 4] },
                 2 => Record::Output { output: column, tick, bits },
                 _ => Record::Stop { output: column, tick, cause: StopCause::Undefined(column | 1) },
             }

@@ -30,6 +30,14 @@ impl ControllerImage {
         self.log.writer.instance
     }
 
+    /// The other instance, if there is one.
+    pub fn other_node(&self) -> Option<NodeId> {
+        self.instance().map(|instance| match instance {
+            Instance::Home => NodeId::Standby(self.controller),
+            Instance::Standby => NodeId::Controller(self.controller),
+        })
+    }
+
     pub fn node(&self) -> NodeId {
         match self.instance() {
             Some(Instance::Standby) => NodeId::Standby(self.controller),

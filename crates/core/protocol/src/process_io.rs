@@ -4,10 +4,9 @@
 //! shows its own time as a challenge, and the lease runs from the time that the feeder echoes. So an
 //! old sample says how old it is, and no clock is compared with another.
 
-use crate::appender::Appender;
 use crate::command::Leader;
 use crate::engine::Engine;
-use crate::field::{Clocks, FieldImage, Inputs, LEASE, Outputs};
+use crate::field::{FieldImage, Inputs, LEASE, Outputs};
 use crate::image::ControllerImage;
 use crate::offer::{Echo, FeedCells, Offer, PROBING, TIMELESS, challenged_at};
 use crate::probe::ROUND_LEASES;
@@ -76,22 +75,23 @@ impl ProcessIo {
             stands_by: false,
             is_paired: image.log.writer.instance.is_some(),
             scratch: Vec::with_capacity(MAX_PAYLOAD),
-            inputs: Inputs::new(&field, 0, nonce, Clocks::default()),
+            inputs: Inputs::new(image, &field),
             outputs: Outputs::new(field.shape()),
             field,
         }
     }
 
     /// Before the first trigger.
-    pub fn connect(&mut self, pairs: &[FeedCells], field: FieldImage, nonce: u64, clocks: Clocks) {
-        for (cells, lease) in pairs.iter().zip(&mut self.leases) {
-            let is_field = |&buffer: &u32| field.inputs.iter().any(|it| it.buffer == buffer);
+    pub fn connect(&mut self, image: &ControllerImage, field: FieldImage) {
+        for (cells, lease) in image.feed.iter().zip(&mut self.leases) {
+            let is_field = |&buffer: &u32| {
+                field.inputs.iter().any(|it| it.buffer == buffer || it.flag == Some(buffer))
+            };
             if cells.sensors.iter().all(is_field) {
                 *lease = Lease::Unused;
             }
         }
-        let patience = crate::field::patience(field.lease_triggers, self.is_paired);
-        self.inputs = Inputs::new(&field, patience, nonce, clocks);
+        self.inputs = Inputs::new(image, &field);
         self.outputs = Outputs::new(field.shape());
         self.unoffered = alloc::vec![0; field.fed_safe.len()];
         self.field = field;
@@ -103,7 +103,7 @@ impl ProcessIo {
 
     /// Call it for each new engine, before [`Self::sample`].
     pub fn start(&mut self, engine: &mut Engine, log: &Writer, now: Duration) {
-        self.inputs.connect(engine, &self.field, log, (self.is_paired, now));
+        self.inputs.connect(engine, &self.field, log, self.offset + now.as_micros() as u64);
         (self.sampled, self.unleased) = (false, 0);
         self.unoffered.fill(0);
         engine.open_commands(log.epoch(), self.field.feeder_lease, self.offset, now);
@@ -167,7 +167,6 @@ impl ProcessIo {
             *unoffered = if sensor.offer.is_some() { 0 } else { unoffered.saturating_add(1) };
             sensor.substitute = (*unoffered > self.field.lease_triggers).then_some(safe);
         }
-        self.inputs.offer(engine);
     }
 
     /// The triggers of a [probe's](crate::probe) round.
@@ -230,49 +229,16 @@ impl ProcessIo {
         }
     }
 
-    pub fn sample_field(&mut self, port: &mut impl Port) {
-        self.inputs.sample(port);
-    }
-
-    /// Once a trigger, when the recorders have been sampled, whichever instance leads.
-    pub fn judge_drivers(&mut self, log: &Writer, now: Duration, clock: impl Fn() -> Duration) {
-        if self.field.inputs.is_empty() {
-            return;
-        }
-        self.inputs.exchange_clocks(log, now, clock);
-        self.inputs.count_lapses(log, now);
-        if log.stands_by() {
-            self.inputs.follow_leader(log, now);
-        }
-    }
-
-    /// Its clock has stood still. `nonce` is random.
-    pub fn thaw(&mut self, nonce: u64) {
-        self.inputs.thaw(nonce);
-    }
-
-    /// Before the engine latches, and after.
-    pub fn date_trains(&mut self, engine: &mut Engine, log: &mut Appender, now: Duration) {
-        self.inputs.date_trains(engine, log, now);
-    }
-
-    /// After the trigger's last entry.
-    pub fn follow_log(
-        &mut self,
-        engine: &mut Engine,
-        log: &Appender,
-        clock: impl Fn() -> Duration,
-    ) {
-        if !self.field.inputs.is_empty() {
-            self.inputs.follow_log(engine, log, clock);
-        }
+    /// Its end of the drivers' scans, and of the other instance's reports.
+    #[inline]
+    pub fn inputs(&mut self) -> &mut Inputs {
+        &mut self.inputs
     }
 
     /// For the recorders and the other instance.
     pub fn note(&self) -> Note {
-        let (inputs, word) = self.inputs.note();
-        let lacks = Lacks { inputs, lamps: self.outputs.lacks() };
-        Note { lacks, lamps: self.outputs.written(), ..word }
+        let lacks = Lacks { inputs: self.inputs.lacks(), lamps: self.outputs.lacks() };
+        Note { lacks, lamps: self.outputs.written(), ..Note::default() }
     }
 
     /// A digest of the inputs and streams that have no driver.
@@ -282,18 +248,8 @@ impl ProcessIo {
         all.fold(0, |sum, it| sum ^ xxhash_rust::xxh3::xxh3_64(&(it as u64).to_le_bytes()) as u32)
     }
 
-    pub fn holds_gap(&self) -> bool {
-        self.inputs.holds_gap()
-    }
-
     pub fn falls(&self) -> u64 {
         self.outputs.falls()
-    }
-
-    pub fn show_receipts(&mut self, port: &mut impl Port, now: Duration) {
-        if !self.field.inputs.is_empty() {
-            self.inputs.show_receipts(port, now);
-        }
     }
 
     pub fn show_role(&mut self, port: &mut impl Port, log: &Writer, now: Duration) {

@@ -108,10 +108,6 @@ impl Ring {
         self.has_last
     }
 
-    pub fn capacity(&self) -> Tick {
-        self.capacity.into()
-    }
-
     pub fn width(&self) -> usize {
         self.width as usize
     }

@@ -57,7 +57,9 @@ impl Snapshots {
             base: vec![Value::default(); if values < LEAST_BASE_VALUES { 0 } else { values }],
             is_whole: true,
             whole_at: 0,
-            bytes: Vec::with_capacity(image.log.longest_snapshot + engine.replay_bytes()),
+            bytes: Vec::with_capacity(
+                image.log.longest_snapshot + engine.replay_bytes() + engine.ledger_bytes(),
+            ),
             state: State::Idle,
             triggers_since: (stagger % u64::from(pacing.snapshot_interval.max(1))) as u32,
             interval_triggers: pacing.snapshot_interval,

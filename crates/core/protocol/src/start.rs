@@ -1,6 +1,7 @@
 //! Where a controller begins when its plan takes over from an earlier one, with an empty log.
 
 use crate::entry::StopCause;
+use crate::field::Ledger;
 use alloc::vec::Vec;
 use machine::Value;
 use machine::program::Program;
@@ -32,12 +33,44 @@ impl Start {
 
 /// What the earlier plan committed of one column. The log goes on from its end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
 pub struct Committed {
     /// From its buffer's first row on.
     pub values: Vec<u64>,
     /// An input's last value, which holds until the next `set`.
     pub held: Option<u64>,
     pub stopped: Option<StopCause>,
+    /// Of a field input with a safe value, after the last of its `values`.
+    pub ledger: Option<Ledger>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Stored(Vec<u64>, Option<u64>, End);
+
+/// The first two have the bytes of an `Option<StopCause>`, which is what files with no ledgers have.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum End {
+    Plain,
+    Stopped(StopCause),
+    Counted(Ledger),
+}
+
+impl From<Committed> for Stored {
+    fn from(Committed { values, held, stopped, ledger }: Committed) -> Self {
+        Self(
+            values,
+            held,
+            stopped.map(End::Stopped).or(ledger.map(End::Counted)).unwrap_or(End::Plain),
+        )
+    }
+}
+
+impl From<Stored> for Committed {
+    fn from(Stored(values, held, end): Stored) -> Self {
+        let stopped = if let End::Stopped(cause) = end { Some(cause) } else { None };
+        let ledger = if let End::Counted(ledger) = end { Some(ledger) } else { None };
+        Self { values, held, stopped, ledger }
+    }
 }
 
 /// A number that rises with each value that any of some columns gains, and with each stop. It shows

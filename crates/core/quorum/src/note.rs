@@ -1,4 +1,4 @@
-//! What a log's two instances tell each other. They share no cell, so the recorders hand it on.
+//! What a log's two instances tell the recorders, who hand it on to the other instance.
 //!
 //! A note travels with its writer's demand, and reaches the other instance with a status. It costs
 //! no traffic until it changes.
@@ -13,13 +13,7 @@ pub struct Note {
     pub unheard: Unheard,
     /// Or else a sound machine in place of a faulty one, or a punctual machine in place of a late one.
     pub timing: Timing,
-    /// It means nothing to the log: a standby's latest question, or a leader's answer, in 63 bits.
-    pub question: u64,
-    /// More of a question. It has the room of the lamps, of which a standby has written none.
-    pub details: u128,
-    /// What the instance's machine's clock has read, in 56 bits, or 0.
-    pub clock: u64,
-    /// Nor does this: the lamps that a leader's drivers have written.
+    /// It means nothing to the log: the lamps that a leader's drivers have written.
     pub lamps: Lamps,
 }
 

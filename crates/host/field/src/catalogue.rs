@@ -17,7 +17,7 @@ pub const FILE: &str = "field.json";
 /// Beside it, while a staged plan has more inputs for this host: a [`Prospect`].
 pub const PROSPECT: &str = "field-next.json";
 /// Raise it with any change to this file or to the field's cells.
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
 /// How long a host waits for a driver that is paused or stuck.
 const JOINING: Duration = Duration::from_millis(500);
 
@@ -25,6 +25,10 @@ const JOINING: Duration = Duration::from_millis(500);
 pub struct Catalogue {
     pub format: u32,
     pub run: u64,
+    /// Whether that plan begins at tick 0, so that no train of an earlier one is its business.
+    pub is_first_plan: bool,
+    /// In a [`Prospect`], the plan that is staged.
+    pub staged: Option<u64>,
     /// The controllers' [`clock_offsets`].
     pub clock_offsets: String,
     pub max_age_ms: u64,

@@ -5,7 +5,6 @@
 //! plus the time spent suspended, which is what the boot clock has over the monotonic one.
 
 use rustix::time::{ClockId, clock_gettime};
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Once;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -20,15 +19,6 @@ fn read(clock: ClockId) -> Duration {
 #[inline]
 pub fn since_boot() -> Duration {
     steady(read)
-}
-
-/// A number that no other clock has: not another machine's, nor this one's after a reboot.
-pub fn clock_identity() -> Option<u64> {
-    let mut hasher = DefaultHasher::new();
-    std::fs::read("/proc/sys/kernel/random/boot_id").ok()?.hash(&mut hasher);
-    // A container may have a clock of its own.
-    std::fs::read("/proc/self/timens_offsets").ok().hash(&mut hasher);
-    Some(hasher.finish())
 }
 
 /// In this order of readings, the result is a time during the call, wherever that is interrupted.

@@ -10,6 +10,7 @@ use crate::owners::Owner;
 use crate::signals::{Entry, Signals};
 use crate::{Error, Instance, since_boot};
 use protocol::field::{Watch, Written};
+use std::collections::HashMap;
 use std::path::Path;
 use std::time::Duration;
 
@@ -51,6 +52,8 @@ pub struct Driver {
     seated: Vec<usize>,
     /// With the last reading of each that this driver owns.
     inputs: Signals<u64>,
+    /// The watches of inputs that were taken back with a staged plan, in case that plan is staged again.
+    shelved: HashMap<usize, (u64, Watch)>,
     /// When the last scan was taken.
     taken: Duration,
     pub(crate) written: Written,
@@ -90,13 +93,14 @@ impl Driver {
             links: Vec::new(),
             seated: Vec::new(),
             inputs: Signals::new("field input"),
+            shelved: HashMap::new(),
             taken: Duration::ZERO,
             written: Written::default(),
             streams: Signals::new("output stream"),
             followed: Followed::default(),
             notices: Vec::new(),
         };
-        driver.attach(None, false)?;
+        driver.attach(None, None)?;
         Ok(driver)
     }
 
@@ -160,12 +164,12 @@ impl Driver {
             }
             new.extend(entry.state.is_none().then_some(number));
         }
-        self.claim(new.into_iter())?;
+        self.claim(new.iter().copied())?;
+        new.into_iter().for_each(|number| self.unshelve(number));
         scan.readings.iter().for_each(|&(Input(number), bits)| self.read(number, bits));
         let next = Written { at: since_boot(), running: time_running() };
-        self.seated.iter().for_each(|&port| self.links[port].judge_silence(last, next));
         (self.taken, self.written) = (oldest, next);
-        self.show();
+        self.show(last);
         Ok(())
     }
 
@@ -185,9 +189,20 @@ impl Driver {
         }
     }
 
-    fn show(&mut self) {
-        let now = since_boot();
-        self.seated.iter().for_each(|&port| self.links[port].show(self.taken, now));
+    fn show(&mut self, last: Written) {
+        self.seated
+            .iter()
+            .for_each(|&port| self.links[port].show(self.taken, [last, self.written]));
+    }
+
+    /// The input has not been read meanwhile, which is a lapse.
+    fn unshelve(&mut self, number: usize) {
+        let Catalogue { run, staged, .. } = *self.host.catalogue();
+        let found = self.shelved.remove(&number).filter(|it| it.0 == staged.unwrap_or(run));
+        let Some((_, watch)) = found else { return };
+        for &(port, place) in &self.inputs.entries[number].places {
+            self.links[port].scanner().resume(place, Watch { lapses: watch.lapses + 1, ..watch });
+        }
     }
 
     /// None for one that a change has dropped.
@@ -232,7 +247,7 @@ impl Driver {
                 let mut last = std::mem::replace(&mut self.host, next);
                 let kept = self.host.go_on_from(&mut last);
                 self.stale = None;
-                self.attach(kept, last.catalogue().run == self.host.catalogue().run)?;
+                self.attach(kept, Some(&last))?;
             }
         }
         self.followed.ports.iter().try_for_each(|&port| self.links[port].listen(&self.host, port))
@@ -260,17 +275,25 @@ impl Driver {
         }
     }
 
-    /// Takes the last scan and the trains that are not logged yet to the catalogue's ports. After an
+    /// Takes the last scan and the watches from the `last` catalogue's ports to this one's. After an
     /// error the driver supplies nothing. If the host has not started again, so many ports are `kept`.
-    fn attach(&mut self, kept: Option<usize>, is_same_run: bool) -> Result<(), Error> {
-        self.seated.iter().for_each(|&port| self.links[port].take_receipts());
+    fn attach(&mut self, kept: Option<usize>, last: Option<&Opened>) -> Result<(), Error> {
+        let Catalogue { run, is_first_plan, staged, .. } = *self.host.catalogue();
+        let is_same_run = last.is_some_and(|it| it.catalogue().run == run);
+        let last_staged = last.and_then(|it| it.catalogue().staged);
         let mut owned = Vec::new();
-        for (number, Entry { state, places, .. }) in self.inputs.entries.iter().enumerate() {
-            let Some(reading) = *state else { continue };
-            // A receipt from either instance shows that it is logged.
-            let watches =
-                places.iter().map(|&(port, place)| self.links[port].scanner().watch(place));
-            owned.push((number, reading, watches.reduce(Watch::merged)));
+        for (number, Entry { state, places, signal, .. }) in self.inputs.entries.iter().enumerate()
+        {
+            let Some((reading, last)) = state.zip(last) else { continue };
+            let mut watches = [None; 2];
+            for &(port, place) in places.iter().filter(|_| is_same_run || !is_first_plan) {
+                let watch = self.links[port].scanner().watch(place);
+                match last_staged.filter(|&it| last.is_ahead(port) && it != staged.unwrap_or(run)) {
+                    Some(plan) => self.shelved.extend(watch.map(|it| (number, (plan, it)))),
+                    None => watches[last.port(port).instance as usize] = watch,
+                }
+            }
+            owned.push((number, reading, signal.safe, watches));
         }
         let entries = self.inputs.entries.iter();
         let was_dropped = Vec::from_iter(entries.map(|entry| entry.places.is_empty()));
@@ -293,13 +316,17 @@ impl Driver {
         let numbers = owned.iter().filter_map(|&(number, ..)| self.lock_number(number));
         self.owner.review(&numbers.collect())?;
         self.claim(owned.iter().map(|&(number, ..)| number))?;
-        for (number, reading, watch) in owned {
+        for (number, reading, safe, watches) in owned {
             self.read(number, reading);
-            for &(port, place) in &self.inputs.entries[number].places {
+            let Entry { places, signal, .. } = &self.inputs.entries[number];
+            // A count is of one safe value. An instance that is new here goes on from the other's.
+            for &(port, place) in places.iter().filter(|_| signal.safe == safe) {
+                let own = watches[self.host.port(port).instance as usize];
+                let watch = own.or(watches[0]).or(watches[1]);
                 watch.inspect(|&watch| self.links[port].scanner().resume(place, watch));
             }
         }
-        self.show();
+        self.show(self.written);
         Ok(())
     }
 }

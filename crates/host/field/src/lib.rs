@@ -34,7 +34,7 @@ pub mod owners;
 mod signals;
 mod ties;
 
-pub use clock::{clock_identity, since_boot};
+pub use clock::since_boot;
 pub use driver::{Driver, Input, Scan};
 pub use lamps::{Output, Stream};
 pub use protocol::Instance;

@@ -47,7 +47,8 @@ impl Link {
         for seat in 0..port.shape().seats() {
             if host.try_lock(byte(host.position(number), seat))? {
                 let safe = port.inputs.iter().map(|&input| host.catalogue().inputs[input].safe);
-                let scanner = Scanner::new(port.shape(), seat, port.is_paired, safe);
+                let scanner =
+                    Scanner::new(port.shape(), (seat, rand::random()), port.is_paired, safe);
                 self.seat = Some((scanner, byte(host.position(number), seat)));
                 return Ok(true);
             }
@@ -63,22 +64,10 @@ impl Link {
         &mut self.seat.as_mut().expect("an owner has a seat").0
     }
 
-    pub fn take_receipts(&mut self) {
-        if let (Some((scanner, _)), Some(cells)) = (&mut self.seat, &mut self.port) {
-            scanner.take_receipts(cells);
-        }
-    }
-
-    pub fn judge_silence(&mut self, last: Written, next: Written) {
+    /// While the host is down, its trains are only counted.
+    pub fn show(&mut self, taken: Duration, written: [Written; 2]) {
         if let Some((scanner, _)) = &mut self.seat {
-            scanner.judge_silence(self.port.as_mut(), last, next);
-        }
-    }
-
-    /// While the host is down, a train is held for its next start.
-    pub fn show(&mut self, taken: Duration, now: Duration) {
-        if let Some((scanner, _)) = &mut self.seat {
-            scanner.write(self.port.as_mut(), taken, now);
+            scanner.write(self.port.as_mut(), taken, written);
         }
     }
 

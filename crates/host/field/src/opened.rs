@@ -110,6 +110,11 @@ impl Opened {
         &self.parsed.catalogue
     }
 
+    /// Whether a port is a prospect's.
+    pub fn is_ahead(&self, number: usize) -> bool {
+        self.position(number) >= self.parsed.own_ports
+    }
+
     pub fn ports(&self) -> impl Iterator<Item = &Port> {
         (0..self.positions.len()).map(|number| self.port(number))
     }

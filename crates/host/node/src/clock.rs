@@ -3,7 +3,7 @@
 //! Trigger k is due at `phase + k * period + displacement(k)`, so neither jitter nor a late
 //! wake-up adds up. [`Schedule`] is that sequence with time as an argument; [`Timer`] sleeps on it.
 
-pub use field::{clock_identity, since_boot};
+pub use field::since_boot;
 
 use crate::fault::{self, Fault};
 use comparator::Timetable;

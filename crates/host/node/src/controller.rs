@@ -2,7 +2,7 @@
 //! those, and its loop allocates nothing and makes one system call, to sleep.
 
 use crate::Error;
-use crate::clock::{Clock, Timer, clock_identity, now_ns, since_boot};
+use crate::clock::{Clock, Timer, now_ns, since_boot};
 use crate::fault::{self, Fault, FaultyMark, LastTick};
 use crate::hold::{self, Hold};
 use cells::NodeSide;
@@ -73,8 +73,7 @@ impl Process {
         let shared_code = Rotation::new(code::shared_by_channels().map_err(Error::OwnCode)?, 1);
         let code = Rotation::new(code::of_channels(), ROTATION);
         let timer = Timer::new(clock);
-        let machine = clock_identity().unwrap_or_else(rand::random);
-        let boot = Boot { nonce: rand::random(), machine, timetable: timer.timetable() };
+        let boot = Boot { nonce: rand::random(), timetable: timer.timetable() };
         let channels =
             Comparator::load(files, boot, [&ports[0], &ports[1]]).ok_or(Error::Undecodable)?;
         let (hold, machine) = (Hold::beside(&port), ThisMachine { shared_code });

@@ -6,6 +6,7 @@
 pub mod api;
 mod error;
 mod http;
+mod ledgers;
 mod mender;
 mod owner;
 mod peers;

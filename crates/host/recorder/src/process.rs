@@ -53,9 +53,11 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let hosts = config.zones.values().flatten().map(|seat| seat.host).collect();
     let (standing, shown) = tokio::sync::watch::channel(core.standing());
     let show = get(async move || Json(*shown.borrow()));
+    let (ledgers, wishes) = crate::ledgers::routes(&config.image);
     let routes = http::routes(reader.clone(), hosts)
         .route(api::STANDING, show.clone())
         .route(&format!("{}{}", api::FOR_HOSTS, api::STANDING), show)
+        .merge(ledgers)
         .merge(peers.routes())
         .merge(mender::routes(reader.clone()));
     let server = net::Server::bind(&config.network, config.listen)?;
@@ -127,6 +129,10 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
             if let Some(reply) = core.answer(&mut store, &request)? {
                 let _ = asker.send(reply);
             }
+        }
+        for (logs, asker) in wishes.try_iter().filter(|_| core.era().is_some()) {
+            let ends = logs.into_iter().map(|log| core.committed_replay(&mut store, log));
+            let _ = asker.send(ends.collect::<Result<_>>()?);
         }
         // Its clients are still served from the store that it has given up.
         if !Arc::ptr_eq(&reader, store.reader()) {

@@ -166,13 +166,6 @@ async fn unfit_successors(cluster: &Cluster, goals: &Goals) -> Result<BTreeMap<u
             if !runs || cut_off.contains(controller) {
                 return Some((*controller, "is down, paused or cut off"));
             }
-            // It would give the lead straight back.
-            if own?.holds_gap && !leader?.holds_gap {
-                return Some((
-                    *controller,
-                    "has a new driver, and the leader has yet to log what passed before that",
-                ));
-            }
             own?.lacks_driver_of(leader?)
                 .then_some((*controller, "lacks a driver that the leader has"))
         };

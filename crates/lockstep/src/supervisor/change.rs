@@ -23,6 +23,8 @@ use volumes::{Shelf, Volume};
 
 /// Nodes that were started ahead end if nothing is heard of their plan for this long.
 const STAGE_LEASE: Duration = Duration::from_secs(60);
+/// Longer than between two attempts at a change, through which a new driver's watch must last.
+const LINGER: Duration = Duration::from_secs(15);
 /// Between two looks at what the host's recorders have decided.
 const LOOK: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(10);
@@ -64,6 +66,8 @@ struct Leases {
     hold: Option<Lease>,
     /// Its end.
     stage: Option<Instant>,
+    /// Until when drivers keep the inputs of a plan that was given up.
+    lingers: Option<Instant>,
     /// Takes up the room on the disk that the switch will need.
     room: Option<std::fs::File>,
     /// Those of the owner's plan that this host has been told of.
@@ -425,8 +429,13 @@ impl Host {
         }
         if leases.stage.take_if(|until| owner.is_some() || *until <= Instant::now()).is_some() {
             leases.room = None;
-            self.stop_watching_ahead()?;
+            leases.lingers = Some(Instant::now() + LINGER);
             self.processes().relief.replace(Relief::default());
+        }
+        if leases.lingers.take_if(|until| *until <= Instant::now()).is_some()
+            && leases.stage.is_none()
+        {
+            field::catalogue::Prospect::withdraw(&self.bundle.data)?;
         }
         if leases.hold.take_if(|it| owner.is_some() || it.tick().is_none()).is_some() {
             tracing::warn!("a change was given up");

@@ -18,8 +18,8 @@ mod processes;
 pub mod quarters;
 mod relief;
 mod routes;
+mod sources;
 mod watchdog;
-mod watches;
 mod witness;
 
 pub use change::Successor;
@@ -93,7 +93,6 @@ pub struct Host {
     changed: Notify,
     prospect: change::Prospect,
     footing: watch::Sender<Footing>,
-    watches: watches::Watches,
     events: &'static EventLog,
     faults: faults::Faults,
     checker: checker::Reports,
@@ -194,7 +193,6 @@ impl Supervisor {
             stop: Notify::new(),
             changed: Notify::new(),
             prospect: Default::default(),
-            watches: Default::default(),
             checker: checker::Reports::new(),
             ended: watch::Sender::new(0),
         });
@@ -205,7 +203,7 @@ impl Supervisor {
         let routes = routes::routes(host.clone())
             .merge(doubts)
             .merge(change::routes(host.clone()))
-            .merge(watches::routes(host.clone()))
+            .merge(sources::routes(host.clone()))
             .merge(events::routes(host.clone()))
             .merge(faults::routes(host.clone()))
             .merge(more_routes(&host));

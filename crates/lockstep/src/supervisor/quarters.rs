@@ -44,6 +44,11 @@ impl Quarters {
             instruments.add(node, id, &config)?;
             crate::discard(config);
         }
+        if bundle.lacks_report_cells() {
+            tracing::warn!(
+                "warning: this plan is from an earlier release, so only the leader's drivers count trains, and each takeover latches safe values once; run `lockstep change` with the same model to end that"
+            );
+        }
         let catalogue = bundle.make_field(memory.path())?;
         memory.take_inventory()?;
         Ok(Self { catalogue, memory, instruments })

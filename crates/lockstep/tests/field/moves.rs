@@ -7,13 +7,9 @@ use crate::support::{
 use crate::tracks::{self, PLAN, list_hosts};
 use deploy::api::Action;
 use field::LEASE;
-use field::catalogue::Catalogue;
-use protocol::field::Survey;
 use rustix::process::Signal;
-use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::time::Duration;
 
 /// `hut` goes from h4, which retires, to h2. Only one host's driver sees the train, while nodes are paused.
 fn move_with_a_held_train(keys_of_h4: &str, paused: &[&str], witness: &str) {
@@ -38,12 +34,12 @@ fn a_held_train_moves_with_its_controller_and_a_clear_track_stays_clear() {
 }
 
 #[test]
-fn so_it_does_to_the_host_of_a_standby_whose_driver_has_missed_it() {
+fn a_held_train_moves_to_the_host_of_a_standby_whose_driver_has_missed_it() {
     move_with_a_held_train("['hut']\nstandby = 'h2'", &["post"], "h4");
 }
 
 #[test]
-fn so_does_one_that_a_standby_has_not_told_its_leader_of() {
+fn a_train_that_a_standby_has_not_told_its_leader_of_moves_with_its_controller() {
     move_with_a_held_train("['hut']\nstandby = 'h3'", &["hut+standby", "post"], "h3");
 }
 
@@ -53,7 +49,7 @@ fn move_after_a_logged_train(keys_of_h2: &str, keys_of_h3: &str) {
     let _hosts = tracks::start(&site, "['hut']\nstandby = 'h3'");
     let sensors = ["h2", "h3", "h4"].map(|host| tracks::drivers(&site, host));
     let before = tracks::stall(&site, &["hut+standby", "post"]);
-    // The leader's driver sees it again three seconds later, so that a slow survey still finds it logged.
+    // The leader's driver sees it again three seconds later.
     [1, 2].into_iter().for_each(|host| sensors[host][0].see_train());
     std::thread::sleep(30 * LEASE);
     let leader = eventually("one leads", || site.node("b/client", "hut"));
@@ -71,24 +67,24 @@ fn move_after_a_logged_train(keys_of_h2: &str, keys_of_h3: &str) {
 }
 
 #[test]
-fn a_move_repeats_no_logged_train_for_which_the_standby_has_no_receipt() {
+fn a_move_repeats_no_logged_train_that_a_paused_standby_has_not_reported() {
     move_after_a_logged_train("['hut']", "[]");
 }
 
 #[test]
-fn nor_does_one_to_that_standbys_host() {
+fn a_move_to_a_paused_standbys_host_repeats_no_logged_train() {
     move_after_a_logged_train("[]", "['hut']");
 }
 
 #[test]
-fn nor_does_one_while_that_host_is_down() {
+fn a_move_while_the_standbys_host_is_down_repeats_no_logged_train() {
     let site = Sandbox::new();
     let [_h1, _h2, h3, _h4] = tracks::start(&site, "['hut']\nstandby = 'h3'");
     let sensors = ["h2", "h3", "h4"].map(|host| tracks::drivers(&site, host));
     let before = tracks::await_clear(&site);
     signal(h3.pid(), Signal::TERM);
     h3.expect(0, "");
-    // The leader's driver sees it three seconds later, so that a slow survey still finds it logged.
+    // The leader's driver sees it three seconds later.
     sensors[1][0].see_train();
     std::thread::sleep(30 * LEASE);
     sensors[2][0].see_train();
@@ -100,7 +96,7 @@ fn nor_does_one_while_that_host_is_down() {
     site.ok(&format!("change --bundles b {PLAN} --yes"));
     let _h3 = site.spawn("host b/hosts/h3");
     eventually("h3 is back", || site.status_of("b/client").filter(|it| it["state"] == "healthy"));
-    // The standby asks of its trains in their order.
+    // A later train shows that the standby has been heard.
     sensors[1][1].see_train();
     let [busy, _] = eventually("its next train is logged", || {
         Some(tracks::occupied_since(&site, before)).filter(|it| it[1] > logged[1])
@@ -115,8 +111,8 @@ enum Moment {
     Staged,
     /// The tracks stand at their last tick, and the drivers of both h4 and h2 see it.
     Held,
-    /// h2 has been told that they are clear, and only h4's driver sees it.
-    Settled,
+    /// `change` has read their ledgers and heard h4, and only h4's driver sees it.
+    Carried,
 }
 
 fn move_with_a_passing_train(keys: (&str, [&str; 4]), moment: Moment) {
@@ -138,23 +134,25 @@ fn pass_in_a_move((before, after): (&str, [&str; 4]), moment: Moment) -> bool {
             await_prospect(&site, "h2", &change);
             (&["h2"][..], None)
         }
-        Moment::Settled => {
-            await_receipts(&site, &change);
-            (&["h4"][..], None)
+        Moment::Carried => {
+            let last = await_last_tick(&hosts[0], &change);
+            // `change` then waits for h2, with h4's answer in hand.
+            signal(hosts[1].pid(), Signal::STOP);
+            last.inspect(|&it| tracks::await_saved(&site, it as usize));
+            std::thread::sleep(3 * LEASE);
+            (&["h4"][..], last)
         }
     };
     signal(change.pid(), Signal::STOP);
+    signal(hosts[1].pid(), Signal::CONT);
     last.inspect(|&it| tracks::await_saved(&site, it as usize));
     for host in witnesses {
-        // It takes the track up with this scan.
-        sensors[host][0].fall_silent(Duration::ZERO);
         sensors[host][0].see_train();
     }
     let is_late = tracks::has_switched(&site);
     signal(change.pid(), Signal::CONT);
     assert_eq!(change.exit_code(), Some(0));
-    // An attempt that is given up takes the tracks from h2 again.
-    let is_void = moment == Moment::Staged && change.stderr().contains("trying again");
+    let was_heeded = change.stderr().contains("only a driver that the change retires has seen it");
     let tick: u64 = change.expect(0, "").trim().parse().unwrap();
     // Otherwise the old plan has run on, and may have latched it.
     let has_stood = last == Some(tick);
@@ -162,10 +160,15 @@ fn pass_in_a_move((before, after): (&str, [&str; 4]), moment: Moment) -> bool {
     if has_stood {
         assert!(tracks::occupied_since(&site, tick as usize)[0] > 0, "the new plan has missed it");
     }
-    assert!(busy > 0 || is_void, "the train was missed");
+    assert!(busy > 0 || is_late && moment == Moment::Carried, "the train was missed");
     let longest = sensors.into_values().flatten().map(Sensors::end).max().unwrap();
     assert!(quiet == 0 || longest > LEASE, "{quiet} ticks, {longest:?}");
-    !is_late && !is_void && (has_stood || moment == Moment::Staged)
+    !is_late
+        && match moment {
+            Moment::Staged => true,
+            Moment::Held => has_stood,
+            Moment::Carried => was_heeded,
+        }
 }
 
 const HOME_MOVES: (&str, [&str; 4]) = ("['hut']", ["['post']", "['hut']", "[]", "[]"]);
@@ -178,38 +181,24 @@ pub fn await_prospect(site: &Sandbox, host: &str, change: &Background) -> PathBu
     prospect
 }
 
-fn await_receipts(site: &Sandbox, change: &Background) {
-    let prospect = await_prospect(site, "h2", change);
-    let prospect: Value = serde_json::from_slice(&std::fs::read(prospect).unwrap()).unwrap();
-    let Catalogue { ports, run, .. } =
-        serde_json::from_value(prospect["catalogue"].clone()).unwrap();
-    let ahead = ports.last().unwrap();
-    let mut cells = cells::DriverSide::open(&ahead.path, &ahead.shape().layout(), run).unwrap();
-    let is_settled = |it: &Survey| it.read.is_some() && !it.is_held();
-    while !Survey::take(ahead.shape(), &mut cells).iter().all(is_settled) {
-        assert!(is_alive(change.pid()), "the change was too fast");
-    }
-}
-
 #[test]
 fn a_train_that_passes_in_the_hold_of_a_move_is_latched() {
     move_with_a_passing_train(HOME_MOVES, Moment::Held);
 }
 
 #[test]
-fn so_is_an_earlier_one_that_only_the_next_homes_driver_has_reported() {
+fn a_train_that_only_the_next_homes_driver_has_seen_before_a_move_is_latched() {
     move_with_a_passing_train(HOME_MOVES, Moment::Staged);
 }
 
 #[test]
-fn or_only_the_next_standbys() {
+fn a_train_that_only_the_next_standbys_driver_has_seen_before_a_move_is_latched() {
     move_with_a_passing_train(STANDBY_MOVES, Moment::Staged);
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-move-drops-the-old-hosts-last-trains.md"]
-fn or_one_that_only_the_old_homes_driver_reports_after_the_survey() {
-    move_with_a_passing_train(HOME_MOVES, Moment::Settled);
+fn a_train_that_only_the_old_homes_driver_sees_after_its_ledger_is_read_is_latched() {
+    move_with_a_passing_train(HOME_MOVES, Moment::Carried);
 }
 
 #[test]
@@ -229,7 +218,6 @@ fn pass_before_an_input_is_in_the_field() -> bool {
     let mut change = site.spawn(&format!("change --bundles b {PLAN} --field * --yes"));
     await_prospect(&site, "h4", &change);
     signal(change.pid(), Signal::STOP);
-    sensors[0].fall_silent(Duration::ZERO);
     sensors[0].see_train();
     // It is not in the change's last moment.
     std::thread::sleep(2 * LEASE);
@@ -237,9 +225,8 @@ fn pass_before_an_input_is_in_the_field() -> bool {
     signal(change.pid(), Signal::CONT);
     assert_eq!(change.exit_code(), Some(0));
     let [busy, _] = tracks::occupied_since(&site, first);
-    let is_void = change.stderr().contains("trying again");
-    assert!(busy > 0 || is_void, "the train was missed");
-    !is_late && !is_void
+    assert!(busy > 0, "the train was missed");
+    !is_late
 }
 
 /// A supervisor has the `fault` from the hold on, until `change` tries again. Returns whether it has.
@@ -254,7 +241,7 @@ pub fn spoil_an_attempt(host: &Background, change: Background, fault: Signal) ->
     is_spoilt
 }
 
-fn leave_a_host_that_gets(fault: Signal, most_ticks: usize) {
+fn leave_a_host_that_gets(fault: Signal) {
     let site = Sandbox::new();
     let hosts = tracks::start(&site, STANDBY_MOVES.0);
     let sensors = ["h2", "h3", "h4"].map(|host| tracks::drivers(&site, host));
@@ -265,22 +252,33 @@ fn leave_a_host_that_gets(fault: Signal, most_ticks: usize) {
     spoil_an_attempt(&hosts[2], change, fault);
     let occupied = tracks::occupied_since(&site, first);
     let longest = sensors.into_iter().flatten().map(Sensors::end).max().unwrap();
-    let are_few = occupied.iter().all(|&it| it <= most_ticks);
-    assert!(are_few || longest > LEASE, "{occupied:?} ticks after {fault:?}");
+    assert!(occupied == [0, 0] || longest > LEASE, "{occupied:?} ticks after {fault:?}");
 }
 
 #[test]
 fn a_standbys_host_that_is_paused_as_the_standby_leaves_it_invents_no_train() {
-    leave_a_host_that_gets(Signal::STOP, 0);
+    leave_a_host_that_gets(Signal::STOP);
 }
 
 #[test]
-fn one_that_dies_costs_each_input_no_more_than_a_tick() {
-    leave_a_host_that_gets(Signal::KILL, 1);
+fn a_standbys_host_that_dies_as_the_standby_leaves_it_invents_no_train() {
+    leave_a_host_that_gets(Signal::KILL);
 }
 
+/// Nobody can ask that host whether its driver saw a train.
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-retry-forgets-a-silent-host.md"]
-fn nor_does_one_that_dies() {
-    leave_a_host_that_gets(Signal::KILL, 0);
+fn a_move_from_a_dead_host_with_no_standby_shows_one_break_on_each_input() {
+    let site = Sandbox::new();
+    let [_h1, _h2, _h3, h4] = tracks::start(&site, "['hut']");
+    let [_old, new] = ["h4", "h2"].map(|host| tracks::drivers(&site, host));
+    let before = tracks::stall(&site, &["hut"]);
+    drop(h4);
+
+    list_hosts(&site, &["['post']", "['hut']", "[]"]);
+    site.ok(&format!("change --bundles b {PLAN} --yes"));
+    let occupied = tracks::occupied_since(&site, before);
+    assert!(!occupied.contains(&0), "a train may have been missed");
+    let pulses = tracks::pulses_since(&site, before);
+    let longest = new.map(Sensors::end).into_iter().max().unwrap();
+    assert!(pulses == [1, 1] || longest > LEASE, "{pulses:?}");
 }

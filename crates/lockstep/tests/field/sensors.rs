@@ -56,20 +56,28 @@ impl Sensors {
     ) -> Self {
         let (orders, ordered) = channel();
         let thread = thread::spawn(move || {
-            let (mut last_began, mut longest) = (Instant::now(), Duration::ZERO);
+            let (mut last_began, mut longest, mut waiting) = (Instant::now(), Duration::ZERO, None);
+            let mut has_inputs = false;
             loop {
                 let order = ordered.recv_timeout(Duration::from_millis(10));
+                let order = order.or_else(|error| waiting.take().ok_or(error));
                 if let Ok((Order::Silence(length), _)) = &order {
                     thread::sleep(*length);
                 }
-                let train = matches!(order, Ok((Order::Train, _)));
+                let is_ordered = matches!(order, Ok((Order::Train, _)));
+                // A first scan shows no change.
+                let train = is_ordered && has_inputs;
                 let (began, mut scan) = (Instant::now(), Scan::begin());
-                inputs(&driver).iter().for_each(|&input| scan.set(input, train.into()));
+                let inputs = inputs(&driver);
+                inputs.iter().for_each(|&input| scan.set(input, train.into()));
                 driver.write(&scan).unwrap();
                 longest = longest.max(std::mem::replace(&mut last_began, began).elapsed());
                 if matches!(order, Err(RecvTimeoutError::Disconnected)) {
                     return longest;
+                } else if is_ordered && (!train || inputs.is_empty()) {
+                    waiting = order.ok();
                 }
+                has_inputs = !inputs.is_empty();
             }
         });
         Self { orders, thread }
@@ -81,7 +89,7 @@ impl Sensors {
         end.recv().unwrap_err();
     }
 
-    /// For one scan, which it waits for.
+    /// For the next scan in which the driver has its inputs, which it waits for.
     pub fn see_train(&self) {
         self.order(Order::Train);
     }

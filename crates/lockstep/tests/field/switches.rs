@@ -8,21 +8,9 @@ use field::LEASE;
 
 const SWITCH: &str = "switch --dir b/client --host h4 --away";
 const HANDED: &str = "handed 1 controller to standbys";
-const REFUSED: &str = "the standby of hut has a new driver";
-
-/// Repeats the switch while the standby is still starting.
-fn switch(site: &Sandbox) -> &'static str {
-    eventually("the switch has an outcome", || {
-        let output = site.output(SWITCH);
-        let said = String::from_utf8(output.stderr).unwrap();
-        let outcome = [REFUSED, HANDED].into_iter().find(|it| said.contains(it))?;
-        assert_eq!(output.status.success(), outcome == HANDED, "{said}");
-        Some(outcome)
-    })
-}
 
 #[test]
-fn a_rebooted_standby_gets_the_lead_only_once_the_train_that_it_has_missed_is_logged() {
+fn a_rebooted_standby_gets_the_lead_in_a_stall_and_latches_the_train_that_it_has_missed() {
     let site = Sandbox::new();
     let [_h1, h2, _h3, _h4] = tracks::start(&site, "['hut']\nstandby = 'h2'");
     let [home, standby] = ["h4", "h2"].map(|host| tracks::drivers(&site, host));
@@ -34,7 +22,9 @@ fn a_rebooted_standby_gets_the_lead_only_once_the_train_that_it_has_missed_is_lo
     std::thread::sleep(2 * LEASE);
     let _h2 = site.spawn("host b/hosts/h2");
     let standby = tracks::drivers(&site, "h2");
-    let in_stall = switch(&site);
+    eventually("the standby has started, and takes the lead", || {
+        String::from_utf8(site.output(SWITCH).stderr).unwrap().contains(HANDED).then_some(())
+    });
 
     site.order("b/client", Action::Resume, "post");
     // A busy machine may take the lead back at any time.
@@ -47,8 +37,6 @@ fn a_rebooted_standby_gets_the_lead_only_once_the_train_that_it_has_missed_is_lo
     });
     assert!(busy > 0, "the train was missed");
     let longest = [home, standby].map(|it| it.map(Sensors::end).into_iter().max().unwrap());
-    // Only a leader with a gap of its own has no better watch.
-    assert!(in_stall == REFUSED || longest[0] > LEASE, "it was not refused");
     assert!(
         (busy, quiet) == (1, 0) || longest[0].max(longest[1]) > LEASE,
         "{busy} and {quiet} ticks"

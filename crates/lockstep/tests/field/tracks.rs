@@ -89,3 +89,10 @@ pub fn occupied_since(site: &Sandbox, tick: usize) -> [usize; 2] {
         ticks[tick..].iter().filter(|&&is_occupied| is_occupied).count()
     })
 }
+
+/// How often each track has gone occupied from this tick on.
+pub fn pulses_since(site: &Sandbox, tick: usize) -> [usize; 2] {
+    INPUTS.map(|input| {
+        latched(site, input)[tick..].chunk_by(|a, b| a == b).filter(|it| it[0]).count()
+    })
+}

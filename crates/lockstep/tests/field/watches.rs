@@ -117,3 +117,20 @@ fn a_train_that_is_told_of_just_after_a_resume_is_latched() {
         (tracks::occupied_since(&site, before as usize)[0] > 0).then_some(())
     });
 }
+
+#[test]
+fn sensors_that_disagree_and_trains_beyond_the_cap_are_events() {
+    let site = Sandbox::new();
+    let _hosts = tracks::start(&site, "['hut']\nstandby = 'h2'");
+    let [home, _standby] = ["h4", "h2"].map(|host| tracks::drivers(&site, host));
+    let before = tracks::stall(&site, &["post"]);
+    for _ in 0..10 {
+        home[0].see_train();
+        home[0].fall_silent(Duration::ZERO);
+    }
+    for text in ["the two sensors of busy disagreed", "over 8 trains were waiting on busy"] {
+        eventually(text, || site.ok("events --dir b/client").contains(text).then_some(()));
+    }
+    site.order("b/client", deploy::api::Action::Resume, "post");
+    eventually("eight are latched", || (tracks::pulses_since(&site, before)[0] >= 8).then_some(()));
+}

@@ -71,8 +71,6 @@ pub struct TrainFigures {
     pub trains: usize,
     /// Those that no tick shows. Unless a promise is broken, a gateway had lapsed.
     pub unseen: usize,
-    /// How often a train was latched a second time.
-    pub repeats: usize,
     pub lapses: usize,
     /// How often the lamp of a track that had long been clear went dark.
     pub blinks: usize,
@@ -220,10 +218,10 @@ impl Display for Report {
         if let Some(falls) = figures.lamp_falls {
             writeln!(out, "lamps:     fell {falls} times to a value that is not live")?;
         }
-        if let Some(TrainFigures { trains, unseen, repeats, lapses, blinks }) = figures.trains {
+        if let Some(TrainFigures { trains, unseen, lapses, blinks }) = figures.trains {
             writeln!(
                 out,
-                "trains:    {trains} passed, {unseen} unseen, {repeats} latched again; {lapses} lapses of a gateway, {blinks} blinks"
+                "trains:    {trains} passed, {unseen} unseen; {lapses} lapses of a gateway, {blinks} blinks"
             )?;
         }
         let Figures { calm_hz, calm_gap_ms, .. } = figures;

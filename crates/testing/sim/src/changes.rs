@@ -8,12 +8,13 @@ use crate::{Cluster, Disk, Driver, MILLISECOND, SECOND, Saved};
 use machine::Value;
 use machine::program::{Program, Source};
 use port::NodeId;
+use protocol::field::Ledger;
 use protocol::{Committed, Start};
 use quorum::{Claim, Ending, Epoch, Store};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use reference::Interpreter;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Between two steps of the coordinator and of the hosts.
 pub(crate) const STEP_NS: u64 = 10 * MILLISECOND;
@@ -164,8 +165,36 @@ impl Cluster {
         }
     }
 
-    /// Once every column has come to the attempt's tick.
+    /// By input, once every column has come to the attempt's tick, and some recorder knows that of each log.
+    fn last_ledgers(&mut self) -> Option<BTreeMap<u32, Ledger>> {
+        let tick = self.plans.attempt.as_ref().filter(|it| !it.is_proposed)?.tick;
+        let mut columns = self.saved.inputs.iter().chain(&self.saved.outputs);
+        columns.all(|it| it.stop.is_some() || it.values.len() as u64 >= tick).then_some(())?;
+        let (mut ledgers, mut known) = (BTreeMap::new(), BTreeSet::new());
+        for node in self.nodes() {
+            let NodeId::Recorder { zone, .. } = node else { continue };
+            let is_current = self.plans.of(node) == self.plans.latest;
+            let Some(recorder) =
+                self.recorder(node).filter(|_| is_current).map(|it| it.recorder.clone())
+            else {
+                continue;
+            };
+            let image = self.wiring.recorders[quorum::SEATS * zone as usize].clone();
+            let image = image.beginning_at(|it| self.plans.start(node, it));
+            for log in (0..image.logs.len()).filter(|&log| recorder.servable(log).is_some()) {
+                let Ok(replay) = recorder.committed_replay(self.disk(node), log) else { continue };
+                let found = image.ledgers(log, &replay).expect("the log is its program's");
+                if found.iter().all(|it| it.1 >= tick) {
+                    known.insert(image.logs[log].controller);
+                    ledgers.extend(found.into_iter().map(|(input, _, ledger)| (input, ledger)));
+                }
+            }
+        }
+        (known.len() == self.wiring.controllers.len()).then_some(ledgers)
+    }
+
     fn propose(&mut self) {
+        let Some(ledgers) = self.last_ledgers() else { return };
         let Some(Attempt { tick, eras, is_proposed: is_proposed @ false, .. }) =
             &mut self.plans.attempt
         else {
@@ -173,9 +202,6 @@ impl Cluster {
         };
         let (tick, saved) = (*tick, &self.saved);
         let columns = saved.inputs.iter().chain(&saved.outputs);
-        if columns.clone().any(|it| it.stop.is_none() && (it.values.len() as u64) < tick) {
-            return;
-        }
         let (reference, next) = self.plans.replay.as_mut().expect("the cluster is changeable");
         for tick in std::mem::replace(next, tick) as usize..tick as usize {
             reference.step(&Vec::from_iter(saved.inputs.iter().map(|it| Some(it.values[tick]))));
@@ -185,9 +211,11 @@ impl Cluster {
             let held =
                 |input: u32| saved.inputs[input as usize].values[..tick as usize].last().copied();
             let sensors = program.buffers.iter().filter_map(|it| match it.source {
-                Source::Sensor { input, .. } => {
-                    Some(Committed { held: held(input), ..Committed::default() })
-                }
+                Source::Sensor { input, .. } => Some(Committed {
+                    held: held(input),
+                    ledger: ledgers.get(&input).copied(),
+                    ..Committed::default()
+                }),
                 _ => None,
             });
             let streams = program.streams.iter().map(|it| saved.outputs[it.output as usize].stop);

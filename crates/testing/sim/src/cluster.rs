@@ -260,7 +260,6 @@ impl Cluster {
                 let field = self.field_cells.get(&node).map(|it| it.image.clone());
                 controller.connect(
                     field.unwrap_or_else(|| self.field_image(node, |_| Default::default())),
-                    crate::field::machine_of(node),
                 );
                 (Machine::Controller(controller), TICK_MS / f64::from(triggers_per_tick), jitter_ms)
             }

@@ -8,8 +8,8 @@ use node::clock::Schedule;
 use planner::Conditions;
 use port::{NodeId, Port};
 use protocol::field::{
-    Bell, Declared, FieldImage, Pulse, Role, Saved, Scanner, Watch, Written, feeder_lease,
-    sample_outputs, sample_role,
+    Bell, Declared, FieldImage, Finding, Pulse, Role, Saved, Scanner, Written, feeder_lease,
+    sample_findings, sample_outputs, sample_role,
 };
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -93,12 +93,6 @@ impl Driver {
         self.blind += time;
     }
 
-    /// Gives it the receipt with which a move settles a clear input, for its next scan.
-    pub fn settle_move(&mut self, place: usize, now_ns: u64) {
-        let receipt = Watch::taken_over(self.clock(now_ns), true);
-        self.scanner.iter_mut().for_each(|it| it.resume(place, receipt));
-    }
-
     /// Writes a scan that is taken now. `reading` is asked about each of the controller's field inputs.
     pub fn scan(&mut self, now_ns: u64, reading: impl FnMut(u32) -> Option<u64>) {
         self.scan_late(self.clock(now_ns), now_ns, reading);
@@ -119,8 +113,7 @@ impl Driver {
         let awake = at.saturating_sub(last.at).min(Duration::from_millis(20));
         self.written =
             Written { at, running: last.running + awake.max(std::mem::take(&mut self.blind)) };
-        scanner.judge_silence(Some(&mut self.side), last, self.written);
-        scanner.write(Some(&mut self.side), taken, at);
+        scanner.write(Some(&mut self.side), taken, [last, self.written]);
     }
 
     /// Shows this pulse, and gives what the role cell shows, if it has changed.
@@ -134,16 +127,18 @@ impl Driver {
         Pulse::new(self.image.shape(), seat)
     }
 
+    /// What its instance has found of the inputs, by their places, if that has changed.
+    pub fn findings(&mut self) -> Vec<(usize, Finding)> {
+        let mut found = Vec::new();
+        sample_findings(self.image.shape(), &mut self.side, |input, it, _| found.push((input, it)));
+        found
+    }
+
     /// Visits what the output cells show, if they have changed.
     pub fn sample(&mut self, mut visit: impl FnMut(u32, Saved)) {
         let visit = |stream: usize, saved| visit(self.outputs[stream], saved);
         sample_outputs(self.image.shape(), &mut self.side, visit);
     }
-}
-
-/// Tells the clock of an instance's machine from all others.
-pub(crate) fn machine_of(instance: NodeId) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::default().hash_one(instance)
 }
 
 impl Cluster {
@@ -158,7 +153,7 @@ impl Cluster {
             else {
                 continue;
             };
-            controller.connect(image.clone(), machine_of(node));
+            controller.connect(image.clone());
             let (scans, outputs) = Default::default();
             let cells = FieldCells { image, clock: schedule.clone(), scans, outputs };
             *field = Some(cells.controller_side());
@@ -191,8 +186,13 @@ impl Cluster {
         Bell::default().ring(&mut side);
         let safe = image.inputs.iter().map(|input| input.declared.safe);
         let is_paired = self.field_cells.keys().any(|it| matches!(it, NodeId::Standby(_)));
+        let boot = BuildHasherDefault::<DefaultHasher>::default().hash_one((
+            instance,
+            seat,
+            self.now_ns(),
+        ));
         let scanner = (seat < image.shape().seats())
-            .then(|| Scanner::new(image.shape(), seat, is_paired, safe));
+            .then(|| Scanner::new(image.shape(), (seat, boot), is_paired, safe));
         Driver {
             scanner,
             written: Written::default(),

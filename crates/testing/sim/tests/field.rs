@@ -156,14 +156,12 @@ fn assert_whole_after_an_outage(is_record: bool) {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-outage-tears-scans.md"]
 fn a_record_is_whole_again_however_far_a_field_has_run_ahead() {
     assert_whole_after_an_outage(true);
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-outage-tears-scans.md"]
-fn so_is_a_scan_of_inputs_that_no_equation_joins() {
+fn a_scan_of_inputs_that_no_equation_joins_is_whole_again_after_an_outage() {
     assert_whole_after_an_outage(false);
 }
 

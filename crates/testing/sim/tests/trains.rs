@@ -41,7 +41,7 @@ fn a_train_that_is_logged_comes_back_at_no_later_takeover_or_restart() {
 }
 
 #[test]
-fn a_host_that_stands_still_with_its_driver_invents_no_train() {
+fn a_host_that_stands_still_with_its_driver_has_a_break_only_after_500_ms_with_no_standby() {
     for seed in 0..80 {
         let mut track = Track::new(seed, seed % 2 == 0, 0.0);
         let driver = track.drivers[0].take();
@@ -52,12 +52,13 @@ fn a_host_that_stands_still_with_its_driver_invents_no_train() {
         track.cluster.pause(HOME, false);
         track.run(70);
         track.drivers[0] = driver;
-        assert_eq!(track.trains(), [0, 0], "seed {seed}");
+        let is_unwatched = seed >= 60 && seed % 2 == 1;
+        assert_eq!(track.trains(), [usize::from(is_unwatched); 2], "seed {seed}");
     }
 }
 
 #[test]
-fn nor_does_a_stall_of_180_ms_hand_the_lead_to_a_standby_that_has_no_driver() {
+fn a_stall_of_180_ms_does_not_hand_the_lead_to_a_standby_that_has_no_driver() {
     for (seed, network_ms) in (0..).zip([0.0, 20.0].repeat(10)) {
         let mut track = Track::new(seed, true, network_ms);
         track.drivers[1] = None;
@@ -81,7 +82,8 @@ fn a_standby_whose_driver_lives_takes_over_before_anything_is_substituted() {
         assert!(track.leads(STANDBY));
 
         track.drivers[0] = Some(track.cluster.driver(HOME, 0));
-        track.run(150);
+        // The new driver vouches once it has been heard, and both have then been quiet for the skew.
+        track.run(150 + 2 * network_ms as u64);
         track.drivers[1] = None;
         assert_eq!(track.trains(), [1, 0], "seed {seed}");
         assert!(track.leads(HOME));

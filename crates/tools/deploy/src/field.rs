@@ -142,14 +142,29 @@ impl HostBundle {
         image
     }
 
-    /// The port that each instance shares with its drivers, in the order of the share's members.
-    pub fn field_ports(&self, memory: &Path) -> impl Iterator<Item = (PathBuf, Shape)> {
+    /// The port that each instance shares with its drivers, and its inputs' names, in the order of the share's members.
+    pub fn field_ports(
+        &self,
+        memory: &Path,
+    ) -> impl Iterator<Item = (PathBuf, Shape, Vec<String>)> {
         let columns = self.input_columns();
         self.share.members.iter().filter_map(move |member| {
             let Job::Controller { image, .. } = &member.job else { return None };
-            let inputs = self.field_image(&image.program, &columns).inputs.len();
-            let shape = Shape { inputs, streams: image.program.streams.len() };
-            Some((port_path(memory, &member.node.name), shape))
+            let inputs = self.field_image(&image.program, &columns).inputs;
+            let names = Vec::from_iter(inputs.iter().map(|it| columns[&it.input].name.clone()));
+            let shape = Shape { inputs: names.len(), streams: image.program.streams.len() };
+            Some((port_path(memory, &member.node.name), shape, names))
+        })
+    }
+
+    /// Whether an earlier release made the plan, so that some leader cannot hear its standby's drivers.
+    pub fn lacks_report_cells(&self) -> bool {
+        let columns = self.input_columns();
+        self.share.members.iter().any(|member| {
+            let Job::Controller { image, .. } = &member.job else { return false };
+            let is_apart = |other| image.layout.outgoing.iter().all(|it| it.peer != Some(other));
+            image.other_node().is_some_and(is_apart)
+                && self.field_image(&image.program, &columns).counts_trains()
         })
     }
 
@@ -196,6 +211,8 @@ impl HostBundle {
             numbers: owners::enrol(&self.data, names).at(&self.data.join(owners::FILE))?,
             format: catalogue::FORMAT,
             run: self.share.run,
+            is_first_plan: self.opening.earlier_plans.is_empty() && !self.is_staged,
+            staged: None,
             clock_offsets: catalogue::clock_offsets(),
             max_age_ms: field.max_age_ms,
             fed: fed.map(|(_, column)| column.name.clone()).collect(),

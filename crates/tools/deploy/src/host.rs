@@ -62,6 +62,8 @@ pub struct HostBundle {
     pub(crate) to_fetch: Option<crate::change::Succession>,
     /// Whether an earlier release wrote its files, and so made no inventory.
     pub(crate) is_unlisted: bool,
+    /// Whether a change has brought it, and so may have yet to bring its opening.
+    pub(crate) is_staged: bool,
 }
 
 impl HostBundle {
@@ -196,6 +198,7 @@ impl HostBundle {
             discarded: None,
             to_fetch: None,
             is_unlisted: false,
+            is_staged: false,
         })
     }
 

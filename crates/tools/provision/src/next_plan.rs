@@ -17,6 +17,7 @@ pub struct NextPlan {
     pub manifest: Manifest,
     pub shares: Vec<Share>,
     pub tick_limit: Option<u64>,
+    pub field: deploy::FieldSettings,
     /// A client's, with every host of either plan.
     pub network: Network,
     /// By host, for those of either plan.
@@ -73,6 +74,7 @@ impl NextPlan {
             manifest,
             shares: vec![share],
             tick_limit: settings.tick_limit,
+            field: settings.field,
             network: cluster.network.clone(),
             sites: [(0, site)].into(),
             hosts: [(0, files)].into(),
@@ -141,8 +143,18 @@ impl NextPlan {
             deploy::moves::leave_hints(&dir, &network.directory.hosts)?;
         }
         let bundles = Some((root.into(), authority));
-        let tick_limit = settings.tick_limit;
-        Ok(Self { manifest, shares, tick_limit, network, sites, hosts: files, client, bundles })
+        let (tick_limit, field) = (settings.tick_limit, settings.field);
+        Ok(Self {
+            manifest,
+            shares,
+            tick_limit,
+            field,
+            network,
+            sites,
+            hosts: files,
+            client,
+            bundles,
+        })
     }
 
     /// The hosts of the first zone's recorders.

@@ -70,6 +70,10 @@ pub enum Error {
     Host { what: String, name: String, cause: String },
     #[error("a train could be missed on the inputs that move, for want of host {name}: {cause}")]
     Unwatched { name: String, cause: String },
+    #[error(
+        "a train has just passed on `{0}`, and only a driver that the change retires has seen it"
+    )]
+    LateTrain(String),
     #[error("{0}; nothing was changed, and the old plan goes on")]
     Abandoned(Box<Error>),
     #[error(

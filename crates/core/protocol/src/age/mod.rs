@@ -6,8 +6,8 @@
 mod echo;
 mod thaw;
 
+pub(crate) use echo::HORIZON_MS;
 pub use echo::{Code, Dial, Echo, MAX_DRIFT_PPM, RECENT_MS, elapsed_ms};
-pub(crate) use echo::{HORIZON_MS, PARTING_MS};
 pub use thaw::Lead;
 
 use core::time::Duration;

@@ -31,9 +31,16 @@ pub struct Lead {
     /// Its recent gains, and until when they count.
     slip: i64,
     slips_until: i64,
+    /// What the last sample gained, in milliseconds.
+    gain: i64,
 }
 
 impl Lead {
+    /// After a leap, its length.
+    pub fn gain(&self) -> Duration {
+        Duration::from_millis(self.gain.max(0) as u64)
+    }
+
     /// Takes a sample at a trigger that began at `now`. It may have been paused since, so it asks its
     /// `clock` again before it believes a gain.
     #[inline]
@@ -56,7 +63,7 @@ impl Lead {
                 self.slips_until = own + SLIP_LASTS_MS;
             }
         }
-        self.samples = earlier.saturating_add(1);
+        (self.samples, self.gain) = (earlier.saturating_add(1), gain.saturating_sub(drift));
         earlier >= SETTLING && gain > LEAP_MS + drift
     }
 

@@ -12,6 +12,8 @@ mod replay;
 mod summary;
 
 use crate::Start;
+use crate::engine::Engine;
+use crate::field::Ledger;
 use crate::image::{Logged, RecorderImage};
 use alloc::vec::Vec;
 use graph::Graph;
@@ -32,6 +34,16 @@ impl RecorderImage {
                 .unwrap_or_default();
         }
         self
+    }
+
+    /// Each ledger at the end of a log, with its input and how many ticks it covers. `replay` is from the last
+    /// entry's `replay_from` on.
+    pub fn ledgers(&self, log: usize, replay: &[Entry]) -> Option<Vec<(u32, u64, Ledger)>> {
+        let Logged { controller, program, start } = &self.programs[log];
+        let mut engine = Engine::new(*controller, &without_code(program), None);
+        engine.start_at(start);
+        crate::snapshots::recover(&mut engine, replay.iter().map(|entry| &entry.payload[..]))?;
+        Some(engine.ledgers().collect())
     }
 
     /// For [`quorum::Recorder::auditing`].

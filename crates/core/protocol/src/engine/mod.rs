@@ -21,6 +21,7 @@ mod snapshot;
 mod stage;
 mod start;
 mod stream;
+mod trains;
 
 pub use base::Base;
 pub use digests::{Choices, DIGEST_BYTES, RowDigest};

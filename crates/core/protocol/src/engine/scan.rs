@@ -1,20 +1,25 @@
 //! Latches a driver's scan whole: the inputs that it has on this controller take each tick together.
 //!
 //! Inputs that are not at one tick yet, as when one has had no reading for a while, come together
-//! because those ahead wait. That cannot deadlock, since a tick needs no input of a later tick.
+//! because those ahead wait, however far ahead they are. That cannot deadlock, since a tick needs no input
+//! of a later tick.
 
 use super::{Engine, Source};
 use crate::appender::Appender;
 use crate::health::Wait;
+use crate::offer::Offer;
 use crate::ring::Tick;
 use alloc::vec::Vec;
+use core::cmp::Ordering;
 
-/// A field input.
+/// A field input, or its flag.
 #[derive(Clone, Copy, Debug)]
 pub struct Scanned {
     pub buffer: usize,
     /// Whether it is a later part of the same record or array as the one before it.
     pub continues: bool,
+    /// For a flag, the buffer of the input of which it says whether that is true.
+    pub flag_of: Option<usize>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -36,30 +41,45 @@ impl Engine {
             return false;
         }
         let mut scans = core::mem::take(&mut self.scans);
+        for (flag, input) in scans.inputs.iter().filter_map(|it| Some((it.buffer, it.flag_of?))) {
+            self.offer_flag(flag, input);
+        }
         let places = scans.inputs.iter().filter_map(|it| self.place_in_scan(it.buffer));
         let seats = places.fold(0u32, |seats, (seat, _)| seats | 1 << seat);
         let mut moved = false;
         for seat in (0..u32::BITS as u8).filter(|seat| seats >> seat & 1 != 0) {
-            let mut from = 0;
-            while let Some(tick) = self.gather(&mut scans, seat, from) {
-                let last = scans.cohort[0].buffer;
-                let unready = scans.cohort.iter().find(|it| !self.may_make_row(it.buffer, log));
-                let waits_for = unready.map(|it| it.buffer);
-                // An input that is further ahead than a buffer is long meets these in no stage.
-                from = tick + 1 + self.rings[last].capacity();
-                for &Scanned { buffer, .. } in &scans.inputs {
-                    let place = self.place_in_scan(buffer);
-                    if place.is_some_and(|it| it.0 == seat && (tick..from).contains(&it.1)) {
-                        self.sensor(buffer).0.waits_for = waits_for.filter(|&it| it != buffer);
-                    }
+            self.gather(&mut scans, seat);
+            let unready = scans.cohort.iter().find(|it| !self.may_make_row(it.buffer, log));
+            let waits_for = unready.map(|it| it.buffer);
+            let (last, mut cohort) = (scans.cohort[0].buffer, scans.cohort.iter().peekable());
+            for &Scanned { buffer, .. } in &scans.inputs {
+                if cohort.next_if(|it| it.buffer == buffer).is_some() {
+                    self.sensor(buffer).0.waits_for = waits_for.filter(|&it| it != buffer);
+                } else if self.place_in_scan(buffer).is_some_and(|it| it.0 == seat) {
+                    self.sensor(buffer).0.waits_for = waits_for.or(Some(last));
                 }
-                // An input that could wait must not keep the row from one that is due.
-                let is_due = scans.cohort.iter().any(|it| !self.is_too_early(it.buffer));
-                moved |= waits_for.is_none() && is_due && self.latch_cohort(&scans.cohort, log);
             }
+            // An input that could wait must not keep the row from one that is due.
+            let is_due = scans.cohort.iter().any(|it| !self.is_too_early(it.buffer));
+            moved |= waits_for.is_none() && is_due && self.latch_cohort(&scans.cohort, log);
         }
         self.scans = scans;
         moved
+    }
+
+    /// A flag takes each tick with its input. It is false for any that a restore has left to it alone.
+    fn offer_flag(&mut self, flag: usize, input: usize) {
+        let (input, ring) = self.sensor(input);
+        let (tick, seat, offered_at) = (input.logged(ring), input.seat, input.offered_at);
+        let is_true = input.reading(tick).map(|it| !it.is_substitute);
+        let (flag, ring) = self.sensor(flag);
+        let is_true = match flag.logged(ring).cmp(&tick) {
+            Ordering::Less => Some(false),
+            Ordering::Equal => is_true,
+            Ordering::Greater => None,
+        };
+        (flag.seat, flag.offered_at) = (seat, offered_at);
+        flag.offer = is_true.map(|it| Offer::Level(it.into()));
     }
 
     /// The other input of its scan that a field input waits for.
@@ -68,26 +88,25 @@ impl Engine {
         sensor.waits_for.map(|other| self.wait_for(other, self.rings[other].head()))
     }
 
-    /// Its driver's seat, and the next tick to be read. None if it has nothing to latch.
+    /// Its driver's seat, and the next tick to be read. None if it has neither a reading nor a substitute.
     fn place_in_scan(&self, buffer: usize) -> Option<(u8, Tick)> {
         let Source::Sensor(sensor) = &self.sources[buffer] else { return None };
         let tick = sensor.logged(&self.rings[buffer]);
-        Some((sensor.seat?, tick)).filter(|_| sensor.reading(tick).is_some())
+        Some((sensor.seat?, tick)).filter(|_| sensor.offer.is_some() || sensor.substitute.is_some())
     }
 
-    /// Makes a cohort of a seat's inputs that are furthest behind, of those at `from` or later.
-    fn gather(&self, scans: &mut Scans, seat: u8, from: Tick) -> Option<Tick> {
+    /// Makes a cohort of a seat's inputs that are furthest behind.
+    fn gather(&self, scans: &mut Scans, seat: u8) {
         let mut least = None;
         for &input in &scans.inputs {
             let place = self.place_in_scan(input.buffer);
-            let Some((_, tick)) = place.filter(|it| it.0 == seat && it.1 >= from) else { continue };
+            let Some((_, tick)) = place.filter(|it| it.0 == seat) else { continue };
             if least.is_none_or(|least| tick < least) {
                 least = Some(tick);
                 scans.cohort.clear();
             }
             scans.cohort.extend((least == Some(tick)).then_some(input));
         }
-        least
     }
 
     /// A crash may keep one entry and lose the next. So the cohort goes into one entry if it fits,

@@ -2,13 +2,15 @@
 //! restart takes it from the log.
 
 use super::commands::Progress;
-use crate::age::Code;
+use super::trains::Trains;
 use crate::appender::Appender;
 use crate::command::Command;
 use crate::entry::{MAX_RECORD, Record};
+use crate::field::Next;
 use crate::health::Wait;
 use crate::offer::{LastTwo, Offer, ROWS_STEP};
 use crate::ring::{Ring, Tick};
+use alloc::boxed::Box;
 use alloc::collections::VecDeque;
 use core::time::Duration;
 use machine::Value;
@@ -44,23 +46,19 @@ pub struct Sensor {
     pub offered_at: Option<Duration>,
     /// The safe value, while it is to be latched in place of any offer.
     pub substitute: Option<u64>,
-    /// Whether one has answered an alarm at this trigger. No reading follows until the train's time is logged.
-    pub has_answered: bool,
     /// For a field input, its driver's seat. Those of one seat latch together.
     pub seat: Option<u8>,
     /// Another buffer of its seat, which keeps it from latching.
     pub(super) waits_for: Option<usize>,
-    /// The first tick that it has latched since this was last taken, and not in a replay.
-    pub first_read: Option<u64>,
-    /// What the last [`Record::Train`] of each kind says, or zero.
-    pub trains: [Code; 2],
+    /// For a field input with a safe value.
+    pub(super) trains: Option<Box<Trains>>,
 }
 
 /// The value for a new row, and where it comes from.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Reading {
     pub bits: u64,
-    is_substitute: bool,
+    pub is_substitute: bool,
 }
 
 impl Sensor {
@@ -79,11 +77,9 @@ impl Sensor {
             offer: None,
             offered_at: None,
             substitute: None,
-            has_answered: false,
             seat: None,
             waits_for: None,
-            first_read: None,
-            trains: [0; 2],
+            trains: None,
         }
     }
 
@@ -102,6 +98,11 @@ impl Sensor {
     }
 
     pub(super) fn reading(&self, tick: Tick) -> Option<Reading> {
+        if let Some(Trains { ledger, verdict }) = self.trains.as_deref()
+            && let next @ (Next::Train | Next::Substitute) = verdict.as_ref()?.next(ledger)?
+        {
+            return Some(Reading { bits: ledger.safe?, is_substitute: next == Next::Substitute });
+        }
         if let Some(bits) = self.substitute {
             return Some(Reading { bits, is_substitute: true });
         }
@@ -134,8 +135,6 @@ impl Sensor {
             None
         } else if was_used {
             Some(Wait::Forgotten)
-        } else if self.has_answered {
-            Some(Wait::Pace)
         } else if self.reading(tick).is_none() {
             Some(if self.seat.is_some() {
                 Wait::Driver(self.input)
@@ -170,10 +169,9 @@ impl Sensor {
             });
             assert!(self.pending.back() <= Some(&entry), "ticks are committed in order");
             self.pending.push_back(entry);
-            self.first_read.get_or_insert(tick);
+            self.trains.iter_mut().for_each(|it| it.ledger.latch(bits));
             if is_substitute {
                 log.substitutes += 1;
-                self.has_answered = self.offer.is_some();
             } else {
                 self.held = bits;
             }
@@ -202,18 +200,6 @@ impl Sensor {
             self.held = setting.bits;
         }
         Value::defined(setting.bits)
-    }
-
-    /// After the tick that a train has taken. Returns false if the log has no room, for a scan either.
-    pub fn log_train(&mut self, own: Code, others: Option<Code>, log: &mut Appender) -> bool {
-        if !log.has_room_for(2 * MAX_RECORD) {
-            return false;
-        }
-        for (is_own, at) in others.map(|at| (false, at)).into_iter().chain([(true, own)]) {
-            self.trains[usize::from(is_own)] = at;
-            log.record(Record::Train { input: self.input, is_own, at });
-        }
-        true
     }
 
     /// How many of its values the log holds.

@@ -66,14 +66,7 @@ impl Engine {
                 Some(StopCause::Undefined(fault)) => i64::from(fault),
             });
         }
-        for (buffer, source) in self.sources.iter().enumerate() {
-            if let Source::Sensor(sensor) = source
-                && sensor.trains != [0; 2]
-            {
-                out.put(buffer);
-                sensor.trains.into_iter().for_each(|at| out.put(at));
-            }
-        }
+        self.put_ledgers(out);
     }
 
     /// Lets producers forget what the last snapshot taken no longer needs.
@@ -118,12 +111,7 @@ impl Engine {
                 fault => Some(StopCause::Undefined(fault.try_into().ok()?)),
             };
         }
-        while !bytes.is_empty() {
-            let Source::Sensor(sensor) = self.sources.get_mut(bytes.number::<usize>()?)? else {
-                return None;
-            };
-            sensor.trains = [bytes.number()?, bytes.number()?];
-        }
+        self.take_ledgers(bytes)?;
         for (flow, ring) in self.flows.iter_mut().zip(self.rings.iter()) {
             flow.resume_at(ring.head(), &self.pacing);
         }
@@ -148,6 +136,7 @@ impl Engine {
                     let (sensor, ring) = sensors.get_mut(&input)?;
                     (sensor.logged(ring) as u64 == tick).then_some(())?;
                     sensor.backlog.push_back(bits);
+                    sensor.trains.iter_mut().for_each(|it| it.ledger.latch(bits));
                     if !is_substitute {
                         sensor.held = bits;
                     }
@@ -163,10 +152,11 @@ impl Engine {
                 Record::Stop { output, cause, .. } => {
                     streams.get_mut(&output)?.stopped = Some(cause)
                 }
-                Record::Train { input, is_own, at } => {
-                    sensors.get_mut(&input)?.0.trains[usize::from(is_own)] = at;
+                Record::Ledger { input, change } => {
+                    sensors.get_mut(&input)?.0.replay_ledger(change)?
                 }
                 Record::Born(_)
+                | Record::Obsolete
                 | Record::Echo { .. }
                 | Record::Piece { .. }
                 | Record::Rows { .. } => {}

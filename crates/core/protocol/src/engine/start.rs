@@ -1,6 +1,7 @@
 //! Beginning at a later tick than 0. A snapshot that is restored afterwards replaces all of it but
 //! the stages' first ticks. And ending at a tick, where the next plan is to begin.
 
+use super::trains::Trains;
 use super::{Engine, RowDigest, Source};
 use crate::ring::Tick;
 use crate::start::Start;
@@ -24,6 +25,7 @@ impl Engine {
                     let committed = sensors.next().expect("each sensor has a start");
                     sensor.backlog = committed.values.iter().copied().collect();
                     sensor.held = committed.held.unwrap_or(sensor.held);
+                    sensor.trains = committed.ledger.map(Trains::new);
                     sensor.first = if committed.held.is_none() { first } else { 0 };
                 }
                 Source::Stage(stage) => stage.first = first,

@@ -3,13 +3,14 @@
 //! | Cell | Holds |
 //! |---|---|
 //! | bell | how often a lamp has fallen to its safe value, and the latest falls, once some driver has wanted outputs |
-//! | scan | when the scan was taken, and a [`Point`] for each input |
+//! | scan | when the scan was taken and written, and a [`Point`] for each input |
 //! | pulse | the lamps that a driver serves, those that it has written, and until when it lives, if the controller has a standby |
 //! | role | a [`Role`](super::Role), if the controller has a standby |
-//! | beat | a number that changes while the instance runs |
-//! | receipt | a [`Receipt`] for each input |
+//! | thaw | when the instance last found that its machine's clock had stood still |
+//! | finding | for each input, when the leader last had each kind of [`Finding`](super::Finding) |
 //! | output | for each stream, its latest saved values |
 
+use super::findings::{FINDING_BYTES, FINDINGS_PER_CELL};
 use super::pulse::pulse_bytes;
 use super::role::ROLE_BYTES;
 use super::{MAX_DRIVERS, Saved, Watch};
@@ -17,18 +18,17 @@ use alloc::vec::Vec;
 use core::ops::Range;
 use core::time::Duration;
 use port::bytes::{MAX_VARINT, Put, Take};
-use port::{Cell, Layout, MAX_PAYLOAD, Port, SEAL_BYTES};
+use port::{Cell, Layout, MAX_PAYLOAD, SEAL_BYTES};
 use serde::{Deserialize, Serialize};
 
 pub(super) const BELL: usize = 0;
 pub(super) const FALLS_SHOWN: usize = 32;
 pub(super) const ROLE: usize = 0;
-pub(super) const BEAT: usize = 1;
+pub(super) const THAW: usize = 1;
 /// An attempt fails only if a driver was writing during it.
 pub(super) const READ_ATTEMPTS: usize = 3;
-/// For a point or a receipt.
-const INPUT_BYTES: usize = 7 * MAX_VARINT;
-pub(super) const INPUTS_PER_CELL: usize = (MAX_PAYLOAD - MAX_VARINT) / INPUT_BYTES;
+const INPUT_BYTES: usize = 1 + Watch::BYTES + 2 * MAX_VARINT;
+pub(super) const INPUTS_PER_CELL: usize = (MAX_PAYLOAD - 2 * MAX_VARINT) / INPUT_BYTES;
 /// A driver that looks at least once in this many ticks misses no value.
 pub(super) const VALUES_SHOWN: usize = 8;
 const STREAM_BYTES: usize = 1 + (1 + 2 * VALUES_SHOWN) * MAX_VARINT;
@@ -54,7 +54,7 @@ impl Shape {
             let bytes = (payload + SEAL_BYTES) as u16;
             ids.by_ref().take(count).map(|id| Cell { id, peer: None, bytes }).collect()
         };
-        let scan_bytes = MAX_VARINT + self.inputs.min(INPUTS_PER_CELL) * INPUT_BYTES;
+        let scan_bytes = 2 * MAX_VARINT + self.inputs.min(INPUTS_PER_CELL) * INPUT_BYTES;
         let parts = self.parts();
         let outputs = self.streams.div_ceil(STREAMS_PER_CELL);
         Layout {
@@ -66,8 +66,11 @@ impl Shape {
             .concat(),
             outgoing: [
                 cells(1, ROLE_BYTES),
-                cells(1, size_of::<u64>()),
-                cells(parts, scan_bytes),
+                cells(1, MAX_VARINT),
+                cells(
+                    self.finding_cells().len(),
+                    self.inputs.min(FINDINGS_PER_CELL) * FINDING_BYTES,
+                ),
                 cells(outputs, MAX_PAYLOAD),
             ]
             .concat(),
@@ -88,26 +91,12 @@ impl Shape {
         first..first + if self.streams == 0 { 0 } else { MAX_DRIVERS }
     }
 
-    pub(super) fn receipt_cells(self) -> Range<usize> {
-        BEAT + 1..BEAT + 1 + self.parts()
-    }
-
-    pub(super) fn show_receipts(
-        self,
-        port: &mut impl Port,
-        scratch: &mut Vec<u8>,
-        receipt: impl Fn(usize) -> Receipt,
-    ) {
-        for (cell, first) in self.receipt_cells().zip((0..).step_by(INPUTS_PER_CELL)) {
-            scratch.clear();
-            (first..self.inputs.min(first + INPUTS_PER_CELL))
-                .for_each(|it| receipt(it).put(scratch));
-            port.show(cell, scratch);
-        }
+    pub(super) fn finding_cells(self) -> Range<usize> {
+        THAW + 1..THAW + 1 + self.inputs.div_ceil(FINDINGS_PER_CELL)
     }
 
     pub(super) fn output_cells(self) -> Range<usize> {
-        let first = self.receipt_cells().end;
+        let first = self.finding_cells().end;
         first..first + self.streams.div_ceil(STREAMS_PER_CELL)
     }
 }
@@ -121,53 +110,67 @@ pub(super) fn take_time(bytes: &mut &[u8]) -> Option<Duration> {
 }
 
 /// One input in one scan.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Point {
-    /// None while the input is not this driver's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Point {
+    /// None if the input is another driver's, whose last point this passes on.
     pub bits: Option<u64>,
-    /// While it is not: when another driver last read it, whose scan this one may have replaced.
-    pub inherited: Duration,
     pub watch: Watch,
+    /// Of the scan that last read the input.
+    pub taken: Duration,
+    pub written: Duration,
 }
 
+/// What a scan has of an input.
+const NOTHING: u8 = 0;
+const READ: u8 = 1;
+const PASSED_ON: u8 = 2;
+
 impl Point {
-    pub fn put(self, out: &mut Vec<u8>) {
-        self.watch.put(out);
-        out.put(u32::from(self.bits.is_some()));
-        match self.bits {
-            Some(bits) => out.put(bits as i64),
-            None => put_time(out, self.inherited),
+    /// Whether it is no older than the `known` point, and no mere copy of it.
+    #[inline]
+    pub(super) fn replaces(self, known: Option<Self>) -> bool {
+        let order = |it: Self| (it.written, it.bits.is_some());
+        known.is_none_or(|known| order(self) >= order(known))
+    }
+
+    /// `times` says when the scan was taken and written.
+    pub(super) fn put_all(
+        times: [Duration; 2],
+        points: impl Iterator<Item = Option<Self>>,
+        out: &mut Vec<u8>,
+    ) {
+        times.into_iter().for_each(|time| put_time(out, time));
+        let mut boot = 0;
+        for point in points {
+            out.put(point.map_or(NOTHING, |it| it.bits.map_or(PASSED_ON, |_| READ)));
+            let Some(Self { bits, watch, taken, written }) = point else { continue };
+            watch.put(&mut boot, out);
+            match bits {
+                Some(bits) => out.put(bits as i64),
+                None => [taken, written].into_iter().for_each(|time| put_time(out, time)),
+            }
         }
     }
 
-    pub fn take(bytes: &mut &[u8]) -> Option<Self> {
-        let (watch, has_bits) = (Watch::take(bytes)?, bytes.number::<u32>()? == 1);
-        Some(match has_bits {
-            true => Self { bits: Some(bytes.number::<i64>()? as u64), watch, ..Self::default() },
-            false => Self { bits: None, inherited: take_time(bytes)?, watch },
-        })
-    }
-}
-
-/// One input as its instance knows it, for its drivers and its next boot.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Receipt {
-    pub watch: Watch,
-    /// An alarm that is not known to be committed, and the tick at which it was latched.
-    pub latched: Option<(Duration, u64)>,
-}
-
-impl Receipt {
-    fn put(self, out: &mut Vec<u8>) {
-        let (alarm, tick) = self.latched.unwrap_or_default();
-        self.watch.put(out);
-        put_time(out, alarm);
-        out.put(tick);
-    }
-
-    pub fn take(bytes: &mut &[u8]) -> Option<Self> {
-        let (watch, alarm, tick) = (Watch::take(bytes)?, take_time(bytes)?, bytes.number()?);
-        Some(Self { watch, latched: (!alarm.is_zero()).then_some((alarm, tick)) })
+    /// Returns when the scan was taken.
+    #[inline]
+    pub(super) fn take_all(mut bytes: &[u8], points: &mut [Option<Self>]) -> Option<Duration> {
+        let (bytes, mut boot) = (&mut bytes, 0);
+        let times = [take_time(bytes)?, take_time(bytes)?];
+        for point in points {
+            *point = match bytes.number()? {
+                NOTHING => None,
+                kind => {
+                    let watch = Watch::take(&mut boot, bytes)?;
+                    let (bits, [taken, written]) = match kind {
+                        READ => (Some(bytes.number::<i64>()? as u64), times),
+                        _ => (None, [take_time(bytes)?, take_time(bytes)?]),
+                    };
+                    Some(Self { bits, watch, taken, written })
+                }
+            };
+        }
+        Some(times[0])
     }
 }
 

@@ -2,7 +2,6 @@
 //!
 //! ```text
 //!   driver --scan cells, one set for each seat-->  controller
-//!          <--------- receipt cells -------------
 //!          <--------- output cells --------------
 //! ```
 //!
@@ -10,31 +9,36 @@
 //! machine, so every time in them is a reading of that machine's one clock.
 
 mod cells;
-mod clocks;
 mod driver;
-mod handover;
+mod findings;
 mod inputs;
 mod lamp;
-mod line;
+mod ledger;
+#[cfg(test)]
+mod model_check;
+mod moves;
 mod outputs;
 mod pulse;
-mod question;
+mod reports;
 mod role;
-mod silence;
-mod trains;
+mod scanner;
+mod sources;
 mod watch;
 
 pub use crate::engine::Saved;
-pub use cells::Shape;
-pub use clocks::Clocks;
-pub use driver::{Bell, Fall, Scanner, sample_outputs};
-pub use handover::{Survey, Verdict, show_watches};
+pub use cells::{Point, Shape};
+pub use driver::{Bell, Fall, sample_outputs};
+pub use findings::{Finding, sample_findings};
 pub(crate) use inputs::Inputs;
 pub use lamp::{Lamp, Tenure, Turn};
+pub use ledger::{Ledger, MOST_OWED, Mark, SOURCES};
+pub use moves::{Move, Origin, Round, Sighting};
 pub(crate) use outputs::Outputs;
 pub use pulse::{Pulse, Wiring};
+pub(crate) use reports::{CHALLENGE_BYTES, report_bytes};
 pub use role::{Role, sample_role};
-pub use silence::Written;
+pub use scanner::{LONGEST_SILENCE, Scanner, Written, latest_points};
+pub use sources::{Life, Next, Patience, Report, SKEW, Sources, Verdict};
 pub use watch::Watch;
 
 use alloc::vec::Vec;
@@ -44,8 +48,6 @@ use serde::{Deserialize, Serialize};
 
 /// A reading may be latched for this long after it was taken.
 pub const LEASE: Duration = Duration::from_millis(100);
-/// Two drivers that read the safe value this close together have seen one train.
-pub const SAME_TRAIN: Duration = LEASE;
 /// A standby counts on a driver only this long after it was silent. So a driver that falters, or
 /// that the leader shares, never wins it the lead.
 const PROBATION: Duration = LEASE.saturating_mul(2);
@@ -90,6 +92,8 @@ pub struct FieldInput {
     pub input: u32,
     pub buffer: u32,
     pub declared: Declared,
+    /// The buffer of its [flag](Declared::valid).
+    pub flag: Option<u32>,
 }
 
 impl FieldImage {
@@ -104,7 +108,8 @@ impl FieldImage {
             let Source::Sensor { input, .. } = it.source else { continue };
             match declared(input) {
                 declared @ Declared { is_field: true, .. } => {
-                    inputs.push(FieldInput { input, buffer, declared })
+                    let flag = declared.valid.map(|flag| buffer_of(program, flag));
+                    inputs.push(FieldInput { input, buffer, declared, flag })
                 }
                 Declared { safe, .. } => fed_safe.extend(safe.map(|bits| (buffer, bits))),
             }
@@ -122,9 +127,19 @@ impl FieldImage {
         }
     }
 
+    pub fn counts_trains(&self) -> bool {
+        self.inputs.iter().any(|it| it.declared.safe.is_some())
+    }
+
     pub fn shape(&self) -> Shape {
         Shape { inputs: self.inputs.len(), streams: self.streams }
     }
+}
+
+fn buffer_of(program: &Program, flag: u32) -> u32 {
+    let is_flag = |it: &Source| matches!(*it, Source::Sensor { input, .. } if input == flag);
+    let found = program.buffers.iter().position(|it| is_flag(&it.source));
+    found.expect("a flag is on its input's controller") as u32
 }
 
 /// The triggers without a good reading after which an input has failed. A standby whose driver lives

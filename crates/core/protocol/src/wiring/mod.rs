@@ -63,6 +63,7 @@ pub fn wire_with_standbys(
     let has_standby =
         Vec::from_iter((0..programs.len() as u32).map(|it| standbys.contains_key(&it)));
     let mut routes = standbys::wire_routes(&mut board, &has_standby);
+    standbys.keys().for_each(|&it| standbys::wire_reports(&mut board, it, &programs[it as usize]));
     let mut images = Vec::new();
     for (index, (program, links)) in programs.into_iter().zip(links).enumerate() {
         let controller = index as u32;

@@ -1,7 +1,8 @@
 //! The link cells that standbys add: every cell between two homes gets a twin for each further pair
-//! of instances.
+//! of instances. And the cells between a home and its own standby.
 
-use super::Board;
+use super::{Board, sensors};
+use crate::field::{CHALLENGE_BYTES, report_bytes};
 use crate::routes::{ANNOUNCEMENT_BYTES, Neighbour, RouteWiring};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -73,6 +74,17 @@ pub fn wire_routes(board: &mut Board, has_standby: &[bool]) -> BTreeMap<NodeId, 
         routes.entry(node).or_default().neighbours.push(neighbour);
     }
     routes
+}
+
+/// In each direction, a challenge and then the reports. An instance finds them by their peer.
+pub fn wire_reports(board: &mut Board, controller: u32, program: &Program) {
+    let (home, standby) = (NodeId::Controller(controller), NodeId::Standby(controller));
+    let inputs = sensors(program).len();
+    for (from, to) in [(home, standby), (standby, home)].into_iter().filter(|_| inputs > 0) {
+        for bytes in [CHALLENGE_BYTES].into_iter().chain(report_bytes(inputs)) {
+            board.connect_one(from, to, bytes);
+        }
+    }
 }
 
 /// A cell whose other end is a home takes `place`. A twin goes to the end, which is returned.

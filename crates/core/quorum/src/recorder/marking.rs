@@ -129,6 +129,19 @@ impl Recorder {
 
     fn replay<S: Store>(&self, store: &mut S, log: usize) -> Result<Vec<Entry>, S::Error> {
         let end = self.ledger.replicas[log].meta().rank().length;
+        Self::replay_to(store, log, end)
+    }
+
+    /// The entries that a restart would read if the log ended with its last committed one.
+    pub fn committed_replay<S: Store>(
+        &self,
+        store: &mut S,
+        log: usize,
+    ) -> Result<Vec<Entry>, S::Error> {
+        Self::replay_to(store, log, self.ledger.replicas[log].meta().settled)
+    }
+
+    fn replay_to<S: Store>(store: &mut S, log: usize, end: u64) -> Result<Vec<Entry>, S::Error> {
         let first = look_up(store, log, end)?.map_or(end, |(first, _)| first);
         read_all(store, log, first..end)
     }

@@ -33,17 +33,12 @@ fn the_largest_of_everything_fits() {
         streams: most,
         wiring: (1 << crate::Lamps::WIRING_BITS) - 1,
     };
-    let leaders = crate::Note {
+    let note = crate::Note {
         lacks: crate::Lacks { inputs: crate::Lacks::MOST_INPUTS, lamps: u8::MAX },
         unheard: crate::Unheard::new(Some(usize::MAX)),
-        question: most >> 1,
-        details: 0,
-        clock: most >> 8,
         lamps,
         timing: crate::Timing::Late,
     };
-    let standbys = crate::Note { details: u128::MAX, lamps: Default::default(), ..leaders };
-    let note = std::cmp::max_by_key(leaders, standbys, size);
     for demand in [read, Demand::Write { adopted: rank, digest, settled: most, era }] {
         assert!(
             size(&Control { epoch, demand, note, alert: u8::MAX, latest: epoch })

@@ -191,10 +191,10 @@ fn a_leader_that_resigns_runs_on_until_the_other_has_echoed_and_needs_no_time_ou
     assert!(leads(&zone, STANDBY));
 }
 
-fn set_note(zone: &mut Zone, writer: usize, inputs: u16, question: u64) {
+fn set_note(zone: &mut Zone, writer: usize, inputs: u16, streams: u64) {
     zone.controllers[writer].as_mut().unwrap().writer.set_note(Note {
         lacks: crate::Lacks { inputs, lamps: 0 },
-        question,
+        lamps: crate::Lamps { streams, ..Default::default() },
         ..Note::default()
     });
 }
@@ -206,7 +206,13 @@ fn each_instance_gets_the_others_note_also_from_an_idle_log_with_two_recorders()
     for (from, to) in [(STANDBY, HOME), (HOME, STANDBY)] {
         set_note(&mut zone, from, 0, 7);
         zone.run(3);
-        assert_eq!(zone.writer(to).other_note(), Some(Note { question: 7, ..Note::default() }));
+        assert_eq!(
+            zone.writer(to).other_note(),
+            Some(Note {
+                lamps: crate::Lamps { streams: 7, ..Default::default() },
+                ..Note::default()
+            })
+        );
     }
 }
 

@@ -41,6 +41,7 @@ struct Lamps {
     port: Sealed<DriverSide>,
     streams: Vec<Column>,
     bell: Bell,
+    findings: super::findings::Findings,
 }
 
 impl Lookout {
@@ -75,10 +76,14 @@ impl Lookout {
         for member in &share.members {
             let Job::Controller { image, outputs } = &member.job else { continue };
             let node = member.node.name.clone();
-            let (path, shape) = ports.next().expect("each instance has one");
+            let (path, shape, inputs) = ports.next().expect("each instance has one");
             let port = DriverSide::open(&path, &shape.layout(), plan).ok();
-            let lamps =
-                port.map(|port| Lamps { port, streams: outputs.clone(), bell: Bell::default() });
+            let lamps = port.map(|port| Lamps {
+                port,
+                streams: outputs.clone(),
+                bell: Bell::default(),
+                findings: super::findings::Findings::new(inputs),
+            });
             // A home's streams stand still until it runs.
             let due = self.relieved.filter(|_| image.instance() != Some(deploy::Instance::Standby));
             let mut stalls =
@@ -153,6 +158,7 @@ impl Instance {
 
 impl Lamps {
     fn look(&mut self, node: &str, now: u64, note: &mut impl FnMut(u64, Fact)) {
+        self.findings.look(self.streams.len(), &mut self.port, note);
         let bell = Bell::recall(&mut self.port);
         // A read that a driver has overtaken shows nothing.
         if bell.latest.is_empty() || bell == self.bell {

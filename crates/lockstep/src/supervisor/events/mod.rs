@@ -5,6 +5,7 @@
 mod ages;
 mod clock;
 mod copies;
+mod findings;
 mod latest;
 mod lookout;
 mod silences;

@@ -178,7 +178,7 @@ impl Track {
                 }
             }
             // If one gateway of two lapses, the other's instance takes over unless a fault or a busy
-            // machine holds it up. Those can also have a new leader latch the last train again.
+            // machine holds it up.
             let first_fault = faults.get(faults.partition_point(|&at| at + FAULT < time.start));
             let is_troubled =
                 speed == Speed::Reported || first_fault.is_some_and(|&at| at < time.end);
@@ -186,10 +186,6 @@ impl Track {
                 continue;
             }
             let extra = arrivals.saturating_sub(spell.train.is_some().into());
-            if is_troubled && (spell.train.is_some() || last.train.is_some()) {
-                figures.repeats += extra;
-                continue;
-            }
             verdicts.judge(Promise::NotInvented, extra == 0, || {
                 let at = seconds(spell.time.start);
                 format!(

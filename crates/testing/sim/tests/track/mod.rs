@@ -9,6 +9,8 @@ pub const HOME: NodeId = NodeId::Controller(0);
 pub const STANDBY: NodeId = NodeId::Standby(0);
 pub const READERS: [NodeId; 2] = [NodeId::Controller(1), NodeId::Standby(1)];
 pub const OCCUPIED: u64 = 1;
+pub const FIELD: Declared =
+    Declared { is_field: true, safe: Some(OCCUPIED), valid: None, continues: false };
 /// Trains pass the first input, and never the second. Controller 1 reads both.
 const MODEL: &str = "node main(busy, quiet: bool) returns (x: bool); let x = busy or quiet; tel";
 
@@ -31,6 +33,16 @@ impl Track {
 
     /// Trains pass every 32nd input of this model. Its last block is on controller 1.
     pub fn of(model: &str, seed: u64, has_standby: bool, network_ms: f64) -> Self {
+        Self::declared(model, seed, has_standby, network_ms, |_| FIELD)
+    }
+
+    pub fn declared(
+        model: &str,
+        seed: u64,
+        has_standby: bool,
+        network_ms: f64,
+        declared: impl Fn(u32) -> Declared,
+    ) -> Self {
         let graph = flatten::flatten(&lustre::load_text("m.lus", model, None).unwrap()).unwrap();
         let conditions = Conditions { network_ms, ..Conditions::default() };
         let options = Options { conditions, ..Options::default() };
@@ -39,11 +51,7 @@ impl Track {
         let inputs = Inputs::Live(vec![vec![0; graph.inputs.len()]]);
         let setup = Setup { inputs, conditions, tick_limit: None, ..Setup::standard(seed, vec![]) };
         let mut cluster = Cluster::with_standbys(plan.unwrap().programs, setup, has_standby);
-        cluster.declare(|_| Declared {
-            is_field: true,
-            safe: Some(OCCUPIED),
-            ..Declared::default()
-        });
+        cluster.declare(declared);
         let standbys = has_standby.then(|| cluster.driver(STANDBY, 0));
         let drivers = [Some(cluster.driver(HOME, 0)), standbys];
         let mut track = Self { cluster, drivers, is_occupied: false };

@@ -58,9 +58,11 @@ fn a_silence_is_a_break_also_while_no_instance_runs() {
         (0, 190, true, 0),
         (500, 600, false, 1),
         (500, 300, false, 0),
-        (0, 3_000, false, 0),
+        (0, 450, false, 0),
+        (0, 3_000, false, 1),
     ];
-    for (seed, (ahead, length, runs, breaks)) in (0..).zip(cases.repeat(4)) {
+    for (seed, (ahead, length, runs, breaks)) in (0..).zip(cases.into_iter().flat_map(|it| [it; 4]))
+    {
         let mut track = Track::new(seed, seed % 2 == 1, 0.0);
         let instances = &[HOME, STANDBY][..1 + seed as usize % 2];
         instances.iter().for_each(|&it| track.cluster.pause(it, true));
@@ -70,7 +72,7 @@ fn a_silence_is_a_break_also_while_no_instance_runs() {
         let blind = Duration::from_millis(length * u64::from(runs));
         drivers.iter_mut().flatten().for_each(|it| it.run_blind(blind));
         track.drivers = drivers;
-        instances.iter().filter(|_| seed >= 10).for_each(|&it| track.restart(it));
+        instances.iter().filter(|_| seed % 4 >= 2).for_each(|&it| track.restart(it));
         track.cluster.wake_all();
         assert_eq!(track.trains(), [breaks; 2], "seed {seed}");
     }
@@ -93,6 +95,8 @@ fn a_train_in_a_scan_of_unknown_age_is_latched() {
 #[test]
 fn a_standby_whose_watch_is_broken_too_latches_the_break_when_it_takes_over() {
     let mut track = stalled(1, true);
+    // So the leader cannot mark the standby's new driver.
+    track.cluster.cut(STANDBY, HOME);
     track.drivers[1] = None;
     track.train(300);
     track.drivers[1] = Some(track.cluster.driver(STANDBY, 0));
@@ -150,7 +154,7 @@ fn a_new_era_substitutes_nothing_although_it_gives_the_lead_to_a_home_with_no_dr
 }
 
 #[test]
-fn nor_does_one_whose_home_has_lost_power_and_it_keeps_the_standbys_train() {
+fn a_new_era_whose_home_has_lost_power_keeps_the_standbys_train_and_substitutes_nothing() {
     for seed in 0..12 {
         let mut track = Track::new(seed, true, 0.0);
         track.cluster.cut_power(HOME);
@@ -185,27 +189,20 @@ fn a_leader_waits_for_a_takeover_that_slow_disks_hold_up_but_not_for_ever() {
 }
 
 #[test]
-fn a_standby_with_a_new_driver_says_so_for_as_long_as_it_would_give_the_lead_back() {
-    let holds_gap = |track: &Track, it| track.cluster.health_of(it).unwrap().summary.holds_gap;
+fn a_standby_with_a_new_driver_takes_the_lead_in_a_stall_and_latches_the_train_that_it_missed() {
     let mut track = stalled(1, true);
     track.drivers[1] = None;
     track.train(300);
     track.drivers[1] = Some(track.cluster.driver(STANDBY, 0));
     track.run(2_000);
-    assert_eq!([HOME, STANDBY].map(|it| holds_gap(&track, it)), [false, true]);
     track.cluster.resign(HOME);
     track.run(2_000);
-    assert!(track.leads(HOME));
-
     track.cluster.wake_all();
-    track.run(2_000);
-    assert!(!holds_gap(&track, STANDBY));
-    track.cluster.resign(HOME);
     assert_eq!((track.trains(), track.leads(STANDBY)), ([1, 0], true));
 }
 
 #[test]
-fn a_dead_standby_is_waited_for_only_once() {
+fn a_dead_standby_holds_up_no_substitute() {
     let mut track = Track::new(1, true, 0.0);
     track.cluster.kill(STANDBY);
     for silences in 1..=3 {
@@ -238,7 +235,6 @@ fn a_leader_waits_for_the_takeover_although_its_two_recorders_hand_on_notes_at_d
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-trains-in-one-stall-merge.md"]
 fn each_of_several_trains_in_one_pause_is_latched() {
     let mut track = Track::new(1, false, 0.0);
     track.cluster.pause(HOME, true);

@@ -4,11 +4,13 @@
 mod track;
 
 mod breaks;
-mod dates;
-mod questions;
+mod counts;
+mod flags;
+mod reports;
 mod resumes;
+mod takeovers;
 
-use track::{READERS, STANDBY, Track, recorder};
+use track::{HOME, READERS, STANDBY, Track, recorder};
 
 const YARD: &str = "node main(tracks: bool^512) returns (x: bool); let x = not tracks[0]; tel";
 
@@ -40,9 +42,9 @@ fn report(track: &mut Track, instances: &[usize], has_train: impl Fn(u32) -> boo
     track.run(10);
 }
 
-/// These drivers report a train. The standby asks of it, hears no answer, and loses power.
+/// These drivers report a train. The standby passes it on, hears nothing more, and loses power.
 fn tell_once(track: &mut Track, witnesses: &[usize]) {
-    (0..3).for_each(|seat| track.cluster.cut(recorder(seat), STANDBY));
+    (0..3).map(recorder).chain([HOME]).for_each(|node| track.cluster.cut(node, STANDBY));
     report(track, witnesses, |input| input == 0);
     track.run(100);
     track.cluster.cut_power(STANDBY);

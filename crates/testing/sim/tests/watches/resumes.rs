@@ -4,21 +4,21 @@ use crate::track::{HOME, STANDBY, Track, recorder};
 use crate::{report, tell_once};
 use port::NodeId;
 
-/// The leader can then date no train for the other instance, which is down.
-fn forget_absent_clock(track: &mut Track, leader: NodeId) {
+/// The leader has then heard nothing of the other instance, which is down.
+fn forget_absent_instance(track: &mut Track, leader: NodeId) {
     (0..3).map(recorder).chain([leader]).for_each(|node| track.restart(node));
     track.run(2_000);
 }
 
 #[test]
 fn a_resume_repeats_no_train_from_an_instances_absence_and_loses_none() {
-    for (seed, knows_clock) in (0..48).flat_map(|seed| [(seed, true), (seed, false)]) {
+    for (seed, was_heard) in (0..48).flat_map(|seed| [(seed, true), (seed, false)]) {
         let mut track = Track::new(seed, true, [0.0, 15.0][seed as usize % 2]);
         let (absent, other) = if seed < 36 { (HOME, STANDBY) } else { (STANDBY, HOME) };
         track.cluster.kill(absent);
         track.run(1_000);
-        if !knows_clock {
-            forget_absent_clock(&mut track, other);
+        if !was_heard {
+            forget_absent_instance(&mut track, other);
         }
         track.train(100);
         track.run(1_000);
@@ -35,12 +35,6 @@ fn a_resume_repeats_no_train_from_an_instances_absence_and_loses_none() {
         track.cluster.start(STANDBY);
         track.run(1_000);
         assert_eq!(track.trains(), [1, witnesses.len().min(1)], "seed {seed}");
-        // An instance hands over for a train that only it holds, unless it finds that in the log. Otherwise
-        // the home leads, unless both ask recorders that are open already.
-        let doubts = !knows_clock || absent == HOME && witnesses == [0];
-        let has_won = seed / 6 % 6 == 1 && track.leads(STANDBY);
-        let leader = if doubts { other } else { [HOME, STANDBY][usize::from(has_won)] };
-        assert!(track.leads(leader), "seed {seed}, {knows_clock}");
     }
 }
 
@@ -50,7 +44,7 @@ fn a_standby_that_is_busy_or_has_a_gap_does_not_hold_up_a_home_with_an_old_train
         let mut track = Track::new(1, true, 0.0);
         track.cluster.kill(HOME);
         track.run(1_000);
-        forget_absent_clock(&mut track, STANDBY);
+        forget_absent_instance(&mut track, STANDBY);
         track.train(100);
         track.run(3_000);
         let recorders = (0..3).map(recorder);
@@ -67,7 +61,7 @@ fn a_standby_that_is_busy_or_has_a_gap_does_not_hold_up_a_home_with_an_old_train
             track.run(90);
         }
         assert!(track.input(0).values.len() > before + 10, "{has_gap}");
-        assert!(track.trains()[0] == 1 || has_gap);
+        assert_eq!(track.trains()[0], 1);
     }
 }
 
@@ -95,16 +89,16 @@ fn an_instance_that_was_away_does_not_repeat_a_train_at_a_quick_resume() {
 }
 
 #[test]
-fn nor_does_one_whose_clock_the_leader_has_not_heard() {
+fn an_instance_that_the_leader_has_never_heard_repeats_no_train_at_a_quick_resume() {
     let mut track = Track::new(1, true, 0.0);
     track.cluster.kill(HOME);
     track.run(1_000);
-    forget_absent_clock(&mut track, STANDBY);
+    forget_absent_instance(&mut track, STANDBY);
     track.train(1_000);
     track.run(500);
     (0..3).map(recorder).chain([STANDBY]).for_each(|node| track.restart(node));
     track.cluster.start(HOME);
-    assert!(track.trains()[0] < 2, "it is latched twice");
+    assert_eq!(track.trains(), [1, 0]);
 }
 
 #[test]

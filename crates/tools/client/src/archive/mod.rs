@@ -12,10 +12,11 @@ use crate::columns::look_up;
 use crate::disks::{Configs, Disks};
 use deploy::Cluster;
 use deploy::past::Base;
+use protocol::field::Ledger;
 use quorum::Epoch;
 use recorder::api::{self, Column, History, Progress, Series, Span, Status};
 use recorders::{BEHIND, HEDGE, PATIENCE, Recorders, UNFIT};
-use std::collections::{BTreeMap, HashMap, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, HashMap, btree_map::Entry};
 use std::sync::Arc;
 use std::thread;
 use volumes::{Head, Name, Volume};
@@ -186,6 +187,29 @@ impl<'a> Archive<'a> {
             let running = |it: &mut Recorders| it.post(api::REST, Vec::new(), HEDGE, check);
             zone.ask(running, |disks| Ok(take(disks.rest()?)))
         })
+    }
+
+    /// The ledgers of these inputs of a running cluster, by position, each once it covers so many ticks.
+    pub fn ledgers(
+        &mut self,
+        ticks: &BTreeMap<usize, u64>,
+    ) -> Result<BTreeMap<usize, Ledger>, Error> {
+        let inputs = ticks.keys().map(|&input| &self.cluster.manifest.inputs[input]);
+        let controllers =
+            Vec::from_iter(BTreeMap::from_iter(inputs.map(|it| (it.controller, it.zone))));
+        let check = |bytes: net::Bytes| {
+            let all: Vec<(usize, u64, Ledger)> = postcard::from_bytes(&bytes).or(Err(UNFIT))?;
+            let is_behind = all.iter().any(|it| ticks.get(&it.0).is_some_and(|&end| it.1 < end));
+            if is_behind { Err(BEHIND.to_owned()) } else { Ok(all) }
+        };
+        let zones = BTreeSet::from_iter(controllers.iter().map(|it| it.1));
+        let body = postcard::to_stdvec(&Vec::from_iter(controllers.iter().map(|it| it.0)));
+        let body = body.expect("a vector has room");
+        let running = |it: &mut Recorders| it.post(api::LEDGERS, body.clone(), HEDGE, check);
+        let all = self.in_each(zones.into_iter(), |zone| {
+            zone.ask(running, |_| Ok(Err("they have stopped".into())))
+        })?;
+        Ok(all.into_iter().flatten().map(|(input, _, ledger)| (input, ledger)).collect())
     }
 
     /// Has these zones of a running cluster seal all that they have, and gives their heads.

@@ -71,7 +71,7 @@ impl HostBundle {
         let (share, settings) =
             (Share::read(&next)?, stored::read_json(&next.join(names::SETTINGS))?);
         let staged = Self::new(&self.data, &self.data, share, settings, network)?;
-        Ok(Self { original: self.original.clone(), listen: self.listen, ..staged })
+        Ok(Self { original: self.original.clone(), listen: self.listen, is_staged: true, ..staged })
     }
 
     /// A file with no name, which takes up what [`Self::complete`] and the staged plan's start may need. The

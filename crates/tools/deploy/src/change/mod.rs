@@ -10,7 +10,7 @@
 //! that it then needs in the volumes of the first zone's recorders.
 
 mod host;
-pub mod watches;
+pub mod sources;
 
 pub use host::{Files, install_client, write_client};
 pub use node::hold::Limit;

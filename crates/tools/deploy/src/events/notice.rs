@@ -20,4 +20,8 @@ pub enum Notice {
     HostFaulty { why: String },
     /// The channels have differed in the controller's other instance too.
     SoftwareSuspected(Found),
+    /// The two drivers of each of these inputs have differed for longer than sound sensors do.
+    SensorsDisagreed { inputs: Vec<String> },
+    /// More trains were waiting to be latched on each than are kept.
+    TrainsDropped { inputs: Vec<String> },
 }

@@ -1,9 +1,10 @@
 //! The wording of each [`Notice`].
 
-use super::{Event, seconds};
+use super::{Event, first_and_more, seconds};
 use crate::diagnosis::machines::{faulty_host, software_fault};
 use deploy::events::Notice;
 use deploy::faults::Found;
+use protocol::field::MOST_OWED;
 
 /// The event of a notice that `host` has written down.
 pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
@@ -26,6 +27,17 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
         Notice::HostFaulty { why } => {
             Event { hosts: vec![host.into()], ..new("faulty_host", faulty_host(host, why)) }
         }
+        Notice::SensorsDisagreed { inputs } => {
+            let text = format!("the two sensors of {} disagreed", first_and_more(inputs));
+            Event { signals: inputs.clone(), ..new("disagreement", text) }
+        }
+        Notice::TrainsDropped { inputs } => {
+            let text = format!(
+                "over {MOST_OWED} trains were waiting on {}, so some were not latched",
+                first_and_more(inputs)
+            );
+            Event { signals: inputs.clone(), ..new("overflow", text) }
+        }
         Notice::ClockStepped { by_ms } => {
             let way = if *by_ms < 0 { "back" } else { "forward" };
             let by = seconds(by_ms.unsigned_abs());
@@ -38,8 +50,10 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
 /// What a notice is about, if several hosts or boots may report the same. Only the first report is listed.
 pub(super) fn subject(notice: &Notice) -> Option<String> {
     match notice {
-        Notice::ClockStepped { .. } => None,
         Notice::Found { flaw, tick } => Some(flaw.describe(&tick.to_string())),
         Notice::MachineFault(_) | Notice::HostFaulty { .. } | Notice::SoftwareSuspected(_) => None,
+        Notice::ClockStepped { .. }
+        | Notice::SensorsDisagreed { .. }
+        | Notice::TrainsDropped { .. } => None,
     }
 }

@@ -2,17 +2,16 @@
 
 use super::Ending;
 use crate::{Error, Tell};
-use deploy::change::{Arrival, DISPLACED, LEASE, Limit, NOT_DECIDED, Step, pack, watches};
+use deploy::change::{Arrival, DISPLACED, LEASE, Limit, NOT_DECIDED, Step, pack, sources};
 use deploy::past::Base;
 use deploy::{Cluster, Manifest, Role, api};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use net::Endpoint;
 use provision::NextPlan;
 use quorum::Epoch;
-use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
@@ -44,10 +43,6 @@ pub struct Hosts<'a> {
     is_displaced: Arc<AtomicBool>,
     /// The old plan's recorders, in the order in which they are asked to decide.
     deciders: Vec<Endpoint>,
-    /// See [`passing_watches`].
-    watchers: BTreeSet<u32>,
-    /// The first of those that has missed a step of that, and why.
-    lapse: OnceLock<(u32, String)>,
     runtime: Runtime,
 }
 
@@ -61,20 +56,8 @@ impl<'a> Hosts<'a> {
         let client = net::Client::new(&next.network).map_err(deploy::Error::from)?;
         let runtime = runtime.map_err(client::Error::from)?;
         let deciders = cluster.manifest.zones.as_flattened().iter().map(|it| it.endpoint).collect();
-        let (down, holders, is_displaced, lapse) = Default::default();
-        let watchers = passing_watches(cluster, &next.manifest);
-        Ok(Self {
-            cluster,
-            next,
-            client,
-            down,
-            holders,
-            is_displaced,
-            deciders,
-            watchers,
-            lapse,
-            runtime,
-        })
+        let (down, holders, is_displaced) = Default::default();
+        Ok(Self { cluster, next, client, down, holders, is_displaced, deciders, runtime })
     }
 
     fn ask(&self, host: u32, step: &Step, limit: Duration) -> impl Future<Output = Answer> + use<> {
@@ -139,31 +122,28 @@ impl<'a> Hosts<'a> {
         self.take(self.up().into_iter().map(|host| (host, step(host))).collect(), limit, |_| false);
     }
 
-    /// Gives the answers that come in time, and are not null. A host that gives none is not taken for down.
-    pub fn consult<T: DeserializeOwned>(
+    /// Leaves out the hosts that are down. One that gives no answer is not taken for down.
+    pub fn hear_sources(
         &self,
-        requests: impl Iterator<Item = (u32, watches::Request)>,
-    ) -> Vec<(u32, T)> {
-        let ask = async |(host, request): (u32, watches::Request)| {
-            let path = format!("{}/{}", watches::ROUTE, self.next.sites[&host].token);
-            let answer = self.client.post_json(api::supervisor(host), &path, &request, BRIEFLY);
-            let note = |cause: &net::Error| {
-                if self.watchers.contains(&host) {
-                    self.lapse.get_or_init(|| (host, cause.to_string()));
-                }
-            };
-            answer.await.inspect_err(note).ok().flatten().map(|answer| (host, answer))
+        requests: impl Iterator<Item = (u32, sources::Request)>,
+    ) -> BTreeMap<u32, Result<Vec<sources::Found>, Error>> {
+        let ask = async |(host, request): (u32, sources::Request)| {
+            let site = &self.next.sites[&host];
+            let path = format!("{}/{}", sources::ROUTE, site.token);
+            let answer =
+                self.client.post_json(api::supervisor(host), &path, &request, BRIEFLY).await;
+            (
+                host,
+                answer.map_err(|it| Error::Unwatched {
+                    name: site.name.clone(),
+                    cause: it.to_string(),
+                }),
+            )
         };
-        // The streams must not stand still for an attempt that is doomed.
-        let requests = requests.filter(|_| self.lapse.get().is_none());
-        let answers = self.runtime.block_on(futures_util::future::join_all(requests.map(ask)));
-        answers.into_iter().flatten().collect()
-    }
-
-    /// Fails if a train may be lost, because a host that was consulted has not answered.
-    pub fn check_watches(&self) -> Result<(), Error> {
-        let Some((host, cause)) = self.lapse.get() else { return Ok(()) };
-        Err(Error::Unwatched { name: self.next.sites[host].name.clone(), cause: cause.clone() })
+        let up = self.up();
+        let answers =
+            futures_util::future::join_all(requests.filter(|it| up.contains(&it.0)).map(ask));
+        self.runtime.block_on(answers).into_iter().collect()
     }
 
     /// Fails unless the new plan can run on the hosts that are up: two recorders of each zone, and an
@@ -351,7 +331,13 @@ impl<'a> Hosts<'a> {
     }
 
     /// Gives the recorders the last volumes, has them decide, and tells the hosts.
-    pub fn decide(mut self, ending: Ending, eras: Vec<Epoch>, tell: Tell) -> Result<u64, Error> {
+    pub fn decide(
+        mut self,
+        ending: Ending,
+        eras: Vec<Epoch>,
+        confirm: impl FnOnce(&Self) -> Result<(), Error>,
+        tell: Tell,
+    ) -> Result<u64, Error> {
         let Ending { tick, tally, floor, rests, mut takeover, turn } = ending;
         takeover
             .openings
@@ -371,7 +357,7 @@ impl<'a> Hosts<'a> {
         let answers = self.take(steps, SOON, has_two);
         self.deciders.drain(..answers[keeps..].iter().position(|&it| it).unwrap_or(0));
         let is_kept = has_two(&answers);
-        let succession = self.check().and_then(|()| {
+        let succession = self.check().and_then(|()| confirm(&self)).and_then(|()| {
             assert!(is_kept, "a step fails only with its host");
             Ok(self.next.succession(turn, volume.name())?)
         });
@@ -457,23 +443,9 @@ impl<'a> Hosts<'a> {
     }
 }
 
-fn hosts_of(manifest: &Manifest, controller: u32) -> impl Iterator<Item = u32> {
+pub fn hosts_of(manifest: &Manifest, controller: u32) -> impl Iterator<Item = u32> {
     let instances = manifest.instances(controller).map_or(vec![controller as usize], Vec::from);
     instances.into_iter().map(|it| manifest.nodes[it].host)
-}
-
-/// The two hosts of each input with a safe value that leaves either. One that keeps it has no gap in its
-/// readings, so it latches a train that the other holds only if it is told.
-fn passing_watches(old: &Cluster, next: &Manifest) -> BTreeSet<u32> {
-    let owners = BTreeMap::from_iter(next.inputs.iter().map(|it| (&it.column.name, it.controller)));
-    let inputs = old.manifest.inputs.iter();
-    let watched = inputs.filter(|it| old.settings.field.safe_value(&it.column).is_some());
-    let pairs = watched.filter_map(|input| {
-        let before = BTreeSet::from_iter(hosts_of(&old.manifest, input.controller));
-        let after = BTreeSet::from_iter(hosts_of(next, *owners.get(&input.column.name)?));
-        (before.len() > 1 && !before.is_subset(&after)).then_some(before)
-    });
-    pairs.flatten().collect()
 }
 
 async fn post(

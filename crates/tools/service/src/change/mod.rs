@@ -6,8 +6,8 @@
 mod hosts;
 mod pacing;
 mod properties;
+mod sources;
 mod standstill;
-mod watches;
 
 use crate::draft::Draft;
 use crate::ends::{Ends, next_checkpoint};
@@ -25,11 +25,11 @@ use provision::{NextPlan, Planned};
 use quorum::Epoch;
 use recorder::api::Seal;
 use reference::{Checkpoint, StartJudge, Verdict};
+use sources::Sources;
 use standstill::{await_movement, find_idle};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant, SystemTime};
 use volumes::{Shelf, Volume};
-use watches::Movers;
 
 /// How far beyond what is saved the controllers are told to end. They run on meanwhile.
 const NOTICE_TICKS: u64 = 75;
@@ -95,7 +95,7 @@ pub(crate) struct Ending {
 
 /// Whether it may come of a slow moment, of a log that has moved after all, or of the era that opens then.
 fn may_pass(error: &Error) -> bool {
-    use Error::{Client, NotEnded, Overrun, Reopened, Unfounded, Unwatched};
+    use Error::{Client, LateTrain, NotEnded, Overrun, Reopened, Unfounded, Unwatched};
     matches!(
         error,
         Overrun(_)
@@ -103,6 +103,7 @@ fn may_pass(error: &Error) -> bool {
             | NotEnded { .. }
             | Unfounded { .. }
             | Unwatched { .. }
+            | LateTrain(_)
             | Client(client::Error::Unavailable { .. })
     ) || is_gone(error)
 }
@@ -261,16 +262,22 @@ impl<'a> Change<'a> {
             now.reread_settings();
             now.settings == cluster.settings
         };
-        let mut movers = Movers::default();
+        let carried = match &self.course {
+            Course::Even(carry) => carry.inputs().collect(),
+            Course::Uneven { .. } => vec![None; planned.graph.inputs.len()],
+        };
+        let mut sources = Sources::new(cluster, next, &carried);
         loop {
             attempts -= 1;
             let mut hosts = Hosts::new(cluster, next)?;
-            let ending = self.prepare(planned, next, &mut hosts, &mut movers, tell);
+            let ending = self.prepare(planned, next, &mut hosts, &mut sources, tell);
             // A still later start opens another era, in which the recorders refuse the ending.
             let is_restarted = ending.as_ref().err().is_none_or(may_pass) && !is_same_start();
             let ending = if is_restarted { Err(Error::Restarted) } else { ending };
             let ending = ending.map_err(|it| hosts.give_up(it));
-            match ending.and_then(|it| hosts.decide(it, self.eras.clone(), tell)) {
+            match ending.and_then(|it| {
+                hosts.decide(it, self.eras.clone(), |hosts| sources.confirm(hosts), tell)
+            }) {
                 Err(Error::Abandoned(cause))
                     if attempts > 0 && may_pass(&cause) && is_same_start() =>
                 {
@@ -290,7 +297,7 @@ impl<'a> Change<'a> {
         planned: &Planned,
         next: &NextPlan,
         hosts: &mut Hosts,
-        movers: &mut Movers,
+        sources: &mut Sources,
         tell: Tell,
     ) -> Result<Ending, Error> {
         hosts.meet(tell)?;
@@ -302,13 +309,15 @@ impl<'a> Change<'a> {
         let sealed = self.timeline.archive.seal(0.., &Seal::Plain)?;
         self.timeline.release_base();
         hosts.gather((&sealed, self.timeline.base()?), &parcels)?;
+        sources.begin(hosts);
         hosts.stage(tell)?;
-        movers.find(hosts, next.manifest.run);
-        hosts.check_watches()?;
+        sources.meet(hosts);
         self.keep_up(tell)?;
         let limit = match self.course {
             Course::Even(_) => {
                 let pace = self.converge(hosts, tell)?;
+                // That may have taken long, and a new driver may have begun meanwhile.
+                sources.hear(hosts)?;
                 // A silent recorder may delay this by seconds, so no stream is held for it.
                 self.timeline.archive.seal(0.., &Seal::Plain)?;
                 self.catch_up()?;
@@ -320,17 +329,11 @@ impl<'a> Change<'a> {
         if let Some(limit) = next.tick_limit.filter(|&it| it < tick && Some(it) != old_limit) {
             return Err(Error::TooShort { limit, tick });
         }
-        let (rests, handover) = match self.course {
+        let (rests, mut handover) = match self.course {
             Course::Even(_) => self.end_evenly(planned, hosts, limit),
             Course::Uneven { .. } => self.end_unevenly(planned, hosts, tell),
         }?;
-        let carried = match &self.course {
-            Course::Even(carry) => carry.inputs().collect(),
-            Course::Uneven { .. } => vec![None; planned.graph.inputs.len()],
-        };
-        let names = planned.graph.inputs.iter().map(|it| &it.column.name);
-        movers.hand_over(hosts, self.timeline.cluster, names.zip(carried));
-        hosts.check_watches()?;
+        self.carry_trains(planned, hosts, sources, &mut handover)?;
         let opening = handover.opening_for(next.manifest.zones.len());
         let openings = next.shares.iter().map(|it| (it.host, opening.for_share(it))).collect();
         let [hosts, client] = parcels.map(|it| it.name());
@@ -339,6 +342,29 @@ impl<'a> Change<'a> {
         let (tick, tally) = (tick.unwrap_or(self.ends.least()), self.ends.tally());
         let (floor, turn) = (handover.past.floor(), handover.past.chapters.len());
         Ok(Ending { tick, tally, floor, rests, takeover, turn })
+    }
+
+    /// Gives each input's start its ledger, once the old plan has saved all that it will.
+    fn carry_trains(
+        &mut self,
+        planned: &Planned,
+        hosts: &Hosts,
+        sources: &mut Sources,
+        handover: &mut Handover,
+    ) -> Result<(), Error> {
+        let ticks =
+            sources.positions().map(|input| (input, self.ends.inputs[input].end())).collect();
+        let (old, heard) =
+            rayon::join(|| self.timeline.archive.ledgers(&ticks), || sources.hear(hosts));
+        heard?;
+        let ledgers = BTreeMap::from_iter(sources.carry(&old?));
+        for (&controller, start) in &mut handover.opening.controllers {
+            let inputs = crate::draft::sensors(&planned.plan.programs[controller as usize]);
+            for ((_, input), sensor) in inputs.zip(&mut start.sensors) {
+                sensor.ledger = ledgers.get(&input).copied();
+            }
+        }
+        Ok(())
     }
 
     /// Replays to the present, and afresh if a new era may have another history, or the floor has overtaken it.

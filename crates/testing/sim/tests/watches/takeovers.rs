@@ -1,4 +1,4 @@
-//! The log dates its trains, so an instance that takes the lead can tell which of its own are logged.
+//! The log has each source's mark, so an instance that takes the lead can tell which trains are logged.
 
 use crate::track::{HOME, READERS, STANDBY, Track, recorder};
 use crate::{report, stalled};
@@ -33,8 +33,7 @@ fn a_standby_that_was_away_does_not_repeat_a_train_that_is_logged() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/w12-trains-latched-twice.md"]
-fn nor_does_one_that_was_away_for_minutes_before_it() {
+fn a_standby_that_was_away_for_minutes_repeats_no_logged_train() {
     let mut track = Track::new(1, true, 0.0);
     track.cluster.pause(STANDBY, true);
     track.run(120_000);
@@ -42,11 +41,11 @@ fn nor_does_one_that_was_away_for_minutes_before_it() {
     track.run(500);
     track.cluster.kill(HOME);
     track.cluster.wake_all();
-    assert!(track.trains()[0] < 2, "it is latched twice");
+    assert_eq!(track.trains(), [1, 0]);
 }
 
 #[test]
-fn a_train_that_has_waited_for_its_tick_needs_no_exact_clock_to_be_found_in_the_log() {
+fn a_train_that_has_waited_for_its_tick_is_not_repeated_by_a_standby_that_was_away() {
     let mut track = stalled(1, true);
     track.cluster.pause(STANDBY, true);
     track.run(90_000);
@@ -71,7 +70,7 @@ fn a_takeover_at_any_moment_of_a_trains_commit_latches_it_once() {
 }
 
 #[test]
-fn so_does_one_after_which_the_old_leader_tells_of_a_train_that_only_it_has_seen() {
+fn a_train_that_only_a_deposed_leader_has_seen_is_latched_once() {
     for seed in 0..30 {
         let mut track = Track::new(seed, true, 0.0);
         report(&mut track, &[0], |input| input == 0);
@@ -84,7 +83,7 @@ fn so_does_one_after_which_the_old_leader_tells_of_a_train_that_only_it_has_seen
 }
 
 #[test]
-fn so_does_a_stop_that_ends_the_ports() {
+fn a_stop_that_ends_the_ports_at_any_moment_of_a_trains_commit_latches_it_once() {
     for seed in 0..60 {
         let mut track = Track::new(seed, false, 20.0);
         track.train(30);
@@ -112,7 +111,7 @@ fn a_logged_train_does_not_stand_for_the_next_one_that_the_leader_never_latched(
 }
 
 #[test]
-fn nor_does_it_for_a_standby_whose_clock_has_stood_still_meanwhile() {
+fn a_standby_whose_clock_has_stood_still_does_not_take_its_next_train_for_one_that_it_missed() {
     for seed in 0..8 {
         let mut track = Track::new(seed, true, 0.0);
         track.run(6_000);
@@ -132,7 +131,8 @@ fn nor_does_it_for_a_standby_whose_clock_has_stood_still_meanwhile() {
             }
             track.run(10);
         }
-        assert_eq!([0, 1].map(|input| track.arrivals(input)), [2, 0], "seed {seed}");
+        // No source has kept watch, so the quiet track has a break too.
+        assert_eq!([0, 1].map(|input| track.arrivals(input)), [2, 1], "seed {seed}");
     }
 }
 
@@ -180,9 +180,8 @@ fn a_train_is_found_in_the_log_if_it_lasts_until_a_late_driver_reports_it() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/w12-trains-latched-twice.md"]
-fn so_is_one_that_has_left_by_then() {
-    assert!(trains_with_a_late_driver(1, 0, 30, 200)[0] < 2, "it is latched twice");
+fn a_train_that_has_left_before_a_late_driver_reports_it_is_latched_once() {
+    assert_eq!(trains_with_a_late_driver(1, 0, 30, 200), [1, 0]);
 }
 
 #[test]
@@ -190,7 +189,6 @@ fn a_takeover_just_after_a_stall_of_two_recorders_repeats_no_train_from_it() {
     for seed in 0..60 {
         let mut track = Track::new(seed, true, 0.0);
         (0..2).for_each(|seat| track.cluster.pause(recorder(seat), true));
-        // The standby's question about this one stays open through the stall.
         report(&mut track, &[0, 1], |input| input == 1);
         track.run(4_000);
         track.train(30);
@@ -203,7 +201,7 @@ fn a_takeover_just_after_a_stall_of_two_recorders_repeats_no_train_from_it() {
 }
 
 #[test]
-fn a_standby_that_never_stops_asking_still_shows_its_clock() {
+fn a_flapping_input_makes_no_takeover_repeat_another_inputs_train() {
     let mut track = Track::new(1, true, 0.0);
     for step in 0..400 {
         report(&mut track, &[0, 1], |input| input == 1);
@@ -221,7 +219,7 @@ fn a_standby_that_never_stops_asking_still_shows_its_clock() {
 }
 
 #[test]
-fn a_standby_that_has_just_restarted_does_not_date_a_train_back_to_a_logged_one() {
+fn a_standby_that_has_just_restarted_does_not_take_a_train_for_a_logged_one() {
     // After the shorter pause, its repeat still counts as prompt.
     for (seed, apart, pause) in (0..100).flat_map(|it| [(it, 400, 700), (it, 250, 300)]) {
         let mut track = Track::new(seed, true, 0.0);

@@ -1,0 +1,151 @@
+//! A driver's scans of one controller's inputs. This is where trains and lapses are counted.
+
+use super::cells::{INPUTS_PER_CELL, Point, READ_ATTEMPTS, Shape, THAW, take_time};
+use super::{LEASE, TICK, Watch, patience};
+use alloc::vec;
+use alloc::vec::Vec;
+use core::time::Duration;
+use port::Port;
+
+/// Any longer silence between two scans is a lapse, even if the whole machine stood still.
+pub const LONGEST_SILENCE: Duration = Duration::from_millis(500);
+
+/// When a driver writes a scan.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Written {
+    pub at: Duration,
+    /// On a clock that stands still while the driver's process does.
+    pub running: Duration,
+}
+
+/// Makes one driver's scans. It must be the only one in its seat.
+#[derive(Clone, Debug)]
+pub struct Scanner {
+    shape: Shape,
+    seat: usize,
+    /// For the watches that it begins.
+    boot: u64,
+    /// After so long with no scan, a running instance has stopped waiting for one.
+    longest_wait: Duration,
+    /// When the last scan was taken.
+    taken: Duration,
+    lines: Vec<Line>,
+    scratch: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Line {
+    safe: Option<u64>,
+    /// As of the last scan. Another driver's is passed on, since this one's scans may replace its cells.
+    point: Option<Point>,
+    /// What the next scan reads, if it names the input.
+    next: Option<u64>,
+    /// The watch that this driver has kept in other cells, until its first scan in these.
+    resumed: Option<Watch>,
+}
+
+impl Line {
+    fn is_own(&self) -> bool {
+        self.point.is_some_and(|it| it.bits.is_some())
+    }
+}
+
+impl Scanner {
+    /// `safe` has each field input's safe value, in the order of the cells. `boot` is random.
+    pub fn new(
+        shape: Shape,
+        (seat, boot): (usize, u64),
+        is_paired: bool,
+        safe: impl Iterator<Item = Option<u64>>,
+    ) -> Self {
+        let lines = Vec::from_iter(safe.map(|safe| Line { safe, ..Line::default() }));
+        assert!(seat < shape.seats() && lines.len() == shape.inputs);
+        let wait = patience((LEASE.as_millis() / TICK.as_millis()) as u32, is_paired);
+        let longest_wait = LEASE + TICK * (wait + 1);
+        Self { shape, seat, boot, longest_wait, taken: Duration::ZERO, lines, scratch: Vec::new() }
+    }
+
+    /// None unless the input is this driver's.
+    pub fn watch(&self, input: usize) -> Option<Watch> {
+        let line = &self.lines[input];
+        line.point.filter(|_| line.is_own()).map(|it| it.watch)
+    }
+
+    /// Goes on with the watch that this driver has kept in other cells.
+    pub fn resume(&mut self, input: usize, watch: Watch) {
+        self.lines[input].resumed = Some(watch);
+    }
+
+    /// Gives the next scan a reading.
+    pub fn read(&mut self, input: usize, bits: u64) {
+        self.lines[input].next = Some(bits);
+    }
+
+    /// Ends a scan whose readings were all true at `taken` or later, and shows it. Those left out are kept.
+    /// The `last` scan may have gone to other cells. With no `port`, it only counts.
+    pub fn write(
+        &mut self,
+        mut port: Option<&mut impl Port>,
+        taken: Duration,
+        [last, next]: [Written; 2],
+    ) {
+        let mut has_lapsed = next.running.saturating_sub(last.running) > self.longest_wait
+            || next.at > last.at + LONGEST_SILENCE;
+        if let Some(port) = &mut port {
+            let thawed = port.news(THAW).and_then(|mut bytes| take_time(&mut bytes));
+            has_lapsed |= thawed.is_some_and(|time| time + LONGEST_SILENCE > last.at);
+            if self.lines.iter().any(|line| line.next.is_some() && !line.is_own()) {
+                let found = self.lines.iter_mut().zip(latest_points(self.shape, *port));
+                for (line, point) in found.filter(|it| !it.0.is_own()) {
+                    line.point = point.map(|it| Point { bits: None, ..it });
+                }
+            }
+        }
+        // The time also tells the cells of one scan from those of the next.
+        self.taken = taken.max(self.taken + Duration::from_nanos(1));
+        for line in &mut self.lines {
+            let resumed = line.resumed.take();
+            let Some(bits) = line.next.take().or(line.point.and_then(|it| it.bits)) else {
+                continue;
+            };
+            let reads_safe = line.safe == Some(bits);
+            let (mut watch, has_lapsed) = match (resumed, line.point) {
+                (Some(watch), _) => (watch, has_lapsed),
+                (_, Some(own)) if line.is_own() => (own.watch, has_lapsed),
+                (_, Some(inherited)) => (inherited.watch, next.at >= inherited.taken + LEASE),
+                (None, None) => (Watch::begin(self.boot, reads_safe), false),
+            };
+            watch.lapses += u64::from(has_lapsed && line.safe.is_some());
+            watch.scan(reads_safe);
+            line.point =
+                Some(Point { bits: Some(bits), watch, taken: self.taken, written: next.at });
+        }
+        let Some(port) = port else { return };
+        for (cell, lines) in
+            self.shape.scan_cells(self.seat).zip(self.lines.chunks(INPUTS_PER_CELL))
+        {
+            self.scratch.clear();
+            Point::put_all(
+                [self.taken, next.at],
+                lines.iter().map(|it| it.point),
+                &mut self.scratch,
+            );
+            port.show(cell, &self.scratch);
+        }
+    }
+}
+
+/// For each input, the latest that any driver has written of it. `port` is a driver's side.
+pub fn latest_points(shape: Shape, port: &mut impl Port) -> Vec<Option<Point>> {
+    let mut all = vec![None; shape.inputs];
+    for seat in 0..shape.seats() {
+        for (cell, known) in shape.scan_cells(seat).zip(all.chunks_mut(INPUTS_PER_CELL)) {
+            let found = &mut [None; INPUTS_PER_CELL][..known.len()];
+            (0..READ_ATTEMPTS).find_map(|_| Point::take_all(port.recall(cell)?, found));
+            for (known, found) in known.iter_mut().zip(found) {
+                *known = found.filter(|it| it.replaces(*known)).or(*known);
+            }
+        }
+    }
+    all
+}

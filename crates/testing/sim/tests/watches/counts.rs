@@ -1,0 +1,122 @@
+//! Each train is one pulse, and what keeps it from that is reported.
+
+use crate::track::{HOME, OCCUPIED, READERS, STANDBY, Track, recorder};
+use crate::{report, stalled, train_for_one};
+use protocol::field::{Finding, MOST_OWED};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use sim::MILLISECOND;
+
+fn findings(track: &mut Track) -> Vec<(usize, Finding)> {
+    track.drivers.iter_mut().flatten().flat_map(|it| it.findings()).collect()
+}
+
+#[test]
+fn through_any_faults_each_train_is_one_pulse_while_one_driver_keeps_watch() {
+    let nodes = [HOME, STANDBY, READERS[0], READERS[1], recorder(0), recorder(1), recorder(2)];
+    for seed in 0..24 {
+        let mut track = Track::new(seed, true, [0.0, 15.0][seed as usize % 2]);
+        let (mut random, mut passed) = (SmallRng::seed_from_u64(seed), 0);
+        for round in 0..6 {
+            if random.random_bool(0.5) {
+                let which = random.random_range(0..2);
+                track.cluster.cut_power(nodes[which]);
+                track.drivers[which] = None;
+                track.train(random.random_range(1..600));
+                track.cluster.start(nodes[which]);
+                track.drivers[which] = Some(track.cluster.driver(nodes[which], 0));
+                track.run(1_500);
+                passed += 1;
+            }
+            for _ in 0..MOST_OWED {
+                let [node, other] = [(); 2].map(|()| nodes[random.random_range(0..nodes.len())]);
+                match random.random_range(0..5) {
+                    0 => track.restart(node),
+                    1 => track.cluster.pause(node, true),
+                    2 => track.cluster.cut(node, other),
+                    3 => track.cluster.resign(nodes[random.random_range(0..2)]),
+                    _ => track.cluster.wake_all(),
+                }
+                track.train(random.random_range(1..200));
+                track.run(random.random_range(1..200));
+                passed += 1;
+            }
+            track.cluster.wake_all();
+            track.cluster.mend_cuts();
+            track.run(2_000);
+            assert_eq!(track.trains(), [passed, 0], "seed {seed}, round {round}");
+            assert_eq!(findings(&mut track), [], "seed {seed}, round {round}");
+        }
+    }
+}
+
+#[test]
+fn trains_beyond_the_cap_are_dropped_with_a_finding() {
+    for extra in [0, 3] {
+        let mut track = stalled(1, false);
+        (0..MOST_OWED + extra).for_each(|_| report(&mut track, &[0], |input| input == 0));
+        track.run(100);
+        assert_eq!(
+            findings(&mut track),
+            Vec::from_iter((extra > 0).then_some((0, Finding::Overflow)))
+        );
+        track.cluster.wake_all();
+        assert_eq!(track.trains(), [MOST_OWED.into(), 0]);
+    }
+}
+
+#[test]
+fn a_train_that_one_sensor_misses_is_a_finding() {
+    for witness in [0, 1] {
+        let mut track = Track::new(1, true, 0.0);
+        train_for_one(&mut track, witness, false);
+        track.run(400);
+        assert_eq!(findings(&mut track), [(0, Finding::Disagreement)]);
+    }
+}
+
+#[test]
+fn a_sensor_that_sticks_holds_its_input_safe_at_the_full_rate_and_is_a_finding() {
+    for (seed, stuck) in (0..8).zip([0, 1].repeat(4)) {
+        let mut track = Track::new(seed, true, [0.0, 15.0][seed as usize / 4]);
+        let before = track.input(0).values.len();
+        track.train(200);
+        for _ in 0..500 {
+            for (at, driver) in track.drivers.iter_mut().flatten().enumerate() {
+                driver
+                    .scan(track.cluster.now_ns(), |input| Some((input == 0 && at == stuck).into()));
+            }
+            track.cluster.run_for(10 * MILLISECOND).unwrap();
+        }
+        let input = track.input(0);
+        assert!(input.values[before + 10..before + 250].iter().all(|&it| it == OCCUPIED));
+        assert_eq!(input.substitutes.len(), 0, "seed {seed}");
+        assert_eq!(findings(&mut track), [(0, Finding::Disagreement)]);
+        assert_eq!(track.trains(), [1, 0]);
+    }
+}
+
+#[test]
+fn a_standby_that_dies_under_a_train_holds_the_track_for_less_than_450_ms_more() {
+    for seed in 0..8 {
+        let mut track = Track::new(seed, true, 0.0);
+        track.train(300 + 100 * seed);
+        track.cluster.kill(STANDBY);
+        track.run(450);
+        assert_eq!((track.input(0).values.last(), track.arrivals(0)), (Some(&0), 1), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_train_that_passes_while_drivers_and_controllers_stand_still_leaves_a_substitute() {
+    for seed in 0..8 {
+        let mut track = Track::new(seed, seed % 2 == 1, 0.0);
+        let drivers = std::mem::take(&mut track.drivers);
+        track.cluster.nodes().into_iter().for_each(|node| track.cluster.pause(node, true));
+        track.train(510 + 500 * (seed / 2));
+        track.cluster.wake_all();
+        track.drivers = drivers;
+        assert_eq!(track.trains(), [1, 1], "seed {seed}");
+        assert!(!track.input(0).substitutes.is_empty());
+    }
+}

@@ -1,0 +1,75 @@
+//! An input's flag is true only at the ticks at which a driver reads what is latched.
+
+use crate::track::{FIELD, HOME, READERS, STANDBY, Track};
+use protocol::field::Declared;
+
+/// No equation joins the flag to its input.
+const MODEL: &str = "node main(busy, busy_valid: bool) returns (x: bool); let x = not busy; tel";
+
+fn track(seed: u64, has_standby: bool) -> Track {
+    let declared =
+        |input| if input == 0 { Declared { valid: Some(1), ..FIELD } } else { Declared::default() };
+    Track::declared(MODEL, seed, has_standby, 0.0, declared)
+}
+
+/// The input and its flag, whenever either changes.
+fn changes(track: &mut Track) -> Vec<(u64, u64)> {
+    track.trains();
+    let (busy, valid) = (track.input(0), track.input(1));
+    assert_eq!(busy.values.len(), valid.values.len());
+    assert!(
+        (0..)
+            .zip(&valid.values)
+            .filter(|it| *it.1 == 0)
+            .map(|it| it.0)
+            .eq(busy.substitutes.iter().copied())
+    );
+    let mut pairs = Vec::from_iter(busy.values.iter().copied().zip(valid.values.iter().copied()));
+    pairs.dedup();
+    pairs
+}
+
+#[test]
+fn a_flag_is_true_throughout_a_train_and_a_takeover() {
+    for seed in 0..16 {
+        let mut track = track(seed, true);
+        track.train(200);
+        track.cluster.kill([HOME, STANDBY][seed as usize % 2]);
+        track.train(800);
+        assert_eq!(changes(&mut track)[..2], [(0, 1), (1, 1)], "seed {seed}");
+        assert!(seed % 2 == 1 || track.input(0).substitutes.is_empty(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_flag_is_true_throughout_long_trains_that_two_drivers_see() {
+    for seed in 0..32 {
+        let mut track = track(seed, true);
+        track.train(700 + 37 * seed);
+        assert_eq!(changes(&mut track), [(0, 1), (1, 1), (0, 1)], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_flag_is_false_for_a_pause_of_all_drivers() {
+    for seed in 0..8 {
+        let mut track = track(seed, seed % 2 == 1);
+        let drivers = std::mem::take(&mut track.drivers);
+        track.run(1_000);
+        track.restart(HOME);
+        track.run(100 * seed);
+        track.drivers = drivers;
+        assert_eq!(changes(&mut track), [(0, 1), (1, 0), (0, 1)], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_flag_is_false_for_a_train_that_has_left_before_it_is_latched() {
+    let mut track = track(1, false);
+    track.cluster.pause(READERS[0], true);
+    track.run(2_000);
+    track.train(300);
+    track.run(300);
+    track.cluster.wake_all();
+    assert_eq!(changes(&mut track), [(0, 1), (1, 0), (0, 1)]);
+}

@@ -1,0 +1,187 @@
+//! Carries each field input's count of trains into the next plan, by the input's name.
+//!
+//! A source that cannot be marked vouches for nothing. So whatever goes wrong here ends in a break, which
+//! latches the safe value once, unless another source has kept watch.
+
+use super::hosts::{Hosts, hosts_of};
+use crate::Error;
+use deploy::change::sources::{Found, Request};
+use deploy::{Cluster, FieldSettings, Manifest};
+use protocol::field::{Ledger, Move, Origin, Round, SKEW, SOURCES};
+use provision::NextPlan;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+/// How long a change waits for the drivers of the hosts that gain inputs.
+const NEW_DRIVERS: Duration = Duration::from_secs(2);
+/// Between two rounds that are to show a source quiet. A scan may be half a lease old.
+const ROUND: Duration = Duration::from_millis(160);
+
+pub struct Sources {
+    began: Instant,
+    staged: u64,
+    inputs: Vec<Counted>,
+    /// The first ledgers of the inputs whose trains only the next plan counts, by position.
+    added: Vec<(usize, Ledger)>,
+}
+
+/// An input that has the same safe value and is a field input in both plans.
+struct Counted {
+    old: Place,
+    new: Place,
+    origins: [Option<Origin>; SOURCES],
+    /// None until the first round, and if it keeps all its sources and gains none.
+    heard: Option<Move>,
+    /// The old plan's last, and the one that is carried.
+    ledgers: Option<[Ledger; 2]>,
+}
+
+#[derive(Clone)]
+struct Place {
+    position: usize,
+    name: String,
+    /// As bits, and as text, which means the same in both models.
+    safe: (u64, String),
+    /// By instance.
+    hosts: Vec<u32>,
+}
+
+fn places(manifest: &Manifest, field: &FieldSettings) -> impl Iterator<Item = Place> {
+    let inputs = manifest.inputs.iter().enumerate().filter(|it| field.is_field(&it.1.column.name));
+    inputs.filter_map(|(position, input)| {
+        let (safe, name) = (field.safe_value(&input.column)?, input.column.name.clone());
+        let safe = (safe, input.column.kind.format(safe));
+        Some(Place { position, name, safe, hosts: hosts_of(manifest, input.controller).collect() })
+    })
+}
+
+impl Counted {
+    /// A driver goes on with its watch of a name, from the same instance if it can.
+    fn new(old: Place, new: Place) -> Self {
+        let origins = std::array::from_fn(|source| {
+            let host = new.hosts.get(source)?;
+            let is_same = |&it: &usize| old.name == new.name && old.hosts.get(it) == Some(host);
+            Some([source, 1 - source].into_iter().find(is_same).map_or(Origin::New, Origin::Kept))
+        });
+        Self { old, new, origins, heard: None, ledgers: None }
+    }
+
+    /// The hosts whose drivers cease to be its sources.
+    fn retired(&self) -> impl Iterator<Item = u32> {
+        let Self { old, new, .. } = self;
+        old.hosts.iter().copied().filter(|host| old.name != new.name || !new.hosts.contains(host))
+    }
+
+    fn moves(&self) -> bool {
+        self.origins.contains(&Some(Origin::New)) || self.retired().next().is_some()
+    }
+
+    fn lacks_mark(&self) -> bool {
+        let is_new = |&source: &usize| self.origins[source] == Some(Origin::New);
+        (0..SOURCES).filter(is_new).any(|source| self.heard.is_none_or(|it| !it.has_met(source)))
+    }
+}
+
+impl Sources {
+    /// `carried` has, for each input of the next plan, the position of the old one that it is, if that is known.
+    pub fn new(old: &Cluster, next: &NextPlan, carried: &[Option<usize>]) -> Self {
+        let before = places(&old.manifest, &old.settings.field).map(|it| (it.name.clone(), it));
+        let before = HashMap::<_, _>::from_iter(before);
+        let (mut inputs, mut added) = (Vec::new(), Vec::new());
+        for new in places(&next.manifest, &next.field) {
+            let renamed = || before.get(&old.manifest.inputs[carried[new.position]?].column.name);
+            match before.get(&new.name).or_else(renamed).filter(|it| it.safe.1 == new.safe.1) {
+                Some(old) => inputs.push(Counted::new(old.clone(), new)),
+                None => added.push((new.position, Ledger::new(new.safe.0))),
+            }
+        }
+        Self { began: Instant::now(), staged: next.manifest.run, inputs, added }
+    }
+
+    /// Asks every host of each input that moves. Gives the first whose driver retires and that has not answered.
+    pub fn hear(&mut self, hosts: &Hosts) -> Result<(), Error> {
+        let mut names = BTreeMap::<u32, BTreeSet<&String>>::new();
+        for place in self.inputs.iter().filter(|it| it.moves()).flat_map(|it| [&it.old, &it.new]) {
+            place
+                .hosts
+                .iter()
+                .for_each(|&host| _ = names.entry(host).or_default().insert(&place.name));
+        }
+        let requests = names.into_iter().map(|(host, names)| {
+            (host, Request { staged: self.staged, inputs: names.into_iter().cloned().collect() })
+        });
+        let (began, answers) = (self.began.elapsed(), hosts.hear_sources(requests));
+        let (ended, mut found) = (self.began.elapsed(), HashMap::new());
+        for (&host, answer) in &answers {
+            for Found { input, instance, is_ahead, sighting } in answer.iter().flatten() {
+                found.insert((host, input.as_str(), *instance as usize, *is_ahead), *sighting);
+            }
+        }
+        for input in self.inputs.iter_mut().filter(|it| it.moves()) {
+            let [old, new] = [(&input.old, false), (&input.new, true)].map(|(place, is_ahead)| {
+                let key =
+                    |source| Some((*place.hosts.get(source)?, &*place.name, source, is_ahead));
+                std::array::from_fn(|source| found.get(&key(source)?).copied())
+            });
+            let round = Round { began, ended, old, new };
+            input.heard.get_or_insert_with(|| Move::new(round)).hear(round);
+        }
+        let retired = BTreeSet::from_iter(self.inputs.iter().flat_map(Counted::retired));
+        answers.into_iter().filter(|it| retired.contains(&it.0)).try_for_each(|it| it.1.map(drop))
+    }
+
+    /// Before the plan is first staged. Each new source counts from its own first scan on.
+    pub fn begin(&mut self, hosts: &Hosts) {
+        if self.inputs.iter().any(|it| it.moves() && it.heard.is_none()) {
+            _ = self.hear(hosts);
+            sleep(SKEW);
+        }
+    }
+
+    /// Once the plan is staged, and before the streams are held: waits until each new source can be marked.
+    pub fn meet(&mut self, hosts: &Hosts) {
+        let began = Instant::now();
+        while self.hear(hosts).is_ok()
+            && self.inputs.iter().any(Counted::lacks_mark)
+            && began.elapsed() < NEW_DRIVERS
+        {
+            sleep(ROUND);
+        }
+    }
+
+    /// The positions in the old plan of the inputs whose ledgers are carried.
+    pub fn positions(&self) -> impl Iterator<Item = usize> {
+        self.inputs.iter().map(|it| it.old.position)
+    }
+
+    /// From the old plan's last ledgers to the next one's first, each by its input's position.
+    pub fn carry(&mut self, old: &BTreeMap<usize, Ledger>) -> Vec<(usize, Ledger)> {
+        let carried = self.inputs.iter_mut().filter_map(|input| {
+            let old = old.get(&input.old.position).filter(|it| it.safe == Some(input.old.safe.0));
+            let carry = |old| input.heard.unwrap_or_default().carry(old, input.origins);
+            input.ledgers = old.map(|&old| [old, carry(old)]);
+            Some((input.new.position, Ledger { safe: Some(input.new.safe.0), ..input.ledgers?[1] }))
+        });
+        carried.chain(self.added.iter().copied()).collect()
+    }
+
+    /// Just before the decision. Fails if a driver that retires has meanwhile seen a train that no other has.
+    pub fn confirm(&mut self, hosts: &Hosts) -> Result<(), Error> {
+        self.hear(hosts)?;
+        let then = Vec::from_iter(self.inputs.iter().map(|it| it.heard));
+        let lost = |inputs: &[Counted]| {
+            inputs.iter().zip(&then).find_map(|(input, then)| {
+                let [old, carried] = input.ledgers?;
+                let is_lost =
+                    then.as_ref()?.would_lose(input.heard.as_ref()?, old, carried, input.origins);
+                is_lost.then(|| Error::LateTrain(input.old.name.clone()))
+            })
+        };
+        if lost(&self.inputs).is_some() {
+            sleep(ROUND);
+            self.hear(hosts)?;
+        }
+        lost(&self.inputs).map_or(Ok(()), Err)
+    }
+}
