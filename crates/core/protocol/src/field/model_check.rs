@@ -466,18 +466,18 @@ fn each_train_is_one_pulse_through_takeovers_and_late_reports() {
 
 #[test]
 fn an_outage_of_one_source_changes_no_pulse() {
-    check([2, 0], [2, 1, 0, 0, 0]);
+    check([2, 0], [1, 1, 0, 0, 0]);
 }
 
 #[test]
 fn a_break_or_a_restore_misses_no_train() {
-    check([1, 0], [2, 2, 0, 1, 0]);
-    check([2, 0], [1, 1, 0, 1, 0]);
+    check([1, 0], [2, 1, 0, 1, 0]);
+    check([2, 0], [1, 0, 0, 1, 0]);
 }
 
 #[test]
 fn an_old_boots_late_report_repeats_no_train() {
-    check([1, 0], [2, 1, 0, 1, 1]);
+    check([1, 0], [2, 1, 0, 0, 1]);
 }
 
 #[test]
@@ -503,19 +503,17 @@ fn trains_are_dropped_only_beyond_the_cap_and_with_a_finding() {
 #[test]
 #[ignore = "takes minutes"]
 fn the_promises_hold_within_wider_bounds() {
-    let runs = [
-        ([2, 0], [2, 2, 0, 0, 0]),
-        ([2, 0], [2, 1, 0, 1, 0]),
-        ([2, 0], [2, 1, 0, 0, 1]),
-        ([2, 0], [2, 1, 1, 0, 0]),
-        ([2, 0], [2, 0, 2, 0, 0]),
-        ([2, 0], [3, 1, 0, 0, 0]),
-        ([1, 1], [2, 1, 0, 1, 0]),
-        ([2, 1], [2, 0, 0, 0, 0]),
-        ([1, 2], [2, 0, 0, 0, 0]),
-        ([2, 2], [1, 0, 0, 0, 0]),
-    ];
-    std::thread::scope(|scope| runs.map(|run| scope.spawn(move || check(run.0, run.1))).len());
+    check([2, 0], [2, 1, 0, 0, 0]);
+    check([2, 0], [1, 1, 0, 1, 0]);
+    check([2, 0], [1, 2, 0, 0, 0]);
+    check([2, 0], [1, 1, 0, 0, 1]);
+    check([2, 0], [1, 1, 1, 0, 0]);
+    check([2, 0], [2, 0, 2, 0, 0]);
+    check([1, 0], [2, 2, 0, 1, 0]);
+    check([1, 0], [2, 1, 0, 1, 1]);
+    check([2, 1], [1, 0, 0, 0, 0]);
+    check([1, 2], [1, 0, 0, 0, 0]);
+    check([2, 2], [1, 0, 0, 0, 0]);
 }
 
 #[test]

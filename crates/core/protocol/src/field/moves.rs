@@ -100,7 +100,7 @@ impl Move {
         let first = (0..SOURCES).filter_map(|it| total_at(it, self.first[it]?)).min();
         // Any train that it has counted came after the first round.
         let least = |watch: Watch| first.map(|total| total + watch.count);
-        let (latest, _) = self.known[1][source]?;
+        let Some((latest, _)) = self.known[1][source] else { return first.map(Mark::before_boot) };
         let quiet = self.quiet[source].into_iter().enumerate().filter_map(|(other, quiet)| {
             let [own, others] = quiet.filter(|it| it[0].boot == latest.boot)?;
             Some(Mark::new(own, total_at(other, others)?.max(least(own).unwrap_or(0))))

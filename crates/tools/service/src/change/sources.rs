@@ -21,6 +21,8 @@ const ROUND: Duration = Duration::from_millis(160);
 pub struct Sources {
     began: Instant,
     staged: u64,
+    /// The hosts that have answered. Any other may have missed changes, and have a count from before them.
+    answered: BTreeSet<u32>,
     inputs: Vec<Counted>,
     /// The first ledgers of the inputs whose trains only the next plan counts, by position.
     added: Vec<(usize, Ledger)>,
@@ -96,7 +98,13 @@ impl Sources {
                 None => added.push((new.position, Ledger::new(new.safe.0))),
             }
         }
-        Self { began: Instant::now(), staged: next.manifest.run, inputs, added }
+        Self {
+            began: Instant::now(),
+            staged: next.manifest.run,
+            answered: BTreeSet::new(),
+            inputs,
+            added,
+        }
     }
 
     /// Asks every host of each input that moves. Gives the first whose driver retires and that has not answered.
@@ -114,6 +122,7 @@ impl Sources {
         let (began, answers) = (self.began.elapsed(), hosts.hear_sources(requests));
         let (ended, mut found) = (self.began.elapsed(), HashMap::new());
         for (&host, answer) in &answers {
+            self.answered.extend(answer.is_ok().then_some(host));
             for Found { input, instance, is_ahead, sighting } in answer.iter().flatten() {
                 found.insert((host, input.as_str(), *instance as usize, *is_ahead), *sighting);
             }
@@ -159,7 +168,12 @@ impl Sources {
     pub fn carry(&mut self, old: &BTreeMap<usize, Ledger>) -> Vec<(usize, Ledger)> {
         let carried = self.inputs.iter_mut().filter_map(|input| {
             let old = old.get(&input.old.position).filter(|it| it.safe == Some(input.old.safe.0));
-            let carry = |old| input.heard.unwrap_or_default().carry(old, input.origins);
+            let origins = std::array::from_fn(|source| {
+                input.origins[source].filter(|&it| {
+                    it != Origin::New || self.answered.contains(&input.new.hosts[source])
+                })
+            });
+            let carry = |old| input.heard.unwrap_or_default().carry(old, origins);
             input.ledgers = old.map(|&old| [old, carry(old)]);
             Some((input.new.position, Ledger { safe: Some(input.new.safe.0), ..input.ledgers?[1] }))
         });
