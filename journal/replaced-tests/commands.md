@@ -14,3 +14,5 @@
 | `histories::so_is_one_that_comes_back_with_inputs_which_were_never_committed` | `a_zone_that_comes_back_with_inputs_which_were_never_committed_is_named` | A driver gives the two readings, since a command is now refused while its reader is paused. |
 | `console::but_line_breaks_alone_do_not_give_a_set_up` (ignored) | `line_breaks_after_a_request_do_not_give_its_set_up` | It runs. |
 | `console::nor_if_the_server_has_yet_to_read_that`, `nor_if_that_waits_behind_megabytes` | `a_set_is_given_up_by_a_close_that_the_server_has_yet_to_read`, `a_set_is_given_up_by_a_close_that_waits_behind_megabytes` | Only the names. |
+| `field::change::an_input_leaves_the_field_only_when_that_is_asked_for` | the same | A shorter `--safe` exits 2, where it warned. |
+| Tests in `field/{assertions,change,lacks,moves,watches}.rs` and `service/safe_values.rs` | the same | They give the `--no-field` or `--no-safe` that their set-up now needs. No assertion differs. |

@@ -8,7 +8,7 @@ use planner::report::Age;
 use planner::{Conditions, Placement, Plan};
 use protocol::field::{MAX_INPUTS, feeder_lease};
 use reference::{Breach, Substitutes, Witness};
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::time::Duration;
 use trace::{Column, variable_of};
@@ -20,12 +20,16 @@ pub struct FieldArgs {
     /// An input that a driver supplies: a name, a whole record or array, or a prefix and `*`.
     #[arg(long = "field", help_heading = FIELD, value_name = "INPUT")]
     pub field_inputs: Vec<String>,
-    /// Take back an earlier --field, as it was given. Its inputs then hold their values, and follow `set`.
+    /// An input that has no driver: it holds its value, and follows `set`. This takes back an earlier
+    /// --field, as it was given, and is needed for any such input that has a safe value.
     #[arg(long, help_heading = FIELD, value_name = "INPUT")]
     pub no_field: Vec<String>,
-    /// Safe values of inputs and outputs: a CSV file with the header `signal,value`.
+    /// Safe values of inputs and outputs: a CSV file with the header `signal,value`, and perhaps `valid`.
     #[arg(long, help_heading = FIELD, value_name = "CSV")]
     pub safe: Option<PathBuf>,
+    /// A signal that is to lose the safe value which it has had so far.
+    #[arg(long, help_heading = FIELD, value_name = "SIGNAL")]
+    pub no_safe: Vec<String>,
     /// Drivers get no output whose readings are older than this [default: 500].
     #[arg(long, help_heading = FIELD, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..=86_400_000))]
     pub max_age_ms: Option<u64>,
@@ -43,28 +47,26 @@ impl FieldArgs {
         let inputs = Vec::from_iter(graph.inputs.iter().map(|it| &it.column));
         let outputs = Vec::from_iter(graph.outputs.iter().map(|it| &it.column));
         self.amend_inputs(&mut settings, &inputs)?;
-        if let Some(path) = &self.safe {
-            let (earlier, columns) = (settings.clone(), [&inputs[..], &outputs].concat());
-            settings.read_safe(path, &columns)?;
-            let has_lost = |it: &&&Column| {
-                earlier.safe_value(it).is_some() && settings.safe_value(it).is_none()
-            };
-            let lost = Vec::from_iter(columns.iter().filter(has_lost));
-            if let Some(Column { name, .. }) = lost.first() {
-                let count = trace::counted(lost.len(), "signal");
-                eprintln!(
-                    "warning: {} takes the safe value from {count}, `{name}` first",
-                    path.display()
-                );
-            }
-        }
+        self.amend_safe(&mut settings, &inputs, &outputs)?;
         settings.max_age_ms = self.max_age_ms.unwrap_or(settings.max_age_ms);
         settings.check(&inputs, &outputs)?;
 
-        let mut driven = vec![Vec::new(); placement.controllers.len()];
-        for input in graph.inputs.iter().filter(|it| settings.is_field(&it.column.name)) {
+        let homes = HashMap::<_, _>::from_iter(graph.inputs.iter().map(|input| {
             let block = graph.signals[input.signal as usize].block;
-            driven[placement.of_block[block as usize] as usize].push(&input.column);
+            (&input.column.name, placement.of_block[block as usize] as usize)
+        }));
+        let mut driven = vec![Vec::new(); placement.controllers.len()];
+        for input @ Column { name, .. } in
+            inputs.into_iter().filter(|it| settings.is_field(&it.name))
+        {
+            driven[homes[name]].push(input);
+            if let Some(flag) = settings.flag_of(name).filter(|it| homes[it] != homes[name]) {
+                let [here, there] = [name, flag].map(|it| &placement.controllers[homes[it]]);
+                refuse!(
+                    "--safe: `{name}` is on controller `{here}` and its flag `{flag}` is on `{there}`, so they cannot be \
+                     latched in one tick. Give a --placement that has both on one controller"
+                );
+            }
         }
         for (controller, inputs) in placement.controllers.iter().zip(driven) {
             check_driven(&settings, controller, &inputs)?;
@@ -87,6 +89,7 @@ impl FieldArgs {
                 );
             }
             settings.inputs.remove(pattern);
+            settings.undriven.insert(pattern.clone());
         }
         let names =
             HashSet::<_>::from_iter(inputs.iter().flat_map(|it| trace::patterns_of(&it.name)));
@@ -98,9 +101,82 @@ impl FieldArgs {
             }
             eprintln!("note: the model no longer has the field input `{pattern}`");
         }
+        settings.undriven.retain(|it| names.contains(it) && !self.field_inputs.contains(it));
         settings.inputs.extend(self.field_inputs.iter().cloned());
         Ok(())
     }
+
+    /// A file that has lost a row must not leave a lamp with no Red.
+    fn amend_safe(
+        &self,
+        settings: &mut FieldSettings,
+        inputs: &[&Column],
+        outputs: &[&Column],
+    ) -> Result<()> {
+        let earlier = settings.clone();
+        for pattern in &self.no_safe {
+            settings.safe.remove(pattern);
+            settings.valid.remove(pattern);
+        }
+        if let Some(path) = &self.safe {
+            settings.read_safe(path, inputs, outputs)?;
+        }
+        let mut lost = Vec::new();
+        for Column { name, .. } in inputs.iter().chain(outputs) {
+            let is_meant = self.no_safe.iter().any(|pattern| trace::matches(pattern, name));
+            match settings.safe_row(name) {
+                Some((row, _)) if is_meant => refuse!(
+                    "--no-safe: `{name}` still has a safe value by the row `{row}`; give --safe with rows that leave it out"
+                ),
+                None if !is_meant && earlier.safe_row(name).is_some() => lost.push(name),
+                _ => {}
+            }
+        }
+        if let Some(name) = lost.first() {
+            let count = trace::counted(lost.len(), "signal");
+            refuse!(
+                "--safe takes the safe value from {count}, `{name}` first. The file replaces all safe values, so \
+                 add the missing rows, or give --no-safe {name} if it is to have none"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Refuses a sensor that has been left out of `--field`. It would read as clear, with nothing behind that.
+pub fn check_undriven(settings: &FieldSettings, graph: &Graph) -> Result<()> {
+    let is_left_out = |name: &&String| {
+        settings.safe_row(name).is_some()
+            && !settings.is_field(name)
+            && !trace::patterns_of(name).any(|it| settings.undriven.contains(&it))
+    };
+    let left_out =
+        Vec::from_iter(graph.inputs.iter().map(|it| &it.column.name).filter(is_left_out));
+    if let Some(name) = left_out.first() {
+        let count = trace::counted(left_out.len(), "input");
+        refuse!(
+            "--field leaves out {count} with a safe value, `{name}` first, which would read as clear with no sensor \
+             behind it. Give --field {name} if a driver supplies it, or --no-field {name} if it follows `set`"
+        );
+    }
+    Ok(())
+}
+
+/// Refuses to make an ordinary input of a flag, which would then stay true for good.
+pub fn check_flags_stay(
+    earlier: &FieldSettings,
+    settings: &FieldSettings,
+    graph: &Graph,
+) -> Result<()> {
+    let [were, are] = [earlier, settings].map(|it| HashSet::<_>::from_iter(it.valid.values()));
+    let mut names = graph.inputs.iter().map(|it| &it.column.name);
+    if let Some(flag) = names.find(|it| were.contains(it) && !are.contains(it)) {
+        refuse!(
+            "--safe: `{flag}` would no longer be a flag, and would hold its last value for good. Name it in the \
+             column `valid` again, or take that input out of the model"
+        );
+    }
+    Ok(())
 }
 
 /// Judges one controller's field inputs. Those with a safe value run on through an outage, and the
@@ -129,9 +205,13 @@ fn check_driven(settings: &FieldSettings, controller: &str, inputs: &[&Column]) 
 /// Refuses safe values that break an `assert` or an assumption when some or all of them stand in.
 pub fn check_assertions(settings: &FieldSettings, model: &lustre::Model) -> Result<()> {
     const SHOWN: usize = 8;
-    let safe = Vec::from_iter(model.inputs().iter().map(|input| settings.safe_value(input)));
+    let columns = model.inputs();
+    let safe = Vec::from_iter(columns.iter().map(|input| settings.safe_value(input)));
+    let places = HashMap::<_, _>::from_iter(columns.iter().map(|it| &it.name).zip(0..));
+    let flagged =
+        places.iter().filter_map(|(name, &at)| Some((places[settings.flag_of(name)?], at)));
     let Some(Breach { span, subject, mut inputs }) =
-        reference::breach(model, &Substitutes { safe, flagged: [].into() })?
+        reference::breach(model, &Substitutes { safe, flagged: flagged.collect() })?
     else {
         return Ok(());
     };

@@ -63,11 +63,11 @@ impl LaunchArgs {
     /// The same for a plan that has run before.
     pub fn options_to_resume(
         &self,
-        field: FieldSettings,
+        earlier: FieldSettings,
         (model, graph): (&ModelText, &Graph),
         placement: &Placement,
     ) -> Result<RunOptions> {
-        let field = self.field.amend(field, graph, placement)?;
+        let field = self.field.amend(earlier.clone(), graph, placement)?;
         if let Some(input) = field.inputs.first().filter(|_| self.inputs.is_some()) {
             refuse!(
                 "--inputs would take the place of the drivers of `{input}`; first take that out of the field, with `--no-field {input}` at a `change` or a restore"
@@ -76,6 +76,12 @@ impl LaunchArgs {
         // Nothing stands in for a file's rows.
         if !field.safe.is_empty() && self.inputs.is_none() {
             declarations::check_assertions(&field, &model.load()?)?;
+        }
+        if self.inputs.is_none() {
+            declarations::check_flags_stay(&earlier, &field, graph)?;
+            if !self.random_inputs {
+                declarations::check_undriven(&field, graph)?;
+            }
         }
         Ok(RunOptions {
             field,

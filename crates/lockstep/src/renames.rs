@@ -11,6 +11,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::mem::discriminant;
 use trace::{Column, Kind};
 
+const IN_TWO_STEPS: &str = "Make this in two changes, the first to names that are not in use, and bring the drivers up to date at each";
+
 /// `field` is what the new plan, of `graph`, declares.
 pub fn check(
     given: &FieldArgs,
@@ -19,6 +21,10 @@ pub fn check(
 ) -> Result<()> {
     let (manifest, earlier) = (&cluster.manifest, &cluster.settings.field);
     let fields = [earlier, field];
+    let sensors =
+        manifest.inputs.iter().map(|it| &it.column.name).filter(|it| earlier.is_field(it));
+    let sensors = HashSet::<_>::from_iter(sensors);
+    let [old_flags, flags] = fields.map(|it| HashSet::<_>::from_iter(it.valid.values()));
     for (input, old) in graph.inputs.iter().zip(carry.inputs()) {
         let Some(old) = old.map(|it| &manifest.inputs[it].column) else { continue };
         let (was, now) = (&old.name, &input.column.name);
@@ -28,6 +34,14 @@ pub fn check(
             refuse!(
                 "`{now}` is the field input `{was}`, so give it with --field, or take that out with --no-field"
             );
+        }
+        if was != now && sensors.contains(now) && field.is_field(now) {
+            refuse!(
+                "`{was}` is renamed to `{now}`, which drivers know as another sensor, so that sensor would feed it. {IN_TWO_STEPS}"
+            );
+        }
+        if old_flags.contains(was) && !flags.contains(now) {
+            refuse!("`{now}` is the flag `{was}`, so name it in the column `valid` of --safe");
         }
         check_safe_value(fields, [old, &input.column], "takes")?;
     }
@@ -46,8 +60,14 @@ pub fn check(
     dropped.sort_by_key(|it| &it.name);
     let names = HashSet::<_>::from_iter(manifest.streams.iter().map(|it| &it.column.name));
     for (new, old) in graph.outputs.iter().map(|it| &it.column).zip(&streams) {
-        if let Some(old) = *old {
-            check_safe_value(fields, [&manifest.streams[old].column, new], "takes")?;
+        if let Some(old) = old.map(|it| &manifest.streams[it].column) {
+            let (was, now) = (&old.name, &new.name);
+            if was != now && names.contains(now) && earlier.safe_row(now).is_some() {
+                refuse!(
+                    "`{was}` is renamed to `{now}`, which drivers know as another lamp, so that lamp would show it. {IN_TWO_STEPS}"
+                );
+            }
+            check_safe_value(fields, [old, new], "takes")?;
         } else if !names.contains(&new.name) {
             let is_alike = |it: &&&Column| discriminant(&it.kind) == discriminant(&new.kind);
             for old in dropped.iter().filter(is_alike) {
@@ -73,30 +93,22 @@ pub fn check_constructors(
     };
     let (old, new) = (declared(old, earlier), declared(new, field));
     let has = |column: &Column, name| matches!(&column.kind, Kind::Enum(all) if all.contains(name));
-    let is_other = |kind: &Kind, word: &str, own: &str| {
-        kind.parse(word).is_ok_and(|bits| kind.format(bits) != own)
-    };
-    for (was, now) in renamed.iter().filter(|it| old.iter().any(|column| has(column, it.0))) {
-        let is_taken = old.iter().any(|it| has(it, was) && is_other(&it.kind, now, was));
-        for Column { name, kind } in new.iter().filter(|it| has(it, was) || has(it, now)) {
-            if is_other(kind, was, now) || is_taken {
-                let word = if is_other(kind, was, now) { was } else { now };
-                refuse!(
-                    "`{word}` would mean another constructor of `{name}` to safe values and drivers, since `{was}` \
-                     is renamed to `{now}`. Make this in two changes, the first to names that are not in use"
-                );
-            }
-        }
-    }
-    // The constructor that had the name may be dropped, and then has no row.
-    for (was, now) in renamed.iter().filter(|it| new.iter().any(|column| has(column, it.1))) {
-        for Column { name, kind } in old.iter().filter(|it| has(it, was) || has(it, now)) {
-            if kind.parse(now).is_ok_and(|bits| kind.format(bits) != *was) {
-                refuse!(
-                    "`{now}` would mean another constructor of `{name}` to safe values and drivers, since \
-                     `{was}` is renamed to it. Make this in two changes, the first to names that are not in use"
-                );
-            }
+    // Each of the two words must mean nothing else in the other model.
+    let words = renamed.iter().flat_map(|names @ (was, now)| {
+        [(names, (was, &old), (now, &new)), (names, (now, &new), (was, &old))]
+    });
+    for ((was, now), (word, own), (twin, others)) in words {
+        let means_another = |it: &&Column| {
+            (has(it, was) || has(it, now))
+                && it.kind.parse(word).is_ok_and(|bits| it.kind.format(bits) != *twin)
+        };
+        if own.iter().any(|it| has(it, word))
+            && let Some(Column { name, .. }) = others.iter().find(means_another)
+        {
+            refuse!(
+                "`{word}` would mean another constructor of `{name}` to safe values and drivers, since `{was}` \
+                 is renamed to `{now}`. {IN_TWO_STEPS}"
+            );
         }
     }
     Ok(())

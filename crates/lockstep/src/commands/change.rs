@@ -169,12 +169,13 @@ fn open(args: &Args) -> Result<Cluster> {
 
 /// What is not given stays as it is.
 fn run_options(launch: &LaunchArgs, cluster: &Cluster, planned: &Planned) -> Result<RunOptions> {
-    let (old, given) =
-        (&cluster.settings, launch.run_options(cluster.settings.field.clone(), planned)?);
+    let old = &cluster.settings;
+    let random_inputs = launch.random_inputs || old.inputs == InputMode::Random;
+    let given =
+        LaunchArgs { random_inputs, ..launch.clone() }.run_options(old.field.clone(), planned)?;
     let file_ticks =
         if let InputMode::File { ticks, .. } = old.inputs { Some(ticks) } else { None };
     Ok(RunOptions {
-        random: given.random || old.inputs == InputMode::Random,
         ticks: given.ticks.or(old.tick_limit.filter(|&it| Some(it) != file_ticks)),
         seed: launch.seed.unwrap_or(old.seed),
         keep_seconds: launch.keep.map_or(old.keep_seconds, |keep| keep.seconds),

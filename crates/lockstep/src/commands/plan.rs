@@ -94,6 +94,10 @@ pub fn run(args: Args) -> Result<()> {
     let placement = place(&graph, &args.placement).bad_input()?;
     let field = args.field.amend(Default::default(), &graph, &placement)?;
     declarations::check_assertions(&field, &model)?;
+    // Safe values may be tried by themselves, before any input is wired.
+    if !field.inputs.is_empty() {
+        declarations::check_undriven(&field, &graph)?;
+    }
     let planned = (plan(&graph, &placement, &args.timing, deployment.as_ref())?, graph, placement);
     let ((options, plan), graph, placement) = &planned;
     let subject = Subject { graph, placement, options, plan };

@@ -226,10 +226,14 @@ fn check_same(
             "{dir} holds a run with a different placement; give that placement to resume it, or choose another --dir"
         );
     }
-    let has_standbys = !cluster.manifest.standbys.is_empty();
-    if !origin.has_options(&plan::options(&launch.timing)) || args.standby != has_standbys {
+    if args.standby && cluster.manifest.standbys.is_empty() {
+        refuse!(
+            "{dir} holds a run with no standbys, and a resume keeps its plan; leave out --standby, or make a `backup` and run that with --standby"
+        );
+    }
+    if !origin.has_options(&plan::options(&launch.timing)) {
         tracing::info!(
-            "note: these options are not the first start's; clocks follow them, but the plan, with its shadows, standbys, windows and triggers a tick, stays as it was"
+            "note: these options are not the first start's; clocks follow them, but the plan, with its shadows, windows and triggers a tick, stays as it was"
         );
     }
     Ok(())

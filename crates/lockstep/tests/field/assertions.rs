@@ -12,7 +12,7 @@ fn safe_values_that_break_an_assertion_are_refused_at_a_start_a_resume_and_a_cha
     site.expect(2, broken, &format!("{RUN} --safe fast.csv"));
     site.expect(2, broken, "plan model.lus --placement placement.csv --safe fast.csv");
     site.ok(&format!("{RUN} {DECLARED} --ticks 1"));
-    site.expect(2, broken, &format!("{RUN} --safe fast.csv"));
+    site.expect(2, broken, &format!("{RUN} --safe fast.csv --no-safe track --no-safe aspect"));
 
     let _run = site.spawn(&format!("{RUN} --ticks 100000"));
     crate::eventually("it runs", || site.pid("run", "hut"));

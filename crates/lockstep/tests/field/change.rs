@@ -35,7 +35,7 @@ fn an_input_leaves_the_field_only_when_that_is_asked_for() {
     site.expect(2, "`train.speed` was declared by `train`", &part);
     site.write("safe.csv", "signal,value\ntrack,true\n");
     let lossy = CHANGE.replace("--yes", "--safe safe.csv");
-    site.expect(0, "takes the safe value from 1 signal, `aspect` first", &lossy);
+    site.expect(2, "takes the safe value from 1 signal, `aspect` first", &lossy);
     site.expect(2, "would fall to a safe value", &format!("{CHANGE} --max-age-ms 20"));
     site.ok(&format!("{CHANGE} --no-field key"));
     site.ok("set --dir run key true");
@@ -152,7 +152,7 @@ fn a_rust_drivers_bits_keep_their_meaning() {
 #[test]
 fn a_confirmed_set_outlives_a_change_and_a_backup_while_its_safe_value_stands_in() {
     let site = sandbox("key,false\ntrack,false\ntrain,0\n");
-    let _run = site.start("model.lus --placement placement.csv --safe safe.csv");
+    let _run = site.start("model.lus --placement placement.csv --safe safe.csv --no-field *");
     site.ok("set --dir run key true");
     let await_key = |dir: &str, last: &str| {
         site.await_more(dir, 10);
@@ -189,7 +189,7 @@ fn a_track_that_leaves_the_field_stays_occupied_whether_it_was_read_or_substitut
         let occupied = format!("true,{}", !is_read);
         eventually("it is occupied", || (last_of_track(&site, "run") == occupied).then_some(()));
         site.ok("backup --dir run --out copy");
-        let leave = "--no-field track --no-field train --safe lamp.csv";
+        let leave = "--no-field track --no-field train --no-safe t* --safe lamp.csv";
         site.write("lamp.csv", "signal,value\naspect,Red\n");
         site.ok(&format!("{CHANGE} {leave}"));
         drop(field);

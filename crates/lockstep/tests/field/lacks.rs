@@ -24,7 +24,7 @@ fn await_named(site: &Sandbox, cause: &str) {
 }
 
 fn assert_missed_beside(lamps: usize) {
-    let (site, _run) = start(lamps, 3, "--max-age-ms 5000");
+    let (site, _run) = start(lamps, 3, "--no-field * --max-age-ms 5000");
     let _drivers = ["a", "--instance home b"].map(|it| Field::start(&site, it));
     await_named(&site, "no driver serves 3 lamps of c");
 }
@@ -42,7 +42,7 @@ fn or_of_over_255() {
 
 #[test]
 fn a_driver_of_lamps_is_missed_although_the_leader_lacks_another() {
-    let (site, _run) = start(1, 1, "--max-age-ms 5000");
+    let (site, _run) = start(1, 1, "--no-field * --max-age-ms 5000");
     let _drivers = ["--instance home a", "--instance standby b"].map(|it| Field::start(&site, it));
     await_named(&site, "lacks a driver that the leader has");
 }

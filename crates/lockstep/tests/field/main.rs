@@ -6,6 +6,7 @@ mod support;
 mod assertions;
 mod blocked;
 mod change;
+mod declarations;
 mod events;
 mod lacks;
 mod lines;

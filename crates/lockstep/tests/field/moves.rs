@@ -208,7 +208,7 @@ fn a_train_counts_from_the_staging_of_a_change_that_gives_its_input_to_a_driver(
 
 fn pass_before_an_input_is_in_the_field() -> bool {
     let site = Sandbox::new();
-    let _hosts = tracks::start_with_field(&site, "['hut']", "quiet");
+    let _hosts = tracks::start_with_field(&site, "['hut']", "quiet --no-field busy");
     let sensors = tracks::drivers(&site, "h4");
     eventually("it is set", || {
         site.output("set --dir b/client busy false").status.success().then_some(())

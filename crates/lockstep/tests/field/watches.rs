@@ -48,7 +48,7 @@ fn a_silence_while_the_run_is_stopped_is_held_for_its_resume() {
 #[test]
 fn a_change_that_wires_an_input_or_renames_one_substitutes_nothing() {
     let site = sandbox("key,true\ntrack,true\ntrain,0\n");
-    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    let _run = site.spawn(&format!("{RUN} {DECLARED} --no-field key"));
     let sensors =
         ["track", "train", "key", "circuit"].map(|it| Sensors::start_in(&site, "run", it));
     Field::start(&site, "aspect").until(is_live("Green"));

@@ -23,12 +23,13 @@ fn a_rename_gives_no_input_or_lamp_another_safe_value() {
     let change = "change --dir run m.lus --controllers 1 --carry carry.csv --safe safe.csv";
 
     write("in_clear", "out_go", "");
-    for rows in ["*,true out_go,false", "in_busy,true out_go,false"] {
+    let fewer = "--no-safe in_clear --no-safe out_stop";
+    for (rows, options) in [("*,true out_go,false", ""), ("in_busy,true out_go,false", fewer)] {
         safe(rows);
         site.expect(
             2,
             "`in_clear` takes the place of `in_free`, whose safe value is false",
-            change,
+            &format!("{change} {options}"),
         );
     }
     safe("*,true in_clear,false out_go,false");
@@ -85,7 +86,7 @@ fn a_restore_holds_what_was_set_and_not_the_substitute_of_an_earlier_start() {
         let values = column(&saved, "y");
         (values.len(), values.last().unwrap().to_string())
     };
-    let mut run = site.start(&format!("{plan} --no-restart --safe first.csv"));
+    let mut run = site.start(&format!("{plan} --no-restart --no-field * --safe first.csv"));
     site.ok("set --dir run limit 80");
     let status = eventually("there is a status", || site.status());
     let feeder = status["nodes"].as_array().unwrap().iter().find(|it| it["role"] == "feeder");
@@ -94,7 +95,10 @@ fn a_restore_holds_what_was_set_and_not_the_substitute_of_an_earlier_start() {
     site.ok("stop --dir run");
     assert_eq!(run.exit_code(), Some(0));
 
-    site.ok(&format!("run {plan} --dir run --safe second.csv --ticks {}", last("run").0));
+    site.ok(&format!(
+        "run {plan} --dir run --no-safe limit --safe second.csv --ticks {}",
+        last("run").0
+    ));
     site.ok("backup --dir run --out copy");
     let _restored = site.spawn(&format!("run {plan} --dir copy"));
     await_more(&site, "copy", "y", 5);

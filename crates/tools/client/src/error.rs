@@ -15,6 +15,8 @@ pub enum Error {
     NotManual(&'static str),
     #[error("`{0}` is a field input, which only its driver sets")]
     Field(String),
+    #[error("`{flag}` is the `valid` flag of `{input}`, which only the runtime sets")]
+    Flag { flag: String, input: String },
     #[error("{name} has been pruned below tick {first}, so tick {wanted} is gone")]
     Pruned { name: String, wanted: u64, first: u64 },
     #[error(
@@ -79,6 +81,7 @@ impl Error {
                 | Self::Value { .. }
                 | Self::NotManual(_)
                 | Self::Field(_)
+                | Self::Flag { .. }
                 | Self::AlreadyHolds { .. }
                 | Self::Pruned { .. }
                 | Self::TimeGone { .. }

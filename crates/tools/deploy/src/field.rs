@@ -10,7 +10,7 @@ use field::catalogue::{self, Catalogue, Signal};
 use field::owners;
 use protocol::field::{Declared, FieldImage, FieldInput, Shape, feeder_lease};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use trace::{Column, Hint, Kind, Row};
 
@@ -20,19 +20,36 @@ pub struct FieldSettings {
     pub inputs: BTreeSet<String>,
     /// Of inputs and outputs, as text. The longest pattern that names a column counts.
     pub safe: BTreeMap<String, String>,
+    /// For some patterns of `safe`, the boolean input that says whether the row's input is true.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub valid: BTreeMap<String, String>,
+    /// The inputs that are meant to have no driver, even if they have a safe value.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub undriven: BTreeSet<String>,
     /// Drivers get no older value.
     pub max_age_ms: u64,
 }
 
 impl Default for FieldSettings {
     fn default() -> Self {
-        Self { inputs: BTreeSet::new(), safe: BTreeMap::new(), max_age_ms: 500 }
+        let (inputs, safe, valid, undriven) = Default::default();
+        Self { inputs, safe, valid, undriven, max_age_ms: 500 }
     }
 }
 
 impl FieldSettings {
     pub fn is_field(&self, input: &str) -> bool {
         !self.inputs.is_empty() && trace::patterns_of(input).any(|it| self.inputs.contains(&it))
+    }
+
+    /// The flag that says whether a field input is true.
+    pub fn flag_of(&self, input: &str) -> Option<&String> {
+        self.valid.get(self.safe_row(input)?.0)
+    }
+
+    /// The pattern of the row whose flag an input is.
+    pub fn flagged_by(&self, flag: &str) -> Option<&String> {
+        self.valid.iter().find_map(|(pattern, it)| (it == flag).then_some(pattern))
     }
 
     /// For settings that have passed [`Self::check`].
@@ -46,13 +63,19 @@ impl FieldSettings {
         patterns?.find_map(|pattern| self.safe.get_key_value(&pattern))
     }
 
-    /// Takes the safe values from a file with the header `signal,value`, for a model's columns.
-    pub fn read_safe(&mut self, path: &Path, columns: &[&Column]) -> Result<(), Error> {
+    /// Takes the safe values from a file with the header `signal,value` or `signal,value,valid`.
+    pub fn read_safe(
+        &mut self,
+        path: &Path,
+        inputs: &[&Column],
+        outputs: &[&Column],
+    ) -> Result<(), Error> {
+        let columns = &[inputs, outputs].concat();
         let refuse = |line, cause| Error::Refused(format!("{}:{line}: {cause}", path.display()));
         let mut lines = BTreeMap::new();
-        self.safe.clear();
-        let sheet = trace::open_sheet(path, ["signal", "value"], 2)?;
-        let is_row = |Row { cells: [signal, value], .. }: &&Row<2>| {
+        (self.safe, self.valid) = Default::default();
+        let sheet = trace::open_sheet(path, ["signal", "value", "valid"], 2)?;
+        let is_row = |Row { cells: [signal, value, _], .. }: &&Row<3>| {
             !value.is_empty() && columns.iter().any(|it| trace::matches(signal, &it.name))
         };
         if let Some(row) = sheet.title.iter().find(is_row) {
@@ -61,7 +84,7 @@ impl FieldSettings {
         for row in sheet.rows {
             let value =
                 row.value(1, "value").map_err(|cause| refuse(row.line, cause.to_string()))?;
-            let Row { line, cells: [signal, _], .. } = row;
+            let Row { line, cells: [signal, _, flag], .. } = row;
             if signal.is_empty() {
                 return Err(refuse(line, "column `signal` is empty".into()));
             }
@@ -70,28 +93,86 @@ impl FieldSettings {
                 let signal = trace::excerpt(&signal);
                 return Err(refuse(line, format!("`{signal}` has another value on line {first}")));
             }
+            if !flag.is_empty()
+                && self.valid.insert(signal.clone(), flag.clone()).is_some_and(|it| it != flag)
+            {
+                let signal = trace::excerpt(&signal);
+                return Err(refuse(
+                    line,
+                    format!("`{signal}` has another flag on an earlier line"),
+                ));
+            }
         }
-        self.check_safe(columns).map_err(|(signal, cause)| refuse(lines[signal], cause))
+        self.check_safe(inputs, outputs).map_err(|(signal, cause)| refuse(lines[signal], cause))
     }
 
-    /// Refuses a pattern that names nothing in the model, and a safe value of the wrong type.
+    /// Refuses a pattern that names nothing in the model, a safe value of the wrong type, and a flag that could lie.
     pub fn check(&self, inputs: &[&Column], outputs: &[&Column]) -> Result<(), Error> {
         if let Some(pattern) = unmatched(self.inputs.iter(), inputs) {
             return Err(Error::Refused(format!("--field: {}", unknown("input", pattern, inputs))));
         }
-        let checked = self.check_safe(&[inputs, outputs].concat());
+        let checked = self.check_safe(inputs, outputs);
         checked.map_err(|(_, cause)| Error::Refused(format!("--safe: {cause}")))
     }
 
     /// Gives the pattern that is at fault, and why.
-    fn check_safe(&self, columns: &[&Column]) -> Result<(), (&String, String)> {
+    fn check_safe(&self, inputs: &[&Column], outputs: &[&Column]) -> Result<(), (&String, String)> {
+        let columns = &[inputs, outputs].concat();
         if let Some(pattern) = unmatched(self.safe.keys(), columns) {
             return Err((pattern, unknown("input or output", pattern, columns)));
         }
+        self.check_flags(inputs)?;
         columns.iter().try_for_each(|Column { name, kind }| {
             let Some((pattern, text)) = self.safe_row(name) else { return Ok(()) };
             Kind::parse(kind, text).map(drop).map_err(|it| (pattern, format!("`{name}`: {it}")))
         })
+    }
+
+    /// A flag is a boolean input that serves one field input, and that only the runtime gives a value.
+    fn check_flags(&self, inputs: &[&Column]) -> Result<(), (&String, String)> {
+        if self.valid.is_empty() {
+            return Ok(());
+        }
+        let kinds = HashMap::<_, _>::from_iter(inputs.iter().map(|it| (&it.name, &it.kind)));
+        let (mut of_row, mut served) = (HashMap::<_, Vec<_>>::new(), HashMap::new());
+        for Column { name, .. } in inputs {
+            self.safe_row(name).inspect(|row| of_row.entry(row.0).or_default().push(name));
+        }
+        for (pattern, flag) in &self.valid {
+            let Some(names) = of_row.get(pattern) else {
+                let cause = format!(
+                    "`{pattern}` is the row of no input, and only a field input can have a `valid` flag"
+                );
+                return Err((pattern, cause));
+            };
+            let (input, other) =
+                (names[0], served.insert(flag, names[0]).or(names.get(1).copied()));
+            let cause = if !kinds.contains_key(flag) {
+                format!("column `valid`: {}", unknown("input", flag, inputs))
+            } else if *kinds[flag] != Kind::Bool {
+                format!("the flag `{flag}` must be an input of type bool")
+            } else if let Some(other) = other {
+                format!(
+                    "the flag `{flag}` would serve both `{input}` and `{other}`; give each a row with a flag of its own"
+                )
+            } else if let Some((row, _)) = self.safe_row(flag) {
+                format!(
+                    "the row `{row}` gives the flag `{flag}` a safe value, but the runtime sets a flag; rename the flag, or make the row leave it out"
+                )
+            } else if self.is_field(flag) {
+                format!(
+                    "--field gives the flag `{flag}` to a driver, but the runtime sets a flag; rename the flag, or make --field leave it out"
+                )
+            } else if !self.is_field(input) {
+                format!(
+                    "`{input}` has the flag `{flag}`, which only a driver's report makes true; give --field {input}"
+                )
+            } else {
+                continue;
+            };
+            return Err((pattern, cause));
+        }
+        Ok(())
     }
 }
 
@@ -127,10 +208,15 @@ impl HostBundle {
         let lease = feeder_lease(settings.medium_ms, settings.jitter_ms, settings.drift_ppm);
         // A file's rows are never late, only not there yet.
         let is_live = !matches!(settings.inputs, InputMode::File { .. });
+        let sensors = program.buffers.iter().filter_map(|it| match it.source {
+            machine::program::Source::Sensor { input, .. } => Some((&inputs[&input].name, input)),
+            _ => None,
+        });
+        let positions = HashMap::<_, _>::from_iter(sensors);
         let mut image = FieldImage::new(program, lease, |input| Declared {
             is_field: field.is_field(&inputs[&input].name),
             safe: field.safe_value(inputs[&input]).filter(|_| is_live),
-            valid: None,
+            valid: field.flag_of(&inputs[&input].name).and_then(|it| positions.get(it).copied()),
             continues: false,
         });
         image.is_manual = settings.inputs == InputMode::Manual;
@@ -205,7 +291,10 @@ impl HostBundle {
                 .at(&port.path)?;
             ports.push(port);
         }
-        let fed = columns.iter().filter(|(input, _)| !inputs.positions.contains_key(input));
+        let flags = HashSet::<_>::from_iter(field.valid.values());
+        let fed = columns.iter().filter(|(input, it)| {
+            !inputs.positions.contains_key(input) && !flags.contains(&it.name)
+        });
         let names = inputs.signals.iter().map(|it| it.column.name.as_str());
         let catalogue = Catalogue {
             numbers: owners::enrol(&self.data, names).at(&self.data.join(owners::FILE))?,

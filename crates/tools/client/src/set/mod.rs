@@ -94,6 +94,8 @@ impl<'a> Setter<'a> {
             .map_err(|cause| Error::Value { input: name.into(), cause })?;
         if cluster.settings.field.is_field(name) {
             return Err(Error::Field(name.into()));
+        } else if let Some(input) = cluster.settings.field.flagged_by(name) {
+            return Err(Error::Flag { flag: name.into(), input: input.clone() });
         }
         match cluster.settings.inputs {
             InputMode::File { .. } => return Err(Error::NotManual("a file")),
