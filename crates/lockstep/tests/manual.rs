@@ -9,8 +9,14 @@ use std::{env, fs};
 use support::{Background, Sandbox, eventually};
 
 /// Each goes on in the directory that those before it leave.
-const WALKED: [&str; 5] =
-    ["tutorial", "guides/field", "guides/history", "guides/changing", "guides/speed"];
+const WALKED: [&str; 6] = [
+    "tutorial",
+    "guides/field",
+    "guides/route-release",
+    "guides/history",
+    "guides/changing",
+    "guides/speed",
+];
 /// The pages name ticks below this, and a run has saved them before a reader has typed them.
 const TYPING_TICKS: u64 = 120;
 
