@@ -16,3 +16,5 @@ Test: `a_far_set_gets_in_while_a_near_client_keeps_setting_the_same_input`, in `
 Model-run outside testing found that HTTP `set`s which were given up in a stall then blocked their input for 3 s each. Any refusal earned precedence, also one that came after seconds in the queue,
 and the client took its next ticket before it saw that it had been given up. Now only a void ticket earns it, and the client looks first.
 Test: `a_refused_request_that_has_been_given_up_takes_no_further_ticket`, in `lockstep/tests/cluster/late_sets.rs`.
+
+[A later design](../commands-now-or-never.md) replaced this fix, and [its tests](../replaced-tests/commands.md).

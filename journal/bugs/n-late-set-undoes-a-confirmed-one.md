@@ -17,3 +17,5 @@ Closing with a reset would have stopped this kernel, but not a queue on the way.
 Cost: one more round trip for a `set` to a controller with no standby. A request that is held back between a program and the console is not covered.
 
 Test: `crates/lockstep/tests/cluster/late_sets.rs`.
+
+[A later design](../commands-now-or-never.md) replaced this fix, and [its tests](../replaced-tests/commands.md).

@@ -9,3 +9,5 @@ Writing before each send would have put a supervisor's answer in the way of ever
 Cost: a `set` whose host is silent ends some seconds later.
 
 Test: `a_set_that_is_not_confirmed_is_listed_whether_its_caller_gives_up_or_is_killed`, in `tests/cluster/events.rs`.
+
+[A later design](../commands-now-or-never.md) replaced this fix, and [its tests](../replaced-tests/commands.md).

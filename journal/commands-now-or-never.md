@@ -1,0 +1,54 @@
+# Commands that are carried out now or never
+
+## Problem
+
+A `set` waited in its feeder's queue until the controller took it, whatever had become of its client. In model-run outside testing, a route was requested and then
+cancelled during a stall. All four commands timed out. When the stall ended they were all latched, and since each input had its own queue, the cancel came no later than
+the request, and the route stayed set. A bad bit in a feeder could also latch any value, since nothing tied an offer to a client.
+
+Three earlier fixes had each added a rule to the feeder: [tickets](bugs/n-late-set-undoes-a-confirmed-one.md), [precedence for far clients](bugs/n-far-set-starves.md), and
+[a look at the client's socket](bugs/n-http-set-outlives-its-client.md).
+
+## Options
+
+These were settled by argument, and only the last was built.
+
+| Option | What goes wrong |
+|---|---|
+| The feeder withdraws a command when its connection closes | A close need not arrive: the client may be cut off, or the console paused. The feeder would also still be trusted for the value and the answer. |
+| The command carries the client's whole time-out as a deadline | That covers a time-out, but not a hang-up. |
+| The client keeps renewing one command | "Never" is then not final, so nobody but the client can ask for the outcome. |
+| The feeder numbers its tickets, and the controller takes several commands in a tick | It cannot tell two concurrent commands from one that was given up and one that followed it. Those need different ticks. A bad bit in a number could also shut out all later commands. |
+| Short attempts that never change, each under a ticket that the controller gives and judges | Chosen. |
+
+[The manual](../docs/internals/commands.md) has the rules. One of them, that latching a command ends all tickets, replaces the feeder's tickets, their precedence, the terms and the chained offers.
+An attempt can safely be sent again, so a takeover or a feeder's death now gives a true answer where it gave "not confirmed". The same request lets a supervisor learn the outcome later.
+
+## A pulse needs no new record
+
+We expected a new kind of record, and a mark in the volumes so that a restore would not take a pulse for the held value. Logging the next tick's plain record in the same
+entry does it all: no log can end on a pulse. Recovery, backups and changes are untouched. A pulse is refused at the last tick before a hold, since its end would overrun that.
+
+## What it costs
+
+A controller latches one command a tick, where each input could.
+
+The order holds for any two inputs of a controller. If no equation joins them, and one has stalled for ten minutes while the other ran on, the first stays ten minutes behind. A command to it
+then waits for ten minutes after each command to the other, and `set` names that cause. A controller cannot know whether two of its inputs meet on some other controller, so it does not guess.
+The planner knows, and could tell it.
+
+## Wrong guesses
+
+- We first kept only each input's last command in a snapshot. The simulator then left a waiting client with no outcome: two commands were in flight, their verdicts were lost, and the controller restarted.
+  A snapshot now has the last two, in a form that older snapshots also satisfy.
+- We meant a new leader to say "never" as soon as it had its log back. But a writer may start on a settled log before two recorders have taken up its epoch, and an older epoch's last entries may then still
+  come back. We found that by reading. It now waits.
+- We meant to give no ticket while an input's readers stand still. A slow region's readers stand still for over a lease between any two ticks, and a ticket that is given after one tick ends before the next. So
+  attempts go on through such a stall, and the controller judges at the moment of the latch.
+
+## What cannot be known
+
+- A client whose connection breaks after it has sent a command sees the same whether the command or the verdict was lost. That is the answer "in doubt".
+- A machine that is frozen together with its clock, with a command on offer, wakes in the same state as one that was never frozen. It may latch the command at its first trigger, before it has heard a recorder's clock.
+  The client has been told "in doubt".
+
