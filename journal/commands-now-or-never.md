@@ -31,7 +31,14 @@ entry does it all: no log can end on a pulse. Recovery, backups and changes are 
 
 ## What it costs
 
-A controller latches one command a tick, where each input could.
+A controller latches one command a tick, where each input could. Measured over HTTP on one controller, alternating release `18f93c1f` and an optimised debug build of
+this, three times each, at a load of 60 on 32 cores:
+
+| ms | Before | After |
+|---|---|---|
+| Median of 100 single commands | 38, 40, 40 | 37, 42, 40 |
+| Slowest of those | 57, 55, 58 | 53, 57, 62 |
+| 16 inputs at once | 43, 77, 66 | 345, 346, 340 |
 
 The order holds for any two inputs of a controller. If no equation joins them, and one has stalled for ten minutes while the other ran on, the first stays ten minutes behind. A command to it
 then waits for ten minutes after each command to the other, and `set` names that cause. A controller cannot know whether two of its inputs meet on some other controller, so it does not guess.
@@ -52,3 +59,10 @@ The planner knows, and could tell it.
 - A machine that is frozen together with its clock, with a command on offer, wakes in the same state as one that was never frozen. It may latch the command at its first trigger, before it has heard a recorder's clock.
   The client has been told "in doubt".
 
+
+## Checks of the tests
+
+We switched off ten rules, one at a time, and ran `sim/tests/sets.rs`. Seven failed at once. Two did not: that a command ends all tickets, and that a verdict waits for the commit. Each now has a test that fails without it.
+The wait for two recorders to take up a new epoch has no such test.
+
+On four hosts, the controller's host was killed three times under four clients. Of 232 commands, 220 gave the log's tick, seven were not set and are not in the log, and five were in doubt. `events` later gave all five the outcome that the log has.

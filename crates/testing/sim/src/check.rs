@@ -74,6 +74,7 @@ fn commands_are_now_or_never(cluster: &Cluster) -> Result<(), Violation> {
             let machine::program::Source::Sensor { input, .. } = buffer.source else { continue };
             for (&tick, &id) in &inputs[input as usize].sets {
                 let (id, at_ns) = (id as usize, inputs[input as usize].latched_ns[tick as usize]);
+                let lease_ns = lease_ns + requests[id].distance.as_nanos() as u64;
                 require(ticks[id].replace(tick).is_none(), id, "at most once")?;
                 require(
                     at_ns <= requests[id].ended_ns + lease_ns + cluster.track.frozen_ns,

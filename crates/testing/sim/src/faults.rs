@@ -90,6 +90,11 @@ impl Cluster {
         self.track.is_unruly = true;
     }
 
+    /// The commands of each new client take so long to reach their feeder.
+    pub fn delay_commands(&mut self, delay_ns: u64) {
+        self.track.distance = std::time::Duration::from_nanos(delay_ns);
+    }
+
     /// Gives each cell that a feeder of commands reads or writes this chance of a bad bit that no seal shows.
     pub fn flip_bits_in_feeders(&mut self, chance: f64) {
         self.track.bad_bits = chance;

@@ -26,6 +26,8 @@ pub struct SetRequest {
     pub asked_ns: u64,
     /// When its client has its answer, or else vanishes without a word.
     pub ended_ns: u64,
+    /// How long its commands take to the feeder, which its client adds to their lease.
+    pub distance: Duration,
     /// The tick that the controller answered with, to the client or to a later inquiry.
     pub accepted: Option<u64>,
     /// What last kept it from being latched.
@@ -47,6 +49,8 @@ pub struct Track {
     open: Vec<usize>,
     /// Whether clients pulse and lose patience, and their network delays and repeats commands.
     pub is_unruly: bool,
+    /// That of each new request.
+    pub distance: Duration,
     /// The chance that a feeder writes a cell with a bad bit, under a good checksum.
     pub bad_bits: f64,
     /// How long clocks have stood still in all. No lease can count that time.
@@ -60,6 +64,7 @@ impl Track {
             requests: Vec::new(),
             open: Vec::new(),
             is_unruly: false,
+            distance: Duration::ZERO,
             bad_bits: 0.0,
             frozen_ns: 0,
         }
@@ -71,6 +76,7 @@ impl Track {
             setting,
             asked_ns,
             ended_ns: asked_ns + patience_ns,
+            distance: self.distance,
             accepted: None,
             hindrance: None,
             is_in_doubt: false,
@@ -144,7 +150,8 @@ impl Track {
                     Ok(Ok(ticket)) => {
                         let is_delayed = self.is_unruly && random.random_bool(0.2);
                         let delay_ms = if is_delayed { random.random_range(0..300) } else { 0 };
-                        let command = Command::new(request.setting, id, ticket, Duration::ZERO);
+                        let command = Command::new(request.setting, id, ticket, request.distance);
+                        let delay_ms = delay_ms + request.distance.as_millis() as u64;
                         request.attempt = command.map(|it| (it, now_ns + delay_ms * MILLISECOND));
                         (request.is_in_doubt, request.plan) = (command.is_some(), plan);
                     }

@@ -134,6 +134,29 @@ fn a_command_to_an_input_that_lags_gets_a_later_tick_than_the_command_before_it(
 }
 
 #[test]
+fn a_command_that_is_held_back_is_not_latched_after_a_later_one_to_another_input() {
+    for is_followed in [false, true] {
+        let mut railway = Railway::new(1, false, false);
+        railway.cluster.delay_commands(SECOND);
+        railway.set(FAR, 7, 30);
+        railway.run(50);
+        railway.cluster.delay_commands(0);
+        is_followed.then(|| railway.set(NEAR, 8, 500));
+        assert_eq!(railway.finish()[0].accepted.is_none(), is_followed);
+    }
+}
+
+#[test]
+fn a_command_that_meets_the_start_of_a_stall_is_in_doubt_until_it_is_committed() {
+    let mut railway = Railway::new(1, false, false);
+    railway.set(NEAR, 7, 30);
+    railway.pause_recorders();
+    railway.run(2_000);
+    assert!(railway.cluster.requests().all(|it| it.is_in_doubt));
+    assert!(railway.finish()[0].accepted.is_some());
+}
+
+#[test]
 fn a_command_in_doubt_gets_its_outcome_from_the_next_boot_or_the_standby() {
     let mut outcomes = [0; 2];
     for seed in 0..32 {
