@@ -11,7 +11,7 @@ use std::ops::Range;
 /// Calls that end the process or only manage memory, and the C library's routines that a controller hashes in
 /// each trigger.
 const MAY_BE_SHARED: &str = r"(?x)^(
-    core::panicking::.* | core::.*_(fail|failed) | core::.*::panic_.* | _Unwind_Resume
+    core::panicking::.* | core::.*_(fail|failed) | (core|std)::.*::panic_.* | _Unwind_Resume
     | alloc::alloc::handle_alloc_error | alloc::raw_vec::(handle_error|capacity_overflow) | __rustc::__rust_.*
     | __rustc::__rdl_.* | malloc | calloc | realloc | free | posix_memalign
     | <alloc::raw_vec::.*>::(grow_one|finish_grow) | alloc::sync::arcinner_layout_for_value_layout

@@ -1,4 +1,5 @@
-//! A processor that always gets one operation wrong, for tests. No product build contains this crate.
+//! A processor that always gets one operation wrong, and memory that flips a bit. They are for tests, and an installed
+//! program does not contain this crate.
 
 use std::cell::Cell;
 
@@ -40,7 +41,16 @@ pub struct Defect {
     pub slip: Slip,
 }
 
+/// One bit of a state, a constant or an input, which is inverted as one channel loads that for one firing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Flip {
+    /// How many words are loaded before it.
+    pub after: u32,
+    pub bit: u8,
+}
+
 thread_local! {
+    static COMING: Cell<Option<Flip>> = const { Cell::new(None) };
     static PRESENT: Cell<Option<Defect>> = const { Cell::new(None) };
 }
 
@@ -50,6 +60,22 @@ pub fn with<T>(defect: Option<Defect>, work: impl FnOnce() -> T) -> T {
     let outcome = work();
     PRESENT.set(before);
     outcome
+}
+
+/// Counts `flip` down during `work`, and empties it once it has happened.
+pub fn with_flip<T>(flip: &mut Option<Flip>, work: impl FnOnce() -> T) -> T {
+    COMING.set(*flip);
+    let outcome = work();
+    *flip = COMING.take();
+    outcome
+}
+
+/// What memory gives in place of the `right` word.
+#[inline]
+pub fn stored(right: u64) -> u64 {
+    let Some(Flip { after, bit }) = COMING.get() else { return right };
+    COMING.set(after.checked_sub(1).map(|after| Flip { after, bit }));
+    right ^ u64::from(after == 0) << bit
 }
 
 /// What `unit` gives in place of the `right` result.

@@ -67,6 +67,14 @@ pub fn compared(ordering: Ordering) -> u64 {
     on!(Compare, (ordering as i8 + 1) as u64)
 }
 
+/// A word on its way from memory to a register.
+#[inline(always)]
+pub fn stored(word: u64) -> u64 {
+    #[cfg(feature = "defects")]
+    let word = defects::stored(word);
+    word
+}
+
 /// A result of the floating-point unit.
 #[inline(always)]
 pub fn real(bits: u64) -> u64 {

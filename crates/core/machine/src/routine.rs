@@ -10,7 +10,7 @@
 use crate::op::{Arithmetic, Own};
 use crate::program::Stage;
 use crate::step::{self, Step};
-use crate::{Instruction, Tables, Value};
+use crate::{Instruction, Tables, Value, processor};
 use alloc::boxed::Box;
 use alloc::vec;
 use alloc::vec::Vec;
@@ -53,7 +53,7 @@ impl Registers {
 
     #[inline(always)]
     pub fn set(&mut self, register: usize, value: Value) {
-        self.bits[register] = Own::code(value.bits);
+        self.bits[register] = processor::stored(Own::code(value.bits));
         if !value.is_defined() {
             (self.faults[register], self.faulty) = (value.fault, true);
         }

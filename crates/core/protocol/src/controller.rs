@@ -41,7 +41,7 @@ use alloc::vec;
 use core::time::Duration;
 use port::Port;
 use port::cache::warm;
-use quorum::{Claim, Event, Note, SEATS, Unheard, Writer, WriterPhase};
+use quorum::{Claim, Event, Note, SEATS, Timing, Unheard, Writer, WriterPhase};
 
 /// Bounds one trigger's work while a long replay is under way.
 const MAX_REFILLS: usize = 64;
@@ -383,7 +383,9 @@ impl Controller {
             (Some(writer.epoch().counter), io.is_unfed() || engine.longest_idle() >= io.round())
         } else if let Some(era) = writer.stands_by_in() {
             // One that has been cut off goes on, so that it is not elected for being punctual.
-            let is_asked = writer.other_notes().any(|it| it.unheard.count().is_some());
+            let is_sounder = |it: Note| it.timing == Timing::Faulty && !self.punctuality.is_faulty;
+            let is_asked =
+                writer.other_notes().any(|it| it.unheard.count().is_some() || is_sounder(it));
             let is_wanted = is_asked || probe.is_on() && probe.unheard().count() != Some(0);
             if is_wanted {
                 port.enter_era(era);

@@ -2,7 +2,8 @@
 //!
 //! A leader that stands still cannot tell a cut from a neighbour that is dead, or that stands still too. So
 //! it *pings* them all, in rounds, and [notes](quorum::Note) how many do not answer. A standby that hears of
-//! any does the same, and is elected if it misses fewer. If it misses as many, nothing happens.
+//! any does the same, and is elected if it misses fewer. If it misses as many, nothing happens. The standby of a
+//! leader on a faulty machine pings too, and is elected unless it misses more.
 
 use crate::image::ControllerImage;
 use crate::routes::{Ping, RouteWiring};

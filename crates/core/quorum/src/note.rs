@@ -62,12 +62,14 @@ pub enum Timing {
 impl Note {
     /// Whether this instance would lead better than the other.
     pub(crate) fn outdoes(&self, other: &Self) -> bool {
-        let is_steadier = (self.timing, other.timing) == (Timing::Punctual, Timing::Late)
-            || other.timing == Timing::Faulty && self.timing != Timing::Faulty;
+        let is_steadier = (self.timing, other.timing) == (Timing::Punctual, Timing::Late);
+        let is_sounder = other.timing == Timing::Faulty && self.timing != Timing::Faulty;
         let is_better = match (self.unheard.count(), other.unheard.count()) {
             (Some(own), Some(others)) if own != others => own < others,
             (Some(1..), None) => false,
-            _ => is_steadier,
+            // Without a count, an instance that is cut off would take the lead again and again.
+            (Some(_), _) => is_sounder || is_steadier,
+            (None, _) => is_steadier,
         };
         self.lacks < other.lacks || self.lacks == other.lacks && is_better
     }

@@ -26,6 +26,7 @@ pub struct Boot {
 #[derive(Clone)]
 pub enum Machine {
     Controller(Box<Controller>),
+    Channels(Box<crate::channels::Channels>),
     Recorder(Box<RecorderBoot>),
     /// With the inputs that it serves.
     Feeder(Feeder, Vec<u32>),

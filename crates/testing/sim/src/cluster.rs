@@ -87,6 +87,7 @@ pub struct Cluster {
     pub(crate) noted: Vec<Claim>,
     /// The disks that recorders have left while they were sure of them, for as long as their hosts are up.
     pub(crate) footprints: BTreeMap<NodeId, MemoryStore>,
+    pub(crate) hardware: BTreeMap<NodeId, crate::Hardware>,
     seed: u64,
     pub(crate) plans: Plans,
     controllers_per_zone: u32,
@@ -149,6 +150,7 @@ impl Cluster {
             follows_saved: true,
             footprints: BTreeMap::new(),
             noted: vec![Claim::default(); controllers],
+            hardware: BTreeMap::new(),
             seed: setup.seed,
             plans: Plans::default(),
             controllers_per_zone: setup.controllers_per_zone as u32,
@@ -436,8 +438,11 @@ impl Cluster {
                 let first = if writer.phase() == WriterPhase::Running { writer.len() } else { 0 };
                 let (phase, own_ns) = (writer.phase(), now_ns - boot.frozen_ns);
                 let clock = || boot.schedule.reading(own_ns);
+                let hardware = self.hardware.entry(node).or_default();
                 let allocations = allocation_counter::measure(|| {
-                    controller.trigger(&mut boot.port, boot.field.as_mut(), count, clock)
+                    hardware.compute(|| {
+                        controller.trigger(&mut boot.port, boot.field.as_mut(), count, clock)
+                    })
                 });
                 let is_steady = phase == WriterPhase::Running || controller.writer().stands_by();
                 // A copy of a controller has none of the room that the original has reserved.
@@ -445,6 +450,24 @@ impl Cluster {
                     return Err(Violation::Allocated(node));
                 }
                 self.saved.latches.note(controller.writer(), first, now_ns);
+            }
+            (Machine::Channels(channels), _) => {
+                let was_running =
+                    channels.comparator.controller().writer().phase() == WriterPhase::Running;
+                let (hardware, mut outcome) = (self.hardware.entry(node).or_default(), Ok(()));
+                let times = (count, boot.schedule.reading(now_ns), now_ns);
+                let allocations = allocation_counter::measure(|| {
+                    outcome = channels.trigger(boot.port.cells(), hardware, times)
+                });
+                let is_steady =
+                    was_running || channels.comparator.controller().writer().stands_by();
+                if is_steady && allocations.count_total > 0 {
+                    return Err(Violation::Allocated(node));
+                }
+                if let Err(fault) = outcome {
+                    hardware.found.push(fault);
+                    self.boots[index] = None;
+                }
             }
             (Machine::Feeder(feeder, served), _) => self.track.feed(
                 (feeder, boot.plan),

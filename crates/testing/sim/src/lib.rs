@@ -9,6 +9,7 @@ pub mod scenario;
 
 pub use ages::Stated;
 pub use carrier::{Carrier, Times};
+pub use channels::Hardware;
 pub use cluster::{Cluster, Setup};
 pub use faults::Disk;
 pub use field::Driver;
@@ -22,6 +23,7 @@ mod ages;
 mod boot;
 mod carrier;
 mod changes;
+mod channels;
 mod cluster;
 #[path = "../../../core/quorum/src/tests/even_fork.rs"]
 mod even_fork;

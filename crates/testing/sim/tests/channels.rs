@@ -1,0 +1,120 @@
+//! Bad memory and bad processors, in virtual time. Every trigger also shows that two channels allocate nothing.
+
+#[path = "support/hosts.rs"]
+#[expect(dead_code, reason = "no whole host dies here")]
+mod hosts;
+
+use defects::{Defect, Flip, Slip, Unit};
+use hosts::Hosts;
+use planner::Options;
+use port::NodeId::{self, Controller, Standby};
+use railway::Kind;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use sim::{MILLISECOND, SECOND, Violation};
+
+const CONTROLLERS: u32 = 6;
+
+fn instances() -> impl Iterator<Item = NodeId> {
+    (0..CONTROLLERS).flat_map(|it| [Controller(it), Standby(it)])
+}
+
+fn with_one_channel(seed: u64) -> Hosts {
+    Hosts::new(Kind::Line, CONTROLLERS as usize, 2, &Options::default(), seed)
+}
+
+fn with_two_channels(seed: u64) -> Hosts {
+    let mut hosts = with_one_channel(seed);
+    instances().for_each(|it| hosts.cluster.start_with_two_channels(it));
+    hosts.cluster.run_on(50, 10 * SECOND).unwrap();
+    hosts
+}
+
+/// The instance that leads, and the other.
+fn pair(hosts: &Hosts, controller: u32) -> [NodeId; 2] {
+    let mut pair = [Controller(controller), Standby(controller)];
+    let latest = pair.map(|it| hosts.cluster.health_of(it).unwrap().summary.latest);
+    pair.rotate_left(latest[0].max(latest[1]).instance() as usize);
+    pair
+}
+
+/// Flips bits in leaders' values, starts again what has ended, and counts those ends.
+fn flip_bits(hosts: &mut Hosts, flips: usize) -> Result<usize, Violation> {
+    let (mut rng, mut ends) = (SmallRng::seed_from_u64(1), 0);
+    for _ in 0..flips {
+        let [leader, _] = pair(hosts, rng.random_range(0..CONTROLLERS));
+        let flip = Flip { after: rng.random_range(0..2_000), bit: rng.random_range(0..3) };
+        hosts.cluster.hardware(leader).flip = Some(flip);
+        hosts.cluster.run_for(300 * MILLISECOND)?;
+        for instance in Vec::from_iter(instances().filter(|&it| !hosts.cluster.is_up(it))) {
+            hosts.cluster.start_with_two_channels(instance);
+            ends += 1;
+        }
+    }
+    hosts.check()?;
+    hosts.cluster.run_on(50, 10 * SECOND).map(|()| ends)
+}
+
+#[test]
+fn bit_flips_save_a_wrong_value_with_one_channel_and_none_with_two() {
+    let alone = flip_bits(&mut with_one_channel(1), 30);
+    assert!(matches!(alone, Err(Violation::WrongValue { .. })), "{alone:?}");
+    let ends = flip_bits(&mut with_two_channels(1), 500).unwrap();
+    assert!(ends > 100, "only {ends} flips were found");
+}
+
+#[test]
+fn a_processor_that_always_gets_one_operation_wrong_saves_no_wrong_value() {
+    let mut noticed = Vec::new();
+    for unit in Unit::ALL {
+        for slip in [Slip::Adds(1), Slip::Flips(0), Slip::Sets(0), Slip::Clears(0), Slip::Flips(4)]
+        {
+            let mut hosts = with_two_channels(2);
+            let [leader, _] = pair(&hosts, 3);
+            hosts.cluster.hardware(leader).defect = Some(Defect { unit, slip });
+            hosts.cluster.run_on(100, 10 * SECOND).unwrap();
+            assert_eq!(hosts.check(), Ok(()), "{unit:?} {slip:?}");
+            noticed.extend(hosts.cluster.hardware(leader).found.first().map(|_| unit));
+        }
+    }
+    // The railway has no reals and no machine integers.
+    let used = Unit::ALL.into_iter().filter(|it| ![Unit::Real, Unit::Shift].contains(it));
+    noticed.dedup();
+    assert_eq!(noticed, Vec::from_iter(used));
+}
+
+#[test]
+fn a_leader_that_computes_wrongly_leaves_no_longer_gap_than_one_that_dies() {
+    for seed in 0..10 {
+        let [dead, faulty] =
+            [None, Some(Defect { unit: Unit::Add, slip: Slip::Adds(1) })].map(|defect| {
+                let mut hosts = with_two_channels(seed);
+                let [leader, _] = pair(&hosts, 3);
+                let strike = |it: &mut Hosts| match defect {
+                    None => it.cluster.kill(leader),
+                    Some(_) => it.cluster.hardware(leader).defect = defect,
+                };
+                hosts.gap_after(strike).unwrap()
+            });
+        assert!((50..=dead).contains(&faulty), "{faulty} ms against {dead} ms with seed {seed}");
+    }
+}
+
+#[test]
+fn an_instance_on_a_faulty_machine_leads_only_while_the_other_cannot() {
+    let mut hosts = with_two_channels(3);
+    let [faulty, sound] = pair(&hosts, 3);
+    let mut leader_after = |event: &dyn Fn(&mut sim::Cluster)| {
+        event(&mut hosts.cluster);
+        hosts.cluster.run_for(5 * SECOND).unwrap();
+        let hertz = hosts.cluster.slowest_hz(10 * SECOND).unwrap();
+        assert!(hertz >= 48.5, "{hertz} Hz");
+        pair(&hosts, 3)[0]
+    };
+    assert_eq!(leader_after(&|it| it.hardware(faulty).is_marked_faulty = true), sound);
+    assert_eq!(leader_after(&|it| it.kill(sound)), faulty);
+    assert_eq!(leader_after(&|it| it.start_with_two_channels(sound)), sound);
+    assert_eq!(leader_after(&|it| instances().for_each(|other| it.cut(other, sound))), faulty);
+    assert_eq!(leader_after(&|it| it.mend_cuts()), sound);
+    assert_eq!(leader_after(&|it| it.hardware(sound).is_marked_faulty = true), sound);
+    hosts.check().unwrap();
+}
