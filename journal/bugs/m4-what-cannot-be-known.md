@@ -1,6 +1,6 @@
 # M4: one unexplained mismatch with Kind 2, and a recoding that `change` can miss
 
-Both were known (K19 and K20). The first is open, and so is a part of the second.
+Both were known (K19 and K20). The first is open. The second is closed: [state is now carried only where that is proved](../carry-by-proof.md), and all the nets below are deleted.
 
 ## The mismatch
 
@@ -56,9 +56,9 @@ a slower flasher, a call that gains a clock. `rewrites.rs` therefore wants a sig
 
 If constructors change places while all of them are read, those sets are the same. So `is_read_swapped` looks at what each test picks, raises or is joined with, and asks if that has passed to another constructor.
 
-Still open: the same, where what each test is joined with is edited too. Nothing in the text then ties an old test to a new one.
+Never caught: the same, where what each test is joined with is edited too. Nothing in the text then ties an old test to a new one.
 
-Tests, in `crates/plan/carry/tests/carry`: `a_code_that_is_renumbered_beside_another_edit_of_its_stream_is_refused`, and `translations.rs`, whose last test is the open case and is expected to fail.
+Tests, in `crates/plan/carry/tests/carry`: `a_code_that_is_renumbered_beside_another_edit_of_its_stream_is_refused`, and `translations.rs`.
 
-Also open, and new with this net: some plain edits are asked about. A lock that random inputs never set in one model, and soon set in the other, looks inverted. A new setting looks like a code if what it is compared
-with is edited too. `a_much_shorter_timer_before_a_lock_needs_no_row` is expected to fail. The row `*,*` answers these questions, and so also one about a flag that truly is inverted.
+New with this net, some plain edits were asked about. A lock that random inputs never set in one model, and soon set in the other, looks inverted. A new setting looks like a code if what it is compared
+with is edited too. The row `*,*` answers these questions, and so also one about a flag that truly is inverted.

@@ -7,5 +7,5 @@ Found by model-run outside testing. 0.4.0 has it too.
 - **Fix.** They leave out an input that is over 25 ticks behind every stream. It is unknown in the rehearsal, so a new stream that needs it is listed as `unknown`.
 - **Cost.** If the old model's state needs that input, the rehearsal fails and says so, as the change would.
 - **Test.** `nor_does_a_rehearsal_or_a_backup_end_where_it_does` failed before.
-- **Still open.** Model-run outside testing found that both fail also if no stream reads that state, and that the rehearsal names no input. A checkpoint cannot hold an unknown memory, and no fix was tried.
-  A rehearsal of the wrong ticks was worse. `but_such_state_holds_nothing_up_if_no_stream_reads_it` is expected to fail.
+- **A second case.** Both also failed if no stream read that state, since a checkpoint could not hold an unknown memory. A change and a rehearsal now take such a checkpoint, and refuse only an unknown memory
+  that a stream of the new model reads. Any other becomes undefined. `state_that_needs_a_spare_input_holds_nothing_up_if_no_stream_reads_it` failed before.

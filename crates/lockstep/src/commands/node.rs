@@ -1,6 +1,6 @@
 //! Both ends of starting a node: the supervisor's call, and the process that it makes.
 
-use crate::supervisor::{checker, memory, quarters};
+use crate::supervisor::{checker, crosscheck, memory, quarters};
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use deploy::stored::read_undecoded;
@@ -36,6 +36,7 @@ enum Kind {
     Feeder,
     Recorder,
     Checker,
+    Crosschecker,
     Cleaner,
 }
 
@@ -51,6 +52,7 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
             Ok(recorder::run(opening.begin_recorder(config), wait)?)
         }
         Kind::Checker => checker::run(&file),
+        Kind::Crosschecker => crosscheck::run(&file),
         Kind::Cleaner => Ok(memory::remove_when_orphaned(&file)?),
     };
     let outcome = be().inspect_err(|error| give_up_port(error, &file));
@@ -133,7 +135,15 @@ pub fn spawn(role: Role, file: &Path, gate: Option<&io::PipeReader>) -> io::Resu
 }
 
 pub fn spawn_checker(file: &Path) -> io::Result<Child> {
-    command(Kind::Checker, file).arg(parent()).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()
+    spawn_with_pipes(Kind::Checker, file)
+}
+
+pub fn spawn_crosschecker(dir: &Path) -> io::Result<Child> {
+    spawn_with_pipes(Kind::Crosschecker, dir)
+}
+
+fn spawn_with_pipes(kind: Kind, file: &Path) -> io::Result<Child> {
+    command(kind, file).arg(parent()).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()
 }
 
 fn parent() -> String {

@@ -363,10 +363,12 @@ impl Host {
         }
         let (has_files, is_announced) = (is_staged(&next), arrival.is_some());
         drop(next);
-        let (files, arrival) = match arrival.filter(|_| has_files) {
-            Some(arrival) => (None, arrival),
-            None => self.bundle.fetch(succession.clone(), has_files, self.bundle.shelves())?,
-        };
+        // An opening that was damaged after the cross-check is fetched instead.
+        let (files, arrival) =
+            match arrival.filter(|it| has_files && it.opening.digest() == it.digest) {
+                Some(arrival) => (None, arrival),
+                None => self.bundle.fetch(succession.clone(), has_files, self.bundle.shelves())?,
+            };
 
         let mut next = lock(&self.prospect.next);
         if is_done(&next) {

@@ -6,6 +6,7 @@
 mod accord;
 mod change;
 pub mod checker;
+pub mod crosscheck;
 mod doubts;
 mod events;
 mod faults;
@@ -203,6 +204,7 @@ impl Supervisor {
         let routes = routes::routes(host.clone())
             .merge(doubts)
             .merge(change::routes(host.clone()))
+            .merge(crosscheck::routes(host.clone()))
             .merge(sources::routes(host.clone()))
             .merge(events::routes(host.clone()))
             .merge(faults::routes(host.clone()))

@@ -190,7 +190,14 @@ fn status_names_a_hold_and_it_ends_when_nobody_renews_it() {
     // A host may hear of a change from its recorder, and have switched by the time that it is told to.
     let opening = deploy::HostBundle::open(&site.path("run"), &site.path("run")).unwrap().opening;
     let succession = opening.succession.clone().unwrap();
-    ask(token, Step::Switch(Arrival { succession, opening, past: None }.into())).unwrap();
+    ask(
+        token,
+        Step::Switch(
+            Arrival { succession, digest: deploy::Opening::digest(&opening), opening, past: None }
+                .into(),
+        ),
+    )
+    .unwrap();
     eventually("status names the change", || {
         hold(token).unwrap();
         site.ok("status --dir run").contains("a change of plan holds the streams").then_some(())

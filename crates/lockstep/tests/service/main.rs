@@ -6,6 +6,7 @@ mod backup;
 mod carry;
 mod change;
 mod checker;
+mod crosscheck;
 mod endings;
 mod every_step;
 mod files;

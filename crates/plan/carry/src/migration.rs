@@ -5,6 +5,7 @@ use crate::graph::Renames;
 use crate::numbered::Both;
 use lustre::{Model, Type};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
@@ -22,7 +23,7 @@ pub const AS_LISTED: &str = "as listed";
 ///
 /// A *drafted* file names both models and has a confirmation in each row. A *plain* file has only the columns
 /// `signal` and `from`.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Migration {
     file: PathBuf,
     /// How a drafted file names the old model and the new model.
@@ -31,7 +32,7 @@ pub struct Migration {
 }
 
 /// What the file says of one name, with what it takes from its group.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Row {
     pub line: u64,
     pub signal: String,

@@ -29,7 +29,7 @@ pub fn flatten(model: &Model) -> Result<Graph, lustre::Error> {
 }
 
 /// How one of `Model::memories` begins in a plan that takes over from another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Begins {
     /// As at tick 0.
     Afresh,

@@ -1,6 +1,7 @@
 //! The machines that controllers run on, and the network between them.
 
 use crate::Conditions;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// What a datagram costs its sender, and again its receiver, on a rented virtual machine.
@@ -12,7 +13,7 @@ const SMALL_LATENESS_MS: f64 = 2.0;
 /// What a disk is taken to write in a second, in MB.
 pub const DISK_MB_S: f64 = 200.0;
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Host {
     pub name: String,
     pub domain: u32,
@@ -26,7 +27,7 @@ pub struct Host {
 }
 
 /// Where a host's controllers have their second instances.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standby {
     None,
     /// On any host in another domain.
@@ -60,7 +61,7 @@ impl Host {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Hosts {
     pub hosts: Vec<Host>,
     /// A position in `hosts` for each controller.

@@ -23,6 +23,11 @@ pub(crate) fn encode_as(format: u32, value: &impl Serialize) -> Vec<u8> {
     [&format.to_le_bytes()[..], &xxh3_64(&body).to_le_bytes(), &body].concat()
 }
 
+/// The value in bytes that [`encode`] has just made.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes.get(HEADER as usize..)?).ok()
+}
+
 pub fn write(path: &Path, value: &impl Serialize) -> Result<(), Error> {
     net::files::write_private(path, &encode(value)).at(path)
 }

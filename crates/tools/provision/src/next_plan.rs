@@ -2,6 +2,7 @@
 
 use crate::blueprint::Blueprint;
 use crate::bundles::{self, check_ports, host_dir};
+use crate::recipe::Layout;
 use crate::{Deployment, Planned, Roster, RunOptions, feed};
 use deploy::change::{Arrival, Files, Succession, write_client};
 use deploy::share::Share;
@@ -25,6 +26,7 @@ pub struct NextPlan {
     /// By host, for those of the new plan.
     pub hosts: BTreeMap<u32, Files>,
     pub client: Files,
+    pub(crate) layout: Layout,
     /// The directory of a deployment's bundles, and its authority.
     bundles: Option<(PathBuf, Authority)>,
 }
@@ -79,6 +81,7 @@ impl NextPlan {
             sites: [(0, site)].into(),
             hosts: [(0, files)].into(),
             client: Files::new(),
+            layout: Layout::OneMachine { has_standbys: run_options.standby },
             bundles: None,
         })
     }
@@ -94,6 +97,8 @@ impl NextPlan {
         let roster = Roster::new(deployment, cluster)?;
         let Blueprint { manifest, shares } =
             Blueprint::numbered(planned, &|place| roster.numbers[place as usize]);
+        let planned_for = deployment.hosts_for(&planned.graph, &planned.placement)?;
+        let layout = Layout::Deployment(planned_for, roster.numbers.clone());
         let (known, mut hosts) = (cluster.network.directory.all(), roster.hosts);
         check_ports(hosts.values().zip(shares.iter().map(|share| share.ports)))?;
         let scratch = tempfile::tempdir_in(root).at(root)?;
@@ -153,6 +158,7 @@ impl NextPlan {
             sites,
             hosts: files,
             client,
+            layout,
             bundles,
         })
     }

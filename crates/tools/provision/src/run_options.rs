@@ -4,7 +4,7 @@ use deploy::{FieldSettings, InputMode, Settings};
 use planner::Conditions;
 use std::path::PathBuf;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct RunOptions {
     pub file: Option<PathBuf>,
     pub random: bool,

@@ -20,7 +20,7 @@ mod resume;
 mod sweep;
 
 pub use backup::backup;
-pub use change::{Change, Course};
+pub use change::{Change, Course, Crosschecker};
 pub use checker::Checker;
 pub use ends::WrongValue;
 pub use rehearsal::rehearse;
@@ -46,6 +46,12 @@ pub enum Error {
         String::from_iter(.0.iter().take(20).map(|it| format!("\n  {it}")))
     )]
     BreaksProperties(Vec<reference::Verdict>),
+    #[error("host {name} could not work out the change a second time: {cause}")]
+    NoCrosscheck { name: String, cause: String },
+    #[error(
+        "this machine and host {name} have not worked out the same {what}, so one of the two computes wrongly. Try the change from another machine"
+    )]
+    Disagreement { what: &'static str, name: String },
     #[error("{0} had no reading when the change began, and has one now")]
     Woken(String),
     #[error(

@@ -114,7 +114,7 @@ impl<'a> Router<'a> {
     }
 
     fn cost(&self, flow: &Flow, leg: [u32; 2]) -> f64 {
-        let price = |segment| ((self.load(segment) - 1.0) / PRICE_STEP).min(100.0).exp();
+        let price = |segment| libm::exp(((self.load(segment) - 1.0) / PRICE_STEP).min(100.0));
         self.hops.added(flow, leg) * (price(leg[0]) + price(leg[1]))
     }
 

@@ -154,7 +154,7 @@ impl Trials<'_> {
             choice,
             slowness: 0.0,
             lateness: 0.0,
-            cpu: us / plain_us + OVERLOAD_PRICE * excess.max(1.0).ln(),
+            cpu: us / plain_us + OVERLOAD_PRICE * libm::log(excess.max(1.0)),
         };
         let outcomes = choices.iter().zip(cpu).map(outcome).collect();
         Some(Candidate { channels, stages, outcomes })
@@ -194,12 +194,12 @@ impl Trials<'_> {
 }
 
 fn slowness(hertz: f64) -> f64 {
-    ((TICK_HZ / hertz).ln() / RATE_PER_CPU - 1.0).max(0.0)
+    (libm::log(TICK_HZ / hertz) / RATE_PER_CPU - 1.0).max(0.0)
 }
 
 /// Sooner is always better. Missing the goal costs 1 more, and so does each further factor of e.
 fn lateness(times_the_goal: f64) -> f64 {
-    if times_the_goal > 1.0 { 2.0 + times_the_goal.ln() } else { times_the_goal }
+    if times_the_goal > 1.0 { 2.0 + libm::log(times_the_goal) } else { times_the_goal }
 }
 
 /// By region. A controller's time is shared evenly among its stages.

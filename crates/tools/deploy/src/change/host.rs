@@ -106,7 +106,7 @@ impl HostBundle {
             (!has_files).then(|| unpack::<BTreeMap<u32, Files>>(&sources, hosts)).transpose()?;
         let files =
             all.map(|mut all| all.remove(&self.number()).ok_or_else(left_out)).transpose()?;
-        Ok((files, Arrival { succession, opening, past: Some(past) }))
+        Ok((files, Arrival { succession, digest: opening.digest(), opening, past: Some(past) }))
     }
 
     /// For a staged bundle, of a plan that came after `turn` others. A recorder with no store of that plan
@@ -133,7 +133,7 @@ impl HostBundle {
     /// Writes all that a staged bundle lacks, so that [`handover::switch`] needs no more room.
     pub fn complete(
         &mut self,
-        Arrival { succession, opening, past }: Arrival,
+        Arrival { succession, opening, past, .. }: Arrival,
     ) -> Result<(), Error> {
         let next = self.data.join(names::NEXT);
         self.opening = opening;

@@ -9,6 +9,7 @@
 //! A host may hear of that from `change`, from its own recorder or from any other host. It finds all
 //! that it then needs in the volumes of the first zone's recorders.
 
+pub mod crosscheck;
 mod host;
 pub mod sources;
 
@@ -124,6 +125,8 @@ pub struct Takeover {
 pub struct Arrival {
     pub succession: Succession,
     pub opening: Opening,
+    /// What a second machine has worked out for that.
+    pub digest: u128,
     /// If it has a client's files.
     pub past: Option<Vec<u8>>,
 }
@@ -136,9 +139,18 @@ pub fn pack(value: &impl Serialize, links: Vec<Name>) -> Volume {
     Volume::of_files(&[(CONTENTS.into(), bytes)].into(), links)
 }
 
+fn contents<T: DeserializeOwned>(volume: &Volume) -> Option<T> {
+    postcard::from_bytes(&volume.files().remove(CONTENTS)?).ok()
+}
+
+impl Takeover {
+    pub fn of(volume: &Volume) -> Option<Self> {
+        contents(volume)
+    }
+}
+
 fn unpack<T: DeserializeOwned>(sources: &Sources, name: Name) -> Result<T, Error> {
-    let bytes = sources.volume(name)?.files().remove(CONTENTS);
-    let value = bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+    let value = contents(&sources.volume(name)?);
     value.ok_or_else(|| Error::Refused(format!("another version of lockstep made volume {name}")))
 }
 

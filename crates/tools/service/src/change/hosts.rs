@@ -2,7 +2,9 @@
 
 use super::Ending;
 use crate::{Error, Tell};
-use deploy::change::{Arrival, DISPLACED, LEASE, Limit, NOT_DECIDED, Step, pack, sources};
+use deploy::change::{
+    Arrival, DISPLACED, LEASE, Limit, NOT_DECIDED, Step, crosscheck, pack, sources,
+};
 use deploy::past::Base;
 use deploy::{Cluster, Manifest, Role, api};
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -45,6 +47,8 @@ pub struct Hosts<'a> {
     deciders: Vec<Endpoint>,
     runtime: Runtime,
 }
+
+type Reply = tokio::task::JoinHandle<Result<net::Bytes, String>>;
 
 /// Gives the last plan that the host knows to be decided.
 type Answer = Result<u64, net::Error>;
@@ -144,6 +148,50 @@ impl<'a> Hosts<'a> {
         let answers =
             futures_util::future::join_all(requests.filter(|it| up.contains(&it.0)).map(ask));
         self.runtime.block_on(answers).into_iter().collect()
+    }
+
+    /// Sends a request for a cross-check. Planning may take minutes, so the host must show meanwhile that it lives.
+    pub fn crosscheck(&self, host: u32, request: &crosscheck::Request) -> Reply {
+        let (client, probe_path, cause) =
+            (self.client.clone(), self.path(host), self.down.get(&host).cloned());
+        let path = format!("{}/{}", crosscheck::ROUTE, self.next.sites[&host].token);
+        let body = postcard::to_stdvec(request).expect("a vector has room");
+        let probe = postcard::to_stdvec(&Step::Ask).expect("a vector has room");
+        self.runtime.spawn(async move {
+            cause.map_or(Ok(()), Err)?;
+            let watch = async {
+                loop {
+                    client
+                        .post(api::supervisor(host), &probe_path, probe.clone(), PROMPTLY)
+                        .await?;
+                    sleep(LEASE / 5).await;
+                }
+            };
+            let reply = tokio::select! {
+                reply = client.post(api::supervisor(host), &path, body, EVENTUALLY) => reply,
+                failure = watch => failure,
+            };
+            reply.map_err(|it| it.to_string())
+        })
+    }
+
+    /// With no `limit`, it calls `remind` now and then.
+    pub fn await_reply(
+        &self,
+        mut reply: Reply,
+        limit: Option<Duration>,
+        remind: impl Fn(),
+    ) -> Result<net::Bytes, String> {
+        loop {
+            match self
+                .runtime
+                .block_on(async { timeout(limit.unwrap_or(MEANWHILE), &mut reply).await })
+            {
+                Ok(reply) => return reply.expect("a request does not panic"),
+                Err(_) if limit.is_some() => return Err("it took too long".into()),
+                Err(_) => remind(),
+            }
+        }
     }
 
     /// Fails unless the new plan can run on the hosts that are up: two recorders of each zone, and an
@@ -338,12 +386,13 @@ impl<'a> Hosts<'a> {
         confirm: impl FnOnce(&Self) -> Result<(), Error>,
         tell: Tell,
     ) -> Result<u64, Error> {
-        let Ending { tick, tally, floor, rests, mut takeover, turn } = ending;
+        let Ending { tick, tally, floor, rests, mut takeover, turn, second } = ending;
         takeover
             .openings
             .iter_mut()
             .for_each(|(host, it)| it.was_absent = self.down.contains_key(host));
         let volume = pack(&takeover, vec![takeover.hosts, takeover.client]);
+        second.compare(&volume).map_err(|error| self.give_up(error))?;
         let volumes = (0..).zip(&rests).chain([(0, &volume)]);
         let next = Some(self.next.manifest.run);
         let mut steps =
@@ -375,6 +424,7 @@ impl<'a> Hosts<'a> {
         let arrival = |host: u32| Arrival {
             succession: succession.clone(),
             opening: takeover.openings[&host].clone(),
+            digest: second.digests.openings[&host],
             past: keepers.contains(&host).then(|| takeover.past.clone()),
         };
         let last = |host| match succession.retired.contains(&host) {

@@ -3,11 +3,15 @@
 //! If a stream stands still, no one tick can be reached. A new plan of the same model then takes over
 //! wherever each column has ended.
 
+mod crosscheck;
+mod crosschecker;
 mod hosts;
 mod pacing;
 mod properties;
 mod sources;
 mod standstill;
+
+pub use crosschecker::Crosschecker;
 
 use crate::draft::Draft;
 use crate::ends::{Ends, next_checkpoint};
@@ -16,12 +20,13 @@ use crate::{Error, Resumption, Tell, WrongValue};
 use carry::{Carry, Migration};
 use client::replay::Replay;
 use client::timeline::{Timeline, Track};
+use crosscheck::{Crosscheck, Order, SecondResult};
 use deploy::change::{Limit, Takeover, pack};
 use deploy::past::{Edition, FirstState, Past};
-use deploy::{At, Cluster, Handover, ModelText, PlanInfo, stored};
+use deploy::{At, Cluster, Handover, ModelText, stored};
 use flatten::Begins;
 use hosts::Hosts;
-use provision::{NextPlan, Planned};
+use provision::{NextPlan, Planned, Recipe};
 use quorum::Epoch;
 use recorder::api::Seal;
 use reference::{Checkpoint, StartJudge, Verdict};
@@ -56,7 +61,9 @@ pub struct Change<'a> {
     ends: Ends,
     /// The inputs without which the old plan ends, each with its own end.
     idle: BTreeMap<usize, u64>,
-    plan: PlanInfo,
+    /// The region of each stream. It is for the pace, which only `change` itself sets.
+    regions: Vec<u32>,
+    migration: Migration,
     /// For the properties of a new model, or of a state that rows alter.
     judge: Option<StartJudge>,
     /// The state that was last carried, and its tick. It is the new model's first once the change is made.
@@ -91,6 +98,7 @@ pub(crate) struct Ending {
     pub rests: Vec<Volume>,
     pub takeover: Takeover,
     pub turn: usize,
+    pub second: SecondResult,
 }
 
 /// Whether it may come of a slow moment, of a log that has moved after all, or of the era that opens then.
@@ -99,6 +107,7 @@ fn may_pass(error: &Error) -> bool {
     matches!(
         error,
         Overrun(_)
+            | Error::NoCrosscheck { .. }
             | Reopened(_)
             | NotEnded { .. }
             | Unfounded { .. }
@@ -206,7 +215,7 @@ impl<'a> Change<'a> {
                 Course::Even(carry.into())
             }
         };
-        let plan = cluster.plan_info()?;
+        let regions = cluster.plan_info()?.streams.iter().map(|it| it.region).collect();
         Ok(Self {
             timeline,
             eras,
@@ -214,7 +223,8 @@ impl<'a> Change<'a> {
             new,
             ends,
             idle,
-            plan,
+            regions,
+            migration: migration.clone(),
             judge,
             carried,
             verdicts,
@@ -250,11 +260,38 @@ impl<'a> Change<'a> {
 
     /// The part of that which lies between regions.
     pub fn lead(&self) -> u64 {
-        pacing::lead(&self.ends, &self.plan)
+        pacing::lead(&self.ends, &self.regions)
     }
 
     /// Returns the new plan's first tick. The old plan goes on after an error, unless that says otherwise.
-    pub fn make(&mut self, planned: &Planned, next: &NextPlan, tell: Tell) -> Result<u64, Error> {
+    /// `rows` are those of the placement file, if there is one.
+    pub fn make(
+        &mut self,
+        (planned, rows): (&Planned, &[trace::PlacementRow]),
+        next: &NextPlan,
+        tell: Tell,
+    ) -> Result<u64, Error> {
+        let standstill = match &self.course {
+            Course::Even(_) => None,
+            Course::Uneven { name, tick } => Some((name.clone(), *tick)),
+        };
+        let (recipe, migration) = (Recipe::new(planned, rows, next), self.migration.clone());
+        let order =
+            Order { recipe, migration, begins: self.begins(), idle: self.idle.clone(), standstill };
+        let mut crosscheck = Crosscheck::new(self.timeline.cluster, next, order);
+        self.attempt(planned, next, &mut crosscheck, tell).inspect_err(|_| {
+            Hosts::new(self.timeline.cluster, next).iter().for_each(|it| crosscheck.dismiss(it))
+        })
+    }
+
+    /// Tries again after any failure that may pass.
+    fn attempt(
+        &mut self,
+        planned: &Planned,
+        next: &NextPlan,
+        crosscheck: &mut Crosscheck,
+        tell: Tell,
+    ) -> Result<u64, Error> {
         let (mut attempts, cluster) = (ATTEMPTS, self.timeline.cluster);
         // The next plan has the settings of the start that it was made for.
         let is_same_start = || {
@@ -270,7 +307,7 @@ impl<'a> Change<'a> {
         loop {
             attempts -= 1;
             let mut hosts = Hosts::new(cluster, next)?;
-            let ending = self.prepare(planned, next, &mut hosts, &mut sources, tell);
+            let ending = self.prepare(planned, next, crosscheck, &mut hosts, &mut sources, tell);
             // A still later start opens another era, in which the recorders refuse the ending.
             let is_restarted = ending.as_ref().err().is_none_or(may_pass) && !is_same_start();
             let ending = if is_restarted { Err(Error::Restarted) } else { ending };
@@ -296,6 +333,7 @@ impl<'a> Change<'a> {
         &mut self,
         planned: &Planned,
         next: &NextPlan,
+        crosscheck: &mut Crosscheck,
         hosts: &mut Hosts,
         sources: &mut Sources,
         tell: Tell,
@@ -305,6 +343,7 @@ impl<'a> Change<'a> {
             // No stream is held for a change that one which stands still would not let end.
             await_movement(&mut self.timeline, &mut self.ends, PATIENCE)?;
         }
+        crosscheck.prepare(hosts, tell)?;
         let parcels = [pack(&next.hosts, Vec::new()), pack(&next.client, Vec::new())];
         let sealed = self.timeline.archive.seal(0.., &Seal::Plain)?;
         self.timeline.release_base();
@@ -313,9 +352,11 @@ impl<'a> Change<'a> {
         hosts.stage(tell)?;
         sources.meet(hosts);
         self.keep_up(tell)?;
+        let mut ahead = None;
         let limit = match self.course {
             Course::Even(_) => {
                 let pace = self.converge(hosts, tell)?;
+                crosscheck.keep_up_during(hosts, || Ok(()))?;
                 // That may have taken long, and a new driver may have begun meanwhile.
                 sources.hear(hosts)?;
                 // A silent recorder may delay this by seconds, so no stream is held for it.
@@ -323,17 +364,37 @@ impl<'a> Change<'a> {
                 self.catch_up()?;
                 self.last_limit(pace)
             }
-            Course::Uneven { .. } => Limit::at(self.ends.most()),
+            Course::Uneven { .. } => {
+                ahead = crosscheck.keep_up_during(hosts, || self.run_ahead(tell))?;
+                self.timeline.archive.seal(0.., &Seal::Plain)?;
+                Limit::at(self.ends.most())
+            }
         };
         let (tick, old_limit) = (limit.to, self.timeline.cluster.settings.tick_limit);
         if let Some(limit) = next.tick_limit.filter(|&it| it < tick && Some(it) != old_limit) {
             return Err(Error::TooShort { limit, tick });
         }
-        let (rests, mut handover) = match self.course {
-            Course::Even(_) => self.end_evenly(planned, hosts, limit),
-            Course::Uneven { .. } => self.end_unevenly(planned, hosts, tell),
-        }?;
-        self.carry_trains(planned, hosts, sources, &mut handover)?;
+        let is_even = matches!(self.course, Course::Even(_));
+        hosts.hold(if is_even { limit } else { Limit::at(self.ends.least()) });
+        let end = || {
+            let (rests, mut handover) = match is_even {
+                true => self.end_evenly(planned, tick, |timeline, ends| {
+                    timeline.archive.rests(|it| ends.are_in(it))
+                }),
+                false => self.end_unevenly(planned, ahead),
+            }?;
+            self.carry_trains(planned, hosts, sources, &mut handover)?;
+            Ok((rests, handover))
+        };
+        let ((rests, handover), second) =
+            crosscheck.end_during(hosts, is_even.then_some(tick), end)?;
+        // The recorders would refuse the ending in either case.
+        if let Some(zone) = second.eras.iter().zip(&self.eras).position(|(its, own)| its != own) {
+            return Err(Error::Reopened(zone));
+        } else if second.tally != self.ends.tally() {
+            return Err(Error::Overrun(tick));
+        }
+        let second = crosscheck.result(second.digests);
         let opening = handover.opening_for(next.manifest.zones.len());
         let openings = next.shares.iter().map(|it| (it.host, opening.for_share(it))).collect();
         let [hosts, client] = parcels.map(|it| it.name());
@@ -341,7 +402,7 @@ impl<'a> Change<'a> {
         let tick = handover.past.chapters.last().and_then(|it| it.end_of_streams());
         let (tick, tally) = (tick.unwrap_or(self.ends.least()), self.ends.tally());
         let (floor, turn) = (handover.past.floor(), handover.past.chapters.len());
-        Ok(Ending { tick, tally, floor, rests, takeover, turn })
+        Ok(Ending { tick, tally, floor, rests, takeover, turn, second })
     }
 
     /// Gives each input's start its ledger, once the old plan has saved all that it will.
@@ -438,21 +499,19 @@ impl<'a> Change<'a> {
         Ok(past)
     }
 
-    /// Lets every stream come to one tick, from which the new model goes on.
+    /// Waits for every stream to come to the tick at which it is held, from which the new model goes on.
     fn end_evenly(
         &mut self,
         planned: &Planned,
-        hosts: &mut Hosts,
-        limit: Limit,
+        tick: u64,
+        rests: impl FnOnce(&mut Timeline, &Ends) -> Result<Vec<Volume>, client::Error> + Send,
     ) -> Result<Closed, Error> {
-        hosts.hold(limit);
-        let tick = limit.to;
-
         // This much is done before the streams stand still.
         let firsts = planned.plan.programs.iter().map(|it| vec![tick; it.buffers.len()]);
         let mut draft = Draft::new(planned, firsts.collect());
-        // This connects, and leaves only the last ticks to be searched for the values that inputs hold.
+        // This finds recorders that answer, and leaves only the last ticks to be searched for the values that inputs hold.
         let mut beside = Timeline::new(self.timeline.cluster);
+        ask_eras(&mut beside)?;
         beside.base()?;
         self.old.partial_checkpoint(&mut beside)?;
         self.drain(tick)?;
@@ -465,8 +524,7 @@ impl<'a> Change<'a> {
             let states = [closing.to_bytes(&self.old.model), opening.to_bytes(&self.new.model)];
             Ok::<_, Error>((opening, states))
         };
-        let (rests, carried) =
-            rayon::join(|| self.timeline.archive.rests(|it| self.ends.are_in(it)), carry);
+        let (rests, carried) = rayon::join(|| rests(&mut self.timeline, &self.ends), carry);
         let (rests, (opening, [closing, state])) = (rests?, carried?);
 
         let mut past = self.close(&rests, closing)?;
@@ -481,16 +539,8 @@ impl<'a> Change<'a> {
         Ok((rests, draft.finish(past)))
     }
 
-    /// Holds every column where it is, and has the new plan go on from there as after a restore.
-    fn end_unevenly(
-        &mut self,
-        planned: &Planned,
-        hosts: &mut Hosts,
-        tell: Tell,
-    ) -> Result<Closed, Error> {
-        let ahead = self.run_ahead(tell)?;
-        self.timeline.archive.seal(0.., &Seal::Plain)?;
-        hosts.hold(Limit::at(self.ends.least()));
+    /// Has the new plan go on from wherever each column is held, as after a restore.
+    fn end_unevenly(&mut self, planned: &Planned, ahead: Option<Sweep>) -> Result<Closed, Error> {
         self.settle()?;
         let rests = self.timeline.archive.rests(|it| self.ends.are_in(it))?;
         let closing = self.old.checkpoint(&mut self.timeline)?.to_bytes(&self.old.model);
@@ -505,7 +555,7 @@ impl<'a> Change<'a> {
 
     /// Replays the regions that have run on, if there are any, so that they need not wait for that.
     fn run_ahead(&mut self, tell: Tell) -> Result<Option<Sweep>, Error> {
-        if self.spread() < LONG_LEAD {
+        if matches!(self.course, Course::Even(_)) || self.spread() < LONG_LEAD {
             return Ok(None);
         }
         let before = Vec::from_iter(self.ends.all().map(Track::end));

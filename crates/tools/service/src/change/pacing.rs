@@ -7,7 +7,6 @@ use super::standstill::await_movement;
 use super::{Change, NOTICE_TICKS, PATIENCE};
 use crate::ends::Ends;
 use crate::{Error, Tell};
-use deploy::PlanInfo;
 use deploy::change::Limit;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -22,11 +21,11 @@ const UNSAVED_TICKS: u64 = 5;
 
 /// How many ticks the furthest region is ahead of the last column. A region is as far as its last stream,
 /// since a long path's first stream is ahead at any rate.
-pub(super) fn lead(ends: &Ends, plan: &PlanInfo) -> u64 {
+pub(super) fn lead(ends: &Ends, region_of: &[u32]) -> u64 {
     let mut regions = BTreeMap::new();
-    for (track, stream) in ends.streams.iter().zip(&plan.streams) {
+    for (track, region) in ends.streams.iter().zip(region_of) {
         if track.stop().is_none() {
-            let end = regions.entry(stream.region).or_insert(u64::MAX);
+            let end = regions.entry(region).or_insert(u64::MAX);
             *end = track.end().min(*end);
         }
     }

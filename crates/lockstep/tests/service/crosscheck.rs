@@ -1,0 +1,63 @@
+//! A `change` on a machine that computes wrongly hands over nothing. The test is that machine.
+
+use crate::support::Sandbox;
+use carry::{Carry, Migration};
+use deploy::Cluster;
+use provision::{NextPlan, Planned, RunOptions};
+use service::{Change, Course};
+
+const MODEL: &str = "node m(x: bool) returns (n: int); let n = 0 -> pre n + 1; tel";
+
+/// Changes a run to the same model, but plans `planned_text` and carries the state as `rows` would.
+fn change_wrongly(planned_text: &str, rows: &str) -> Result<u64, String> {
+    let site = Sandbox::new();
+    site.write("model.lus", MODEL);
+    site.write("wrong.csv", &format!("signal,from\n{rows}"));
+    let _run = site.start("model.lus --controllers 1");
+    let cluster = Cluster::open(&site.path("run")).unwrap();
+    let (text, tell) = (cluster.model().unwrap(), |_: &str, _, _| ());
+    let model = text.load().unwrap();
+    let mut change =
+        Change::new(&cluster, (&text, model.clone()), &Migration::default(), &tell).unwrap();
+
+    let wrong_model = lustre::load_text("model.lus", planned_text, None).unwrap();
+    let graph = flatten::flatten_from(&wrong_model, &change.begins()).unwrap();
+    let (placement, options) =
+        (planner::Placement::automatic(&graph, 1).unwrap(), planner::Options::default());
+    let plan = planner::plan(&graph, &placement, &options).unwrap();
+    let planned = Planned { model: text, graph, placement, options, plan };
+    let run_options = RunOptions { conditions: options.conditions, ..RunOptions::default() };
+    let next = NextPlan::local(&cluster, (&planned, true), &run_options).unwrap();
+
+    let mut interpreter = reference::Interpreter::new(&model).unwrap();
+    interpreter.step(&[Some(0)]);
+    let now = interpreter.checkpoint(&model, vec![None]).unwrap();
+    let wrong_rows = Migration::open(&site.path("wrong.csv")).unwrap();
+    change.course = Course::Even(Carry::new(&model, &model, &wrong_rows, &now).unwrap().into());
+
+    let outcome = change.make((&planned, &[]), &next, &tell).map_err(|it| it.to_string());
+    site.await_more("run", 20);
+    let saved = site.ok("export --dir run");
+    assert!(
+        (0..).zip(crate::column(&saved, "n")).all(|(tick, n)| n == tick.to_string()),
+        "{saved}"
+    );
+    outcome
+}
+
+#[test]
+fn a_change_is_made_if_both_machines_agree() {
+    change_wrongly(MODEL, "").unwrap();
+}
+
+#[test]
+fn a_wrong_plan_is_not_handed_over() {
+    let error = change_wrongly(&MODEL.replace("+ 1", "+ 3"), "").unwrap_err();
+    assert!(error.contains("have not worked out the same plan"), "{error}");
+}
+
+#[test]
+fn a_wrong_state_is_not_handed_over() {
+    let error = change_wrongly(MODEL, "n,-40").unwrap_err();
+    assert!(error.contains("have not worked out the same state"), "{error}");
+}

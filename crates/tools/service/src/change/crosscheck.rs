@@ -1,0 +1,205 @@
+//! A second machine works out the plan and the carried state too, so that a machine which computes wrongly cannot
+//! hand over either. `change` goes on only if both machines have the same digests.
+
+use super::hosts::Hosts;
+use crate::{Error, Tell};
+use carry::Migration;
+use deploy::change::Takeover;
+use deploy::change::crosscheck::{Request, digest, machine};
+use deploy::past::Past;
+use flatten::Begins;
+use provision::{NextPlan, Recipe};
+use quorum::Epoch;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use volumes::Volume;
+
+/// How much longer than `change` the second machine may take for the state, while the streams stand still.
+const LATER: Duration = Duration::from_secs(2);
+
+/// What the user has ordered, and which columns `change` has decided not to wait for.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Order {
+    pub recipe: Recipe,
+    pub migration: Migration,
+    pub begins: Vec<Begins>,
+    pub idle: BTreeMap<usize, u64>,
+    pub standstill: Option<(String, u64)>,
+}
+
+/// The answer is a `Result<Finding, String>`.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Question {
+    /// Make the plan unless that has been done, and replay to the present.
+    Prepare(Box<Order>),
+    /// Work out the state at this tick, or else wherever the columns come to rest.
+    End(Option<u64>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Finding {
+    Plan(u128),
+    Ended(Ended),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Ended {
+    pub eras: Vec<Epoch>,
+    pub tally: u64,
+    pub digests: Digests,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) struct Digests {
+    pub past: u128,
+    /// By host.
+    pub openings: BTreeMap<u32, u128>,
+}
+
+/// What the host with this name has found.
+pub(crate) struct SecondResult {
+    host: String,
+    pub digests: Digests,
+}
+
+/// Of the stored states, from which every later replay starts.
+pub(super) fn digest_of_past(past: &Past) -> u128 {
+    let edition = past.editions.last().map(|it| (it.from, &it.model, &it.state));
+    digest(&(edition, past.chapters.last().map(|it| &it.closing)))
+}
+
+impl SecondResult {
+    /// It goes by the very volume that the decision will name.
+    pub fn compare(&self, volume: &Volume) -> Result<(), Error> {
+        let own = Takeover::of(volume).and_then(|it| {
+            let openings = it.openings.iter().map(|(&host, it)| (host, it.digest())).collect();
+            Some(Digests { past: digest_of_past(&deploy::stored::decode(&it.past)?), openings })
+        });
+        let is_same = own.as_ref() == Some(&self.digests);
+        is_same
+            .then_some(())
+            .ok_or_else(|| Error::Disagreement { what: "state", name: self.host.clone() })
+    }
+}
+
+pub(super) struct Crosscheck<'a> {
+    next: &'a NextPlan,
+    prepare: Vec<u8>,
+    /// The hosts that have the files for reading the logs. The first is in use.
+    candidates: Vec<u32>,
+    is_prepared: bool,
+}
+
+impl<'a> Crosscheck<'a> {
+    pub fn new(cluster: &deploy::Cluster, next: &'a NextPlan, order: Order) -> Self {
+        let mut candidates =
+            Vec::from_iter(cluster.manifest.zones[0].iter().map(|it| it.endpoint.host));
+        candidates.dedup();
+        Self {
+            next,
+            prepare: encode(&Question::Prepare(order.into())),
+            candidates,
+            is_prepared: false,
+        }
+    }
+
+    fn request(&self, question: Option<Vec<u8>>) -> Request {
+        Request { next: self.next.manifest.run, unless_on: None, question }
+    }
+
+    fn name(&self) -> String {
+        self.next.sites[&self.candidates[0]].name.clone()
+    }
+
+    /// Finds a host that makes the same plan. It is on `change`'s own machine only if no other host can do that.
+    pub fn prepare(&mut self, hosts: &Hosts, tell: Tell) -> Result<(), Error> {
+        let mut outcome = Ok(());
+        for unless_on in [machine(), None] {
+            for _ in 0..self.candidates.len() {
+                let request = Request {
+                    unless_on: unless_on.clone(),
+                    ..self.request(Some(self.prepare.clone()))
+                };
+                let (name, reply) = (self.name(), hosts.crosscheck(self.candidates[0], &request));
+                let remind = || {
+                    tell(
+                        &format!("waiting for host {name}, which works out the plan a second time"),
+                        0,
+                        0,
+                    )
+                };
+                outcome = self.compare_plans(hosts.await_reply(reply, None, remind));
+                if !matches!(outcome, Err(Error::NoCrosscheck { .. })) {
+                    self.is_prepared = true;
+                    return outcome;
+                }
+            }
+        }
+        outcome
+    }
+
+    /// Has that host replay to the present, while this machine does `work`.
+    pub fn keep_up_during<T>(
+        &mut self,
+        hosts: &Hosts,
+        work: impl FnOnce() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let reply = hosts.crosscheck(self.candidates[0], &self.request(Some(self.prepare.clone())));
+        let result = work()?;
+        self.compare_plans(hosts.await_reply(reply, None, || ())).map(|()| result)
+    }
+
+    fn compare_plans(&mut self, reply: Result<net::Bytes, String>) -> Result<(), Error> {
+        match self.read(reply)? {
+            Finding::Plan(hash) if hash == self.next.hash() => Ok(()),
+            _ => Err(Error::Disagreement { what: "plan", name: self.name() }),
+        }
+    }
+
+    /// Has that host work out the state, while this machine does the same as `work`.
+    pub fn end_during<T>(
+        &mut self,
+        hosts: &Hosts,
+        tick: Option<u64>,
+        work: impl FnOnce() -> Result<T, Error>,
+    ) -> Result<(T, Ended), Error> {
+        let reply =
+            hosts.crosscheck(self.candidates[0], &self.request(Some(encode(&Question::End(tick)))));
+        let result = work()?;
+        match self.read(hosts.await_reply(reply, Some(LATER), || ()))? {
+            Finding::Ended(ended) => Ok((result, ended)),
+            Finding::Plan(_) => Err(Error::Disagreement { what: "state", name: self.name() }),
+        }
+    }
+
+    pub fn result(&self, digests: Digests) -> SecondResult {
+        SecondResult { host: self.name(), digests }
+    }
+
+    /// After a failure, the next host has its turn.
+    fn read(&mut self, reply: Result<net::Bytes, String>) -> Result<Finding, Error> {
+        let finding =
+            reply.and_then(|it| postcard::from_bytes(&it).map_err(|it| it.to_string())?);
+        finding.map_err(|cause| {
+            let name = self.name();
+            self.candidates.rotate_left(1);
+            Error::NoCrosscheck { name, cause }
+        })
+    }
+
+    /// Ends that host's process, after a change that was not made.
+    pub fn dismiss(&self, hosts: &Hosts) {
+        if self.is_prepared {
+            let _ = hosts.await_reply(
+                hosts.crosscheck(self.candidates[0], &self.request(None)),
+                Some(LATER),
+                || (),
+            );
+        }
+    }
+}
+
+fn encode(question: &Question) -> Vec<u8> {
+    postcard::to_stdvec(question).expect("a vector has room")
+}

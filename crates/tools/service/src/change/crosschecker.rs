@@ -1,0 +1,114 @@
+//! The second machine's side of a [cross-check](super::crosscheck). It takes only the user's words from `change`,
+//! and reads the logs itself.
+
+use super::crosscheck::{Digests, Ended, Finding, Order, Question, digest_of_past};
+use super::{Change, Course, outrun_floor, read};
+use crate::sweep::Sweep;
+use carry::Carry;
+use client::replay::Replay;
+use client::timeline::Timeline;
+use deploy::Cluster;
+use flatten::Begins;
+use provision::{Blueprint, Planned};
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+pub struct Crosschecker<'a> {
+    cluster: &'a Cluster,
+    work: Option<Work<'a>>,
+}
+
+struct Work<'a> {
+    change: Change<'a>,
+    planned: Planned,
+    blueprint: Blueprint,
+    hash: u128,
+    ahead: Option<Sweep>,
+}
+
+fn silent(_: &str, _: u64, _: u64) {}
+
+impl<'a> Crosschecker<'a> {
+    pub fn new(cluster: &'a Cluster) -> Self {
+        Self { cluster, work: None }
+    }
+
+    pub fn answer(&mut self, question: &[u8]) -> Vec<u8> {
+        let finding = self.find(question).map_err(|it| it.to_string());
+        postcard::to_stdvec(&finding).expect("a vector has room")
+    }
+
+    fn find(&mut self, question: &[u8]) -> Result<Finding, Failure> {
+        let question = postcard::from_bytes(question)?;
+        if let (Question::Prepare(order), None) = (&question, &self.work) {
+            // Planning must not take the processor from the host's controllers. The streams wait only for the rest.
+            let cluster = self.cluster;
+            let mut work = node::idle::run(|| {
+                rayon::ThreadPoolBuilder::new().build()?.install(|| Work::new(cluster, order))
+            })??;
+            work.change.timeline = Timeline::new(cluster);
+            self.work = Some(work);
+        }
+        let Work { change, planned, blueprint, hash, ahead } =
+            self.work.as_mut().ok_or("it has been restarted")?;
+        let handover = match question {
+            Question::Prepare(_) => {
+                change.keep_up(&silent)?;
+                *ahead = change.run_ahead(&silent)?;
+                return Ok(Finding::Plan(*hash));
+            }
+            Question::End(Some(tick)) => change.end_evenly(planned, tick, |_, _| Ok(Vec::new()))?.1,
+            Question::End(None) => change.end_unevenly(planned, ahead.take())?.1,
+        };
+        let openings =
+            blueprint.shares.iter().map(|it| (it.host, handover.opening.for_share(it).digest()));
+        let digests =
+            Digests { past: digest_of_past(&handover.past), openings: openings.collect() };
+        Ok(Finding::Ended(Ended { eras: change.eras.clone(), tally: change.ends.tally(), digests }))
+    }
+}
+
+impl<'a> Work<'a> {
+    fn new(cluster: &'a Cluster, order: &Order) -> Result<Self, Failure> {
+        let (mut timeline, idle) = (Timeline::new(cluster), order.idle.clone());
+        let (eras, ends, old, now) = outrun_floor(&mut timeline, |timeline| {
+            let (eras, ends, mut old) = read(timeline, true, &idle, &silent)?;
+            let now = old.partial_checkpoint(timeline)?;
+            Ok((eras, ends, old, now))
+        })?;
+        let new = Replay::new(order.recipe.model.load()?, None, 0, None)?;
+        let course = match order.standstill.clone() {
+            Some((name, tick)) => Course::Uneven { name, tick },
+            None => {
+                Course::Even(Carry::new(&old.model, &new.model, &order.migration, &now)?.into())
+            }
+        };
+        let mut change = Change {
+            timeline,
+            eras,
+            old,
+            new,
+            wrong_value: ends.wrong_value().cloned(),
+            ends,
+            idle,
+            regions: Vec::new(),
+            migration: order.migration.clone(),
+            judge: None,
+            carried: None,
+            verdicts: Vec::new(),
+            course,
+            undefined: Vec::new(),
+            keeps_state: false,
+        };
+        // `change` may have looked before the old model's first tick, when no `->` was known to have started.
+        let mut begins = change.begins();
+        for (own, given) in begins.iter_mut().zip(&order.begins) {
+            if (*own, *given) == (Begins::Running, Begins::Carried) {
+                *own = *given;
+            }
+        }
+        let (planned, blueprint) = order.recipe.follow(&begins)?;
+        change.keep_up(&silent)?;
+        Ok(Self { hash: blueprint.hash(&planned.model), change, planned, blueprint, ahead: None })
+    }
+}
