@@ -1,4 +1,4 @@
-# New, and open: at the defaults, `answer_ms` takes a lamp's time for a takeover
+# New: at the defaults, `answer_ms` takes a lamp's time for a takeover
 
 Found by reading, and measured with [W5's fix](w5-green-outlasts-its-limit.md#cost), which caused it. Release 0.4.0 promised that a lamp with 200 ms to spare outlasts a restart or a takeover. A Modbus lamp now falls
 270 ms before its limit, and so fell at 3 of 40 takeovers.
@@ -27,3 +27,7 @@ Some maps with an `answer_ms` are refused, which no release has.
 ## Tests
 
 `crates/lockstep/tests/field/modbus/margins.rs`. What is open: `at_the_defaults_a_lamp_outlasts_a_gap_of_200_ms` in `known_issues.rs` beside it.
+
+## Closed
+
+The mechanism and the tests above were replaced by [the fixed cycle](../modbus-cycle.md). No time has a default any more. A lamp whose planned age and margin leave under 200 ms is still only named at the start. Tests: `ordinary.rs` and `deadlines.rs` in `crates/lockstep/tests/field/modbus`.

@@ -24,3 +24,7 @@ map that has the column, at the default limit, for a case in which the device ha
 ## Tests
 
 `an_answer_within_its_time_costs_no_wait_after_connecting` in `crates/lockstep/tests/field/modbus/recovery.rs`. The one after it is expected to fail.
+
+## Closed
+
+The mechanism and the tests above were replaced by [the fixed cycle](../modbus-cycle.md). The margin counts the wait. Test: `a_dropped_or_silent_connection_leaves_no_green_on_through_the_wait_after_connecting` in `crates/host/modbus/tests/simulation`.

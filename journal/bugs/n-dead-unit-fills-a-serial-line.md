@@ -35,3 +35,7 @@ Model-run outside testing saw Greens of up to 7.4 s, with answers of 12 or 15 ms
 ## Tests
 
 `a_dead_unit_on_a_serial_line_keeps_no_other_units_green_on` in `crates/lockstep/tests/field/modbus/recovery.rs`. The three after it are expected to fail.
+
+## Closed
+
+The mechanism and the tests above were replaced by [the fixed cycle](../modbus-cycle.md). One request is under way at most, and the margin covers a time-out of every unit. The old maps are refused. Tests: `dead_units_on_a_slow_serial_line_keep_no_other_units_green_on` and the two after it in `crates/host/modbus/tests/simulation`, and `a_map_that_leaves_a_time_open_or_misses_a_deadline_is_refused`.

@@ -18,3 +18,7 @@ We kept the longer time, since without it a sound device whose answer is within 
 ## Test
 
 `a_silent_connection_is_soon_replaced_if_the_wait_after_connecting_is_short` in `crates/lockstep/tests/field/modbus/recovery.rs`. The one after it is expected to fail.
+
+## Closed
+
+The mechanism and the tests above were replaced by [the fixed cycle](../modbus-cycle.md). The margin counts the silence and the wait. Test: `a_dropped_or_silent_connection_leaves_no_green_on_through_the_wait_after_connecting` in `crates/host/modbus/tests/simulation`.

@@ -22,3 +22,7 @@ Model-run outside testing showed that the short waits fill a serial gateway's qu
 The test before it let the silence begin at any unit, which made the gap anything from 78 to 147 ms. It now begins at fixed ones.
 A stall of the machine failed it too, by this bug or by a true break in the watch. A second connection now shows whether the gateway or the device stood still. A round with a train and a stall counts neither way,
 and one with a train and no stall fails. Four cases each need a round with no train at all. That of the longest gap has one round, which a stall may spoil.
+
+## Closed
+
+The mechanism and the tests above were replaced by [the fixed cycle](../modbus-cycle.md). No wait depends on earlier answers. One dead unit costs the others nothing. Many that die together cost a time-out each, and so may cost a substitute, which is now a stated limit. Test: `units_that_die_together_cost_a_sound_one_only_one_time_out_each_even_after_a_slow_answer` in `crates/host/modbus/tests/simulation`.

@@ -27,7 +27,6 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - The pause at a `change` seemed to grow with `past.bin`, from 0.7 s to 2 or 3 s at 40 MB, on a loaded machine.
 - At 640 controllers and a load of over 450, healing a cut of 10 s left all zones without a quorum for 18 s. One train that only a standby's driver had scanned was not latched within 12 ticks, and that record was not kept.
 - With hosts that run inside `bundles`, two `replace` bundles that were never started hid the true data from `export`.
-- While a Modbus head is in doubt, other coils are repeated half as often.
 - The control of D3's `host_from_undone_change_stops_the_others` once left a zone with no quorum, on a loaded machine. It held on a rerun.
 - By reading, a recorder may miss a short freeze of its clock after both peers were paused for longer.
 - By reading, an instance that takes the lead dates a gap by its start, so a logged train may settle a gap that outlasted it.
@@ -38,4 +37,3 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 - `prune` frees less behind a damaged volume, and does not say so. A host that is pruned while it misses a change keeps cut volumes that count as whole; no loss was shown.
 - Retiring a host whose `field.json` cannot be mended may fail at every attempt.
 - Some questions of `change` suggest a value or `afresh` for a name that then refuses it.
-- A Modbus device that closes after each answer and has a `connect_wait_ms` once gave no reading at all. Beside a long-dead serial unit, sound units' Greens were often unlit.

@@ -59,3 +59,7 @@ Some maps that started are refused, with the remedy. With standbys, that include
 ## Tests
 
 `crates/lockstep/tests/field/modbus/heads.rs`. `random.rs` beside it judges random maps on misbehaving units.
+
+## Closed
+
+The mechanism and the tests above were replaced by [the fixed cycle](../modbus-cycle.md). A head that takes several requests is refused, so a late write sets all of its coils. Test: `a_head_that_takes_several_writes_is_refused_before_any_with_one_gateway_or_two`.

@@ -80,3 +80,7 @@ a gap of 200 ms from an age of 149 must be lit at 349. A higher default limit wo
 Those of silent connections count time in the reads of a second, sound device, which stand still when the machine does. So each try must hold.
 
 `a_safe_value_that_is_slow_at_the_last_moment_is_waited_for` passed if any of six tries kept its connection. It now judges four waits, each of which must hold.
+
+## Closed
+
+The mechanism and the tests above were replaced by [the fixed cycle](../modbus-cycle.md). What is left is a limit: a device that is slower than its map says cannot be hurried. What does hold is tested by `a_device_that_is_suddenly_slower_than_its_map_says_is_sent_the_safe_value_before_the_limit` in `crates/host/modbus/tests/simulation`.

@@ -231,7 +231,7 @@ impl Cycle {
         while self.asked.is_none() {
             if let Some(&job) = self.jobs.front() {
                 self.work_on(job, now, image);
-            } else if !self.is_needed(now, image) {
+            } else if self.tally.writes == 0 && !self.is_needed(now, image) {
                 return self.close(now);
             } else if now < self.next_start {
                 return Action::Wait(self.next_start);

@@ -105,3 +105,35 @@ fn a_gateway_that_starts_while_no_instance_leads_puts_out_the_last_ones_green() 
         pids.into_iter().for_each(|pid| signal(pid, Signal::CONT));
     }
 }
+
+#[test]
+fn a_gateway_lights_its_lamp_at_once_when_its_run_is_put_back() {
+    let model = "node main(a: bool) returns (x: int);
+        let x = 1 -> if a then pre x else pre x + 1; tel";
+    let ((site, run), (device, address)) =
+        (hut(model, "a x", "x,0", "--field a"), device(Limits::default()));
+    let map = "signal,table,address,type\na,discrete,0\nx,holding,0,u16";
+    let _gateway = gateway(&site, address, map);
+    let stop = |run: Background| {
+        site.ok("stop --dir run");
+        run.expect(0, "");
+        await_words(&device, Table::Holding.at(0), &[0]);
+        take_writes(&device).iter().map(|it| it.words[0]).max().unwrap()
+    };
+    site.await_saved(10);
+    stop(run);
+    let copy = std::process::Command::new("cp")
+        .arg("-a")
+        .args(["run", "copy"].map(|it| site.path(it)))
+        .status();
+    assert!(copy.unwrap().success());
+    let run = site.spawn(RUN);
+    site.await_more("run", 300);
+    let last = stop(run);
+    std::fs::remove_dir_all(site.path("run")).unwrap();
+    std::fs::rename(site.path("copy"), site.path("run")).unwrap();
+    let _run = site.spawn(RUN);
+    let lit =
+        eventually("it is lit", || take_writes(&device).into_iter().find(|it| it.words != [0]));
+    assert!(lit.words[0] < last, "{lit:?} waited for tick {last}");
+}

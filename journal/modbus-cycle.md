@@ -1,0 +1,60 @@
+# A fixed cycle for Modbus
+
+## Problem
+
+The gateway estimated each device's speed and its hidden queue from recent answers, and gave up requests early to save leases. That mechanism had 34 bug files, of which 13 were regressions. Eleven tests
+still failed: dead units kept a sound unit's Green on for 12 s against a limit of 5, lamp writes starved scans, and the default `answer_ms` dropped lamps at takeovers. It read the clock among its socket
+calls, so nothing could be simulated.
+
+## Decision
+
+The map declares the times, the cycle is fixed, and a map that misses a deadline is refused. [The internals](../docs/internals/modbus.md) have the rules. These were the choices within that.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| After a time-out | Reset the connection each time. It is the simplest, but a dead unit would cost a connection, and its wait, in every cycle. | Reset it when no unit answers any more. |
+| A connection drops with a request | Send it again at once, as before. A serial gateway then has two in its queue, and a lost write needs a record of doubts. | Wait for the time-out. A device that closes by habit declares `max_requests`. |
+| Heads whose coils are interleaved in one request | Accept them. But a refusal, a move or a standby cuts that request between them. | Refuse them. |
+| Lamps of several controllers in one request, with two gateways | Count one write, and let the margin grow when the leads part. The lease could then fail on an accepted map. | Count every other stretch. A device of 20 ms with inputs takes six controllers' lamps. |
+| A watchdog that is longer than the age limit | Count it in the margin. One of 300 ms would leave no time for a takeover at the default limit. | Say so at the start. |
+| A false `answer_ms` | Add the overrun to the margin. A stall of the gateway's own machine would then drop lamps. | Hold lamps safe after three plainly slow cycles. |
+
+## The margin
+
+The first formula ended with *all* writes after the new connection, and 5 ms of slack: 190 ms for four units of 5 and 30 ms. Beginning again with the write that has waited longest leaves one write, and
+170 ms. The slack went too, since a connection is allowed a whole answer's time, and a stall with no fault of the device leaves 125 ms unused. The looser formula had hidden real faults, which the random
+simulation then found:
+
+| Seed | Late by, ms | Cause |
+|---|---|---|
+| 4 | 1 | A dead unit's spare slot came both before and after the time-outs on a silent connection. It is now reset as soon as the last sound unit is lost. |
+| 470 | 3 | A write in the spare slot was made again ahead of older ones. |
+| 835 | 38 | A drop of a new connection made a sound unit silent, and dying units went ahead of it. |
+| 2,858 and 7,944 | 15 and 1 | With no lead, a unit with no inputs is asked nothing. Dead units then looked like a dead connection, and were revived ahead of it. |
+
+Before that it had found a livelock (seed 55: heads that waited for a younger value split a write, which raised the margin, which kept them waiting), a reset that came late when the period exceeds the time-out
+(675), and a late answer that was taken for an acknowledgement after a drop (1,045). All four random tests now pass 20,000 seeds, in 50 s. Nine removals of a rule each failed one to four of its tests.
+
+## Refusing for a takeover
+
+We meant to refuse every lamp that lacks 200 ms for a takeover. But the generated `line` has a planned age of 246 ms and `junctions` 286, so ordinary devices would be refused on ordinary railways at the
+default limit. Such a lamp is named at the start instead, with the limit that would do. Measured with pymodbus 3.17 and two gateways, in debug builds at a load of 45 to 80 on 32 cores:
+
+| Railway, and planned age | Device | Margin | Limit | Switches with a fall | Kills with a fall |
+|---|---|---|---|---|---|
+| One controller, 129 | 16 heads and 64 inputs; 20 and 60 ms | 140 | 500 | 0 of 20 | 0 of 20 |
+| | Four units; 5 and 30 ms | 170 | 500 | 0 of 20 | 0 of 20 |
+| `line`, 246 | Four units; 5 and 30 ms | 170 | 500 | 1 of 20 | 0 of 20 |
+| | Four controllers' heads; 20 and 60 ms | 180 | 500 | 6 of 20, and 4 of 40 | 0 of 20 |
+| | | 180 | 626, as advised | 0 of 40 | |
+| | The same; 20 and 30 ms | 150 | 500 | 0 of 40 | |
+
+So the margin's price is paid by railways with old values, until those are fresher. pymodbus serves its two connections side by side, which one serial line would not.
+
+## A second channel
+
+A checksum over the map's tables would not cover the values, or a wrong index. So the whole loader runs twice, on separately opened drivers, and the second copy decodes the first one's bytes with code of its own.
+The two sample one after the other, and may see different ticks. So a veto first makes the write again from new samples, and only half a second of vetoes is a fault.
+
+With the check of writes taken out, a wrong write came within 246 flips of the heap. With it, 20,076 flips in 291 gateways gave no wrong write and no false reading. Half of the flips were of a word's lowest bit.
+Neither the code nor the stack was flipped.

@@ -1,0 +1,72 @@
+# Tests that the fixed Modbus cycle replaced
+
+Old tests were in `crates/lockstep/tests/field/modbus`. *Sim* is `crates/host/modbus/tests/simulation`, where times are exact. A bare file name is in the old folder. Every test that is not
+listed is unchanged, but for the times that `timed` adds to its map, and for a name that is now a whole claim.
+
+- *Refused: split* is `a_head_that_takes_several_writes_is_refused_before_any_with_one_gateway_or_two`, with coils apart, single writes, and a unit for each colour.
+- *Refused: deadline* is a case of `a_map_that_leaves_a_time_open_or_misses_a_deadline_is_refused`.
+
+## Tests that were expected to fail
+
+| Old | New | What differs |
+|---|---|---|
+| `nor_do_two_that_die_together`, `nor_does_one_on_a_slow_line` | Sim `dead_units_on_a_slow_serial_line_keep_no_other_units_green_on`; refused: deadline | Time-outs of 3 s under a limit of 5 s are refused. The simulation has the same line under a limit that covers it. |
+| `nor_does_one_that_is_all_that_another_gateway_asks` | Sim `a_dead_unit_that_another_gateway_keeps_asking_…`, `a_gateway_whose_only_unit_is_dead_keeps_one_request_on_the_line_at_most` | One test for each of the two gateways. |
+| `nor_does_a_dropped_connection_leave_a_green_on_for_that_wait`, `or_if_the_lamp_has_time_for_that_wait` | Sim `a_dropped_or_silent_connection_leaves_no_green_on_…`; refused: deadline | The same waits, under a limit that covers them. |
+| `a_green_does_not_outlast_its_time_if_every_request_is_suddenly_slow` | Sim `a_device_that_is_suddenly_slower_than_its_map_says_…` | Impossible. It now checks when the safe value is sent, and that no Green follows. |
+| `a_write_that_the_device_has_held_back_lights_no_coil_beside_its_watchdogs` | Refused: split | |
+| `many_lamps_that_change_at_once_invent_no_train` | Refused: deadline; sim `thirty_lamps_that_change_at_once_cost_no_lease` | 30 writes of 10 ms are refused, and 30 of 2 ms keep the lease. |
+| `nor_after_a_slow_answer_has_made_the_waits_longer` | Sim `units_that_die_together_cost_a_sound_one_only_one_time_out_each_…`, `one_unit_that_keeps_dying_…` | **Weaker by design**: units that die together may cost a substitute. |
+| `a_switch_blinks_no_lamp_on_a_device_that_needs_a_wait_after_connecting` | The same name, in `deadlines.rs` | The wait of 3,000 ms is refused, and one of 500 blinks no lamp. |
+| `at_the_defaults_a_lamp_outlasts_a_gap_of_200_ms` | Refused: deadline; sim `a_lamp_outlasts_a_gap_of_its_spare_time`; `ordinary.rs` | The times have no defaults. |
+
+## Tests that passed
+
+| Old | New | What differs |
+|---|---|---|
+| `many_units_that_fall_silent_at_once_invent_no_train_on_another` | Sim `units_that_die_together_…` | **Weaker by design**, as above. |
+| `each_lamp_is_judged_by_its_own_planned_age_also_after_a_resume` | The same name | **Weaker**: a lamp that lacks only the time for a slow takeover is named, where a stated `answer_ms` was refused. See [the decision](../modbus-cycle.md#refusing-for-a-takeover). |
+| `a_lamp_that_falls_ahead_of_its_time_is_not_written_again_at_once`, and the record's | The same | The pause is a lease, where it was 500 ms. After a lease, a gateway whose instance is dead no longer leads. A longer pause would trip watchdogs. |
+| `a_silent_unit_holds_up_no_other_on_its_connection` | `a_silent_unit_is_named_and_taken_back_…`; sim `one_unit_that_keeps_dying_…` | A silent unit is asked in every cycle, so the others' leases are checked, and not the ratio of requests. |
+| `a_device_that_is_too_slow_is_named` | The same; sim `a_device_that_stays_far_slower_…` | Writes of 200 ms now time out. The lamp must still go to Red. |
+| `a_gateway_that_waits_for_a_device_still_counts_as_its_lamps_driver` | The same | It waits 7.5 s for an answer, since a wait of 10 s after connecting is refused. |
+| `a_device_is_left_alone_for_its_wait_after_connecting`, `a_seventeenth_unit_…` | The same | A higher age limit covers their margins. |
+| `a_device_may_close_each_connection_after_one_answer` | The same; sim `a_device_that_closes_its_connections_unannounced_…` | With and without `max_requests`. |
+| In `lost_writes.rs`: `a_write_that_is_lost_with_its_connection_is_doubted`, `so_is_one_that_is_given_up_for_another_unit`, `a_late_green_is_put_out_at_once_…` | Renamed | No Green may follow a Red at all, where Red had only to be repeated. Their halves on split heads are refused. |
+| `so_is_one_from_before_a_switch`, `also_if_the_gateways_are_ended_meanwhile` | Renamed | Red is awaited after the switch, since the old gateway waits for its lost write. |
+| `a_gateway_that_ends_writes_each_lamp_anew_…`, `and_waits_for_the_last_of_several` | Sim `no_lost_write_lights_a_lamp_after_its_gateway_has_ended`, `the_safe_value_is_repeated_…` | |
+| `many_writes_in_doubt_hold_up_no_scan`, `a_device_that_closes_after_every_few_answers_…` | Sim `thirty_lamps_…`, and the random maps with `max_requests` | |
+| `an_answer_within_its_time_costs_no_wait_after_connecting`, `a_safe_value_that_is_slow_at_the_last_moment_is_waited_for` | Sim `a_slow_answer_within_its_time_out_is_waited_for_also_at_the_last_moment` | |
+| `a_silent_connection_is_soon_replaced_…`, `a_dead_unit_on_a_serial_line_keeps_no_other_units_green_on` | Cases of the simulations in the first table | |
+| `a_new_gateway_lights_no_more_lamps_than_…`, `relays_that_are_slow_only_when_they_move_…` | Sim `forty_slow_relays_all_fall_in_time_whenever_the_stall_comes`, `a_device_that_stays_far_slower_…` | With a false `answer_ms` of 1, lamps are held safe only from the third cycle. |
+| `a_unit_that_loses_one_answer_is_read_again_at_once_…` | Sim `a_unit_that_loses_one_answer_is_asked_ahead_of_dead_ones_and_drops_no_lamp` | It is asked in the next spare slot, and not in the same cycle. |
+| `a_unit_that_misses_a_few_requests_…`, `a_silent_unit_that_is_lit_…`, `a_unit_that_is_off_from_the_start_…` | Sim, with names that begin alike | |
+| `a_connection_that_has_fallen_silent_is_not_kept_with_a_green_in_it` | Sim `a_silent_connection_is_reset_before_any_green_in_it_is_too_old` | |
+| `a_device_with_more_units_than_could_be_asked_in_time_is_refused` | Refused: deadline | By the margin, and not by a count of 32. |
+| `units_take_turns_at_the_repeats` | Sim `each_cycle_writes_all_outputs_…`, and the watchdog's checker in `one_unit_that_keeps_dying_…` | |
+| The other three of `watchdogs.rs`; all of `heads.rs` from `a_coil_goes_on_only_once_…`; `a_lamp_that_takes_several_requests_never_shows_two_values`; `no_coil_goes_on_beside_one_that_a_device_lit_…` | Refused: split | |
+| The unit tests of `heads.rs`, `doubts.rs` and `link.rs` | Sim `the_safe_value_is_repeated_…`, `a_lit_device_that_is_slow_to_accept_is_waited_for_in_the_end` | A gateway that loses a lead that it has just won repeats Red while the last leader's write may come, where it wrote once more at the end. |
+
+## Outside scripts
+
+Their maps have no times, so they are refused. They were run unchanged through a wrapper that adds 5, 30 and 400 ms to the map, or 28, 60 and 2,000 for `uneven_writes_late_safe`.
+
+| Script | With times | Test |
+|---|---|---|
+| `blip_leaves_green` | held | Sim `a_silence_of_150_ms_leaves_no_green_on_for_a_train_or_at_the_end` |
+| `sigterm_leaves_green` | held | The same, and `a_gateway_that_ends_tries_until_its_lamps_are_safe_or_else_fails` |
+| `both_coils_on`, `both_coils_on_at_connect` | cannot be set up | Refused: split |
+| `both_coils_on_across_devices`, `clear_between_stop_and_slow`, `green_between_red_and_yellow` | held, by refusal | `a_map_on_which_they_could_be_is_refused` |
+| `dead_device_flaps_leader` | held | `a_gateway_that_waits_for_a_device_still_counts_as_its_lamps_driver` |
+| `dead_unit_invents_trains` | held | Sim `a_unit_that_is_off_from_the_start_…` |
+| `dropped_input_blinds_unit` | held | `an_input_that_a_change_has_dropped_may_read_anything_or_nothing` |
+| `handover_strands_green`, `listener_strands_green`, `stream_65_strands_green` | held | The three `a_head_is_not_left_to_…` |
+| `new_driver_leaves_green_with_no_leader` | held | `a_gateway_that_starts_while_no_instance_leads_…` |
+| `two_writers_for_good` | held | `a_repeater_that_is_off_leaves_the_head_with_one_writer` |
+| `misfit_unit_starves_others` | held | `a_unit_whose_answers_do_not_fit_keeps_no_other_from_its_train` |
+| `seventeenth_unit` | held | `a_seventeenth_unit_…` |
+| `uneven_writes_late_safe` | held | Sim `forty_slow_relays_…` |
+| `record_torn_at_request_limit` | held | `a_request_that_is_full_is_cut_before_a_record_and_not_within_it` |
+| `driver_dark_after_run_is_put_back` | held | `a_gateway_lights_its_lamp_at_once_when_its_run_is_put_back` |
+| `late_write_lights_green` | not run | Sim `a_silent_connection_is_reset_before_any_green_in_it_is_too_old` |
+| `many_devices` | not run | `a_gateway_raises_its_limit_of_open_files_before_it_opens_them` |
