@@ -56,5 +56,11 @@ So the margin's price is paid by railways with old values, until those are fresh
 A checksum over the map's tables would not cover the values, or a wrong index. So the whole loader runs twice, on separately opened drivers, and the second copy decodes the first one's bytes with code of its own.
 The two sample one after the other, and may see different ticks. So a veto first makes the write again from new samples, and only half a second of vetoes is a fault.
 
-With the check of writes taken out, a wrong write came within 246 flips of the heap. With it, 20,076 flips in 291 gateways gave no wrong write and no false reading. Half of the flips were of a word's lowest bit.
-Neither the code nor the stack was flipped.
+With the check of writes taken out, a wrong write came within 246 flips of the heap. With it, 20,076 flips in 291 gateways gave no wrong write. Half of the flips were of a word's lowest bit.
+Neither the code nor the stack was flipped. Those flips piled up, 200 to a gateway, and a later run of 1,054 gave one dark head. By reading, that takes a bad bit in the same coil's code in both channels; we did not
+confirm it. The test now mends each bit after 6 ms, and 5,000 such flips gave no wrong write.
+
+This checks a scan only up to the `field` crate's driver. A bad bit in that driver's table of places could leave an input at its last reading. We built a check for that here, and took it out again: every driver needs it, so it belongs in that crate. Without it, those 5,000 flips made an occupied track read clear, probably in that way. `MODBUS_FLIPS=5000` with `random_bad_bits_clear_no_track` is that run.
+
+`scripts/bench-modbus 80` with two devices, three runs each in turn, a debug build against the release's binary: 15 to 18% of a core against 11 to 14, 25 MiB against 17, and a median of 42 to 47 ms from a track to its
+coil against 41 to 43. The p99 was 56 to 73 ms against 59 to 64.

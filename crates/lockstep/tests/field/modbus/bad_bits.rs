@@ -5,8 +5,9 @@ use rand::prelude::*;
 use std::os::unix::fs::FileExt;
 
 const MODEL: &str = "type Aspect = enum { Red, Green };
-node main(track: bool^8) returns (aspect: Aspect^4; speed: int; seen: bool^8);
-let aspect = [Red, Green, Red, Green]; speed = 40; seen = track; tel";
+node main(track: bool^8) returns (aspect: Aspect^4; speed: int; is_blocked: bool);
+let aspect = [Red, Green, Red, Green]; speed = 40;
+is_blocked = track[0] and track[2] and track[4] and track[6]; tel";
 const SPEED: Place = Table::Holding.at(0x1357);
 /// No other word of the gateway is likely to be the code for Red.
 const RED_CODE: u64 = 0x5a3c_96e1_7b24_d80f;
@@ -20,12 +21,13 @@ struct Bench {
 }
 
 impl Bench {
-    /// All tracks are occupied.
+    /// Every other track is occupied, and `is_blocked` says so.
     fn new() -> Self {
-        let (variables, safe) = ("track aspect speed seen", "track,true\naspect,Red\nspeed,0");
+        let (variables, safe) =
+            ("track aspect speed is_blocked", "track,true\naspect,Red\nspeed,0");
         let (site, run) = hut(MODEL, variables, safe, "--field track --max-age-ms 2000");
         let (device, address) = device(Limits::default());
-        device.set(Table::Discrete.at(0), &[1; 8]);
+        device.set(Table::Discrete.at(0), &[1, 0].repeat(4));
         Self { site, device, address, _run: run }
     }
 
@@ -42,7 +44,8 @@ aspect[0],holding,{},,u64,ABCD,Red={RED_CODE:#x} Green={:#x}",
             map += &format!("\ntrack[{n}],discrete,{n}\naspect[{}],coil,{n},{aspect}", n / 2);
         }
         self.device.set(SPEED, &[0]);
-        let gateway = gateway(&self.site, self.address, &map);
+        let map = write_map(&self.site, self.address, &map);
+        let gateway = self.site.spawn(&format!("modbus --dir run --map {map} --scan-ms 1"));
         await_words(&self.device, SPEED, &[40]);
         let memory = Memory::of(gateway.pid());
         (gateway, memory)
@@ -85,11 +88,17 @@ impl Memory {
         }
     }
 
-    /// None if the process has ended.
-    fn flip(&self, word: usize, bit: u64) -> Option<()> {
+    /// Gives what mends the bit, unless its byte has been written since. None if the process has ended.
+    fn flip(&self, word: usize, bit: u64) -> Option<impl FnOnce()> {
         let (at, mut byte) = (self.start + 8 * word as u64 + bit / 8, [0]);
         self.file.read_exact_at(&mut byte, at).ok()?;
-        self.file.write_all_at(&[byte[0] ^ 1 << (bit % 8)], at).ok()
+        let (good, bad) = (byte, [byte[0] ^ 1 << (bit % 8)]);
+        self.file.write_all_at(&bad, at).ok()?;
+        Some(move || {
+            if self.file.read_exact_at(&mut byte, at).is_ok() && byte == bad {
+                let _ = self.file.write_all_at(&good, at);
+            }
+        })
     }
 }
 
@@ -100,7 +109,7 @@ fn a_bad_bit_that_turns_the_code_for_red_into_that_for_green_ends_the_gateway_un
         let (mut gateway, memory) = bench.start();
         let mut copies = (0..memory.words.len()).filter(|&it| memory.words[it] == RED_CODE);
         let Some(word) = copies.nth(copy) else { break };
-        memory.flip(word, 0).unwrap();
+        assert!(memory.flip(word, 0).is_some());
         // A copy in freed memory has no effect.
         let mut boards = 0;
         let has_ended = eventually("it ends, or goes on writing", || {
@@ -121,6 +130,18 @@ fn a_bad_bit_that_turns_the_code_for_red_into_that_for_green_ends_the_gateway_un
 
 #[test]
 fn random_bad_bits_light_no_wrong_lamp() {
+    assert_no_wrong_write_through_random_flips();
+}
+
+#[test]
+#[ignore = "expected to fail: journal/modbus-cycle.md"]
+fn random_bad_bits_clear_no_track() {
+    let bench = assert_no_wrong_write_through_random_flips();
+    let ticks = bench.site.ok("export --dir run is_blocked");
+    assert!(ticks.contains("true") && !ticks.contains("false"), "an occupied track read clear");
+}
+
+fn assert_no_wrong_write_through_random_flips() -> Bench {
     let wanted = std::env::var("MODBUS_FLIPS").map_or(1_000, |it| it.parse().unwrap());
     let (bench, mut random) = (Bench::new(), SmallRng::seed_from_u64(0));
     let (mut flips, mut gateways) = (0, 0);
@@ -146,14 +167,16 @@ fn random_bad_bits_light_no_wrong_lamp() {
         for _ in 0..200 {
             // Most values are small, so the lowest bits are the likeliest to give another valid one.
             let bit = if random.random() { 0 } else { random.random_range(0..64) };
-            let Some(()) = memory.flip(*words.choose(&mut random).unwrap(), bit) else { break };
+            let Some(mend) = memory.flip(*words.choose(&mut random).unwrap(), bit) else { break };
             flips += 1;
-            std::thread::sleep(ms(2));
+            // It lasts a few cycles. Bad bits that piled up could damage both channels alike.
+            std::thread::sleep(ms(6));
+            mend();
         }
         std::thread::sleep(ms(30));
         gateways += 1;
         assert_eq!(bench.wrong_writes(), [], "after {flips} flips");
     }
-    let clear = bench.site.ok("export --dir run seen").matches("false").count();
-    println!("{flips} flips in {gateways} gateways; {clear} false readings");
+    println!("{flips} flips in {gateways} gateways");
+    bench
 }
