@@ -10,5 +10,7 @@ Found by model-run outside testing. 0.4.0 lost the same outputs, as [pruned ones
 - **Wrong guess.** Cutting only the chains themselves freed too little, and two tests failed: recorders that seal at once leave volumes beside the chain.
 - **Cost.** Only `--keep` frees such leftovers.
 - **Test.** `a_prune_spares_a_chain_that_a_change_has_given_to_another_zone` failed before.
-- **Still open.** Leftovers that an earlier version has cut stay cut, so a merge may keep only those. Mending them would have each change read all history, and was not tried.
-  `a_fetch_mends_cut_volumes_that_its_source_has_whole` is expected to fail.
+- **Leftovers that 0.4.0 had cut** stayed cut at first, since mending them seemed to need a read of all history at each change. It does not: a pruned file ends in a 16-byte mark.
+  A change now reads that much of each file while the old plan runs, and replaces the pruned volumes of the chains that it hands over, newest first, until it meets the sources' own prune.
+  A binary search for the last cut volume would read less, but is wrong: a volume that holds only a lagging stream's ticks can be cut after a whole one.
+  `a_fetch_mends_cut_volumes_that_its_source_has_whole` failed before.

@@ -32,6 +32,8 @@ pub enum Fault {
     Tables,
     #[error("it was about to offer a value that its source does not have")]
     Offer,
+    #[error("its copy of the log differs from its controllers' digests or its peers' values")]
+    Log,
 }
 
 impl Fault {
@@ -41,7 +43,7 @@ impl Fault {
 
     pub fn of_exit_code(code: i32) -> Option<Self> {
         use Fault::*;
-        let all = [ChannelsDiffer, Timer, Program, Code, Cell, Tables, Offer];
+        let all = [ChannelsDiffer, Timer, Program, Code, Cell, Tables, Offer, Log];
         all.into_iter().find(|it| it.exit_code() == code)
     }
 

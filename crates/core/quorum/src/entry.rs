@@ -38,6 +38,12 @@ impl<'a> Entry<&'a [u8]> {
         Self { replay_from, digest: before.and(replay_from, payload), payload }
     }
 
+    /// Whether its digest is that of its bytes, after the entries that `before` names.
+    #[inline]
+    pub fn follows(&self, before: Digest) -> bool {
+        before.and(self.replay_from, self.payload) == self.digest
+    }
+
     pub fn owned(&self) -> Entry {
         let Self { replay_from, digest, payload } = *self;
         Entry { replay_from, digest, payload: Bytes::from_slice(payload) }

@@ -8,9 +8,19 @@ use serde::{Deserialize, Serialize};
     Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize,
 )]
 pub struct Epoch {
+    #[serde(deserialize_with = "credible_counter")]
     pub counter: u64,
     #[serde(with = "postcard::fixint::le")]
     pub nonce: u64,
+}
+
+/// No run counts this far, so a higher epoch is a faulty node's. It is not heard, since nobody could outbid it.
+/// The limit is far from every power of two, so a wild number below it leaves room to count on (rule 25).
+pub(crate) const MAX_COUNTER: u64 = 1_000_000_000_000_000_000;
+
+fn credible_counter<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+    let counter = Some(u64::deserialize(from)?).filter(|&counter| counter <= MAX_COUNTER);
+    counter.ok_or_else(|| serde::de::Error::custom("no epoch is that high"))
 }
 
 /// One of the two places where a log's writer may run. Without a standby there is only the home.

@@ -4,7 +4,7 @@ use crate::beat::Beat;
 use crate::chain::{Digest, Prefix};
 use crate::claim::Claim;
 use crate::entry::{Entry, MAX_FRAMED};
-use crate::epoch::{Epoch, EraTag, Instance, Rank, Starts, Vote};
+use crate::epoch::{Epoch, EraTag, Instance, MAX_COUNTER, Rank, Starts, Vote};
 use crate::note::Note;
 use crate::tail::Tail;
 use crate::wiring::RUN_BYTES;
@@ -14,6 +14,7 @@ use port::Port;
 use port::bytes::{Put, Take};
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// From a writer to a recorder. Every demand also asks for a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +104,17 @@ impl Status {
         Self { call, note, promise: self.promise.map(|it| Promise { gathered: 0, ..it }), ..self }
     }
 
+    /// Whether its numbers can all be true of one log (rule 25).
+    #[inline]
+    pub fn is_coherent(&self) -> bool {
+        self.promise.is_none_or(|promise| {
+            let is_partial = self.rank == Rank::default();
+            self.rank.epoch <= promise.epoch
+                && promise.replay_from <= self.rank.length
+                && (promise.settled <= self.rank.length || is_partial)
+        })
+    }
+
     pub fn alert(&self) -> Option<(u8, EraTag)> {
         if let Call::Alert(nonce, era) = self.call { Some((nonce, era)) } else { None }
     }
@@ -148,7 +160,7 @@ impl Holding {
 
     #[inline(always)]
     pub fn take(bytes: &mut &[u8]) -> Option<Self> {
-        let counter = bytes.number()?;
+        let counter = bytes.number().filter(|&counter| counter <= MAX_COUNTER)?;
         let nonce = u64::from_le_bytes(*bytes.run(size_of::<u64>())?.first_chunk()?);
         let rank = Rank { epoch: Epoch { counter, nonce }, length: bytes.number()? };
         let digest = u32::from_le_bytes(*bytes.run(size_of::<u32>())?.first_chunk()?);
@@ -165,6 +177,10 @@ pub(crate) struct Run {
     pub before: Prefix,
     /// At least this many entries are committed.
     pub settled: u64,
+    /// [`Run::seal`]. A cell's checksum ends where the sample is copied out, and this lasts until the entries
+    /// have their digests (rule 24).
+    #[serde(with = "postcard::fixint::le")]
+    pub seal: u32,
     pub rest: Rest,
     /// Only in the first entry cell.
     pub beat: Beat,
@@ -180,8 +196,10 @@ pub(crate) enum Rest {
     WithPeers,
 }
 
+/// A run of up to so many entries is decoded without allocating.
+const USUAL_RUN: usize = 4;
 /// The longest [`Run`].
-pub(crate) const RUN_HEAD: usize = 54;
+pub(crate) const RUN_HEAD: usize = 58;
 /// What a cell has left for entries.
 pub(crate) const RUN_ROOM: usize = RUN_BYTES - RUN_HEAD;
 const _: () = assert!(RUN_HEAD + MAX_FRAMED <= RUN_BYTES);
@@ -230,7 +248,8 @@ impl FrameEncoder {
         let digest = tail.digest(entries.start).unwrap_or_default();
         let before = Prefix { length: entries.start, digest };
         let settled = tail.settled.min(entries.end);
-        self.put(&Run { epoch: tail.epoch, before, settled, rest, beat });
+        let seal = Run::seal(entries.start, settled, tail.digest(entries.end).unwrap_or_default());
+        self.put(&Run { epoch: tail.epoch, before, settled, seal, rest, beat });
         self.0.extend_from_slice(framed);
         self
     }
@@ -262,9 +281,32 @@ impl Flavor for &mut FrameEncoder {
 }
 
 impl Run {
+    /// Of where a run begins, what is settled, and the digest of its last entry.
+    #[inline]
+    fn seal(first: u64, settled: u64, last: Digest) -> u32 {
+        last.and(settled, &first.to_le_bytes()).short()
+    }
+
+    /// None unless the entries are the ones that their sender has sealed.
     pub fn decode(sample: &[u8]) -> Option<(Self, impl Iterator<Item = Entry<&[u8]>>)> {
-        let (run, entries): (Self, _) = postcard::take_from_bytes(sample).ok()?;
-        Some((run, Entry::unframe(run.before.digest, entries)))
+        let (run, framed): (Self, _) = postcard::take_from_bytes(sample).ok()?;
+        // Each digest is worked out once, so the ones that are used are the ones that were checked.
+        let entries =
+            SmallVec::<[_; USUAL_RUN]>::from_iter(Entry::unframe(run.before.digest, framed));
+        run.ends_with(entries.last().copied()).then(|| (run, entries.into_iter()))
+    }
+
+    /// The same for a writer, which may not allocate. It checks the digests again when it has all entries.
+    pub fn decode_in_place(sample: &[u8]) -> Option<(Self, impl Iterator<Item = Entry<&[u8]>>)> {
+        let (run, framed): (Self, _) = postcard::take_from_bytes(sample).ok()?;
+        let entries = || Entry::unframe(run.before.digest, framed);
+        run.ends_with(entries().last()).then(|| (run, entries()))
+    }
+
+    #[inline]
+    fn ends_with(&self, last: Option<Entry<&[u8]>>) -> bool {
+        let last = last.map_or(self.before.digest, |entry| entry.digest);
+        self.seal == Self::seal(self.before.length, self.settled, last) || without!(RunSeal)
     }
 }
 

@@ -17,6 +17,7 @@ mod rules;
 
 mod beat;
 mod chain;
+mod checksum;
 mod claim;
 mod entry;
 mod entry_cells;
@@ -31,6 +32,7 @@ mod recorder;
 mod recover;
 mod standing;
 mod store;
+mod suspects;
 mod tail;
 #[cfg(test)]
 mod tests;
@@ -38,6 +40,7 @@ mod wiring;
 mod writer;
 
 pub use chain::{Digest, Prefix};
+pub use checksum::checksum;
 pub use claim::Claim;
 pub use entry::{Entry, MAX_ENTRY};
 pub use epoch::{Epoch, EraTag, Instance};

@@ -188,6 +188,14 @@ pub(crate) struct EraStatus {
     pub your_clock: Duration,
 }
 
+impl EraStatus {
+    /// Whether it has promised the era that it says it is open in. A zone with no logs has no promises (rule 25).
+    pub fn is_coherent(&self) -> bool {
+        !matches!(self.stage, Stage::Open { era } if era > self.promised)
+            || self.promised == Epoch::default()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Stage {
     /// It is surveying its peers, or copying from them to rejoin their era.
@@ -223,6 +231,24 @@ pub(crate) struct Suffix {
     pub meta: LogMeta,
     pub source: Source,
     pub entries: Vec<Entry>,
+}
+
+impl Suffix {
+    /// Whether each entry has the digest of its bytes, and its numbers can all be true of one log (rules 24 and 25).
+    pub fn is_coherent(&self) -> bool {
+        let LogMeta { promised, epoch, length, settled, .. } = self.meta;
+        let end = match self.source {
+            Source::None | Source::Fork => Some(Prefix::default()),
+            Source::After(before) | Source::AfterArchive(before) => {
+                self.entries.iter().try_fold(before, |before, entry| {
+                    let length = before.length.checked_add(1)?;
+                    let follows = entry.borrowed().follows(before.digest);
+                    follows.then_some(Prefix { length, digest: entry.digest })
+                })
+            }
+        };
+        end.is_some_and(|end| end.length <= length) && settled <= length && epoch <= promised
+    }
 }
 
 /// What the entries of a [`Suffix`] follow.

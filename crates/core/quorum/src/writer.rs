@@ -13,6 +13,7 @@ use crate::entry_cells::EntryCells;
 use crate::epoch::{Epoch, EraTag, Rank, Vote, mark, quorums};
 use crate::frames::{Call, Control, Demand, FrameEncoder, Run, Status, decode};
 use crate::note::Note;
+use crate::suspects::Suspects;
 use crate::tail::Tail;
 use crate::wiring::WriterWiring;
 use port::Port;
@@ -48,6 +49,8 @@ struct Adopted {
     settled: u64,
     /// The other recorder's log, if it is of the same epoch and so must be a prefix (rule 16).
     includes: Option<Prefix>,
+    /// Those of the two recorders, unless the writer waits for ever.
+    seats: Option<[usize; 2]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -70,6 +73,7 @@ pub struct Writer {
     /// Triggers since the start or the log last made progress, and how many a start may take.
     waited: u32,
     patience: Option<u32>,
+    suspects: Suspects,
     entry_cells: [EntryCells; SEATS],
     beats: Beats,
     note: Note,
@@ -95,6 +99,7 @@ impl Writer {
             replay_from: 0,
             waited: 0,
             patience: wiring.limits.patience,
+            suspects: Suspects::default(),
             entry_cells: wiring.links.each_ref().map(|link| EntryCells::new(&link.entries)),
             beats: Beats::default(),
             note: Note::default(),
@@ -269,9 +274,11 @@ impl Writer {
     pub fn sample(&mut self, port: &mut impl Port) -> Option<Event> {
         for (status, link) in self.statuses.iter_mut().zip(&self.wiring.links) {
             if status.is_none() || port.changed(link.status) {
-                *status = port.sample(link.status).and_then(decode).or(*status);
+                let sample = port.sample(link.status).and_then(decode::<Status>);
+                *status = sample.filter(|it| it.is_coherent() || without!(Coherence)).or(*status);
             }
         }
+        self.shun();
         if self.wiring.instance.is_some() {
             self.other_note = self.agreed_note().or(self.other_note);
         }
@@ -280,6 +287,7 @@ impl Writer {
         let highest = promised.fold(self.epoch, Epoch::max);
         let is_outdated = highest > self.epoch || self.is_rolled_back() || self.has_lost_era();
         if is_outdated || self.epoch.counter == 0 || self.out_of_patience() {
+            self.blame_restart(is_outdated);
             self.doubts = false;
             self.epoch = highest.next(self.epoch.nonce);
             invariant!(self.epoch > highest, "an election asks for more than any promise");
@@ -373,12 +381,46 @@ impl Writer {
     /// Then it is an image of its own earlier memory (rule 16).
     #[inline]
     fn is_rolled_back(&self) -> bool {
-        let has_offered = matches!(self.phase, WriterPhase::Committing | WriterPhase::Running);
-        let is_foreign = |it: &Status| {
-            let is_receipt = it.promise.is_none() && it.rank.epoch == self.epoch;
-            is_receipt && (!has_offered || self.lacks(it.tip(), without!(ReceiptDigest)))
-        };
+        let is_foreign = |it| self.is_foreign_receipt(it);
         !self.doubts && self.statuses.iter().flatten().any(is_foreign) && !without!(WriterImage)
+    }
+
+    #[inline]
+    fn is_foreign_receipt(&self, status: &Status) -> bool {
+        let has_offered = matches!(self.phase, WriterPhase::Committing | WriterPhase::Running);
+        let is_receipt = status.promise.is_none() && status.rank.epoch == self.epoch;
+        is_receipt && (!has_offered || self.lacks(status.tip(), without!(ReceiptDigest)))
+    }
+
+    /// Rule 26. A writer that waits for ever keeps no time, and so shuns nobody.
+    #[inline]
+    fn shun(&mut self) {
+        if self.patience.is_some() && !self.doubts {
+            let is_moving = self.waited == 0 || self.tail.settled == self.len();
+            self.suspects.pass(self.phase == WriterPhase::Running && is_moving || self.stands_by());
+        }
+        if let Some(seat) = self.suspects.shunned() {
+            self.statuses[seat] = None;
+        }
+    }
+
+    /// Strikes the recorder whose word alone ends this epoch, or whose log could not be read.
+    fn blame_restart(&mut self, is_outdated: bool) {
+        let ends_epoch = |&seat: &usize| {
+            self.statuses[seat]
+                .is_some_and(|it| it.promised() > self.epoch || self.is_foreign_receipt(&it))
+        };
+        let mut seats = (0..SEATS).filter(ends_epoch);
+        match (seats.next(), seats.next()) {
+            (Some(seat), None) if self.patience.is_some() => self.suspects.strike(seat),
+            _ if !is_outdated && self.phase == WriterPhase::Reading => self.blame_promiser(0),
+            _ => {}
+        }
+    }
+
+    /// Strikes the recorder whose log it has adopted (0), or the other that has promised (1).
+    fn blame_promiser(&mut self, which: usize) {
+        self.adopted.seats.into_iter().for_each(|seats| self.suspects.strike(seats[which]));
     }
 
     /// Whether two recorders are in another era than the log that it has adopted. One alone may have been left
@@ -447,7 +489,8 @@ impl Writer {
         let is_fork_seen = other.rank.epoch == rank.epoch && other.rank <= rank;
         let includes = (is_fork_seen && !without!(AdoptsNoFork)).then(|| other.tip());
         let settled = promise.settled.min(rank.length);
-        self.adopted = Adopted { rank, digest, era: promise.era, settled, includes };
+        let seats = self.patience.and(best).map(|pair| pair.map(|(seat, _)| seat));
+        self.adopted = Adopted { rank, digest, era: promise.era, settled, includes, seats };
         self.replay_from = promise.replay_from.min(rank.length);
         // If there is anything to read, the first run has the digest to begin with.
         let before = Prefix { length: promise.read_from().min(rank.length), digest };
@@ -463,7 +506,7 @@ impl Writer {
             if missing == 0 {
                 break;
             }
-            let Some((run, mut entries)) = port.sample(cell).and_then(Run::decode) else {
+            let Some((run, mut entries)) = port.sample(cell).and_then(Run::decode_in_place) else {
                 continue;
             };
             let mut before = run.before;
@@ -487,8 +530,15 @@ impl Writer {
         }
         let known = self.known.prefix().filter(|_| !without!(WriterClaim));
         let expected = [Some(Prefix { length: rank.length, digest }), includes, known];
-        if expected.into_iter().flatten().any(|prefix| self.lacks(prefix, without!(Chain))) {
+        let is_lacking = |it: &Option<Prefix>| it.is_some_and(|it| self.lacks(it, without!(Chain)));
+        if let Some(which) = expected.iter().position(is_lacking) {
+            self.blame_promiser(which % 2);
             return self.doubt();
+        }
+        // The digest covers where the last entry's replay begins, and not the recorder's word on that.
+        let replay_from = self.tail.entries().last().map_or(self.replay_from, |it| it.replay_from);
+        if replay_from != self.replay_from && !without!(Coherence) {
+            return;
         }
         self.tail.epoch = self.epoch;
         self.beats.begin(self.echoes());

@@ -24,7 +24,7 @@ const OF_ANY_PLAN: [&str; 4] = ["/v1/plan/", FOR_ANY_HOST, "/v1/stop", "/v1/endi
 /// For all hosts of the deployment, since one that has missed a change has other neighbours.
 const FOR_ANY_HOST: &str = "/peer/plan/";
 /// The only `POST`s that a reader may make. They change nothing, and have a body for their question.
-const QUERIES: [&str; 4] = ["/v1/read", "/v1/follow", "/v1/rest", "/v1/plan/volume"];
+const QUERIES: [&str; 5] = ["/v1/read", "/v1/follow", "/v1/rest", "/v1/judge", "/v1/plan/volume"];
 /// The status for a caller whose plan is not the server's.
 pub const OTHER_PLAN: u16 = StatusCode::MISDIRECTED_REQUEST.as_u16();
 

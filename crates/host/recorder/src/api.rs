@@ -1,6 +1,7 @@
 //! What clients ask a recorder, and what it answers.
 //!
-//! Every value in an answer is committed, so any recorder of the zone would give the same one.
+//! Every value in an answer is committed, so any sound recorder of the zone would give the same one. One
+//! may be faulty, so a client goes by the [`crate::agreement`] of two.
 //! Requests and [`Status`] are JSON. A [`Batch`] is postcard, and a follow stream is a sequence of
 //! [`frame`]s that each hold one batch.
 
@@ -32,7 +33,9 @@ pub const REST: &str = "/v1/rest";
 pub const LEDGERS: &str = "/v1/ledgers";
 /// `POST` a [`Seal`]: stores such a volume, and answers with its name, in JSON.
 pub const SEAL: &str = "/v1/seal";
-/// Before [`PACKED_STATUS`], [`READ`] or [`SEAL`], for the host of another recorder. Both a read and
+/// `POST` the [`volumes::Summary`] of another recorder's volume, [`net::Packed`]: answers with a [`Verdict`], in JSON.
+pub const JUDGE: &str = "/v1/judge";
+/// Before [`PACKED_STATUS`], [`READ`], [`JUDGE`] or [`SEAL`], for the host of another recorder. Both a read and
 /// its answer are then [`net::Packed`].
 pub const FOR_HOSTS: &str = "/peer";
 
@@ -46,8 +49,19 @@ pub enum Seal {
     /// out unless the zone is still in the era in which that was worked out. `eras` goes by zone.
     Floor {
         base: Vec<u8>,
+        name: Name,
         eras: Vec<Option<Epoch>>,
     },
+}
+
+/// Whether a volume has the values that a recorder has itself. The worst comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Agrees,
+    /// It lacks some of those ticks.
+    Unsure,
+    Differs,
 }
 
 /// A follow stream sends a frame at least this often, empty if need be.
@@ -139,6 +153,23 @@ impl Series {
     pub fn empty(column: Column, first: u64) -> Self {
         let (values, times_ms, substitutes, next, stop, ages_ms, pedigree) = Default::default();
         Self { column, first, values, times_ms, substitutes, next, stop, ages_ms, pedigree }
+    }
+
+    /// Adds a later answer's values, unless it has some and they leave a gap.
+    pub fn extend(&mut self, more: Self) {
+        if self.values.is_empty() {
+            *self = more;
+        } else if more.first == self.end() {
+            if !self.ages_ms.is_empty() {
+                let ageless = more.values.len().saturating_sub(more.ages_ms.len());
+                self.ages_ms.extend(std::iter::repeat_n(None, ageless));
+            }
+            self.ages_ms.extend(more.ages_ms);
+            self.values.extend(more.values);
+            self.times_ms.extend(more.times_ms);
+            self.substitutes.extend(more.substitutes);
+            (self.next, self.stop) = (more.next, more.stop);
+        }
     }
 
     /// The tick after its last value.

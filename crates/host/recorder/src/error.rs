@@ -54,6 +54,9 @@ pub enum Error {
     Ending,
     #[error("it starts again on an empty disk, which its peers will fill")]
     SetAside,
+    /// Its memory or its processor is bad. A new process begins from the disk, which has the controllers' digests.
+    #[error("this recorder computes wrongly: {0}")]
+    Faulty(String),
     #[error("{0}")]
     BadRequest(String),
     #[error("the recorder is {0}")]

@@ -29,17 +29,23 @@ const LONGEST_POLL: Duration = Duration::from_millis(30);
 const FRAME_VALUES: usize = 1 << 19;
 /// How many large answers are made at once. The others wait, and hold no memory meanwhile.
 const DISK_READERS: usize = 2;
+/// Unpacked. It is enough for a zone of a million columns.
+const MAX_SUMMARY_BYTES: usize = 64 << 20;
 
 #[derive(Clone)]
 struct Shared {
     reader: Arc<Reader>,
     turns: Arc<Semaphore>,
+    /// The turns to judge a volume: for clients, and for hosts.
+    judges: [Arc<Semaphore>; 2],
 }
 
 /// Serves one store's history, to clients and to these hosts.
 pub fn routes(reader: Arc<Reader>, hosts: BTreeSet<u32>) -> Router {
-    let shared =
-        Router::new().route(api::PACKED_STATUS, get(packed_status)).route(api::SEAL, post(seal));
+    let shared = Router::new()
+        .route(api::PACKED_STATUS, get(packed_status))
+        .route(api::SEAL, post(seal))
+        .route(api::JUDGE, post(judge).layer(DefaultBodyLimit::max(MAX_SUMMARY_BYTES)));
     // A checkpoint is as large as the model's state.
     let for_hosts = shared.clone().layer(DefaultBodyLimit::disable());
     let for_hosts = for_hosts.route(api::READ, post(read_for_host));
@@ -47,6 +53,7 @@ pub fn routes(reader: Arc<Reader>, hosts: BTreeSet<u32>) -> Router {
         let is_known = hosts.contains(&host);
         async move { if is_known { Ok(next.run(request).await) } else { Err(StatusCode::FORBIDDEN) } }
     };
+    let turns = || Arc::new(Semaphore::new(DISK_READERS));
     Router::new()
         .nest(api::FOR_HOSTS, for_hosts.route_layer(from_fn(only_hosts)))
         .merge(shared)
@@ -56,7 +63,7 @@ pub fn routes(reader: Arc<Reader>, hosts: BTreeSet<u32>) -> Router {
         .route(api::FOLLOW, post(follow))
         .route(api::REST, post(rest))
         .layer(DefaultBodyLimit::max(api::MAX_REQUEST_BYTES))
-        .with_state(Shared { reader, turns: Arc::new(Semaphore::new(DISK_READERS)) })
+        .with_state(Shared { reader, turns: turns(), judges: [turns(), turns()] })
 }
 
 impl IntoResponse for Error {
@@ -130,6 +137,21 @@ async fn read_for_host(State(shared): State<Shared>, body: Bytes) -> Result<Vec<
 async fn rest(State(shared): State<Shared>) -> Result<Vec<u8>> {
     let rest = tokio::task::spawn_blocking(move || shared.reader.rest());
     Ok(rest.await.expect("a read does not panic")?.bytes().into())
+}
+
+/// It takes no reader's turn, since a change waits for it.
+async fn judge(
+    State(shared): State<Shared>,
+    host: Option<Extension<Sender>>,
+    body: Bytes,
+) -> Result<Json<api::Verdict>> {
+    let turn = shared.judges[usize::from(host.is_some())].clone().acquire_owned().await;
+    let verdict = tokio::task::spawn_blocking(move || {
+        let (summary, _turn) = (net::unpack(&body, MAX_SUMMARY_BYTES), turn);
+        let summary = summary.map_err(|error| Error::BadRequest(error.to_string()))?;
+        shared.reader.judge(&summary, host.is_some())
+    });
+    verdict.await.expect("a read does not panic").map(Json)
 }
 
 async fn seal(

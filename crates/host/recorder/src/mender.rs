@@ -1,10 +1,13 @@
 //! The threads that keep a running recorder's shelf whole.
 //!
 //! A recorder tells its peers of each volume that it seals, and asks for their heads only while it is
-//! behind, and when it begins to serve. So a calm zone trades two requests for each volume.
+//! behind, and when it begins to serve. So a calm zone trades two requests for each volume,
+//! besides the two that ask for a verdict on it.
 
 use crate::Config;
+use crate::agreement;
 use crate::error::{Error, Result};
+use crate::store::checked::Doubled;
 use crate::store::{Answers, Question, Reader};
 use axum::body::Bytes;
 use axum::extract::State;
@@ -25,6 +28,8 @@ const TIMES: &str = "/peer/times";
 /// A client may be waiting.
 const TIMES_LIMIT: Duration = Duration::from_secs(1);
 const TIMES_PERIOD: Duration = Duration::from_secs(1);
+/// A peer judges a volume at the lowest priority.
+const JUDGE_LIMIT: Duration = Duration::from_secs(30);
 /// Between two looks at what it lacks.
 const ROUND: Duration = Duration::from_millis(50);
 /// A gap that the peers' heads have not closed in this time needs a later volume.
@@ -36,7 +41,7 @@ const SCRUB_PAUSE: Duration = Duration::from_secs(24 * 60 * 60);
 struct Trade {
     seat: u8,
     head: Option<Name>,
-    pruned: u64,
+    pruned: Doubled,
     wants_seal: bool,
 }
 
@@ -46,7 +51,7 @@ impl Trade {
     }
 
     fn tell(&self, reader: &Reader) {
-        reader.hear_prune(self.pruned);
+        reader.hear_prune(self.pruned.get().unwrap_or(0));
         reader.hear_head(self.seat, self.head);
     }
 }
@@ -55,7 +60,7 @@ pub fn routes(reader: Arc<Reader>) -> Router {
     let answer = async |State(reader): State<Arc<Reader>>, Json(trade): Json<Trade>| {
         let answer = move || {
             trade.tell(&reader);
-            trade.wants_seal.then(|| reader.seal(crate::api::Seal::Plain));
+            trade.wants_seal.then(|| reader.seal_for_gap());
             Json(Trade::of(&reader, false))
         };
         tokio::task::spawn_blocking(answer).await.or(Err(StatusCode::INTERNAL_SERVER_ERROR))
@@ -86,6 +91,12 @@ pub fn spawn(config: &Config, reader: Arc<Reader>, runtime: Handle) -> Result<Jo
             net::unpack::<Answers>(&bytes, usize::MAX).ok()
         };
         handle.block_on(join_all(witnesses.iter().map(ask))).into_iter().flatten().collect()
+    });
+
+    let (asker, handle) = (client.clone(), runtime.clone());
+    let judges = Vec::from_iter(peers.iter().map(|&(_, peer)| peer));
+    reader.poll_peers_with(move |summary, poll| {
+        handle.block_on(agreement::verdicts(&asker, &judges, summary, poll, JUDGE_LIMIT))
     });
 
     let (scrubbed, spares) = (reader.clone(), sources.clone());

@@ -102,6 +102,9 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         port.cells().begin_batch();
         let requests = core.step(&mut port, &mut store, uptime.read())?;
         port.cells().end_batch();
+        if core.is_faulty() {
+            return Err(Error::Faulty("its promises or receipts have changed in memory".into()));
+        }
         port.check_next();
         store.set_current(core.is_current())?;
         standing.send_replace(core.standing());
@@ -143,7 +146,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         }
         store.tend()?;
         store.close_journal(IDLE)?;
-        timer.wait_at(port.cells());
+        core.guard(|| timer.wait_at(port.cells()));
     }
 }
 

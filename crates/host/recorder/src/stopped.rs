@@ -17,7 +17,8 @@ const HEAP_BYTES: usize = 30 << 20;
 /// volumes, which never change.
 pub struct Stopped {
     number: u32,
-    readers: [Arc<Reader>; SEATS],
+    /// But for one whose volumes have other values than both of the others.
+    readers: Vec<Arc<Reader>>,
     /// What the readers' shelves are in, if it could not write to the disks.
     _stand_ins: Vec<StandIn>,
     stamps: [Stamp; SEATS],
@@ -130,7 +131,11 @@ impl Stopped {
 
     /// Of the store with the highest floor.
     fn highest(&self) -> &Reader {
-        self.readers.iter().rev().max_by_key(|reader| reader.floor()).expect("a zone has recorders")
+        self.readers
+            .iter()
+            .rev()
+            .max_by_key(|reader| reader.floor())
+            .expect("at most one is outvoted")
     }
 
     /// Whether nothing has been written to the disks since it was opened.
@@ -285,7 +290,7 @@ fn try_recover(linked: &[Zone]) -> Result<Vec<Stopped>> {
     }
     let close = |((stores, sure), zone): (([Store; SEATS], _), &Zone)| Stopped {
         number: zone.number(),
-        readers: stores.each_ref().map(|store| store.reader().clone()),
+        readers: Reader::without_outvoted(stores.each_ref().map(Store::reader)),
         _stand_ins: Vec::new(),
         stamps: zone.settings.each_ref().map(|it| Stamp::of(it.dir.clone())),
         sure,

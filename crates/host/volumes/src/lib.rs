@@ -20,9 +20,11 @@ mod columns;
 mod file;
 mod inventory;
 mod library;
+mod mending;
 mod shelf;
 mod sources;
 mod sum;
+mod summary;
 
 pub use chain::{Contents, Cut, Head, Marks};
 pub use columns::{Column, Extent, Run, Stop};
@@ -32,6 +34,7 @@ pub use library::Library;
 pub use shelf::{Shelf, walk};
 pub use sources::{PEER_ROUTE, ROUTE, Sources, serve};
 pub use sum::Sum;
+pub use summary::{Excerpt, Summary};
 
 use std::path::{Path, PathBuf};
 

@@ -61,9 +61,20 @@ impl Shelf {
         self.read(volume.name()).map_or_else(|| self.put(volume), |_| Ok(()))
     }
 
-    /// Gets a volume and all that it links to, as far as they are not here. `stored` hears of each. What
-    /// is cut short is not done again.
+    /// Gets a volume and all that it links to, as far as they are not here, or are here without outputs that a
+    /// source still has. `stored` hears of each. What is cut short is not done again.
     pub fn fetch(
+        &self,
+        name: Name,
+        sources: &Sources,
+        stored: &mut impl FnMut(&Volume),
+    ) -> Result<(), Error> {
+        self.fetch_missing(name, sources, stored)?;
+        self.mend_pruned(&[name], sources, stored)
+    }
+
+    /// The same, but it takes any file that is here as it is. So it costs nothing for a long history.
+    pub fn fetch_missing(
         &self,
         name: Name,
         sources: &Sources,
@@ -99,7 +110,7 @@ impl Shelf {
         sources: &Sources,
         stored: &mut impl FnMut(&Volume),
     ) -> Result<(), Error> {
-        volume.links().iter().try_for_each(|&link| self.fetch(link, sources, stored))?;
+        volume.links().iter().try_for_each(|&link| self.fetch_missing(link, sources, stored))?;
         self.put(volume).map(|()| stored(volume))
     }
 
@@ -143,7 +154,7 @@ impl Shelf {
     /// Gives up the outputs below a tick that the chains of these heads have, and frees the room of each volume
     /// that has no others. Names stay as they are. It needs no room itself, if there is any to free.
     ///
-    /// Another zone's chain stays whole, since a later [fetch](Self::fetch) would take it as it is.
+    /// Another zone's chain stays whole, since a later change may give that chain back.
     pub fn prune(&self, heads: &[Name], before: u64, history: &[u8]) -> Result<(), Error> {
         let (mut others, mut chains) = (BTreeSet::from_iter(self.names()), Vec::new());
         for &head in heads {

@@ -189,7 +189,6 @@ fn a_prune_frees_outputs_keeps_inputs_and_names_and_leaves_the_rest_to_be_copied
 
 /// The copy stands for another zone's leftovers, which a prune of 0.4.0 has cut.
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-prune-cuts-another-zones-leftovers.md"]
 fn a_fetch_mends_cut_volumes_that_its_source_has_whole() {
     let (chain, (_dir, copy)) = (chain(30), shelf());
     let sources = Sources::new([chain.shelf.clone()]);
@@ -197,6 +196,23 @@ fn a_fetch_mends_cut_volumes_that_its_source_has_whole() {
     copy.prune(&[chain.head()], 100, &[]).unwrap();
     copy.fetch(chain.head(), &sources, &mut |_| {}).unwrap();
     chain.read(&[&copy], |_| true).unwrap();
+}
+
+#[test]
+fn a_fetch_mends_as_far_back_as_its_source_has_outputs_and_then_fetches_nothing_more() {
+    let (chain, (_dir, copy)) = (chain(30), shelf());
+    let sources = Sources::new([chain.shelf.clone()]);
+    let is_whole = |shelf: &Shelf| {
+        let volumes = chain.heads.iter().map(|it| shelf.read(it.name).unwrap());
+        Vec::from_iter(volumes.map(|it| it.pruned_outputs().next().is_none()))
+    };
+    copy.fetch(chain.head(), &sources, &mut |_| {}).unwrap();
+    copy.prune(&[chain.head()], chain.heads[20].name.reach, &[]).unwrap();
+    chain.shelf.prune(&[chain.head()], chain.heads[8].name.reach, &[]).unwrap();
+    assert_ne!(is_whole(&copy), is_whole(&chain.shelf));
+    copy.fetch(chain.head(), &sources, &mut |_| {}).unwrap();
+    assert_eq!(is_whole(&copy), is_whole(&chain.shelf));
+    copy.fetch(chain.head(), &sources, &mut |it| panic!("{} is stored again", it.name())).unwrap();
 }
 
 #[test]

@@ -49,7 +49,13 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
         Kind::Feeder => Ok(node::feeder::run(load(&file, wait)?.0)?),
         Kind::Recorder => {
             let (config, opening) = load(&file, wait)?;
-            Ok(recorder::run(opening.begin_recorder(config), wait)?)
+            match recorder::run(opening.begin_recorder(config), wait) {
+                Err(error @ recorder::Error::Faulty(_)) => {
+                    node::stderr::say(error.to_string(), std::time::Duration::from_millis(50));
+                    node::fault::end(node::fault::Fault::Log)
+                }
+                outcome => Ok(outcome?),
+            }
         }
         Kind::Checker => checker::run(&file),
         Kind::Crosschecker => crosscheck::run(&file),

@@ -201,8 +201,9 @@ async fn take(host: &Arc<Host>, step: Step) -> Result<()> {
                 let base = head.as_ref().and_then(|head| head.contents.base);
                 let mut needed = volume.links().iter().chain(&base);
                 let mut fetch =
-                    || needed.try_for_each(|&it| shelf.fetch(it, &sources, &mut |_| {}));
-                if head.is_none() { node::idle::run(fetch)? } else { fetch() }?;
+                    || needed.try_for_each(|&it| shelf.fetch_missing(it, &sources, &mut |_| {}));
+                let mend = |()| shelf.mend_pruned(volume.links(), &sources, &mut |_| {});
+                if head.is_none() { node::idle::run(|| fetch().and_then(mend))? } else { fetch() }?;
                 Ok(shelf.put(&volume)?)
             };
             spawn_blocking(keep).await?

@@ -1,10 +1,11 @@
 //! A count of saved ticks is never below what any client has been shown.
 
-use crate::support::{Sandbox, eventually};
+use crate::support::{PATIENCE, Sandbox, eventually};
 use deploy::api::Action;
+use recorder::api::{STATUS, Status};
 
-/// Ticks that only one recorder knows to be saved are not left out, and not taken for lost, also while that one is
-/// down and once these orders have brought a second back.
+/// Ticks that only one recorder knows to be saved are not shown on its word. They are not taken for lost while it is
+/// down, and are shown once these orders have brought a second back.
 fn assert_lone_ticks_last(orders: &[(Action, &str)]) {
     let site = Sandbox::new();
     site.write("model.lus", "node main(x: int) returns (y: int); let y = 0 -> pre y + 1; tel");
@@ -25,13 +26,21 @@ fn assert_lone_ticks_last(orders: &[(Action, &str)]) {
     site.order("run", Action::Cut { outgoing: true, incoming: true }, "rec-0c");
     site.order("run", Action::Cut { outgoing: true, incoming: false }, "rec-0a");
     let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
-    let furthest =
-        || client::Archive::new(&cluster).count_by_all(volumes::Column::Output(0)).unwrap();
-    let shared = eventually("all three answer", furthest);
-    let shown = eventually("there are lone ticks", || furthest().filter(|&it| it > shared + 10));
+    let column = volumes::Column::Output(0);
+    let furthest = || {
+        let (client, first) = (cluster.client().unwrap(), cluster.manifest.zones[0][0].endpoint);
+        let status = client.get_json::<Status>(first, STATUS, PATIENCE);
+        let columns = net::runtime().unwrap().block_on(status).ok()?.columns;
+        columns.iter().find(|it| it.column == column)?.next
+    };
+    let (shown, lone) = eventually("there are lone ticks", || {
+        let lone = furthest()?;
+        let shared = client::Archive::new(&cluster).count_by_all(column).unwrap()?;
+        (lone > shared + 10).then_some((shared, lone))
+    });
     let watched = site.ok(&format!("watch --dir run --cursor cursor --to {shown}"));
     assert!(watched.ends_with(&format!("y {0} {0}\n", shown - 1)), "{watched}");
-    let before = Some(shown);
+    let before = Some(lone);
     let assert_no_fewer = || {
         let counts = counts();
         assert!(counts.iter().flatten().all(|&it| it >= shown), "{counts:?} after {shown}");
@@ -41,7 +50,9 @@ fn assert_lone_ticks_last(orders: &[(Action, &str)]) {
 
     site.order("run", Action::Hold, "rec-0a");
     let watch = site.spawn("watch --dir run --cursor cursor");
-    assert_no_fewer();
+    // The other two cannot tell whether it has shown its lone ticks together with one of them.
+    let beside_none = counts();
+    assert!(beside_none.iter().flatten().all(|&it| it >= lone), "{beside_none:?} after {lone}");
     site.ok("export --dir run --to 1");
     assert!(
         std::iter::from_fn(|| watch.line()).any(|it| it.contains("stalled")),

@@ -16,6 +16,7 @@ mod histories;
 mod hosts;
 mod hygiene;
 mod images;
+mod liar;
 mod one_host;
 mod readers;
 mod resume;

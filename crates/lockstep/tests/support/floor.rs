@@ -33,7 +33,10 @@ impl Sandbox {
         });
         eventually("the floor is set", || {
             let eras = timeline.archive.standings().ok()?.iter().map(|it| it.era).collect();
-            timeline.archive.seal(0.., &Seal::Floor { base: base.bytes().into(), eras }).ok()?;
+            timeline
+                .archive
+                .seal(0.., &Seal::Floor { base: base.bytes().into(), name: base.name(), eras })
+                .ok()?;
             self.floor("run").filter(|&it| it == tick)
         });
     }

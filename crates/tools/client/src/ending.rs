@@ -3,8 +3,8 @@
 //! `stop` may miss hosts, and those that it has ended may be started again. So one host's farewell
 //! is not the run's, and it counts only until that host is next heard running.
 
-use crate::WITNESSES;
 use deploy::Manifest;
+use recorder::agreement::WITNESSES;
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

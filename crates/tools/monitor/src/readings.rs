@@ -1,12 +1,12 @@
 //! The few saved values that a frame needs: each aspect's latest, and times for reaction.
 //! The page's panel needs a controller's latest too.
 //!
-//! One recorder of each zone is asked for single ticks, which costs far less than following streams.
+//! Two recorders of each zone are asked for single ticks, which costs far less than following streams.
 
 use crate::{http::Site, map, survey::Survey};
-use futures_util::future::{join_all, select_ok};
-use net::Endpoint;
-use recorder::api::{self, Batch, Column, Phase, Read, Series, Span};
+use futures_util::future::join_all;
+use recorder::agreement::{self, Patience};
+use recorder::api::{self, Column, Phase, Read, Series, Span};
 use serde::Serialize;
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
@@ -74,7 +74,7 @@ pub struct Reading {
     substitute: bool,
 }
 
-/// It leaves out what no recorder gives in time.
+/// It leaves out what two recorders do not give in time.
 pub async fn of_controller(site: &Site, survey: &Survey, controller: u32) -> Vec<Reading> {
     let (manifest, saved) = (&survey.manifest, &survey.saved);
     let streams = manifest.streams.iter().zip(&saved.streams);
@@ -88,7 +88,7 @@ pub async fn of_controller(site: &Site, survey: &Survey, controller: u32) -> Vec
         .unzip();
     let zone = manifest.nodes[controller as usize].zone.unwrap_or_default();
     let (began, limit) = (Instant::now(), site.cluster.settings.field.max_age_ms);
-    let Some((recorder, mut all)) = ask_any(site, survey, zone, &spans).await else {
+    let Some(mut all) = read(site, survey, zone, &spans).await else {
         return Vec::new();
     };
     let ends = Vec::from_iter(all.iter().map(Series::end));
@@ -98,7 +98,7 @@ pub async fn of_controller(site: &Site, survey: &Survey, controller: u32) -> Vec
             break;
         }
         tokio::time::sleep(pause).await;
-        let Some(again) = read(site, recorder, &spans).await else { break };
+        let Some(again) = read(site, survey, zone, &spans).await else { break };
         let is_soon = began.elapsed() <= Duration::from_millis(limit);
         has_moved = again.iter().zip(&ends).map(|(it, &end)| is_soon && it.end() > end).collect();
         all = again;
@@ -174,35 +174,21 @@ fn questions(survey: &Survey, has_moved: impl Fn(usize) -> bool) -> Vec<Question
     questions
 }
 
-/// Nothing, if no recorder of the zone gives an answer in time.
+/// Nothing, unless two recorders of the zone agree in time.
 async fn ask(site: &Site, survey: &Survey, zone: u32, spans: Vec<Span>) -> Vec<Series> {
-    ask_any(site, survey, zone, &spans).await.map_or(Vec::new(), |it| it.1)
+    read(site, survey, zone, &spans).await.unwrap_or_default()
 }
 
-/// The furthest recorder is asked first. It may have fallen silent since the survey.
-async fn ask_any(
-    site: &Site,
-    survey: &Survey,
-    zone: u32,
-    spans: &[Span],
-) -> Option<(Endpoint, Vec<Series>)> {
+/// The furthest recorders are asked first. They may have fallen silent since the survey.
+async fn read(site: &Site, survey: &Survey, zone: u32, spans: &[Span]) -> Option<Vec<Series>> {
     let serving = survey.saved.recorders.iter();
     let mut serving =
         Vec::from_iter(serving.filter(|it| it.zone == zone && it.phase == Phase::Serving));
     serving.sort_by_key(|it| std::cmp::Reverse(survey.saved.reach[&(it.zone, it.seat)]));
     let seats = &site.cluster.manifest.zones[zone as usize];
-    let ask = async |(endpoint, turn): (Endpoint, u32)| {
-        tokio::time::sleep(turn * HEDGE).await;
-        Ok::<_, ()>((endpoint, read(site, endpoint, spans).await.ok_or(())?))
-    };
-    serving.first()?;
     let endpoints = Vec::from_iter(serving.iter().map(|it| seats[usize::from(it.seat)].endpoint));
-    Some(select_ok(endpoints.into_iter().zip(0..).map(ask).map(Box::pin)).await.ok()?.0)
-}
-
-async fn read(site: &Site, recorder: Endpoint, spans: &[Span]) -> Option<Vec<Series>> {
-    let body =
-        serde_json::to_vec(&Read { spans: spans.into(), times: true, pedigrees: false }).ok()?;
-    let reply = site.client.post(recorder, api::READ, body, LIMIT).await.ok()?;
-    Some(postcard::from_bytes::<Batch>(&reply).ok()?.series)
+    let request = Read { spans: spans.into(), times: true, pedigrees: false };
+    let patience = Patience { hedge: HEDGE, limit: LIMIT };
+    spans.first()?;
+    Some(agreement::read(&site.client, &endpoints, &request, patience).await.ok()?.series)
 }

@@ -157,8 +157,12 @@ impl CatchUp {
         supplier.asked.take_if(|(asked, _)| *asked == sent);
         (supplier.silent, self.urgent) = (false, true);
         let mut logs = Vec::new();
-        for Suffix { log, meta, source, entries } in suffixes {
+        for suffix @ Suffix { log, meta, source, entries } in suffixes {
             let Some(progress) = self.logs.get_mut(*log) else { continue };
+            if !suffix.is_coherent() && !without!(FetchedDigests) {
+                progress.is_held_up[peer] = true;
+                continue;
+            }
             progress.peers[peer] = meta.rank();
             if !progress.is_better(peer, &ledger.replicas[*log]) {
                 continue;

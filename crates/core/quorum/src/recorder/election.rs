@@ -139,7 +139,7 @@ impl Election {
     /// Returns whether the leader has a new beat.
     #[inline]
     fn hear(&mut self, port: &mut impl Port, link: &Link) -> bool {
-        let run = port.sample(link.entries.start).and_then(Run::decode).map(|(run, _)| run);
+        let run = port.sample(link.entries.start).and_then(decode::<Run>);
         let Some(Run { beat, .. }) = run.filter(|it| it.epoch == self.promised) else {
             return false;
         };

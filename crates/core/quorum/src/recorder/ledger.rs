@@ -189,15 +189,16 @@ impl Ledger {
     }
 
     pub fn commit<S: Store>(&mut self, store: &mut S) -> Result<(), S::Error> {
+        self.take_batch().map_or(Ok(()), |batch| store.commit(&batch))
+    }
+
+    /// All that has yet to be stored. The recorder must stop unless it is.
+    pub fn take_batch(&mut self) -> Option<Batch> {
         let mut changes = Vec::with_capacity(self.touched.count_ones(..));
         changes.extend(self.touched.ones().filter_map(|log| self.replicas[log].take_change(log)));
         let disk = (self.disk != self.stored_disk).then_some(self.disk);
         let lineage = (!self.is_lineage_stored).then(|| self.lineage.clone());
-        let batch = Batch { disk, lineage, changes };
-        if batch != Batch::default() {
-            store.commit(&batch)?;
-        }
         (self.stored_disk, self.is_lineage_stored) = (self.disk, true);
-        Ok(())
+        Some(Batch { disk, lineage, changes }).filter(|batch| *batch != Batch::default())
     }
 }

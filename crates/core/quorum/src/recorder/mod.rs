@@ -81,6 +81,7 @@ pub struct Recorder {
     /// Whether its disk has all for which it has ever given a receipt. Unlike being current, that outlasts a start.
     is_intact: bool,
     stopped: bool,
+    is_faulty: bool,
 }
 
 impl Recorder {
@@ -116,6 +117,7 @@ impl Recorder {
             replies: Vec::new(),
             is_intact: false,
             stopped: false,
+            is_faulty: false,
         })
     }
 
@@ -228,7 +230,10 @@ impl Recorder {
             if this.has_read_cells {
                 this.cells.sample_claims(port, &mut this.heard_claims);
             }
-            this.ledger.commit(store)?;
+            this.commit_guarded(store)?;
+            if this.is_faulty {
+                return Ok(Vec::new());
+            }
             if this.membership.takes_entries(now) {
                 this.cells.show(port, store, &this.ledger)?;
             }
@@ -250,6 +255,34 @@ impl Recorder {
             }
             Ok(requests)
         })
+    }
+
+    /// Does something that takes long and does not concern the recorder, such as a sleep. If a bit of what it
+    /// tells others flips meanwhile, it [is faulty](Self::is_faulty) (rule 27).
+    pub fn guard<T>(&mut self, wait: impl FnOnce() -> T) -> T {
+        let before = self.checksum();
+        let outcome = wait();
+        self.expect_checksum(before);
+        outcome
+    }
+
+    /// Whether its memory has changed by itself. It then does nothing more.
+    pub fn is_faulty(&self) -> bool {
+        self.is_faulty
+    }
+
+    pub(crate) fn checksum(&self) -> u64 {
+        crate::checksum(&(&self.ledger, &self.membership, &self.heard_claims, &self.bases))
+    }
+
+    pub(crate) fn expect_checksum(&mut self, expected: u64) {
+        self.is_faulty |= self.checksum() != expected;
+        self.stopped |= self.is_faulty;
+    }
+
+    /// The wait for the disk is most of a step.
+    fn commit_guarded<S: Store>(&mut self, store: &mut S) -> Result<(), S::Error> {
+        self.ledger.take_batch().map_or(Ok(()), |batch| self.guard(|| store.commit(&batch)))
     }
 
     pub(crate) fn audit(&self) -> &Audit {

@@ -62,6 +62,9 @@ impl Recorder {
         let peer = self.ledger.peer(route.to);
         // One whose disk takes nothing can still say which starts it knows, or that it is starting.
         match &answer {
+            Answer::EraStatus(status) if !status.is_coherent() && !without!(Coherence) => {
+                return Ok(());
+            }
             Answer::Starts(_) => {}
             Answer::EraStatus(status) if status.stage == Stage::Starting => {}
             _ => self.note_life(route.to),

@@ -56,6 +56,7 @@ fn the_largest_of_everything_fits() {
             epoch,
             before,
             settled: most,
+            seal: u32::MAX,
             rest: Rest::Ring(u32::MAX),
             beat: crate::beat::Beat::Count(u8::MAX)
         }) <= RUN_HEAD

@@ -5,6 +5,7 @@ mod disk;
 mod endings;
 mod eras_and_standbys;
 mod even_fork;
+mod liar;
 mod linked;
 mod model;
 mod recorder;

@@ -7,6 +7,10 @@ use std::cell::Cell;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
+    RunSeal,
+    FetchedDigests,
+    Coherence,
+    Shunning,
     BootNonce,
     KeepPromise,
     ReceiptOnlyIfPromised,
@@ -115,7 +119,9 @@ thread_local! {
 }
 
 pub fn is_removed(rule: Rule) -> bool {
-    REMOVED.get() == Some(rule)
+    // Rule 24 checks the digests again, and would hide the harm of taking out their first check.
+    let is_second_check = matches!(rule, RunSeal | FetchedDigests);
+    REMOVED.get() == Some(rule) || is_second_check && matches!(REMOVED.get(), Some(Chain | NoGaps))
 }
 
 pub fn is_any_removed() -> bool {
@@ -261,7 +267,7 @@ fn rule_16_a_writer_counts_only_receipts_for_its_own_entries() {
 }
 
 #[test]
-fn rule_16_so_does_a_recorder() {
+fn rule_16_a_recorder_counts_only_receipts_for_its_own_entries() {
     shows(Harm::Lost, MarkDigest, Scenario::of(&[1, 1]).with_image().with_peers());
 }
 

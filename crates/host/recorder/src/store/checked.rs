@@ -23,3 +23,19 @@ pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8], seed: u64, what: &
         unwrap(bytes, seed).ok_or_else(|| Error::Damaged(format!("{what} is unreadable")))?;
     postcard::from_bytes(bytes).map_err(|_| Error::Unintelligible(what.into()))
 }
+
+/// A number with its complement, so that a bit which flips in memory or in a message shows.
+#[derive(Clone, Copy, Debug, Serialize, serde::Deserialize)]
+pub struct Doubled([u64; 2]);
+
+impl From<u64> for Doubled {
+    fn from(number: u64) -> Self {
+        Self([number, !number])
+    }
+}
+
+impl Doubled {
+    pub fn get(self) -> Option<u64> {
+        Some(self.0[0]).filter(|&number| !number == self.0[1])
+    }
+}

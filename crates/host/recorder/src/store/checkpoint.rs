@@ -57,7 +57,11 @@ impl CheckpointFile {
             Err(error) if error.kind() == NotFound => Vec::new(),
             read => read.reading(&self.path)?,
         };
-        Checkpoint::decode(&bytes, self.seed)
+        let checkpoint = Checkpoint::decode(&bytes, self.seed)?;
+        match checkpoint.state.find_flaw(0..checkpoint.state.logs.len()) {
+            Some(flaw) => Err(Error::Damaged(format!("in its checkpoint, {flaw}"))),
+            None => Ok(checkpoint),
+        }
     }
 
     /// In one durable step.

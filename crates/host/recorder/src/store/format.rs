@@ -18,7 +18,9 @@ fn samples() -> Vec<u8> {
     encoder.push(Record::Stop { output: 5, tick: 1, cause });
     let [epoch, promised] = [7, 8].map(|counter| Epoch { counter, nonce: 9 });
     let meta = LogMeta { promised, epoch, length: 3, settled: 1, partial: true };
-    let entries = vec![Entry::after(Digest(14), 1, encoder.bytes()).owned(); 2].into();
+    let first = Entry::after(Digest(14), 1, encoder.bytes());
+    let entries =
+        vec![first.owned(), Entry::after(first.digest, 1, encoder.bytes()).owned()].into();
     let disk = Some(DiskMeta { whole: true, starts: [10, 11, 12], ..DiskMeta::default() });
     let changes = vec![Change { log: 0, keep: 1, skip: Some(Digest(14)), entries, meta }];
     let mut state = State { logs: vec![Log::default()], ..State::default() };
@@ -42,7 +44,7 @@ fn samples() -> Vec<u8> {
 #[test]
 fn the_stored_bytes_change_only_with_the_version() {
     let digest = xxhash_rust::xxh3::xxh3_64(&samples());
-    assert_eq!((FORMAT, volumes::FORMAT, digest), (6, 5, 0x26b4a4ac3950f8e3));
+    assert_eq!((FORMAT, volumes::FORMAT, digest), (6, 5, 0x17202a383d615898));
 }
 
 #[test]

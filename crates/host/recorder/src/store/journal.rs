@@ -170,6 +170,11 @@ impl Journal {
         Ok(())
     }
 
+    /// The first bytes of the last record, as they were handed to the kernel.
+    pub fn last_written(&self, bytes: usize) -> &[u8] {
+        &self.buffer[HEADER..][..bytes]
+    }
+
     /// The file that is being filled, then the other.
     pub fn paths(&self) -> [&Path; 2] {
         self.halves.each_ref().map(|half| &*half.path)

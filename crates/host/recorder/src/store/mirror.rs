@@ -65,7 +65,7 @@ pub struct View {
     /// How many entries have been counted.
     pub counted: u64,
     /// The next entry is unsound, so the log's columns go no further.
-    stuck: bool,
+    pub stuck: bool,
     /// The log has skipped entries, so its columns wait for a chain that has them.
     pub has_gap: bool,
     pub tally: Tally,
@@ -211,9 +211,9 @@ impl Mirror {
             rest.meta.settled = settled;
             rest
         };
-        let State { record, digest, disk, ref logs, ref lineage, .. } = self.state;
+        let State { record, digest, disk, checksum, ref logs, ref lineage, .. } = self.state;
         let logs = logs.iter().enumerate().map(rest).collect();
-        State { record, digest, disk, logs, lineage: lineage.clone(), ..State::default() }
+        State { record, digest, disk, checksum, logs, lineage: lineage.clone(), ..State::default() }
     }
 
     /// Goes on from a durable chain, and forgets the entries below `firsts`.

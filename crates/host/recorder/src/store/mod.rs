@@ -22,6 +22,8 @@ mod reader;
 mod repair;
 mod sealed;
 mod sealer;
+mod second_opinion;
+mod self_check;
 mod stand_in;
 mod state;
 mod stopwatch;
@@ -40,6 +42,7 @@ pub use lone_ends::SureLengths;
 pub use mirror::{Reach, Readiness};
 pub use reader::Reader;
 pub use sealed::{Origin, Origins};
+pub use second_opinion::Poll;
 pub use stand_in::StandIn;
 pub use times::{Answers, Question};
 
@@ -53,7 +56,8 @@ use mirror::{Mirror, Update};
 use quorum::{Batch, DiskMeta, Entry, Lineage, LogMeta, Prefix};
 use sealed::{Layout, Sealed};
 use sealer::{Job, Sealer};
-use state::{Log, State};
+use self_check::Rotation;
+use state::{Log, State, Stored};
 use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -62,6 +66,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 use trail::Trail;
 use volumes::{Name, Sources};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Journal bytes between volumes. More gives larger volumes, and takes more memory.
 pub const CHECKPOINT_BYTES: u64 = 16 << 20;
@@ -113,6 +118,7 @@ pub struct Store {
     settings: Settings,
     /// In a stopped zone: where the volumes are, and by seat the heads of its peers.
     peers: Option<(Sources, [Option<Name>; quorum::SEATS])>,
+    rotation: Rotation,
     is_furnished: bool,
     is_serving: bool,
     /// Whether it has asked for a checkpoint since the last.
@@ -217,6 +223,7 @@ impl Store {
             reports,
             settings: settings.clone(),
             peers: None,
+            rotation: Rotation::new(),
             is_furnished,
             is_serving: false,
             is_long: false,
@@ -276,6 +283,10 @@ impl Store {
         if self.custody.unchecked_for() >= UNCHECKED {
             self.check_files(false)?;
         }
+        if let Some(logs) = self.rotation.next(self.state.logs.len()) {
+            self.state.catch_up();
+            self.state.find_flaw(logs).map_or(Ok(()), |flaw| Err(Error::Faulty(flaw)))?;
+        }
         // The recorders take turns, so that the first to be due seals, and the others adopt its volume.
         let turn = self.settings.identity.seat;
         let due = self.settings.checkpoint_bytes / 4 * (4 + u64::from(turn));
@@ -328,7 +339,7 @@ impl Store {
         let limit = live.into_iter().map(last).min().or(stopped.into_iter().map(last).max());
         let heads = Vec::from_iter(self.reader.roots());
         self.reader.shelf.prune(&heads, before.min(limit.unwrap_or(0)), &self.reader.history())?;
-        self.reader.pruned.store(self.reader.shelf.pruned(), Relaxed);
+        *self.reader.prune_mark() = self.reader.shelf.pruned().into();
         self.reader.measure();
         Ok(())
     }
@@ -430,7 +441,16 @@ impl quorum::Store for Store {
         mut visit: impl FnMut(Entry<&[u8]>) -> ControlFlow<()>,
     ) -> Result<()> {
         self.state.catch_up();
-        let _ = self.state.logs[log].entries(range).try_for_each(|stored| visit(stored.entry));
+        let entries = &self.state.logs[log];
+        let mut before = entries.prefix(range.start).unwrap_or_default().digest;
+        for Stored { entry, .. } in entries.entries(range) {
+            if !entry.follows(std::mem::replace(&mut before, entry.digest)) {
+                return Err(Error::Faulty(state::unsound_log(log)));
+            }
+            if visit(entry).is_break() {
+                break;
+            }
+        }
         Ok(())
     }
 
@@ -438,17 +458,27 @@ impl quorum::Store for Store {
         self.tend()?;
         if batch.lineage.as_ref().is_some_and(|it| !it.follows(&self.state.lineage)) {
             self.reader.shelf.forget_prune()?;
-            self.reader.pruned.store(0, Relaxed);
+            *self.reader.prune_mark() = 0.into();
             self.reader.repair.ask_scrub();
         }
         let (record, before) = (self.state.record(batch, crate::unix_ms()), self.state.digest);
         // A record that could not be replayed must not reach the disk.
-        self.state.stage(&record).expect("a batch keeps every settled entry and leaves no gap");
+        self.state.stage(&record).map_err(|error| match error {
+            Error::Faulty(_) => error,
+            _ => {
+                Error::Faulty("it has made a journal record that does not continue its logs".into())
+            }
+        })?;
         self.trail.lead_to([before, self.state.digest]);
         let mut append = || self.reader.stopwatch.time(|| self.journal.append(&record));
         match &self.footprint {
             Some(footprint) => footprint.follow([before, self.state.digest], append)?,
             None => append()?,
+        }
+        if xxh3_64_with_seed(self.journal.last_written(record.len()), before) != self.state.digest {
+            return Err(Error::Faulty(
+                "a journal record has changed on its way to the disk".into(),
+            ));
         }
         self.trail.lead_to([self.state.digest; 2]);
         self.check_files(true)?;

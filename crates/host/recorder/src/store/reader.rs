@@ -4,11 +4,13 @@
 //! together with its recent part. The mirror is never held while the disk is read.
 
 use super::ages::Clock;
+use super::checked::Doubled;
 use super::floor::Floor;
 use super::mirror::{Mirror, Reach};
 use super::repair::Repair;
 use super::sealed::Layout;
 use super::sealer::Job;
+use super::second_opinion::Jury;
 use super::stopwatch::Stopwatch;
 use super::times::Witnesses;
 use super::usage::Usage;
@@ -21,7 +23,7 @@ use protocol::age::Code;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Mutex, MutexGuard};
 use volumes::{Library, Marks, Name, Shelf, Sources, Sum, Volume};
@@ -35,7 +37,7 @@ pub struct Reader {
     pub(super) layout: Layout,
     pub(super) shelf: Shelf,
     pub(super) library: Library,
-    pub(super) pruned: AtomicU64,
+    pruned: Mutex<Doubled>,
     pub(super) floor: Floor,
     /// Whether its store is only being read, so that no controller waits for a commit.
     pub(crate) is_offline: AtomicBool,
@@ -43,6 +45,7 @@ pub struct Reader {
     pub(super) usage: Usage,
     pub(super) repair: Repair,
     pub(super) witnesses: Witnesses,
+    pub(super) jury: Jury,
     pub(super) jobs: Sender<Job>,
     mirror: Mutex<Mirror>,
     clock: Clock,
@@ -89,7 +92,7 @@ impl Reader {
             dir,
             layout,
             library: Library::new(Sources::new([shelf.clone()]), CACHE_BYTES),
-            pruned: pruned.into(),
+            pruned: Mutex::new(pruned.into()),
             floor: Floor::new(settings.floor, &mirror.sealed),
             shelf,
             is_offline: AtomicBool::default(),
@@ -97,6 +100,7 @@ impl Reader {
             usage: Usage::default(),
             repair: Repair::new(settings.inherited.clone(), mirror.state.disk.whole),
             witnesses: Witnesses::default(),
+            jury: Jury::default(),
             jobs,
             mirror: Mutex::new(mirror),
             clock: Clock::new(),
@@ -133,17 +137,28 @@ impl Reader {
 
     /// The tick below which it gives no outputs.
     pub fn pruned(&self) -> u64 {
-        self.pruned.load(Relaxed)
+        self.prune_mark().get().unwrap_or(0)
     }
 
-    /// The same once it serves, which shows that it is of its zone's history.
-    pub fn sure_pruned(&self) -> u64 {
-        self.serving().map_or(0, |_| self.pruned())
+    pub(super) fn prune_mark(&self) -> MutexGuard<'_, Doubled> {
+        self.pruned.lock().expect("nothing panics with it")
+    }
+
+    /// The same tick once it serves, which shows that it is of its zone's history.
+    pub fn sure_pruned(&self) -> Doubled {
+        if self.is_serving() { *self.prune_mark() } else { 0.into() }
+    }
+
+    pub(super) fn is_serving(&self) -> bool {
+        self.serving().is_ok()
     }
 
     /// Takes on that of a peer, from which it may have copied pruned volumes.
     pub fn hear_prune(&self, before: u64) {
-        if self.pruned.fetch_max(before, Relaxed) < before {
+        let mut mark = self.prune_mark();
+        if mark.get().is_some_and(|known| known < before) {
+            *mark = before.into();
+            drop(mark);
             // A disk that is full will hear of it again.
             let _ = self.shelf.note_prune(before, &self.history());
         }
@@ -289,14 +304,24 @@ impl Reader {
     pub fn rest(&self) -> Result<Volume> {
         drop(self.serving()?);
         self.check_times()?;
-        Ok(self.unsealed().ok_or_else(copying)?.bind(Marks::default()))
+        self.unsealed().ok_or_else(copying)?.bind(Marks::default())
     }
 
     /// Stores such a volume, and returns the chain's head.
     pub fn seal(&self, seal: Seal) -> Result<Name> {
+        self.await_head(|asker| Job::Seal(seal, asker))
+    }
+
+    /// The same for a peer with a gap, even if the third recorder is not there to judge the volume.
+    pub fn seal_for_gap(&self) -> Result<Name> {
+        self.await_head(Job::SealForGap)
+    }
+
+    fn await_head(&self, job: impl FnOnce(Sender<Option<Name>>) -> Job) -> Result<Name> {
         let (asker, head) = mpsc::channel();
-        let _ = self.jobs.send(Job::Seal(seal, asker));
-        head.recv().ok().flatten().ok_or_else(copying)
+        let _ = self.jobs.send(job(asker));
+        let refusal = || Error::Starting("waiting for its peers before it seals a volume".into());
+        head.recv().ok().flatten().ok_or_else(refusal)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use super::state::Log;
 use super::tally::Tally;
+use crate::error::{Error, Result};
 use quorum::{Digest, Prefix};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,7 @@ pub struct Sealed {
     pub head: Option<Head>,
     pub cuts: Vec<Prefix>,
     pub tallies: Vec<Tally>,
+    checksum: u64,
 }
 
 impl Sealed {
@@ -70,7 +72,22 @@ impl Sealed {
                 tallies[log].extents[slot] = extent;
             }
         }
-        Self { head, cuts, tallies }
+        let sealed = Self { head, cuts, tallies, checksum: 0 };
+        Self { checksum: sealed.sum(), ..sealed }
+    }
+
+    fn sum(&self) -> u64 {
+        let sums = self.head.as_ref().map(|head| &head.contents.sums);
+        let extents = Vec::from_iter(self.tallies.iter().map(|tally| &tally.extents));
+        xxhash_rust::xxh3::xxh3_64(&super::checked::encode(&(
+            &self.head, sums, &self.cuts, extents,
+        )))
+    }
+
+    /// The next volume takes its links and its floor from here.
+    pub fn check(&self) -> Result<()> {
+        let flaw = || Error::Faulty("the index of its last volume has changed in memory".into());
+        (self.checksum == self.sum()).then_some(()).ok_or_else(flaw)
     }
 
     pub fn base(&self) -> Option<Name> {

@@ -4,15 +4,16 @@
 use super::checkpoint::{Checkpoint, CheckpointFile};
 use super::offers::Offer;
 use super::sealed::{Sealed, cut};
+use super::self_check::Rotation;
 use super::{Reader, Report};
-use crate::api::Seal;
+use crate::api::{Seal, Verdict};
 use crate::error::{Error, Result};
 use std::cmp::Ordering;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
 use std::time::Duration;
-use volumes::{Contents, Extent, Marks, Name, Volume};
+use volumes::{Marks, Name, Volume};
 
 const REFRESH: Duration = Duration::from_millis(100);
 
@@ -21,6 +22,8 @@ pub enum Job {
     Shorten,
     /// With whom to tell the head.
     Seal(Seal, Sender<Option<Name>>),
+    /// The same for a peer that has a gap, and so cannot judge the volume.
+    SealForGap(Sender<Option<Name>>),
     /// With the seat of the peer whose chain it is.
     Offer(usize, Offer),
     /// Says when all before it is done.
@@ -71,16 +74,21 @@ impl Drop for Sealer {
 
 impl Work {
     fn run(&mut self, jobs: &Receiver<Job>) -> Result<()> {
+        let mut rotation = Rotation::new();
         loop {
             let job = jobs.recv_timeout(REFRESH);
+            if let Some(logs) = rotation.next(self.reader.layout.origins.len()) {
+                self.reader.check_memory(logs)?;
+            }
             if let Ok(Job::Offer(seat, offer)) = &job {
                 self.report(Report::Offered(offer.chain.cuts.iter().map(|it| it.length).collect()));
                 self.offers[*seat] = Some(offer.clone());
             }
             let has_adopted = self.adopt()?;
             match job {
-                Ok(Job::Shorten) if !has_adopted => drop(self.seal(&Seal::Plain)?),
-                Ok(Job::Seal(seal, asker)) => drop(asker.send(self.seal(&seal)?)),
+                Ok(Job::Shorten) if !has_adopted => drop(self.seal(&Seal::Plain, false)?),
+                Ok(Job::SealForGap(asker)) => drop(asker.send(self.seal(&Seal::Plain, true)?)),
+                Ok(Job::Seal(seal, asker)) => drop(asker.send(self.seal(&seal, false)?)),
                 Ok(Job::Flush(asker)) => drop(asker.send(())),
                 Ok(Job::End) | Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 _ => {}
@@ -93,8 +101,8 @@ impl Work {
         let _ = self.reports.send(Ok(report));
     }
 
-    /// Returns the head, unless a log has a gap, or times that may be late.
-    fn seal(&mut self, seal: &Seal) -> Result<Option<Name>> {
+    /// Returns the head, unless a log has a gap, or times that may be late, or no peer agrees with the volume.
+    fn seal(&mut self, seal: &Seal, is_needed: bool) -> Result<Option<Name>> {
         let Some(rest) = self.reader.check_times().ok().and_then(|()| self.reader.unsealed())
         else {
             let sealed = self.reader.mirror().sealed.clone();
@@ -103,7 +111,11 @@ impl Work {
         let mut sealed = rest.sealed.clone();
         if *seal != Seal::Plain || sealed.head.is_none() || !rest.is_empty() {
             let marks = self.marks(seal)?;
-            sealed = self.shelve(&self.reader.at_leisure(|| rest.bind(marks))?)?;
+            let volume = self.reader.at_leisure(|| rest.bind(marks))??;
+            if !self.reader.may_seal(&volume, is_needed)? {
+                return self.write(sealed).map(|()| None);
+            }
+            sealed = self.shelve(&volume)?;
         }
         let name = sealed.head.as_ref().map(|head| head.name);
         self.write(sealed)?;
@@ -116,10 +128,11 @@ impl Work {
         Ok(match seal {
             Seal::Plain => Marks::default(),
             Seal::Checkpoint(tick, state) => Marks { checkpoint: Some((*tick, state)), base: None },
-            Seal::Floor { base, eras } => {
+            Seal::Floor { base, name, eras } => {
                 let era = self.reader.mirror().readiness.era;
                 let is_current = eras.get(self.reader.identity.zone as usize) == Some(&era);
-                let base = Volume::check(base.clone()).filter(|_| is_current);
+                let base =
+                    Volume::check(base.clone()).filter(|it| is_current && it.name() == *name);
                 base.as_ref().map(|base| self.shelve(base)).transpose()?;
                 Marks { checkpoint: None, base: base.map(|base| base.name()) }
             }
@@ -129,11 +142,15 @@ impl Work {
     fn shelve(&self, volume: &Volume) -> Result<Arc<Sealed>> {
         self.reader.shelf.put(volume)?;
         self.reader.usage.add(volume);
-        Ok(Sealed::new(&self.reader.layout, volume.head()).into())
+        // The checkpoint will give up the entries, so it goes by the bytes that were stored.
+        let stored = Volume::check(volume.bytes().into()).filter(|it| it.name() == volume.name());
+        let stored =
+            stored.ok_or_else(|| Error::Faulty("a volume has changed in memory".into()))?;
+        Ok(Sealed::new(&self.reader.layout, stored.head()).into())
     }
 
     /// Takes a peer's chain that is better than its own, or that closes its gaps. The digests show that
-    /// it is of the same history as the logs. Returns whether it did.
+    /// it is of the same history as the logs, and the values that its maker got it right. Returns whether it did.
     fn adopt(&mut self) -> Result<bool> {
         let mirror = self.reader.mirror();
         let (own, logs) = (mirror.sealed.clone(), &mirror.state.logs);
@@ -162,13 +179,21 @@ impl Work {
         let longer = |log| if is_further(&chain, log) { &*own } else { &*chain };
         let base = own.base().filter(|_| !has_gap && own.floor() > chain.floor());
         let further = Vec::from_iter((0..gaps.len()).filter(|&log| is_further(&chain, log)));
+        chain.check()?;
+        let (verdicts, is_outvoted) = self.reader.judge_chain(&own, &chain)?;
+        // Where its own chain is further, it has no digest at the peer's cut. If its own volumes cannot be read,
+        // a later offer will have those ticks.
+        let is_unproven = |&log: &usize| is_outvoted || verdicts[log] != Verdict::Agrees;
+        if verdicts.contains(&Verdict::Differs) || further.iter().any(is_unproven) {
+            self.offers[seat] = None;
+            return self.adopt();
+        }
         if base.is_some() || !further.is_empty() {
-            // If its own volumes cannot be read, a later offer will have those ticks.
-            if !further.is_empty() && !self.agree(&own, &chain, &further).unwrap_or(false) {
-                self.offers[seat] = None;
-                return self.adopt();
-            }
             let Ok(joined) = self.join(&own, &chain, longer, base) else { return Ok(false) };
+            own.check()?;
+            if !self.reader.may_seal(&joined, true)? {
+                return Ok(false);
+            }
             chain = self.shelve(&joined)?;
         }
         let has_left = own.head.as_ref().zip(chain.head.as_ref()).is_some_and(|(own, new)| {
@@ -176,30 +201,10 @@ impl Work {
         });
         self.write(chain)?;
         self.reader.repair.note_adoption(lost, has_left);
-        Ok(true)
-    }
-
-    /// Whether a peer's chain has the values that its own has, in logs in which its own is further. It has no
-    /// digest of those at the peer's cut.
-    fn agree(&self, own: &Sealed, theirs: &Sealed, logs: &[usize]) -> Result<bool> {
-        let (Reader { library, layout, .. }, floor) =
-            (&*self.reader, own.floor().max(theirs.floor()));
-        let own = own.head.as_ref().expect("it is further").name;
-        let mut next = theirs.head.as_ref().map(|head| head.name);
-        while let Some(name) = next.filter(|it| !it.is_below(floor)) {
-            let Contents { number, columns, .. } = library.head(name)?.contents;
-            if self.reader.is_in_chain(own, name, number) {
-                break;
-            }
-            let columns = columns.iter().filter(|it| logs.contains(&layout.homes[&it.0.column].0));
-            let spans = Vec::from_iter(columns.map(|(Extent { column, next, .. }, count)| {
-                let pruned = if column.is_input() { 0 } else { self.reader.pruned() };
-                (*column, (next - count).max(floor).max(pruned)..*next)
-            }));
-            if library.read(own, &spans, false)? != library.read(name, &spans, false)? {
-                return Ok(false);
-            }
-            next = library.numbered(name, number - 1)?;
+        if is_outvoted {
+            return Err(Error::Faulty(
+                "it had other values than both peers, and has taken theirs".into(),
+            ));
         }
         Ok(true)
     }
@@ -228,6 +233,10 @@ impl Work {
 
     fn write(&mut self, sealed: Arc<Sealed>) -> Result<()> {
         let state = self.reader.mirror().rest(&sealed);
+        if let Some(flaw) = state.find_flaw(0..state.logs.len()) {
+            return Err(Error::Faulty(flaw));
+        }
+        sealed.check()?;
         let firsts = Vec::from_iter(state.logs.iter().map(|log| log.first.length));
         let record = state.record;
         self.file.write(&Checkpoint { state, head: sealed.head.clone() })?;

@@ -1,12 +1,14 @@
 //! What the journal's records add up to: each log's metadata, and its entries from its first on.
 //!
 //! Committing and replaying both go through [`State::stage`], so they cannot disagree. Each record
-//! names the digest of the state that it was made for, so no other history's record can follow.
+//! names the digest of the state that it was made for, so no other history's record can follow. Each entry
+//! is checked against its controller's digest, so no receipt is given for other bytes than it wrote.
 
 use crate::error::{Error, Result};
 use port::cache::warm_at;
-use quorum::{Batch, Digest, DiskMeta, Entry, Epoch, Lineage, LogMeta, Prefix};
+use quorum::{Batch, Digest, DiskMeta, Entry, Epoch, Lineage, LogMeta, Prefix, checksum};
 use serde::{Deserialize, Serialize};
+use std::mem::replace;
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -53,6 +55,9 @@ pub struct State {
     pub logs: Vec<Log>,
     #[serde(skip)]
     pub(super) staged: Staged,
+    /// Of the epochs, the lineage and the disk's metadata, which seldom change and which no digest covers.
+    #[serde(skip)]
+    pub(super) checksum: Option<u64>,
 }
 
 /// Entries that the metadata counts, and that are not in their logs yet. Each log lies on pages of
@@ -78,6 +83,23 @@ pub struct Log {
     pub first: Prefix,
     heads: Vec<Head>,
     payloads: Vec<u8>,
+    /// The digest of its last entry, staged or not, once a record has changed it.
+    #[serde(skip)]
+    tip: Option<Digest>,
+}
+
+/// How a record stands to the state.
+enum Fit {
+    Follows,
+    OtherTime,
+    WrongEntry,
+    StateHasChanged,
+}
+
+const CHANGED: &str = "its epochs or eras have changed in memory";
+
+pub fn unsound_log(log: usize) -> String {
+    format!("log {log} does not match its controller's digests")
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -100,17 +122,23 @@ impl State {
     /// The same, but entries may be read or trimmed only after [`Self::catch_up`].
     pub fn stage(&mut self, record: &[u8]) -> Result<()> {
         self.record += 1;
-        let fits = if record.is_empty() { Some(true) } else { self.try_stage(record) };
+        let fit = if record.is_empty() { Some(Fit::Follows) } else { self.try_stage(record) };
         let name = || format!("journal record {}", self.record);
-        match fits {
+        match fit {
             None => return Err(Error::Unintelligible(name())),
-            Some(false) => {
+            Some(Fit::WrongEntry) => {
+                let cause = format!("{} has an entry that no controller wrote", name());
+                return Err(Error::Damaged(cause));
+            }
+            Some(Fit::StateHasChanged) => return Err(Error::Faulty(CHANGED.into())),
+            Some(Fit::OtherTime) => {
                 let cause =
                     format!("its files are from different times: {} does not follow", name());
                 return Err(Error::Damaged(cause));
             }
-            Some(true) => {}
+            Some(Fit::Follows) => {}
         }
+        self.checksum = self.checksum.or_else(|| Some(self.sum()));
         if self.staged.edits.len() >= MAX_STAGED {
             self.logs.iter().for_each(Log::warm_end);
             self.catch_up();
@@ -128,7 +156,9 @@ impl State {
                     log.payloads.truncate(log.start(keep));
                     log.heads.truncate((keep - log.first.length) as usize);
                 }
-                Edit::Skip(first) => *log = Log { meta: log.meta, first, ..Log::default() },
+                Edit::Skip(first) => {
+                    *log = Log { meta: log.meta, tip: log.tip, first, ..Log::default() }
+                }
                 Edit::Push(head) => {
                     log.payloads.extend_from_slice(&self.staged.payloads[start..head.end]);
                     log.heads.push(Head { end: log.payloads.len(), ..head });
@@ -139,39 +169,72 @@ impl State {
         self.staged.payloads.clear();
     }
 
-    /// Whether the record fits the logs. `None` if it cannot be read.
-    fn try_stage(&mut self, mut record: &[u8]) -> Option<bool> {
+    fn sum(&self) -> u64 {
+        let add =
+            |sum, Log { meta, .. }: &Log| checksum(&(sum, meta.promised, meta.epoch, meta.partial));
+        self.logs.iter().fold(checksum(&(self.disk, &self.lineage)), add)
+    }
+
+    /// Comes before any change to what the checksum covers. Returns whether that was intact.
+    fn lift_checksum(&mut self) -> bool {
+        self.checksum.take().is_none_or(|expected| expected == self.sum())
+    }
+
+    /// Says what is wrong, if its metadata or one of these logs has changed by itself. No entry may be staged.
+    pub fn find_flaw(&self, mut logs: Range<usize>) -> Option<String> {
+        if self.checksum.is_some_and(|expected| expected != self.sum()) {
+            return Some(CHANGED.into());
+        }
+        logs.find(|&log| !self.logs[log].is_intact()).map(unsound_log)
+    }
+
+    /// `None` if the record cannot be read.
+    fn try_stage(&mut self, mut record: &[u8]) -> Option<Fit> {
         let before = self.digest.to_le_bytes();
         self.digest = xxh3_64_with_seed(record, self.digest);
         let Opening { time_ms, follows, disk, lineage } = take(&mut record)?;
         if follows != before {
-            return Some(false);
+            return Some(Fit::OtherTime);
+        }
+        if (disk.is_some() || lineage.is_some()) && !self.lift_checksum() {
+            return Some(Fit::StateHasChanged);
         }
         self.disk = disk.unwrap_or(self.disk);
         lineage.into_iter().for_each(|lineage| self.lineage = lineage);
         while !record.is_empty() {
             let Change { log: number, epochs, partial, keep, skip, length, settled } =
                 take(&mut record)?;
-            let log = self.logs.get_mut(number)?;
-            let old = log.meta;
+            let Log { meta: old, tip, .. } = *self.logs.get(number)?;
             let most = if skip.is_some() { settled } else { old.length.min(length) };
             if !(old.settled..=most).contains(&keep) || !(old.settled..=length).contains(&settled) {
-                return Some(false);
+                return Some(Fit::OtherTime);
             }
+            if (epochs.is_some() || partial != old.partial) && !self.lift_checksum() {
+                return Some(Fit::StateHasChanged);
+            }
+            let mut tip = skip.or(tip.filter(|_| keep == old.length)).or_else(|| {
+                self.catch_up();
+                Some(self.logs[number].prefix(keep)?.digest)
+            })?;
+            let log = &mut self.logs[number];
             let Staged { edits, payloads } = &mut self.staged;
             let skip = skip.map(|digest| Edit::Skip(Prefix { length: keep, digest }));
             let edit = skip.or((keep < old.length).then_some(Edit::Keep(keep)));
             edits.extend(edit.map(|edit| (number, edit)));
             for _ in keep..length {
                 let (replay_from, digest, payload): (u64, Digest, &[u8]) = take(&mut record)?;
+                if !(Entry { replay_from, digest, payload }).follows(replace(&mut tip, digest)) {
+                    return Some(Fit::WrongEntry);
+                }
                 payloads.extend_from_slice(payload);
                 let head = Head { end: payloads.len(), replay_from, digest, time_ms };
                 edits.push((number, Edit::Push(head)));
             }
             let [promised, epoch] = epochs.unwrap_or([old.promised, old.epoch]);
             log.meta = LogMeta { promised, epoch, length, settled, partial };
+            log.tip = Some(tip);
         }
-        Some(true)
+        Some(Fit::Follows)
     }
 
     /// The journal record that makes a batch's changes to this state.
@@ -224,6 +287,22 @@ impl Log {
         })
     }
 
+    /// Whether it has as many entries as its metadata says, and each has the digest of its bytes.
+    fn is_intact(&self) -> bool {
+        let LogMeta { length, settled, .. } = self.meta;
+        settled <= length
+            && length.checked_sub(self.first.length) == Some(self.heads.len() as u64)
+            && self.matches_digests()
+    }
+
+    pub fn matches_digests(&self) -> bool {
+        let follow = |(start, before), &Head { end, replay_from, digest, .. }: &Head| {
+            let entry = Entry { replay_from, digest, payload: self.payloads.get(start..end)? };
+            entry.follows(before).then_some((end, digest))
+        };
+        self.heads.iter().try_fold((0, self.first.digest), follow).is_some()
+    }
+
     /// Gives the entries from `from` on these times, where that is earlier and keeps them in order.
     pub fn backdate(&mut self, from: u64, times_ms: &[u64]) {
         let (before, heads) = self.heads.split_at_mut((from - self.first.length) as usize);
@@ -249,7 +328,7 @@ impl Log {
         let place = |index: u64| (index - self.first.length) as usize;
         let heads = self.heads[place(range.start)..place(range.end)].iter();
         let heads = heads.map(|head| Head { end: head.end - bytes.start, ..*head }).collect();
-        Self { meta: self.meta, first, heads, payloads: self.payloads[bytes].into() }
+        Self { meta: self.meta, first, heads, payloads: self.payloads[bytes].into(), tip: None }
     }
 
     /// The first entry that a restart may read, if so many are settled.
@@ -296,7 +375,13 @@ mod tests {
         ) {
             let batch = |keep: u64| {
                 let meta = LogMeta { length: keep + 3, settled: keep + 1, ..LogMeta::default() };
-                let entries = vec![Entry::after(Digest(1), keep, &[keep as u8; 2]).owned(); 3].into();
+                let chain = (0..keep + 3).scan(Digest::default(), |before, index| {
+                    let from = if index < keep { 0 } else { keep };
+                    let entry = Entry::after(*before, from, &[from as u8; 2]).owned();
+                    *before = entry.digest;
+                    Some(entry)
+                });
+                let entries = chain.skip(keep as usize).collect();
                 Batch { changes: vec![quorum::Change { log: 0, keep, skip: None, entries, meta }], ..Batch::default() }
             };
             let mut state = State { logs: vec![Log::default(); 2], ..State::default() };

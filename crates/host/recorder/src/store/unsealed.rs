@@ -2,8 +2,9 @@
 
 use super::Reader;
 use super::sealed::{Sealed, cut};
-use super::state::Log;
-use super::tally::value_of;
+use super::state::{Log, Stored, unsound_log};
+use super::tally::{Tally, value_of};
+use crate::error::{Error, Result};
 use protocol::entry::Record;
 use std::sync::Arc;
 use volumes::{Marks, Run, Volume};
@@ -32,23 +33,33 @@ impl Unsealed {
     }
 
     /// The next volume of the chain. It has the entries' values, and nothing that only a restart needs.
-    pub fn bind(&self, marks: Marks) -> Volume {
+    pub fn bind(&self, marks: Marks) -> Result<Volume> {
         let columns = self.logs.iter().zip(&self.sealed.tallies).flat_map(|((log, end), tally)| {
-            let (mut tally, mut runs) = (tally.clone(), vec![Run::default(); tally.extents.len()]);
-            for stored in log.entries(log.first.length..*end) {
-                let keep = |record, slot: Option<usize>| {
-                    let Some((slot, (_, tick, bits))) = slot.zip(value_of(record)) else { return };
-                    let run = &mut runs[slot];
-                    run.values.push(bits);
-                    run.times_ms.push(stored.time_ms);
-                    let is_substitute = matches!(record, Record::Input { is_substitute: true, .. });
-                    run.substitutes.extend(is_substitute.then_some(tick));
-                };
-                tally.add(stored, keep).expect("the mirror has counted it");
-            }
+            let mut tally = tally.clone();
+            let runs = runs(&mut tally, log.entries(log.first.length..*end));
             tally.extents.into_iter().zip(runs)
         });
         let cuts = self.logs.iter().map(|(log, end)| cut(log.prefix(*end).expect("it ends there")));
-        Volume::after(self.sealed.head.as_ref(), columns, cuts.collect(), marks)
+        let volume = Volume::after(self.sealed.head.as_ref(), columns, cuts.collect(), marks);
+        match self.logs.iter().position(|(log, _)| !log.matches_digests()) {
+            Some(log) => Err(Error::Faulty(unsound_log(log))),
+            None => self.sealed.check().map(|()| volume),
+        }
     }
+}
+
+/// Counts entries up to the first that is unsound, and gives their values by slot.
+pub fn runs<'a>(tally: &mut Tally, mut entries: impl Iterator<Item = Stored<'a>>) -> Vec<Run> {
+    let mut runs = vec![Run::default(); tally.extents.len()];
+    let _ = entries.try_for_each(|stored| {
+        tally.add(stored, |record, slot| {
+            let Some((slot, (_, tick, bits))) = slot.zip(value_of(record)) else { return };
+            let run = &mut runs[slot];
+            run.values.push(bits);
+            run.times_ms.push(stored.time_ms);
+            let is_substitute = matches!(record, Record::Input { is_substitute: true, .. });
+            run.substitutes.extend(is_substitute.then_some(tick));
+        })
+    });
+    runs
 }

@@ -85,7 +85,14 @@ fn a_disk_of_an_abandoned_history_does_not_bring_its_floor() {
         Fork::new().survives(lengths, |store| {
             for floor in [150, 170] {
                 let base = Volume::base(floor, b"state").bytes().into();
-                store.reader().seal(Seal::Floor { base, eras: vec![None] }).unwrap();
+                store
+                    .reader()
+                    .seal(Seal::Floor {
+                        name: Volume::check(Vec::clone(&base)).unwrap().name(),
+                        base,
+                        eras: vec![None],
+                    })
+                    .unwrap();
                 store.flush().unwrap();
                 store.reader().repair(&Default::default()).unwrap();
             }

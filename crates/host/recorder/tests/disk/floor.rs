@@ -15,7 +15,14 @@ fn least(traffic: &Traffic) -> u64 {
 
 fn drop_below(store: &mut Store, floor: u64, era: Option<Epoch>) {
     let base = Volume::base(floor, b"state").bytes().into();
-    store.reader().seal(Seal::Floor { base, eras: vec![era] }).unwrap();
+    store
+        .reader()
+        .seal(Seal::Floor {
+            name: Volume::check(Vec::clone(&base)).unwrap().name(),
+            base,
+            eras: vec![era],
+        })
+        .unwrap();
     store.flush().unwrap();
 }
 

@@ -9,6 +9,7 @@ mod floor;
 mod http;
 mod journal;
 mod last_record;
+mod liar;
 mod logs;
 mod mixes;
 mod replacements;

@@ -1,8 +1,8 @@
 //! The saved history of a cluster, whether it runs or not.
 //!
 //! A zone is asked over HTTP while the run lasts, and read from its disks once a local run has ended,
-//! even if it ends between two requests. Recorders give only committed values, so answers from
-//! different ones can be joined.
+//! even if it ends between two requests. Whatever it gives of a running zone, two recorders
+//! have [agreed](recorder::agreement) on.
 
 mod recorders;
 mod zone;
@@ -14,8 +14,9 @@ use deploy::Cluster;
 use deploy::past::Base;
 use protocol::field::Ledger;
 use quorum::Epoch;
+use recorder::agreement::{BEHIND, UNFIT};
 use recorder::api::{self, Column, History, Progress, Series, Span, Status};
-use recorders::{BEHIND, HEDGE, PATIENCE, Recorders, UNFIT};
+use recorders::{HEDGE, Recorders};
 use std::collections::{BTreeMap, BTreeSet, HashMap, btree_map::Entry};
 use std::sync::Arc;
 use std::thread;
@@ -111,13 +112,13 @@ impl<'a> Archive<'a> {
         Ok(())
     }
 
-    /// The furthest count of a running column, if all three of its recorders vouch for one just now.
+    /// The count of a running column, if all three of its recorders vouch for one just now.
     pub fn count_by_all(&mut self, column: Column) -> Result<Option<u64>, Error> {
         let zone = look_up(&self.cluster.manifest, column).1;
         Ok(self.in_each(zone..zone + 1, |zone| Ok(zone.recorders.count_by_all(column)))?[0])
     }
 
-    /// The latest that any recorder has told of, along with the progress of columns.
+    /// The latest that any zone has told of, along with the progress of columns.
     pub fn base(&self) -> Option<Base> {
         Base::latest(self.zones.iter().map(|(&number, zone)| (number, zone.base)))
     }
@@ -183,8 +184,9 @@ impl<'a> Archive<'a> {
                 let is_enough = volume.head().is_some_and(|it| it.floor() >= floor && enough(&it));
                 is_enough.then_some(volume).ok_or_else(|| BEHIND.to_owned())
             };
-            let check = |bytes: net::Bytes| take(Volume::check(bytes.into()).ok_or(UNFIT)?);
-            let running = |it: &mut Recorders| it.post(api::REST, Vec::new(), HEDGE, check);
+            let pruned = zone.pruned.unwrap_or(0);
+            let least = |column: Column| if column.is_input() { floor } else { floor.max(pruned) };
+            let running = |recorders: &mut Recorders| recorders.rest(take, least);
             zone.ask(running, |disks| Ok(take(disks.rest()?)))
         })
     }
@@ -205,7 +207,7 @@ impl<'a> Archive<'a> {
         let zones = BTreeSet::from_iter(controllers.iter().map(|it| it.1));
         let body = postcard::to_stdvec(&Vec::from_iter(controllers.iter().map(|it| it.0)));
         let body = body.expect("a vector has room");
-        let running = |it: &mut Recorders| it.post(api::LEDGERS, body.clone(), HEDGE, check);
+        let running = |it: &mut Recorders| it.same_answer(api::LEDGERS, &body, check);
         let all = self.in_each(zones.into_iter(), |zone| {
             zone.ask(running, |_| Ok(Err("they have stopped".into())))
         })?;
@@ -218,13 +220,8 @@ impl<'a> Archive<'a> {
         zones: impl Iterator<Item = u32>,
         seal: &api::Seal,
     ) -> Result<Vec<Name>, Error> {
-        let body = postcard::to_stdvec(seal).expect("a vector has room");
-        let name = |bytes: net::Bytes| serde_json::from_slice(&bytes).or(Err(UNFIT.to_owned()));
-        let running = |recorders: &mut Recorders| {
-            // One that answers then comes first.
-            let _ = recorders.status();
-            recorders.post(&recorders.route(api::SEAL), body.clone(), PATIENCE, name)
-        };
+        let seal = net::Bytes::from(postcard::to_stdvec(seal).expect("a vector has room"));
+        let running = |recorders: &mut Recorders| recorders.seal(&seal);
         self.in_each(zones, |zone| zone.ask(running, |_| Ok(Err("they have stopped".into()))))
     }
 

@@ -1,13 +1,14 @@
-//! Asking a zone's three running recorders, any of which may be down, slow or behind.
+//! Asking a zone's three running recorders, any of which may be down, slow, behind or faulty.
 
 use crate::Error;
-use crate::furthest::{Furthest, WITNESSES};
-use deploy::Cluster;
+use deploy::{Cluster, Service};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use net::{Client, Endpoint};
-use recorder::api::{self, Batch, Column, Phase, Progress, Read, Status};
+use recorder::agreement::{self, Agreed, Counts, Patience, Poll, UNFIT, WITNESSES, shared_start};
+use recorder::api::{self, Column, Phase, Progress, Read, Series, Status, Verdict};
 use std::time::Duration;
 use tokio::{runtime::Runtime, task::JoinSet, time::timeout};
-use volumes::Name;
+use volumes::{Name, Volume};
 
 /// How long a zone may fail to answer. It covers a restart of all its recorders.
 pub const PATIENCE: Duration = Duration::from_secs(5);
@@ -18,14 +19,14 @@ pub const HEDGE: Duration = Duration::from_millis(400);
 /// How long it waits for the word of a recorder that it can do without.
 const ROLL_CALL: Duration = Duration::from_secs(2);
 const READ_LIMIT: Duration = Duration::from_secs(30);
-pub const BEHIND: &str = "those that answer are behind";
-pub const UNFIT: &str = "the answer does not fit the request";
+const ALONE: &str = "fewer than two can vouch for what is saved";
 
 /// One zone's running recorders. An error is a phrase that says why none was of use.
 pub struct Recorders {
     runtime: Runtime,
     client: Client,
-    /// The one that last answered a read comes first.
+    seats: Vec<Service>,
+    /// Those that last answered come first.
     endpoints: Vec<Endpoint>,
     /// By how much the time limits of a request are stretched.
     pub slowness: u32,
@@ -33,27 +34,29 @@ pub struct Recorders {
 
 impl Recorders {
     pub fn new(cluster: &Cluster, zone: u32) -> Result<Self, Error> {
-        let endpoints =
-            cluster.manifest.zones[zone as usize].iter().map(|it| it.endpoint).collect();
-        Ok(Self { runtime: net::runtime()?, client: cluster.client()?, endpoints, slowness: 1 })
-    }
-
-    fn is_host(&self) -> bool {
-        self.client.network().credentials.member.is_some()
+        let seats = cluster.manifest.zones[zone as usize].to_vec();
+        let endpoints = seats.iter().map(|it| it.endpoint).collect();
+        Ok(Self {
+            runtime: net::runtime()?,
+            client: cluster.client()?,
+            seats,
+            endpoints,
+            slowness: 1,
+        })
     }
 
     pub fn route(&self, path: &str) -> String {
-        [if self.is_host() { api::FOR_HOSTS } else { "" }, path].concat()
+        agreement::route(&self.client, path)
     }
 
     /// Only within its runtime.
     fn ask_all(&self) -> JoinSet<Result<Status, net::Error>> {
-        let ask = |&endpoint| {
+        let ask = |(seat, &Service { endpoint, .. })| {
             let (client, path) = (self.client.clone(), self.route(api::PACKED_STATUS));
             let limit = PATIENCE * self.slowness;
-            async move { client.get_packed(endpoint, &path, limit).await }
+            async move { Ok(Status { seat, ..client.get_packed(endpoint, &path, limit).await? }) }
         };
-        self.endpoints.iter().map(ask).collect()
+        (0..).zip(&self.seats).map(ask).collect()
     }
 
     pub fn is_any_starting(&self) -> bool {
@@ -70,14 +73,14 @@ impl Recorders {
 
     pub fn count_by_all(&self, column: Column) -> Option<u64> {
         self.runtime.block_on(async {
-            let (mut asked, mut known) = (self.ask_all(), Furthest::default());
+            let (mut asked, mut known) = (self.ask_all(), Counts::default());
             loop {
                 let wait = if asked.len() > 1 { PATIENCE } else { HEDGE };
                 let status = timeout(wait, asked.join_next()).await.ok()??;
-                if let Ok(Status { phase: Phase::Serving, columns, .. }) =
+                if let Ok(Status { phase: Phase::Serving, seat, columns, .. }) =
                     status.expect("a request panicked")
                 {
-                    known.add(columns);
+                    known.add(seat, columns);
                 }
                 if let Some(progress) = known.get(column, quorum::SEATS) {
                     return progress.next;
@@ -86,130 +89,186 @@ impl Recorders {
         })
     }
 
-    /// With the latest base and prune of any that has answered.
+    /// With the base and the prune from which two recorders have all. Unless it `is_strict`, the bound in
+    /// each `stored` is only the furthest count of the two that have answered.
     pub fn progress(
         &self,
         columns: &[Column],
+        is_strict: bool,
     ) -> Result<(Vec<Progress>, Option<Name>, u64), String> {
         self.runtime.block_on(async {
             let mut asked = self.ask_all();
-            let (mut known, mut base, mut pruned) = (Furthest::default(), None, 0);
+            let (mut known, mut bases, mut prunes) = (Counts::default(), Vec::new(), Vec::new());
             let (mut best, mut failure) = (None, String::new());
-            loop {
-                let wait =
-                    if let Some(Ok(_)) = best { STRAGGLERS } else { PATIENCE * self.slowness };
+            let mut progress = loop {
+                // The floor alone is taken from one recorder, if no second one answers.
+                let wait = match best {
+                    Some(Ok(_)) => STRAGGLERS,
+                    _ => PATIENCE * self.slowness,
+                };
                 match timeout(wait, asked.join_next()).await {
                     Ok(Some(answer)) => match answer.expect("a request panicked") {
                         Ok(Status { phase: Phase::Starting { why }, .. }) => {
                             best = best.or(Some(Err(why)))
                         }
                         Ok(status) => {
-                            known.add(status.columns);
-                            (base, pruned) = (base.max(status.base), pruned.max(status.pruned));
-                            best = Some(
-                                vouched(&known, columns, WITNESSES).map(|it| (it, base, pruned)),
-                            );
+                            known.add(status.seat, status.columns);
+                            bases.push(status.base);
+                            prunes.push(status.pruned);
+                            best = Some(vouched(&known, columns, WITNESSES));
                         }
                         Err(error) => failure = error.to_string(),
                     },
-                    Ok(None) => return best.unwrap_or(Err(failure)),
-                    Err(_) => return best.unwrap_or(Err(net::Error::TimedOut.to_string())),
+                    Ok(None) => break best.unwrap_or(Err(failure))?,
+                    Err(_) => break best.unwrap_or(Err(net::Error::TimedOut.to_string()))?,
                 }
+            };
+            if !is_strict {
+                let open = progress.iter_mut().filter(|it| it.stored != it.next);
+                open.for_each(|it| it.stored = known.furthest(it.column));
+            }
+            let base = shared_start(bases.iter()).unwrap_or(&bases[0]);
+            Ok((progress, *base, *shared_start(prunes.iter()).unwrap_or(&prunes[0])))
+        })
+    }
+
+    /// Of a recorder that serves in the same era as another, and that has the same head if any two have. Those
+    /// that have answered come first from then on.
+    pub fn status(&mut self) -> Result<Status, String> {
+        let (mut serving, mut failure) = (Vec::<Status>::new(), ALONE.to_owned());
+        let shared = |all: &[Status], is_same: fn(&Status, &Status) -> bool| {
+            (1..all.len()).find(|&last| all[..last].iter().any(|it| is_same(it, &all[last])))
+        };
+        let of_one_era = |all: &[Status]| shared(all, |a, b| a.era == b.era);
+        let of_one_head = |all: &[Status]| shared(all, |a, b| (a.era, a.head) == (b.era, b.head));
+        self.runtime.block_on(async {
+            let mut asked = self.ask_all();
+            while of_one_head(&serving).is_none() {
+                let wait =
+                    of_one_era(&serving).map_or(2 * PATIENCE * self.slowness, |_| STRAGGLERS);
+                let Ok(Some(answer)) = timeout(wait, asked.join_next()).await else { break };
+                match answer.expect("a request panicked") {
+                    Ok(Status { phase: Phase::Starting { why }, .. }) => failure = why,
+                    Ok(status) => serving.push(status),
+                    Err(error) => failure = error.to_string(),
+                }
+            }
+        });
+        self.prefer(&Vec::from_iter(
+            serving.iter().map(|it| self.seats[usize::from(it.seat)].endpoint),
+        ));
+        let era = serving[of_one_era(&serving).ok_or(failure)?].era;
+        // A head is checked by its hash when it is read, and each of its volumes had a second opinion.
+        let latest = (0..serving.len())
+            .filter(|&it| serving[it].era == era)
+            .max_by_key(|&it| serving[it].head);
+        let chosen = of_one_head(&serving).or(latest).expect("two are of that era");
+        Ok(serving.swap_remove(chosen))
+    }
+
+    fn prefer(&mut self, recorders: &[Endpoint]) {
+        self.endpoints
+            .sort_by_key(|one| recorders.iter().position(|it| it == one).unwrap_or(usize::MAX));
+    }
+
+    /// One series for each span, of which at least one has moved on.
+    pub fn read(&mut self, request: &Read) -> Result<Vec<Series>, String> {
+        let hedge = if agreement::is_host(&self.client) { PATIENCE } else { HEDGE };
+        let patience = Patience { hedge: hedge * self.slowness, limit: READ_LIMIT * self.slowness };
+        let read = agreement::read(&self.client, &self.endpoints, request, patience);
+        let Agreed { series, mut voters, outvoted } = self.runtime.block_on(read)?;
+        self.seats
+            .iter()
+            .filter(|it| Some(it.endpoint) == outvoted)
+            .for_each(crate::outvoted::name);
+        voters.retain(|&it| Some(it) != outvoted);
+        // If it took three, the last was one of the two that agreed.
+        voters.reverse();
+        self.prefer(&voters);
+        Ok(series)
+    }
+
+    /// A volume that ends the zone's chain and passes `accept`. A second recorder has the same values, from each
+    /// column's `least` tick on.
+    pub fn rest(
+        &mut self,
+        accept: impl Fn(Volume) -> Result<Volume, String>,
+        least: impl Fn(Column) -> u64,
+    ) -> Result<Volume, String> {
+        let (limit, all) = (READ_LIMIT * self.slowness, self.endpoints.clone());
+        self.in_turn(HEDGE, async |client, maker| {
+            let bytes = client.post(maker, api::REST, Vec::new(), limit).await;
+            let bytes = bytes.map_err(|error| error.to_string())?;
+            let volume = accept(Volume::check(bytes.into()).ok_or(UNFIT)?)?;
+            let summary = volume.summary(&least).ok_or(UNFIT)?;
+            let judges = Vec::from_iter(all.iter().copied().filter(|&it| it != maker));
+            let verdicts =
+                agreement::verdicts(client, &judges, &summary, Poll::UntilOneAgrees, limit).await;
+            match verdicts.into_iter().min() {
+                Some(Verdict::Agrees) => Ok(volume),
+                Some(Verdict::Differs) => Err(agreement::SPLIT.into()),
+                _ => Err(ALONE.into()),
             }
         })
     }
 
-    /// Of the first that serves.
-    pub fn status(&mut self) -> Result<Status, String> {
-        let (path, limit) = (self.route(api::PACKED_STATUS), PATIENCE * self.slowness);
-        let ask = |client: Client, endpoint| {
-            let path = path.clone();
-            async move { client.get_packed::<Status>(endpoint, &path, limit).await }
-        };
-        self.in_turn(HEDGE, ask, |status| match status.phase {
-            Phase::Starting { why } => Err(why),
-            Phase::Serving => Ok(status),
-        })
-    }
-
-    pub fn read(&mut self, request: &Read) -> Result<Batch, String> {
-        let is_host = self.is_host();
-        let body = match is_host {
-            true => net::Packed(request).bytes(),
-            false => serde_json::to_vec(request).expect("a request serializes"),
-        };
-        self.post(&self.route(api::READ), body, if is_host { PATIENCE } else { HEDGE }, |bytes| {
-            let batch = match is_host {
-                true => net::unpack(&bytes, usize::MAX).ok(),
-                false => postcard::from_bytes(&bytes).ok(),
-            };
-            useful(request, batch.ok_or(UNFIT)?)
-        })
-    }
-
-    pub fn post<T>(
-        &mut self,
+    /// What `accept` makes of the answers of two recorders alike.
+    pub fn same_answer<T: PartialEq>(
+        &self,
         path: &str,
-        body: Vec<u8>,
-        hedge: Duration,
+        body: &[u8],
         accept: impl Fn(net::Bytes) -> Result<T, String>,
     ) -> Result<T, String> {
-        let (body, limit) = (net::Bytes::from(body), READ_LIMIT * self.slowness);
-        let ask = |client: Client, endpoint| {
-            let (path, body) = (path.to_owned(), body.clone());
-            async move { client.post(endpoint, &path, body, limit).await }
+        let ask = async |&recorder: &Endpoint| {
+            let bytes =
+                self.client.post(recorder, path, body.to_vec(), READ_LIMIT * self.slowness).await;
+            accept(bytes.map_err(|error| error.to_string())?)
         };
-        self.in_turn(hedge, ask, accept)
+        self.runtime.block_on(agreement::same_answer(self.endpoints.iter().map(&ask)))
+    }
+
+    /// The recorder that seals gets a peer's verdict by itself.
+    pub fn seal(&mut self, seal: &net::Bytes) -> Result<Name, String> {
+        // One that answers then comes first.
+        let _ = self.status();
+        let (path, limit) = (self.route(api::SEAL), READ_LIMIT * self.slowness);
+        self.in_turn(PATIENCE, async |client, sealer| {
+            let name = client.post(sealer, &path, seal.clone(), limit).await;
+            serde_json::from_slice(&name.map_err(|error| error.to_string())?).or(Err(UNFIT.into()))
+        })
     }
 
     /// Asks one recorder, and the next as well whenever one fails or takes longer than `hedge`.
-    fn in_turn<A: Send + 'static, F: Future<Output = Result<A, net::Error>> + Send + 'static, T>(
+    fn in_turn<T>(
         &mut self,
         hedge: Duration,
-        ask: impl Fn(Client, Endpoint) -> F,
-        accept: impl Fn(A) -> Result<T, String>,
+        ask: impl AsyncFn(&Client, Endpoint) -> Result<T, String>,
     ) -> Result<T, String> {
-        let (seat, answer) = self.runtime.block_on(async {
-            let mut seats = self.endpoints.iter().copied().enumerate();
-            let (mut asked, mut failure) = (JoinSet::new(), String::new());
+        let (endpoint, answer) = self.runtime.block_on(async {
+            let ask =
+                async |&endpoint: &Endpoint| Ok((endpoint, ask(&self.client, endpoint).await?));
+            let mut endpoints = self.endpoints.iter();
+            let (mut asked, mut failure) = (FuturesUnordered::new(), String::new());
             loop {
-                if let Some((seat, endpoint)) = seats.next() {
-                    let answer = ask(self.client.clone(), endpoint);
-                    asked.spawn(async move { (seat, answer.await) });
-                }
-                let Ok(answer) = timeout(hedge * self.slowness, asked.join_next()).await else {
-                    continue;
-                };
-                let (seat, reply) =
-                    answer.ok_or_else(|| failure.clone())?.expect("a request panicked");
-                match reply.map_err(|error| error.to_string()).and_then(&accept) {
-                    Ok(answer) => return Ok::<_, String>((seat, answer)),
-                    Err(cause) => failure = cause,
+                asked.extend(endpoints.next().map(&ask));
+                match timeout(hedge * self.slowness, asked.next()).await {
+                    Ok(Some(Ok(answer))) => return Ok(answer),
+                    Ok(Some(Err(cause))) => failure = cause,
+                    Ok(None) => return Err(failure),
+                    Err(_) => {}
                 }
             }
         })?;
-        self.endpoints.rotate_left(seat);
+        self.prefer(&[endpoint]);
         Ok(answer)
     }
 }
 
 pub fn vouched(
-    known: &Furthest,
+    known: &Counts,
     columns: &[Column],
     witnesses: usize,
 ) -> Result<Vec<Progress>, String> {
     let all: Option<_> = columns.iter().map(|&column| known.get(column, witnesses)).collect();
-    all.ok_or_else(|| "fewer than two can vouch for what is saved".into())
-}
-
-/// Passes a batch that answers the request and moves at least one span on.
-pub fn useful(request: &Read, batch: Batch) -> Result<Batch, String> {
-    let pairs = || request.spans.iter().zip(&batch.series);
-    if batch.series.len() != request.spans.len()
-        || pairs().any(|(span, series)| series.column != span.column || series.first < span.from)
-    {
-        return Err(UNFIT.into());
-    }
-    let moved = pairs().any(|(span, series)| series.end() > span.from);
-    moved.then_some(batch).ok_or_else(|| BEHIND.into())
+    all.ok_or_else(|| ALONE.into())
 }

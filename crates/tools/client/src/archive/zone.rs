@@ -1,13 +1,13 @@
 //! One zone, which is asked until it answers: over HTTP while it runs, and on its disks once it has stopped.
 
 use super::Detail;
-use super::recorders::{PATIENCE, Recorders, useful, vouched};
+use super::recorders::{PATIENCE, Recorders, vouched};
 use crate::Error;
 use crate::columns::look_up;
 use crate::disks::{Configs, Disks};
-use crate::furthest::Furthest;
 use deploy::Cluster;
 use recorder::Stopped;
+use recorder::agreement::{BEHIND, Counts};
 use recorder::api::{self, Column, History, Progress, Read, Series, Span};
 use std::sync::Arc;
 use std::thread;
@@ -50,14 +50,15 @@ impl<'a> Zone<'a> {
         })
     }
 
-    /// That of a running zone is [sure](Furthest::is_sure) below `to`. Any count from disks is sure, so with a
+    /// That of a running zone is [sure](Counts::is_sure) below `to`. Without one, it is as far as any
+    /// recorder that answers had come. Any count from disks is sure, so with a
     /// `to` it goes by those that it last read.
     pub fn progress(&mut self, columns: &[Column], to: u64) -> Result<Vec<Progress>, Error> {
         let is_whole = self.is_thorough;
         let stopped = |disks: &Stopped| {
             let status = if is_whole { disks.whole_status() } else { disks.status() }?;
-            let mut known = Furthest::default();
-            known.add(status.columns);
+            let mut known = Counts::default();
+            known.add(status.seat, status.columns);
             Ok(vouched(&known, columns, 1).map(|it| (it, status.base, status.pruned)))
         };
         if to > 0
@@ -69,9 +70,10 @@ impl<'a> Zone<'a> {
         let mut known = Vec::new();
         let (progress, base, pruned) = self.ask(
             |recorders| {
-                let (mut progress, base, pruned) = recorders.progress(columns)?;
-                progress.iter_mut().zip(&known).for_each(|(it, &known)| Furthest::renew(it, known));
-                if progress.iter().all(|it| Furthest::is_sure(it, to)) {
+                let (mut progress, base, pruned) = recorders.progress(columns, to > 0)?;
+                progress.iter_mut().zip(&known).for_each(|(it, &known)| Counts::renew(it, known));
+                if progress.iter().all(|it| Counts::is_sure(it, if to > 0 { to } else { u64::MAX }))
+                {
                     return Ok((progress, base, pruned));
                 }
                 known = progress;
@@ -101,22 +103,22 @@ impl<'a> Zone<'a> {
                 return Ok(whole);
             }
             let request = Read { spans, times, pedigrees };
-            let stopped = |disks: &Stopped| Ok(useful(&request, disks.read(&request)?));
+            let stopped = |disks: &Stopped| {
+                let all = disks.read(&request)?.series;
+                let has_moved =
+                    all.iter().zip(&request.spans).any(|(it, span)| it.end() > span.from);
+                Ok(has_moved.then_some(all).ok_or_else(|| BEHIND.to_owned()))
+            };
             let batch = match self.recall(stopped) {
                 Some(batch) => batch,
                 None => self.ask(|recorders| recorders.read(&request), stopped)?,
             };
-            for (series, more) in unfinished.into_iter().zip(batch.series) {
+            for (series, more) in unfinished.into_iter().zip(batch) {
                 if more.first != series.end() {
                     let name = look_up(&self.cluster.manifest, series.column).0.name.clone();
                     return Err(Error::Pruned { name, wanted: series.end(), first: more.first });
-                } else if series.values.is_empty() {
-                    *series = more;
-                } else {
-                    series.values.extend(more.values);
-                    series.times_ms.extend(more.times_ms);
-                    series.substitutes.extend(more.substitutes);
                 }
+                series.extend(more);
             }
         }
     }

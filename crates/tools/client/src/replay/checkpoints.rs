@@ -9,6 +9,7 @@ use deploy::events::Finding;
 use deploy::past::{Base, FirstState};
 use serde::{Deserialize, Serialize};
 use volumes::{Name, Volume};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A minute.
 pub const INTERVAL: u64 = 3_000;
@@ -25,8 +26,18 @@ pub struct Envelope {
 }
 
 impl Envelope {
+    /// They end in a checksum, since only one recorder handles them before their volume has a hash.
     pub fn bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a vector has room")
+        let mut bytes = postcard::to_stdvec(self).expect("a vector has room");
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes
+    }
+
+    /// Earlier releases wrote no checksum.
+    fn read(bytes: &[u8]) -> Option<Self> {
+        let (envelope, checksum) = postcard::take_from_bytes(bytes).ok()?;
+        let expected = xxh3_64(&bytes[..bytes.len() - checksum.len()]).to_le_bytes();
+        (checksum.is_empty() || checksum == expected).then_some(envelope)
     }
 }
 
@@ -145,10 +156,29 @@ fn in_chains(
     loop {
         let checkpoint = timeline.libraries.of(0).checkpoint(head, tick).ok()?;
         let (found, bytes) = checkpoint.filter(|it| it.0 >= floor)?;
-        let envelope: Envelope = postcard::from_bytes(&bytes).ok()?;
-        if is_founded(timeline, heads, &envelope, |_, _| false) {
+        if let Some(envelope) = Envelope::read(&bytes)
+            && is_founded(timeline, heads, &envelope, |_, _| false)
+        {
             return Some((found, envelope));
         }
         tick = found.checked_sub(1)?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_in_which_a_recorder_has_flipped_any_bit_is_passed_over() {
+        let envelope = Envelope { state: vec![7; 40], ..Envelope::default() };
+        for sound in [envelope.bytes(), postcard::to_stdvec(&envelope).unwrap()] {
+            assert_eq!(Envelope::read(&sound).unwrap().state, envelope.state);
+        }
+        for bit in 0..8 * envelope.bytes().len() {
+            let mut bytes = envelope.bytes();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert!(Envelope::read(&bytes).is_none(), "bit {bit}");
+        }
     }
 }

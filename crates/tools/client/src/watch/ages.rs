@@ -1,7 +1,7 @@
 //! How old a delivered value is, on this machine's own clock.
 
 use node::clock::since_boot;
-use protocol::age::{Code, Dial, Echo, elapsed_ms};
+use protocol::age::{Code, Dial, elapsed_ms};
 use recorder::api::Series;
 use std::time::Duration;
 
@@ -20,11 +20,11 @@ pub struct Ages {
 }
 
 impl Ages {
-    /// Takes the ages out of a series that a recorder made when its clock read `clock`.
-    pub(super) fn take(series: &mut Series, clock: Code, echo: Echo) -> Self {
+    /// Takes the ages out of a series for which they were true at the time `at`.
+    pub(super) fn take(series: &mut Series, at: Code) -> Self {
         let ages_ms = std::mem::take(&mut series.ages_ms);
         let first = series.end().saturating_sub(ages_ms.len() as u64);
-        Self { first, ages_ms, at: echo.translate(clock) }
+        Self { first, ages_ms, at }
     }
 
     /// The most time that has passed, by now, since the readings behind a tick's value were taken.

@@ -6,14 +6,15 @@
 use super::ages::{self, Ages};
 use super::cursors::Cursors;
 use crate::Error;
-use deploy::Cluster;
-use net::{Client, Endpoint};
+use deploy::{Cluster, Service};
+use net::Client;
 use protocol::age::{Echo, RECENT_MS};
+use recorder::agreement::{Ballot, shared_end};
 use recorder::api::{self, Batch, Column, Read, Series, Span};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
@@ -25,6 +26,9 @@ pub const RECONNECT: Duration = Duration::from_millis(50);
 pub const SILENCE: Duration = Duration::from_secs(3);
 /// How often a recorder is asked for its clock, so that an echo is still recent while it is used.
 const RENEW_ECHO: Duration = Duration::from_millis(RECENT_MS as u64 * 3 / 4);
+/// A connection is not read while so many of its values wait for a second recorder's.
+const MOST_WAITING: usize = 1 << 18;
+const WAITING_POLL: Duration = Duration::from_millis(1);
 const QUEUE: usize = 2;
 /// A frame costs a client much the same for one tick as for five. So for each stream beyond these,
 /// recorders pause a little longer between frames.
@@ -33,7 +37,7 @@ const PAUSE_US_PER_STREAM: usize = 3;
 
 enum News {
     Batch(Vec<(Series, Ages)>),
-    /// A recorder vouches for fewer ticks of a stream than it once did.
+    /// Two recorders vouch for fewer ticks of a stream than they once did.
     Fallen {
         stream: u32,
         from: u64,
@@ -63,21 +67,27 @@ impl Followers {
         cursors: &Arc<Mutex<Cursors>>,
         to: Option<u64>,
     ) -> Result<Self, Error> {
-        let mut zones: BTreeMap<u32, Vec<u32>> = BTreeMap::new();
-        for (stream, _) in super::lock(cursors).open() {
-            zones.entry(cluster.manifest.streams[stream as usize].zone).or_default().push(stream);
+        let mut zones: BTreeMap<u32, Vec<(u32, u64)>> = BTreeMap::new();
+        for (stream, from) in super::lock(cursors).open() {
+            zones
+                .entry(cluster.manifest.streams[stream as usize].zone)
+                .or_default()
+                .push((stream, from));
         }
         let extra = zones.values().map(Vec::len).sum::<usize>().saturating_sub(PROMPT_STREAMS);
         let pause_ms = u8::try_from(extra * PAUSE_US_PER_STREAM / 1_000).unwrap_or(u8::MAX);
         let ((runtime, _alive), client) = (background("follow")?, cluster.client()?);
         let (queue, news) = sync_channel(QUEUE);
         for (&zone, streams) in &zones {
-            for seat in &cluster.manifest.zones[zone as usize] {
-                for streams in streams.chunks(api::MAX_SPANS) {
+            for streams in streams.chunks(api::MAX_SPANS) {
+                let votes = streams.iter().map(|&(stream, from)| (stream, Vote::new(stream, from)));
+                let votes = Arc::new(Mutex::new(FxHashMap::from_iter(votes)));
+                for (seat, recorder) in cluster.manifest.zones[zone as usize].iter().enumerate() {
                     let follower = Follower {
                         client: client.clone(),
-                        recorder: seat.endpoint,
-                        streams: streams.iter().map(|&stream| (stream, 0)).collect(),
+                        recorder: recorder.clone(),
+                        seat,
+                        votes: votes.clone(),
                         to,
                         path: format!("{}?pause_ms={pause_ms}", api::FOLLOW),
                         cursors: cursors.clone(),
@@ -107,11 +117,35 @@ impl Followers {
     }
 }
 
+/// What the three recorders have said of one stream.
+struct Vote {
+    ballot: Ballot,
+    /// By seat, the most ticks that the recorder has vouched for, and whether it has since vouched for fewer.
+    counts: [(u64, bool); quorum::SEATS],
+}
+
+impl Vote {
+    fn new(stream: u32, from: u64) -> Self {
+        Self { ballot: Ballot::new(Column::Output(stream), from), counts: Default::default() }
+    }
+
+    /// A sound recorder's count never falls, across its restarts too, unless its whole zone has been put
+    /// back from backups. The ticks to come would then belong to another history. Returns the count from
+    /// which two have fallen.
+    fn find_fall(&mut self, seat: usize, count: u64) -> Option<u64> {
+        let (most, has_fallen) = self.counts[seat];
+        self.counts[seat] = (most.max(count), has_fallen || count < most);
+        let fallen = self.counts.iter().filter(|it| it.1).map(|it| it.0);
+        shared_end(fallen).filter(|&from| count < from.min(most))
+    }
+}
+
 struct Follower {
     client: Client,
-    recorder: Endpoint,
-    /// Each with the most ticks that this recorder has vouched for.
-    streams: FxHashMap<u32, u64>,
+    recorder: Service,
+    seat: usize,
+    /// By stream. The zone's other two followers share them.
+    votes: Arc<Mutex<FxHashMap<u32, Vote>>>,
     to: Option<u64>,
     path: String,
     cursors: Arc<Mutex<Cursors>>,
@@ -119,7 +153,7 @@ struct Follower {
 }
 
 impl Follower {
-    async fn run(mut self) {
+    async fn run(self) {
         loop {
             self.follow().await;
             sleep(RECONNECT).await;
@@ -127,9 +161,9 @@ impl Follower {
     }
 
     /// Passes on one connection's batches. Why it ends makes no difference to what comes next.
-    async fn follow(&mut self) -> Option<()> {
+    async fn follow(&self) -> Option<()> {
         let spans: Vec<_> = (super::lock(&self.cursors).open())
-            .filter(|(stream, _)| self.streams.contains_key(stream))
+            .filter(|(stream, _)| self.votes().contains_key(stream))
             .map(|(stream, from)| Span { column: Column::Output(stream), from, to: self.to })
             .collect();
         spans.first()?;
@@ -138,22 +172,26 @@ impl Follower {
         // The first question may have to open the connection, and then tells little.
         let first = self.ask_clock(None).await?;
         let (mut echo, mut asked) = (self.ask_clock(Some(first)).await?, Instant::now());
-        let mut reply =
-            self.client.post_stream(self.recorder, &self.path, request, SILENCE).await.ok()?;
-        let mut received = Vec::new();
+        let mut reply = self
+            .client
+            .post_stream(self.recorder.endpoint, &self.path, request, SILENCE)
+            .await
+            .ok()?;
+        let (mut received, mut oldest) = (Vec::new(), (None, Instant::now()));
         loop {
             received.extend_from_slice(&timeout(SILENCE, reply.chunk()).await.ok()?.ok()??);
             while let Some(batch) = api::take_frame(&mut received).ok()? {
-                if !batch.series.is_empty() {
-                    let news = self.find_fall(&batch).unwrap_or_else(|| {
-                        let date = |mut series| {
-                            let ages = Ages::take(&mut series, batch.clock, echo);
-                            (series, ages)
-                        };
-                        News::Batch(batch.series.into_iter().map(date).collect())
-                    });
-                    self.queue.send(news).ok()?;
+                let (news, waiting) = self.vote(batch, echo);
+                news.into_iter().try_for_each(|news| self.queue.send(news)).ok()?;
+                if waiting > MOST_WAITING {
+                    timeout(SILENCE, self.await_peers()).await.ok()?;
                 }
+            }
+            if oldest.1.elapsed() >= SILENCE {
+                // Nobody has confirmed that tick since the last look. This recorder may say otherwise by now.
+                let tick = self.oldest_waiting();
+                (tick.is_none() || tick != oldest.0).then_some(())?;
+                oldest = (tick, Instant::now());
             }
             if asked.elapsed() >= RENEW_ECHO {
                 (echo, asked) = (self.ask_clock(Some(echo)).await?, Instant::now());
@@ -164,18 +202,50 @@ impl Follower {
     /// Gives the better of a new echo and the `known` one.
     async fn ask_clock(&self, known: Option<Echo>) -> Option<Echo> {
         let reader = ages::now();
-        let writer = self.client.get_json(self.recorder, api::CLOCK, SILENCE).await.ok()?;
+        let writer =
+            self.client.get_json(self.recorder.endpoint, api::CLOCK, SILENCE).await.ok()?;
         Some(Echo { reader, writer }).filter(|echo| echo.improves(known)).or(known)
     }
 
-    /// One recorder's count never falls, across its restarts too, unless its whole zone has been put
-    /// back from backups. The ticks to come would then belong to another history.
-    fn find_fall(&mut self, batch: &Batch) -> Option<News> {
-        batch.series.iter().find_map(|series| {
-            let Column::Output(stream) = series.column else { return None };
-            let (to, known) = (series.next?, self.streams.get_mut(&stream)?);
-            let from = std::mem::replace(known, to.max(*known));
-            (to < from).then_some(News::Fallen { stream, from, to })
-        })
+    fn votes(&self) -> MutexGuard<'_, FxHashMap<u32, Vote>> {
+        self.votes.lock().expect("nothing panics with the votes")
+    }
+
+    /// Returns what a batch has decided, and how many values of its streams still wait.
+    fn vote(&self, batch: Batch, echo: Echo) -> (Option<News>, usize) {
+        let (mut votes, mut agreed, mut waiting) = (self.votes(), Vec::new(), 0);
+        let at = echo.translate(batch.clock).min(ages::now());
+        for series in batch.series {
+            let Column::Output(stream) = series.column else { continue };
+            let Some(vote) = votes.get_mut(&stream) else { continue };
+            if let Some(to) = series.next
+                && let Some(from) = vote.find_fall(self.seat, to)
+            {
+                return (Some(News::Fallen { stream, from, to }), 0);
+            }
+            if let Some((mut series, at)) = vote.ballot.add(self.seat, series, at) {
+                let ages = Ages::take(&mut series, at);
+                agreed.push((series, ages));
+            }
+            if vote.ballot.outvoted() == Some(self.seat) {
+                crate::outvoted::name(&self.recorder);
+            }
+            waiting += vote.ballot.waiting(self.seat);
+        }
+        ((!agreed.is_empty()).then_some(News::Batch(agreed)), waiting)
+    }
+
+    async fn await_peers(&self) {
+        let waiting =
+            || self.votes().values().map(|it| it.ballot.waiting(self.seat)).sum::<usize>();
+        while waiting() > MOST_WAITING {
+            sleep(WAITING_POLL).await;
+        }
+    }
+
+    fn oldest_waiting(&self) -> Option<u64> {
+        let votes = self.votes();
+        let open = votes.values().filter(|it| it.ballot.waiting(self.seat) > 0);
+        open.map(|it| it.ballot.next_tick()).min()
     }
 }

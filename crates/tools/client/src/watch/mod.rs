@@ -1,7 +1,7 @@
 //! Following streams as they are saved: each in order, with no gap or repeat, across any failure.
 //!
-//! All three recorders of a zone are followed at once and the first to deliver a tick wins, so one
-//! that is dead, paused or cut off costs no time. Stalls are timed on the client's own clock, and so
+//! All three recorders of a zone are followed at once and a tick is delivered once two have given it, so one
+//! that is dead, paused, cut off or faulty costs no time. Stalls are timed on the client's own clock, and so
 //! are reported even when nothing answers. When the run ends, the rest is read from the [`crate::Archive`].
 //! When another plan takes over, the watch reads on through the old plan's chapter into the new logs.
 

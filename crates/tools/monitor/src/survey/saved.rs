@@ -1,11 +1,11 @@
 //! What the recorders say: how far each column is saved, and how they are.
 
 use super::patience::{AT_MOST, Patience};
-use client::{Furthest, WITNESSES};
 use deploy::{Cluster, Manifest, Service};
-use futures_util::future::join_all;
+use futures_util::future::{TryFutureExt, join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use net::Client;
+use recorder::agreement::{Counts, WITNESSES};
 use recorder::api::{self, Column, History, Phase, Progress, Status};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
@@ -27,7 +27,7 @@ type Sample = (Instant, Vec<Option<Progress>>);
 
 #[derive(Clone, Debug)]
 pub struct Saved {
-    /// The furthest that any vouches for, in the order of the model's columns.
+    /// The furthest that two vouch for, or else the word of one, in the order of the model's columns.
     pub streams: Vec<Option<Progress>>,
     pub inputs: Vec<Option<Progress>>,
     /// Of those that answered, without their columns.
@@ -45,12 +45,15 @@ pub struct Saved {
 
 impl Saved {
     pub(crate) fn of(manifest: &Manifest, statuses: impl IntoIterator<Item = Status>) -> Self {
-        let (mut known, mut recorders, mut reach) =
-            (Furthest::default(), Vec::new(), HashMap::new());
+        let (mut known, mut recorders, mut reach) = (Counts::default(), Vec::new(), HashMap::new());
         for mut status in statuses {
-            let ticks = status.columns.iter().filter_map(|progress| progress.next).sum();
+            let ticks = status
+                .columns
+                .iter()
+                .filter_map(|progress| progress.next)
+                .fold(0, u64::saturating_add);
             reach.insert((status.zone, status.seat), ticks);
-            known.add(std::mem::take(&mut status.columns));
+            known.add(status.seat, std::mem::take(&mut status.columns));
             recorders.push(status);
         }
         let streams = (0..manifest.streams.len() as u32).map(Column::Output);
@@ -99,7 +102,7 @@ impl Saved {
             tokio::time::sleep(ASK_AGAIN).await;
             let known = self.ask_again(client, manifest, |zone| zones.contains(&zone)).await;
             for it in self.streams.iter_mut().flatten() {
-                known.get(it.column, 1).inspect(|&later| Furthest::renew(it, later));
+                known.get(it.column, WITNESSES).inspect(|&later| Counts::renew(it, later));
             }
         }
     }
@@ -127,15 +130,15 @@ impl Saved {
         client: &Client,
         manifest: &Manifest,
         is_wanted: impl Fn(u32) -> bool,
-    ) -> Furthest {
+    ) -> Counts {
         let ask = |it: &Status| {
             let seat = &manifest.zones[it.zone as usize][usize::from(it.seat)];
             client.get_packed::<Status>(seat.endpoint, api::PACKED_STATUS, CONFIRMATION)
         };
         let is_asked = |it: &&Status| is_wanted(it.zone) && it.phase == Phase::Serving;
         let answers = join_all(self.recorders.iter().filter(is_asked).map(ask)).await;
-        let mut known = Furthest::default();
-        answers.into_iter().flatten().for_each(|status| known.add(status.columns));
+        let mut known = Counts::default();
+        answers.into_iter().flatten().for_each(|status| known.add(status.seat, status.columns));
         known
     }
 
@@ -165,8 +168,9 @@ impl Saved {
         manifest: &Manifest,
         stragglers: Duration,
     ) -> Self {
-        let zones =
-            manifest.zones.iter().map(|seats| ask_zone(client, patience, seats, stragglers));
+        let zones = (0..)
+            .zip(&manifest.zones)
+            .map(|(zone, seats)| ask_zone(client, patience, (zone, seats), stragglers));
         Self::of(manifest, join_all(zones).await.into_iter().flatten())
     }
 
@@ -233,7 +237,7 @@ impl Saved {
 
     /// The count to publish, which is never below what a client has been shown.
     pub(crate) fn sure_count(&self, stream: usize) -> Option<u64> {
-        let count = self.streams[stream].filter(|it| Furthest::is_sure(it, u64::MAX))?.next?;
+        let count = self.streams[stream].filter(|it| Counts::is_sure(it, u64::MAX))?.next?;
         Some(self.gaps.get(&stream).filter(|gap| gap.end == count).map_or(count, |gap| gap.start))
     }
 
@@ -267,13 +271,16 @@ fn read_zone(cluster: &Cluster, disks: &deploy::ZoneDisks) -> Option<Status> {
 async fn ask_zone(
     client: &Client,
     patience: &Patience,
-    seats: &[Service],
+    (zone, seats): (u32, &[Service]),
     stragglers: Duration,
 ) -> Vec<Status> {
-    let ask = |&Service { endpoint, .. }| {
-        patience.wait(move || client.get_packed::<Status>(endpoint, api::PACKED_STATUS, AT_MOST))
+    // A faulty recorder may be wrong even about its seat.
+    let ask = |(seat, &Service { endpoint, .. })| {
+        let status = patience
+            .wait(move || client.get_packed::<Status>(endpoint, api::PACKED_STATUS, AT_MOST));
+        status.map_ok(move |status| Status { zone, seat, ..status })
     };
-    let mut asked: FuturesUnordered<_> = seats.iter().map(ask).collect();
+    let mut asked: FuturesUnordered<_> = (0..).zip(seats).map(ask).collect();
     let (mut statuses, mut witnesses) = (Vec::new(), 0);
     let limit = |witnesses| if witnesses < WITNESSES { AT_MOST } else { stragglers };
     while let Ok(Some(answer)) = timeout(limit(witnesses), asked.next()).await {

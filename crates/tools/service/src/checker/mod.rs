@@ -228,7 +228,11 @@ fn save(
     findings: &[Finding],
 ) -> Result<bool, Error> {
     let (tick, state) = (replay.tick(), replay.checkpoint(timeline)?.to_bytes(&replay.model));
-    let floor = base.map(|base| Seal::Floor { base: base.bytes().into(), eras: eras.into() });
+    let floor = base.map(|base| Seal::Floor {
+        base: base.bytes().into(),
+        name: base.name(),
+        eras: eras.into(),
+    });
     let mut rests_on = Vec::new();
     for (zone, name) in (0..).zip(timeline.archive.seal(0.., &floor.unwrap_or(Seal::Plain))?) {
         let head = timeline.libraries.of(zone).head(name)?;
