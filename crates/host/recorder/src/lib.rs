@@ -22,7 +22,7 @@ pub use owner::{require_owner, wake_holder};
 pub use peers::END;
 pub use process::{run, successor};
 pub use prune::prune;
-pub use stopped::{LoneEnd, Stopped};
+pub use stopped::{LoneEnd, Salvage, Stopped};
 pub use store::note_stop;
 
 use api::Column;

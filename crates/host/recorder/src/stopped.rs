@@ -1,5 +1,9 @@
 //! A zone whose recorders are not running, read straight from their disks (rule 10).
 
+mod salvage;
+
+pub use salvage::Salvage;
+
 use crate::Config;
 use crate::api::{Batch, Column, History, Progress, Read, Status};
 use crate::error::{Error, Result};
@@ -24,6 +28,7 @@ pub struct Stopped {
     stamps: [Stamp; SEATS],
     /// All that it shows, if the disks may be copies.
     sure: Option<SureLengths>,
+    salvaged: Option<salvage::Salvaged>,
 }
 
 /// The ticks of a column that only one disk has, and that [`Stopped`] leaves out.
@@ -145,7 +150,16 @@ impl Stopped {
 
     /// Its status with the lone ends, and so with all that may have been saved.
     pub fn whole_status(&self) -> Result<Status> {
-        self.highest().status()
+        self.highest().status().map(|status| self.without_the_rest(status))
+    }
+
+    fn without_the_rest(&self, mut status: Status) -> Status {
+        let Some(to) = self.salvaged.as_ref().and_then(|it| it.to) else { return status };
+        for progress in &mut status.columns {
+            progress.next = progress.next.map(|next| next.min(to.max(progress.first)));
+            progress.stop.take_if(|stop| Some(stop.tick) > progress.next);
+        }
+        status
     }
 
     pub fn lone_ends(&self) -> Result<Vec<LoneEnd>> {
@@ -169,13 +183,18 @@ fn linked(zones: &[[Config; SEATS]]) -> Vec<Vec<Zone>> {
 }
 
 /// Recovers linked zones: in stand-ins if a disk is full, or if its owner could not read what this wrote.
-fn to_read(mut linked: Vec<Zone>) -> Result<Vec<Stopped>> {
+fn to_read(linked: Vec<Zone>) -> Result<Vec<Stopped>> {
     if linked.iter().flat_map(|it| &it.settings).all(|it| crate::require_owner(&it.dir).is_ok()) {
         match recover(&linked) {
             Err(Error::Full(_)) => {}
             opened => return opened,
         }
     }
+    in_stand_ins(linked)
+}
+
+/// Recovers copies of linked zones, and leaves their disks as they are.
+fn in_stand_ins(mut linked: Vec<Zone>) -> Result<Vec<Stopped>> {
     linked.iter_mut().for_each(|zone| zone.may_be_copies = true);
     let mut stand_ins = StandIn::for_each(linked.iter_mut().flat_map(|zone| &mut zone.settings))?;
     let keep = |zone| {
@@ -294,6 +313,7 @@ fn try_recover(linked: &[Zone]) -> Result<Vec<Stopped>> {
         _stand_ins: Vec::new(),
         stamps: zone.settings.each_ref().map(|it| Stamp::of(it.dir.clone())),
         sure,
+        salvaged: None,
     };
     Ok(each(opened.into_iter().zip(linked), close))
 }
@@ -304,12 +324,15 @@ impl History for Stopped {
     fn status(&self) -> Result<Status> {
         let mut status = self.whole_status()?;
         self.sure.iter().for_each(|sure| sure.limit(self.highest(), &mut status.columns));
-        Ok(status)
+        Ok(self.without_the_rest(status))
     }
 
     fn read(&self, request: &Read) -> Result<Batch> {
         let mut answers = self.readers.iter().map(|reader| reader.read(request));
         let first = answers.next().expect("a zone has recorders");
-        first.or_else(|error| answers.find(Result::is_ok).unwrap_or(Err(error)))
+        let answer = first.or_else(|error| answers.find(Result::is_ok).unwrap_or(Err(error)));
+        answer.or_else(|error| {
+            self.salvaged.as_ref().and_then(|it| it.read_before(&error, request)).ok_or(error)
+        })
     }
 }

@@ -1,4 +1,5 @@
 use crate::arguments::DirArgs;
+use crate::reading::SalvageArgs;
 use crate::{notice, takeover};
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -15,11 +16,13 @@ pub struct Args {
     /// the model, and no key.
     #[arg(long, value_name = "PATH")]
     out: PathBuf,
+    #[command(flatten)]
+    salvage: SalvageArgs,
 }
 
-pub fn run(Args { run, out }: Args) -> anyhow::Result<()> {
+pub fn run(Args { run, out, salvage }: Args) -> anyhow::Result<()> {
     let ticks = crate::reading::on_latest_plan(&run.dir, |cluster| {
-        service::backup(cluster, &out, &takeover::tell).map_err(takeover::blame)
+        service::backup(&*salvage.apply(cluster)?, &out, &takeover::tell).map_err(takeover::blame)
     });
     notice::flush();
     Ok(writeln!(io::stdout(), "{}: every stream up to tick {}", out.display(), ticks?)?)

@@ -1,5 +1,6 @@
 use crate::arguments::DirArgs;
 use crate::exit::{blame, refuse};
+use crate::reading::SalvageArgs;
 use crate::window::{FileFormat, WindowArgs};
 use client::export::{Format, Options, export, export_with_substitutes};
 
@@ -28,10 +29,12 @@ pub struct Args {
     /// Add a column `NAME@substitute` after each input: whether its safe value stood in for a reading.
     #[arg(long, requires = "inputs")]
     substitutes: bool,
+    #[command(flatten)]
+    salvage: SalvageArgs,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { run, columns, inputs, format, window, times, substitutes } = args;
+    let Args { run, columns, inputs, format, window, times, substitutes, salvage } = args;
     let format = match (format, times) {
         (FileFormat::Csv, false) => Format::Csv,
         (FileFormat::Csv, true) => Format::CsvWithTimes,
@@ -40,6 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     window.check()?;
     crate::reading::print(&run.dir, |cluster, out| {
+        let cluster = &*salvage.apply(cluster)?;
         let [from, to] = window.ticks(cluster, &columns)?;
         let export = if substitutes { export_with_substitutes } else { export };
         let options = Options { inputs, columns: columns.clone(), from, to, format };

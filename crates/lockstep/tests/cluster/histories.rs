@@ -402,3 +402,37 @@ fn a_stopped_zone_that_is_old_is_not_read_and_the_others_are() {
     site.spawn_with_busy_disk(other_zone, "export --dir bundles --inputs").expect(1, NEAR_IS_OLD);
     assert!(site.ok("export --dir bundles green").ends_with(",false\n"));
 }
+
+#[test]
+fn a_salvage_exports_zones_from_different_times_whole_and_restores_them_as_far_as_they_fit() {
+    let mut railway = Railway::begin();
+    railway.back_up_running(&NEAR, "old");
+    railway.await_more(20);
+    railway.set_occupied();
+    railway.site.expect(2, "stop the hosts", "export --salvage --dir client");
+    railway.put_back(&NEAR, "old", "data");
+    railway.cut_power(&ALL);
+    let site = &railway.site;
+    for name in ALL {
+        copy(&site.path(name).join("data"), &site.path("bundles/hosts").join(name).join("data"));
+    }
+    site.expect(1, NEAR_IS_OLD, "backup --dir bundles --out restored");
+    let [inputs, green] =
+        ["--inputs", "green"].map(|it| site.ok(&format!("export --salvage --dir bundles {it}")));
+    assert!(inputs.lines().count() > 10 && !inputs.contains("true") && green.ends_with(",false\n"));
+
+    site.expect(
+        0,
+        "the backup ends before that tick",
+        "backup --salvage --dir bundles --out restored",
+    );
+    assert_eq!(site.ok("export --dir restored --inputs"), inputs);
+    assert!(
+        site.ok("export --dir restored green")
+            .lines()
+            .eq(green.lines().take(inputs.lines().count()))
+    );
+    let _run = site.spawn("run model.lus --placement placement.csv --dir restored");
+    site.await_more("restored", 10);
+    site.ok("verify --dir restored");
+}

@@ -22,6 +22,7 @@ mod readers;
 mod resume;
 mod retyping;
 mod rollback;
+mod salvage;
 mod shadows;
 mod storage;
 mod streams;

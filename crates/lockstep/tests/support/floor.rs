@@ -16,19 +16,26 @@ impl Sandbox {
         eventually("the floor moves", || self.floor(dir).filter(|&it| it > beyond))
     }
 
+    fn as_host(&self) -> Cluster {
+        let network = deploy::stored::read_json(&self.path("run/network.json")).unwrap();
+        Cluster::of_host(&self.path("run"), network).unwrap()
+    }
+
+    /// Leaves a checkpoint of the model in `run`, as its checker does once a minute.
+    pub fn store_checkpoint(&self, tick: u64) {
+        let cluster = self.as_host();
+        let mut timeline = Timeline::new(&cluster);
+        let seal = Seal::Checkpoint(tick, envelope(&mut timeline, tick).bytes());
+        timeline.archive.seal(0..1, &seal).unwrap();
+    }
+
     /// Moves that of `run` in one step, as the checker would if it had left a checkpoint at this tick.
     pub fn set_floor(&self, tick: u64) {
-        let network = deploy::stored::read_json(&self.path("run/network.json")).unwrap();
-        let cluster = Cluster::of_host(&self.path("run"), network).unwrap();
+        let cluster = self.as_host();
         let mut timeline = Timeline::new(&cluster);
         let stored = base_before(&mut timeline, tick).unwrap().filter(|it| it.name().reach == tick);
         let base = stored.unwrap_or_else(|| {
-            let editions = cluster.editions().unwrap();
-            let edition = editions.iter().rposition(|it| it.from <= tick).unwrap();
-            let mut replay = Replay::at(&mut timeline, &editions, edition, tick).unwrap();
-            replay.advance(&mut timeline, tick).unwrap();
-            let state = replay.checkpoint(&mut timeline).unwrap().to_bytes(&replay.model);
-            let settled = (tick, 0_u64, Envelope { state, ..Envelope::default() });
+            let settled = (tick, 0_u64, envelope(&mut timeline, tick));
             Volume::base(tick, &postcard::to_stdvec(&settled).unwrap())
         });
         eventually("the floor is set", || {
@@ -40,4 +47,13 @@ impl Sandbox {
             self.floor("run").filter(|&it| it == tick)
         });
     }
+}
+
+fn envelope(timeline: &mut Timeline, tick: u64) -> Envelope {
+    let editions = timeline.cluster.editions().unwrap();
+    let edition = editions.iter().rposition(|it| it.from <= tick).unwrap();
+    let mut replay = Replay::at(timeline, &editions, edition, tick).unwrap();
+    replay.advance(timeline, tick).unwrap();
+    let state = replay.checkpoint(timeline).unwrap().to_bytes(&replay.model);
+    Envelope { state, ..Envelope::default() }
 }

@@ -57,6 +57,7 @@ fn error_after(turn: StatusCode, answer: (StatusCode, &'static str)) -> Error {
         scratch: Vec::new(),
         bundles: None,
         is_held: false,
+        salvage: None,
     };
     Setter::new(&cluster).unwrap().set("track", "true", Duration::from_secs(3)).unwrap_err()
 }

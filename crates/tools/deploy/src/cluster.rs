@@ -37,6 +37,8 @@ pub struct Cluster {
     pub bundles: Option<PathBuf>,
     /// Whether this process holds the run's directory, and has started nothing in it.
     pub is_held: bool,
+    /// See [`Self::salvaged`].
+    pub salvage: Option<recorder::Salvage>,
     /// Directories with more of its volumes, which last as long as this does.
     pub scratch: Vec<Arc<TempDir>>,
 }
@@ -119,6 +121,7 @@ impl Cluster {
         if self.form == Form::Planned && self.complete_change()? {
             return Ok(Self {
                 is_held: self.is_held,
+                salvage: None,
                 bundles: self.bundles,
                 ..Self::read(&self.dir)?
             });
@@ -215,6 +218,7 @@ impl Cluster {
             form,
             bundles: None,
             is_held: false,
+            salvage: None,
             scratch: Vec::new(),
         };
         if !is_listed && form != Form::Released {

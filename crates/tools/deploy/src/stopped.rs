@@ -3,7 +3,7 @@
 use crate::change::{Succession, install_client};
 use crate::{Cluster, DirLock, Error, HostBundle, Opening, Witness, names};
 use recorder::Error::{InUse, NotOwner, Outdated};
-use recorder::{Config, Stopped};
+use recorder::{Config, Salvage, Stopped};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -18,12 +18,14 @@ pub enum ZoneDisks {
     Sound(Box<[Config; 3]>),
     /// It has failed the audit, as one of these zones with these names.
     Old(Vec<u32>, String),
+    Salvaged(Box<[Config; 3]>, Salvage),
 }
 
 impl ZoneDisks {
     pub fn open(&self) -> Result<Stopped, recorder::Error> {
         match self {
             Self::Sound(configs) => Stopped::open(configs),
+            Self::Salvaged(configs, salvage) => Ok(Stopped::salvage(configs, salvage).0),
             Self::Old(zones, names) => Err(Outdated { zones: zones.clone(), names: names.clone() }),
         }
     }
@@ -42,7 +44,23 @@ pub(crate) fn shelves<'a>(roots: impl IntoIterator<Item = &'a PathBuf>) -> Vec<S
 impl Cluster {
     /// By zone.
     pub fn disks(&self) -> Result<Vec<ZoneDisks>, Error> {
-        Ok(if self.has_logs() { self.audited(self.recorders()?)? } else { Vec::new() })
+        let zones = if self.has_logs() { self.recorders()? } else { Vec::new() };
+        let Some(salvage) = &self.salvage else { return self.audited(zones) };
+        Ok(zones.into_iter().map(|it| ZoneDisks::Salvaged(it.into(), salvage.clone())).collect())
+    }
+
+    /// The same cluster, whose readers take all that is sound on its disks, even if saved ticks are missing. Also
+    /// returns a phrase for each zone, which says what that is.
+    pub fn salvaged(&self) -> Result<(Self, Vec<String>), Error> {
+        if !self.is_stopped() {
+            let advice = "stop the run, or stop the hosts and copy their data into their bundles";
+            return Err(Error::Refused(format!(
+                "only disks that are at hand can be salvaged: {advice}"
+            )));
+        }
+        let zones = if self.has_logs() { self.recorders()? } else { Vec::new() };
+        let sources = zones.iter().map(|zone| Stopped::salvage(zone, &Salvage::default()).1);
+        Ok((Self { salvage: Some(Salvage::default()), ..self.clone() }, sources.collect()))
     }
 
     /// Waits for disks that are in use, unless a run has started on them.

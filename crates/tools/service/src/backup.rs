@@ -28,7 +28,10 @@ pub fn backup(cluster: &Cluster, out: &Path, tell: Tell) -> Result<u64, Error> {
     if earlier.is_none() {
         bundles::scratch(out)?;
     }
-    let mut resumption = Resumption::for_backup(cluster, tell)?;
+    let mut resumption = match cluster.salvage {
+        Some(_) => crate::salvage::resumption(cluster, tell)?,
+        None => Resumption::for_backup(cluster, tell)?,
+    };
     if let Some(earlier) = &earlier {
         keep_starts(earlier, &mut resumption.cluster, out)?;
     }

@@ -17,6 +17,7 @@ mod ends;
 mod regions;
 mod rehearsal;
 mod resume;
+mod salvage;
 mod sweep;
 
 pub use backup::backup;

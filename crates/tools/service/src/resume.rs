@@ -87,8 +87,19 @@ impl Resumption {
         }
     }
 
+    /// A stopped cluster whose past has all that it is certain to have saved. No value has been compared yet.
+    pub(crate) fn ended(cluster: &Cluster) -> Result<Cluster, Error> {
+        let scratch = Arc::new(tempfile::tempdir().at(&std::env::temp_dir())?);
+        let mut timeline = Timeline::new(cluster);
+        let (saved, mut past) = (Ends::ask(&mut timeline)?, timeline.pruned_past()?);
+        if cluster.has_logs() {
+            close(&mut timeline, (&saved, false), &Shelf::within(scratch.path()), &mut past)?;
+        }
+        Ok(cluster.ended(past, scratch))
+    }
+
     /// Replays to the end, and gives the last chapter the checkpoints that it lacks.
-    fn check(mut cluster: Cluster, may_differ: bool, tell: Tell) -> Result<Self, Error> {
+    pub(crate) fn check(mut cluster: Cluster, may_differ: bool, tell: Tell) -> Result<Self, Error> {
         let shelf = Shelf::within(cluster.scratch.last().expect("it has ended").path());
         let (mut timeline, mut past) = (Timeline::new(&cluster), Past::clone(&cluster.past));
         let ends = Ends::ask(&mut timeline)?.passing_wrong_values(may_differ);

@@ -75,7 +75,9 @@ pub fn latest(timeline: &mut Timeline, edition: usize, tick: u64) -> Result<Opti
         let closing = chapter.closing.clone().filter(|it| (floor..=tick).contains(&it.0));
         closing.map(|(tick, state)| Found::settled(tick, state, Vec::new())).or_else(|| {
             let heads = Vec::from_iter(chapter.heads.iter().copied().map(Some));
-            let (tick, found) = in_chains(timeline, &heads, floor..=tick)?;
+            // The chain of a salvaged chapter may go on into ticks that were given up.
+            let last = chapter.closing.as_ref().map_or(tick, |closing| closing.0.min(tick));
+            let (tick, found) = in_chains(timeline, &heads, floor..=last)?;
             Some(Found::settled(tick, found.state, found.findings))
         })
     });

@@ -1,0 +1,107 @@
+//! Opens a stopped zone whatever the state of its disks, and changes none of them.
+//!
+//! It gives up the promise that no saved tick is left out. All that it does show was saved.
+
+use super::{Stopped, Zone, in_stand_ins};
+use crate::Config;
+use crate::api::{Batch, History, Read};
+use crate::error::Error;
+use crate::store::{Remains, Stamp};
+use quorum::SEATS;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
+use volumes::{Head, Library, Shelf, Sources};
+
+/// What a salvage leaves out, so that the rest makes one history. The default is nothing.
+#[derive(Clone, Debug, Default)]
+pub struct Salvage {
+    /// The ticks from this one on.
+    pub to: Option<u64>,
+    /// By zone, a volume of which no copy is sound. It goes by its reach, and takes all that follows with it.
+    pub lost: BTreeMap<u32, u64>,
+}
+
+/// What a salvaged zone has beyond any other stopped zone.
+pub(super) struct Salvaged {
+    pub to: Option<u64>,
+    zone: Zone,
+    /// By the reach of a lost volume, what comes before it.
+    before_loss: Mutex<BTreeMap<u64, Stopped>>,
+}
+
+impl Salvaged {
+    /// A lost volume may have had the only link to sound ones, which are then found on the shelves.
+    pub fn read_before(&self, error: &Error, request: &Read) -> Option<Batch> {
+        let &Error::Volume(volumes::Error::Lost(lost)) = error else { return None };
+        let mut known = self.before_loss.lock().expect("a read does not panic");
+        let earlier =
+            known.entry(lost.reach).or_insert_with(|| remains(&self.zone, Some(lost.reach)).0);
+        let answer = earlier.read(request);
+        drop(known);
+        let batch = answer.map_or_else(|error| self.read_before(&error, request), Some)?;
+        batch.series.iter().any(|series| !series.values.is_empty()).then_some(batch)
+    }
+}
+
+impl Stopped {
+    /// Also returns a phrase that says what it has read.
+    pub fn salvage(configs: &[Config; SEATS], salvage: &Salvage) -> (Self, String) {
+        let zone = || {
+            let zone = Zone::of(configs);
+            Zone { committed: vec![Default::default(); zone.committed.len()], ..zone }
+        };
+        let lost = salvage.lost.get(&zone().number()).copied();
+        let agreed = lost.is_none().then(|| in_stand_ins(vec![zone()]).ok()?.pop()).flatten();
+        let (mut stopped, source) = match agreed {
+            Some(stopped) => (stopped, "what its disks agree on".into()),
+            None => remains(&zone(), lost),
+        };
+        stopped.sure.iter_mut().for_each(|sure| sure.is_in_doubt = false);
+        let salvaged = Salvaged { to: salvage.to, zone: zone(), before_loss: Mutex::default() };
+        (Self { salvaged: Some(salvaged), ..stopped }, source)
+    }
+}
+
+/// The store of the latest era that has the most values, or else any volumes that go on from its chain.
+fn remains(zone: &Zone, lost: Option<u64>) -> (Stopped, String) {
+    let shelves = zone.settings.each_ref().map(|it| Shelf::within(&it.dir));
+    let sources = Sources::new(shelves.iter().chain(&zone.shelves).cloned());
+    let library = Library::new(sources.clone(), 0);
+    let reader = |remains: &Remains| remains.reader(&zone.settings[0], &sources);
+    let values = |remains: &Remains| {
+        let columns = reader(remains).status().map(|it| it.columns).unwrap_or_default();
+        columns.iter().filter_map(|it| it.next).sum::<u64>()
+    };
+    let stores = zone.settings.iter().filter_map(Remains::of_store);
+    let store = stores.max_by_key(|it| (it.era(), values(it)));
+
+    // Volumes of an abandoned history stay on a shelf.
+    let is_of_history = |head: &Head| {
+        let Some(known) = store.as_ref().and_then(Remains::head) else { return true };
+        let mut both = [known, head];
+        both.sort_by_key(|it| it.contents.number);
+        let found = library.numbered(both[1].name, both[0].contents.number);
+        !found.is_ok_and(|name| name != Some(both[0].name))
+    };
+    let names = BTreeSet::from_iter(shelves.iter().flat_map(Shelf::names));
+    let names = names.into_iter().filter(|name| lost.is_none_or(|reach| name.is_below(reach)));
+    let heads = names.filter_map(|name| library.head(name).ok()).filter(is_of_history);
+    let volumes = Remains::of_volumes(&zone.settings[0], heads);
+    let is_before_loss =
+        |it: &Remains| it.head().zip(lost).is_none_or(|(head, reach)| head.name.is_below(reach));
+    let best =
+        store.filter(|it| is_before_loss(it) && values(it) >= values(&volumes)).unwrap_or(volumes);
+
+    let reader = reader(&best);
+    shelves.iter().for_each(|shelf| reader.hear_prune(shelf.pruned()));
+    let stopped = Stopped {
+        number: zone.number(),
+        readers: vec![reader],
+        _stand_ins: Vec::new(),
+        stamps: zone.settings.each_ref().map(|it| Stamp::of(it.dir.clone())),
+        sure: None,
+        salvaged: None,
+    };
+    let source = best.disk.map(|disk| format!("what {} knew to be saved", disk.display()));
+    (stopped, source.unwrap_or_else(|| "only what is in its volumes".into()))
+}

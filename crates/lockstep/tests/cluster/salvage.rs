@@ -1,0 +1,108 @@
+//! Exporting and restoring what is sound in a zone that refuses to start.
+
+use crate::fixture::{RUN, sandbox, steps};
+use crate::support::Sandbox;
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use volumes::Shelf;
+
+fn disk(site: &Sandbox, name: &str) -> PathBuf {
+    site.path(&format!("run/recorders/rec-{name}"))
+}
+
+fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let of_entry = |entry: fs::DirEntry| match entry.path() {
+        path if path.is_dir() => files(&path),
+        path => [(path.clone(), fs::read(path).unwrap())].into(),
+    };
+    fs::read_dir(dir).unwrap().flatten().flat_map(of_entry).collect()
+}
+
+/// A run of 60 ticks, with volumes that end a little after ticks 20 and 40.
+fn recorded() -> Sandbox {
+    let site = sandbox();
+    site.write("inputs.csv", &steps(80));
+    for ticks in [29, 49] {
+        site.ok(&format!("{RUN} --inputs inputs.csv --ticks {ticks}"));
+        site.ok("prune --dir run --before 0");
+    }
+    site.ok(&format!("{RUN} --inputs inputs.csv --ticks 60"));
+    site
+}
+
+/// A plain reader refuses the run. A salvage has at least so many whole ticks, and a run goes on from it.
+#[track_caller]
+fn assert_salvages(site: &Sandbox, ticks: usize) {
+    assert!(!site.output("export --dir run").status.success());
+    let before = files(&site.path("run/recorders"));
+    let reference = site.ok("reference model.lus --inputs inputs.csv");
+    site.expect(0, "may have saved more", "backup --salvage --dir run --out restored");
+    for command in ["export --salvage --dir run", "export --dir restored"] {
+        let salvaged = site.ok(&format!("{command} --to {ticks}"));
+        assert!(salvaged.lines().eq(reference.lines().take(1 + ticks)), "{command}: {salvaged}");
+    }
+    assert!(files(&site.path("run/recorders")) == before);
+    site.ok("run model.lus --placement placement.csv --inputs inputs.csv --dir restored");
+    site.assert_equals_reference("restored");
+    site.ok("verify --dir restored");
+}
+
+#[test]
+fn a_zone_with_one_disk_left_gives_what_that_disk_knew_to_be_saved() {
+    let site = recorded();
+    ["0a", "0c"].into_iter().for_each(|name| fs::remove_dir_all(disk(&site, name)).unwrap());
+    assert_salvages(&site, 50);
+}
+
+#[test]
+fn a_zone_whose_journals_are_all_damaged_gives_the_ticks_before_the_damage() {
+    let site = recorded();
+    for path in files(&site.path("run/recorders")).keys().filter(|it| it.ends_with("journal-0")) {
+        fs::write(path, "").unwrap();
+    }
+    assert_salvages(&site, 40);
+}
+
+#[test]
+fn a_zone_with_no_store_left_gives_what_is_in_the_volumes_of_any_disk() {
+    let site = recorded();
+    for (name, lost) in ["0a", "0b", "0c"].into_iter().zip([20, 40, 40]) {
+        fs::remove_dir_all(disk(&site, name).join("store")).unwrap();
+        lose_volumes(&site, name, lost);
+    }
+    assert_salvages(&site, 40);
+}
+
+fn lose_volumes(site: &Sandbox, name: &str, reach: u64) {
+    let shelf = Shelf::within(&disk(site, name));
+    let lost = shelf.names().filter(|it| (reach..reach + 10).contains(&it.reach));
+    assert!(lost.map(|it| fs::remove_file(shelf.path(it)).unwrap()).count() > 0);
+}
+
+#[test]
+fn a_salvage_ends_before_a_lost_volume_that_no_checkpoint_follows() {
+    let site = recorded();
+    ["0a", "0b", "0c"].into_iter().for_each(|name| lose_volumes(&site, name, 40));
+    assert_eq!(site.ok("export --salvage --dir run --from 50").lines().count(), 11);
+    assert_salvages(&site, 20);
+}
+
+#[test]
+fn a_salvage_begins_at_the_first_checkpoint_after_a_lost_volume() {
+    let site = recorded();
+    site.write("inputs.csv", &steps(100_000));
+    let run = site.start("model.lus --placement placement.csv --inputs inputs.csv");
+    site.await_saved(70);
+    site.store_checkpoint(50);
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    let tail = site.ok("export --dir run --from 50");
+    ["0a", "0b", "0c"].into_iter().for_each(|name| lose_volumes(&site, name, 20));
+    site.expect(0, "begins at tick 50", "backup --salvage --dir run --out restored");
+    assert_eq!(site.ok("export --dir restored"), tail);
+    let _run =
+        site.spawn("run model.lus --placement placement.csv --inputs inputs.csv --dir restored");
+    site.await_more("restored", 10);
+    site.ok("verify --dir restored");
+}
