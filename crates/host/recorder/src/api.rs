@@ -59,9 +59,17 @@ pub enum Seal {
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
     Agrees,
+    /// But the volume before that one is not in its own chain, so it does not vouch for the earlier ticks.
+    AgreesOnAnotherChain,
     /// It lacks some of those ticks.
     Unsure,
     Differs,
+}
+
+impl Verdict {
+    pub fn agrees(self) -> bool {
+        self < Self::Unsure
+    }
 }
 
 /// A follow stream sends a frame at least this often, empty if need be.

@@ -4,12 +4,14 @@
 
 use crate::columns::Steps;
 use crate::file::{Label, unpack};
-use crate::{Column, Cut, Extent, Run, Sum, Volume};
+use crate::{Column, Cut, Extent, Name, Run, Sum, Volume};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
+    /// The number and the name of the volume before it.
+    pub previous: Option<(u64, Name)>,
     /// By log.
     pub cuts: Vec<Cut>,
     pub columns: Vec<Excerpt>,
@@ -68,6 +70,7 @@ impl Volume {
             let (digest, sum) = (run.digest(first, from), contents.sum(number));
             columns.push(Excerpt { extent, from, digest, sum });
         }
-        Some(Summary { cuts: contents.cuts.clone(), columns })
+        let previous = contents.number.checked_sub(1).zip(self.links().last().copied());
+        Some(Summary { previous, cuts: contents.cuts.clone(), columns })
     }
 }

@@ -22,19 +22,21 @@ fn assert_lone_ticks_last(orders: &[(Action, &str)]) {
         };
         [site.saved("run"), rows("export"), rows("replay"), backed_up()]
     };
-    // The first recorder alone hears both receipts of the commits that it makes with the second.
-    site.order("run", Action::Cut { outgoing: true, incoming: true }, "rec-0c");
-    site.order("run", Action::Cut { outgoing: true, incoming: false }, "rec-0a");
     let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
     let column = volumes::Column::Output(0);
-    let furthest = || {
-        let (client, first) = (cluster.client().unwrap(), cluster.manifest.zones[0][0].endpoint);
-        let status = client.get_json::<Status>(first, STATUS, PATIENCE);
+    let count_of = |seat: usize| {
+        let (client, recorder) =
+            (cluster.client().unwrap(), cluster.manifest.zones[0][seat].endpoint);
+        let status = client.get_json::<Status>(recorder, STATUS, PATIENCE);
         let columns = net::runtime().unwrap().block_on(status).ok()?.columns;
         columns.iter().find(|it| it.column == column)?.next
     };
+    eventually("the third has a tick", || count_of(2).filter(|&it| it > 0));
+    // The first recorder alone hears both receipts of the commits that it makes with the second.
+    site.order("run", Action::Cut { outgoing: true, incoming: true }, "rec-0c");
+    site.order("run", Action::Cut { outgoing: true, incoming: false }, "rec-0a");
     let (shown, lone) = eventually("there are lone ticks", || {
-        let lone = furthest()?;
+        let lone = count_of(0)?;
         let shared = client::Archive::new(&cluster).count_by_all(column).unwrap()?;
         (lone > shared + 10).then_some((shared, lone))
     });

@@ -2,7 +2,8 @@
 
 use crate::console::Console;
 use crate::fixture::{RUN, assert_watched_all, sandbox, steps};
-use crate::support::{Sandbox, eventually, skip};
+use crate::support::{PATIENCE, Sandbox, eventually, skip, until_met};
+use recorder::api::{SEAL, Seal};
 use recorder::store::{Identity, checked};
 use rustix::process::Signal;
 use std::fs::{self, File};
@@ -27,8 +28,12 @@ fn falsify(site: &Sandbox) {
         runs[0].values[FALSE_TICK] ^= 1;
         (extent, runs.remove(0))
     });
-    let forged = Volume::after(None, columns, head.contents.cuts.clone(), Marks::default());
-    shelf.put(&forged).unwrap();
+    let first = Volume::after(None, columns, head.contents.cuts.clone(), Marks::default());
+    // With a longer chain than its peers, it keeps its own until they seal again.
+    let columns = head.extents().map(|extent| (extent, Default::default()));
+    let forged =
+        Volume::after(first.head().as_ref(), columns, head.contents.cuts.clone(), Marks::default());
+    [&first, &forged].into_iter().for_each(|volume| shelf.put(volume).unwrap());
     let bytes = [bytes.strip_suffix(&stored(&head)[..]).unwrap(), &stored(&forged.head().unwrap())]
         .concat();
     let identity = Identity { run: plan.unwrap().manifest.run, zone: 0, seat: 0 };
@@ -37,7 +42,11 @@ fn falsify(site: &Sandbox) {
 }
 
 #[test]
-fn no_client_shows_what_only_one_recorder_says() {
+fn no_client_shows_what_only_one_recorder_says_and_that_recorder_heals() {
+    until_met("all clients have read before the liar has healed", read_beside_a_liar);
+}
+
+fn read_beside_a_liar() -> bool {
     let site = sandbox();
     site.ok(&format!("{RUN} --inputs inputs.csv"));
     let commands = ["export --to 60", "export --inputs --to 60", "replay --to 60"];
@@ -48,36 +57,42 @@ fn no_client_shows_what_only_one_recorder_says() {
 
     site.write("inputs.csv", &steps(100_000));
     let run = site.start("model.lus --placement placement.csv --inputs inputs.csv");
-    site.await_more("run", 10);
+    let has_healed = || run.stderr().contains("has taken theirs");
     // A recorder that is slow to answer is not waited for.
     eventually("a client names the liar", || {
         let output = site.output("export --to 60 --dir run");
         assert_eq!(output.stdout, truth[0].as_bytes());
-        String::from_utf8_lossy(&output.stderr)
-            .contains("rec-0a has given other values")
-            .then_some(())
+        let said = String::from_utf8_lossy(&output.stderr);
+        (said.contains("rec-0a has given other values") || has_healed()).then_some(())
     });
     assert_eq!(read("run"), truth);
-    assert_watched_all(&site.ok("watch --to 60 --dir run"), &truth[0]);
+    assert_watched_all(&site.ok("watch --to 60 --json --dir run"), &truth[0]);
     site.ok("verify --dir run");
     let value = truth[0].lines().nth(1 + FALSE_TICK).unwrap().rsplit(',').next().unwrap();
     let (_, past) = Console::of(&site, &run).get(&format!("/v1/past/c?to={}", FALSE_TICK + 1));
     assert!(past.contains(value), "{past}");
     site.ok("backup --dir run --out copy");
     assert_eq!(read("copy"), truth);
+    let has_lied_throughout = !has_healed();
 
-    // Beside the liar alone, a client cannot tell who is right.
-    site.signal("rec-0c", Signal::STOP);
-    let watch = site.spawn("watch --to 60 --dir run c --json");
-    let lines = Vec::from_iter(std::iter::from_fn(|| watch.line()).take_while(|it| {
-        !(it.contains("stalled") && it.contains(&format!("\"tick\":{FALSE_TICK}")))
-    }));
-    assert_eq!(lines.iter().filter(|it| it.contains("\"value\"")).count(), FALSE_TICK);
-    site.signal("rec-0c", Signal::CONT);
-    watch.expect(0, "");
-
-    site.ok("change --dir run model.lus --placement placement.csv --inputs inputs.csv --yes");
+    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
+    let (client, runtime) = (cluster.client().unwrap(), net::runtime().unwrap());
+    eventually("it has healed", || {
+        let (peer, plain) = (cluster.manifest.zones[0][1].endpoint, checked::encode(&Seal::Plain));
+        let _ = runtime.block_on(client.post(peer, SEAL, plain, PATIENCE));
+        has_healed().then_some(())
+    });
+    await_serving(&site);
+    site.signal("rec-0b", Signal::STOP);
     assert_eq!(read("run"), truth);
+    has_lied_throughout
+}
+
+fn await_serving(site: &Sandbox) {
+    eventually("it serves again", || {
+        let node = site.node("run", "rec-0a").filter(|it| it["restarts"] != 0)?;
+        (node["disk"].is_object() && node["starting"].is_null()).then_some(())
+    });
 }
 
 /// Flips a bit wherever a process has this word in its own memory. None if the kernel does not allow that.
@@ -106,7 +121,7 @@ fn a_recorder_whose_values_have_flipped_in_memory_ends_as_faulty_and_comes_back_
         "model.lus",
         &format!("node m(x: bool) returns (y: int); let y = if x then 0 else {VALUE}; tel"),
     );
-    let run = site.start("model.lus");
+    let run = site.start("model.lus --controllers 1");
     site.await_saved(20);
     let pid = eventually("it runs", || site.pid("run", "rec-0a"));
     let Some(flips) = flip_each(pid, VALUE) else {
@@ -121,10 +136,7 @@ fn a_recorder_whose_values_have_flipped_in_memory_ends_as_faulty_and_comes_back_
     eventually("it has ended", || {
         run.stderr().contains("this recorder computes wrongly").then_some(())
     });
-    eventually("it serves again", || {
-        site.node("run", "rec-0a")
-            .filter(|it| it["pid"] != pid && it["up"] == true && it["starting"].is_null())
-    });
+    await_serving(&site);
     site.signal("rec-0b", Signal::STOP);
     site.await_more("run", 10);
     assert_true();

@@ -163,7 +163,7 @@ pub async fn verdicts(
     while let Some(answer) = open.next().await {
         verdicts
             .extend(answer.ok().and_then(|bytes| serde_json::from_slice::<Verdict>(&bytes).ok()));
-        if poll == Poll::UntilOneAgrees && verdicts.contains(&Verdict::Agrees) {
+        if poll == Poll::UntilOneAgrees && verdicts.iter().any(|it| it.agrees()) {
             break;
         }
     }

@@ -72,7 +72,7 @@ impl Reader {
         let summary =
             self.summarize(volume, self.floor.tick())?.ok_or_else(|| wrong("its logs have"))?;
         match &self.poll_peers(&summary, Poll::UntilOneAgrees)[..] {
-            verdicts if verdicts.contains(&Verdict::Agrees) => Ok(true),
+            verdicts if verdicts.iter().any(|it| it.agrees()) => Ok(true),
             [Verdict::Differs, Verdict::Differs] if self.is_serving() => {
                 Err(wrong("both peers have"))
             }
@@ -111,7 +111,8 @@ impl Reader {
             let found = self.judge_logs(&summary, true)?;
             if found.contains(&Verdict::Differs)
                 && self.is_serving()
-                && self.poll_peers(&summary, Poll::Both) == [Verdict::Agrees; 2]
+                && self.poll_peers(&summary, Poll::Both).iter().filter(|it| it.agrees()).count()
+                    == 2
             {
                 is_outvoted = true;
             } else {
@@ -159,7 +160,17 @@ impl Reader {
         Ok(match self.judge_logs(summary, at_leisure)?.into_iter().max() {
             // Its disk may be of another history.
             Some(Verdict::Differs) if !self.is_serving() => Verdict::Unsure,
+            Some(Verdict::Agrees) | None if !self.has_previous(summary) => {
+                Verdict::AgreesOnAnotherChain
+            }
             verdict => verdict.unwrap_or(Verdict::Agrees),
+        })
+    }
+
+    fn has_previous(&self, summary: &Summary) -> bool {
+        let previous = summary.previous.filter(|(_, name)| !name.is_below(self.floor.tick()));
+        previous.is_none_or(|(number, name)| {
+            self.head().is_some_and(|head| head == name || self.is_in_chain(head, name, number))
         })
     }
 

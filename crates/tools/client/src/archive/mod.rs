@@ -178,7 +178,9 @@ impl<'a> Archive<'a> {
     /// By zone, a volume that ends its chain and is `enough`, with no earlier floor than has been told
     /// of. It is not stored.
     pub fn rests(&mut self, enough: impl Fn(&Head) -> bool + Sync) -> Result<Vec<Volume>, Error> {
+        let (cluster, sources) = (self.cluster, self.cluster.sources());
         self.in_each(0.., |zone| {
+            let sources = sources.on(cluster.keepers(zone.number));
             let floor = zone.base.map_or(0, |base| base.reach);
             let take = |volume: Volume| {
                 let is_enough = volume.head().is_some_and(|it| it.floor() >= floor && enough(&it));
@@ -186,7 +188,7 @@ impl<'a> Archive<'a> {
             };
             let pruned = zone.pruned.unwrap_or(0);
             let least = |column: Column| if column.is_input() { floor } else { floor.max(pruned) };
-            let running = |recorders: &mut Recorders| recorders.rest(take, least);
+            let running = |recorders: &mut Recorders| recorders.rest(take, least, &sources);
             zone.ask(running, |disks| Ok(take(disks.rest()?)))
         })
     }

@@ -7,8 +7,9 @@ use net::{Client, Endpoint};
 use recorder::agreement::{self, Agreed, Counts, Patience, Poll, UNFIT, WITNESSES, shared_start};
 use recorder::api::{self, Column, Phase, Progress, Read, Series, Status, Verdict};
 use std::time::Duration;
-use tokio::{runtime::Runtime, task::JoinSet, time::timeout};
-use volumes::{Name, Volume};
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::{runtime::Runtime, time::timeout};
+use volumes::{Name, Sources, Volume};
 
 /// How long a zone may fail to answer. It covers a restart of all its recorders.
 pub const PATIENCE: Duration = Duration::from_secs(5);
@@ -189,25 +190,35 @@ impl Recorders {
     }
 
     /// A volume that ends the zone's chain and passes `accept`. A second recorder has the same values, from each
-    /// column's `least` tick on.
+    /// column's `least` tick on, in that volume and in all before it that only one recorder's chain has.
     pub fn rest(
         &mut self,
         accept: impl Fn(Volume) -> Result<Volume, String>,
         least: impl Fn(Column) -> u64,
+        sources: &Sources,
     ) -> Result<Volume, String> {
         let (limit, all) = (READ_LIMIT * self.slowness, self.endpoints.clone());
         self.in_turn(HEDGE, async |client, maker| {
             let bytes = client.post(maker, api::REST, Vec::new(), limit).await;
             let bytes = bytes.map_err(|error| error.to_string())?;
             let volume = accept(Volume::check(bytes.into()).ok_or(UNFIT)?)?;
-            let summary = volume.summary(&least).ok_or(UNFIT)?;
             let judges = Vec::from_iter(all.iter().copied().filter(|&it| it != maker));
-            let verdicts =
-                agreement::verdicts(client, &judges, &summary, Poll::UntilOneAgrees, limit).await;
-            match verdicts.into_iter().min() {
-                Some(Verdict::Agrees) => Ok(volume),
-                Some(Verdict::Differs) => Err(agreement::SPLIT.into()),
-                _ => Err(ALONE.into()),
+            let mut summary = volume.summary(&least).ok_or(UNFIT)?;
+            loop {
+                let verdicts =
+                    agreement::verdicts(client, &judges, &summary, Poll::UntilOneAgrees, limit)
+                        .await;
+                let previous = match (verdicts.into_iter().min(), summary.previous) {
+                    (Some(Verdict::Agrees), _) => return Ok(volume),
+                    (Some(Verdict::AgreesOnAnotherChain), Some((_, previous))) => previous,
+                    (Some(Verdict::Differs), _) => return Err(agreement::SPLIT.into()),
+                    _ => return Err(ALONE.into()),
+                };
+                let sources = sources.clone();
+                let earlier = spawn_blocking(move || sources.volume(previous)).await;
+                let earlier =
+                    earlier.expect("a read does not panic").map_err(|it| it.to_string())?;
+                summary = earlier.summary(&least).ok_or(UNFIT)?;
             }
         })
     }

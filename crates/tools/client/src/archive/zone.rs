@@ -22,7 +22,7 @@ const MOST_SLOWNESS: u32 = 16;
 
 pub struct Zone<'a> {
     cluster: &'a Cluster,
-    number: u32,
+    pub number: u32,
     pub recorders: Recorders,
     configs: Arc<Configs>,
     pub disks: Option<Disks>,
