@@ -133,9 +133,11 @@ fn a_recorder_whose_values_have_flipped_in_memory_ends_as_faulty_and_comes_back_
         assert_eq!(saved.lines().filter(|it| it.ends_with(&format!(",{VALUE}"))).count(), 20);
     };
     assert_true();
-    eventually("it has ended", || {
-        run.stderr().contains("this recorder computes wrongly").then_some(())
+    eventually("an event names it", || {
+        let mut events = site.events("run").into_iter().map(|event| event.to_string());
+        events.find(|it| it.contains("rec-0a") && it.contains("its copy of the log differs"))
     });
+    assert!(run.stderr().contains("the values of log 0 have changed in memory"));
     await_serving(&site);
     site.signal("rec-0b", Signal::STOP);
     site.await_more("run", 10);

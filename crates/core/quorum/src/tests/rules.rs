@@ -116,12 +116,12 @@ pub enum Rule {
 
 thread_local! {
     static REMOVED: Cell<Option<Rule>> = const { Cell::new(None) };
+    /// Rule 24 would keep a recovery from copying such a log, and so hide that it lacks a committed entry.
+    static HAS_BROKEN_CHAINS: Cell<bool> = const { Cell::new(false) };
 }
 
 pub fn is_removed(rule: Rule) -> bool {
-    // Rule 24 checks the digests again, and would hide the harm of taking out their first check.
-    let is_second_check = matches!(rule, RunSeal | FetchedDigests);
-    REMOVED.get() == Some(rule) || is_second_check && matches!(REMOVED.get(), Some(Chain | NoGaps))
+    REMOVED.get() == Some(rule) || rule == FetchedDigests && HAS_BROKEN_CHAINS.get()
 }
 
 pub fn is_any_removed() -> bool {
@@ -130,7 +130,10 @@ pub fn is_any_removed() -> bool {
 
 pub fn removing<T>(rule: Option<Rule>, work: impl FnOnce() -> T) -> T {
     let before = REMOVED.replace(rule);
+    let had_broken_chains = HAS_BROKEN_CHAINS.get();
+    HAS_BROKEN_CHAINS.set(had_broken_chains || matches!(rule, Some(Chain | NoGaps)));
     let result = work();
+    HAS_BROKEN_CHAINS.set(had_broken_chains);
     REMOVED.set(before);
     result
 }
