@@ -175,8 +175,11 @@ mod tests {
     use super::*;
     use crate::api::{Column, Span};
 
-    /// Each recorder gives these values, or is silent for ever. Returns what is agreed, and who is outvoted.
-    fn read(answers: [Option<&[u64]>; 3]) -> Option<Result<(Vec<u64>, Option<u32>), String>> {
+    /// What is agreed, and who is outvoted.
+    type Outcome = (Vec<u64>, Option<u32>);
+
+    /// Each recorder gives these values, or is silent for ever.
+    fn read(answers: [Option<&[u64]>; 3]) -> Option<Result<Outcome, String>> {
         let (column, recorders) =
             (Column::Input(0), [0, 1, 2].map(|host| Endpoint { host, port: 0 }));
         let request = Read { spans: vec![Span { column, from: 0, to: None }], ..Read::default() };
