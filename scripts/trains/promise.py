@@ -1,0 +1,123 @@
+"""When docs/guides/field.md allows a break in the watch, and when it demands one.
+
+Only the drivers' scans and the faults decide that. Nothing that the product says is an excuse.
+"""
+
+from bisect import bisect_left
+from itertools import pairwise
+
+from .record import DELAYS, FOREVER, HOSTS, Record, Span, Track
+
+LEASE = 100
+LONGEST_SILENCE = 500
+# A returning driver counts after a rest of 100 ms and two round trips, each of up to three ticks.
+REST = 100 + 2 * 60
+
+# When it was written, by when it had been read, and by which of its host's drivers.
+Scan = tuple[int, int, int]
+
+
+def overlap(some: list[Span], others: list[Span]) -> list[Span]:
+    return [(max(a, c), min(b, d)) for a, b in some for c, d in others if a <= d and c <= b]
+
+
+class Watches:
+    """The drivers of one yard."""
+
+    def __init__(self, record: Record, yard: int) -> None:
+        self.faults = record.faults
+        ends = [it.done for it in record.plans[1:]] + [FOREVER]
+        self.plans = [((it.asked, end), it.hosts[yard]) for it, end in zip(record.plans, ends)]
+        self.has_standby = len(self.plans[0][1]) > 1
+        # For a reading, once the last lease has run out.
+        self.wait = 240 if self.has_standby else 100
+        # For each host: the scans that were read, and the silences that may or must be lapses.
+        self.scans: list[list[int]] = []
+        self.lapses: list[list[Span]] = []
+        self.sure_lapses: list[list[Span]] = []
+        for host in range(HOSTS):
+            lives = [it.scans for it in record.drivers if (it.yard, it.host) == (yard, host)]
+            # A scan was read at some time before the next was written.
+            read = [(a, b, life) for life, it in enumerate(lives) for a, b in pairwise(it)]
+            self.scans.append([it[0] for it in read])
+            lapses = [(a[0], b[1]) for a, b in pairwise(read) if self.may_lapse(host, a, b)]
+            self.lapses.append([(-FOREVER, read[0][1]), *lapses, (read[-1][0], FOREVER)])
+            silences = [(a[1], b[0]) for a, b in pairwise(read)]
+            self.sure_lapses.append([(a, b) for a, b in silences if b - a > LONGEST_SILENCE])
+
+    def may_lapse(self, host: int, last: Scan, scan: Scan) -> bool:
+        silence, length = [(last[0], scan[1])], scan[1] - last[0]
+        if last[2] != scan[2]:
+            return length > LEASE or bool(overlap(silence, self.absences(host)))
+        if length <= LEASE + self.wait:
+            return False
+        # With no standby, the leader stands still with the driver's machine.
+        stalls = [(it.began, it.ended) for it in self.faults if host in it.stalled]
+        return length > LONGEST_SILENCE or self.has_standby or not overlap(silence, stalls)
+
+    def absences(self, host: int) -> list[Span]:
+        return [(it.began, it.ended) for it in self.faults if host in it.absent]
+
+    def is_seen(self, track: Track, train: int, span: Span) -> bool:
+        """Whether a driver counted a train. In a move, an old driver and a new driver must have."""
+        return all(
+            any(self.has_counted(it, track, train) for it in hosts)
+            for during, hosts in self.plans
+            if overlap([during], [span])
+        )
+
+    def heard_by(self, track: Track, train: int, span: Span) -> int:
+        """A train that only an absent host has counted is heard of when that host is back."""
+        hosts = {it for during, hosts in self.plans if overlap([during], [span]) for it in hosts}
+        times = [
+            max([span[1], *(it[1] for it in self.absences(host) if overlap([it], [span]))])
+            for host in hosts
+            if self.has_counted(host, track, train)
+        ]
+        return min(times, default=span[1])
+
+    def has_counted(self, host: int, track: Track, train: int) -> bool:
+        """Whether this driver read the gap before a train, and then the train."""
+        scans = self.scans[host]
+        at = bisect_left(scans, track.edges[2 * train] + DELAYS[host])
+        phases = [track.phase(it, host) for it in scans[max(at - 1, 0) : at + 1]]
+        return phases == [2 * train, 2 * train + 1]
+
+    def rejoined(self, track: Track, hosts: list[int], time: int) -> int:
+        """The end of the first rest after `time` in which a leader could hear both drivers."""
+        unheard = [
+            (it.began, it.ended)
+            for it in self.faults
+            if len(it.absent) > 1 or set(it.absent) & set(hosts)
+        ]
+        for began, ended in sorted(track.trains() + unheard):
+            if began >= time + REST:
+                break
+            time = max(time, ended)
+        return time + REST
+
+    def allowed_breaks(self, track: Track) -> list[Span]:
+        """One driver does not count, and the other does not either or cannot be heard."""
+        allowed = []
+        for during, hosts in self.plans:
+            if len(hosts) == 1:
+                spans = self.lapses[hosts[0]]
+            else:
+                first, second = (
+                    [(a, self.rejoined(track, hosts, b)) for a, b in self.lapses[it]]
+                    for it in hosts
+                )
+                spans = overlap(first, second + self.absences(hosts[1]))
+                spans += overlap(second, self.absences(hosts[0]))
+            allowed += overlap(spans, [during])
+        return sorted(allowed)
+
+    def demanded_breaks(self) -> list[Span]:
+        """All drivers were in a lapse at once."""
+        demanded = []
+        for during, hosts in self.plans:
+            spans = [during]
+            for host in hosts:
+                spans = overlap(spans, self.sure_lapses[host])
+            demanded += spans
+        return demanded
