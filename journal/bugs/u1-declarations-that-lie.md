@@ -13,6 +13,20 @@ An input that `--field` left out followed `set`, and began as false. Its feeder 
 
 Runs on a file or on random inputs are not refused, since no input of theirs pretends to be a track. Nor is a `plan` with no `--field` at all.
 
+A second round of testing found two ways past that refusal.
+
+**A prefix.** `--no-field 't*' --field t1` is the way to take some tracks out of the field, and the prefix was stored. A later model's `t3` then read as clear and gave a Green, with no option and no
+message. The declaration is now stored as the names that it covered.
+
+**Bundles that are already deployed.** `host` never passes the refusal, which is in `run`, `bundle` and `change`.
+
+| Option | What goes wrong |
+|---|---|
+| `host` refuses to start | `change` needs running hosts, so the remedy would be a restore, and one track would stop the whole railway. |
+| Treat the input as a field input | The controller's ports change their shape, and an input with no driver makes standbys take over. |
+| The safe value stands in until the first `set` | A track that someone once set by hand stays clear for good. |
+| The safe value stands in until a `change` declares the input | Chosen. A key that really follows `set` is held at its safe value too. `host` and `set` name the remedy. |
+
 ## N6: a renamed input took a dropped sensor's readings
 
 Drivers know signals by name, and outlive a change. Constructors already had this guard, in two loops, which are now one that looks both ways. Inputs have it now, and so do lamps,

@@ -101,8 +101,12 @@ impl FieldArgs {
             }
             eprintln!("note: the model no longer has the field input `{pattern}`");
         }
-        settings.undriven.retain(|it| names.contains(it) && !self.field_inputs.contains(it));
         settings.inputs.extend(self.field_inputs.iter().cloned());
+        let is_undriven = |name: &&String| {
+            !settings.is_field(name)
+                && trace::patterns_of(name).any(|it| settings.undriven.contains(&it))
+        };
+        settings.undriven = inputs.iter().map(|it| &it.name).filter(is_undriven).cloned().collect();
         Ok(())
     }
 
@@ -145,13 +149,8 @@ impl FieldArgs {
 
 /// Refuses a sensor that has been left out of `--field`. It would read as clear, with nothing behind that.
 pub fn check_undriven(settings: &FieldSettings, graph: &Graph) -> Result<()> {
-    let is_left_out = |name: &&String| {
-        settings.safe_row(name).is_some()
-            && !settings.is_field(name)
-            && !trace::patterns_of(name).any(|it| settings.undriven.contains(&it))
-    };
-    let left_out =
-        Vec::from_iter(graph.inputs.iter().map(|it| &it.column.name).filter(is_left_out));
+    let names = graph.inputs.iter().map(|it| &it.column.name);
+    let left_out = Vec::from_iter(names.filter(|it| settings.lacks_source(it)));
     if let Some(name) = left_out.first() {
         let count = trace::counted(left_out.len(), "input");
         refuse!(

@@ -162,10 +162,13 @@ impl ProcessIo {
         self.unleased =
             if self.leases.contains(&Lease::None) { self.unleased.saturating_add(1) } else { 0 };
         // As with a driver, only this controller's own triggers count against its feeder.
-        for (&(buffer, safe), unoffered) in self.field.fed_safe.iter().zip(&mut self.unoffered) {
-            let sensor = engine.sensor(buffer as usize).0;
+        for (fed, unoffered) in self.field.fed_safe.iter().zip(&mut self.unoffered) {
+            let sensor = engine.sensor(fed.buffer as usize).0;
+            if fed.lacks_source {
+                (sensor.offer, *unoffered) = (None, u32::MAX);
+            }
             *unoffered = if sensor.offer.is_some() { 0 } else { unoffered.saturating_add(1) };
-            sensor.substitute = (*unoffered > self.field.lease_triggers).then_some(safe);
+            sensor.substitute = (*unoffered > self.field.lease_triggers).then_some(fed.safe);
         }
     }
 

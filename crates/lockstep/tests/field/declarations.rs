@@ -46,6 +46,40 @@ fn an_input_with_a_safe_value_must_be_declared_to_have_a_driver_or_none() {
 }
 
 #[test]
+fn a_prefix_in_no_field_excuses_no_sensor_that_a_later_model_adds() {
+    let site = sandbox("t*,true g*,false");
+    let _run = site.start(&format!("{PLAN} --field t1 --no-field t*"));
+    site.write("next.lus", &MODEL.replace("t1, ", "t1, t3, "));
+    site.expect(2, "Give --field t3 if a driver", "change --dir run next.lus --controllers 1");
+}
+
+#[test]
+fn a_sensor_that_deployed_bundles_leave_out_stays_at_its_safe_value_until_it_is_declared() {
+    let site = sandbox("t*,true g*,false");
+    let host = |it| format!("[[host]]\nname = 'h{it}'\naddress = '{}.{it}'\n", site.subnet());
+    site.write("hosts.toml", &String::from_iter((1..4).map(host)));
+    site.ok(&format!("bundle --hosts hosts.toml --out b {PLAN} --field t1 --no-field t2"));
+    // The last release wrote the same bundles, but for that one declaration.
+    let dirs = (1..4).flat_map(|it| [format!("b/hosts/h{it}/client"), format!("b/hosts/h{it}")]);
+    for dir in dirs.chain(["b/client".into()]).filter(|it| site.path(it).exists()) {
+        let mut settings = deploy::inventory::check(&site.path(&dir), &[]).unwrap().settings;
+        settings.field.undriven.clear();
+        deploy::inventory::write(&site.path(&dir), &settings, None).unwrap();
+        site.list_files_anew(&dir);
+    }
+    let _hosts = [1, 2, 3].map(|it| site.spawn(&format!("host b/hosts/h{it}")));
+    site.ok("begin --bundles b");
+    site.await_more("b/client", 25);
+    assert!(!site.ok("export --dir b/client g2").contains("true"));
+    site.expect(2, "with --no-field t2", "set --dir b/client t2 false");
+
+    site.ok(&format!("change --bundles b --hosts hosts.toml {PLAN} --no-field t2 --yes"));
+    site.ok("set --dir b/client t2 false");
+    site.await_more("b/client", 25);
+    assert!(site.ok("export --dir b/client g2").contains("true"));
+}
+
+#[test]
 fn a_resume_neither_ignores_standby_nor_drops_a_safe_value_unasked() {
     let site = sandbox("t*,true g1,false g2,false");
     let run = format!("run --dir run --ticks 1 {PLAN} --field t*");

@@ -17,6 +17,10 @@ pub enum Error {
     Field(String),
     #[error("`{flag}` is the `valid` flag of `{input}`, which only the runtime sets")]
     Flag { flag: String, input: String },
+    #[error(
+        "`{0}` stays at its safe value, since it may be a sensor that --field has left out; if it follows `set`, run `lockstep change` with --no-field {0}"
+    )]
+    Sourceless(String),
     #[error("{name} has been pruned below tick {first}, so tick {wanted} is gone")]
     Pruned { name: String, wanted: u64, first: u64 },
     #[error(
@@ -82,6 +86,7 @@ impl Error {
                 | Self::NotManual(_)
                 | Self::Field(_)
                 | Self::Flag { .. }
+                | Self::Sourceless(_)
                 | Self::AlreadyHolds { .. }
                 | Self::Pruned { .. }
                 | Self::TimeGone { .. }

@@ -23,7 +23,8 @@ pub struct FieldSettings {
     /// For some patterns of `safe`, the boolean input that says whether the row's input is true.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub valid: BTreeMap<String, String>,
-    /// The inputs that are meant to have no driver, even if they have a safe value.
+    /// The inputs that are meant to have no driver, even if they have a safe value. These are whole names, since a
+    /// pattern would also excuse a sensor that a later model adds.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub undriven: BTreeSet<String>,
     /// Drivers get no older value.
@@ -40,6 +41,12 @@ impl Default for FieldSettings {
 impl FieldSettings {
     pub fn is_field(&self, input: &str) -> bool {
         !self.inputs.is_empty() && trace::patterns_of(input).any(|it| self.inputs.contains(&it))
+    }
+
+    /// Whether an input has a safe value, and is declared neither to have a driver nor to follow `set`. Such a plan is
+    /// refused, but an earlier release may have deployed it.
+    pub fn lacks_source(&self, input: &str) -> bool {
+        self.safe_row(input).is_some() && !self.is_field(input) && !self.undriven.contains(input)
     }
 
     /// The flag that says whether a field input is true.
@@ -220,6 +227,9 @@ impl HostBundle {
             continues: false,
         });
         image.is_manual = settings.inputs == InputMode::Manual;
+        for fed in &mut image.fed_safe {
+            fed.lacks_source = image.is_manual && field.lacks_source(&inputs[&fed.input].name);
+        }
         // The model's column before it may be no field input of this controller.
         let variable = |it: &FieldInput| trace::variable_of(&inputs[&it.input].name);
         for parts in image.inputs.chunk_by_mut(|a, b| variable(a) == variable(b)) {
@@ -252,6 +262,13 @@ impl HostBundle {
             image.other_node().is_some_and(is_apart)
                 && self.field_image(&image.program, &columns).counts_trains()
         })
+    }
+
+    /// This host's inputs that [lack a source](FieldSettings::lacks_source), and so stay at their safe values.
+    pub fn sourceless_inputs(&self) -> Vec<&String> {
+        let is_manual = self.settings.inputs == InputMode::Manual;
+        let names = self.input_columns().into_values().map(|it| &it.name);
+        names.filter(|it| is_manual && self.settings.field.lacks_source(it)).collect()
     }
 
     pub(crate) fn input_columns(&self) -> BTreeMap<u32, &Column> {

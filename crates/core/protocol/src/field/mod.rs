@@ -76,8 +76,7 @@ pub struct Declared {
 pub struct FieldImage {
     /// In the order of the model's columns, which is that of the cells.
     pub inputs: Vec<FieldInput>,
-    /// The feeder's inputs that have a safe value, as `(buffer, value)`.
-    pub fed_safe: Vec<(u32, u64)>,
+    pub fed_safe: Vec<FedSafe>,
     /// Whether the feeder's inputs follow commands. No other offer then counts, since none has a client's checksum.
     pub is_manual: bool,
     pub streams: usize,
@@ -96,6 +95,16 @@ pub struct FieldInput {
     pub flag: Option<u32>,
 }
 
+/// An input of the feeder that has a safe value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FedSafe {
+    pub input: u32,
+    pub buffer: u32,
+    pub safe: u64,
+    /// Whether it may be a sensor that nobody has declared. The safe value then always stands in.
+    pub lacks_source: bool,
+}
+
 impl FieldImage {
     /// `declared` is asked about each input, by its position among the model's.
     pub fn new(
@@ -111,7 +120,12 @@ impl FieldImage {
                     let flag = declared.valid.map(|flag| buffer_of(program, flag));
                     inputs.push(FieldInput { input, buffer, declared, flag })
                 }
-                Declared { safe, .. } => fed_safe.extend(safe.map(|bits| (buffer, bits))),
+                Declared { safe, .. } => fed_safe.extend(safe.map(|safe| FedSafe {
+                    input,
+                    buffer,
+                    safe,
+                    lacks_source: false,
+                })),
             }
         }
         inputs.sort_by_key(|it| it.input);

@@ -100,6 +100,9 @@ impl<'a> Setter<'a> {
         match cluster.settings.inputs {
             InputMode::File { .. } => return Err(Error::NotManual("a file")),
             InputMode::Random => return Err(Error::NotManual("random sensors")),
+            InputMode::Manual if cluster.settings.field.lacks_source(name) => {
+                return Err(Error::Sourceless(name.into()));
+            }
             InputMode::Manual => {}
         }
         let Self { is_recorded, is_given_up, .. } = *self;
