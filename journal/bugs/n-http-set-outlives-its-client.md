@@ -34,3 +34,11 @@ HTTP lets a server ignore line breaks between requests. So the look now takes up
 the client's machine may have had no room for its close. Any other byte still counts as a close.
 
 Test: `line_breaks_after_a_request_do_not_give_its_set_up`, which failed before.
+
+## A client behind a cut
+
+A client that timed out behind a cut could not deliver its close, so the console went on offering the command for the rest of its 30 s. A client that waits in silence and a client that is cut off look
+alike until the console asks. HTTP has no safe way to ask, since many clients mishandle repeated interim answers, and the kernel's probes come at most once a second. So the console now probes, and gives the command up after 3 s
+of silence. A client can close the remaining gap by sending its own time-out as `timeout`.
+
+Test: `an_http_command_ends_at_its_time_out_and_when_its_client_is_cut_off`, whose client drops all incoming packets.

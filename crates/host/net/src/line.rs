@@ -2,6 +2,7 @@
 
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
+use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -15,6 +16,9 @@ const FEW_LINE_BREAKS: usize = 1 << 10;
 const MOST_LINE_BREAKS: usize = 48 << 10;
 /// The time that the caller's machine gets to send what it had no room for.
 const REFILL: Duration = Duration::from_millis(50);
+/// The shortest that the kernel takes.
+const PROBE: Duration = Duration::from_secs(1);
+const UNANSWERED_PROBES: u32 = 2;
 
 /// An extension of every request. It does not keep the connection open.
 #[derive(Clone)]
@@ -23,6 +27,13 @@ pub struct Line(Weak<Mutex<TcpStream>>);
 pub(crate) struct Socket(Arc<Mutex<TcpStream>>);
 
 impl Line {
+    /// Ends the connection once the caller's machine has been silent for 3 s, since no close can cross a cut.
+    pub fn probe(&self) -> io::Result<()> {
+        let socket = Socket(self.0.upgrade().ok_or(io::ErrorKind::NotConnected)?);
+        let probes = TcpKeepalive::new().with_time(PROBE).with_interval(PROBE);
+        SockRef::from(&*socket.stream()).set_tcp_keepalive(&probes.with_retries(UNANSWERED_PROBES))
+    }
+
     /// Asks the kernel, since the server may have yet to read that far. Any bytes that wait there count too:
     /// the close may be behind them, where the caller's machine has no room to send it. But line breaks
     /// between requests mean nothing in HTTP, so it takes those out of the way, and may block meanwhile.

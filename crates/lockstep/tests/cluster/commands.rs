@@ -65,6 +65,55 @@ fn a_command_that_times_out_or_is_given_up_in_a_stall_is_not_latched_when_that_e
 }
 
 #[test]
+fn an_http_command_ends_at_its_time_out_and_when_its_client_is_cut_off() {
+    let (site, run) = start("");
+    let console = Console::of(&site, &run);
+    site.order("run", Action::Hold, "east");
+    thread::sleep(Duration::from_secs(1));
+    let token = format!("authorization: Bearer {}\r\n", console.token);
+    let cut_off = console.open("POST /v1/inputs/x", &token, "7");
+    thread::sleep(Duration::from_millis(500));
+    let drop_all = socket2::SockFilter::new(0x06, 0, 0, 0);
+    socket2::SockRef::from(&cut_off).attach_filter(&[drop_all]).unwrap();
+    thread::sleep(Duration::from_secs(4));
+    for timeout in ["0", "-1", "31", "nan"] {
+        assert_eq!(console.post(&format!("/v1/inputs/x?timeout={timeout}"), "7").0, 400);
+    }
+    assert_eq!(console.post("/v1/inputs/x?timeout=0.5", "7").0, 503);
+    site.order("run", Action::Restart, "east");
+    assert_eq!(ticks_of(&site, "7"), [0; 0]);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-lagging-input-takes-no-command.md"]
+fn an_input_that_has_fallen_behind_takes_a_command_right_after_one_that_no_equation_joins_to_it() {
+    let (site, _run) = with_inputs_apart();
+    site.ok("set --dir run ahead 1");
+    site.ok("set --dir run x 1 --timeout 1");
+}
+
+#[test]
+fn a_command_waits_for_the_tick_of_the_last_one_although_its_input_has_fallen_behind() {
+    let (site, _run) = with_inputs_apart();
+    let set = |it| site.ok(&format!("set --dir run {it} 1")).trim().parse::<u64>().unwrap();
+    assert!(set("ahead") < set("x"));
+}
+
+/// Both are on one controller, and `x` has lost three seconds.
+fn with_inputs_apart() -> (Sandbox, Background) {
+    let site = Sandbox::new();
+    let equations = "y = x + 0 * (0 -> pre y); z = ahead;";
+    site.write("m.lus", &format!("node m(x, ahead: int) returns (y, z: int); let {equations} tel"));
+    site.write("m.csv", "signal,controller\nx,west\nahead,west\nz,west\ny,east\n");
+    let run = site.start(RUN);
+    site.order("run", Action::Hold, "east");
+    thread::sleep(Duration::from_secs(3));
+    site.order("run", Action::Restart, "east");
+    site.await_more("run", 10);
+    (site, run)
+}
+
+#[test]
 fn a_command_that_arrives_after_a_later_one_was_confirmed_is_refused() {
     let (site, _run) = start("--standby");
     let cluster = Cluster::open(&site.path("run")).unwrap();

@@ -53,16 +53,24 @@ pub async fn order(
 pub struct SetOptions {
     #[serde(default)]
     pulse: bool,
+    /// In seconds.
+    timeout: Option<f64>,
 }
 
 /// The body is the value, as a trace holds it.
 pub async fn set(
     Current(site): Current,
     Path(input): Path<String>,
-    Query(SetOptions { pulse }): Query<SetOptions>,
+    Query(SetOptions { pulse, timeout }): Query<SetOptions>,
     Extension(line): Extension<net::Line>,
     value: String,
 ) -> Result<Json<Value>, Refusal> {
+    let limit = timeout.map_or(Some(SET_LIMIT), |it| Duration::try_from_secs_f64(it).ok());
+    let limit = limit.filter(|it| !it.is_zero() && *it <= SET_LIMIT).ok_or_else(|| {
+        let most = SET_LIMIT.as_secs();
+        (StatusCode::BAD_REQUEST, format!("`timeout` must be over 0 and at most {most} seconds"))
+    })?;
+    line.probe().map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
     let (sender, outcome) = oneshot::channel();
     site.spawn(
         |it| &it.sets,
@@ -70,7 +78,7 @@ pub async fn set(
             let is_given_up = || line.may_have_hung_up();
             let outcome = client::Setter::new(cluster).and_then(|setter| {
                 let give = if pulse { client::Setter::pulse } else { client::Setter::set };
-                give(&setter.recorded().unless(&is_given_up), &input, value.trim(), SET_LIMIT)
+                give(&setter.recorded().unless(&is_given_up), &input, value.trim(), limit)
             });
             let _ = sender.send(outcome);
         },
