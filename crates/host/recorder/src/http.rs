@@ -122,13 +122,22 @@ async fn read(
     answer.await
 }
 
-/// No one waits for a host's replay, and its machine has few datagrams to spare.
+/// A host that reads at most this many ticks may be checking a change, for which all streams stand still.
+const PROMPT_TICKS: u64 = 100;
+
+/// No one waits for a host's longer replay, and its machine has few datagrams to spare.
 async fn read_for_host(State(shared): State<Shared>, body: Bytes) -> Result<Vec<u8>> {
     let answer = shared.in_turn(move |reader| {
         let request = net::unpack(&body, api::MAX_REQUEST_BYTES);
-        let request = request.map_err(|error| Error::BadRequest(error.to_string()))?;
+        let request: api::Read = request.map_err(|error| Error::BadRequest(error.to_string()))?;
         let draft = reader.draft(&request, api::MAX_VALUES)?;
-        node::idle::run(|| Ok(net::Packed(reader.finish(draft)?).bytes())).map_err(Error::Thread)?
+        let is_short =
+            |it: &api::Span| it.to.is_some_and(|to| to.saturating_sub(it.from) <= PROMPT_TICKS);
+        let finish = || Ok(net::Packed(reader.finish(draft)?).bytes());
+        match request.spans.iter().all(is_short) {
+            true => finish(),
+            false => node::idle::run(finish).map_err(Error::Thread)?,
+        }
     });
     answer.await
 }
