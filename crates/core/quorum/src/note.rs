@@ -24,7 +24,7 @@ pub struct Note {
 )]
 pub struct Lacks {
     pub inputs: u16,
-    pub lamps: u8,
+    pub lamps: u32,
 }
 
 impl Lacks {

@@ -11,7 +11,7 @@
 //! | output | for each stream, its latest saved values |
 
 use super::findings::{FINDING_BYTES, FINDINGS_PER_CELL};
-use super::pulse::pulse_bytes;
+use super::pulse::{STREAMS_PER_PULSE, pulse_bytes};
 use super::role::ROLE_BYTES;
 use super::{MAX_DRIVERS, Saved, Watch};
 use alloc::vec::Vec;
@@ -61,7 +61,7 @@ impl Shape {
             incoming: [
                 cells(1, (1 + 2 * FALLS_SHOWN) * MAX_VARINT),
                 cells(self.seats() * parts, scan_bytes),
-                cells(self.pulse_cells().len(), pulse_bytes(self.streams)),
+                cells(MAX_DRIVERS * self.pulse_cells(0).len(), pulse_bytes(self.streams)),
             ]
             .concat(),
             outgoing: [
@@ -86,9 +86,10 @@ impl Shape {
         first..first + self.parts()
     }
 
-    pub(super) fn pulse_cells(self) -> Range<usize> {
-        let first = self.scan_cells(self.seats()).start;
-        first..first + if self.streams == 0 { 0 } else { MAX_DRIVERS }
+    pub(super) fn pulse_cells(self, seat: usize) -> Range<usize> {
+        let parts = self.streams.div_ceil(STREAMS_PER_PULSE);
+        let first = self.scan_cells(self.seats()).start + seat * parts;
+        first..first + parts
     }
 
     pub(super) fn finding_cells(self) -> Range<usize> {

@@ -50,7 +50,7 @@ impl Outputs {
             shape,
             falls: None,
             lead: Lead::default(),
-            pulses: Pulses::default(),
+            pulses: Pulses::new(shape),
             runs,
             scratch: Vec::with_capacity(MAX_PAYLOAD),
         }
@@ -84,7 +84,7 @@ impl Outputs {
     }
 
     /// How many of its streams have no driver of their lamp.
-    pub fn lacks(&self) -> u8 {
+    pub fn lacks(&self) -> u32 {
         self.pulses.lacks(self.shape)
     }
 

@@ -11,16 +11,19 @@
 use super::cells::{Shape, put_time, take_time};
 use super::{LEASE, MAX_DRIVERS, PROBATION, Role};
 use alloc::collections::BTreeMap;
+use alloc::vec;
 use alloc::vec::Vec;
 use core::iter::Sum;
+use core::ops::Range;
 use core::time::Duration;
 use port::Port;
 use port::bytes::{MAX_VARINT, Put, Take};
 use quorum::Lamps;
 
-/// Streams by their places. Only those from 1,024 on share a bit with another.
+/// Some of a controller's streams, by their places. A pulse has a cell for each such part.
 type Places = [u64; WORDS];
 const WORDS: usize = 16;
+pub(super) const STREAMS_PER_PULSE: usize = WORDS * Lamps::BITS;
 
 pub(super) fn pulse_bytes(streams: usize) -> usize {
     (5 + streams.div_ceil(Lamps::BITS).min(WORDS)) * MAX_VARINT
@@ -49,7 +52,7 @@ impl Sum for Wiring {
 #[derive(Clone, Debug)]
 pub struct Pulse {
     seat: usize,
-    cell: usize,
+    cells: Range<usize>,
     /// By their places among the controller's streams.
     streams: BTreeMap<usize, Followed>,
     next_at: Duration,
@@ -63,42 +66,41 @@ struct Followed {
     epoch: u64,
 }
 
-/// What a pulse's cell holds. Each other set of streams than `lamps` has the bits of [`Lamps`].
+/// What each of a pulse's cells holds before its part of the lamps. Sets of streams have the bits of [`Lamps`].
 #[derive(Clone, Copy, Debug, Default)]
 struct Shown {
     until: Duration,
     wiring: Wiring,
     followed: u64,
-    lamps: Places,
     /// The last epoch in which it has written any, and those that it has not written in that one.
     epoch: u64,
     unwritten: u64,
 }
 
 impl Shown {
-    fn put(self, out: &mut Vec<u8>) {
+    fn put(self, lamps: &Places, out: &mut Vec<u8>) {
         put_time(out, self.until);
-        let words = self.lamps.iter().rposition(|&it| it != 0).map_or(0, |last| last + 1);
+        let words = lamps.iter().rposition(|&it| it != 0).map_or(0, |last| last + 1);
         let numbers = [self.wiring.0, self.followed, self.epoch, self.unwritten];
-        numbers.iter().chain(&self.lamps[..words]).for_each(|&number| out.put(number));
+        numbers.iter().chain(&lamps[..words]).for_each(|&number| out.put(number));
     }
 
-    fn take(mut bytes: &[u8]) -> Option<Self> {
-        Some(Self {
+    fn take(mut bytes: &[u8]) -> Option<(Self, Places)> {
+        let shown = Self {
             until: take_time(&mut bytes)?,
             wiring: Wiring(bytes.number()?),
             followed: bytes.number()?,
             epoch: bytes.number()?,
             unwritten: bytes.number()?,
-            lamps: core::array::from_fn(|_| bytes.number().unwrap_or(0)),
-        })
+        };
+        Some((shown, core::array::from_fn(|_| bytes.number().unwrap_or(0))))
     }
 }
 
 impl Pulse {
     pub fn new(shape: Shape, seat: usize) -> Self {
-        let (cell, (streams, next_at)) = (shape.pulse_cells().start + seat, Default::default());
-        Self { seat, cell, streams, next_at }
+        let (cells, (streams, next_at)) = (shape.pulse_cells(seat), Default::default());
+        Self { seat, cells, streams, next_at }
     }
 
     /// Takes on the controller's stream number `place`. Only one with a safe value is a lamp. One
@@ -126,21 +128,22 @@ impl Pulse {
             let streams = self.streams.iter().filter(|(_, it)| is_wanted(it));
             streams.fold(0, |all, (&place, _)| all | 1 << Lamps::bit(place))
         };
-        let mut lamps = Places::default();
+        let mut lamps = vec![Places::default(); self.cells.len()];
         for (&place, _) in self.streams.iter().filter(|(_, it)| it.is_lamp) {
-            lamps[place / Lamps::BITS % WORDS] |= 1 << Lamps::bit(place);
+            lamps.as_flattened_mut()[place / Lamps::BITS] |= 1 << Lamps::bit(place);
         }
         let shown = Shown {
             until: self.next_at + (max_age / 2).max(2 * LEASE),
             wiring: self.streams.values().filter_map(|it| it.wiring).sum(),
             followed: those(&|it| it.wiring.is_some()),
-            lamps,
             epoch,
             unwritten: those(&|it| it.wiring.is_some() && it.epoch != epoch),
         };
-        let mut payload = Vec::new();
-        shown.put(&mut payload);
-        port.show(self.cell, &payload);
+        for (cell, lamps) in self.cells.clone().zip(&lamps) {
+            let mut payload = Vec::new();
+            shown.put(lamps, &mut payload);
+            port.show(cell, &payload);
+        }
     }
 
     /// What of its instance's role holds for this driver's lamp of that stream. Nobody can be known
@@ -152,13 +155,15 @@ impl Pulse {
 }
 
 /// The controller's end.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(super) struct Pulses {
     seats: [Seat; MAX_DRIVERS],
     /// No later seat has ever been taken.
     used: usize,
+    /// For each part, the lamps of each seat.
+    lamps: Vec<[Places; MAX_DRIVERS]>,
     /// The lamps that have a driver.
-    served: Places,
+    served: Vec<Places>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -169,36 +174,46 @@ struct Seat {
 }
 
 impl Pulses {
+    pub fn new(shape: Shape) -> Self {
+        let parts = shape.pulse_cells(0).len();
+        let (lamps, served) = (vec![Default::default(); parts], vec![Places::default(); parts]);
+        Self { seats: Default::default(), used: 0, lamps, served }
+    }
+
     pub fn sample(&mut self, shape: Shape, port: &mut impl Port, now: Duration, stands_by: bool) {
-        for (number, cell) in shape.pulse_cells().enumerate() {
-            if let Some(shown) = port.news(cell).and_then(Shown::take) {
-                let seat = &mut self.seats[number];
+        for (number, seat) in self.seats.iter_mut().enumerate() {
+            for (cell, part) in shape.pulse_cells(number).zip(&mut self.lamps) {
+                let Some(news) = port.news(cell).and_then(Shown::take) else { continue };
                 if seat.shown.until <= now {
                     seat.trusted_from = now + PROBATION;
                 }
-                (seat.shown, self.used) = (shown, self.used.max(number + 1));
+                ((seat.shown, part[number]), self.used) = (news, self.used.max(number + 1));
             }
         }
-        self.seats[..self.used].iter_mut().for_each(|seat| seat.is_alive = now < seat.shown.until);
-        let counts = |seat: &&Seat| !(stands_by && now < seat.trusted_from);
-        let add = |all: Places, it: &Seat| core::array::from_fn(|at| all[at] | it.shown.lamps[at]);
-        self.served = self.alive().filter(counts).fold(Places::default(), add);
+        let seats = &mut self.seats[..self.used];
+        seats.iter_mut().for_each(|seat| seat.is_alive = now < seat.shown.until);
+        let counts = |seat: &Seat| seat.is_alive && !(stands_by && now < seat.trusted_from);
+        let add =
+            |all: Places, (_, own): (_, &Places)| core::array::from_fn(|at| all[at] | own[at]);
+        for (served, part) in self.served.iter_mut().zip(&self.lamps) {
+            *served = seats.iter().zip(part).filter(|it| counts(it.0)).fold(Places::default(), add);
+        }
     }
 
     fn alive(&self) -> impl Iterator<Item = &Seat> {
         self.seats[..self.used].iter().filter(|seat| seat.is_alive)
     }
 
-    /// How many streams have no driver of their lamp. A note has room to count only 255 that have one.
-    pub fn lacks(&self, shape: Shape) -> u8 {
-        let served = self.served.iter().map(|it| it.count_ones() as usize).sum();
-        shape.streams.min(u8::MAX.into()).saturating_sub(served) as u8
+    /// How many streams have no driver of their lamp.
+    pub fn lacks(&self, shape: Shape) -> u32 {
+        let served = self.served.as_flattened().iter().map(|it| it.count_ones()).sum();
+        (shape.streams as u32).saturating_sub(served)
     }
 
-    /// The places of those streams, if it counts any.
+    /// The places of those streams.
     pub fn lacked(&self, shape: Shape) -> impl Iterator<Item = usize> {
-        let places = 0..if self.lacks(shape) > 0 { shape.streams } else { 0 };
-        places.filter(|&it| self.served[it / Lamps::BITS % WORDS] >> Lamps::bit(it) & 1 == 0)
+        let (places, served) = (0..shape.streams, self.served.as_flattened());
+        places.filter(|&it| served[it / Lamps::BITS] >> Lamps::bit(it) & 1 == 0)
     }
 
     /// The streams that all of their drivers have written in this epoch.

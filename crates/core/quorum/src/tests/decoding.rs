@@ -34,7 +34,7 @@ fn the_largest_of_everything_fits() {
         wiring: (1 << crate::Lamps::WIRING_BITS) - 1,
     };
     let note = crate::Note {
-        lacks: crate::Lacks { inputs: crate::Lacks::MOST_INPUTS, lamps: u8::MAX },
+        lacks: crate::Lacks { inputs: crate::Lacks::MOST_INPUTS, lamps: u32::MAX },
         unheard: crate::Unheard::new(Some(usize::MAX)),
         lamps,
         timing: crate::Timing::Late,
