@@ -3,6 +3,7 @@
 use crate::age::{Dial, Stamp};
 use crate::entry::LogAges;
 use crate::entry::{Encoder, MAX_RECORD, Record};
+use core::time::Duration;
 use quorum::{MAX_ENTRY, Writer};
 
 #[derive(Clone, Debug)]
@@ -37,7 +38,7 @@ impl Appender {
 
     /// Call it once the writer has started, and before the first record.
     pub fn resume(&mut self) {
-        self.ages.resume();
+        self.ages.resume(self.writer.have_promised());
         self.replay_from = self.writer.replay().last().map_or(0, |(_, entry)| entry.replay_from);
     }
 
@@ -92,6 +93,15 @@ impl Appender {
     pub fn output(&mut self, output: Record, born: Stamp) -> u64 {
         self.ages.date(born, &mut self.open);
         self.record(output)
+    }
+
+    /// Makes sure that there is an entry, if an echo waits for a [roll call](crate::age::RollCall).
+    #[inline]
+    pub fn call_roll(&mut self, clock: impl Fn() -> Duration) {
+        if self.ages.calls.is_due() && self.has_room() {
+            let entry = self.record(Record::Born(None));
+            self.ages.calls.open(entry, clock());
+        }
     }
 
     /// Ends the open entry with a batch of rows, unless that would take over half the room.

@@ -21,7 +21,7 @@
 //! | 9 | Show the other instance its reports, the drivers its role, the recorders its entries and note, and observers its health, and publish. | Nothing more is appended. The note says which lamps the drivers have written, and what a [probe](crate::probe) has found. |
 //! | 10 | Show the drivers committed outputs. | No medium carries these, so nobody else waits for them. |
 
-use crate::age::{Dial, Lead};
+use crate::age::Dial;
 use crate::appender::Appender;
 use crate::engine::{Engine, RowLog};
 use crate::field::FieldImage;
@@ -41,7 +41,7 @@ use alloc::vec;
 use core::time::Duration;
 use port::Port;
 use port::cache::warm;
-use quorum::{Claim, Event, Note, SEATS, Timing, Unheard, Writer, WriterPhase};
+use quorum::{Claim, Event, Note, Timing, Unheard, Writer, WriterPhase};
 
 /// Bounds one trigger's work while a long replay is under way.
 const MAX_REFILLS: usize = 64;
@@ -53,8 +53,6 @@ pub struct Controller {
     tick_limit: Option<u64>,
     log: Appender,
     io: ProcessIo,
-    /// Of each recorder's clock.
-    leads: [Lead; SEATS],
     punctuality: Punctuality,
     lapses: Lapses,
     /// Only with a standby.
@@ -101,17 +99,11 @@ impl Witnessed {
 
 impl Running {
     #[inline]
-    fn sample(
-        &mut self,
-        port: &mut impl Port,
-        leads: &[Lead],
-        clock: impl Fn() -> Duration,
-    ) -> bool {
+    fn sample(&mut self, port: &mut impl Port, clock: impl Fn() -> Duration) -> bool {
         let rows_left = self.receivers.sample(&mut self.engine, &mut self.ages, port, &clock);
         if self.ages.has_thawed {
             self.thaw(clock());
         }
-        self.engine.slip_ms = self.ages.slip(leads);
         rows_left
     }
 
@@ -128,25 +120,27 @@ impl Running {
         log: &mut Appender,
         port: &mut Routed<impl Port>,
         (count, now): (u64, Duration),
-        leads: &[Lead],
         clock: impl Fn() -> Duration,
     ) {
         self.ages.begin_trigger(now);
-        let mut rows_left = self.sample(port, leads, &clock);
+        self.engine.slips = log.ages.slips();
+        let mut rows_left = self.sample(port, &clock);
         self.engine.begin_trigger(log, count, now);
         // In a replay, a cell holds more rows than a mirror does.
         for _ in 0..MAX_REFILLS {
             if !self.engine.advance(log) || !rows_left {
                 break;
             }
-            rows_left = self.sample(port, leads, &clock);
+            rows_left = self.sample(port, &clock);
         }
         self.snapshots.note_commit(&mut self.engine, log);
         for &invitation in port.invitations() {
             self.receivers.rewind(invitation, &mut self.engine, &mut self.ages, &clock);
         }
+        self.ages.follow(&mut log.ages);
         self.senders.show(&mut self.engine, &mut self.ages, port);
         port.publish();
+        log.call_roll(clock);
     }
 
     #[inline]
@@ -180,7 +174,6 @@ impl Controller {
             tick_limit,
             log,
             io,
-            leads: Default::default(),
             punctuality,
             lapses: Lapses::default(),
             probe: Probe::new(image, nonce),
@@ -282,7 +275,6 @@ impl Controller {
                 &mut self.log,
                 &mut routes.follow(&self.image.routes, port),
                 (count, now),
-                &self.leads,
                 &clock,
             );
             running.close_entry(&mut self.log);
@@ -326,13 +318,8 @@ impl Controller {
         let committed = self.log.committed();
         let others = self.summary.is_paired.then(|| self.log.writer.other_note()).flatten();
         let event = self.log.writer.sample(port);
-        let mut has_thawed = false;
-        for (lead, code) in self.leads.iter_mut().zip(self.log.writer.clocks()) {
-            if code.is_some_and(|code| lead.has_leapt(code, now, &clock)) {
-                has_thawed = true;
-                self.io.inputs().thaw(lead.gain(), clock());
-            }
-        }
+        let leap = self.log.ages.hear(self.log.writer.clocks(), now, &clock);
+        leap.inspect(|&length| self.io.inputs().thaw(length, clock()));
         match event {
             Some(Event::Started) => {
                 port.enter_era(self.log.writer.era());
@@ -352,8 +339,7 @@ impl Controller {
         }
         let is_writer = self.log.writer.phase() == WriterPhase::Running;
         assert_eq!(self.running.is_some(), is_writer, "only the log's writer has an engine");
-        self.log.ages.hear(self.log.writer.clocks(), now, &clock);
-        if has_thawed {
+        if self.log.ages.note_commit(self.log.writer.committed()) || leap.is_some() {
             self.running.iter_mut().for_each(|(running, _)| running.thaw(clock()));
         }
         let settled = self.running.is_some() && self.log.committed() == self.log.next_index();

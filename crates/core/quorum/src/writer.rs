@@ -160,6 +160,11 @@ impl Writer {
         self.statuses.each_ref().map(|status| status.as_ref()?.clock)
     }
 
+    /// Whether each recorder's latest status answers this writer's epoch.
+    pub fn have_promised(&self) -> [bool; SEATS] {
+        self.statuses.map(|status| status.is_some_and(|it| it.promised() == self.epoch))
+    }
+
     /// Whether the other instance was the last to write the log that this one has adopted.
     pub fn has_taken_over(&self) -> bool {
         let last = self.adopted.rank.epoch;

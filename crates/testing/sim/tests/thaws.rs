@@ -3,6 +3,8 @@
 use planner::{Options, Placement};
 use port::NodeId;
 use protocol::field::{Declared, Lamp, Role};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use sim::{Cluster, Inputs, MILLISECOND, SECOND, Setup, check};
 use std::time::Duration;
 
@@ -47,20 +49,33 @@ fn no_value_that_is_saved_after_a_thaw_passes_for_younger_than_it_is() {
     }
 }
 
+/// Until the machine hears another, it is in the very state of a machine that has never stopped.
 #[test]
-#[ignore = "expected to fail: journal/bugs/w14-ages-after-a-frozen-clock.md"]
-fn a_lamp_on_the_machine_itself_drops_its_value_from_before_the_freeze() {
-    let ((mut cluster, _), home) = (start(1), NodeId::Controller(0));
-    cluster.declare(|_| Declared::default());
-    let mut driver = cluster.driver(home, 0);
-    let mut lamp = Lamp::new(Duration::from_millis(500), Duration::ZERO);
-    cluster.run_for(2 * SECOND).unwrap();
-    let now = driver.clock(cluster.now_ns());
-    lamp.follow(Role::SOLE, 0, now);
-    driver.sample(|_, saved| _ = lamp.accept(saved, now));
-    freeze(&mut cluster, home, 3 * SECOND);
-    let now = driver.clock(cluster.now_ns() - 3 * SECOND);
-    assert!(lamp.value(now).is_none(), "it is still lit");
+fn a_lamp_on_a_thawed_machine_keeps_no_earlier_reading_for_longer_than_the_limit() {
+    const LIMIT: u64 = 500 * MILLISECOND;
+    for seed in 0..20 {
+        let ((mut cluster, _), home) = (start(seed), NodeId::Controller(1));
+        cluster.declare(|_| Declared::default());
+        let mut driver = cluster.driver(home, 0);
+        let mut lamp = Lamp::new(Duration::from_nanos(LIMIT), Duration::ZERO);
+        let mut is_lit_after = |cluster: &mut Cluster, span: u64, frozen: u64| {
+            let mut now = Duration::ZERO;
+            for _ in 0..span / MILLISECOND {
+                cluster.run_for(MILLISECOND).unwrap();
+                now = driver.clock(cluster.now_ns() - frozen);
+                lamp.follow(Role::SOLE, 0, now);
+                driver.sample(|_, saved| _ = lamp.accept(saved, now));
+            }
+            lamp.value(now).is_some()
+        };
+        assert!(is_lit_after(&mut cluster, 2 * SECOND + seed * MILLISECOND, 0));
+        freeze(&mut cluster, home, 3 * SECOND);
+        // So every reading that is still to come is from before the thaw.
+        cluster.pause(NodeId::Controller(0), true);
+        assert!(!is_lit_after(&mut cluster, LIMIT, 3 * SECOND), "seed {seed}: it is still lit");
+        cluster.wake_all();
+        assert!(is_lit_after(&mut cluster, 2 * SECOND, 3 * SECOND), "seed {seed}: it stays dark");
+    }
 }
 
 /// Each controller in turn is frozen so long after the first tick. Gives the seeds in which an age is too low.
@@ -84,21 +99,19 @@ fn a_short_freeze_makes_no_age_too_low() {
 }
 
 #[test]
-fn nor_does_a_long_one_soon_after_a_start_on_slow_disks() {
+fn a_long_freeze_soon_after_a_start_on_slow_disks_makes_no_age_too_low() {
     for after_ms in [500, 3_000] {
         assert_eq!(understated(90, after_ms, 700), [0; 0], "after {after_ms} ms");
     }
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/w14-ages-after-a-frozen-clock.md"]
-fn nor_does_one_at_the_very_start() {
+fn a_freeze_at_the_very_start_makes_no_age_too_low() {
     assert!(understated(1, 0, 700).is_empty(), "an age is too low");
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/w14-ages-after-a-frozen-clock.md"]
-fn nor_does_a_short_one_in_a_long_stall() {
+fn a_short_freeze_in_a_long_stall_makes_no_age_too_low() {
     let ((mut cluster, graph), reader) = (start(1), NodeId::Controller(1));
     cluster.run_for(5 * SECOND).unwrap();
     cluster.pause(reader, true);
@@ -109,4 +122,72 @@ fn nor_does_a_short_one_in_a_long_stall() {
     cluster.start(reader);
     cluster.run_for(2 * SECOND).unwrap();
     assert!(check::ages_are_never_understated(&cluster, &graph).is_ok(), "an age is too low");
+}
+
+/// One controller freezes again and again, beside stalls and restarts of any node.
+fn is_too_low_among_faults(seed: u64) -> bool {
+    let (mut cluster, graph) = start(seed);
+    let (frozen, mut random) = (NodeId::Controller(seed as u32 % 3), SmallRng::seed_from_u64(seed));
+    let nodes = cluster.nodes();
+    cluster.set_fsync([1, 15][seed as usize % 2] * MILLISECOND);
+    for _ in 0..6 {
+        let mut span = |most: [u64; 2]| {
+            let most = most[random.random_range(0..2)];
+            random.random_range(most / 10..most) * MILLISECOND
+        };
+        let [calm, length, stall] = [[200, 1_500], [150, 900], [50, 3_000]].map(&mut span);
+        let others = [(); 2].map(|()| nodes[random.random_range(0..nodes.len())]);
+        let others = others.into_iter().filter(|&it| it != frozen);
+        let kind = random.random_range(0..3);
+        if kind == 0 {
+            cluster.kill(frozen);
+            cluster.start(frozen);
+        }
+        cluster.run_for(calm).unwrap();
+        cluster.pause(frozen, true);
+        others.clone().filter(|_| kind == 1).for_each(|it| cluster.pause(it, true));
+        cluster.run_for(length / 2).unwrap();
+        for other in others.filter(|_| kind == 2) {
+            cluster.kill(other);
+            cluster.start(other);
+        }
+        cluster.run_for(length / 2).unwrap();
+        cluster.thaw(frozen, length);
+        cluster.run_for(stall).unwrap();
+        cluster.wake_all();
+    }
+    cluster.run_for(2 * SECOND).unwrap();
+    check::ages_are_never_understated(&cluster, &graph).is_err()
+}
+
+#[test]
+fn freezes_among_stalls_and_restarts_make_no_age_too_low() {
+    assert_eq!(Vec::from_iter((0..150).filter(|&seed| is_too_low_among_faults(seed))), [0; 0]);
+}
+
+/// The recorders' samples come late, so they show less than the whole of a freeze of 64 ms.
+#[test]
+#[ignore = "expected to fail: journal/bugs/w14-ages-after-a-frozen-clock.md"]
+fn a_short_freeze_during_a_recorders_restart_is_counted_to_the_millisecond() {
+    assert!(!is_too_low_among_faults(269));
+}
+
+#[test]
+fn ages_are_as_low_as_before_soon_after_a_short_freeze() {
+    let mean_ms = |frozen_ms: u64| {
+        let ages = (0..12).flat_map(|seed| {
+            let (mut cluster, _) = start(seed);
+            cluster.run_for(3 * SECOND).unwrap();
+            // The stall is the same, whether or not the clock stands still in it.
+            cluster.pause(NodeId::Controller(0), true);
+            cluster.run_for(90 * MILLISECOND).unwrap();
+            cluster.thaw(NodeId::Controller(0), frozen_ms * MILLISECOND);
+            cluster.run_for(1_500 * MILLISECOND).unwrap();
+            let latest = cluster.saved().outputs[0].ages.iter().rev().take(5);
+            Vec::from_iter(latest.map(|it| it.age_ms.unwrap()))
+        });
+        ages.sum::<u32>() / 60
+    };
+    let [paused, frozen] = [0, 90].map(mean_ms);
+    assert!(frozen <= paused + 15, "{frozen} ms, against {paused}");
 }

@@ -4,10 +4,14 @@
 //! `link::ages` carries them between controllers, and `entry::ages` to the recorders.
 
 mod echo;
+mod peer;
+mod slips;
 mod thaw;
 
 pub(crate) use echo::HORIZON_MS;
 pub use echo::{Code, Dial, Echo, MAX_DRIFT_PPM, RECENT_MS, elapsed_ms};
+pub(crate) use peer::{Peer, RollCall};
+pub use slips::Slips;
 pub use thaw::Lead;
 
 use core::time::Duration;

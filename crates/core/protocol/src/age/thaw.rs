@@ -3,22 +3,18 @@
 //! Another node's clock is then suddenly further ahead than any sample has shown. A delay cannot look like
 //! that, unless all earlier samples had it. A false alarm only makes a few ages unknown.
 //!
-//! A small gain may well be a quicker sample. It is added to all ages for a while, which is right either way.
+//! A small gain may well be a quicker sample. It counts as a [slip](Slips), which is safe either way.
 
-use super::echo::{PARTING_MS, RECENT_MS};
-use super::{Code, Stamp};
+use super::echo::PARTING_MS;
+use super::{Code, Slips, Stamp};
 use core::time::Duration;
 
 /// A shorter freeze is not told from the samples' delays.
 const LEAP_MS: i64 = 100;
-/// Any less may come from cutting two clocks to milliseconds.
-const ROUNDING_MS: i64 = 3;
 /// About a year. Any more is the other's next boot.
 const LONGEST_MS: i64 = 1 << 35;
 /// The first samples of a boot may have waited in their cells.
 const SETTLING: u8 = 5;
-/// Others date rows by an echo from before the freeze for half of this, and those rows then wait here.
-const SLIP_LASTS_MS: i64 = 2 * RECENT_MS;
 
 /// How far one other clock is ahead.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,9 +24,9 @@ pub struct Lead {
     /// The most that a recent sample has shown, and when that was.
     most: i64,
     at: i64,
-    /// Its recent gains, and until when they count.
-    slip: i64,
-    slips_until: i64,
+    pub slips: Slips,
+    /// When one of a boot's first samples last gained, which a freeze may have caused as well as a wait.
+    pub(super) unexplained: Option<Stamp>,
     /// What the last sample gained, in milliseconds.
     gain: i64,
 }
@@ -55,26 +51,25 @@ impl Lead {
         let earlier = if (-LONGEST_MS..LONGEST_MS).contains(&gain) { self.samples } else { 0 };
         if earlier == 0 || gain >= -drift {
             (self.most, self.at) = (ahead, own);
-            let is_slip = earlier >= SETTLING && (ROUNDING_MS..=LEAP_MS).contains(&(gain - drift));
-            if is_slip || gain < 0 {
-                self.slip = (self.slip_at(own) + gain).max(0);
-            }
-            if is_slip {
-                self.slips_until = own + SLIP_LASTS_MS;
-            }
         }
         (self.samples, self.gain) = (earlier.saturating_add(1), gain.saturating_sub(drift));
-        earlier >= SETTLING && gain > LEAP_MS + drift
+        match (earlier, self.gain) {
+            (0, _) | (..SETTLING, 1..) => self.unexplained = Some(Stamp(own)),
+            (_, ..=0) => {}
+            (_, ..=LEAP_MS) => self.slips.add(gain, Stamp(own)),
+            _ => return true,
+        }
+        false
     }
 
-    fn slip_at(&self, own: i64) -> i64 {
-        if own < self.slips_until { self.slip } else { 0 }
+    /// Whether it has had just one sample of the other's present boot.
+    pub(super) fn is_new(&self) -> bool {
+        self.samples == 1
     }
 
-    /// For how long its own clock may lately have stood still, short of a leap.
-    #[inline]
-    pub fn slip_ms(all: &[Self], Stamp(now): Stamp) -> i64 {
-        all.iter().map(|it| it.slip_at(now)).max().unwrap_or(0)
+    /// The last sample is known not to have waited in its cell.
+    pub fn settle(&mut self) {
+        (self.samples, self.unexplained) = (SETTLING, None);
     }
 }
 

@@ -31,7 +31,7 @@ pub use row_log::RowLog;
 pub use scan::Scanned;
 pub use stream::Saved;
 
-use crate::age::{Stamp, Stamps};
+use crate::age::{Slips, Stamp, Stamps};
 use crate::appender::Appender;
 use crate::commit_time::CommitTime;
 use crate::health::Wait;
@@ -67,8 +67,8 @@ pub struct Engine {
     now: Duration,
     /// A reading from before this time may have waited through a freeze of the clock.
     thawed: Duration,
-    /// What it adds to the ages of its outputs, for a freeze that is too short to be sure of.
-    pub slip_ms: i64,
+    /// By the recorders' clocks. It adds these to the ages of its outputs.
+    pub slips: [Slips; quorum::SEATS],
     /// The timer's count of triggers at this one. None before the first.
     count: Option<u64>,
     rings: Rings,
@@ -151,7 +151,7 @@ impl Engine {
             tick_limit: tick_limit.and_then(|limit| limit.try_into().ok()).unwrap_or(Tick::MAX),
             now: Duration::ZERO,
             thawed: Duration::ZERO,
-            slip_ms: 0,
+            slips: Default::default(),
             count: None,
             rings: Rings::new(program.buffers.iter().map(|it| (it.width, it.capacity))),
             flows: Flow::for_each_buffer(program),

@@ -1,6 +1,7 @@
 //! Output streams: each row goes to the log once, and is compared if it is made again.
 
 use super::Engine;
+use crate::age::{Slips, Stamp};
 use crate::appender::Appender;
 use crate::entry::{Record, StopCause};
 use crate::ring::Tick;
@@ -71,8 +72,9 @@ impl Engine {
         let Uncommitted { is_wanted, values } = &mut self.uncommitted;
         *is_wanted = true;
         while let Some((_, stream, saved)) = values.pop_front_if(|it| it.0 < committed) {
-            let slip = Duration::from_millis(self.slip_ms as u64);
-            take(stream, Saved { born: saved.born.and_then(|it| it.checked_sub(slip)), ..saved });
+            let born = saved.born.map_or(Stamp::UNKNOWN, Stamp::at);
+            let born = born.earlier_by(Slips::most_since(&self.slips, born)).time();
+            take(stream, Saved { born, ..saved });
         }
     }
 
@@ -96,7 +98,8 @@ impl Engine {
                         let bits = value.bits;
                         let born = self.rings.stamps(buffer, stream.next).oldest;
                         let record = Record::Output { output, tick, bits };
-                        let entry = log.output(record, born.earlier_by(self.slip_ms));
+                        let slip = Slips::most_since(&self.slips, born);
+                        let entry = log.output(record, born.earlier_by(slip));
                         let Uncommitted { is_wanted, values } = &mut self.uncommitted;
                         if *is_wanted && values.len() < values.capacity() {
                             let born = born.time();

@@ -4,7 +4,7 @@
 //! recorder's clock, and now and then a [`Record::Echo`] hands that back.
 
 use super::{Encoder, MAX_RECORD, Record};
-use crate::age::{Code, Dial, Echo, Stamp};
+use crate::age::{Code, Dial, Echo, Peer, RollCall, Slips, Stamp};
 use core::time::Duration;
 use quorum::{MAX_ENTRY, SEATS};
 
@@ -12,33 +12,56 @@ use quorum::{MAX_ENTRY, SEATS};
 #[derive(Clone, Debug)]
 pub(crate) struct LogAges {
     dial: Dial,
-    echoes: [Option<Echo>; SEATS],
+    pub recorders: [Peer; SEATS],
+    pub calls: RollCall,
     /// The echoes that are not in the log yet.
     untold: [bool; SEATS],
 }
 
 impl LogAges {
     pub fn new(dial: Dial) -> Self {
-        Self { dial, echoes: [None; SEATS], untold: [false; SEATS] }
+        Self {
+            dial,
+            recorders: Default::default(),
+            calls: RollCall::default(),
+            untold: [false; SEATS],
+        }
     }
 
-    /// Entries that were not committed may be gone.
-    pub fn resume(&mut self) {
-        self.untold = [true; SEATS];
+    /// Entries that were not committed may be gone. The recorders that `have_promised` have just shown their clocks.
+    pub fn resume(&mut self, have_promised: [bool; SEATS]) {
+        (self.untold, self.calls) = ([true; SEATS], RollCall::default());
+        let fresh = self.recorders.iter_mut().zip(have_promised).filter(|it| it.1);
+        fresh.for_each(|(recorder, _)| recorder.lead.settle());
     }
 
-    /// Takes each recorder's clock, at a trigger that began at `now`.
+    /// Takes each recorder's clock, at a trigger that began at `now`. Returns the length of a leap.
     #[inline]
     pub fn hear(
         &mut self,
         clocks: [Option<Code>; SEATS],
         now: Duration,
         clock: impl Fn() -> Duration,
-    ) {
-        let (now, clock) = (self.dial.at(now), || self.dial.at(clock()));
-        for ((known, untold), code) in self.echoes.iter_mut().zip(&mut self.untold).zip(clocks) {
-            *untold |= code.is_some_and(|code| Echo::hear(known, code, now, clock));
+    ) -> Option<Duration> {
+        let leaps = self.recorders.iter_mut().zip(clocks).filter_map(|(recorder, code)| {
+            recorder.hear(code?, self.dial, now, &clock).then(|| recorder.lead.gain())
+        });
+        leaps.max()
+    }
+
+    /// Takes up the echoes that no longer wait. Returns whether a freeze may have gone unseen.
+    #[inline]
+    pub fn note_commit(&mut self, committed: u64) -> bool {
+        let is_unsure = self.calls.close(committed, &self.recorders);
+        for (recorder, untold) in self.recorders.iter_mut().zip(&mut self.untold) {
+            *untold |= recorder.believe(&mut self.calls);
         }
+        is_unsure
+    }
+
+    #[inline]
+    pub fn slips(&self) -> [Slips; SEATS] {
+        self.recorders.each_ref().map(|it| it.lead.slips)
     }
 
     /// Dates the outputs that come next in `entry`. Echoes go only with outputs, or each one's
@@ -56,10 +79,10 @@ impl LogAges {
 
     #[cold]
     fn tell(&mut self, entry: &mut Encoder) {
-        for (seat, (echo, untold)) in (0..).zip(self.echoes.iter().zip(&mut self.untold)) {
+        for (seat, (recorder, untold)) in (0..).zip(self.recorders.iter().zip(&mut self.untold)) {
             if entry.bytes().len() + 2 * MAX_RECORD <= MAX_ENTRY
                 && core::mem::take(untold)
-                && let Some(echo) = *echo
+                && let Some(echo) = recorder.echo
             {
                 entry.push(Record::Echo { seat, echo });
             }

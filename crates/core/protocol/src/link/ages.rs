@@ -9,7 +9,8 @@
 //! its `oldest`. A row that there is no room for has no known age.
 
 use super::{ExportAt, Links};
-use crate::age::{Code, Dial, Echo, HORIZON_MS, Lead, Stamp, Stamps};
+use crate::age::{Code, Dial, HORIZON_MS, Peer, Slips, Stamp, Stamps};
+use crate::entry::LogAges;
 use crate::ring::{Rings, Tick};
 use alloc::boxed::Box;
 use alloc::vec;
@@ -19,6 +20,7 @@ use core::time::Duration;
 use machine::program::Program;
 use port::bytes::{Pen, Put, Take};
 use port::cache::warm;
+use quorum::SEATS;
 
 /// A code has 48 bits.
 pub const CLOCK_BYTES: usize = 7;
@@ -35,20 +37,19 @@ pub struct LinkAges {
     dial: Dial,
     now: Stamp,
     /// One for each controller that reads this one.
-    echoes: Box<[Option<Echo>]>,
-    leads: Box<[Lead]>,
+    readers: Box<[Peer]>,
     /// Whether one of those has shown that its own clock has stood still.
     pub has_thawed: bool,
-    /// What it adds to the ages that it shows.
-    slip_ms: i64,
-    /// For each incoming cell, a position in `echoes`.
+    /// By the recorders' clocks.
+    slips: [Slips; SEATS],
+    /// For each incoming cell, a position in `readers`.
     incoming: Box<[u32]>,
     outgoing: Box<[Outgoing]>,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Outgoing {
-    echo: u32,
+    reader: u32,
     /// The clock that the cell shows, and the sum of the acknowledgements that it came with.
     clock: Code,
     got: Tick,
@@ -64,25 +65,23 @@ impl LinkAges {
         readers.dedup();
         let position = |reader| readers.partition_point(|&it| Some(it) < reader) as u32;
         let outgoing = links.outgoing.iter().map(|link| {
-            let echo = position(link.runs.first().map(|(at, _)| reader(at)));
-            Outgoing { echo, clock: 0, got: Tick::MIN }
+            let reader = position(link.runs.first().map(|(at, _)| reader(at)));
+            Outgoing { reader, clock: 0, got: Tick::MIN }
         });
         Self {
             dial,
             now: Stamp::UNKNOWN,
             incoming: heard().map(position).collect(),
             outgoing: outgoing.collect(),
-            echoes: vec![None; readers.len()].into(),
-            leads: vec![Lead::default(); readers.len()].into(),
+            readers: vec![Peer::default(); readers.len()].into(),
             has_thawed: false,
-            slip_ms: 0,
+            slips: Default::default(),
         }
     }
 
     #[inline]
     pub fn warm(&self) {
-        warm(&self.echoes);
-        warm(&self.leads);
+        warm(&self.readers);
         warm(&self.incoming);
         warm(&self.outgoing);
     }
@@ -91,7 +90,7 @@ impl LinkAges {
     /// with the next acknowledgement.
     pub fn forget(&mut self) {
         (self.dial, self.has_thawed) = (self.dial.next(), false);
-        self.echoes.fill(None);
+        self.readers.iter_mut().for_each(Peer::forget_echoes);
     }
 
     #[inline]
@@ -116,18 +115,16 @@ impl LinkAges {
 
     #[inline(always)]
     pub fn hear_clock(&mut self, link: usize, theirs: Code, clock: impl Fn() -> Duration) {
-        let (now, dial) = (self.now(), self.dial);
-        let reader = self.incoming[link] as usize;
-        Echo::hear(&mut self.echoes[reader], theirs, now, || dial.at(clock()));
         let now = self.now.time().expect("a trigger has begun");
-        self.has_thawed |= self.leads[reader].has_leapt(theirs, now, clock);
+        let reader = &mut self.readers[self.incoming[link] as usize];
+        self.has_thawed |= reader.hear(theirs, self.dial, now, clock);
     }
 
-    /// Takes on the longest [slip](Lead::slip_ms) that its readers or the `recorders` have shown, and returns it.
+    /// Call it before rows are shown.
     #[inline]
-    pub fn slip(&mut self, recorders: &[Lead]) -> i64 {
-        self.slip_ms = Lead::slip_ms(&self.leads, self.now).max(Lead::slip_ms(recorders, self.now));
-        self.slip_ms
+    pub fn follow(&mut self, log: &mut LogAges) {
+        self.slips = log.slips();
+        self.readers.iter_mut().for_each(|reader| _ = reader.believe(&mut log.calls));
     }
 
     /// `last` is the code before, in this cell.
@@ -141,9 +138,11 @@ impl LinkAges {
     ) {
         let (count_at, mut count) = (out.at, 0);
         out.at += 1;
-        if let Some(echo) = self.echoes[self.outgoing[link].echo as usize] {
+        let reader = &self.readers[self.outgoing[link].reader as usize];
+        if let Some(echo) = reader.echo.filter(|_| !self.has_thawed) {
             let translate = |stamp: Stamp| {
-                Some(echo.translate(self.dial.code(stamp.earlier_by(self.slip_ms))?))
+                let slip = Slips::most_since(self.slips.iter().chain([&reader.lead.slips]), stamp);
+                Some(echo.translate(self.dial.code(stamp.earlier_by(slip))?))
             };
             for tick in rows.rev() {
                 if out.at + LONGEST_ROW > count_at + STAMPS_BYTES {

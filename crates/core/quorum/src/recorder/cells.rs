@@ -50,8 +50,8 @@ struct LogCells {
     /// The starting writer's demand, until it is met: where to read back from.
     read_from: Option<Option<u64>>,
     read_back: RunCells,
-    /// The clock in the status, and the log's rank then. It moves only when the status does anyway.
-    clock: Option<(i64, Rank)>,
+    /// The clock in the status, and the log's rank and promise then. It moves only when the status does anyway.
+    clock: Option<(i64, (Rank, crate::Epoch))>,
     /// Each peer's latest word on the log.
     heard: [(Starts, Holding); 2],
 }
@@ -407,8 +407,8 @@ impl LogCells {
             (None, _) => self.read_back.keep(port, cells, 0),
         }
         let (starts, echo) = (ledger.disk.starts, self.election.as_ref().map_or(0, |it| it.echo()));
-        if self.clock.is_none_or(|(_, shown)| shown != rank) {
-            self.clock = ledger.clock.map(|clock| (clock, rank));
+        if self.clock.is_none_or(|(_, shown)| shown != (rank, meta.promised)) {
+            self.clock = ledger.clock.map(|clock| (clock, (rank, meta.promised)));
         }
         let clock = self.clock.map(|(clock, _)| clock);
         let note = self.election.as_ref().map(|it| it.others_note()).unwrap_or_default();

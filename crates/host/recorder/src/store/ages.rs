@@ -1,7 +1,7 @@
 //! When the readings behind a log's latest outputs were taken. It is kept in memory alone, since a
 //! time on this boot's clock means nothing to another.
 
-use protocol::age::{Code, Dial, Lead, Stamp, elapsed_ms};
+use protocol::age::{Code, Dial, Lead, Slips, Stamp, elapsed_ms};
 use protocol::entry::{Births, Record};
 use quorum::Address;
 use std::collections::BTreeMap;
@@ -29,19 +29,35 @@ impl Clock {
         Dial::new(self.nonce.load(Relaxed)).at(now)
     }
 
-    /// What it would read if it had run through any short freeze that it may lately have had.
-    pub fn at_most(&self, now: Duration) -> Code {
+    pub fn reading(&self, now: Duration) -> Reading {
         let leads = self.leads.lock().expect("a panic ends the process");
-        let slip = |lead| Lead::slip_ms(std::slice::from_ref(lead), Stamp::at(now));
-        self.at(now) + leads.values().map(slip).max().unwrap_or(0)
+        let slips = leads.values().map(|it| it.slips).collect();
+        Reading { code: self.at(now), now: Stamp::at(now), slips }
     }
 
     /// That boot of another recorder had read `theirs` before this clock read `now`.
     pub fn hear(&self, other: Address, (boot, theirs): (u64, Duration), now: Duration) {
         let mut leads = self.leads.lock().expect("a panic ends the process");
-        if leads.entry(other).or_default().has_leapt(Dial::new(boot).at(theirs), now, || now) {
+        let lead = leads.entry(other).or_default();
+        if lead.has_leapt(Dial::new(boot).at(theirs), now, || now) {
             self.nonce.store(rand::random(), Relaxed);
         }
+        // A request waits in no cell.
+        lead.settle();
+    }
+}
+
+/// What a [`Clock`] reads, and the short freezes that it may have had.
+pub struct Reading {
+    code: Code,
+    now: Stamp,
+    slips: Vec<Slips>,
+}
+
+impl Reading {
+    fn age_ms(&self, born: Code) -> Option<u32> {
+        let stamp = self.now.earlier_by(self.code.saturating_sub(born));
+        elapsed_ms(born, self.code + Slips::most_since(&self.slips, stamp))
     }
 }
 
@@ -75,9 +91,9 @@ impl Ages {
     }
 
     /// The ages of the last of `ticks`, in a column that has `next` ticks.
-    pub fn of(&self, slot: usize, ticks: Range<u64>, next: u64, now: Code) -> Vec<Option<u32>> {
+    pub fn of(&self, slot: usize, ticks: Range<u64>, next: u64, now: &Reading) -> Vec<Option<u32>> {
         let kept = ticks.start.max(next.saturating_sub(TICKS))..ticks.end;
-        let ages = kept.map(|tick| elapsed_ms(self.born[self.place(slot, tick)], now));
+        let ages = kept.map(|tick| now.age_ms(self.born[self.place(slot, tick)]));
         ages.skip_while(Option::is_none).collect()
     }
 }
@@ -103,7 +119,7 @@ mod tests {
     fn a_value_that_was_held_through_a_freeze_has_no_age_once_a_peer_is_heard() {
         let (clock, mut ages, ms) = (Clock::new(), Ages::new(0, 1), Duration::from_millis);
         let known =
-            |ages: &Ages, next, now| ages.of(0, 0..next, next, clock.at_most(ms(now))).len();
+            |ages: &Ages, next, now| ages.of(0, 0..next, next, &clock.reading(ms(now))).len();
         (0..=2_000).step_by(200).for_each(|now| hear(&clock, now, now));
         save(&clock, &mut ages, 0, 2_000);
         // Its clock runs on through a pause, in which requests wait.
@@ -117,15 +133,26 @@ mod tests {
     }
 
     #[test]
-    fn a_freeze_that_is_too_short_for_that_is_added_to_its_age() {
-        let age_after = |frozen: u64| {
-            let (clock, mut ages, ms) = (Clock::new(), Ages::new(0, 1), Duration::from_millis);
-            (0..=2_000).step_by(200).for_each(|now| hear(&clock, now, now));
-            save(&clock, &mut ages, 0, 2_000);
-            hear(&clock, 2_200, 2_200 - frozen);
-            ages.of(0, 0..1, 1, clock.at_most(ms(2_200 - frozen)))[0].unwrap()
-        };
-        assert!((200..210).contains(&age_after(0)));
-        assert_eq!([20, 50, 90].map(age_after), [age_after(0); 3]);
+    fn a_short_freeze_is_added_to_the_age_of_a_value_however_long_that_is_held() {
+        for held in [200, 10_000] {
+            let age_after = |frozen: u64| {
+                let (clock, mut ages, ms) = (Clock::new(), Ages::new(0, 1), Duration::from_millis);
+                (0..=2_000).step_by(200).for_each(|now| hear(&clock, now, now));
+                save(&clock, &mut ages, 0, 2_000);
+                hear(&clock, 2_200, 2_200 - frozen);
+                ages.of(0, 0..1, 1, &clock.reading(ms(2_000 + held - frozen)))[0].unwrap()
+            };
+            assert!((held..held + 10 + held / 1_000).contains(&age_after(0).into()));
+            assert_eq!([20, 50, 90].map(age_after), [age_after(0); 3]);
+        }
+    }
+
+    #[test]
+    fn a_freeze_just_after_a_peers_first_request_is_noticed() {
+        let (clock, mut ages) = (Clock::new(), Ages::new(0, 1));
+        hear(&clock, 100, 100);
+        save(&clock, &mut ages, 0, 150);
+        hear(&clock, 1_000, 300);
+        assert_eq!(ages.of(0, 0..1, 1, &clock.reading(Duration::from_millis(300))), []);
     }
 }

@@ -203,7 +203,7 @@ impl Reader {
         let mirror = self.serving()?;
         let share = (budget / request.spans.len().max(1)).max(1) as u64;
         let (clock, head) = (self.clock(), mirror.sealed.head.as_ref().map(|head| head.name));
-        let latest = self.clock.at_most(node::clock::since_boot());
+        let latest = self.clock.reading(node::clock::since_boot());
         let mut draft =
             Draft { batch: Batch::default(), times: request.times, head, old: Vec::new() };
         let mut detailed = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
@@ -229,7 +229,7 @@ impl Reader {
                 draft.old.extend((first < split).then_some((number, (span.column, first..split))));
                 let places = split.saturating_sub(base) as usize..end.saturating_sub(base) as usize;
                 series.values.extend(recent.range(places));
-                series.ages_ms = view.ages.of(slot, first..end, extent.next, latest);
+                series.ages_ms = view.ages.of(slot, first..end, extent.next, &latest);
                 if !series.ages_ms.is_empty() {
                     draft.batch.clock = clock;
                 }
