@@ -39,6 +39,7 @@ type Arrivals = BTreeMap<u64, (u64, Duration)>;
 fn main() -> Result<()> {
     let args = Args::parse();
     let mut driver = Driver::open(&args.dir)?;
+    driver.only_watch();
     let (tracks, speeds) = (driver.inputs("track_*")?, driver.inputs("speed_*")?);
     let (counters, sections) = (driver.inputs("train_*")?, tracks.len());
     let mut places = HashMap::new();

@@ -45,6 +45,7 @@ fn main() -> Result<()> {
     let counters = driver.inputs("train_*").unwrap_or_default();
     let relays = driver.listen_to_all("relay_*").unwrap_or_default();
     let lamps = driver.listen_to_all("aspect_*")?;
+    relays.iter().chain(&lamps).try_for_each(|&stream| driver.wire(stream, "lamps"))?;
 
     let (mut next_scan, mut next_report, mut oldest) = (0, 0, Duration::ZERO);
     let (mut last_shown, mut reactions, mut fallen) = (HashMap::new(), Vec::new(), Vec::new());

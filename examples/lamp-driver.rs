@@ -27,6 +27,8 @@ fn main() -> Result<()> {
     let args = Args::parse();
     let mut driver = Driver::open(&args.dir)?;
     let stream = driver.listen(&args.stream)?;
+    // With standbys, the same program on the other host then takes the lamp over as it is.
+    driver.wire(stream, "lamp")?;
     let signal = driver.stream_signal(stream).clone();
     let given = args.safe.map(|text| signal.column.kind.parse(&text)).transpose()?;
     let safe =

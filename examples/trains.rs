@@ -76,6 +76,7 @@ fn section_at(metres: f64) -> usize {
 fn main() -> Result<()> {
     let args = Args::parse();
     let mut driver = Driver::open(&args.dir)?;
+    driver.only_watch();
     let mut line = Vec::new();
     for number in 0..driver.inputs("track_*")?.len() {
         line.push(Section {

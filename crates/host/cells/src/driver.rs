@@ -16,12 +16,14 @@ pub struct DriverSide {
 impl DriverSide {
     /// `layout` is the node's.
     pub fn open(path: &Path, layout: &Layout, run: u64) -> Result<Sealed<Self>, Error> {
-        let side = Self {
-            mapping: Mapping::open(path, layout, None)?,
-            seen: vec![None; layout.outgoing.len()],
-        };
-        let Layout { outgoing, incoming } = layout.clone();
-        Ok(Sealed::new(side, &Layout { outgoing: incoming, incoming: outgoing }, run))
+        let Layout { outgoing: incoming, incoming: outgoing } = layout.clone();
+        Ok(Sealed::new(Self::map(path, layout)?, &Layout { outgoing, incoming }, run))
+    }
+
+    /// The same, for a caller that checks the seals itself.
+    pub fn map(path: &Path, layout: &Layout) -> Result<Self, Error> {
+        let mapping = Mapping::open(path, layout, None)?;
+        Ok(Self { mapping, seen: vec![None; layout.outgoing.len()] })
     }
 }
 

@@ -14,11 +14,13 @@ mod file;
 pub mod lock;
 pub mod punctual;
 mod sides;
+mod unread;
 
 pub use bank::Place;
 pub use driver::DriverSide;
 pub use file::Error;
 pub use sides::{MediumSide, NodeSide, Observer};
+pub use unread::unread_bytes;
 
 /// The atomics under [`cell`]. The loom test supplies its own.
 mod sync {

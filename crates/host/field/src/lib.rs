@@ -6,6 +6,7 @@
 //! const PERIOD: std::time::Duration = std::time::Duration::from_millis(10);
 //! let mut driver = field::Driver::open("run".as_ref())?;
 //! let (track, aspect) = (driver.input("track_17")?, driver.listen("aspect_17")?);
+//! driver.wire(aspect, "west")?;
 //! loop {
 //!     let mut scan = field::Scan::begin();
 //!     scan.set(track, read_track_circuit().into());
@@ -23,16 +24,16 @@
 //! Values are 64 bits, whose meaning a column's [`trace::Kind`] gives. No call waits for a controller.
 
 pub mod catalogue;
+mod channel_a;
+mod channel_b;
 mod clock;
 mod driver;
 mod lamps;
 pub mod lines;
-mod link;
 pub mod moves;
 mod opened;
 pub mod owners;
-mod signals;
-mod ties;
+mod tape;
 
 pub use clock::since_boot;
 pub use driver::{Driver, Input, Scan};
@@ -73,6 +74,18 @@ pub enum Error {
     Crowded(String),
     #[error("`{}` and `{}` do not keep step, so after a stall they might never have a young tick in common", .0[0], .0[1])]
     Adrift([String; 2]),
+    #[error(
+        "`{0}` has a standby, so say whether this program drives its lamp: give the same `--lamps NAME` on both hosts, or `--no-lamps` if it only listens (in Rust, `wire` or `only_watch`)"
+    )]
+    Unwired(String),
+    #[error(
+        "controller `{0}` has {MAX_DRIVERS} drivers of lamps on this host already: let one program drive more of them"
+    )]
+    TooManyLampDrivers(String),
+    #[error(
+        "the driver's two channels differ, so this machine's memory or processor may be faulty"
+    )]
+    ChannelsDiffer,
     /// Only among a driver's [notices](Driver::take_notices).
     #[error("the controllers on this machine no longer have `{0}`, or it has another kind of type")]
     Changed(String),
@@ -83,6 +96,6 @@ pub enum Error {
 impl Error {
     /// Whether the user's input or usage is the cause.
     pub fn is_bad_input(&self) -> bool {
-        !matches!(self, Self::File { .. } | Self::Changed(_) | Self::Port(_))
+        !matches!(self, Self::File { .. } | Self::Changed(_) | Self::ChannelsDiffer | Self::Port(_))
     }
 }

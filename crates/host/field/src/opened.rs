@@ -5,11 +5,12 @@
 
 use crate::catalogue::{Catalogue, FILE, FORMAT, PROSPECT, Port, Prospect, clock_offsets, parse};
 use crate::owners::Owner;
+use crate::tape::Side;
 use crate::{Error, Instance, since_boot};
 use serde::Deserialize;
 use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, Read, Seek};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -45,7 +46,7 @@ impl Scope {
 #[derive(Default)]
 struct Shared {
     /// It lasts only while some driver holds its file open, so its inode has not been used again.
-    last_read: Weak<Parsed>,
+    last_read: Weak<[Parsed; 2]>,
     /// The last look at the files: its time, and what it found if there was a catalogue.
     last_look: (Duration, Option<Inodes>),
 }
@@ -57,43 +58,62 @@ struct Parsed {
     catalogue: Catalogue,
     inodes: Inodes,
     /// It keeps its inode from being used again.
-    _prospect: Option<File>,
+    _prospect: Option<Arc<File>>,
     /// How many of the ports are not a prospect's.
     own_ports: usize,
     /// The ports that carry each signal.
     carriers: HashMap<String, Vec<usize>>,
 }
 
+/// The catalogue's file, and a reading of it for each channel.
+#[derive(Clone)]
+pub(crate) struct Found {
+    file: Arc<File>,
+    readings: Arc<[Parsed; 2]>,
+}
+
 pub(crate) struct Opened {
     pub scope: Scope,
-    parsed: Arc<Parsed>,
+    readings: Arc<[Parsed; 2]>,
+    side: Side,
     /// Each served port's position in the catalogue. A driver numbers them as they are here.
     positions: Vec<usize>,
-    file: File,
+    file: Arc<File>,
     path: PathBuf,
 }
 
-impl Opened {
-    pub fn read(scope: Scope) -> Result<Self, Error> {
-        let path = scope.dir.join(FILE);
+impl Scope {
+    pub fn find(&self) -> Result<Found, Error> {
+        let path = self.dir.join(FILE);
         let failed = |cause: io::Error| match cause.kind() {
             io::ErrorKind::NotFound | io::ErrorKind::NotADirectory => {
-                Error::NotStarted(scope.dir.clone())
+                Error::NotStarted(self.dir.clone())
             }
             _ => Error::File { path: path.clone(), cause },
         };
         // A host removes it after it has replaced the catalogue, so in this order no input is in neither.
-        let prospect = File::open(scope.dir.join(PROSPECT)).ok();
-        let mut file = File::options().read(true).write(true).open(&path).map_err(failed)?;
+        let prospect = File::open(self.dir.join(PROSPECT)).ok().map(Arc::new);
+        let file = File::options().read(true).write(true).open(&path).map_err(failed)?;
         let inode = |file: &File| file.metadata().map(|it| it.ino()).map_err(failed);
-        let inodes = (inode(&file)?, prospect.as_ref().map(inode).transpose()?);
-        let mut shared = scope.shared();
-        let parsed = match shared.last_read.upgrade().filter(|last| last.inodes == inodes) {
-            Some(parsed) => parsed,
-            None => Arc::new(Parsed::read(&scope.dir, &mut file, prospect, inodes, failed)?),
+        let inodes = (inode(&file)?, prospect.as_deref().map(inode).transpose()?);
+        let mut shared = self.shared();
+        let read = || Parsed::read(&self.dir, &file, prospect.clone(), inodes, failed);
+        let readings = match shared.last_read.upgrade().filter(|last| last[0].inodes == inodes) {
+            Some(readings) => readings,
+            None => Arc::new([read()?, read()?]),
         };
-        (shared.last_read, shared.last_look.1) = (Arc::downgrade(&parsed), Some(inodes));
-        drop(shared);
+        (shared.last_read, shared.last_look.1) = (Arc::downgrade(&readings), Some(inodes));
+        Ok(Found { file: Arc::new(file), readings })
+    }
+}
+
+impl Opened {
+    pub fn read(scope: Scope) -> Result<Self, Error> {
+        scope.find().map(|found| Self::new(scope, found, Side::A))
+    }
+
+    pub fn new(scope: Scope, Found { file, readings }: Found, side: Side) -> Self {
+        let (parsed, path) = (&readings[side as usize], scope.dir.join(FILE));
         let ports = &parsed.catalogue.ports;
         let mut positions = match &scope.names {
             Some(names) => {
@@ -103,16 +123,20 @@ impl Opened {
             None => Vec::from_iter(0..ports.len()),
         };
         positions.retain(|&at| scope.instance.is_none_or(|own| own == ports[at].instance));
-        Ok(Self { scope, parsed, positions, file, path })
+        Self { scope, readings, side, positions, file, path }
+    }
+
+    fn parsed(&self) -> &Parsed {
+        &self.readings[self.side as usize]
     }
 
     pub fn catalogue(&self) -> &Catalogue {
-        &self.parsed.catalogue
+        &self.parsed().catalogue
     }
 
     /// Whether a port is a prospect's.
     pub fn is_ahead(&self, number: usize) -> bool {
-        self.position(number) >= self.parsed.own_ports
+        self.position(number) >= self.parsed().own_ports
     }
 
     pub fn ports(&self) -> impl Iterator<Item = &Port> {
@@ -136,14 +160,14 @@ impl Opened {
             let prospect = inode(&self.scope.dir.join(PROSPECT));
             shared.last_look = (now, inode(&self.path).map(|inode| (inode, prospect)));
         }
-        shared.last_look.1.is_some_and(|inodes| inodes != self.parsed.inodes)
+        shared.last_look.1.is_some_and(|inodes| inodes != self.parsed().inodes)
     }
 
     /// If only the prospect is new, this takes over the locks, and says how many served ports stay.
     pub fn go_on_from(&mut self, last: &mut Self) -> Option<usize> {
-        (self.parsed.inodes.0 == last.parsed.inodes.0).then(|| {
+        (self.parsed().inodes.0 == last.parsed().inodes.0).then(|| {
             std::mem::swap(&mut self.file, &mut last.file);
-            self.positions.partition_point(|&at| at < self.parsed.own_ports)
+            self.positions.partition_point(|&at| at < self.parsed().own_ports)
         })
     }
 
@@ -163,8 +187,8 @@ impl Opened {
 impl Parsed {
     fn read(
         dir: &Path,
-        file: &mut File,
-        prospect: Option<File>,
+        file: &File,
+        prospect: Option<Arc<File>>,
         inodes: Inodes,
         failed: impl Fn(io::Error) -> Error,
     ) -> Result<Self, Error> {
@@ -172,8 +196,7 @@ impl Parsed {
         struct Head {
             format: u32,
         }
-        let mut text = Vec::new();
-        file.read_to_end(&mut text).map_err(&failed)?;
+        let text = contents(file).map_err(&failed)?;
         let damaged = |cause| failed(io::Error::other(cause));
         if serde_json::from_slice::<Head>(&text).map_err(damaged)?.format != FORMAT {
             return Err(Error::Version);
@@ -186,9 +209,9 @@ impl Parsed {
             return Err(Error::OtherClock);
         }
         let own_ports = catalogue.ports.len();
-        let read =
-            |file| Some(parse::<Prospect>(dir, io::read_to_string(file).ok()?.as_bytes()).ok()?.0);
-        if let Some(prospect) = prospect.as_ref().and_then(read).filter(|it| it.extends == inodes.0)
+        let read = |file| Some(parse::<Prospect>(dir, &contents(file).ok()?).ok()?.0);
+        if let Some(prospect) =
+            prospect.as_deref().and_then(read).filter(|it| it.extends == inodes.0)
         {
             catalogue = prospect.catalogue;
         }
@@ -201,4 +224,10 @@ impl Parsed {
         }
         Ok(Self { catalogue, inodes, _prospect: prospect, own_ports, carriers })
     }
+}
+
+fn contents(mut file: &File) -> io::Result<Vec<u8>> {
+    let mut text = Vec::new();
+    file.rewind()?;
+    file.read_to_end(&mut text).map(|_| text)
 }

@@ -36,9 +36,12 @@ pub struct Args {
     #[arg(value_name = "STREAM")]
     streams: Vec<String>,
     /// With standbys: names the lamps that the reader of stdout drives. They keep their values when the
-    /// lead moves to a host whose program has the same name, and otherwise get the safe value once.
+    /// lead moves to a host whose program has the same name.
     #[arg(long, value_name = "NAME", requires = "streams", value_parser = NonEmptyStringValueParser::new())]
     lamps: Option<String>,
+    /// With standbys: says that the reader of stdout only listens. A pipe needs this or --lamps.
+    #[arg(long, conflicts_with = "lamps")]
+    no_lamps: bool,
 }
 
 #[derive(clap::Args)]
@@ -93,9 +96,11 @@ pub fn run(args: Args) -> Result<()> {
     let (stdin, stdout) = (io::stdin(), io::stdout());
     let mut driver = args.host.open()?;
     let output = file_type(stdout.as_fd())?;
-    if args.lamps.is_some() && !output.is_fifo() {
-        refuse!("--lamps needs stdout to be a pipe to the program that drives them");
-    } else if !output.is_fifo() && !output.is_socket() {
+    if args.lamps.is_some() && !lines::can_confirm(stdout.as_fd()) {
+        refuse!(
+            "--lamps needs stdout to be a pipe or a Unix socket to the program that drives them"
+        );
+    } else if args.no_lamps || !output.is_fifo() && !output.is_socket() {
         driver.only_watch();
     }
     let mut streams = Vec::new();
@@ -107,6 +112,7 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(name) = &args.lamps {
         streams.iter().try_for_each(|&stream| driver.wire(stream, name)).map_err(blame)?;
     }
+    driver.sample().map_err(blame)?;
 
     // A program with no sensors gives /dev/null, which would otherwise end it at once.
     let kind = file_type(stdin.as_fd())?;

@@ -25,7 +25,7 @@ fn await_named(site: &Sandbox, cause: &str) {
 
 fn assert_missed_beside(lamps: usize) {
     let (site, _run) = start(lamps, 3, "--no-field * --max-age-ms 5000");
-    let _drivers = ["a", "--instance home b"].map(|it| Field::start(&site, it));
+    let _drivers = ["a", "--instance home b --lamps b"].map(|it| Field::start(&site, it));
     await_named(&site, "no driver serves 3 lamps of c");
 }
 
@@ -35,20 +35,30 @@ fn a_driver_is_missed_beside_one_of_over_64_lamps() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-lacking-driver-unseen.md"]
-fn or_of_over_255() {
+fn a_driver_is_missed_beside_one_of_over_255_lamps() {
     assert_missed_beside(260);
+}
+
+#[test]
+fn a_dead_driver_beside_one_of_over_1024_lamps_causes_a_takeover() {
+    let (site, _run) = start(1_030, 3, "--no-field * --max-age-ms 5000");
+    let [_many, home] = ["a", "--instance home b --lamps b"].map(|it| Field::start(&site, it));
+    await_named(&site, "no driver serves 3 lamps of c+standby");
+    let spare = Field::start(&site, "--instance standby b --lamps b");
+    drop(home);
+    spare.until(|line| line["tick"].is_u64());
 }
 
 #[test]
 fn a_driver_of_lamps_is_missed_although_the_leader_lacks_another() {
     let (site, _run) = start(1, 1, "--no-field * --max-age-ms 5000");
-    let _drivers = ["--instance home a", "--instance standby b"].map(|it| Field::start(&site, it));
+    let _drivers = ["--instance home a --lamps a", "--instance standby b --lamps b"]
+        .map(|it| Field::start(&site, it));
     await_named(&site, "lacks a driver that the leader has");
 }
 
 #[test]
-fn so_is_one_of_sensors() {
+fn a_driver_of_sensors_is_missed_although_the_leader_lacks_another() {
     let (site, _run) = start(1, 1, "--field s --field t");
     let drivers = ["--instance home", "--instance standby"].map(|it| Field::start(&site, it));
     drivers[0].scan(r#"{"s": false}"#);

@@ -115,6 +115,57 @@ fn a_doubt_lasts_until_the_last_input_has_been_named() {
     field.until(is_live("Red"));
 }
 
+/// The track has no safe value, so no break in the watch hides a reading that is renewed.
+#[test]
+fn a_refused_scan_after_a_silence_renews_no_reading() {
+    let site = sandbox("");
+    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    crate::await_catalogue(&site, "run");
+    let latched = || site.ok("export --dir run --inputs track").lines().count();
+    // It is given the train's speed, or else an empty scan.
+    let try_out = |scan: &mut dyn FnMut(Option<u64>)| {
+        let mut repeat = |speed: Option<u64>| {
+            for _ in 0..20 {
+                scan(speed);
+                sleep(Duration::from_millis(10));
+            }
+        };
+        repeat(Some(10));
+        eventually("the track is latched", || {
+            repeat(Some(10));
+            let inputs = site.output("export --dir run --inputs track").stdout;
+            String::from_utf8(inputs).unwrap().contains("false").then_some(())
+        });
+        let before = eventually("the track stalls", || {
+            let count = latched();
+            sleep(Duration::from_secs(1));
+            (latched() == count).then_some(count)
+        });
+        for speed in [Some(201)].into_iter().chain([None; 40]) {
+            scan(speed);
+            sleep(Duration::from_millis(10));
+        }
+        assert_eq!(latched(), before);
+    };
+    let mut driver = field::Driver::open(&site.path("run")).unwrap();
+    try_out(&mut move |speed| {
+        let mut scan = field::Scan::begin();
+        for (name, bits) in
+            speed.iter().flat_map(|&it| [("track", 0), ("train.place", 0), ("train.speed", it)])
+        {
+            scan.set(driver.input(name).unwrap(), bits);
+        }
+        assert_eq!(driver.write(&scan).is_err(), speed == Some(201));
+    });
+    let mut command = site.command("field --dir run");
+    command.stdin(std::process::Stdio::piped());
+    let mut program = crate::support::Background::spawn(command);
+    try_out(&mut |speed| {
+        let line = speed.map_or("{}".into(), |it| CLEAR.replace("10", &it.to_string())) + "\n";
+        std::io::Write::write_all(program.child.stdin.as_mut().unwrap(), line.as_bytes()).unwrap();
+    });
+}
+
 #[test]
 fn an_input_has_one_owner_until_that_one_dies() {
     let site = sandbox("");

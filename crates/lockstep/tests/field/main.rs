@@ -4,6 +4,7 @@
 mod support;
 
 mod assertions;
+mod bad_bits;
 mod blocked;
 mod change;
 mod declarations;

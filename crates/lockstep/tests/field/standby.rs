@@ -2,8 +2,11 @@
 
 use crate::support::{Sandbox, eventually, signal};
 use crate::{CLEAR, DECLARED, Field, RUN, is_live, is_safe, sandbox};
+use field::{Driver, Instance};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -128,7 +131,8 @@ fn an_instance_without_its_driver_is_named_is_not_switched_to_and_gives_way() {
 fn a_controller_that_has_only_lamps_gives_way_too_when_their_driver_dies() {
     let site = sandbox("");
     let _run = site.spawn(&format!("{RUN} {DECLARED} --standby"));
-    let (sensors, home) = (Field::start(&site, ""), Field::start(&site, "--instance home aspect"));
+    let (sensors, home) =
+        (Field::start(&site, ""), Field::start(&site, "--instance home aspect --lamps west"));
     sensors.scan(CLEAR);
     home.until(is_live("Green"));
     eventually("status names the standby", || {
@@ -136,7 +140,7 @@ fn a_controller_that_has_only_lamps_gives_way_too_when_their_driver_dies() {
         status.contains("no driver serves 1 lamp of post+standby").then_some(())
     });
     site.expect(1, "lacks a driver that the leader has", "switch --dir run post");
-    let spare = Field::start(&site, "--instance standby aspect");
+    let spare = Field::start(&site, "--instance standby aspect --lamps west");
     drop(home);
     spare.until(is_live("Green"));
 }
@@ -162,14 +166,62 @@ fn spare(options: &str) -> impl FnOnce(&Sandbox) -> Field {
 }
 
 #[test]
-fn a_green_is_not_left_to_a_program_that_only_reads_its_pipe() {
-    for (home, other) in [("", ""), ("--lamps west", ""), ("--lamps west", "--lamps panel")] {
-        assert!(is_safe(&parting(home, spare(other))), "the lamp is left green");
+fn a_green_is_not_left_to_a_program_of_other_lamps() {
+    assert!(is_safe(&parting("--lamps west", spare("--lamps panel"))), "the lamp is left green");
+}
+
+#[test]
+fn a_program_beside_one_instance_must_say_whether_it_drives_lamps() {
+    let site = sandbox("");
+    let _run = site.spawn(&format!("{RUN} {DECLARED} --standby"));
+    for instance in ["home", "standby"] {
+        let unnamed = Field::start(&site, &format!("--instance {instance} aspect"));
+        unnamed.process.expect(2, "give the same `--lamps NAME` on both hosts, or `--no-lamps`");
+    }
+    let mut driver = Driver::open_instance(&site.path("run"), Some(Instance::Home)).unwrap();
+    let aspect = driver.listen("aspect").unwrap();
+    assert!(matches!(driver.sample(), Err(field::Error::Unwired(_))));
+    driver.wire(aspect, "west").unwrap();
+    driver.sample().unwrap();
+}
+
+#[test]
+fn a_green_is_not_left_to_a_program_that_only_listens() {
+    let site = sandbox("");
+    let _run = site.spawn(&format!("{RUN} {DECLARED} --standby --no-restart"));
+    let sensors = Field::start(&site, "");
+    let lamp = Field::start(&site, "--instance home aspect --lamps west");
+    let listener = spare("--no-lamps")(&site);
+    sensors.scan(CLEAR);
+    lamp.until(is_live("Green"));
+    eventually("status names the standby", || {
+        site.ok("status --dir run")
+            .contains("no driver serves 1 lamp of post+standby")
+            .then_some(())
+    });
+    site.signal("post", Signal::KILL);
+    listener.until(is_live("Green"));
+    let parting = lamp.until(|line| line["standby"] == true);
+    assert!(parting.iter().rfind(|line| line.get("value").is_some()).is_some_and(is_safe));
+}
+
+#[test]
+fn lamps_are_left_to_a_program_on_a_socket_only_if_it_reads() {
+    for reads in [false, true] {
+        let spare = |site: &Sandbox| {
+            let (reader, writer) = UnixStream::pair().unwrap();
+            let mut own = reader.try_clone().unwrap();
+            reads
+                .then(|| std::thread::spawn(move || std::io::copy(&mut own, &mut std::io::sink())));
+            let mut field = site.command("field --dir run --instance standby aspect --lamps west");
+            (field.stdin(Stdio::piped()).stdout(OwnedFd::from(writer)).spawn().unwrap(), reader)
+        };
+        assert_eq!(is_safe(&parting("--lamps west", spare)), !reads);
     }
 }
 
 #[test]
-fn nor_to_one_of_the_same_lamps_that_does_not_read_it() {
+fn a_green_is_not_left_to_a_program_of_the_same_lamps_that_does_not_read_its_pipe() {
     let unread = |site: &Sandbox| {
         let (reader, writer) = std::io::pipe().unwrap();
         let mut field = site.command("field --dir run --instance standby aspect --lamps west");
@@ -191,8 +243,8 @@ fn a_new_leader_says_safe_again_once_the_old_ones_last_green_is_too_old() {
     let _run = site.spawn(&format!("{RUN} {DECLARED} --standby --no-restart --max-age-ms 4000"));
     let sensors = Field::start(&site, "");
     sensors.scan(CLEAR);
-    let lamps =
-        ["standby", "home"].map(|it| Field::start(&site, &format!("aspect --instance {it}")));
+    let lamps = ["standby", "home"]
+        .map(|it| Field::start(&site, &format!("aspect --instance {it} --lamps {it}")));
     site.await_saved(20);
     lamps.iter().for_each(|it| drop(it.until(|_| true)));
     let change = || {

@@ -142,7 +142,7 @@ fn await_input(it: &Deployment, value: &str) {
 fn a_change_goes_round_a_dead_pair_which_never_runs_again_until_it_is_added_anew() {
     let mut it = with_a_pair();
     let mut watch = watch(&it, "client", "sum ring");
-    let drivers = [1, 2].map(|host| driver(&it, host, "sum"));
+    let drivers = [1, 2].map(|host| driver(&it, host, "sum --lamps west"));
     it.ok("set --dir client step 4");
     await_input(&it, "true");
     drop(drivers);
@@ -163,7 +163,7 @@ fn a_change_goes_round_a_dead_pair_which_never_runs_again_until_it_is_added_anew
     assert_eq!(sums[sums.len() - 1] - sums[sums.len() - 2], 5, "the value that was set holds");
 
     // The pair is back, with its drivers, which write nothing.
-    let drivers = [1, 2].map(|host| driver(&it, host, "sum"));
+    let drivers = [1, 2].map(|host| driver(&it, host, "sum --lamps west"));
     [1, 2].into_iter().for_each(|host| it.start(host));
     (0..2).for_each(|host| _ = it.hosts[host].take().unwrap().expect(2, "retired"));
     for driver in drivers {
@@ -205,7 +205,7 @@ impl Deployment {
 #[test]
 fn a_pair_that_was_frozen_through_a_change_shows_no_value_when_it_wakes() {
     let mut it = with_a_pair();
-    let drivers = [1, 2].map(|host| driver(&it, host, "sum"));
+    let drivers = [1, 2].map(|host| driver(&it, host, "sum --lamps west"));
     await_input(&it, "true");
     let hosts = it.hosts[..2].iter().flatten();
     let frozen = Vec::from_iter(hosts.flat_map(|it| [vec![it.pid()], it.children()].concat()));

@@ -6,6 +6,7 @@
 use super::is_ready;
 use crate::{LEASE, since_boot};
 use rustix::event::PollFlags;
+use std::collections::VecDeque;
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
@@ -21,10 +22,21 @@ const SETTLING: Duration = Duration::from_millis(20);
 pub struct Inbox<'a> {
     fd: BorrowedFd<'a>,
     chunk: Vec<u8>,
-    /// The line so far, cut at one byte over the limit, and its time.
-    line: Vec<u8>,
-    line_since: Duration,
-    lines: u64,
+    /// One for each channel.
+    copies: [Lines; 2],
+}
+
+/// A whole line that is not blank.
+pub struct Line {
+    pub number: u64,
+    /// It is cut at one byte over the limit.
+    bytes: Vec<u8>,
+    pub since: Duration,
+}
+
+struct Lines {
+    whole: VecDeque<Line>,
+    open: Line,
     /// Nothing that is still to be read was written before this.
     drained: Duration,
     /// When a pause ended, until `drained` has moved past it.
@@ -38,58 +50,76 @@ impl<'a> Inbox<'a> {
         let (chunk, now) = (vec![0; READ_BYTES], since_boot());
         let is_empty = is_ready(fd, PollFlags::IN).is_ok_and(|is_ready| !is_ready);
         let drained = if is_empty { now } else { Duration::ZERO };
-        Self { fd, chunk, line: Vec::new(), line_since: drained, lines: 0, drained, resumed: None }
+        Self { fd, chunk, copies: [drained; 2].map(Lines::new) }
     }
 
-    /// Gives `take` the number, the text and the time of each whole line that has come, unless it is
-    /// blank. It never waits, and returns false at the end of the input.
-    pub fn receive(
-        &mut self,
-        mut take: impl FnMut(u64, Result<&[u8], String>, Duration),
-    ) -> io::Result<bool> {
-        let now = since_boot();
-        if now > self.drained + LEASE {
-            self.resumed.get_or_insert(now);
-        }
-        let mut length = 0;
+    /// Takes in what has come. It never waits, and returns false at the end of the input.
+    pub fn receive(&mut self) -> io::Result<bool> {
+        let (now, mut length) = (since_boot(), 0);
         if is_ready(self.fd, PollFlags::IN)? {
             length = rustix::io::retry_on_intr(|| rustix::io::read(self.fd, &mut self.chunk[..]))?;
             if length == 0 {
-                self.end_line(&mut take);
+                self.copies.iter_mut().for_each(Lines::end_line);
                 return Ok(false);
             }
         }
+        self.copies.iter_mut().for_each(|it| it.split(&self.chunk[..length]));
         // A pipe gives all that it holds, but a terminal only a line.
         let is_drained = length == 0
             || length < READ_BYTES && is_pipe(self.fd)
             || !is_ready(self.fd, PollFlags::IN)?;
-        let chunk = std::mem::take(&mut self.chunk);
-        for piece in chunk[..length].split_inclusive(|&byte| byte == b'\n') {
-            if self.line.is_empty() {
-                self.line_since = self.drained;
-            }
-            self.line.extend_from_slice(&piece[..piece.len().min(MAX_LINE + 1 - self.line.len())]);
-            if piece.ends_with(b"\n") {
-                self.end_line(&mut take);
-            }
-        }
-        self.chunk = chunk;
-        if is_drained && self.resumed.is_none_or(|resumed| now >= resumed + SETTLING) {
-            (self.drained, self.resumed) = (now, None);
-        }
+        self.copies.iter_mut().for_each(|it| it.note_look(now, is_drained));
         Ok(true)
     }
 
-    fn end_line(&mut self, take: &mut impl FnMut(u64, Result<&[u8], String>, Duration)) {
-        self.lines += 1;
-        let text = self.line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&self.line).trim_ascii();
-        if self.line.len() > MAX_LINE {
-            let cause = format!("the line is longer than the limit of {} MiB", MAX_LINE >> 20);
-            take(self.lines, Err(cause), self.line_since);
-        } else if !text.is_empty() {
-            take(self.lines, Ok(text), self.line_since);
+    /// Each channel's copy of the next line, if it has one.
+    pub fn next_line(&mut self) -> [Option<Line>; 2] {
+        self.copies.each_mut().map(|it| it.whole.pop_front())
+    }
+}
+
+impl Line {
+    pub fn text(&self) -> Result<&[u8], String> {
+        if self.bytes.len() > MAX_LINE {
+            return Err(format!("the line is longer than the limit of {} MiB", MAX_LINE >> 20));
         }
-        self.line.clear();
+        Ok(self.bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&self.bytes).trim_ascii())
+    }
+}
+
+impl Lines {
+    fn new(drained: Duration) -> Self {
+        let open = Line { number: 1, bytes: Vec::new(), since: drained };
+        Self { whole: VecDeque::new(), open, drained, resumed: None }
+    }
+
+    fn split(&mut self, chunk: &[u8]) {
+        for piece in chunk.split_inclusive(|&byte| byte == b'\n') {
+            let Line { bytes, since, .. } = &mut self.open;
+            if bytes.is_empty() {
+                *since = self.drained;
+            }
+            bytes.extend_from_slice(&piece[..piece.len().min(MAX_LINE + 1 - bytes.len())]);
+            if piece.ends_with(b"\n") {
+                self.end_line();
+            }
+        }
+    }
+
+    fn end_line(&mut self) {
+        let next = Line { number: self.open.number + 1, bytes: Vec::new(), ..self.open };
+        let line = std::mem::replace(&mut self.open, next);
+        self.whole.extend((line.text() != Ok(b"")).then_some(line));
+    }
+
+    /// For a look at the pipe that began at `now`.
+    fn note_look(&mut self, now: Duration, is_drained: bool) {
+        if now > self.drained + LEASE {
+            self.resumed.get_or_insert(now);
+        }
+        if is_drained && self.resumed.is_none_or(|resumed| now >= resumed + SETTLING) {
+            (self.drained, self.resumed) = (now, None);
+        }
     }
 }
 
@@ -109,7 +139,11 @@ mod tests {
         let mut inbox = Inbox::new(reader.as_fd());
         let mut times = Vec::new();
         let mut receive = |inbox: &mut Inbox| {
-            inbox.receive(|_, line, time| times.push((line.unwrap().to_vec(), time))).unwrap()
+            let is_open = inbox.receive().unwrap();
+            while let [Some(line), _] = inbox.next_line() {
+                times.push((line.text().unwrap().to_vec(), line.since));
+            }
+            is_open
         };
         writer.write_all(b"a\r\n\nb").unwrap();
         let written = since_boot();
@@ -127,11 +161,11 @@ mod tests {
     }
 
     #[test]
-    fn nor_is_one_that_was_waiting_before_this_process_began() {
+    fn a_line_that_was_waiting_before_this_process_began_has_expired() {
         let (reader, mut writer) = io::pipe().unwrap();
         writer.write_all(b"a\n").unwrap();
-        let (written, mut times) = (since_boot(), Vec::new());
-        Inbox::new(reader.as_fd()).receive(|_, _, time| times.push(time)).unwrap();
-        assert!(matches!(times[..], [time] if time + LEASE <= written), "{times:?}");
+        let (written, mut inbox) = (since_boot(), Inbox::new(reader.as_fd()));
+        inbox.receive().unwrap();
+        assert!(inbox.next_line().iter().all(|it| it.as_ref().unwrap().since + LEASE <= written));
     }
 }

@@ -3,16 +3,18 @@
 //! Neither direction waits for the other, so a program that is slow to read its outputs still has
 //! its scans taken, and then gets only values that are still young.
 
-mod doubts;
 mod inbox;
 mod outbox;
 mod scan;
 mod sink;
 
+pub use sink::can_confirm;
+
 use crate::{Driver, Stream};
 use inbox::Inbox;
 use outbox::Outbox;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use scan::Parser;
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -61,28 +63,24 @@ fn exchange(
     stop: &AtomicBool,
 ) -> Result<(), Error> {
     let mut inbox = program.scans.map(Inbox::new);
-    let (mut parser, mut doubts) = (scan::Parser::default(), doubts::Doubts::default());
+    let mut parsers = Default::default();
     while !stop.load(Ordering::Relaxed) {
         if let Some(inbox) = &mut inbox {
-            let is_open = inbox.receive(|number, line, taken| {
-                let parsed = parser.parse(driver, line, taken);
-                let write = |scan| doubts.write(driver, scan).map_err(|it| it.to_string());
-                if let Err(cause) = parsed.and_then(write) {
-                    (program.refused)(number, &(cause + doubts.add(driver, taken)));
-                }
-            })?;
+            let is_open = inbox.receive()?;
+            write_scans(driver, inbox, &mut parsers, program)?;
             if !is_open {
                 break;
             }
         }
         if outbox.send(driver)? {
             // A line that still lies in the pipe has reached no lamp.
-            if !is_deaf && rustix::io::ioctl_fionread(program.outputs) == Ok(0) {
+            if !is_deaf && outbox.has_been_read() {
                 driver.report_told();
             }
-            driver.tell(|news| outbox.push(news))?;
+            driver.tell()?.for_each(|news| outbox.push(news));
             outbox.send(driver)?;
         }
+        driver.soundness()?;
         driver.take_notices().into_iter().for_each(program.noticed);
         let scans = program.scans.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
         let room = PollFd::from_borrowed_fd(program.outputs, PollFlags::OUT);
@@ -94,6 +92,37 @@ fn exchange(
         }
     }
     Ok(())
+}
+
+/// Each channel parses its own copy of each line that has come.
+fn write_scans(
+    driver: &mut Driver,
+    inbox: &mut Inbox,
+    [parser_a, parser_b]: &mut [Parser; 2],
+    program: &mut Program,
+) -> Result<(), crate::Error> {
+    loop {
+        let [a, b] = inbox.next_line();
+        driver.note_agreement(a.is_some() == b.is_some());
+        let Some((a, b)) = a.zip(b) else { return driver.soundness() };
+        let [names_a, names_b] = driver.names();
+        let scans = [
+            parser_a.parse(names_a, a.text(), a.since),
+            parser_b.parse(names_b, b.text(), b.since),
+        ];
+        driver.note_agreement(scans[0].is_ok() == scans[1].is_ok());
+        let outcome = match scans {
+            [Ok(a), Ok(b)] => driver.write_copies([a, b]).map_err(|it| it.to_string()),
+            [Err(cause), _] | [_, Err(cause)] => Err(cause),
+        };
+        driver.soundness()?;
+        if let Err(mut cause) = outcome {
+            if driver.lose_scan() {
+                cause += "; later lines renew nothing until each input has been named again";
+            }
+            (program.refused)(a.number, &cause);
+        }
+    }
 }
 
 /// Whether a read or a write would return at once.

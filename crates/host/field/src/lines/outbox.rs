@@ -3,6 +3,7 @@
 use super::is_ready;
 use super::sink::Sink;
 use crate::clock::Moment;
+use crate::driver::Names;
 use crate::lamps::{News, fallback};
 use crate::{Driver, Output, Stream};
 use rustix::event::PollFlags;
@@ -24,8 +25,20 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub struct Outbox<'a> {
     fd: BorrowedFd<'a>,
     sink: Sink<'a>,
+    /// One for each channel. Only what both have printed is written.
+    printers: [Printer; 2],
+    /// Whether the reader has only a part of the last line.
+    is_mid_line: bool,
+    /// The streams that have lost a line to a fault.
+    dropped: HashSet<Stream>,
+}
+
+#[derive(Default)]
+struct Printer {
     queue: VecDeque<News>,
     text: String,
+    /// The streams for whose lamps the text has something to write.
+    in_text: Vec<Stream>,
     /// How much of the text is written. A terminal or a socket may take only a part.
     sent: usize,
     /// The streams whose last line is not a live one.
@@ -37,58 +50,73 @@ impl<'a> Outbox<'a> {
         Self {
             fd,
             sink: Sink::new(fd),
-            queue: VecDeque::new(),
-            text: String::new(),
-            sent: 0,
-            fallen: HashSet::new(),
+            printers: Default::default(),
+            is_mid_line: false,
+            dropped: HashSet::new(),
         }
     }
 
-    pub fn push(&mut self, news: News) {
-        self.queue.push_back(news);
+    pub fn push(&mut self, news: [News; 2]) {
+        self.printers.iter_mut().zip(news).for_each(|(it, news)| it.queue.push_back(news));
     }
 
     pub fn is_held_up(&self) -> bool {
-        !self.queue.is_empty() || self.sent < self.text.len()
+        self.printers.iter().any(|it| !it.queue.is_empty() || it.sent != it.text.len())
+    }
+
+    /// Whether the reader has taken all that was written.
+    pub fn has_been_read(&self) -> bool {
+        match self.sink {
+            Sink::Socket(fd) => cells::unread_bytes(fd).is_ok_and(|it| it == 0),
+            _ => rustix::io::ioctl_fionread(self.fd) == Ok(0),
+        }
     }
 
     /// Writes what it can without waiting, and returns whether that was all.
     pub fn send(&mut self, driver: &Driver) -> io::Result<bool> {
         while self.is_held_up() && is_ready(self.fd, PollFlags::OUT)? {
-            if self.sent == self.text.len() {
-                self.fill(driver);
+            // After a fault, one line on which the channels differ must not cost the others.
+            let (moment, is_sound) = (Moment::take(), driver.soundness().is_ok());
+            for (printer, names) in self.printers.iter_mut().zip(driver.names()) {
+                printer.fill(names, moment, if is_sound { FILL_BYTES } else { 1 });
             }
-            match self.sink.write(&self.text.as_bytes()[self.sent..]) {
+            let [a, b] = self.printers.each_ref().map(|it| it.text.as_bytes().get(it.sent..));
+            let Some(bytes) = a.filter(|_| a == b) else {
+                driver.note_agreement(false);
+                self.drop_text();
+                if is_sound { return Ok(false) } else { continue }
+            };
+            let written = match self.sink.write(bytes) {
                 Err(Errno::AGAIN | Errno::INTR) => break,
                 Err(Errno::PIPE) => return Err(unread()),
-                written => self.sent += written?,
-            }
+                written => written?,
+            };
+            self.is_mid_line = bytes[..written].last().map_or(self.is_mid_line, |&it| it != b'\n');
+            self.printers.iter_mut().for_each(|it| it.sent += written);
         }
         Ok(!self.is_held_up())
     }
 
-    fn fill(&mut self, driver: &Driver) {
-        self.text.clear();
-        self.sent = 0;
-        let moment = Moment::take();
-        while self.text.len() < FILL_BYTES
-            && let Some(news) = self.queue.pop_front()
-        {
-            self.print(driver, news, moment);
-        }
+    fn drop_text(&mut self) {
+        self.dropped.extend(self.printers.iter().flat_map(|it| &it.in_text));
+        let ending = if self.is_mid_line { "\n" } else { "" };
+        self.printers.iter_mut().for_each(|it| (it.text, it.sent) = (ending.into(), 0));
     }
 
     /// Says of each stream that it is not live.
     pub fn close(&mut self, driver: &mut Driver, streams: &[Stream]) -> io::Result<()> {
         // The driver counts what still waits here as told.
-        let unsent = HashSet::<_>::from_iter(
-            self.queue.drain(..).filter_map(|it| it.output.map(|_| it.stream)),
-        );
+        let waiting = self.printers.iter_mut().flat_map(|it| it.queue.drain(..));
+        let unsent = HashSet::<_>::from_iter(waiting.filter_map(|it| it.output.map(|_| it.stream)));
         driver.put_out();
-        self.queue.extend(streams.iter().map(|&it| driver.farewell(it, unsent.contains(&it))));
-        let (mut left, mut moved) = (self.queue.len(), Instant::now());
+        for &stream in streams {
+            let is_owed = unsent.contains(&stream) || self.dropped.contains(&stream);
+            self.push([driver.farewell(stream, is_owed); 2]);
+        }
+        let (mut left, mut moved) = (streams.len(), Instant::now());
         while !self.send(driver)? {
-            if std::mem::replace(&mut left, self.queue.len()) != self.queue.len() {
+            let waiting = self.printers[0].queue.len();
+            if std::mem::replace(&mut left, waiting) != waiting {
                 moved = Instant::now();
             } else if moved.elapsed() >= PATIENCE {
                 return Err(unread());
@@ -97,11 +125,29 @@ impl<'a> Outbox<'a> {
         }
         Ok(())
     }
+}
+
+impl Printer {
+    /// Once the last text is written, prints lines until there are so many bytes.
+    fn fill(&mut self, names: &dyn Names, moment: Moment, bytes: usize) {
+        if self.sent != self.text.len() {
+            return;
+        }
+        self.text.clear();
+        self.in_text.clear();
+        self.sent = 0;
+        while self.text.len() < bytes
+            && let Some(news) = self.queue.pop_front()
+        {
+            self.in_text.extend(news.output.map(|_| news.stream));
+            self.print(names, news, moment);
+        }
+    }
 
     /// Names need no escaping, and a trace writes booleans and numbers as JSON does.
-    fn print(&mut self, driver: &Driver, news: News, moment: Moment) {
+    fn print(&mut self, names: &dyn Names, news: News, moment: Moment) {
         let now = moment.now;
-        let signal = driver.stream_signal(news.stream);
+        let signal = names.stream_signal(news.stream);
         let output = match news.output.unwrap_or(Output::Stale) {
             // The driver counts it as told, and the stream's last value is older still.
             Output::Live { until, .. } if now >= until => {

@@ -1,6 +1,7 @@
 //! One line as a scan: `{"track_17": true, "train_3.speed": 12, "train_4": {"speed": 9}}`.
 
-use crate::{Driver, Input, Scan};
+use crate::Input;
+use crate::driver::{Names, Readings};
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use std::borrow::Cow;
@@ -10,40 +11,41 @@ use std::time::Duration;
 /// Deeper than any type, and shallow enough that parsing each level again stays cheap.
 const MAX_DEPTH: usize = 32;
 
+#[derive(Default)]
 pub struct Parser {
-    scan: Scan,
+    scan: Readings,
     named: Vec<Input>,
-}
-
-impl Default for Parser {
-    fn default() -> Self {
-        Self { scan: Scan::begin(), named: Vec::new() }
-    }
 }
 
 impl Parser {
     /// Gives the whole scan, or the first thing that is wrong with it.
     pub fn parse(
         &mut self,
-        driver: &Driver,
+        names: &dyn Names,
         line: Result<&[u8], String>,
         taken: Duration,
-    ) -> Result<&Scan, String> {
+    ) -> Result<&Readings, String> {
         self.scan.taken = taken;
-        self.scan.readings.clear();
+        self.scan.values.clear();
         self.named.clear();
         let Members(members) = serde_json::from_slice(line?).map_err(malformed)?;
-        members.iter().try_for_each(|(Name(name), it)| self.add(driver, name, it.get(), 0))?;
+        members.iter().try_for_each(|(Name(name), it)| self.add(names, name, it.get(), 0))?;
         self.named.sort_unstable();
         match self.named.windows(2).find(|pair| pair[0] == pair[1]) {
             Some(pair) => {
-                Err(format!("`{}` is named twice", driver.input_signal(pair[0]).column.name))
+                Err(format!("`{}` is named twice", names.input_signal(pair[0]).column.name))
             }
             None => Ok(&self.scan),
         }
     }
 
-    fn add(&mut self, driver: &Driver, name: &str, json: &str, depth: usize) -> Result<(), String> {
+    fn add(
+        &mut self,
+        names: &dyn Names,
+        name: &str,
+        json: &str,
+        depth: usize,
+    ) -> Result<(), String> {
         let parts: Vec<(String, &RawValue)> = match json.as_bytes()[0] {
             b'{' if depth < MAX_DEPTH => {
                 let Members(members) = serde_json::from_str(json).map_err(malformed)?;
@@ -58,10 +60,10 @@ impl Parser {
         if !parts.is_empty() {
             return parts
                 .iter()
-                .try_for_each(|(name, it)| self.add(driver, name, it.get(), depth + 1));
+                .try_for_each(|(name, it)| self.add(names, name, it.get(), depth + 1));
         }
-        let input = driver.input(name).map_err(|error| error.to_string())?;
-        if driver.is_dropped(input) {
+        let input = names.input(name).map_err(|error| error.to_string())?;
+        if names.is_dropped(input) {
             return Ok(());
         }
         self.named.push(input);
@@ -69,8 +71,8 @@ impl Parser {
             true => serde_json::from_str::<Name>(json).map_err(malformed)?.0,
             false => Cow::Borrowed(json),
         };
-        let bits = driver.input_signal(input).column.kind.parse(&text);
-        self.scan.set(input, bits.map_err(|cause| format!("`{name}`: {cause}"))?);
+        let bits = names.input_signal(input).column.kind.parse(&text);
+        self.scan.values.push((input, bits.map_err(|cause| format!("`{name}`: {cause}"))?));
         Ok(())
     }
 }

@@ -2,8 +2,15 @@
 
 use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fcntl_setfl, fstat, makedev, open};
 use rustix::io::{Result, write};
-use rustix::net::{SendFlags, send};
+use rustix::net::sockopt::socket_domain;
+use rustix::net::{AddressFamily, SendFlags, send};
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+
+/// Whether it can be told that lines written to `fd` have been read, which a handover of lamps waits for.
+pub fn can_confirm(fd: BorrowedFd) -> bool {
+    fstat(fd).is_ok_and(|it| FileType::from_raw_mode(it.st_mode) == FileType::Fifo)
+        || socket_domain(fd) == Ok(AddressFamily::UNIX)
+}
 
 pub enum Sink<'a> {
     /// The pipe or terminal, opened anew.

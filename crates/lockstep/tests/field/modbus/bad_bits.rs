@@ -134,7 +134,6 @@ fn random_bad_bits_light_no_wrong_lamp() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/modbus-cycle.md"]
 fn random_bad_bits_clear_no_track() {
     let bench = assert_no_wrong_write_through_random_flips();
     let ticks = bench.site.ok("export --dir run is_blocked");

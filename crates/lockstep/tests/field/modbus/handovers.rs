@@ -54,7 +54,7 @@ fn a_head_is_not_left_to_a_host_that_writes_only_its_repeater() {
 #[test]
 fn a_head_is_not_left_to_a_program_that_only_follows_its_stream() {
     let pair = Pair::new(Limits::default());
-    let spare = || Field::start(&pair.site, "--instance standby aspect");
+    let spare = || Field::start(&pair.site, "--instance standby aspect --lamps panel");
     assert_put_out(&pair, &greens(&pair.ports[..1]), spare);
 }
 
@@ -69,7 +69,7 @@ fn a_head_is_not_left_to_the_writer_of_the_stream_that_has_the_same_bit() {
         pair.ports[0]
     );
     // No switch is made to an instance that has no driver for a stream.
-    let follower = || Field::start(&pair.site, "--instance standby aspect[64]");
+    let follower = || Field::start(&pair.site, "--instance standby aspect[64] --lamps panel");
     assert_put_out(&pair, &both, || (pair.gateway_of(1, first), follower()));
 }
 

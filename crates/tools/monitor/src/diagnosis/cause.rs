@@ -236,7 +236,8 @@ impl Cause {
             &Self::Undriven { node, leader } => {
                 let (own, leaders, name) = (survey.lacks(node), survey.lacks(leader), name(&node));
                 let inputs = trace::counted(own.inputs.into(), "input");
-                let lamps = trace::counted(own.lamps.saturating_sub(leaders.lamps).into(), "lamp");
+                let lamps =
+                    trace::counted(own.lamps.saturating_sub(leaders.lamps) as usize, "lamp");
                 let text = match own.inputs > leaders.inputs {
                     true => format!("no driver gives {name} a reading of {inputs}"),
                     false if own == leaders => format!("{name} lacks a driver that the leader has"),

@@ -1,9 +1,10 @@
 //! Streams that are shown together, and so must be of one tick. Each is saved when it is ready.
 
+use super::lamps::{GIVEN_OUT, parts};
+use super::protocol::field::Saved;
+use super::{Channel, SIDE};
 use crate::catalogue::Port;
-use crate::lamps::{GIVEN_OUT, parts};
-use crate::{Driver, Error, Stream, since_boot};
-use protocol::field::Saved;
+use crate::{Error, Stream};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// The most changes of value that are kept of a stream that is ahead.
@@ -22,10 +23,7 @@ struct Part {
     runs: VecDeque<(u64, Saved)>,
 }
 
-impl Driver {
-    /// For the parts of one lamp. A tick of any of these streams is then taken in only with that tick of
-    /// all the others, and is as old as the oldest. Streams that could drift apart for good are refused.
-    /// `is_scanned` names the inputs that this program reads, each record's in one scan.
+impl Channel {
     pub fn tie(
         &mut self,
         streams: &[Stream],
@@ -76,10 +74,9 @@ impl Driver {
         steps
     }
 
-    /// Whether it is not live although a stream of its tie has a young value.
     pub fn is_held_by_tie(&self, Stream(number): Stream) -> bool {
         let listener = self.streams.entries[number].state.as_ref().expect(GIVEN_OUT);
-        let (lamp, now) = (&listener.lamp, since_boot());
+        let (lamp, now) = (&listener.lamp, SIDE.now());
         let is_young = |it: Saved| it.born.is_some_and(|born| now < born + lamp.max_age());
         lamp.value(now).is_none()
             && listener.tie.is_some_and(|it| self.followed.ties[it].latest().any(is_young))

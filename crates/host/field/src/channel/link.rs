@@ -1,16 +1,22 @@
 //! A driver's hold on the field cells of one instance of a controller.
 
+use super::port::{Layout, Sealed};
+use super::protocol::field::{
+    Bell, MAX_DRIVERS, Pulse, Role, Scanner, Wiring, Written, sample_role,
+};
+use super::taped::Taped;
+use super::{SIDE, shape};
 use crate::Error;
 use crate::opened::Opened;
+use crate::tape::Side;
 use cells::DriverSide;
-use port::Sealed;
-use protocol::field::{Bell, MAX_DRIVERS, Pulse, Role, Scanner, Wiring, Written, sample_role};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 #[derive(Default)]
 pub(crate) struct Link {
     /// None until it is needed, and while its host is down.
-    pub port: Option<Sealed<DriverSide>>,
+    pub port: Option<Sealed<Taped>>,
     /// With the byte that holds its seat.
     seat: Option<(Scanner, u32)>,
     pub pulse: Option<Pulse>,
@@ -30,9 +36,12 @@ impl Link {
     fn open(&mut self, host: &Opened, number: usize) -> Result<(), Error> {
         let port = host.port(number);
         // A host makes its ports before its catalogue, and removes them when it ends.
-        if self.port.is_none() && port.path.exists() {
-            let layout = port.shape().layout();
-            self.port = Some(DriverSide::open(&port.path, &layout, host.catalogue().run)?);
+        if self.port.is_none() && SIDE.flag(|| port.path.exists()) {
+            let map = || DriverSide::map(&port.path, &port.shape().layout());
+            let cells = Taped(SIDE.attempt(|| Ok(Arc::new(Mutex::new(map()?))))?);
+            let Layout { outgoing: incoming, incoming: outgoing } = shape(port).layout();
+            self.port =
+                Some(Sealed::new(cells, &Layout { outgoing, incoming }, host.catalogue().run));
         }
         Ok(())
     }
@@ -44,11 +53,15 @@ impl Link {
         }
         self.open(host, number)?;
         let port = host.port(number);
-        for seat in 0..port.shape().seats() {
-            if host.try_lock(byte(host.position(number), seat))? {
+        for seat in 0..shape(port).seats() {
+            if SIDE.attempt(|| host.try_lock(byte(host.position(number), seat)))? {
                 let safe = port.inputs.iter().map(|&input| host.catalogue().inputs[input].safe);
-                let scanner =
-                    Scanner::new(port.shape(), (seat, rand::random()), port.is_paired, safe);
+                let scanner = Scanner::new(
+                    shape(port),
+                    (seat, SIDE.value(rand::random).unwrap_or(0)),
+                    port.is_paired,
+                    safe,
+                );
                 self.seat = Some((scanner, byte(host.position(number), seat)));
                 return Ok(true);
             }
@@ -57,7 +70,7 @@ impl Link {
     }
 
     pub fn leave_seat(&mut self, host: &Opened) -> Result<(), Error> {
-        self.seat.take().map_or(Ok(()), |(_, byte)| host.unlock(byte))
+        self.seat.take().map_or(Ok(()), |(_, byte)| SIDE.attempt(|| host.unlock(byte)))
     }
 
     pub fn scanner(&mut self) -> &mut Scanner {
@@ -84,9 +97,11 @@ impl Link {
         let port = host.port(number);
         for seat in (0..MAX_DRIVERS).filter(|_| port.is_paired) {
             if self.pulse.is_none()
-                && host.try_lock(byte(host.position(number), MAX_DRIVERS + 1 + seat))?
+                && SIDE.attempt(|| {
+                    host.try_lock(byte(host.position(number), MAX_DRIVERS + 1 + seat))
+                })?
             {
-                self.pulse = Some(Pulse::new(port.shape(), seat));
+                self.pulse = Some(Pulse::new(shape(port), seat));
             }
         }
         self.pulse.iter_mut().for_each(|pulse| pulse.add(place, is_lamp, wiring));
@@ -122,13 +137,14 @@ impl Link {
         &mut self,
         host: &Opened,
         number: usize,
-        write: impl FnOnce(&mut Sealed<DriverSide>),
+        write: impl FnOnce(&mut Sealed<Taped>),
     ) -> Result<bool, Error> {
         let bell = byte(host.position(number), MAX_DRIVERS);
-        if !host.try_lock(bell)? {
+        if !SIDE.attempt(|| host.try_lock(bell))? {
             return Ok(false);
         }
         self.port.as_mut().map(write);
-        host.unlock(bell).map(|()| true)
+        // The cell is written only in channel B's turn.
+        if SIDE == Side::B { host.unlock(bell).map(|()| true) } else { Ok(true) }
     }
 }

@@ -1,0 +1,396 @@
+//! The streams that a channel listens to, and what it writes to their lamps.
+//!
+//! [`Lamp`] decides that.
+
+use super::protocol::field::{Lamp, Role, Saved, Turn, Wiring, sample_outputs};
+use super::signals::Entry;
+use super::ties::Tie;
+use super::{Channel, SIDE, shape};
+use crate::catalogue::Signal;
+use crate::driver::Names;
+use crate::lamps::{News, fallback};
+use crate::{Error, Output, Stream, Tenure};
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::time::Duration;
+
+/// So that a driver's work follows its own streams, and not the machine's.
+#[derive(Default)]
+pub(crate) struct Followed {
+    streams: Vec<usize>,
+    pub ports: BTreeSet<usize>,
+    has_no_lamps: bool,
+    /// How many of the streams have been found fit for a handover.
+    checked: usize,
+    pub ties: Vec<Tie>,
+}
+
+pub(crate) struct Listener {
+    pub lamp: Lamp,
+    told: Told,
+    pub tie: Option<usize>,
+    /// Where its lamp is, if the program has said so.
+    wiring: Option<Wiring>,
+    /// The epoch for which it has been written, until the other host may count on that.
+    unreported: Option<u64>,
+    /// Whether what it last wrote was live.
+    is_lit: bool,
+    /// When it fell, unless it has been lit since.
+    fell: Option<Duration>,
+    contest: Contest,
+}
+
+/// After a takeover, the other host's program may still write a value until that is too old, and is
+/// then told to leave the lamp. So the safe value is told again until then.
+#[derive(Clone, Copy, Default)]
+struct Contest {
+    epoch: u64,
+    until: Duration,
+    told: Duration,
+}
+
+impl Contest {
+    const PERIOD: Duration = Duration::from_millis(100);
+
+    fn is_due(self, now: Duration) -> bool {
+        self.told < self.until && now >= self.told + Self::PERIOD
+    }
+}
+
+/// What `poll` last said of a stream.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Told {
+    Nothing,
+    Live,
+    /// With the safe value, which a start may alter.
+    NotLive(Option<u64>),
+    /// The same, by an instance that is not known to lead. The next call hands the lamp over.
+    Parting,
+    Parted,
+    /// That the lamp is the other host's.
+    Other,
+}
+
+impl Channel {
+    pub fn has_stream(&self, name: &str) -> bool {
+        self.streams.get(name).is_some()
+    }
+
+    pub fn nearest_stream(&self, name: &str) -> trace::Hint {
+        self.streams.hint(name)
+    }
+
+    pub fn listen(&mut self, name: &str) -> Result<Stream, Error> {
+        self.follow(self.streams.find(name)?)
+    }
+
+    pub fn listen_to_all(&mut self, pattern: &str) -> Result<Vec<Stream>, Error> {
+        self.streams.matching(pattern)?.into_iter().map(|number| self.follow(number)).collect()
+    }
+
+    pub fn only_watch(&mut self) {
+        self.followed.has_no_lamps = true;
+    }
+
+    pub fn wire(&mut self, Stream(number): Stream, place: impl Hash) -> Result<(), Error> {
+        let (listener, signal) = parts(&mut self.streams.entries[number]);
+        let new = Wiring::of_place(hash((&signal.column.name, place)));
+        listener.wiring = Some(listener.wiring.into_iter().chain([new]).sum());
+        self.join(number)
+    }
+
+    pub fn is_sole(&self, Stream(number): Stream) -> bool {
+        match self.streams.entries[number].places[..] {
+            [] => false,
+            [(port, _)] => !self.host.port(port).is_paired,
+            _ => true,
+        }
+    }
+
+    pub fn stream_controller(&self, Stream(number): Stream) -> Option<&str> {
+        let &(port, _) = self.streams.entries[number].places.first()?;
+        Some(&self.host.port(port).controller)
+    }
+
+    pub fn max_age(&self) -> Duration {
+        Duration::from_millis(self.host.catalogue().max_age_ms)
+    }
+
+    pub fn planned_age(&self, Stream(number): Stream) -> Duration {
+        let place = self.streams.entries[number].places.first();
+        Duration::from_millis(place.map_or(0, |&(port, place)| self.host.port(port).ages_ms[place]))
+    }
+
+    pub fn sample(&mut self) -> Result<(), Error> {
+        self.sample_each(|_, _| {})
+    }
+
+    pub fn due(&mut self, Stream(number): Stream, margin: Duration) -> Option<Output> {
+        let (listener, signal) = parts(&mut self.streams.entries[number]);
+        due(&mut listener.lamp, signal, SIDE.now(), margin)
+    }
+
+    pub fn due_together(
+        &mut self,
+        streams: &[Stream],
+        margin: Duration,
+        is_owed: bool,
+    ) -> Option<Vec<Output>> {
+        let (now, mut is_due) = (SIDE.now(), false);
+        let outputs = Vec::from_iter(streams.iter().map(|&Stream(number)| {
+            let (Listener { lamp, .. }, signal) = parts(&mut self.streams.entries[number]);
+            is_due |= due(lamp, signal, now, margin).is_some() || is_owed && lamp.is_counted_on();
+            judge(lamp, signal, now + margin)
+        }));
+        is_due.then_some(outputs)
+    }
+
+    pub fn tenure(&self, Stream(number): Stream) -> Tenure {
+        let listener = self.streams.entries[number].state.as_ref().expect(GIVEN_OUT);
+        let tenure = listener.lamp.tenure(SIDE.now());
+        Tenure { epoch: tenure.epoch, repeats: tenure.repeats }
+    }
+
+    pub fn acknowledge(&mut self, stream: Stream, output: Output) {
+        self.note_shown(stream, output);
+        self.report(stream);
+    }
+
+    fn note_shown(&mut self, Stream(number): Stream, output: Output) {
+        let Entry { state, places, .. } = &mut self.streams.entries[number];
+        let listener = state.as_mut().expect(GIVEN_OUT);
+        listener.unreported = listener.lamp.acknowledge(output.bits());
+        let was_lit =
+            std::mem::replace(&mut listener.is_lit, matches!(output, Output::Live { .. }));
+        if listener.is_lit {
+            listener.fell = None;
+        } else if let (true, Some(&(port, place))) = (was_lit, places.first()) {
+            let unrung = &mut self.links[port].unrung;
+            unrung.falls += 1;
+            unrung.latest.push((place, *listener.fell.insert(SIDE.now())));
+        }
+    }
+
+    fn report(&mut self, Stream(number): Stream) {
+        let Entry { state, places, .. } = &mut self.streams.entries[number];
+        let epoch = state.as_mut().expect(GIVEN_OUT).unreported.take();
+        if let (Some(epoch), &[(port, place)]) = (epoch, &places[..]) {
+            self.links[port].pulse.iter_mut().for_each(|pulse| pulse.note_written(place, epoch));
+        }
+    }
+
+    pub(crate) fn report_told(&mut self) {
+        (0..self.followed.streams.len())
+            .for_each(|it| self.report(Stream(self.followed.streams[it])));
+    }
+
+    pub fn put_out(&mut self) {
+        // It is only to learn whose they are, and an error may be why the driver ends.
+        let _ = self.sample();
+        let now = SIDE.now();
+        for &number in &self.followed.streams {
+            parts(&mut self.streams.entries[number]).0.lamp.put_out(now);
+        }
+    }
+
+    pub fn output(&self, Stream(number): Stream) -> Output {
+        let entry = &self.streams.entries[number];
+        judge(&entry.state.as_ref().expect(GIVEN_OUT).lamp, &entry.signal, SIDE.now())
+    }
+
+    pub fn stands_by(&self, Stream(number): Stream) -> bool {
+        let listener = self.streams.entries[number].state.as_ref().expect(GIVEN_OUT);
+        matches!(listener.told, Told::Nothing | Told::Parted | Told::Other)
+    }
+
+    pub(crate) fn tell(&mut self) -> Result<Vec<News>, Error> {
+        let mut news = Vec::new();
+        self.sample_each(|stream, output| {
+            news.push(News { stream, output: Some(output), stands_by: false });
+        })?;
+        let now = SIDE.now();
+        for index in 0..self.followed.streams.len() {
+            let stream = Stream(self.followed.streams[index]);
+            let (Listener { lamp, told, contest, .. }, signal) =
+                parts(&mut self.streams.entries[stream.0]);
+            let due = due(lamp, signal, now, Duration::ZERO);
+            let (next, output) = match (due, lamp.turn(), *told) {
+                (Some(Output::Live { .. }), ..) => (Told::Live, due),
+                (Some(safe), ..) if lamp.leads(now) => (Told::NotLive(safe.bits()), due),
+                (Some(_), ..) => (Told::Parting, due),
+                (None, Turn::Other, _) => (Told::Other, None),
+                (None, Turn::Own, Told::Parting) => (Told::Parted, Some(fallback(signal))),
+                (None, Turn::Own, Told::Live) if lamp.value(now).is_some() => continue,
+                // The device has the safe value already.
+                (None, Turn::Own, Told::Live | Told::NotLive(_)) => (Told::Other, None),
+                (None, ..) => continue,
+            };
+            let is_repeated = matches!(next, Told::NotLive(_)) && contest.is_due(now);
+            if std::mem::replace(told, next) != next || is_repeated {
+                contest.told = now;
+                news.push(News {
+                    stream,
+                    output,
+                    stands_by: matches!(next, Told::Parted | Told::Other),
+                });
+            }
+            due.into_iter().for_each(|output| self.note_shown(stream, output));
+        }
+        Ok(news)
+    }
+
+    pub(crate) fn farewell(&mut self, stream: Stream, is_owed: bool) -> News {
+        let due = self.due(stream, Duration::ZERO);
+        let output = due.or(is_owed.then(|| fallback(self.stream_signal(stream))));
+        News { stream, output, stands_by: due.is_none() }
+    }
+
+    /// `hear` gets each new value of a stream that it has been told to drive. Any other begins with
+    /// its latest value.
+    fn sample_each(&mut self, mut hear: impl FnMut(Stream, Output)) -> Result<(), Error> {
+        self.check_new_lamps()?;
+        self.review()?;
+        let (max_age, host, streams) = (self.max_age(), &self.host, &mut self.streams);
+        for &port in &self.followed.ports {
+            self.links[port].exchange_pulse(SIDE.now(), max_age);
+        }
+        let now = SIDE.now();
+        for &number in &self.followed.streams {
+            let entry = &mut streams.entries[number];
+            let (role, place) = match entry.places[..] {
+                [] => (Role::default(), 0),
+                [(port, place)] if host.port(port).is_paired => {
+                    (self.links[port].role(place), place)
+                }
+                _ => (Role::SOLE, 0),
+            };
+            let Listener { lamp, contest, .. } = parts(entry).0;
+            lamp.follow(role, place, now);
+            if role != Role::SOLE && lamp.leads(now) && contest.epoch != role.epoch {
+                (contest.epoch, contest.until) = (role.epoch, now + max_age);
+            }
+        }
+        for &port in &self.followed.ports {
+            let Some(cells) = &mut self.links[port].port else {
+                continue;
+            };
+            sample_outputs(shape(host.port(port)), cells, |place, saved| {
+                let number = streams.carried[port][place];
+                let entry = &mut streams.entries[number];
+                let saved = Saved { bits: entry.to_driver(saved.bits), ..saved };
+                let Some(Listener { tie, .. }) = entry.state else { return };
+                let is_constant = host.port(port).steps[place].is_none();
+                let mut take = |(number, saved): (usize, Saved)| {
+                    let (Listener { lamp, told, .. }, _) = parts(&mut streams.entries[number]);
+                    if lamp.accept(saved, now) && matches!(told, Told::Live | Told::NotLive(_)) {
+                        *told = Told::Live;
+                        hear(Stream(number), live(lamp, saved));
+                    }
+                };
+                match tie.map(|it| self.followed.ties[it].add(number, saved, is_constant)) {
+                    Some(whole) => whole.into_iter().flatten().for_each(take),
+                    None => take((number, saved)),
+                }
+            });
+        }
+        Ok(())
+    }
+
+    /// Refuses a lamp that would fall at each handover. Nobody could guess whether the other host's program drives
+    /// the same lamp, another, or none.
+    fn check_new_lamps(&mut self) -> Result<(), Error> {
+        let Followed { streams, checked, has_no_lamps, .. } = &mut self.followed;
+        for &number in streams[*checked..].iter().filter(|_| !*has_no_lamps) {
+            let Entry { signal, places, state, .. } = &self.streams.entries[number];
+            let &[(number, _)] = &places[..] else { continue };
+            let port = self.host.port(number);
+            if !port.is_paired || signal.safe.is_none() {
+                continue;
+            } else if state.as_ref().expect(GIVEN_OUT).wiring.is_none() {
+                return Err(Error::Unwired(signal.column.name.clone()));
+            } else if self.links[number].pulse.is_none() && self.host.scope.names.is_none() {
+                // The devices of one gateway end together, so those with a seat show the end of all.
+                return Err(Error::TooManyLampDrivers(port.controller.clone()));
+            }
+        }
+        *checked = streams.len();
+        Ok(())
+    }
+
+    fn follow(&mut self, number: usize) -> Result<Stream, Error> {
+        let max_age = self.max_age();
+        let entry = &mut self.streams.entries[number];
+        if entry.state.is_none() {
+            let lamp = Lamp::new(max_age, SIDE.now());
+            let (told, fell, contest) = (Told::Nothing, None, Contest::default());
+            entry.state = Some(Listener {
+                lamp,
+                told,
+                tie: None,
+                wiring: None,
+                unreported: None,
+                is_lit: false,
+                fell,
+                contest,
+            });
+            self.followed.streams.push(number);
+        }
+        self.join(number).map(|()| Stream(number))
+    }
+
+    fn join(&mut self, number: usize) -> Result<(), Error> {
+        let Entry { signal, places, state, .. } = &self.streams.entries[number];
+        // One that serves both instances hands nothing over.
+        let wiring = state.as_ref().expect(GIVEN_OUT).wiring.filter(|_| places.len() == 1);
+        for &(port, place) in places {
+            self.followed.ports.insert(port);
+            self.links[port].listen(&self.host, port)?;
+            if !self.followed.has_no_lamps {
+                self.links[port].serve(&self.host, port, place, signal.safe.is_some(), wiring)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For a new start of the host.
+    pub(crate) fn restart_lamps(&mut self, is_same_run: bool) -> Result<(), Error> {
+        let max_age = self.max_age();
+        self.followed.ties.iter_mut().for_each(Tie::clear);
+        for &number in &self.followed.streams {
+            let (listener, _) = parts(&mut self.streams.entries[number]);
+            listener.lamp.restart(max_age, is_same_run);
+            (listener.contest.epoch, listener.unreported) = (0, None);
+            // The last start may have ended before it heard of the fall.
+            let fall = listener.fell.zip(self.streams.entries[number].places.first());
+            if let Some((time, &(port, place))) = fall {
+                self.links[port].unrung.latest.push((place, time));
+            }
+        }
+        self.followed.streams.clone().into_iter().try_for_each(|number| self.join(number))
+    }
+}
+
+pub(crate) const GIVEN_OUT: &str = "this driver gave the stream out";
+
+/// The same on every host that runs this build. Any other at worst makes a lamp blink.
+fn hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
+}
+
+pub(crate) fn parts(entry: &mut Entry<Listener>) -> (&mut Listener, &Signal) {
+    (entry.state.as_mut().expect(GIVEN_OUT), &entry.signal)
+}
+
+fn due(lamp: &mut Lamp, signal: &Signal, now: Duration, margin: Duration) -> Option<Output> {
+    let output = judge(lamp, signal, now + margin);
+    lamp.begin_write(output.bits(), now).then_some(output)
+}
+
+fn live(lamp: &Lamp, saved: Saved) -> Output {
+    let born = saved.born.expect("a value of no known age is too old");
+    Output::Live { tick: saved.tick, bits: saved.bits, born, until: born + lamp.max_age() }
+}
+
+fn judge(lamp: &Lamp, signal: &Signal, time: Duration) -> Output {
+    lamp.value(time).map_or(fallback(signal), |saved| live(lamp, saved))
+}

@@ -1,0 +1,318 @@
+//! One of a [driver's](crate::Driver) two channels, on every instance of the controllers that this machine runs. The
+//! driver documents the calls. All that a channel learns from outside must go through its [`SIDE`].
+
+mod lamps;
+mod link;
+mod signals;
+mod taped;
+mod ties;
+
+use super::protocol::field::{Shape, Watch, Written};
+use super::{SIDE, port, protocol};
+use crate::catalogue::{Catalogue, Port, Signal};
+use crate::clock::time_running;
+use crate::driver::{Names, Readings};
+use crate::opened::{Opened, Scope};
+use crate::owners::Owner;
+use crate::{Error, Input, Stream};
+use lamps::{Followed, Listener};
+use link::Link;
+use signals::{Entry, Signals};
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+/// The wait before a catalogue that could not be read is tried again.
+const REREAD: Duration = Duration::from_millis(20);
+
+pub struct Channel {
+    host: Opened,
+    /// A catalogue that has been put back over that one, and that the host is about to replace.
+    stale: Option<Opened>,
+    /// When it last could not read the file that has replaced those.
+    unread: Option<Duration>,
+    /// Channel B holds no locks.
+    owner: Option<Owner>,
+    /// One for each port that it serves.
+    links: Vec<Link>,
+    /// Those at which it has a seat.
+    seated: Vec<usize>,
+    /// With the last reading of each that this driver owns.
+    inputs: Signals<u64>,
+    /// The watches of inputs that were taken back with a staged plan, in case that plan is staged again.
+    shelved: HashMap<usize, (u64, Watch)>,
+    /// The inputs that no scan has set since one was lost. A program that sends only changes does not send a lost
+    /// change again.
+    doubted: BTreeSet<usize>,
+    /// When the last scan that left none in doubt was taken, and written.
+    taken: Duration,
+    watched: Written,
+    /// When the last of all was written.
+    written: Written,
+    streams: Signals<Listener>,
+    followed: Followed,
+    notices: Vec<Error>,
+}
+
+impl Channel {
+    pub fn new(scope: Scope) -> Result<Self, Error> {
+        let (host, mut owner) = (open(scope)?, None);
+        SIDE.attempt(|| host.scope.owner().map(|it| owner = Some(it)))?;
+        let mut channel = Self {
+            owner,
+            host,
+            stale: None,
+            unread: None,
+            links: Vec::new(),
+            seated: Vec::new(),
+            inputs: Signals::new("field input"),
+            shelved: HashMap::new(),
+            doubted: BTreeSet::new(),
+            taken: Duration::ZERO,
+            watched: Written::default(),
+            written: Written::default(),
+            streams: Signals::new("output stream"),
+            followed: Followed::default(),
+            notices: Vec::new(),
+        };
+        channel.attach(None, None)?;
+        Ok(channel)
+    }
+
+    pub fn scope(&self) -> Scope {
+        self.host.scope.clone()
+    }
+
+    pub fn inputs(&self, pattern: &str) -> Result<Vec<Input>, Error> {
+        Ok(self.inputs.matching(pattern)?.into_iter().map(Input).collect())
+    }
+
+    pub fn controller(&self, Input(number): Input) -> Option<&str> {
+        let &(port, _) = self.inputs.entries[number].places.first()?;
+        Some(&self.host.port(port).controller)
+    }
+
+    pub fn take_notices(&mut self) -> Vec<Error> {
+        std::mem::take(&mut self.notices)
+    }
+
+    pub fn write(&mut self, scan: &Readings) -> Result<(), Error> {
+        self.review()?;
+        let mut new = Vec::new();
+        for &(Input(number), bits) in &scan.values {
+            let entry = &self.inputs.entries[number];
+            if entry.to_cells(bits).is_none() && !entry.places.is_empty() {
+                return Err(Error::OutsideType(entry.signal.column.name.clone()));
+            }
+            new.extend(entry.state.is_none().then_some(number));
+        }
+        self.claim(new.iter().copied())?;
+        new.into_iter().for_each(|number| self.unshelve(number));
+        scan.values.iter().for_each(|&(Input(number), bits)| self.read(number, bits));
+        self.written = Written { at: SIDE.now(), running: SIDE.time(time_running) };
+        scan.values.iter().for_each(|(Input(number), _)| _ = self.doubted.remove(number));
+        self.doubted.retain(|&number| !self.inputs.entries[number].places.is_empty());
+        let last = self.watched;
+        if self.doubted.is_empty() {
+            (self.taken, self.watched) = (scan.taken, self.written);
+        }
+        self.show(last);
+        Ok(())
+    }
+
+    pub fn lose_scan(&mut self) -> bool {
+        let entries = self.inputs.entries.iter().enumerate();
+        self.doubted.extend(entries.filter(|(_, entry)| entry.state.is_some()).map(|it| it.0));
+        !self.doubted.is_empty()
+    }
+
+    fn read(&mut self, number: usize, bits: u64) {
+        let entry = &mut self.inputs.entries[number];
+        entry.state = Some(bits);
+        // A change of model may have narrowed the type since.
+        let Some(bits) = entry.to_cells(bits) else { return };
+        for &(port, place) in &entry.places {
+            self.links[port].scanner().read(place, bits);
+        }
+    }
+
+    fn show(&mut self, last: Written) {
+        self.seated
+            .iter()
+            .for_each(|&port| self.links[port].show(self.taken, [last, self.written]));
+    }
+
+    /// The input has not been read meanwhile, which is a lapse.
+    fn unshelve(&mut self, number: usize) {
+        let Catalogue { run, staged, .. } = *self.host.catalogue();
+        let found = self.shelved.remove(&number).filter(|it| it.0 == staged.unwrap_or(run));
+        let Some((_, watch)) = found else { return };
+        for &(port, place) in &self.inputs.entries[number].places {
+            self.links[port].scanner().resume(place, Watch { lapses: watch.lapses + 1, ..watch });
+        }
+    }
+
+    /// None for one that a change has dropped.
+    fn lock_number(&self, number: usize) -> Option<u32> {
+        let Entry { position, places, .. } = &self.inputs.entries[number];
+        (!places.is_empty()).then(|| self.host.catalogue().numbers[*position])
+    }
+
+    /// Makes all of these inputs this driver's, or none.
+    fn claim(&mut self, inputs: impl Iterator<Item = usize>) -> Result<(), Error> {
+        let mut inputs = Vec::from_iter(inputs.filter_map(|it| Some((self.lock_number(it)?, it))));
+        inputs.sort_unstable();
+        let (mut locks, seated) = (Vec::new(), self.seated.len());
+        let outcome = inputs.into_iter().try_for_each(|(lock, number)| {
+            locks.push(lock);
+            if !lock_with(&mut self.owner, |it| it.take(lock))? {
+                return Err(Error::Owned(self.inputs.name(number).into()));
+            }
+            for &(port, _) in &self.inputs.entries[number].places {
+                if self.links[port].take_seat(&self.host, port)? {
+                    self.seated.push(port);
+                }
+            }
+            Ok(())
+        });
+        if outcome.is_err() {
+            self.seated.drain(seated..).try_for_each(|it| self.links[it].leave_seat(&self.host))?;
+            locks
+                .into_iter()
+                .try_for_each(|lock| lock_with(&mut self.owner, |it| it.release(lock)))?;
+        }
+        outcome
+    }
+
+    /// Joins a new start of the host, and rings each bell that was busy.
+    fn review(&mut self) -> Result<(), Error> {
+        if SIDE.flag(|| self.stale.as_ref().unwrap_or(&self.host).is_replaced())
+            && let Some(next) = self.read_next()?
+        {
+            if SIDE.flag(|| next.catalogue().is_defunct() && !self.host.catalogue().is_defunct()) {
+                self.stale = Some(next);
+            } else {
+                // The host waits for the locks on the last catalogue, which go once this has joined.
+                let mut last = std::mem::replace(&mut self.host, next);
+                let kept = self.host.go_on_from(&mut last);
+                self.stale = None;
+                self.attach(kept, Some(&last))?;
+            }
+        }
+        self.followed.ports.iter().try_for_each(|&port| self.links[port].listen(&self.host, port))
+    }
+
+    /// The new catalogue, unless it is damaged, half written or not this directory's. The host mends that.
+    fn read_next(&mut self) -> Result<Option<Opened>, Error> {
+        if self.unread.is_some_and(|at| SIDE.now() < at + REREAD) {
+            return Ok(None);
+        }
+        let is_final = |it: &Error| matches!(it, Error::Version | Error::OtherClock);
+        match open(self.host.scope.clone()) {
+            Ok(next) => {
+                self.unread = None;
+                Ok(Some(next))
+            }
+            Err(cause) if SIDE.flag(|| is_final(&cause) && self.host.catalogue().is_defunct()) => {
+                Err(cause)
+            }
+            Err(cause) => {
+                self.notices.extend(self.unread.replace(SIDE.now()).is_none().then_some(cause));
+                Ok(None)
+            }
+        }
+    }
+
+    /// Takes the last scan and the watches from the `last` catalogue's ports to this one's. After an
+    /// error the driver supplies nothing. If the host has not started again, so many ports are `kept`.
+    fn attach(&mut self, kept: Option<usize>, last: Option<&Opened>) -> Result<(), Error> {
+        let Catalogue { run, is_first_plan, staged, .. } = *self.host.catalogue();
+        let is_same_run = last.is_some_and(|it| it.catalogue().run == run);
+        let last_staged = last.and_then(|it| it.catalogue().staged);
+        let mut owned = Vec::new();
+        for (number, Entry { state, places, signal, .. }) in self.inputs.entries.iter().enumerate()
+        {
+            let Some((reading, last)) = state.zip(last) else { continue };
+            let mut watches = [None; 2];
+            for &(port, place) in places.iter().filter(|_| is_same_run || !is_first_plan) {
+                let watch = self.links[port].scanner().watch(place);
+                match last_staged.filter(|&it| last.is_ahead(port) && it != staged.unwrap_or(run)) {
+                    Some(plan) => self.shelved.extend(watch.map(|it| (number, (plan, it)))),
+                    None => watches[last.port(port).instance as usize] = watch,
+                }
+            }
+            owned.push((number, reading, signal.safe, watches));
+        }
+        let entries = self.inputs.entries.iter();
+        let was_dropped = Vec::from_iter(entries.map(|entry| entry.places.is_empty()));
+        let Catalogue { inputs, streams, .. } = self.host.catalogue();
+        let (first_new, ports) = (kept.unwrap_or(0), self.host.ports().count());
+        self.seated.retain(|&port| port < first_new);
+        for mut link in self.links.split_off(first_new).into_iter().filter(|_| kept.is_some()) {
+            link.leave_seat(&self.host)?;
+        }
+        self.links.resize_with(ports, Link::default);
+        self.notices.extend(self.inputs.update(inputs, self.host.ports().map(|it| &it.inputs)));
+        self.notices.extend(self.streams.update(streams, self.host.ports().map(|it| &it.streams)));
+        self.inputs.entries.iter_mut().for_each(|entry| entry.state = None);
+        // An input that comes back has not been watched meanwhile.
+        owned.retain(|&(number, ..)| !was_dropped[number] || self.is_dropped(Input(number)));
+        if kept.is_none() {
+            self.followed.ports.clear();
+            self.restart_lamps(is_same_run)?;
+        }
+        let numbers = owned.iter().filter_map(|&(number, ..)| self.lock_number(number));
+        let kept = numbers.collect();
+        lock_with(&mut self.owner, |it| it.review(&kept))?;
+        self.claim(owned.iter().map(|&(number, ..)| number))?;
+        for (number, reading, safe, watches) in owned {
+            self.read(number, reading);
+            let Entry { places, signal, .. } = &self.inputs.entries[number];
+            // A count is of one safe value. An instance that is new here goes on from the other's.
+            for &(port, place) in places.iter().filter(|_| signal.safe == safe) {
+                let own = watches[self.host.port(port).instance as usize];
+                let watch = own.or(watches[0]).or(watches[1]);
+                watch.inspect(|&watch| self.links[port].scanner().resume(place, watch));
+            }
+        }
+        self.show(self.written);
+        Ok(())
+    }
+}
+
+impl Names for Channel {
+    fn input(&self, name: &str) -> Result<Input, Error> {
+        self.inputs.find(name).map(Input).map_err(|unknown| {
+            let is_fed = self.host.catalogue().fed.iter().any(|it| it == name);
+            if is_fed { Error::NotField(name.into()) } else { unknown }
+        })
+    }
+
+    fn input_signal(&self, Input(number): Input) -> &Signal {
+        &self.inputs.entries[number].signal
+    }
+
+    fn is_dropped(&self, Input(number): Input) -> bool {
+        self.inputs.entries[number].places.is_empty()
+    }
+
+    fn stream_signal(&self, Stream(number): Stream) -> &Signal {
+        &self.streams.entries[number].signal
+    }
+}
+
+fn open(scope: Scope) -> Result<Opened, Error> {
+    let found = SIDE.attempt(|| scope.find())?;
+    Ok(Opened::new(scope, found, SIDE))
+}
+
+fn lock_with<T: Clone + 'static>(
+    owner: &mut Option<Owner>,
+    act: impl FnOnce(&mut Owner) -> Result<T, Error>,
+) -> Result<T, Error> {
+    SIDE.attempt(|| act(owner.as_mut().ok_or(Error::ChannelsDiffer)?))
+}
+
+fn shape(port: &Port) -> Shape {
+    let shape = port.shape();
+    Shape { inputs: shape.inputs, streams: shape.streams }
+}

@@ -1,0 +1,99 @@
+//! One bad bit in the memory of `lockstep field`.
+
+use crate::lines::boot_ms;
+use crate::support::{Background, Sandbox};
+use crate::{Field, is_live};
+use chaos::memory::Memory;
+use rand::prelude::*;
+use serde_json::Value;
+
+/// No other word of the driver is likely to have either value.
+const READING: u64 = 0x1a3c_96e1_7b24_d80e;
+const SAFE: u64 = 0x2b5d_17f3_8c46_e91a;
+const LIMIT_MS: u64 = 2_000;
+
+struct Bench {
+    site: Sandbox,
+    _run: Background,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let site = Sandbox::new();
+        site.write("m.lus", "node m(a: int) returns (x: int); let x = a; tel");
+        site.write("safe.csv", &format!("signal,value\nx,{SAFE}\n"));
+        let options = format!("--field a --safe safe.csv --max-age-ms {LIMIT_MS}");
+        Self { _run: site.start(&format!("m.lus --controllers 1 {options}")), site }
+    }
+
+    /// Damages a driver that is under way, and checks all that it then prints. Gives its stderr and its last
+    /// line, unless there is nothing to damage.
+    fn trial(&self, bits: impl FnOnce(&Memory) -> Vec<(u64, u8)>) -> Option<(String, Value)> {
+        let mut field = Field::start(&self.site, "x");
+        field.scan(&format!(r#"{{"a": {READING}}}"#));
+        field.until(is_live(READING));
+        self.site.await_more("run", 10);
+        let memory = Memory::of(field.process.pid()).unwrap();
+        memory.flip(Some(bits(&memory)).filter(|it| !it.is_empty())?).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(150));
+        drop(field.scans);
+        // One that hangs is like one that has died.
+        for _ in (0..500).take_while(|_| field.process.child.try_wait().unwrap().is_none()) {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        let _ = field.process.child.kill();
+        let mut last = Value::Null;
+        while let Some(line) = field.process.line() {
+            last = serde_json::from_str(&line).unwrap();
+            let is_right = match last["until_ms"].as_u64() {
+                Some(until) => last["value"] == READING && until <= boot_ms() + LIMIT_MS,
+                None => last["value"] == SAFE || last["event"] == "stale",
+            };
+            assert!(is_right && last["stream"] == "x", "{line}");
+        }
+        Some((field.process.stderr(), last))
+    }
+
+    fn assert_no_false_reading(&self) {
+        let inputs = self.site.ok("export --dir run --inputs");
+        let is_false = |row: &&str| !row.ends_with(&format!(",{READING}"));
+        assert_eq!(inputs.lines().skip(1).find(is_false), None);
+    }
+}
+
+/// Flips the lowest bit of each copy of the word in turn. Gives the last lines of the drivers that noticed.
+fn flip_each_copy(word: u64) -> Vec<Value> {
+    let bench = Bench::new();
+    let trials = Vec::from_iter((0..).map_while(|copy| {
+        bench.trial(|memory| {
+            let pages = memory.data().unwrap();
+            let words = pages.iter().flat_map(|(at, it)| (*at..).step_by(8).zip(it.chunks(8)));
+            let mut copies = words.filter(|it| it.1 == word.to_ne_bytes());
+            Vec::from_iter(copies.nth(copy).map(|(address, _)| (address, 1)))
+        })
+    }));
+    bench.assert_no_false_reading();
+    let has_noticed =
+        |it: &(String, Value)| it.0.contains("channels differ") || it.1["event"] == "stale";
+    trials.into_iter().filter(has_noticed).map(|it| it.1).collect()
+}
+
+#[test]
+fn a_bad_bit_in_a_kept_reading_is_never_latched_and_leaves_the_lamp_safe() {
+    let ends = flip_each_copy(READING);
+    assert!(ends.len() >= 2 && ends.iter().all(|it| it["value"] == SAFE), "{ends:?}");
+}
+
+#[test]
+fn a_bad_bit_in_a_safe_value_is_never_printed() {
+    assert!(flip_each_copy(SAFE).len() >= 2);
+}
+
+#[test]
+fn random_bad_bits_give_no_wrong_or_old_lamp_and_no_false_reading() {
+    let (bench, mut random) = (Bench::new(), SmallRng::seed_from_u64(0));
+    for _ in 0..15 {
+        bench.trial(|memory| memory.random_data_bits(20, &mut random).unwrap()).unwrap();
+    }
+    bench.assert_no_false_reading();
+}
