@@ -23,7 +23,7 @@ impl Bench {
         site.write("m.lus", "node m(a: int) returns (x: int); let x = a; tel");
         site.write("safe.csv", &format!("signal,value\nx,{SAFE}\n"));
         let options = format!("--field a --safe safe.csv --max-age-ms {LIMIT_MS}");
-        Self { _run: site.start(&format!("m.lus --controllers 1 {options}")), site }
+        Self { _run: site.spawn(&format!("run m.lus --dir run --controllers 1 {options}")), site }
     }
 
     /// Damages a driver that is under way, and checks all that it then prints. Gives its stderr and its last

@@ -5,6 +5,7 @@ use crate::{CLEAR, DECLARED, Field, RUN, is_live, is_safe, sandbox};
 use field::{Driver, Instance};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use std::io::Read;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
@@ -206,17 +207,24 @@ fn a_green_is_not_left_to_a_program_that_only_listens() {
 }
 
 #[test]
-fn lamps_are_left_to_a_program_on_a_socket_only_if_it_reads() {
-    for reads in [false, true] {
+fn lamps_are_left_to_a_program_on_a_socket_only_once_it_has_read_everything() {
+    for reads_all in [false, true] {
         let spare = |site: &Sandbox| {
             let (reader, writer) = UnixStream::pair().unwrap();
-            let mut own = reader.try_clone().unwrap();
-            reads
-                .then(|| std::thread::spawn(move || std::io::copy(&mut own, &mut std::io::sink())));
+            // One that read nothing would soon count as dead, and lose its host the lead.
+            let left_unread = if reads_all { 0 } else { 1_000 };
+            std::thread::spawn(move || {
+                for _ in 0..12_000 {
+                    let waiting = rustix::io::ioctl_fionread(&reader).unwrap();
+                    let mut taken = (&reader).take(waiting.saturating_sub(left_unread));
+                    std::io::copy(&mut taken, &mut std::io::sink()).unwrap();
+                    std::thread::sleep(Duration::from_millis(5));
+                }
+            });
             let mut field = site.command("field --dir run --instance standby aspect --lamps west");
-            (field.stdin(Stdio::piped()).stdout(OwnedFd::from(writer)).spawn().unwrap(), reader)
+            field.stdin(Stdio::piped()).stdout(OwnedFd::from(writer)).spawn().unwrap()
         };
-        assert_eq!(is_safe(&parting("--lamps west", spare)), !reads);
+        assert_eq!(is_safe(&parting("--lamps west", spare)), !reads_all);
     }
 }
 
