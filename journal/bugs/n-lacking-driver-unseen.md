@@ -8,8 +8,13 @@ A driver's pulse had 64 bits for its lamps. On a controller with more streams, a
 
 The pulse now has a bit for each of 1,024 streams. Its cell grows by 10 bytes for each 64. Test: `a_driver_is_missed_beside_one_of_over_64_lamps`.
 
-Still open: the count travels to the recorders in one byte, so a loss is not seen while 255 other lamps of that controller have a driver. A wider count changes the notes, whose fields are already cut to fit their cells.
-That was not tried. `or_of_over_255` is expected to fail.
+Two limits of the same kind were left: the count travelled to the recorders in one byte, and streams from the 1,025th on still shared bits. The count now has 32 bits, for which the note has room since it carries no questions.
+A pulse has one cell for each 1,024 streams. Tests: `a_driver_is_missed_beside_one_of_over_255_lamps` and `a_dead_driver_beside_one_of_over_1024_lamps_causes_a_takeover`.
+
+A 17th program on one controller had no seat for its pulse, so its death went unseen too. It is now refused.
+
+Still so: streams are counted, not lamps. If two programs on one host drive lamps of the same stream, the death of one causes no takeover, and its lamp is left to its time-out. Counting each driver's lamps would
+count a restarted driver twice until its old pulse ran out, and that would move the lead needlessly.
 
 ## Counts were compared, not sets
 

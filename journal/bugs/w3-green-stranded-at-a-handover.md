@@ -42,12 +42,26 @@ lines and does not write them is like a driver that has died, and leaves the lam
 
 Looking in `/proc` for the reader of the pipe is defeated by a `tee`, or a shell that is still starting. An acknowledgement on stdin would have to come from the program at the pipeline's other end.
 
+## No default
+
+The blink was then what every user got who had not read about `--lamps`. Three deployments look alike from an unnamed program: the other host's drives the same lamp, a lamp of its own, or none. Silence at a handover is right
+only in the first, and the safe value only in the others.
+
+| Weighed | Why not |
+|---|---|
+| Name a lamp after its stream by default | It brings back the Green that stays on, for deployments that follow the manual. |
+| Compare the readers' command lines | The same program may drive a panel on each host. |
+| Warn | The lamps still blink. |
+
+So such a program is refused at its start, until it says `--lamps NAME` or `--no-lamps`. A listener then also stops counting as a driver, where it could hide the death of the real one. Some runtimes give a child a socket
+in place of a pipe, so `--lamps` takes a Unix socket too, whose send queue tells what is unread.
+
 ## Cost
 
-A program of 0.4.0 blinks its lamps at each handover, and when it starts beside a standby, until it is given `--lamps`. Lamps also blink once at a handover if the hosts' drivers differ, if they reach a device by different names, or if a controller has over 16 devices. A lamp blinks once when a
+Lamps blink once at a handover if the hosts' drivers differ, if they reach a device by different names, or if a controller has over 16 devices. A lamp blinks once when a
 driver starts over 0.7 s before its host's controllers, or its other drivers. The note's format has changed, but not its largest size.
 
 ## Tests
 
-`crates/lockstep/tests/field/modbus/handovers.rs`; `a_green_is_not_left_to_a_program_that_only_reads_its_pipe` and the next two in `field/standby.rs`; and in the simulator `nor_to_one_whose_driver_has_another_lamp_for_the_stream` and
+`crates/lockstep/tests/field/modbus/handovers.rs`; `a_green_is_not_left_to_a_program_of_other_lamps` and the next five in `field/standby.rs`; and in the simulator `nor_to_one_whose_driver_has_another_lamp_for_the_stream` and
 `a_new_driver_that_knows_of_no_leader_writes_red_once`.

@@ -293,7 +293,7 @@ mod tests {
 
     /// The other host may have lit the lamp meanwhile, and an echo that comes late feigns a lead.
     #[test]
-    fn so_does_one_that_has_left_the_lamp_safe_and_seems_to_lead_again() {
+    fn a_driver_that_has_left_the_lamp_safe_and_seems_to_lead_again_waits_half_the_limit() {
         for epoch in [3, 5] {
             let mut lamp = green_lamp();
             assert!(lamp.begin_write(RED, ms(1_500)));
@@ -306,7 +306,7 @@ mod tests {
     }
 
     #[test]
-    fn it_is_still_counted_on_if_that_lead_is_lost_too() {
+    fn a_driver_that_loses_a_second_lead_is_still_counted_on() {
         let mut lamp = green_lamp();
         assert!(lamp.begin_write(RED, ms(1_500)));
         lamp.acknowledge(RED);
@@ -319,7 +319,7 @@ mod tests {
     }
 
     #[test]
-    fn one_that_wakes_to_a_feigned_lead_takes_its_green_back_at_once_and_only_once() {
+    fn a_driver_that_wakes_to_a_feigned_lead_takes_its_green_back_at_once_and_only_once() {
         let mut lamp = green_lamp();
         for (now, is_due) in [(2_000, true), (2_010, false), (2_090, false)] {
             lamp.follow(leading(3, 2_100), 0, ms(now));
@@ -329,7 +329,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_does_it_repeat_a_value_that_is_still_young_until_it_has_a_new_one() {
+    fn after_a_lapse_of_the_lead_no_value_is_repeated_until_a_new_one_comes() {
         let mut lamp = green_lamp();
         lamp.follow(leading(3, 1_400), 0, ms(1_300));
         assert!(!lamp.begin_write(GREEN, ms(1_300)));

@@ -1,0 +1,13 @@
+# Replaced tests: lamps, ages and drivers
+
+| Old | New | What differs |
+|---|---|---|
+| `a_lamp_on_the_machine_itself_drops_its_value_from_before_the_freeze` | `a_lamp_on_a_thawed_machine_keeps_no_earlier_reading_for_longer_than_the_limit` | The old claim is impossible. The lamp is dark within the limit after the thaw, and is lit again by fresh readings. |
+| `nor_does_one_at_the_very_start` | `a_freeze_at_the_very_start_makes_no_age_too_low` | The name, and it is no longer ignored. |
+| `nor_does_a_short_one_in_a_long_stall` | `a_short_freeze_in_a_long_stall_makes_no_age_too_low` | The same. |
+| `or_of_over_255` | `a_driver_is_missed_beside_one_of_over_255_lamps` | The same. |
+| `a_freeze_that_is_too_short_for_that_is_added_to_its_age` | `a_short_freeze_is_added_to_the_age_of_a_value_however_long_that_is_held` | It also holds the value for 10 s. |
+| `a_green_is_not_left_to_a_program_that_only_reads_its_pipe` | `a_green_is_not_left_to_a_program_of_other_lamps`, `a_green_is_not_left_to_a_program_that_only_listens` and `a_program_beside_one_instance_must_say_whether_it_drives_lamps` | A program with no option is refused. `switch` refuses to go to a mere listener, so the leader is killed instead. |
+
+Programs that ran with no option beside one instance now have `--lamps`, in `field/{lacks,standby}.rs`, `field/modbus/handovers.rs` and `service/retiring.rs`. Where a test needs a lamp not to be handed over, the names differ.
+No assertion has changed.
