@@ -60,7 +60,7 @@ With the check of writes taken out, a wrong write came within 246 flips of the h
 Neither the code nor the stack was flipped. Those flips piled up, 200 to a gateway, and a later run of 1,054 gave one dark head. By reading, that takes a bad bit in the same coil's code in both channels; we did not
 confirm it. The test now mends each bit after 6 ms, and 5,000 such flips gave no wrong write.
 
-This checks a scan only up to the `field` crate's driver. A bad bit in that driver's table of places could leave an input at its last reading. We built a check for that here, and took it out again: every driver needs it, so it belongs in that crate. Without it, those 5,000 flips made an occupied track read clear, probably in that way. `MODBUS_FLIPS=5000` with `random_bad_bits_clear_no_track` is that run.
+This checks a scan only up to the `field` crate's driver. A bad bit in that driver's table of places could leave an input at its last reading. We built a check for that here, and took it out again: every driver needs it, so it belongs in that crate. Without it, those 5,000 flips made an occupied track read clear, probably in that way. `MODBUS_FLIPS=5000` with `random_bad_bits_clear_no_track` is that run. With [two channels in that driver](two-channels-in-drivers.md), 10,000 flips in 342 gateways gave no false clear.
 
 `scripts/bench-modbus 80` with two devices, three runs each in turn, a debug build against the release's binary: 15 to 18% of a core against 11 to 14, 25 MiB against 17, and a median of 42 to 47 ms from a track to its
 coil against 41 to 43. The p99 was 56 to 73 ms against 59 to 64.
