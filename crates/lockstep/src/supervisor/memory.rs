@@ -120,7 +120,7 @@ fn sweep(parent: &Path) {
     }
 }
 
-fn is_ours(path: &Path) -> bool {
+pub fn is_ours(path: &Path) -> bool {
     let owned =
         |found: fs::Metadata| found.is_dir() && found.uid() == rustix::process::geteuid().as_raw();
     path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(PREFIX))

@@ -155,6 +155,21 @@ fn a_medium_that_has_lost_the_way_to_a_port_starts_again() {
 }
 
 #[test]
+fn a_node_starts_again_although_its_file_in_shared_memory_has_a_bad_bit() {
+    let site = sandbox();
+    let _run = start(&site, "");
+    let arguments =
+        fs::read_to_string(format!("/proc/{}/cmdline", site.pid("run", "c1").unwrap())).unwrap();
+    let file = arguments.split('\0').nth(3).unwrap();
+    let mut bytes = fs::read(file).unwrap();
+    bytes[40] ^= 1;
+    fs::write(file, bytes).unwrap();
+    site.signal("c1", Signal::KILL);
+    site.await_more("run", 100);
+    site.ok("verify --dir run");
+}
+
+#[test]
 #[cfg(target_arch = "x86_64")]
 fn a_node_that_spins_for_ever_is_ended_and_started_again() {
     const JUMP_TO_ITSELF: [u8; 2] = [0xeb, 0xfe];
