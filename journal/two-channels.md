@@ -108,7 +108,7 @@ Bits were flipped through `/proc/PID/mem` in deployments of 4 controllers with s
 | Its code | 769 | 0 |
 
 The runs were on several commits. For 42,400 of these flips the oracle also accepted an occupied track within 15 scans of a train, because by then such a tick was logged with no flips at all.
-Of 567 ends after flips in a leader's data, 152 were differences between the channels, 121 damaged programs, 43 other checks, 18 hangs, and the rest crashes.
+Of 567 ends after flips in a leader's data, 152 were differences between the channels, 121 damaged programs, 42 other checks, 18 hangs, and the rest crashes.
 
 We expected flips to stall the old medium often. It survived 9,837, with 43 crashes and no stall. So the medium's inspection is justified only by reading: one bad bit in a route, or in the number
 of the frame that last wrote a cell, would lose that cell for ever. Restarting every medium at any stall was rejected, since it would add handshakes to every outage.
