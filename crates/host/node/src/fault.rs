@@ -20,8 +20,8 @@ pub fn end(fault: Fault) -> ! {
 }
 
 /// Starts a thread that hashes the whole program in rotation, and ends the process if that changes. All processes
-/// of a host share those pages, so a medium's thread watches over its recorders and drivers too.
-pub(crate) fn watch_code() -> Result<(), Error> {
+/// of a host share those pages, so a medium's thread watches over its drivers too.
+pub fn watch_code() -> Result<(), Error> {
     let spans = code::whole_program().map_err(Error::OwnCode)?;
     let watch = || {
         let mut rotation = Rotation::new(spans, CODE_TURNS);

@@ -49,6 +49,7 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
         Kind::Feeder => Ok(node::feeder::run(load(&file, wait)?.0)?),
         Kind::Recorder => {
             let (config, opening) = load(&file, wait)?;
+            node::fault::watch_code()?;
             match recorder::run(opening.begin_recorder(config), wait) {
                 Err(error @ recorder::Error::Faulty(_)) => {
                     node::stderr::say(error.to_string(), std::time::Duration::from_millis(50));

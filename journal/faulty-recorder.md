@@ -1,0 +1,57 @@
+# One recorder that computes wrongly
+
+## The problem
+
+A script flipped random bits in one recorder of a three-host deployment, and compared every export with an oracle of its own. On release `18f93c1f`, 1,300 flips changed
+what clients saw as history in 11 of 12 trials. Five had a wrong output, and four of those raised no alarm.
+
+Reading the code showed more ways than the one that the script found, which was a flip in the values that a recorder keeps for clients:
+
+- A recorder worked out an entry's digest from the bytes that it had read. A misread entry got a valid digest, and a restarting controller could adopt it.
+- A peer stored fetched entries with the digests that came with them, and never worked those out.
+- A peer adopted a volume by the digests at its cut, which say nothing of the values beside them.
+- The tick of a prune went from one recorder's memory to both peers' disks.
+- A checkpoint of the model had no checksum until its recorder gave it one.
+
+## Options
+
+| Option | Why it was or was not taken |
+|---|---|
+| A digest from the controller with each value that a client gets | Not built. A log's digest covers all of a controller's columns, so a client of one stream would have to fetch them all. Volumes have no entries left. |
+| Two recorders agree | Taken for clients. It needs no new stored format, and `watch` already followed all three. |
+| Each recorder seals its own volumes | Not built. Times differ, so the three chains would share no file, and repair by name would be lost. |
+| The client posts a last volume to a second recorder | Not built. A reader could then make a recorder unpack any bytes. A summary has only numbers. |
+| A checksum of the whole recorder around each wait | Not built. By a count of its words it would cost about 7 us a controller-tick. Only what it tells others is covered. |
+| Each writer leaves out one recorder in turn after failed starts | Not built. It needs no blame, but leaves out sound recorders after any flurry of restarts. |
+
+## Measurements
+
+All are from a debug build with optimisation, on a 32-core machine at a load of 100 to 260 from other work.
+
+| Flips in one recorder | Count | Restarts of a node | Trials with a wrong or changed value | Trials that stayed stalled |
+|---|---|---|---|---|
+| Any writable page, the script unchanged | 2,076 | 90 | 0 of 4 | 0 |
+| Any writable page | 11,363 | 520 | 0 of 27 | 0 |
+| Words that had just changed | 4,320 | 354 | 0 of 28 | 0 |
+| The code of `recorder`, `quorum` and `volumes`, before recorders hashed their code | 10,335 | 321 | 0 of 28 | 1 |
+
+The last three rows are from a copy of the script with two changes. It goes on after a `faulty_host` alarm. It also allows an "occupied" that the scan of that tick does not have, since by then the
+unchanged script reported those with no flips at all, and without this work. It still catches any logged input that changes between two exports.
+
+In the stalled trial, both sound recorders kept starting until all hosts were restarted. Which answer did that is not known. A recorder now hashes its own code, and so ends within seconds of such a flip.
+A processor that gave the same wrong answers would still stall the zone. The peers cannot simply shun it as a writer does, since a recorder that has come to doubt its disk needs both peers.
+
+| Cost, 48 controllers, three pairs of runs side by side | Before | After |
+|---|---|---|
+| The three recorders' CPU for a controller-tick, us | 74.8, 35.2, 67.2 | 79.8, 41.6, 70.7 |
+| How much later `watch` shows a value, median ms | | 3.6, 7.2, 2.5 |
+| The same, 95th percentile | | 23, 26, 11 |
+
+A read now moves twice the bytes. That, and the gap at a change, were not measured.
+
+## Wrong guesses
+
+- Counts could stay the furthest of any recorder. One wild count then fails every export. They are now the furthest of two, and [two tests changed](replaced-tests/recorders.md).
+- If every volume is confirmed when it is sealed, a client need only confirm the last. A volume of an earlier release, or one that was sealed for a peer with a gap, never was. The client now walks back to where two chains meet.
+- A writer need not check the seal of what it reads back, since it compares the digest at the end. A liar's cell can then spoil the read of a sound recorder's log, which asks for an audit and blames the wrong one.
+- A medium's hash of the shared code pages covers the recorders. It names the host, but does not silence a recorder.

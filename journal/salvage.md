@@ -1,0 +1,28 @@
+# Salvaging a run that is refused
+
+## The problem
+
+A zone refuses to start if its disks cannot show all that it has saved. Readers run the same audit, so they refused too. With two disks lost, the third held nearly all history, and nothing could read it.
+The one documented way out, to delete `witness/`, helped only if all disks were sound and from one moment.
+
+## Options
+
+| Option | Why it was or was not taken |
+|---|---|
+| A switch that makes a zone start anyway | It would change the only copies, and let a second history begin in place. |
+| The best copy of each log, from any disk | It gains a few ticks, but must prove that the logs are of one history, which is the audit that has just failed. |
+| One disk for each zone, and only its settled entries | Taken. Those were saved whatever the other disks say, so a fork needs no decision. |
+
+`export` and `backup` share one switch, but do not give the same ticks. An export can show each zone as far as it goes. A restore needs every output to follow from the inputs, so a backup
+is cut at the first tick that does not. All columns are cut there, since a restored plan would otherwise latch the other zones' old readings again, for as long as those were ahead.
+
+A backup with a hole cannot be restored. So a lost volume becomes a floor if a checkpoint follows it, and the end of the history otherwise.
+
+## What failed
+
+The first version could not export the ticks before a lost volume, since that volume had the only link to them. A test showed it. Such volumes are now found on the shelves.
+
+## Limits
+
+A volume does not name its history. Where no sound checkpoint or link leads to it, the salvage takes the chain whose values were stored last, by the recorders' clocks.
+A lost volume of an earlier plan with no checkpoint after it still fails the backup, and so does a zone whose disks are all from below another zone's floor.
