@@ -34,8 +34,9 @@ All are from a debug build with optimisation, on a 32-core machine at a load of 
 | Any writable page | 11,363 | 520 | 0 of 27 | 0 |
 | Words that had just changed | 4,320 | 354 | 0 of 28 | 0 |
 | The code of `recorder`, `quorum` and `volumes`, before recorders hashed their code | 10,335 | 321 | 0 of 28 | 1 |
+| The same code, after that | 4,158 | 103 | 0 of 6 | 0 |
 
-The last three rows are from a copy of the script with two changes. It goes on after a `faulty_host` alarm. It also allows an "occupied" that the scan of that tick does not have, since by then the
+The last four rows are from a copy of the script with two changes. It goes on after a `faulty_host` alarm. It also allows an "occupied" that the scan of that tick does not have, since by then the
 unchanged script reported those with no flips at all, and without this work. It still catches any logged input that changes between two exports.
 
 In the stalled trial, both sound recorders kept starting until all hosts were restarted. Which answer did that is not known. A recorder now hashes its own code, and so ends within seconds of such a flip.
