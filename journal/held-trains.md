@@ -1,5 +1,7 @@
 # How a standby learns that it may forget a train
 
+[counted-trains.md](counted-trains.md) has since replaced this design.
+
 ## Problem
 
 A driver [holds a safe reading](field-cells.md#holding-a-safe-reading) until its instance gives a receipt. A standby latches nothing, so it gave none, and

@@ -15,3 +15,7 @@ To count a silent driver as holding a train would invent one whenever an input l
 ## Test
 
 `a_train_that_only_the_old_homes_driver_sees_after_its_ledger_is_read_is_latched`, in `crates/lockstep/tests/field/moves.rs`, is expected to fail.
+
+## Since then
+
+[Counting trains](../counted-trains.md) closed this up to the decision: `change` hears the retiring drivers once more just before that, and tries again if one alone has seen a train. A train that only such a driver sees during the decision itself is still missed. No test of it is expected to fail any more.

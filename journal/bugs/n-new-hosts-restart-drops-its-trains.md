@@ -7,3 +7,7 @@ By reading, those trains are only in the ports that the host opens ahead, and a 
 No fix was tried, for lack of time. The driver would have to keep the trains of an input that it has lost, or `change` would have to notice the restart.
 
 `a_train_that_only_the_new_hosts_driver_has_reported_outlasts_that_hosts_restart`, in `crates/lockstep/tests/field/slow_moves.rs`, is expected to fail.
+
+## Since then
+
+[Counting trains](../counted-trains.md) closed this. A driver keeps its count for as long as the same plan may come. No test of it is expected to fail any more.

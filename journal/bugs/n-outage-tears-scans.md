@@ -1,4 +1,4 @@
-# New, and partly open: after a driver's outage, its scans and records are torn for good
+# New: after a driver's outage, its scans and records are torn for good
 
 Found by model-run outside testing. 0.4.0 has it.
 
@@ -28,10 +28,14 @@ did not fit one entry, a crash could tear either. We showed the wrong flag in a 
 
 Test: `a_controller_knows_the_parts_of_a_variable_whichever_others_it_lacks`, in `crates/tools/provision/tests/bundles.rs`.
 
-## Still open
+## Left open at first
 
 Separate inputs of one driver, and a record with no safe values whose driver names a part late. No start knows which driver will have an input, or when.
 
 Not tried: to hold a part back while another has no reading. A spare element that nobody supplies would then stall its array.
 
 Tests, both expected to fail: `a_record_is_whole_again_however_far_a_field_has_run_ahead` and the next, in `sim/tests/field.rs`.
+
+## Since then
+
+[Counting trains](../counted-trains.md) let the wait come back, for all inputs of one driver, and `status` names it. No test of it is expected to fail any more.

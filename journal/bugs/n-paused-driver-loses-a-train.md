@@ -22,3 +22,7 @@ A train that both drivers saw, and that left during the pause, is latched again 
 ## Tests
 
 `a_train_that_a_paused_driver_reports_late_is_not_repeated`, in `crates/testing/sim/tests/watches`, failed before. The next one shows the cost, and is expected to fail.
+
+## Since then
+
+[Counting trains](../counted-trains.md) closed this. One train in the pause and one in the late scan give equal tallies, so that is one train. No test of it is expected to fail any more.

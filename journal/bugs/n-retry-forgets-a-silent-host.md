@@ -21,3 +21,7 @@ A host that dies during a move costs one marked substitute on each of its inputs
 ## Tests
 
 `a_logged_train_moves_from_a_host_that_falls_silent_and_passes_for_dead`, in `crates/lockstep/tests/field/slow_moves.rs`, failed before. `a_standbys_host_that_dies_as_the_standby_leaves_it_invents_no_train`, in `moves.rs`, passed before and is now expected to fail.
+
+## Since then
+
+[Counting trains](../counted-trains.md) closed this. The driver that stays vouches, so nothing is invented. No test of it is expected to fail any more.

@@ -9,3 +9,7 @@ For the same cause, a train is lost that only that driver sees between two attem
 No fix was tried. To keep the reading would renew one whose changes may have been ignored meanwhile. The ports would have to outlast the attempt, and they belong to its staged plan.
 
 `a_reading_that_the_new_hosts_driver_has_named_outlasts_an_attempt`, in `crates/lockstep/tests/field/slow_moves.rs`, is expected to fail.
+
+## Since then
+
+[Counting trains](../counted-trains.md) closed this. A host keeps the staged inputs for 15 s after an attempt. No test of it is expected to fail any more.

@@ -36,3 +36,7 @@ latches the safe value once.
 ## Tests
 
 `a_silence_is_a_break_also_while_no_instance_runs` in `crates/testing/sim/tests/watches`, and `a_silence_while_the_run_is_stopped_is_held_for_its_resume` in `crates/lockstep/tests/field/watches.rs`.
+
+## Since then
+
+[Counting trains](../counted-trains.md) closed the rest. Any silence of over 500 ms is a lapse. No test of it is expected to fail any more.

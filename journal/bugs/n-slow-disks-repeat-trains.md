@@ -49,3 +49,7 @@ The latter were 45 while a late question was asked for ever.
 `slow_disks_make_the_leader_repeat_no_train_and_miss_none`, in `crates/testing/sim/tests/watches`, failed before. `a_flapping_input_makes_no_takeover_repeat_another_inputs_train` guards the log's times.
 `slow_round_trips_hold_no_later_train_back`, the next, and `disks_of_many_speeds_repeat_no_train` each failed without one of the three later fixes.
 `slow_disks_repeat_no_train_just_after_the_standbys_start` and the next are expected to fail.
+
+## Since then
+
+[Counting trains](../counted-trains.md) closed the rest. Reports no longer pass through the recorders. No test of it is expected to fail any more.

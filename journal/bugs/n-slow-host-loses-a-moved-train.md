@@ -24,3 +24,7 @@ A host that is silent for 4 s before it has staged the plan passes for dead, and
 
 `crates/lockstep/tests/field/slow_moves.rs`. Its first two failed before, and `a_logged_train_moves_from_a_host_that_is_silent_from_before_the_change` is expected to fail. The one in `crates/tools/service/src/change/watches.rs` covers the verdict.
 The first fix alone invented a train on each input, which `a_standbys_host_that_is_paused_as_the_standby_leaves_it_invents_no_train` in `moves.rs` showed. A host that dies [still does](n-retry-forgets-a-silent-host.md).
+
+## Since then
+
+[Counting trains](../counted-trains.md) closed this wherever a leader has heard of the train, since it is logged even in a stall. A train that a silent host has told nobody of is a stated limit. With no other driver, the move has a break. No test of it is expected to fail any more.

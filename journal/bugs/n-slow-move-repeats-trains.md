@@ -15,3 +15,7 @@ No fix was tried. Without a receipt or a sure time, the new host cannot tell the
 ## Test
 
 `a_new_home_that_misses_the_last_steps_repeats_no_logged_train`, in `crates/lockstep/tests/field/slow_moves.rs`, is expected to fail.
+
+## Since then
+
+[Counting trains](../counted-trains.md) closed this. The marks are in the plan's opening, so a host needs no last step. No test of it is expected to fail any more.

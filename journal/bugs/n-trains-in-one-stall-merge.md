@@ -1,4 +1,4 @@
-# New, and open: several trains in one stall are latched as one
+# New: several trains in one stall are latched as one
 
 Found by model-run outside testing, in 3 of 3 runs. 0.4.0 has it too.
 
@@ -27,3 +27,7 @@ One substitute has none of these faults, since it takes the first tick after the
 ## Test
 
 `each_of_several_trains_in_one_pause_is_latched`, in `crates/testing/sim/tests/watches/breaks.rs`, is expected to fail.
+
+## Since then
+
+[Counting trains](../counted-trains.md) closed this. Up to 8 trains wait on an input, and each is latched. No test of it is expected to fail any more.

@@ -70,3 +70,7 @@ holds 15 inputs, where it held 18.
 So did `a_leader_waits_for_the_takeover_although_its_two_recorders_hand_on_notes_at_different_times`.
 The move's are the last two in `crates/lockstep/tests/field/moves.rs`. The other three later cases have `a_long_train_that_only_the_old_leaders_driver_saw_is_latched_once` and the next, and `a_home_that_gets_the_lead_with_a_new_log_repeats_no_train_of_the_old_one` in `changes.rs`.
 `a_standby_that_was_away_for_minutes_repeats_no_logged_train` and `a_train_that_has_left_before_a_late_driver_reports_it_is_latched_once` are expected to fail, and show what is left.
+
+## Since then
+
+[Counting trains](../counted-trains.md) closed the rest. A late report has the same count, however late it is. No test of it is expected to fail any more.

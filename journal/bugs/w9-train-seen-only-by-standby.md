@@ -60,3 +60,7 @@ if the standby tells of it late. Trains in many groups at once [needed more](n-f
 `a_train_that_only_one_driver_reports_is_latched_once` and the next in `crates/testing/sim/tests/watches` failed before. The one after them guards against inventing.
 `through_any_faults_a_train_is_latched_whichever_drivers_report_it` passed on 600 seeds of six trains, and keeps 24. `a_train_that_only_the_leaders_driver_reports_outlives_that_hosts_power` and
 `trains_all_over_a_large_controller_outlive_the_only_host_that_has_seen_them` failed before the second fix. So did `a_train_outlives_a_standby_that_could_tell_of_it_only_once` before the third. `a_train_outlives_a_host_that_could_tell_nobody_of_it` is expected to fail.
+
+## Since then
+
+[Counting trains](../counted-trains.md) replaced the questions. A host that loses power unheard still takes its train with it, since that looks like no train. It is now a stated limit, and `a_host_that_loses_power_unheard_takes_with_it_only_a_train_that_no_other_driver_saw` tests what holds. No test of it is expected to fail any more.

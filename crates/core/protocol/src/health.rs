@@ -136,6 +136,8 @@ pub enum Wait {
     Driver(u32),
     /// An alarm: the rows that this mirror is given of that buffer do not follow those that it had.
     Forked(BufferRef),
+    /// For this input of the same driver, which is taking ticks that it has missed.
+    Scan(u32),
 }
 
 #[derive(Serialize, Deserialize)]

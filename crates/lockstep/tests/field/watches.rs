@@ -134,3 +134,28 @@ fn sensors_that_disagree_and_trains_beyond_the_cap_are_events() {
     site.order("b/client", deploy::api::Action::Resume, "post");
     eventually("eight are latched", || (tracks::pulses_since(&site, before)[0] >= 8).then_some(()));
 }
+
+#[test]
+fn status_names_the_input_for_which_the_rest_of_its_scan_waits_and_a_driver_of_its_own_ends_that() {
+    let site = Sandbox::new();
+    let model =
+        "node main(a: bool; b: int) returns (x: bool; y: int); let x = not a; y = b + 1; tel";
+    site.write("model.lus", model);
+    site.write("placement.csv", "signal,controller\na,c\nb,c\nx,c\ny,c\n");
+    site.write("safe.csv", "signal,value\na,true\n");
+    let _run =
+        site.spawn("run model.lus --placement placement.csv --field * --safe safe.csv --dir run");
+    let ticks =
+        || site.output("export --dir run x").stdout.iter().filter(|&&it| it == b'\n').count();
+    eventually("`a` runs on alone", || (ticks() > 500).then_some(()));
+
+    let both = Sensors::start(&site, "*");
+    eventually("`status` names `b`", || {
+        let said = String::from_utf8(site.output("status --dir run").stdout).unwrap();
+        (said.starts_with("stalled") && said.contains("b is making up the ticks")).then_some(())
+    });
+    both.end();
+    let (_apart, before) = (["a", "b"].map(|input| Sensors::start(&site, input)), ticks());
+    eventually("`x` moves again", || (ticks() > before + 20).then_some(()));
+    assert!(site.ok("export --dir run y").lines().count() < before, "it has waited all the same");
+}

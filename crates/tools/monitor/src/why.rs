@@ -172,6 +172,10 @@ impl<'a> Step<'a> {
             }
             Wait::Sensor(_) => ("needs a value from its sensor".into(), None),
             Wait::Driver(_) => ("needs a reading from its driver".into(), None),
+            Wait::Scan(input) => {
+                let input = &survey.manifest.inputs[input as usize].column.name;
+                (format!("needs {input} to catch up, since they share a driver"), None)
+            }
             Wait::Log => ("needs its recorders".into(), None),
             Wait::Differs(home) => (format!("differs from its home on {}", name(home)), Some(home)),
             Wait::Forked(from) => (format!("refuses the values of {}", name(from)), Some(from)),

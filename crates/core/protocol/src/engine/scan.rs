@@ -85,7 +85,13 @@ impl Engine {
     /// The other input of its scan that a field input waits for.
     pub(super) fn wait_for_scan(&self, buffer: usize) -> Option<Wait> {
         let Source::Sensor(sensor) = &self.sources[buffer] else { return None };
-        sensor.waits_for.map(|other| self.wait_for(other, self.rings[other].head()))
+        let other = sensor.waits_for?;
+        let is_catching_up =
+            self.rings[other].head() < self.rings[buffer].head() && self.idle[other].1 == 0;
+        Some(match &self.sources[other] {
+            Source::Sensor(behind) if is_catching_up => Wait::Scan(behind.input),
+            _ => self.wait_for(other, self.rings[other].head()),
+        })
     }
 
     /// Its driver's seat, and the next tick to be read. None if it has neither a reading nor a substitute.

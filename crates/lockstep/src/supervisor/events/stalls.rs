@@ -157,7 +157,9 @@ impl Stalls {
                     }
                     Some(Awaited::Controller(next.controller))
                 }
-                Wait::Sensor(it) | Wait::Driver(it) => inputs.get(&it).cloned().map(Awaited::Input),
+                Wait::Sensor(it) | Wait::Driver(it) | Wait::Scan(it) => {
+                    inputs.get(&it).cloned().map(Awaited::Input)
+                }
                 Wait::Log => Some(Awaited::Recorders),
                 Wait::Done => health.summary.hold.map(|_| Awaited::Change),
                 _ => None,

@@ -120,3 +120,26 @@ fn a_train_that_passes_while_drivers_and_controllers_stand_still_leaves_a_substi
         assert!(!track.input(0).substitutes.is_empty());
     }
 }
+
+#[test]
+fn a_train_takes_the_leaders_next_tick_whatever_the_standby_does() {
+    for seed in 0..40 {
+        let mut track = Track::new(seed, true, [0.0, 15.0][seed as usize / 20]);
+        match seed % 4 {
+            0 => track.cluster.kill(STANDBY),
+            1 => track.drivers[1] = None,
+            2 => train_for_one(&mut track, 1, false),
+            _ => {}
+        }
+        track.run(if seed % 4 == 2 { 500 } else { 0 });
+        let came_ns = track.cluster.now_ns();
+        train_for_one(&mut track, 0, false);
+        track.trains();
+        let input = track.input(0);
+        assert_eq!(
+            input.values[input.latched_ns.partition_point(|&ns| ns <= came_ns)],
+            OCCUPIED,
+            "seed {seed}"
+        );
+    }
+}

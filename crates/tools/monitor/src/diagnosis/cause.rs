@@ -32,6 +32,8 @@ pub enum Cause {
     NoInput(u32),
     /// A field input has no driver, and no safe value.
     NoReading(u32),
+    /// The other inputs of its driver wait for this input to reach their tick.
+    InputBehind(u32),
     /// `change` has told the controllers to end at this tick.
     Changing(u64),
     /// Some inputs have no reading, and their safe values stand in.
@@ -166,6 +168,15 @@ impl Cause {
             Self::Changing(tick) => {
                 ("changing", format!("a change of plan holds the streams at tick {tick}"))
             }
+            &Self::InputBehind(input) => {
+                let input = &survey.manifest.inputs[input as usize].column.name;
+                (
+                    "input_behind",
+                    format!(
+                        "{input} is making up the ticks in which it had no reading, and its driver's other inputs wait for it"
+                    ),
+                )
+            }
             &Self::NoReading(input) => {
                 let input = &survey.manifest.inputs[input as usize];
                 let controller = survey.name(input.controller as usize);
@@ -292,7 +303,7 @@ impl Cause {
                 vec![survey.node_named(&survey.manifest.feeders[feeder as usize].name)]
             }
             Self::Changing(_) => Vec::new(),
-            &Self::NoReading(input) => {
+            &Self::NoReading(input) | &Self::InputBehind(input) => {
                 vec![survey.manifest.inputs[input as usize].controller as usize]
             }
             Self::Substituted => {

@@ -167,6 +167,9 @@ impl<'a> Chains<'a> {
                 blame(self.faults.of_input(input))?;
                 return Err(once_long(idle >= LONG_WAIT, Cause::NoInput(input)));
             }
+            Wait::Scan(input) => {
+                return Err(once_long(idle >= LONG_WAIT, Cause::InputBehind(input)));
+            }
             Wait::Driver(input) => {
                 return Err(once_long(idle >= LONG_WAIT, Cause::NoReading(input)));
             }

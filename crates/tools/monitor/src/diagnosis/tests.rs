@@ -272,6 +272,7 @@ fn any_waits(idle: std::ops::Range<u32>) -> impl Strategy<Value = Survey> {
         other().prop_map(Wait::Release),
         Just(Wait::Sensor(0)),
         Just(Wait::Driver(0)),
+        Just(Wait::Scan(0)),
         Just(Wait::Log),
         Just(Wait::Pace),
     ];
