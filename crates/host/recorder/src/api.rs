@@ -28,8 +28,8 @@ pub const CLOCK: &str = "/v1/clock";
 /// `POST`: answers with a [`volumes::Volume`] that has all that is committed and in no other. It links
 /// to the rest of the zone's chain, and is not stored.
 pub const REST: &str = "/v1/rest";
-/// `POST` the numbers of some controllers: gives the [ledgers](protocol::RecorderImage::ledgers) that they have
-/// committed. Both are postcard.
+/// `POST` some controllers, each with an optional length of its log. Gives each with that length, or else its
+/// committed length, and its [ledgers](protocol::RecorderImage::ledgers) there. Both are postcard.
 pub const LEDGERS: &str = "/v1/ledgers";
 /// `POST` a [`Seal`]: stores such a volume, and answers with its name, in JSON.
 pub const SEAL: &str = "/v1/seal";

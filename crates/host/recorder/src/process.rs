@@ -134,7 +134,8 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
             }
         }
         for (logs, asker) in wishes.try_iter().filter(|_| core.era().is_some()) {
-            let ends = logs.into_iter().map(|log| core.committed_replay(&mut store, log));
+            let ends =
+                logs.into_iter().map(|(log, most)| core.committed_replay(&mut store, log, most));
             let _ = asker.send(ends.collect::<Result<_>>()?);
         }
         // Its clients are still served from the store that it has given up.

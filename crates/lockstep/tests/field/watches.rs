@@ -152,7 +152,7 @@ fn status_names_the_input_for_which_the_rest_of_its_scan_waits_and_a_driver_of_i
     let both = Sensors::start(&site, "*");
     eventually("`status` names `b`", || {
         let said = String::from_utf8(site.output("status --dir run").stdout).unwrap();
-        (said.starts_with("stalled") && said.contains("b is making up the ticks")).then_some(())
+        said.starts_with("b is making up the ticks").then_some(())
     });
     both.end();
     let (_apart, before) = (["a", "b"].map(|input| Sensors::start(&site, input)), ticks());

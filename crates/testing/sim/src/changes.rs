@@ -182,7 +182,9 @@ impl Cluster {
             let image = self.wiring.recorders[quorum::SEATS * zone as usize].clone();
             let image = image.beginning_at(|it| self.plans.start(node, it));
             for log in (0..image.logs.len()).filter(|&log| recorder.servable(log).is_some()) {
-                let Ok(replay) = recorder.committed_replay(self.disk(node), log) else { continue };
+                let Ok((_, replay)) = recorder.committed_replay(self.disk(node), log, None) else {
+                    continue;
+                };
                 let found = image.ledgers(log, &replay).expect("the log is its program's");
                 if found.iter().all(|it| it.1 >= tick) {
                     known.insert(image.logs[log].controller);

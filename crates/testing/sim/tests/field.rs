@@ -129,6 +129,28 @@ fn a_scan_stays_whole_while_one_of_its_inputs_waits_for_a_takeover() {
 }
 
 #[test]
+fn a_safe_value_that_is_not_from_its_ticks_scan_is_marked_as_a_substitute() {
+    let mut cluster = cluster(MODEL, 1, true, |input| field((input == 0).then_some(SAFE))(input));
+    let mut drivers = [HOME, STANDBY].map(|it| cluster.driver(it, 0));
+    let track = |scan| if scan % 30 < 10 { SAFE } else { CLEAR };
+    for scan in 10..600 {
+        for (driver, late) in drivers.iter_mut().zip([0, 3]) {
+            driver.scan(cluster.now_ns(), |input| Some([track(scan - late), scan][input as usize]));
+        }
+        cluster.run_for(10 * MILLISECOND).unwrap();
+    }
+    let ticks = (0..).zip(latched(&cluster, 0).iter().zip(latched(&cluster, 1)));
+    let foreign = Vec::from_iter(ticks.filter(|(_, (a, b))| **a != track(**b)).map(|it| it.0));
+    assert!(!foreign.is_empty());
+    assert_eq!(cluster.saved().inputs[0].substitutes, foreign);
+    assert_eq!(
+        cluster.health_of(HOME).unwrap().summary.substitutes,
+        0,
+        "none is a sign of a fault"
+    );
+}
+
+#[test]
 fn an_input_that_comes_late_catches_up_with_its_scan() {
     let model = "node main(a, b: int) returns (x, y: int); let x = a + 0; y = a + b; tel";
     let mut cluster = cluster(model, 1, false, field(None));

@@ -6,7 +6,7 @@ use super::trains::Trains;
 use crate::appender::Appender;
 use crate::command::Command;
 use crate::entry::{MAX_RECORD, Record};
-use crate::field::Next;
+use crate::field::{Next, Verdict};
 use crate::health::Wait;
 use crate::offer::{LastTwo, Offer, ROWS_STEP};
 use crate::ring::{Ring, Tick};
@@ -171,7 +171,8 @@ impl Sensor {
             self.pending.push_back(entry);
             self.trains.iter_mut().for_each(|it| it.ledger.latch(bits));
             if is_substitute {
-                log.substitutes += 1;
+                let verdict = self.trains.as_ref().and_then(|it| it.verdict);
+                log.substitutes += u64::from(!verdict.is_some_and(Verdict::shows_train));
             } else {
                 self.held = bits;
             }

@@ -22,6 +22,8 @@ use quorum::Writer;
 /// So many times as long as for a reading, a leader waits for a standby that vouches to be elected. That
 /// covers the slowest disks.
 const ELECTION: u32 = 10;
+/// The same for one that vouches, and does not yet count as the better. That covers its driver's probation.
+const RECOVERY: u32 = 3;
 /// After a takeover, the least part of the usual wait, as a divisor.
 const AFTER_TAKEOVER: u32 = 4;
 /// The other instance mostly reports a change within this time, unasked.
@@ -247,7 +249,8 @@ impl Inputs {
             _ => Life::Silent,
         };
         let sources = &lead.sources;
-        let hands_over = *blind > 0 && is_outdone && lead.waited < ELECTION * self.patience;
+        let waits = if is_outdone { ELECTION } else { RECOVERY };
+        let hands_over = *blind > 0 && lead.waited < waits * self.patience;
         let patience = match lead.waited < self.patience {
             true => Patience::Lasts,
             false if hands_over => Patience::AwaitsTakeover,
@@ -266,9 +269,6 @@ impl Inputs {
             lead.differs &= !agree;
             if verdict.is_stuck || !agree && now >= sources.stirred + UNASKED {
                 reports.want(at);
-            } else if sources.watch(other).is_some_and(|it| it.reads_safe) {
-                // It may be the last to show the train, and the flag must not fall for that.
-                reports.keep_live(at, now);
             }
         }
         if verdict.differs && !core::mem::replace(&mut lead.differs, true) {

@@ -1,7 +1,7 @@
 //! Takes one input's ledger from a plan to the next, in which other drivers may be its sources.
 //!
 //! No leader can hear a host that has yet to join it. So `change` hears the old and the new sources in rounds,
-//! and notes what each had counted at a moment when both were quiet. With the old source's last mark, that
+//! and notes what each had counted whenever both were quiet. With the old source's last mark, that
 //! gives the new source's mark. All times are on the clock of `change`.
 
 use super::{Ledger, Mark, SKEW, SOURCES, Watch};
@@ -39,8 +39,19 @@ pub struct Move {
     pub(super) first: [Option<Watch>; SOURCES],
     /// For the old sources and then the new: the latest watch, and since when that has been known.
     pub(super) known: [[Option<(Watch, Duration)>; SOURCES]; 2],
-    /// By new source and old: their watches when both were first quiet, since either last lapsed.
-    pub(super) quiet: [[Option<[Watch; 2]>; SOURCES]; SOURCES],
+    /// By new source, and then by old.
+    meetings: [[Option<Meeting>; SOURCES]; SOURCES],
+}
+
+/// The watches of a new source and an old source, when both were last quiet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Meeting {
+    new: Watch,
+    old: Watch,
+    /// The trains that the new source has counted until then, and the old has missed.
+    extra: u64,
+    /// Whether the new source has since been quiet with the other old source only.
+    is_outdated: bool,
 }
 
 impl Move {
@@ -60,21 +71,29 @@ impl Move {
                 *known.insert(known.filter(|it| it.0 == watch).unwrap_or((watch, ended)));
             *steady = Some((watch, since, began.saturating_sub(age)));
         }
-        for (new, quiet) in steady[1].into_iter().zip(&mut self.quiet) {
-            for (old, quiet) in steady[0].into_iter().zip(quiet) {
-                let Some((new, old)) = new.zip(old) else { continue };
-                let is_of = |then, now| Mark::new(then, 0).is_of(now);
-                let holds = quiet.is_some_and(|it| is_of(it[0], new.0) && is_of(it[1], old.0));
-                if !holds && new.2.min(old.2) > new.1.max(old.1) + SKEW {
-                    *quiet = Some([new.0, old.0]);
-                }
+        for (new, meetings) in steady[1].into_iter().zip(&mut self.meetings) {
+            let Some((new, since, scanned)) = new else { continue };
+            let quiet =
+                steady[0].map(|it| it.filter(|it| scanned.min(it.2) > since.max(it.1) + SKEW));
+            for ((old, meeting), first) in quiet.into_iter().zip(meetings).zip(self.first) {
+                let Some((old, ..)) = old else {
+                    meeting.iter_mut().for_each(|it| it.is_outdated |= quiet != [None; SOURCES]);
+                    continue;
+                };
+                let gained = meeting.map_or(new.count, |it| Mark::new(it.new, 0).tally(new));
+                let before = meeting.map(|it| it.old).or(first).map(|it| Mark::new(it, 0));
+                let missed = before
+                    .filter(|it| it.is_of(old))
+                    .map_or(0, |it| gained.saturating_sub(it.tally(old)));
+                let extra = meeting.map_or(0, |it| it.extra) + missed;
+                *meeting = Some(Meeting { new, old, extra, is_outdated: false });
             }
         }
     }
 
     /// Whether a new source has been quiet with an old one.
     pub fn has_met(&self, new: usize) -> bool {
-        self.quiet[new].iter().any(Option::is_some)
+        self.meetings[new].iter().any(Option::is_some)
     }
 
     /// The next plan's ledger, from the one that follows the old plan's last tick.
@@ -101,16 +120,20 @@ impl Move {
         // Any train that it has counted came after the first round.
         let least = |watch: Watch| first.map(|total| total + watch.count);
         let Some((latest, _)) = self.known[1][source] else { return first.map(Mark::before_boot) };
-        let quiet = self.quiet[source].into_iter().enumerate().filter_map(|(other, quiet)| {
-            let [own, others] = quiet.filter(|it| it[0].boot == latest.boot)?;
-            Some(Mark::new(own, total_at(other, others)?.max(least(own).unwrap_or(0))))
+        let marks = self.meetings[source].into_iter().enumerate().filter_map(|(other, meeting)| {
+            let Meeting { new, old, extra, is_outdated } = meeting?;
+            Some((is_outdated, Mark::new(new, total_at(other, old)? + extra)))
         });
         let unvouched = || Some(Mark { lapses: u64::MAX, ..Mark::new(latest, least(latest)?) });
-        quiet.max_by_key(|mark| (mark.is_of(latest), mark.tally(latest))).or_else(unvouched)
+        // An old source that has missed a train has been marked anew, which makes its totals too high.
+        let best = marks.min_by_key(|&(is_outdated, mark)| {
+            (!mark.is_of(latest), is_outdated, mark.tally(latest))
+        });
+        best.map(|it| it.1).or_else(unvouched)
     }
 
-    /// Whether an old source has now counted a train that is neither in the `carried` ledger nor known to any
-    /// source of the next plan, in the rounds that it has heard and then in those that `later` has.
+    /// Whether the sources of the next plan, as `later` has heard them, are all behind a train that an old source
+    /// had counted by now. They would miss that train, or take their next for it.
     pub fn would_lose(
         &self,
         later: &Self,
@@ -118,13 +141,68 @@ impl Move {
         carried: Ledger,
         origins: [Option<Origin>; SOURCES],
     ) -> bool {
-        let tallies = (0..SOURCES).filter_map(|source| {
+        let watches = (0..SOURCES).filter_map(|source| {
             let (watch, _) = match origins[source]? {
                 Origin::Kept(old) => later.known[0][old],
                 Origin::New => later.known[1][source],
             }?;
-            carried.tally(source, watch)
+            Some((source, watch))
         });
-        self.carry(old, origins).total > tallies.fold(carried.total, u64::max)
+        let most = watches.clone().filter_map(|it| carried.tally(it.0, it.1)).max().unwrap_or(0);
+        // Another attempt would mark only a new source anew.
+        let can_be_marked = |(source, watch): (usize, _)| {
+            origins[source] == Some(Origin::New) && carried.is_unbroken(source, watch)
+        };
+        let known = if watches.clone().any(can_be_marked) { most } else { most.max(carried.total) };
+        self.carry(old, origins).total > known
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ORIGINS: [Option<Origin>; SOURCES] = [Some(Origin::New), None];
+
+    /// Sources 0 and 1 are old, and source 2 is new.
+    fn watch(source: usize, count: u64) -> Watch {
+        Watch { count, ..Watch::begin(1 + source as u64, false) }
+    }
+
+    /// Each round has the three sources' counts, and comes a second after the last.
+    fn heard(rounds: &[[u64; 3]]) -> Move {
+        let mut rounds = (1..).zip(rounds).map(|(second, counts)| {
+            let sight =
+                |it: usize| Some(Sighting { watch: watch(it, counts[it]), age: Duration::ZERO });
+            let time = Duration::from_secs(second);
+            Round { began: time, ended: time, old: [sight(0), sight(1)], new: [sight(2), None] }
+        });
+        let mut heard = Move::new(rounds.next().unwrap());
+        rounds.for_each(|round| heard.hear(round));
+        heard
+    }
+
+    /// Of a leader that has latched every train that these counts show, and has aligned its sources.
+    fn aligned(counts: [u64; 3]) -> Ledger {
+        let total = counts[0].max(counts[1]);
+        let marks = [0, 1].map(|it| Some(Mark::new(watch(it, counts[it]), total)));
+        Ledger { total, marks, ..Ledger::unwatched(1) }
+    }
+
+    #[test]
+    fn a_train_that_some_drivers_miss_during_a_move_is_one_train_to_the_new_source() {
+        for counts in [[1, 1, 0], [0, 1, 1], [1, 0, 1], [0, 0, 1], [1, 0, 0], [1, 1, 1]] {
+            let carried = heard(&[[0; 3], [0; 3], counts, counts]).carry(aligned(counts), ORIGINS);
+            assert_eq!(carried.tally(0, watch(2, counts[2])), Some(1), "{counts:?}");
+        }
+    }
+
+    #[test]
+    fn a_move_is_not_confirmed_if_the_new_source_has_missed_a_train_since_it_was_last_quiet() {
+        for (new, is_refused) in [(0, true), (1, false)] {
+            let (then, old) = (heard(&[[0; 3], [0; 3], [1, 1, 0]]), aligned([1, 1, 0]));
+            let later = heard(&[[1, 1, new]]);
+            assert_eq!(then.would_lose(&later, old, then.carry(old, ORIGINS), ORIGINS), is_refused);
+        }
     }
 }

@@ -5,9 +5,8 @@
 //!          <-- reports: an echo of that, and the watches of 32 inputs ----
 //! ```
 //!
-//! A report travels when it changes or is asked for. The leader asks once a second, ten times as often
-//! while the other holds an input safe, and at every second tick while the two drivers do not agree.
-//! Each cell stands alone, so none waits for another.
+//! A report travels when it changes or is asked for. The leader asks once a second, and at every second
+//! tick while the two drivers do not agree. Each cell stands alone, so none waits for another.
 
 use super::cells::{put_time, take_time};
 use super::{FieldImage, MAX_INPUTS, Report, Watch};
@@ -22,10 +21,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub(super) const INPUTS_PER_REPORT: usize = 32;
 const _: () = assert!(MAX_INPUTS / INPUTS_PER_REPORT <= u64::BITS as usize);
 pub(crate) const CHALLENGE_BYTES: usize = 3 * MAX_VARINT;
-/// Between two challenges: at most, at least, and to keep a source live.
+/// Between two challenges: at most, and at least.
 const CALM: Duration = Duration::from_secs(1);
 const URGENT: Duration = Duration::from_millis(30);
-const HOLDING: Duration = Duration::from_millis(90);
 /// What a report says of an input's reading, before its watch.
 const UNREAD: u8 = 0;
 const STALE: u8 = 1;
@@ -121,12 +119,6 @@ impl Reports {
     /// The leader needs a fresh report of an input.
     pub fn want(&mut self, input: usize) {
         self.parts[input / INPUTS_PER_REPORT].is_wanted = true;
-    }
-
-    /// The leader needs the source of an input to stay live.
-    pub fn keep_live(&mut self, input: usize, now: Duration) {
-        let part = &mut self.parts[input / INPUTS_PER_REPORT];
-        part.is_wanted |= now >= part.asked + HOLDING;
     }
 
     /// Whether the other instance has left a challenge for this input unanswered for a lease.

@@ -64,8 +64,6 @@ pub struct Verdict {
     has_passed: bool,
     /// Some source that is not silent reads the safe value.
     is_held: bool,
-    /// A live source does.
-    is_read: bool,
     /// The input lacks a value from the leader's own source, or a source that vouches.
     pub is_stuck: bool,
     /// And the leader has stopped waiting for that.
@@ -80,9 +78,9 @@ pub struct Verdict {
 pub enum Next {
     /// The value of the leader's own source, which is not the safe value.
     Reading,
-    /// The safe value, which a live source reads.
+    /// The safe value, which that source reads.
     Train,
-    /// The safe value, for a train that has left or for want of a watch.
+    /// The safe value, for a train that it does not show, or for want of a watch.
     Substitute,
 }
 
@@ -90,13 +88,19 @@ impl Verdict {
     /// None if the input has to wait.
     #[inline]
     pub fn next(self, ledger: &Ledger) -> Option<Next> {
-        let safe = if self.is_read && self.own.is_some() { Next::Train } else { Next::Substitute };
+        let safe = if self.own == Some(true) { Next::Train } else { Next::Substitute };
         match self.own {
             _ if self.has_failed => Some(safe),
             Some(_) if self.is_next_safe(ledger) => Some(safe),
             Some(false) if self.is_vouched => Some(Next::Reading),
             _ => None,
         }
+    }
+
+    /// Whether all is well, and some source reads the safe value. A substitute is then no sign of a fault.
+    #[inline]
+    pub fn shows_train(self) -> bool {
+        self.is_held && !self.is_stuck
     }
 
     #[inline]
@@ -188,7 +192,6 @@ impl Sources {
             let vouches = ledger.is_unbroken(source, watch);
             verdict.is_vouched |= vouches;
             verdict.has_passed |= vouches && ledger.tally(source, watch) == Some(ledger.total);
-            verdict.is_read |= watch.reads_safe;
             verdict.own = verdict.own.or((source == own).then_some(watch.reads_safe));
         }
         // A source that still shows a train which has been latched, and has left, gives no other value.
@@ -196,10 +199,6 @@ impl Sources {
         verdict.is_stuck = !(has_value && verdict.is_vouched);
         verdict.has_failed =
             verdict.is_stuck && (verdict.has_failed || patience == Patience::Spent);
-        if verdict.has_failed && verdict.is_vouched && ledger.is_safe && ledger.owed > 0 {
-            // The substitute stands for the trains that only another source can see meanwhile.
-            (ledger.owed, ledger.is_broken) = (0, true);
-        }
         verdict
     }
 

@@ -132,13 +132,15 @@ impl Recorder {
         Self::replay_to(store, log, end)
     }
 
-    /// The entries that a restart would read if the log ended with its last committed one.
+    /// The committed length of a log, or `most` if that is less, and the entries that a restart there would read.
     pub fn committed_replay<S: Store>(
         &self,
         store: &mut S,
         log: usize,
-    ) -> Result<Vec<Entry>, S::Error> {
-        Self::replay_to(store, log, self.ledger.replicas[log].meta().settled)
+        most: Option<u64>,
+    ) -> Result<(u64, Vec<Entry>), S::Error> {
+        let end = self.ledger.replicas[log].meta().settled.min(most.unwrap_or(u64::MAX));
+        Ok((end, Self::replay_to(store, log, end)?))
     }
 
     fn replay_to<S: Store>(store: &mut S, log: usize, end: u64) -> Result<Vec<Entry>, S::Error> {

@@ -90,7 +90,7 @@ fn a_sensor_that_sticks_holds_its_input_safe_at_the_full_rate_and_is_a_finding()
         }
         let input = track.input(0);
         assert!(input.values[before + 10..before + 250].iter().all(|&it| it == OCCUPIED));
-        assert_eq!(input.substitutes.len(), 0, "seed {seed}");
+        assert_eq!(input.substitutes.contains(&(before as u64 + 100)), stuck == 1, "seed {seed}");
         assert_eq!(findings(&mut track), [(0, Finding::Disagreement)]);
         assert_eq!(track.trains(), [1, 0]);
     }
@@ -142,4 +142,33 @@ fn a_train_takes_the_leaders_next_tick_whatever_the_standby_does() {
             "seed {seed}"
         );
     }
+}
+
+#[test]
+fn a_standby_whose_driver_falters_as_the_leaders_dies_still_takes_over_with_no_substitute() {
+    for seed in 0..24 {
+        let mut track = Track::new(seed, true, 0.0);
+        let [_, standbys] = std::mem::take(&mut track.drivers);
+        track.run(150 + 5 * seed);
+        track.drivers[1] = standbys;
+        assert_eq!((track.trains(), track.leads(STANDBY)), ([0, 0], true), "seed {seed}");
+    }
+}
+
+#[test]
+fn trains_that_only_the_standby_can_see_are_latched_once_the_leader_has_a_reading_again() {
+    let mut track = Track::new(1, true, 0.0);
+    // Each instance keeps a driver for one input, so neither is the better.
+    let mut drivers = [HOME, STANDBY].map(|it| track.cluster.driver(it, 0));
+    let mut returning = track.cluster.driver(HOME, 1);
+    for scan in 0..700 {
+        let (now_ns, is_there) =
+            (track.cluster.now_ns(), (200..500).contains(&scan) && scan % 100 < 20);
+        drivers[0].scan(now_ns, |input| (input == 1).then_some(0));
+        drivers[1].scan(now_ns, |input| (input == 0).then_some(is_there.into()));
+        returning.scan(now_ns, |input| (input == 0 && scan >= 500).then_some(0));
+        track.cluster.run_for(10 * MILLISECOND).unwrap();
+    }
+    // The first is the substitute.
+    assert_eq!([0, 1].map(|input| track.arrivals(input)), [1 + 3, 0]);
 }

@@ -1,6 +1,6 @@
-//! An input's flag is true only at the ticks at which a driver reads what is latched.
+//! An input's flag is true only at the ticks at which the leader's driver reads what is latched.
 
-use crate::track::{FIELD, HOME, READERS, STANDBY, Track};
+use crate::track::{FIELD, HOME, READERS, Track};
 use protocol::field::Declared;
 
 /// No equation joins the flag to its input.
@@ -30,23 +30,27 @@ fn changes(track: &mut Track) -> Vec<(u64, u64)> {
 }
 
 #[test]
-fn a_flag_is_true_throughout_a_train_and_a_takeover() {
-    for seed in 0..16 {
-        let mut track = track(seed, true);
-        track.train(200);
-        track.cluster.kill([HOME, STANDBY][seed as usize % 2]);
-        track.train(800);
-        assert_eq!(changes(&mut track)[..2], [(0, 1), (1, 1)], "seed {seed}");
-        assert!(seed % 2 == 1 || track.input(0).substitutes.is_empty(), "seed {seed}");
+fn a_flag_is_true_throughout_a_train_on_a_controller_with_no_standby() {
+    for seed in 0..8 {
+        let mut track = track(seed, false);
+        track.train(700 + 37 * seed);
+        assert_eq!(changes(&mut track), [(0, 1), (1, 1), (0, 1)], "seed {seed}");
     }
 }
 
 #[test]
-fn a_flag_is_true_throughout_long_trains_that_two_drivers_see() {
+fn with_a_standby_a_flag_is_false_only_at_a_trains_ends_also_if_the_leader_dies_under_it() {
     for seed in 0..32 {
         let mut track = track(seed, true);
+        track.train(200);
+        if seed % 2 == 0 {
+            track.cluster.kill(HOME);
+        }
         track.train(700 + 37 * seed);
-        assert_eq!(changes(&mut track), [(0, 1), (1, 1), (0, 1)], "seed {seed}");
+        let changes = changes(&mut track);
+        let valid = Vec::from_iter(changes.iter().filter(|it| it.1 == 1).map(|it| it.0));
+        assert_eq!((valid, track.arrivals(0)), (vec![0, 1, 0], 1), "seed {seed}");
+        assert!(track.input(0).substitutes.len() <= 2, "seed {seed}");
     }
 }
 

@@ -201,15 +201,12 @@ impl<'a> Archive<'a> {
         let inputs = ticks.keys().map(|&input| &self.cluster.manifest.inputs[input]);
         let controllers =
             Vec::from_iter(BTreeMap::from_iter(inputs.map(|it| (it.controller, it.zone))));
-        let check = |bytes: net::Bytes| {
-            let all: Vec<(usize, u64, Ledger)> = postcard::from_bytes(&bytes).or(Err(UNFIT))?;
+        let check = |all: recorders::Ledgers| {
             let is_behind = all.iter().any(|it| ticks.get(&it.0).is_some_and(|&end| it.1 < end));
             if is_behind { Err(BEHIND.to_owned()) } else { Ok(all) }
         };
         let zones = BTreeSet::from_iter(controllers.iter().map(|it| it.1));
-        let body = postcard::to_stdvec(&Vec::from_iter(controllers.iter().map(|it| it.0)));
-        let body = body.expect("a vector has room");
-        let running = |it: &mut Recorders| it.same_answer(api::LEDGERS, &body, check);
+        let running = |it: &mut Recorders| it.ledgers(controllers.iter().map(|it| it.0), check);
         let all = self.in_each(zones.into_iter(), |zone| {
             zone.ask(running, |_| Ok(Err("they have stopped".into())))
         })?;

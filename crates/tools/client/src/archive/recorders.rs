@@ -6,6 +6,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use net::{Client, Endpoint};
 use recorder::agreement::{self, Agreed, Counts, Patience, Poll, UNFIT, WITNESSES, shared_start};
 use recorder::api::{self, Column, Phase, Progress, Read, Series, Status, Verdict};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::{runtime::Runtime, time::timeout};
@@ -32,6 +33,8 @@ pub struct Recorders {
     /// By how much the time limits of a request are stretched.
     pub slowness: u32,
 }
+
+pub type Ledgers = Vec<(usize, u64, protocol::field::Ledger)>;
 
 impl Recorders {
     pub fn new(cluster: &Cluster, zone: u32) -> Result<Self, Error> {
@@ -236,6 +239,32 @@ impl Recorders {
             accept(bytes.map_err(|error| error.to_string())?)
         };
         self.runtime.block_on(agreement::same_answer(self.endpoints.iter().map(&ask)))
+    }
+
+    /// The ledgers of these controllers, on which two recorders agree, each with its input and its ticks. Trains are logged
+    /// even while no tick is. So if the first answers differ, all are asked for the same lengths of the logs.
+    pub fn ledgers(
+        &mut self,
+        controllers: impl Iterator<Item = u32>,
+        accept: impl Fn(Ledgers) -> Result<Ledgers, String>,
+    ) -> Result<Ledgers, String> {
+        let parse = |bytes: net::Bytes| {
+            postcard::from_bytes::<Vec<(u32, u64, Ledgers)>>(&bytes).or(Err(UNFIT.to_owned()))
+        };
+        let accept = |bytes| accept(parse(bytes)?.into_iter().flat_map(|it| it.2).collect());
+        let encode = |asked: BTreeMap<u32, Option<u64>>| {
+            postcard::to_stdvec(&asked).expect("a vector has room")
+        };
+        let (latest, limit) =
+            (encode(controllers.map(|it| (it, None)).collect()), READ_LIMIT * self.slowness);
+        self.same_answer(api::LEDGERS, &latest, accept).or_else(|_| {
+            let logs = self.in_turn(HEDGE, async |client, recorder| {
+                let bytes = client.post(recorder, api::LEDGERS, latest.clone(), limit).await;
+                parse(bytes.map_err(|error| error.to_string())?)
+            })?;
+            let lengths = encode(logs.into_iter().map(|it| (it.0, Some(it.1))).collect());
+            self.same_answer(api::LEDGERS, &lengths, accept)
+        })
     }
 
     /// The recorder that seals gets a peer's verdict by itself.

@@ -1,10 +1,9 @@
 //! The side of [`deploy::change`] that `change` has. It goes on without any host that it can spare.
 
 use super::Ending;
+use super::sources::Listener;
 use crate::{Error, Tell};
-use deploy::change::{
-    Arrival, DISPLACED, LEASE, Limit, NOT_DECIDED, Step, crosscheck, pack, sources,
-};
+use deploy::change::{Arrival, DISPLACED, LEASE, Limit, NOT_DECIDED, Step, crosscheck, pack};
 use deploy::past::Base;
 use deploy::{Cluster, Manifest, Role, api};
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -26,8 +25,6 @@ const SOON: Duration = Duration::from_secs(30);
 const EVENTUALLY: Duration = Duration::from_secs(24 * 60 * 60);
 /// For a host that is copying history to show that it and its disk still work.
 const MEANWHILE: Duration = Duration::from_secs(12);
-/// For a step that the change can do without, while the streams stand still.
-const BRIEFLY: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(200);
 const REMINDER: Duration = Duration::from_secs(3);
 /// While the streams stand still, a third recorder gets this much longer than the other two.
@@ -126,28 +123,10 @@ impl<'a> Hosts<'a> {
         self.take(self.up().into_iter().map(|host| (host, step(host))).collect(), limit, |_| false);
     }
 
-    /// Leaves out the hosts that are down. One that gives no answer is not taken for down.
-    pub fn hear_sources(
-        &self,
-        requests: impl Iterator<Item = (u32, sources::Request)>,
-    ) -> BTreeMap<u32, Result<Vec<sources::Found>, Error>> {
-        let ask = async |(host, request): (u32, sources::Request)| {
-            let site = &self.next.sites[&host];
-            let path = format!("{}/{}", sources::ROUTE, site.token);
-            let answer =
-                self.client.post_json(api::supervisor(host), &path, &request, BRIEFLY).await;
-            (
-                host,
-                answer.map_err(|it| Error::Unwatched {
-                    name: site.name.clone(),
-                    cause: it.to_string(),
-                }),
-            )
-        };
-        let up = self.up();
-        let answers =
-            futures_util::future::join_all(requests.filter(|it| up.contains(&it.0)).map(ask));
-        self.runtime.block_on(answers).into_iter().collect()
+    /// For the hosts that are up now.
+    pub fn listener(&self) -> Listener<'a> {
+        let (client, runtime) = (self.client.clone(), self.runtime.handle().clone());
+        Listener { next: self.next, up: self.up(), client, runtime }
     }
 
     /// Sends a request for a cross-check. Planning may take minutes, so the host must show meanwhile that it lives.

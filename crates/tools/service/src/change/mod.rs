@@ -377,12 +377,13 @@ impl<'a> Change<'a> {
         let is_even = matches!(self.course, Course::Even(_));
         hosts.hold(if is_even { limit } else { Limit::at(self.ends.least()) });
         let end = || {
-            let (rests, mut handover) = match is_even {
-                true => self.end_evenly(planned, tick, |timeline, ends| {
-                    timeline.archive.rests(|it| ends.are_in(it))
-                }),
-                false => self.end_unevenly(planned, ahead),
-            }?;
+            let (rests, mut handover) =
+                sources.hear_during(hosts.listener(), || match is_even {
+                    true => self.end_evenly(planned, tick, |timeline, ends| {
+                        timeline.archive.rests(|it| ends.are_in(it))
+                    }),
+                    false => self.end_unevenly(planned, ahead),
+                })?;
             self.carry_trains(planned, hosts, sources, &mut handover)?;
             Ok((rests, handover))
         };

@@ -5,18 +5,43 @@
 
 use super::hosts::{Hosts, hosts_of};
 use crate::Error;
-use deploy::change::sources::{Found, Request};
+use deploy::change::sources::{Found, ROUTE, Request};
 use deploy::{Cluster, FieldSettings, Manifest};
 use protocol::field::{Ledger, Move, Origin, Round, SKEW, SOURCES};
 use provision::NextPlan;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
+use tokio::sync::oneshot;
 
 /// How long a change waits for the drivers of the hosts that gain inputs.
 const NEW_DRIVERS: Duration = Duration::from_secs(2);
 /// Between two rounds that are to show a source quiet. A scan may be half a lease old.
 const ROUND: Duration = Duration::from_millis(160);
+
+/// How long a host may take to answer. One that does not is not taken for down.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Asks hosts what their drivers have counted.
+pub struct Listener<'a> {
+    pub next: &'a NextPlan,
+    pub up: Vec<u32>,
+    pub client: net::Client,
+    pub runtime: tokio::runtime::Handle,
+}
+
+impl Listener<'_> {
+    async fn ask(&self, (host, request): (u32, Request)) -> (u32, Result<Vec<Found>, Error>) {
+        let site = &self.next.sites[&host];
+        let (to, path) = (deploy::api::supervisor(host), format!("{ROUTE}/{}", site.token));
+        let answer = self.client.post_json(to, &path, &request, PATIENCE).await;
+        (
+            host,
+            answer
+                .map_err(|it| Error::Unwatched { name: site.name.clone(), cause: it.to_string() }),
+        )
+    }
+}
 
 pub struct Sources {
     began: Instant,
@@ -109,6 +134,31 @@ impl Sources {
 
     /// Asks every host of each input that moves. Gives the first whose driver retires and that has not answered.
     pub fn hear(&mut self, hosts: &Hosts) -> Result<(), Error> {
+        let listener = hosts.listener();
+        listener.runtime.block_on(self.round(&listener))
+    }
+
+    /// Goes on hearing them during `work`, so that the new sources' marks are recent.
+    pub fn hear_during<T>(&mut self, listener: Listener, work: impl FnOnce() -> T) -> T {
+        let (working, done) = oneshot::channel::<()>();
+        let rounds = async {
+            loop {
+                _ = self.round(&listener).await;
+                tokio::time::sleep(ROUND / 2).await;
+            }
+        };
+        std::thread::scope(|scope| {
+            let _working = working;
+            scope.spawn(|| {
+                listener.runtime.block_on(async {
+                    tokio::select! { _ = rounds => {}, _ = done => {} }
+                })
+            });
+            work()
+        })
+    }
+
+    async fn round(&mut self, listener: &Listener<'_>) -> Result<(), Error> {
         let mut names = BTreeMap::<u32, BTreeSet<&String>>::new();
         for place in self.inputs.iter().filter(|it| it.moves()).flat_map(|it| [&it.old, &it.new]) {
             place
@@ -119,9 +169,11 @@ impl Sources {
         let requests = names.into_iter().map(|(host, names)| {
             (host, Request { staged: self.staged, inputs: names.into_iter().cloned().collect() })
         });
-        let (began, answers) = (self.began.elapsed(), hosts.hear_sources(requests));
+        let asked = requests.filter(|it| listener.up.contains(&it.0)).map(|it| listener.ask(it));
+        let asked = Vec::from_iter(asked);
+        let (began, answers) = (self.began.elapsed(), futures_util::future::join_all(asked).await);
         let (ended, mut found) = (self.began.elapsed(), HashMap::new());
-        for (&host, answer) in &answers {
+        for &(host, ref answer) in &answers {
             self.answered.extend(answer.is_ok().then_some(host));
             for Found { input, instance, is_ahead, sighting } in answer.iter().flatten() {
                 found.insert((host, input.as_str(), *instance as usize, *is_ahead), *sighting);
