@@ -159,3 +159,30 @@ fn status_names_the_input_for_which_the_rest_of_its_scan_waits_and_a_driver_of_i
     eventually("`x` moves again", || (ticks() > before + 20).then_some(()));
     assert!(site.ok("export --dir run y").lines().count() < before, "it has waited all the same");
 }
+
+#[test]
+fn changes_amid_a_stream_of_trains_latch_each_once_with_a_recorder_down() {
+    let site = Sandbox::new();
+    let [_h1, _h2, h3, _h4] = tracks::start(&site, "['hut']");
+    let [busy, _quiet] = tracks::drivers(&site, "h4");
+    let (first, mut passed) = (tracks::await_clear(&site), 0);
+    drop(h3);
+    for _ in 0..2 {
+        let change = site.spawn(&format!("change --bundles b {} --yes", tracks::PLAN));
+        while is_alive(change.pid()) {
+            busy.see_train();
+            std::thread::sleep(field::LEASE);
+            busy.fall_silent(Duration::ZERO);
+            passed += 1;
+        }
+        change.expect(0, "");
+    }
+    site.await_more("b/client", 50);
+    let ([latched, _], longest) = (tracks::pulses_since(&site, first), busy.end());
+    let has_overflowed =
+        || latched < passed && site.ok("events --dir b/client").contains("trains were waiting");
+    assert!(
+        latched == passed || longest > field::LEASE || has_overflowed(),
+        "{latched} of {passed}"
+    );
+}

@@ -212,7 +212,10 @@ fn a_run_with_logged_trains_and_sets_goes_on_through_a_restart_a_set_and_a_chang
     assert_eq!(last_inputs(), "true,false,7");
     site.ok(&format!("set --dir {name} button true"));
     assert_eq!(last_inputs(), "true,true,7");
+    let is_old = || site.status_of(name).unwrap().to_string().contains("old_plan");
+    assert!(is_old(), "its leaders cannot hear their standbys' drivers");
     site.ok(&format!("change --dir {name} {model} --yes"));
     assert_eq!(last_inputs(), "true,true,7");
+    assert!(!is_old());
     assert_whole(&site, name, name);
 }

@@ -14,7 +14,7 @@ use deploy::Cluster;
 use deploy::past::Base;
 use protocol::field::Ledger;
 use quorum::Epoch;
-use recorder::agreement::{BEHIND, UNFIT};
+use recorder::agreement::BEHIND;
 use recorder::api::{self, Column, History, Progress, Series, Span, Status};
 use recorders::{HEDGE, Recorders};
 use std::collections::{BTreeMap, BTreeSet, HashMap, btree_map::Entry};
