@@ -74,7 +74,7 @@ We removed twelve rules in turn, and the quick runs caught eleven. They miss a b
   input safe, what is no substitute comes from one scan, and `valid` is true while any driver reads the value. To wait for both drivers would stall every scan at each train's end. We gave up the last: `valid` now speaks of the leader's driver alone.
   That also saved ten challenges a second under every train.
 - **A move kept the first moment at which its sources were quiet.** Outside testing found 13 faults in 62 moves under load, where a driver had missed a 50 ms train since: a later train was lost, or that one was repeated. `change` now keeps the last such moment, hears the
-  sources up to the decision, and tries again if all new sources are behind.
+  sources up to the decision, and tries again if all new sources are behind. The first fix took the lower of two old sources' totals, which is too low beside a paused standby, so two tests' moves never ended. The model check then found that the second lost a train of an old driver that restarted.
 - **A leader with no reading let its substitute stand for the trains that the standby counted.** That merged trains which a source had vouched for, so they now stay owed. It also gave up on a standby whose driver was only on probation.
 - **A new host that restarted after the staging had no mark**, and lost its trains. It now counts from the round before the staging.
 - A new driver needs the skew and two round trips before it vouches. One test gave it 150 ms on a network of 25 ms each way, which was enough before.

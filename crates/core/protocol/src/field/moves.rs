@@ -98,11 +98,15 @@ impl Move {
 
     /// The next plan's ledger, from the one that follows the old plan's last tick.
     pub fn carry(&self, mut old: Ledger, origins: [Option<Origin>; SOURCES]) -> Ledger {
-        for (source, known) in self.known[0].into_iter().enumerate() {
-            // Another boot may be older than the mark.
-            let is_marked =
-                |watch: &Watch| old.marks[source].is_some_and(|it| it.boot == watch.boot);
-            known.map(|it| it.0).filter(is_marked).map(|watch| old.count(source, watch));
+        for source in 0..SOURCES {
+            let met = self.meetings.iter().filter_map(|it| Some(it[source]?.old));
+            // Another boot than the mark's may be older than the mark.
+            let boot = old.marks[source].map(|it| it.boot);
+            for watch in
+                met.chain(self.known[0][source].map(|it| it.0)).filter(|it| Some(it.boot) == boot)
+            {
+                old.count(source, watch);
+            }
         }
         let marks = core::array::from_fn(|source| match origins[source]? {
             Origin::Kept(source) => old.marks[source],
@@ -120,16 +124,24 @@ impl Move {
         // Any train that it has counted came after the first round.
         let least = |watch: Watch| first.map(|total| total + watch.count);
         let Some((latest, _)) = self.known[1][source] else { return first.map(Mark::before_boot) };
-        let marks = self.meetings[source].into_iter().enumerate().filter_map(|(other, meeting)| {
-            let Meeting { new, old, extra, is_outdated } = meeting?;
-            Some((is_outdated, Mark::new(new, total_at(other, old)? + extra)))
-        });
-        let unvouched = || Some(Mark { lapses: u64::MAX, ..Mark::new(latest, least(latest)?) });
-        // An old source that has missed a train has been marked anew, which makes its totals too high.
-        let best = marks.min_by_key(|&(is_outdated, mark)| {
-            (!mark.is_of(latest), is_outdated, mark.tally(latest))
-        });
-        best.map(|it| it.1).or_else(unvouched)
+        let meetings =
+            self.meetings[source].into_iter().enumerate().filter_map(|(other, meeting)| {
+                let (meeting, (now, _)) = (meeting?, self.known[0][other]?);
+                Some((
+                    meeting,
+                    total_at(other, meeting.old)?,
+                    if now.follows(meeting.old) { now.count - meeting.old.count } else { 0 },
+                ))
+            });
+        let rank = |it: &Meeting| (!Mark::new(it.new, 0).is_of(latest), it.is_outdated);
+        let Some(best) = meetings.clone().map(|it| it.0).min_by_key(rank) else {
+            return Some(Mark { lapses: u64::MAX, ..Mark::new(latest, least(latest)?) });
+        };
+        let meetings = meetings.filter(|it| rank(&it.0) == rank(&best));
+        // An old source that has since missed a train has been marked anew, which makes its earlier totals too high.
+        let since = meetings.clone().map(|it| it.2).max()?;
+        let total = meetings.clone().map(|it| it.1).max()?.min(old.total.saturating_sub(since));
+        Some(Mark::new(best.new, total + meetings.map(|it| it.0.extra).min()?))
     }
 
     /// Whether the sources of the next plan, as `later` has heard them, are all behind a train that an old source
@@ -154,7 +166,11 @@ impl Move {
             origins[source] == Some(Origin::New) && carried.is_unbroken(source, watch)
         };
         let known = if watches.clone().any(can_be_marked) { most } else { most.max(carried.total) };
-        self.carry(old, origins).total > known
+        self.known[0]
+            .into_iter()
+            .zip(old.marks)
+            .filter_map(|(known, mark)| known.zip(mark))
+            .any(|((watch, _), mark)| mark.boot == watch.boot && mark.tally(watch) > known)
     }
 }
 
@@ -194,6 +210,18 @@ mod tests {
         for counts in [[1, 1, 0], [0, 1, 1], [1, 0, 1], [0, 0, 1], [1, 0, 0], [1, 1, 1]] {
             let carried = heard(&[[0; 3], [0; 3], counts, counts]).carry(aligned(counts), ORIGINS);
             assert_eq!(carried.tally(0, watch(2, counts[2])), Some(1), "{counts:?}");
+        }
+    }
+
+    #[test]
+    fn an_old_source_that_has_missed_a_train_shifts_no_mark_whether_or_not_it_has_been_aligned() {
+        let counts = [1, 0, 1];
+        let mut unaligned = aligned([0; 3]);
+        unaligned.count(0, watch(0, 1));
+        for old in [unaligned, aligned(counts)] {
+            for rounds in [[[0; 3], [0; 3], counts], [[0; 3], counts, counts]] {
+                assert_eq!(heard(&rounds).carry(old, ORIGINS).tally(0, watch(2, 1)), Some(1));
+            }
         }
     }
 
