@@ -26,7 +26,7 @@ pub struct Lineage {
 pub(crate) struct Era {
     /// Also the epoch in which it commits the logs that it begins with.
     pub id: Epoch,
-    /// By its opener's calendar. It only decides between two histories that are otherwise as good.
+    /// By its opener's calendar. It only tells which of two histories is tried first.
     pub unix_ms: u64,
     /// The last era before it in which a writer had any of those logs.
     pub last_used: Epoch,

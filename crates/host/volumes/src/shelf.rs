@@ -9,7 +9,6 @@ use std::io::ErrorKind::{NotFound, QuotaExceeded, StorageFull};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
 
 /// Holds the tick below which the store that owns the shelf gives no outputs.
 const PRUNED: &str = "pruned";
@@ -17,7 +16,6 @@ const PRUNED: &str = "pruned";
 const PLANS: &str = "plans";
 /// Volumes share a directory if they reach into the same span of so many ticks: about 90 minutes.
 const SPAN: u64 = 250_000;
-const LONGEST_WRITE: Duration = Duration::from_secs(60 * 60);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shelf(PathBuf);
@@ -224,31 +222,39 @@ impl Shelf {
         freed
     }
 
-    /// Deletes the volumes of files that were stored both before `since` and before all that the `needed` lead
-    /// to, and returns how many bytes they had. Later ones may be of a plan that is yet to come.
-    pub fn drop_plans(&self, needed: impl Iterator<Item = Name>, mut since: SystemTime) -> u64 {
-        let stored = |path: &Path| path.metadata().and_then(|it| it.modified()).ok();
+    /// The names of the volumes of files that are here now, one to a line.
+    pub fn list_plans(&self) -> String {
+        let line = |path: PathBuf| Some(format!("{}\n", path.file_name()?.to_str()?));
+        entries(&self.0.join(PLANS)).filter_map(line).collect()
+    }
+
+    /// Deletes the volumes in an earlier [list](Self::list_plans) that the `needed` do not lead to, and returns how
+    /// many bytes they had. Volumes that have come since may be of a plan that is yet to begin.
+    pub fn drop_plans(&self, needed: impl Iterator<Item = Name>, list: &str) -> u64 {
+        let (dir, mut is_whole) = (self.0.join(PLANS), true);
+        let mut unneeded = BTreeSet::from_iter(list.lines().map(|name| dir.join(name)));
         let mut note = |name: Name, _| {
             (name.reach == FOR_EVER).then_some(())?;
+            unneeded.remove(&self.path(name));
             let volume = self.read(name);
-            // Nothing goes while one that is needed has yet to be mended.
-            let time = volume.as_ref().and_then(|_| stored(&self.path(name)));
-            since = since.min(time.unwrap_or(SystemTime::UNIX_EPOCH));
+            is_whole &= volume.is_some();
             volume
         };
         needed.for_each(|root| walk(root, &mut note));
-        let old = entries(&self.0.join(PLANS)).filter(|it| stored(it).is_some_and(|it| it < since));
-        old.map(remove).sum()
+        // A needed volume that has yet to be mended may lead to any other.
+        entries(&dir).filter(|path| is_whole && unneeded.contains(path)).map(remove).sum()
     }
 
-    /// Deletes what was left by writes that were cut short.
+    /// Deletes what was left by writes that were cut short. A writer locks its draft before the first byte.
     pub fn tidy(&self) {
         let is_draft = |path: &PathBuf| {
             path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"."))
         };
-        let age = |path: &PathBuf| path.metadata().ok()?.modified().ok()?.elapsed().ok();
-        let stale = self.files().filter(is_draft).filter(|it| age(it) > Some(LONGEST_WRITE));
-        stale.for_each(|path| drop(fs::remove_file(path)));
+        let is_left = |file: fs::File| {
+            file.metadata().is_ok_and(|it| it.len() > 0) && file.try_lock().is_ok()
+        };
+        let left = self.files().filter(is_draft).filter(|it| fs::File::open(it).is_ok_and(is_left));
+        left.for_each(|path| drop(fs::remove_file(path)));
     }
 
     /// Those of its volumes of ticks, and of its bases, in no order.
@@ -308,5 +314,5 @@ fn shorten(path: &Path, pruned: &[u8]) -> std::io::Result<()> {
 
 fn write(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
     net::files::create_private_dir(path.parent().expect("it is on a shelf"))?;
-    net::files::write_private(path, bytes)
+    net::files::write_private_with(path, |draft| draft.lock().map(|()| bytes))
 }

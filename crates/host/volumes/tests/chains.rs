@@ -231,17 +231,19 @@ fn what_is_below_a_floor_is_neither_fetched_nor_kept_and_the_rest_is_read() {
 }
 
 #[test]
-fn only_an_old_draft_is_tidied_away() {
+fn only_a_draft_whose_writer_has_ended_is_tidied_away_whatever_its_date() {
     let chain = chain(1);
     let volume = chain.shelf.path(chain.head());
-    let [old, new] = [".tmp1", ".tmp2"].map(|name| volume.with_file_name(name));
-    fs::write(&new, "").unwrap();
-    for path in [&old, &volume] {
+    let [left, held, begun] = [".tmp1", ".tmp2", ".tmp3"].map(|name| volume.with_file_name(name));
+    [&left, &held].iter().for_each(|path| fs::write(path, "part").unwrap());
+    let [writer, ..] = [&held, &begun, &volume].map(|path| {
         let file = fs::File::options().create(true).append(true).open(path).unwrap();
         file.set_modified(std::time::UNIX_EPOCH).unwrap();
-    }
+        file
+    });
+    writer.lock().unwrap();
     chain.shelf.tidy();
-    assert_eq!([old, new, volume].map(|it| it.exists()), [false, true, true]);
+    assert_eq!([left, held, begun, volume].map(|it| it.exists()), [false, true, true, true]);
 }
 
 #[test]
@@ -257,4 +259,22 @@ fn a_floor_that_passes_from_one_directory_into_the_next_takes_just_what_is_below
         assert_eq!(kept, reaches.map(|reach| reach >= floor));
         assert_eq!(std::fs::read_dir(shelf.dir()).unwrap().count(), dirs);
     }
+}
+
+#[test]
+fn only_listed_files_of_plans_are_dropped_whatever_their_dates() {
+    let root = tempfile::tempdir().unwrap();
+    let shelf = Shelf::within(root.path());
+    let put = |byte: u8, links| {
+        let volume = volumes::Volume::of_files(&[(String::new(), vec![byte])].into(), links);
+        shelf.put(&volume).map(|()| volume.name()).unwrap()
+    };
+    let [earlier, linked] = [0, 1].map(|byte| put(byte, Vec::new()));
+    let (list, present, coming) = (shelf.list_plans(), put(2, vec![linked]), put(3, Vec::new()));
+    fs::File::open(shelf.path(coming)).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert!(shelf.drop_plans([present].into_iter(), &list) > 0);
+    assert_eq!(
+        [earlier, linked, present, coming].map(|it| shelf.has(it)),
+        [false, true, true, true]
+    );
 }

@@ -146,12 +146,15 @@ fn judge(
     let strangers = |era| (0..sides.len()).filter(|&zone| !sides[zone].follows(era)).collect();
     let last_used = sides.iter().map(|side| side.last_used).max().unwrap_or_default();
     if sides.iter().any(|side| !side.follows(last_used)) && !without!(UsedEraInAll) {
-        // Of two histories, the present one is taken to be the one that was begun last.
+        // This fails in any order. The dates only choose which zones are named.
         let mut by_calendar = sides.to_vec();
         by_calendar.sort_by_key(|side| Reverse((side.used_at_ms(), side.last_used)));
         by_calendar.into_iter().try_for_each(|side| none_old(strangers(side.last_used)))?;
     }
-    let undecided = Vec::from_iter((0..sides.len()).filter(|&zone| sides[zone].is_undecided));
+    // A date may be wrong, so a claim or a linked zone must rule the other history out.
+    let is_by_date = sides.iter().all(|side| side.has_rival) && !without!(DateIsNoProof);
+    let undecided =
+        Vec::from_iter((0..sides.len()).filter(|&zone| sides[zone].is_undecided || is_by_date));
     if !undecided.is_empty() {
         return Err(Objection::Undecided(undecided));
     }

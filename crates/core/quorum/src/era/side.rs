@@ -81,6 +81,8 @@ pub(super) struct Side<'a> {
     pub last_used: Epoch,
     /// Whether some log has two branches, either of which may have been committed.
     pub is_undecided: bool,
+    /// Whether only a date puts it before a side that has written a history of its own.
+    pub has_rival: bool,
 }
 
 impl<'a> Side<'a> {
@@ -108,7 +110,13 @@ impl<'a> Side<'a> {
         else {
             return sides;
         };
-        sides.retain(|it| it.bears_out(zone) && (it.lineage == lineage || it.lineage.knows(used)));
+        sides.retain(|it| it.bears_out(zone));
+        let shared =
+            Vec::from_iter(sides.iter().filter(|it| it.disks.len() > 1).map(|it| it.last_used));
+        sides.retain(|it| it.lineage == lineage || it.lineage.knows(used));
+        sides
+            .iter_mut()
+            .for_each(|it| it.has_rival = shared.iter().any(|&era| !it.lineage.knows(era)));
         sides
     }
 
@@ -137,7 +145,14 @@ impl<'a> Side<'a> {
         let holders = Vec::from_iter((0..latest.logs.len()).map(holder));
         let ranks = holders.iter().enumerate().map(|(log, it)| it.report.logs[log].meta.rank());
         let is_undecided = holders.iter().enumerate().any(|(log, it)| !is_safe(log, it));
-        Self { last_used: lineage.last_used(ranks), disks, lineage, holders, is_undecided }
+        Self {
+            last_used: lineage.last_used(ranks),
+            disks,
+            lineage,
+            holders,
+            is_undecided,
+            has_rival: false,
+        }
     }
 
     /// Each log with which the side would begin an era.

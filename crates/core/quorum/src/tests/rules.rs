@@ -85,6 +85,7 @@ pub enum Rule {
     AnswersCountTogether,
     PairAgrees,
     BegunLast,
+    DateIsNoProof,
     Caretaker,
     SurveyTimesOut,
     OnlyBehind,

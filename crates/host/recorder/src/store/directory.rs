@@ -4,6 +4,7 @@
 
 use super::checked;
 use crate::error::{At, Error, Result};
+use node::clock::since_boot;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
@@ -27,6 +28,10 @@ pub const UNFILLED: &str = "unfilled";
 /// The stores of plans that have yet to start here, and that of the plan before the present one.
 pub const NEXT: &str = "next-";
 const EARLIER: &str = "earlier";
+/// In a furnished store: the seconds for which the machine had been up when the store was made.
+const UPTIME: &str = "uptime";
+/// In a store: the [list](Shelf::list_plans) of plans' files that the disk had when the store was furnished.
+pub const EARLIER_FILES: &str = "earlier-files";
 /// Two changes may be tried at once, but one that is this old was given up.
 const FURNISHED_FOR: Duration = Duration::from_secs(600);
 
@@ -148,6 +153,7 @@ impl Directory {
             remove(&earlier)?;
             fs::rename(self.store(), &earlier).at(&earlier)?;
         }
+        let _ = fs::remove_file(next.join(UPTIME));
         self.install(&next).map(|()| true)
     }
 
@@ -157,10 +163,7 @@ impl Directory {
         for store in [self.store(), identity.furnished_in(&self.root)] {
             if identity.format_in(&store) == Some(EARLIER_FORMAT) {
                 let path = store.join(IDENTITY);
-                // The label's date tells when the plan began.
-                let made = path.metadata().and_then(|it| it.modified()).at(&path)?;
                 net::files::write_private(&path, &identity.label(FORMAT)).at(&path)?;
-                File::open(&path).and_then(|it| it.set_modified(made)).at(&path)?;
             }
         }
         Ok(())
@@ -227,13 +230,37 @@ pub fn furnish(
     // That takes too long for the moment of the switch.
     remove(&root.join(EARLIER))?;
     for entry in fs::read_dir(root).at(root)?.flatten() {
-        let age =
-            entry.metadata().and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
-        if entry.file_name().to_string_lossy().starts_with(NEXT) && age > Some(FURNISHED_FOR) {
+        if entry.file_name().to_string_lossy().starts_with(NEXT)
+            && least_age(&entry.path()) > FURNISHED_FOR
+        {
             remove(&entry.path())?;
         }
     }
+    let fill = |dir: &Path| {
+        note_uptime(dir);
+        let list = Shelf::within(root).list_plans();
+        if !list.is_empty() {
+            net::files::write_private(&dir.join(EARLIER_FILES), list.as_bytes()).at(dir)?;
+        }
+        fill(dir)
+    };
     draft(&identity.furnished_in(root), identity, fill).and_then(|_| sync(root))
+}
+
+/// If that fails, the store is only kept for longer.
+fn note_uptime(furnished: &Path) {
+    let _ = fs::write(furnished.join(UPTIME), since_boot().as_secs().to_string());
+}
+
+/// A furnished store is at least so old, whether or not the machine has rebooted since.
+fn least_age(furnished: &Path) -> Duration {
+    let noted = fs::read_to_string(furnished.join(UPTIME)).ok().and_then(|it| it.parse().ok());
+    let Some(noted) = noted.map(Duration::from_secs) else {
+        note_uptime(furnished);
+        return Duration::ZERO;
+    };
+    let now = since_boot();
+    now.checked_sub(noted).unwrap_or(now)
 }
 
 /// The identity comes last, so a store that has one is whole.

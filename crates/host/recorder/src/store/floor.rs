@@ -4,7 +4,7 @@
 //! step late, so that a client that has begun to read at the floor can go on when that moves.
 
 use super::Reader;
-use super::directory::IDENTITY;
+use super::directory::EARLIER_FILES;
 use super::sealed::Sealed;
 use crate::error::Result;
 use std::cmp::Ordering;
@@ -63,8 +63,8 @@ impl Reader {
     pub(super) fn sweep(&self) -> Result<()> {
         let doomed = self.floor.doomed.swap(0, SeqCst);
         if doomed > 0 {
-            let made = self.dir.join(IDENTITY).metadata().and_then(|it| it.modified());
-            let plans = || made.map_or(0, |made| self.shelf.drop_plans(self.roots(), made));
+            let list = std::fs::read_to_string(self.dir.join(EARLIER_FILES));
+            let plans = || list.map_or(0, |list| self.shelf.drop_plans(self.roots(), &list));
             self.usage.subtract(self.at_leisure(|| self.shelf.drop_below(doomed) + plans())?);
         }
         Ok(())

@@ -131,6 +131,20 @@ fn only_a_furnished_disk_is_whole_and_it_is_fresh_only_once() {
 }
 
 #[test]
+fn a_furnished_store_outlasts_a_leap_of_the_wall_clock() {
+    let root = tempfile::tempdir().unwrap();
+    let first = settings(root.path(), 0);
+    Store::furnish(&first, None).unwrap();
+    for entry in std::fs::read_dir(&first.dir).unwrap() {
+        let dir = std::fs::File::open(entry.unwrap().path()).unwrap();
+        dir.set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    let second = Settings { identity: Identity { run: 9, ..first.identity }, ..first.clone() };
+    Store::furnish(&second, None).unwrap();
+    assert!(serving(&first).is_furnished());
+}
+
+#[test]
 fn the_next_plans_store_waits_beside_the_one_in_use_and_any_earlier_one_is_set_aside() {
     let root = tempfile::tempdir().unwrap();
     let old = settings(root.path(), 0);

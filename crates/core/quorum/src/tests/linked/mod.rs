@@ -375,6 +375,11 @@ fn rule_19_two_disks_of_two_histories_wait_for_the_third() {
 }
 
 #[test]
+fn rule_14_no_history_is_given_up_for_its_date_alone() {
+    script_shows(Harm::Lost, DateIsNoProof, a_stranger_was_written_under_a_calendar_that_was_ahead);
+}
+
+#[test]
 fn rule_19_a_recorder_that_has_only_slept_needs_one_peer_once_both_have_answered() {
     script_shows(Harm::Stuck, OnlyBehind, a_sleeper_wakes_just_before_another_host_dies);
 }

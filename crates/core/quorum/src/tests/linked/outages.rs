@@ -111,6 +111,29 @@ pub fn a_stranger_has_written_off_the_same_start() -> Outcome {
     world.start_on(stranger)
 }
 
+/// No linked zone and no claim tells the two histories apart.
+pub fn a_stranger_was_written_under_a_calendar_that_was_ahead() -> Outcome {
+    let mut world = World::running()?;
+    world.write_off()?;
+    let [[stranger, ..], ..] = world.abandon(|it| {
+        it.calendar_ms = 1 << 40;
+        it.restart().map(|()| it.calendar_ms = 0)
+    })?;
+    world.messages.clear();
+    world.run(10)?;
+    let present = world.zones[0].disks[1].entries(0).to_vec();
+    world.unlink();
+    let _ = world.start_on(stranger);
+    let is_undecided =
+        |seat| matches!(world.zones[0].phase(seat), Some(crate::RecorderPhase::Undecided { .. }));
+    let is_kept = world.zones[0].disks[1].entries(0).starts_with(&present);
+    if !is_kept {
+        Err(Harm::Lost)
+    } else {
+        (0..3).any(is_undecided).then_some(()).ok_or(Harm::Stuck)
+    }
+}
+
 pub fn recorders_restart_as_a_host_dies(seats: &[usize]) -> Outcome {
     let mut world = World::sound()?;
     world.kill_host(0, 2);

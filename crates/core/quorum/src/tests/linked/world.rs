@@ -160,6 +160,8 @@ pub struct World {
     pub now: Duration,
     /// For the recorders that boot from now on.
     pub tuning: Tuning,
+    /// Likewise: how far their calendars are ahead.
+    pub calendar_ms: u64,
     /// Whether committed entries must stay for good, and not only within their era.
     pub is_sound: bool,
     /// Whether memory is put back, so that even one era may have two histories until that is found.
@@ -240,6 +242,7 @@ impl World {
             rows: Vec::new(),
             now: Duration::ZERO,
             tuning: Tuning { reply_bytes: 200, ..Tuning::default() },
+            calendar_ms: 0,
             is_sound: true,
             has_images: false,
             may_doubt: true,
@@ -269,8 +272,9 @@ impl World {
         let tuning = self.tuning;
         let recorder =
             Recorder::new(&zone.wires.recorders[seat], tuning, nonce, &mut zone.disks[seat]);
-        zone.recorders[seat] =
-            Some(recorder.unwrap().on(zone.machines[seat]).auditing(Audit::by(Values), 0));
+        zone.recorders[seat] = Some(
+            recorder.unwrap().on(zone.machines[seat]).auditing(Audit::by(Values), self.calendar_ms),
+        );
     }
 
     /// Restarts a recorder whose host remembers the disk that it leaves.
