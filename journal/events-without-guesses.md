@@ -77,9 +77,23 @@ These come from a search of the source. None was provoked.
 | Where | What a wrong clock does | State |
 |---|---|---|
 | The latest observations in memory, "has just recovered", a start's model, and which hosts a backup has heard | It dropped new events, or misjudged. | Fixed. |
-| `quorum`'s `era/side.rs` and `era/audit.rs` | Of two histories after disks were put back, the history with the later date is taken for the present history. | Open. |
-| `Shelf::drop_plans` | With `--keep`, it orders plans' files by their dates. A step back during a change could delete the coming plan's files. | Open. |
-| `Shelf::tidy`, and `FURNISHED_FOR` in the recorder's store | A leap forward can delete a draft or a prepared store that is still in use. | Open. |
+| `quorum`'s `era/side.rs` and `era/audit.rs` | Of two histories after disks were put back, the history with the later date is taken for the present history. | [Fixed](no-dates-in-decisions.md). |
+| `Shelf::drop_plans` | With `--keep`, it orders plans' files by their dates. A step back during a change could delete the coming plan's files. | [Fixed](no-dates-in-decisions.md). |
+| `Shelf::tidy`, and `FURNISHED_FOR` in the recorder's store | A leap forward can delete a draft or a prepared store that is still in use. | [Fixed](no-dates-in-decisions.md). |
 | `Authority::admit` | Of two replacements with one generation, the wrong one may win. Either is safe. | Harmless. |
 | A medium's boot time, and a recorder's `Uptime` | The first only ranks handshakes. The second takes a leap for an absence, which is the safe side. | Harmless. |
 | `--from` and `--to` with times | They go by the stored dates. | Inherent. |
+
+## What model-run outside testing found
+
+Five or ten hosts ran in network namespaces, on a machine with a load of 150 to 260. The oracle was the script's own list of the faults that it had made.
+
+| Trial | Result |
+|---|---|
+| A link cut one way, in a ring | One stall was two events, and the larger had no cause. The earliest spell was taken for the origin, but spells 16 ms apart have no reliable order. The reader now follows the waits to their end. |
+| A frozen host, and a change before it thawed | Its takeovers said that the leader had run. That cause rested on the old leader's own word, and the change ended it first. The host's standstill now counts too. |
+| A host cut off, with standbys | `status` said that a part lags "though no disk, link or host does". It no longer says so while a host is silent. |
+| Four other one-way cuts; a kill, a freeze and a cut at once; all hosts killed; all frozen | The starts, ends and causes were right. A host that is cut off still takes one line for each neighbour that it misses. |
+| Three keepers' disks lost in turn, with clocks off by -400 days, +400 days and -1 hour; backups across leaps of 60 days each way | Three gaps and the true order. The backup's list equalled the live list. |
+| A calm minute | No event. |
+| Ten cuts of 2 s | 68 kB on each keeper. A link that flaps like that all day would write about 1.7 GB, which only `--keep` bounds. |

@@ -10,3 +10,6 @@
 | `so_do_those_of_a_host_that_takes_the_stop_two_seconds_late` | `the_last_events_of_a_host_that_takes_the_stop_two_seconds_late_reach_the_keepers` | Only the name. |
 | `pages_are_read_and_dropped_by_whole_days` | `pages_are_read_by_whole_days`, `a_page_goes_by_the_time_run_since_it_last_grew_whatever_its_date` | Deletion no longer goes by date. |
 | `one_hosts_farewell_ends_the_run_neither_for_a_watch_nor_for_the_console`, and the page's "one host's farewell is not the run's, even once no host answers" | The same names | With no host left, they expect `unknown` and "no host answers", where they expected `stalled` and one named host. Both still forbid `stopped`. |
+
+Checked by a model that did not write them, for the stall, outpost and farewell tests: each scenario is kept, and is as strict. Stalls that an earlier release stored name nothing that they wait for,
+so they are now joined only by a common cause or start. The test of the page was not checked.

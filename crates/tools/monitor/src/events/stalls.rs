@@ -82,10 +82,25 @@ fn trace_to_origins<'a>(
     });
     let (mut stalls, mut is_taken) = (Vec::new(), vec![false; spells.len()]);
     origins.iter().for_each(|&(at, cause)| is_taken[at] = cause.is_some());
-    for (origin, cause) in origins {
-        if std::mem::replace(&mut is_taken[origin], true) && cause.is_none() {
-            continue;
+    let mut upstream = vec![None; spells.len()];
+    for (at, spell) in spells.iter().enumerate() {
+        begun_within(&waiting, spell, spell.span.ended)
+            .into_iter()
+            .for_each(|it| upstream[it] = Some(at));
+    }
+    for (mut origin, cause) in origins {
+        if cause.is_none() {
+            if is_taken[origin] {
+                continue;
+            }
+            // Spells are dated too coarsely for the earliest to be the origin.
+            let ends = end_of_chain(origin, |at| upstream[at].filter(|&it| !is_taken[it]));
+            let merit = |&at: &usize| {
+                (suspects.awaited(&spells[at], places).is_none(), spells[at].span.began())
+            };
+            origin = ends.into_iter().min_by_key(merit).unwrap_or(origin);
         }
+        is_taken[origin] = true;
         let (mut members, mut done) = (vec![&spells[origin]], 0);
         while let Some(&spell) = members.get(done) {
             let mut next = begun_within(&waiting, spell, spell.span.ended);
@@ -103,6 +118,18 @@ fn trace_to_origins<'a>(
         });
     }
     stalls
+}
+
+/// The last element, or all of the circle in which the chain ends.
+fn end_of_chain(first: usize, next: impl Fn(usize) -> Option<usize>) -> Vec<usize> {
+    let mut chain = vec![first];
+    while let Some(further) = next(chain[chain.len() - 1]) {
+        if let Some(again) = chain.iter().position(|&it| it == further) {
+            return chain.split_off(again);
+        }
+        chain.push(further);
+    }
+    chain.split_off(chain.len() - 1)
 }
 
 /// Joins those that have one cause and overlap, and those without a cause that coincide.

@@ -6,7 +6,7 @@ use super::places::Places;
 use super::timeline::{Seen, Timeline};
 use super::{AFTER_MS, BEFORE_MS, Context, Event};
 use super::{controller_of, first_and_more, near, other_than, sorted};
-use deploy::events::{Command, Fact, Failing, Mishap};
+use deploy::events::{Command, Fact, Failing, Mishap, STALL_MS};
 use std::collections::HashMap;
 
 /// Why a leader was replaced.
@@ -54,8 +54,13 @@ pub(super) fn events(
     // An instance that runs on soon finds that it is deposed, and says why.
     let mut depositions = HashMap::<&str, Vec<(u64, &str, Option<Failing>)>>::new();
     let mut returns = HashMap::<&str, Vec<u64>>::new();
+    let mut standstills = HashMap::<&str, Vec<_>>::new();
     for &Seen { at, host, fact, .. } in &timeline.all {
         match fact {
+            Fact::StoodStill { duration_ms } => standstills
+                .entry(host)
+                .or_default()
+                .push(at.saturating_sub(STALL_MS / 2)..at + duration_ms),
             Fact::Deposed { node, failing } => {
                 depositions.entry(node).or_default().push((at, host, *failing))
             }
@@ -71,6 +76,10 @@ pub(super) fn events(
             || returns.get(node).is_some_and(|all| all.iter().any(|it| (at..next.0).contains(it)));
         let was_away = next.2 == Some(Failing::StoodStill) && !has_returned();
         (next.0 <= at + BEFORE_MS || was_away).then_some((next.1, next.2))
+    };
+    // A change of plan may end the old leader before it has said anything.
+    let stood_still = |host: &str, at: u64| {
+        standstills.get(host).is_some_and(|all| all.iter().any(|it| it.contains(&at)))
     };
 
     let (mut things, mut switches) = (Vec::new(), HashMap::new());
@@ -106,6 +115,7 @@ pub(super) fn events(
             }
             _ if was_switched => Loss::Own(Mishap::Resigned),
             (_, None) => Loss::Unknown,
+            (_, Some(old)) if stood_still(old, at) && failing.is_none() => Loss::HostSilent,
             (_, Some(old)) if timeline.has_lived_on(old, at) == Some(true) => {
                 match failing.flatten() {
                     Some(Failing::StoodStill) => Loss::HostSilent,

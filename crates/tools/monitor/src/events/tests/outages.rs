@@ -66,3 +66,28 @@ fn of_two_silent_hosts_a_stall_is_put_down_to_that_of_the_awaited_controller() {
         ["1 stream stalled for 8 s, after host east fell silent"]
     );
 }
+
+#[test]
+fn a_takeover_from_a_frozen_host_has_that_cause_even_if_a_change_ends_the_old_leader() {
+    let east = [(10_060, Fact::StoodStill { duration_ms: 18_000 }), (28_500, Fact::Replanned)];
+    let west = [(10_000, takeover("c0+standby", 2))];
+    assert_eq!(texts("takeover", &ALL, &east, &west), ["c0: the leader's host fell silent"]);
+}
+
+#[test]
+fn a_stall_behind_a_cut_link_has_that_cause_even_if_it_is_dated_before_the_links_ends() {
+    let spell = |at, node, awaited| {
+        [(at, waits(node, 1, Awaited::Controller(awaited))), (18_000, moved(node))]
+    };
+    let east = [silence("west", 10_000, 18_000), spell(10_120, "c0", 1)].concat();
+    let hosts = [
+        ("east", &east[..]),
+        ("west", &spell(10_110, "c1", 0)),
+        ("north", &spell(10_100, "c2", 0)),
+    ];
+    let observations = hosts.map(|(host, facts)| written_by(host, facts)).concat();
+    assert_eq!(
+        texts_of("stall", &ALL, &observations),
+        ["3 streams stalled for 8 s, after host west fell silent"]
+    );
+}
