@@ -22,4 +22,8 @@ Cost: on a link with a long round trip, the first volume is asked of all three. 
 A `status` over a link with a round trip of 100 ms ended before the second round, and said that hosts do not answer. Its own survey waits longer than the first round, and so does hear
 that the hosts run another plan. It now fetches that plan and surveys again. The test in `tests/cluster/far.rs` leaves the first round out, since a real delay would have to fall between 250 and 400 ms.
 
-Beyond a round trip of about 130 ms, a new connection takes longer than a survey waits (argued from its three round trips). `status` then says that no host answers, and that the state is unknown.
+That fix first asked all keepers again, with the patience of `replace`. With all three paused, `status` then took over 4 s, and `a_bundle_that_has_missed_a_change_does_not_wait_for_silent_hosts` failed.
+It now asks only hosts that have just answered with another plan.
+
+At a round trip of 200 ms, made with a delaying tunnel, `status` said that no host answers: a new connection takes three round trips, and a survey waited 400 ms. A longer fixed wait would slow every `status`
+that meets a frozen host. So the dialler notes how long each TCP handshake takes, and a survey waits for three such round trips. Beyond 400 ms no handshake ends in time, and that looks like hosts which are off.

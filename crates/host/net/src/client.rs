@@ -1,13 +1,15 @@
 //! A client that keeps its connections alive, and looks a host up anew for every request.
 
+use crate::connector::Connector;
+use crate::dialler::{Dialler, RoundTrips};
+use crate::names::{self, AddressBook};
 use crate::{
-    Endpoint, Error, Network, dialler::Dialler, guard::is_loopback_authority, identity::Holder,
-    server::PATIENCE,
+    Endpoint, Error, Network, guard::is_loopback_authority, identity::Holder, server::PATIENCE,
 };
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Method, Request, Uri, body::Incoming, header};
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_rustls::HttpsConnectorBuilder;
 use hyper_util::{
     client::legacy,
     rt::{TokioExecutor, TokioTimer},
@@ -24,11 +26,17 @@ const MAX_REPLY: usize = 256 << 20;
 #[derive(Clone)]
 pub struct Client {
     network: Arc<Network>,
-    pool: legacy::Client<HttpsConnector<Dialler>, Full<Bytes>>,
+    connector: Connector,
+    round_trips: RoundTrips,
+    pool: legacy::Client<Connector, Full<Bytes>>,
 }
 
 /// The body of a successful reply, still to be read.
-pub struct Reply(Incoming);
+pub struct Reply {
+    body: Incoming,
+    /// Says so if the server has another version.
+    mismatch: Option<String>,
+}
 
 impl Client {
     pub fn new(network: &Network) -> Result<Self, Error> {
@@ -37,22 +45,56 @@ impl Client {
             let user = url.authority().and_then(|it| it.as_str().split('@').next());
             ServerName::try_from(user.unwrap_or_default().to_owned())
         };
-        let connector = HttpsConnectorBuilder::new()
+        let round_trips = RoundTrips::default();
+        let tls = HttpsConnectorBuilder::new()
             .with_tls_config(network.credentials.client_tls()?)
             .https_or_http()
             .with_server_name_resolver(name)
             .enable_http1()
-            .wrap_connector(Dialler::new());
+            .wrap_connector(Dialler::new(round_trips.clone()));
+        let connector = Connector { tls, book: AddressBook::of(&network.directory) };
         // Dropping idle connections before the server does keeps a request from racing its close.
         let pool = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(PATIENCE / 2)
-            .build(connector);
-        Ok(Self { network: Arc::new(network.clone()), pool })
+            .build(connector.clone());
+        Ok(Self { network: Arc::new(network.clone()), connector, round_trips, pool })
     }
 
     pub fn network(&self) -> &Network {
         &self.network
+    }
+
+    pub fn round_trips(&self) -> &RoundTrips {
+        &self.round_trips
+    }
+
+    /// An error's text. A time-out is blamed on the name service if the host's address is still being looked up.
+    pub fn explain(&self, host: u32, error: &Error) -> String {
+        let is_unknown =
+            |name: &str| names::is_pending(name) && self.connector.book.proven(name).is_none();
+        match error {
+            Error::TimedOut
+                if self.network.directory.find(host).is_some_and(|it| is_unknown(&it.address)) =>
+            {
+                format!("{}: {}", names::FAILED, names::SILENT)
+            }
+            _ => error.to_string(),
+        }
+    }
+
+    /// Tries to prove an address of a host that has none yet, or whose name now leads elsewhere.
+    pub async fn follow_name(&self, number: u32, host: &crate::Host) -> Option<()> {
+        host.address.parse::<std::net::IpAddr>().err()?;
+        let found = names::look_up(&host.address).await.ok()?;
+        self.connector
+            .book
+            .proven(&host.address)
+            .is_none_or(|it| !found.contains(&it))
+            .then_some(())?;
+        let name = Holder::Host(number, host.tenure()).name();
+        let url = format!("https://{name}@{}", host.authority(0)).parse().ok()?;
+        tokio::time::timeout(PATIENCE, self.connector.find(&url, None)).await.ok()?.ok().map(drop)
     }
 
     /// Starts a reply that may go on for ever. `limit` covers only its head.
@@ -96,17 +138,23 @@ impl Client {
         path: &str,
         limit: Duration,
     ) -> Result<T, Error> {
-        serde_json::from_slice(&self.get(to, path, limit).await?).map_err(malformed)
+        within(limit, async { self.stream(to, path, limit).await?.json().await }).await
     }
 
-    /// Reads a [`crate::Packed`] reply.
+    /// Reads a [`crate::Packed`] reply. That has no field names, so a reply of another version could be misread.
     pub async fn get_packed<T: DeserializeOwned>(
         &self,
         to: Endpoint,
         path: &str,
         limit: Duration,
     ) -> Result<T, Error> {
-        crate::packed::unpack(&self.get(to, path, limit).await?, MAX_REPLY).map_err(malformed)
+        let bytes = within(limit, async {
+            match self.stream(to, path, limit).await? {
+                Reply { mismatch: Some(text), .. } => Err(Error::OtherVersion(text)),
+                reply => reply.bytes().await,
+            }
+        });
+        crate::packed::unpack(&bytes.await?, MAX_REPLY).map_err(malformed)
     }
 
     pub async fn post_json<T: DeserializeOwned>(
@@ -117,14 +165,15 @@ impl Client {
         limit: Duration,
     ) -> Result<T, Error> {
         let body = ("application/json", serde_json::to_vec(body).map_err(malformed)?.into());
-        let reply = async { self.send(Method::POST, to, path, Some(body)).await?.bytes().await };
-        serde_json::from_slice(&within(limit, reply).await?).map_err(malformed)
+        within(limit, async { self.send(Method::POST, to, path, Some(body)).await?.json().await })
+            .await
     }
 
     /// Whether some process listens there. Its machine accepts for one that is paused, until its queue is full.
     pub async fn is_listening(&self, to: Endpoint, limit: Duration) -> bool {
         let Some(host) = self.network.directory.find(to.host) else { return false };
-        let connect = tokio::net::TcpStream::connect(host.authority(to.port));
+        let Some(address) = self.connector.book.best(&host.address) else { return false };
+        let connect = tokio::net::TcpStream::connect(host.socket(address, to.port));
         matches!(tokio::time::timeout(limit, connect).await, Ok(Ok(_)))
     }
 
@@ -160,22 +209,17 @@ impl Client {
         let response = AbortOnDropHandle::new(exchange).await;
         let response = response.map_err(|error| Error::Broken(error.to_string()))?;
         let response = response.map_err(|error| match root_cause(&error) {
-            cause if error.is_connect() && cause.starts_with("invalid peer certificate") => {
-                let cause = format!("it may belong to another deployment ({cause})");
-                Error::Unreachable { address, cause }
-            }
-            cause if error.is_connect() => {
-                let cause = cause.trim_start_matches("unexpected error: ").into();
-                Error::Unreachable { address, cause }
-            }
+            cause if error.is_connect() => Error::Unreachable { address, cause },
             cause => Error::Broken(cause),
         })?;
         let status = response.status();
-        let reply = Reply(response.into_body());
+        let mismatch = crate::version::mismatch(response.headers());
+        let reply = Reply { body: response.into_body(), mismatch };
         if status.is_success() {
             return Ok(reply);
         }
-        let message = String::from_utf8_lossy(&reply.bytes().await?).into_owned();
+        let note = reply.mismatch.as_ref().map(|it| format!(" ({it})")).unwrap_or_default();
+        let message = String::from_utf8_lossy(&reply.bytes().await?).into_owned() + &note;
         Err(Error::Refused { status: status.as_u16(), message })
     }
 }
@@ -183,7 +227,7 @@ impl Client {
 impl Reply {
     /// The next bytes to arrive, cut anywhere; `None` at a clean end. Cancelling loses nothing.
     pub async fn chunk(&mut self) -> Result<Option<Bytes>, Error> {
-        while let Some(frame) = self.0.frame().await {
+        while let Some(frame) = self.body.frame().await {
             if let Ok(data) = frame.map_err(|error| Error::Broken(root_cause(&error)))?.into_data()
             {
                 return Ok(Some(data));
@@ -204,8 +248,14 @@ impl Reply {
         Ok(all.into())
     }
 
+    async fn json<T: DeserializeOwned>(mut self) -> Result<T, Error> {
+        let mismatch = self.mismatch.take();
+        serde_json::from_slice(&self.bytes().await?)
+            .map_err(|error| mismatch.map_or_else(|| malformed(error), Error::OtherVersion))
+    }
+
     pub async fn bytes(self) -> Result<Bytes, Error> {
-        let body = Limited::new(self.0, MAX_REPLY).collect().await;
+        let body = Limited::new(self.body, MAX_REPLY).collect().await;
         Ok(body.map_err(|error| Error::Broken(root_cause(&*error)))?.to_bytes())
     }
 }

@@ -3,13 +3,15 @@
 //! The kernel repeats a lost first packet only after a second. So while no attempt has ended, more
 //! are made beside it, ever less often, and the first to end decides.
 
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, TryFutureExt};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use hyper::Uri;
 use hyper_util::client::legacy::connect::HttpConnector;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tower_service::Service;
 
 const FIRST_WAIT: Duration = Duration::from_millis(80);
@@ -20,11 +22,27 @@ const PROBE: Duration = Duration::from_secs(1);
 /// So many may go unanswered.
 const PROBES: u32 = 18;
 
+/// By address: the shortest time that a connection has taken.
+#[derive(Clone, Default)]
+pub struct RoundTrips(Arc<Mutex<HashMap<String, Duration>>>);
+
+impl RoundTrips {
+    pub fn note(&self, address: &str, time: Duration) {
+        let mut all = self.0.lock().expect("nothing panics with it");
+        all.entry(address.into()).and_modify(|it| *it = time.min(*it)).or_insert(time);
+    }
+
+    /// The round trip to the farthest machine that has been reached.
+    pub fn longest(&self) -> Duration {
+        self.0.lock().expect("nothing panics with it").values().copied().max().unwrap_or_default()
+    }
+}
+
 #[derive(Clone)]
-pub(crate) struct Dialler(HttpConnector);
+pub(crate) struct Dialler(HttpConnector, RoundTrips);
 
 impl Dialler {
-    pub fn new() -> Self {
+    pub fn new(round_trips: RoundTrips) -> Self {
         let mut tcp = HttpConnector::new();
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
@@ -32,7 +50,7 @@ impl Dialler {
         tcp.set_keepalive(Some(PROBE));
         tcp.set_keepalive_interval(Some(PROBE));
         tcp.set_keepalive_retries(Some(PROBES));
-        Self(tcp)
+        Self(tcp, round_trips)
     }
 }
 
@@ -46,8 +64,13 @@ impl Service<Uri> for Dialler {
     }
 
     fn call(&mut self, to: Uri) -> Self::Future {
-        let mut tcp = self.0.clone();
-        Box::pin(first_to_end(move || tcp.call(to.clone())))
+        let Self(mut tcp, round_trips) = self.clone();
+        Box::pin(first_to_end(move || {
+            let (began, to, round_trips) = (Instant::now(), to.clone(), round_trips.clone());
+            tcp.call(to.clone()).inspect_ok(move |_| {
+                round_trips.note(to.host().unwrap_or_default(), began.elapsed())
+            })
+        }))
     }
 }
 
@@ -65,7 +88,7 @@ async fn first_to_end<F: Future>(mut attempt: impl FnMut() -> F) -> F::Output {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tokio::time::{Instant, sleep};
+    use tokio::time::sleep;
 
     /// Which attempt wins, and when, if they take so many milliseconds.
     async fn race(takes: &[u64]) -> (usize, u128) {
@@ -81,7 +104,8 @@ mod tests {
     async fn a_silent_connection_is_probed_each_second_and_outlasts_an_outage_of_eighteen() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let address = format!("http://{}", listener.local_addr().unwrap());
-        let stream = Dialler::new().call(address.parse().unwrap()).await.unwrap();
+        let stream =
+            Dialler::new(RoundTrips::default()).call(address.parse().unwrap()).await.unwrap();
         let socket = socket2::SockRef::from(stream.inner());
         let waits = [socket.tcp_keepalive_time(), socket.tcp_keepalive_interval()];
         assert_eq!(waits.map(|it| it.unwrap().as_secs()), [1, 1]);

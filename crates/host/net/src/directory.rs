@@ -3,6 +3,7 @@
 use crate::{Key, Tenure};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
 use std::{fs, io, path::PathBuf};
 
 /// One server: a port on a numbered host.
@@ -47,6 +48,11 @@ impl Host {
     pub(crate) fn statement(&self, number: u32) -> Vec<u8> {
         let unsigned = Self { signature: Vec::new(), ..self.clone() };
         postcard::to_stdvec(&("lockstep host", number, unsigned)).expect("a vector has room")
+    }
+
+    /// Where an [`Endpoint`]'s port is, at one of the host's addresses.
+    pub fn socket(&self, address: IpAddr, port: u16) -> SocketAddr {
+        SocketAddr::new(address, self.base_port.saturating_add(port))
     }
 
     /// The address and the true number of an [`Endpoint`]'s port, as a URL has them.

@@ -13,6 +13,7 @@
 
 mod authority;
 mod client;
+mod connector;
 mod credentials;
 mod dialler;
 mod directory;
@@ -20,19 +21,23 @@ pub mod files;
 mod guard;
 mod identity;
 mod line;
+mod names;
 mod packed;
 mod room;
 mod server;
 mod tls;
+mod version;
 
 pub use authority::Authority;
 pub use bytes::Bytes;
 pub use client::{Client, Reply};
 pub use credentials::{Credentials, Key, Member};
+pub use dialler::RoundTrips;
 pub use directory::{Directory, Endpoint, Host};
 pub use guard::{OTHER_PLAN, Sender};
 pub use identity::Tenure;
 pub use line::Line;
+pub use names::{AddressBook, any_address};
 pub use packed::{Packed, unpack};
 pub use room::open_files;
 pub use server::Server;
@@ -85,12 +90,23 @@ pub enum Error {
     /// The server answered with an error status.
     #[error("{message} (HTTP {status})")]
     Refused { status: u16, message: String },
+    /// The server answered, and the answer cannot be read.
+    #[error("{0}")]
+    OtherVersion(String),
     #[error("malformed message: {0}")]
     Malformed(String),
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: std::net::SocketAddr, cause: std::io::Error },
     #[error("unusable credentials: {0}")]
     Credentials(String),
+}
+
+impl Error {
+    /// Whether the cause is a name or a route on the caller's side, which nobody else can see.
+    pub fn is_of_addressing(&self) -> bool {
+        let marks = [names::FAILED, connector::NO_ROUTE];
+        matches!(self, Self::Unreachable { cause, .. } if marks.iter().any(|it| cause.contains(it)))
+    }
 }
 
 /// A runtime for the calling thread alone.

@@ -146,7 +146,9 @@ impl Site {
         let answer = |mut request: Request<Incoming>| async move {
             request.extensions_mut().insert(line.clone());
             let close = |refusal| ([(header::CONNECTION, "close")], refusal).into_response();
-            Ok::<_, Infallible>(self.answer(request, caller, seat).await.unwrap_or_else(close))
+            let mut response = self.answer(request, caller, seat).await.unwrap_or_else(close);
+            crate::version::announce(response.headers_mut());
+            Ok::<_, Infallible>(response)
         };
         http1::Builder::new()
             .timer(TokioTimer::new())

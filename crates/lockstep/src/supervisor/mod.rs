@@ -4,6 +4,7 @@
 //! with the *thread* that started it, and that is what leaves nothing behind after a SIGKILL.
 
 mod accord;
+mod addressing;
 mod change;
 pub mod checker;
 pub mod crosscheck;
@@ -96,6 +97,7 @@ pub struct Host {
     footing: watch::Sender<Footing>,
     events: &'static EventLog,
     faults: faults::Faults,
+    unreached: addressing::Unreached,
     checker: checker::Reports,
     /// How many lines of [`api::ENDING`] are due. Each receiver is a client that holds that.
     ended: watch::Sender<usize>,
@@ -194,6 +196,7 @@ impl Supervisor {
             stop: Notify::new(),
             changed: Notify::new(),
             prospect: Default::default(),
+            unreached: Default::default(),
             checker: checker::Reports::new(),
             ended: watch::Sender::new(0),
         });
@@ -220,6 +223,7 @@ impl Supervisor {
         tasks.spawn(events::keep_observing(host.clone()));
         tasks.spawn(events::keep_witnessing(host.clone()));
         tasks.spawn(events::keep_copying(host.clone()));
+        tasks.spawn(addressing::keep_following_names(host.clone()));
         tasks.spawn(resolve_doubts);
         tasks.spawn(former::keep_dropping(host.clone()));
         tasks.spawn(faults::keep_judging(host.clone(), faults));

@@ -362,6 +362,7 @@ impl NeighbourHosts {
             {
                 answer = client.post_json(to, api::HELLO, &hello, LIMIT).await;
             }
+            super::addressing::note_greeting(&host, neighbour, answer.as_ref().err());
             let _ = answers.send((neighbour, answer)).await;
             self.prompts[&neighbour].notified().await;
         }

@@ -57,7 +57,8 @@ async fn instruments(host: Shared) -> Packed<(Vec<ControllerHealth>, Vec<MediumR
 async fn survey(host: Shared, Path(cursor): Path<u64>) -> impl IntoResponse {
     let status = serde_json::to_string(&nodes(host.clone()).await.0).expect("it serializes");
     let (health, media) = (host.observe(), host.instruments().media());
-    let recent = Recent { checking: checker::checking(&host), ..host.events.recent(cursor) };
+    let (checking, unreached) = (checker::checking(&host), host.unreached.texts());
+    let recent = Recent { checking, unreached, ..host.events.recent(cursor) };
     Packed((status, (health, media), recent))
 }
 

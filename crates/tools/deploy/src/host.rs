@@ -182,7 +182,8 @@ impl HostBundle {
         let listen = match host.address.parse::<IpAddr>() {
             Ok(address) if address.is_loopback() => address,
             Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+            Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
+            Err(_) => net::any_address(),
         };
         let witness = Witness::read(&data, share.run);
         Ok(Self {

@@ -31,6 +31,8 @@ pub enum Whom {
     Most,
     /// Most of these, or failing that, of those with recorders.
     Near(Vec<u32>),
+    /// Any of these, which are known to run another plan and are at most this round trip away.
+    Ahead(Vec<u32>, Duration),
 }
 
 /// Asks now, and goes on asking the hosts in turn for as long as the plan lasts. If a host has a later
@@ -72,6 +74,11 @@ pub fn follow(cluster: &mut Cluster, whom: Whom) -> Result<(), Error> {
             let moves = match whom {
                 Whom::All => ask(&hosts, (LATER_LIMIT, LIMIT)).await.0,
                 Whom::Most => ask(&hosts, (LIMIT, STRAGGLERS)).await.0,
+                Whom::Ahead(mut ahead, round_trip) => {
+                    ahead.sort_by_key(|it| !hosts.contains(it));
+                    ahead.truncate(HOSTS_AT_A_TIME);
+                    ask(&ahead, (LIMIT + 3 * round_trip, STRAGGLERS)).await.0
+                }
                 Whom::Near(near) => match ask(&near, (LIMIT, STRAGGLERS)).await {
                     (moves, answers) if answers > near.len() / 2 => moves,
                     _ => ask(&hosts, (LIMIT, STRAGGLERS)).await.0,

@@ -15,7 +15,7 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 
 const STREAM_STATES: [&str; 6] =
     ["moving", "waiting", "held_back", "finished", "stopped", "unknown"];
-const ALARMS: [&str; 13] = [
+const ALARMS: [&str; 14] = [
     "shadow_differs",
     "values_differ",
     "stream_stopped",
@@ -29,6 +29,7 @@ const ALARMS: [&str; 13] = [
     "history_damaged",
     "low_disk",
     "supervisor_silent",
+    "no_address",
 ];
 
 pub fn render(survey: Arc<Survey>, ages_ms: BTreeMap<usize, u32>) -> String {

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use std::collections::hash_map::Entry;
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
 /// What a socket asks for. The kernel may grant less, which only makes loss more likely.
 pub(super) const BUFFER_BYTES: usize = 4 << 20;
@@ -58,8 +58,27 @@ impl Outlets {
 }
 
 fn connect(from: IpAddr, to: SocketAddr) -> io::Result<UdpSocket> {
+    // No peer looks at a datagram's source, so it need not be of the family that this medium listens on.
+    let from = match to {
+        _ if to.is_ipv4() == from.is_ipv4() => from,
+        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    };
     let socket = UdpSocket::bind((from, 0))?;
     socket.set_nonblocking(true)?;
     set_socket_send_buffer_size(&socket, BUFFER_BYTES)?;
     socket.connect(to).map(|()| socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_medium_sends_to_a_peer_of_the_other_address_family() {
+        let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+        peer.set_read_timeout(Some(std::time::Duration::from_secs(20))).unwrap();
+        Outlets::new(Ipv6Addr::LOCALHOST.into()).send(peer.local_addr().unwrap(), b"cell");
+        assert_eq!(peer.recv(&mut [0; 8]).unwrap(), 4);
+    }
 }

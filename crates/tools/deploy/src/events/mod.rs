@@ -38,6 +38,8 @@ pub struct Recent {
     pub recovered: Vec<String>,
     /// If this host has a checker.
     pub checking: Option<Checking>,
+    /// Such as "cannot reach host west: ...", for each neighbour that it has no address or no route for.
+    pub unreached: Vec<String>,
 }
 
 /// How one host's checker is getting on.

@@ -265,6 +265,9 @@ Self::OldPlan => ("old_plan", "an earlier release made this plan, so the standby
                 let have = if nodes.len() == 1 { "has" } else { "have" };
                 ("standby_lost", format!("{controllers} {have} no standby"))
             }
+            Self::SlowRegion(_) if survey.hosts.iter().any(|it| it.answer.is_err()) => {
+                ("slow", "a part of the model lags while a host does not answer".into())
+            }
             Self::SlowRegion(_) => {
                 ("slow", "a part of the model lags, though no disk, link or host does".into())
             }

@@ -291,6 +291,9 @@ impl<'a> Diagnosis<'a> {
                 let text = format!("host {name} runs, but its supervisor does not answer: {error}");
                 raise("supervisor_silent", text);
             }
+            for text in &host.unreached {
+                raise("no_address", format!("host {} {text}", host.host.name));
+            }
         }
         alarms
     }

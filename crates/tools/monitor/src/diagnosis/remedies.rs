@@ -11,6 +11,7 @@ pub fn of(kind: &str) -> Option<&'static str> {
         "supervisor_silent" => {
             "Resume or restart its lockstep host process, or mend the network to it."
         }
+        "no_address" => "Mend the first host's name service, or give it a route to that address.",
         "no_quorum" => "Bring back one of the zone's recorders, and look at their disks.",
         "starting" => "Wait. If this lasts, lockstep status says what it waits for.",
         "catching_up" => "Wait until it has replayed its log.",

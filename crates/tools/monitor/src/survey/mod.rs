@@ -79,6 +79,8 @@ pub(crate) struct HostSurvey {
     /// Since its supervisor began.
     pub takeovers: u64,
     pub faults: deploy::faults::FaultRecord,
+    /// As in [`Recent::unreached`].
+    pub unreached: Vec<String>,
 }
 
 /// Takes surveys, and remembers enough of each to tell a hung controller in the next.
@@ -90,8 +92,8 @@ pub struct Surveyor {
     /// Each controller's process and trigger count, and since when it has surely had them.
     pulses: Vec<Option<(Pulse, Instant)>>,
     history: History,
-    /// Whether the only hosts that answered the last look run another plan.
-    is_outdated: bool,
+    /// The hosts that ran another plan at the last look.
+    ahead: Vec<u32>,
 }
 
 type Pulse = (Option<u32>, u64);
@@ -106,7 +108,7 @@ impl Surveyor {
             client: cluster.client()?,
             pulses: vec![None; plan_info.controllers.len() + cluster.manifest.standbys.len()],
             history: History::new(cluster)?,
-            is_outdated: false,
+            ahead: Vec::new(),
             plan_info,
         })
     }
@@ -117,8 +119,11 @@ impl Surveyor {
         let mut surveyor = Self::new(cluster)?;
         let survey =
             surveyor.look_closely().map_err(|it| deploy::Error::Refused(it.to_string()))?;
-        if surveyor.is_outdated && !cluster.manifest.local {
-            deploy::moves::follow(cluster, deploy::moves::Whom::All)?;
+        let Self { ahead, client, .. } = surveyor;
+        let is_outdated = !ahead.is_empty() && survey.hosts.iter().all(|it| it.answer.is_err());
+        if is_outdated && !cluster.manifest.local {
+            let whom = deploy::moves::Whom::Ahead(ahead, client.round_trips().longest());
+            deploy::moves::follow(cluster, whom)?;
             if cluster.has_changed() {
                 *cluster = Cluster::read(&cluster.dir)?;
                 return Self::once(cluster);
@@ -167,7 +172,7 @@ impl Surveyor {
             let hosts = cluster.network.directory.hosts.len();
             (vec![Err("the run has stopped".to_owned()); hosts], Saved::read(cluster))
         } else {
-            let (client, patience) = (&self.client, &Patience::begin());
+            let (client, patience) = (&self.client, &Patience::begin(self.client.round_trips()));
             let ask = |&host| ask_host(client, patience, host, self.history.cursor(host));
             let hosts = cluster.network.directory.hosts.keys().map(ask);
             let saved = Saved::survey(client, patience, &cluster.manifest);
@@ -177,19 +182,22 @@ impl Surveyor {
             }
             let has_other_plan =
                 |it: &_| matches!(it, &Err(net::Error::Refused { status: net::OTHER_PLAN, .. }));
-            self.is_outdated =
-                answers.iter().all(Result::is_err) && answers.iter().any(has_other_plan);
-            (answers.into_iter().map(|it| it.map_err(|error| error.to_string())).collect(), saved)
+            let answers =
+                Vec::from_iter(cluster.network.directory.hosts.keys().copied().zip(answers));
+            self.ahead = answers.iter().filter(|it| has_other_plan(&it.1)).map(|it| it.0).collect();
+            let explain =
+                |(host, answer): (_, Result<_, _>)| answer.map_err(|it| client.explain(host, &it));
+            (answers.into_iter().map(explain).collect(), saved)
         };
 
         let (mut hosts, mut nodes, mut media) = (Vec::new(), HashMap::new(), BTreeMap::new());
         let mut health = vec![None; self.pulses.len()];
         let (mut checkers, mut recovered) = (Vec::new(), Vec::new());
         for ((number, host), answer) in cluster.network.directory.all().into_iter().zip(answers) {
-            let (mut takeovers, mut faults) = Default::default();
+            let (mut takeovers, mut faults, mut unreached) = Default::default();
             let answer = answer.map(|(status, (controllers, reports), mut recent)| {
                 self.history.hear(number, &mut recent);
-                takeovers = recent.takeovers;
+                (takeovers, unreached) = (recent.takeovers, recent.unreached);
                 checkers.extend(recent.checking.map(|it| (host.name.clone(), it)));
                 recovered.extend(recent.recovered);
                 nodes.extend(status.nodes.into_iter().map(|node| (node.name.clone(), node)));
@@ -202,7 +210,7 @@ impl Surveyor {
                 faults = status.faults;
                 status.pid
             });
-            hosts.push(HostSurvey { host, answer, faults, takeovers });
+            hosts.push(HostSurvey { host, answer, faults, takeovers, unreached });
         }
         let known = |node: &deploy::Node| {
             let down = || NodeStatus::down(node, cluster.data_dir(node));

@@ -21,13 +21,14 @@ pub const AT_MOST: Duration = Duration::from_secs(10);
 
 pub struct Patience {
     began: Instant,
+    round_trips: net::RoundTrips,
     /// When anyone last answered, or the asker overslept.
     heard: Mutex<Option<Instant>>,
 }
 
 impl Patience {
-    pub fn begin() -> Self {
-        Self { began: Instant::now(), heard: Mutex::default() }
+    pub fn begin(round_trips: &net::RoundTrips) -> Self {
+        Self { began: Instant::now(), round_trips: round_trips.clone(), heard: Mutex::default() }
     }
 
     /// `ask` may be called several times, so it must change nothing.
@@ -39,7 +40,9 @@ impl Patience {
         let (mut open, mut asked) = (FuturesUnordered::from_iter([ask()]), Instant::now());
         loop {
             let (now, last) = (Instant::now(), *heard());
-            let end = (self.began + AT_LEAST).max(last.unwrap_or(self.began) + LULL);
+            // A new connection takes a round trip for TCP, one for TLS and one for the request.
+            let least = AT_LEAST.max(3 * self.round_trips.longest() + LULL);
+            let end = (self.began + least).max(last.unwrap_or(self.began) + LULL);
             if now >= end {
                 return Err(net::Error::TimedOut);
             }
@@ -68,7 +71,8 @@ mod tests {
     /// Which of some servers are heard, when the survey ends, and how many requests it makes. A
     /// server's requests take these milliseconds in turn, and further ones as long as the last.
     async fn survey(servers: &[&[u64]]) -> (Vec<bool>, u128, usize) {
-        let (patience, began, requests) = (Patience::begin(), Instant::now(), Cell::new(0));
+        let (patience, began, requests) =
+            (Patience::begin(&Default::default()), Instant::now(), Cell::new(0));
         let ask = async |delays: &&[u64]| {
             let mut delays = delays.iter().chain(delays.last().into_iter().cycle());
             let request = || {
@@ -91,6 +95,17 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_server_whose_requests_lose_packets_is_still_heard() {
         assert_eq!(survey(&[&[10], &[620, 620, 10]]).await, (vec![true, true], 140, 4));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_distant_server_gets_the_three_round_trips_of_a_new_connection() {
+        let (round_trips, trip) = (net::RoundTrips::default(), Duration::from_millis(350));
+        let request = || async {
+            tokio::time::sleep(trip).await;
+            round_trips.note("far", trip);
+            tokio::time::sleep(2 * trip).map(Ok).await
+        };
+        assert!(Patience::begin(&round_trips).wait(request).await.is_ok());
     }
 
     #[tokio::test(start_paused = true)]

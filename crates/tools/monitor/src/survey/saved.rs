@@ -70,7 +70,7 @@ impl Saved {
     }
 
     pub async fn ask(client: &Client, manifest: &Manifest) -> Self {
-        Self::ask_with(client, &Patience::begin(), manifest, STRAGGLERS).await
+        Self::ask_with(client, &Patience::begin(client.round_trips()), manifest, STRAGGLERS).await
     }
 
     /// A survey waits for the last recorder too, since a zone is not healthy without it.

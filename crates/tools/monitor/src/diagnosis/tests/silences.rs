@@ -50,6 +50,13 @@ fn a_paused_supervisor_is_not_taken_for_a_missing_driver() {
     assert_eq!(status["summary"], "host east runs, but its supervisor does not answer: it is late");
 }
 
+#[test]
+fn a_lag_clears_no_host_while_a_host_is_silent() {
+    let survey = three_hosts().without_a_report_from(WEST);
+    let text = Cause::SlowRegion(0).describe(&survey).text;
+    assert_eq!(text, "a part of the model lags while a host does not answer");
+}
+
 /// `east` is dead, and `west` has taken over while its supervisor is paused.
 fn after_an_unreported_takeover() -> serde_json::Value {
     let mut survey = three_hosts().without_a_report_from(EAST).without_a_report_from(WEST);

@@ -1,0 +1,53 @@
+//! Keeps the hosts' proven addresses in step with their names, and tells why a neighbour has no usable address.
+
+use super::Host;
+use futures_util::future::join_all;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// This host itself, and hosts that are no neighbours, may not be called before a change or an era needs them.
+const ROUNDS_FOR_OTHERS: u32 = 30;
+
+/// By neighbour: why the last greeting failed, if a name or a route on this host is the cause.
+#[derive(Default)]
+pub struct Unreached(Mutex<BTreeMap<u32, String>>);
+
+impl Unreached {
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<u32, String>> {
+        self.0.lock().expect("a panic ends the process")
+    }
+
+    pub fn texts(&self) -> Vec<String> {
+        self.lock().values().cloned().collect()
+    }
+}
+
+pub fn note_greeting(host: &Host, neighbour: u32, error: Option<&net::Error>) {
+    let (mut all, known) =
+        (host.unreached.lock(), host.bundle.network.directory.hosts.get(&neighbour));
+    let earlier = all.remove(&neighbour);
+    if let Some((known, error)) = known.zip(error.filter(|it| it.is_of_addressing())) {
+        let text = format!("cannot reach host {}: {error}", known.name);
+        if earlier.as_ref() != Some(&text) {
+            tracing::warn!("this host {text}");
+        }
+        all.insert(neighbour, text);
+    }
+}
+
+pub async fn keep_following_names(host: Arc<Host>) -> anyhow::Result<()> {
+    if host.bundle.is_local() {
+        return std::future::pending().await;
+    }
+    let (client, neighbours) = (net::Client::new(&host.bundle.network)?, host.bundle.neighbours());
+    let mut round = 0;
+    loop {
+        let hosts = host.bundle.network.directory.all();
+        let due = hosts.iter().filter(|it| round == 0 || neighbours.contains(it.0));
+        join_all(due.map(|(&number, it)| client.follow_name(number, it))).await;
+        round = (round + 1) % ROUNDS_FOR_OTHERS;
+        tokio::time::sleep(INTERVAL).await;
+    }
+}
