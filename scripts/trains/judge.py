@@ -114,7 +114,9 @@ class Judge:
         counts, needed = self.verdict.counts, []
         causes = [self.ticks(it) for it in self.breaks]
         for n, span in enumerate(self.trains):
-            ticks = self.ticks((span[0], self.watches.heard_by(self.track, n, span)))
+            counters = self.watches.counters(self.track, n, span)
+            heard = min((self.watches.heard_by(it, span) for it in counters), default=span[1])
+            ticks = self.ticks((span[0], heard))
             causes.append(ticks)
             if ticks.stop == len(self.values):
                 continue
@@ -125,6 +127,8 @@ class Judge:
                     self.blame("missed, with no break for it", ticks.start)
             elif not is_seen:
                 counts["trains between two scans"] += 1
+            elif n and self.watches.looks_like_last(self.track, n, self.trains[n - 1], span):
+                counts["trains that look like the other driver's last"] += 1
             else:
                 counts["trains watched"] += 1
                 needed.append(ticks)

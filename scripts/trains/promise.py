@@ -10,8 +10,10 @@ from .record import DELAYS, FOREVER, HOSTS, Record, Span, Track
 
 LEASE = 100
 LONGEST_SILENCE = 500
-# A returning driver counts after a rest of 100 ms and two round trips, each of up to three ticks.
-REST = 100 + 2 * 60
+# A leader takes up to three ticks to hear of a scan, or to ask for a report and get it.
+HOP = 60
+# A returning driver counts after a rest of 100 ms and two round trips.
+REST = 100 + 2 * HOP
 
 # When it was written, by when it had been read, and by which of its host's drivers.
 Scan = tuple[int, int, int]
@@ -66,15 +68,20 @@ class Watches:
             if overlap([during], [span])
         )
 
-    def heard_by(self, track: Track, train: int, span: Span) -> int:
-        """A train that only an absent host has counted is heard of when that host is back."""
+    def counters(self, track: Track, train: int, span: Span) -> set[int]:
+        """The hosts of the plans of this time whose drivers counted a train."""
         hosts = {it for during, hosts in self.plans if overlap([during], [span]) for it in hosts}
-        times = [
-            max([span[1], *(it[1] for it in self.absences(host) if overlap([it], [span]))])
-            for host in hosts
-            if self.has_counted(host, track, train)
-        ]
-        return min(times, default=span[1])
+        return {it for it in hosts if self.has_counted(it, track, train)}
+
+    def heard_by(self, host: int, span: Span) -> int:
+        """What the driver of an absent host reads is heard of when that host is back."""
+        return max([span[1], *(it[1] for it in self.absences(host) if overlap([it], [span]))])
+
+    def looks_like_last(self, track: Track, train: int, last: Span, span: Span) -> bool:
+        """Whether each of two drivers counted only one of two trains, with no rest between those."""
+        first, second = self.counters(track, train - 1, last), self.counters(track, train, span)
+        is_split = len(first) == len(second) == 1 and first != second
+        return is_split and self.rejoined(track, [*first, *second], last[1]) > span[0]
 
     def has_counted(self, host: int, track: Track, train: int) -> bool:
         """Whether this driver read the gap before a train, and then the train."""
@@ -101,7 +108,9 @@ class Watches:
         allowed = []
         for during, hosts in self.plans:
             if len(hosts) == 1:
-                spans = self.lapses[hosts[0]]
+                spans = [
+                    (a, self.heard_by(hosts[0], (a, b)) + HOP) for a, b in self.lapses[hosts[0]]
+                ]
             else:
                 first, second = (
                     [(a, self.rejoined(track, hosts, b)) for a, b in self.lapses[it]]
