@@ -80,14 +80,13 @@ class Judge:
         self.check_trains()
 
     def check_ticks(self, has_flags: bool) -> None:
-        """A clear tick is its scan's reading, and a flag is true only for what a sensor showed."""
+        """Each tick is its scan's reading with a true flag, or a substitute with a false flag."""
         substitutes = self.columns[f"{self.track.name}@substitute"]
         ends = [it[1] for it in self.trains]
         for tick, (value, scan) in enumerate(zip(self.values, self.clock.scans)):
             is_safe, is_substitute = self.is_safe[tick], substitutes[tick] == "true"
             self.verdict.counts["substitutes"] += is_substitute
-            is_own = not (is_substitute or (is_safe and self.watches.has_standby))
-            if is_own and scan and value != str(self.track.reading(*scan)).lower():
+            if not is_substitute and scan and value != str(self.track.reading(*scan)).lower():
                 self.blame("not its scan's reading", tick)
             if not has_flags or tick >= len(self.columns[self.track.flag]):
                 continue

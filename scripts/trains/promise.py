@@ -74,8 +74,11 @@ class Watches:
         return {it for it in hosts if self.has_counted(it, track, train)}
 
     def heard_by(self, host: int, span: Span) -> int:
-        """What the driver of an absent host reads is heard of when that host is back."""
-        return max([span[1], *(it[1] for it in self.absences(host) if overlap([it], [span]))])
+        """A leader hears of an absent host's scans when it is back, and of a new host's after the move."""
+        waits = self.absences(host) + [
+            (new[0][0], old[0][1]) for old, new in pairwise(self.plans) if host not in old[1]
+        ]
+        return max([span[1], *(it[1] for it in waits if overlap([it], [span]))])
 
     def looks_like_last(self, track: Track, train: int, last: Span, span: Span) -> bool:
         """Whether each of two drivers counted only one of two trains, with no rest between those."""
