@@ -58,3 +58,14 @@ The simulator's `watches/dates.rs` is now `takeovers.rs`, and `questions.rs` is 
 | `or_only_the_next_standbys` | `a_train_that_only_the_next_standbys_driver_has_seen_before_a_move_is_latched` |
 | `or_if_its_holder_is_silent_for_so_long_that_it_passes_for_dead` | `a_logged_train_moves_from_a_host_that_falls_silent_and_passes_for_dead` |
 | `or_if_it_is_silent_from_before_the_change` | `a_logged_train_moves_from_a_host_that_is_silent_from_before_the_change` |
+
+## Independent check
+
+The diffs of the simulator's and the field's tests in the commit that brought in counting were read against this list. Every test that is gone is listed, but for 8 unit tests of deleted code.
+Each scenario is kept, and is as strict or stricter, apart from these:
+
+- The two rows that are marked weaker, and the paused driver's row. The late train and the paused driver fall under the design's limit for two trains between two alignments. The longer overlap follows from its rule for alignment.
+- `see_train` no longer puts a train in a driver's first scan. The design says that such a scan never counts.
+- `a_new_home_that_misses_the_last_steps_repeats_no_logged_train` first demands one pulse, where it demanded one tick.
+
+Nothing needed restoring.

@@ -1,0 +1,65 @@
+# Checking trains from outside
+
+The model check and the simulator share their rules with the product. `scripts/check-trains` shares nothing with it, and judges real processes by the words of
+[the guide](../docs/guides/field.md). Run it again after any change to how trains are counted. It needs root, and `strace` for the slow disks.
+
+```sh
+scripts/check-trains trial --seconds 200 --seed 1     # about 24,000 trains
+scripts/check-trains trial --forge                    # judges that record again, and tests the judge
+```
+
+## The trial
+
+Five hosts each have their own network, clock, shared memory and a disk that loses unsynced writes. Three controllers with standbys read 40 tracks each: booleans, integers and
+fields of records. Trains last 50 to 700 ms, and the hosts' sensors lie up to 40 ms apart. A fault strikes one host, both hosts of a controller, or all five: kills, stops, pauses,
+power cuts, cuts in either direction, loss, frozen and slow disks, switches, and silent, paused or killed drivers. Moves are plain, interrupted, or struck by a fault.
+
+One input of each controller is a stamp that names its scan, which dates every tick. Each train has a window of ticks, from its arrival to the second clear tick in a row after it has left.
+Every watched train needs a pulse of its own, and every pulse needs a train or an allowed break of its own. Allowed breaks follow from the drivers' scans and the faults alone.
+
+## Results
+
+The machine has 32 cores, and its load was 95 to 250 throughout. That helped: drivers missed some 50 ms trains between two scans, and the worst bug needed such a miss.
+
+| Binary | Trials | Faults, with moves | Trains watched | Violations |
+|---|---|---|---|---|
+| The release, `18f93c1f` | 1 | 61, 7 | 23,936 | 1,070 missed or merged, 21 repeated or invented |
+| Counted trains, with plain moves only | 3 | 99, 13 | 35,916 | 0 |
+| The same, with more silences and disturbed moves | 4 | 213, 72 | about 108,000 | about 100, of the two bugs below |
+| With those two mended | 9 | 208, 73 | 103,692 | 0 |
+
+In the last row, 4,382 more trains passed where a break was allowed, 14 passed between two scans, and 1 looked like the other driver's last. No substitute had a true flag in these trials.
+A calm trial of 3,506 trains had no substitute.
+
+- **A move kept the first marks that it could make**, seconds before the switch. If the new driver then missed one train, its tally was one behind, and a later train that both
+  drivers saw was lost. If one of two old drivers missed a train, that train was repeated.
+- **A leader gave up on a standby whose driver was on probation** after a silence of 160 to 260 ms, which is no lapse. It substituted every input, and dropped the trains that the standby counted meanwhile.
+
+Single scenarios on one machine held for resumes, restores, a directory that was put back, upgrades from two releases, a rename, a new safe value, a reordered enum, a widened
+range, and 2,048 inputs. [Two did not](bugs/n-trains-that-are-not-counted.md).
+
+## What the judge cannot see
+
+Of 120 forged records of each kind, it found 113 with a missed train, 111 with a merged one, 110 with a repeated one, and all 120 with a valid substitute. In that trial 8% of the trains passed where a break was
+allowed, which fits the share that it did not find. It takes a struck host for unheard until `status` is healthy again, which is somewhat longer than the truth. It demands a break only
+for silences of over 500 ms. The network has no delay, and no clock stands still.
+
+Its first version blamed the product wrongly in four ways. It counted a new host's driver as a source before that host had the plan. It expected a train on time that only an absent host or a new host
+had seen. It ended a lone driver's break before the leader could have heard that driver. It also did not know the guide's two trains that look like one.
+
+## Speed, against the release
+
+Optimised builds ran alternately, three times each, before the two bugs were mended.
+
+| | Load | Release | Counted trains |
+|---|---|---|---|
+| From a train's scan to the safe output, median ms | 155 to 257 | 36, 29, 34 | 31, 49, 34 |
+| The same with a standby | | 32, 69, 32 | 36, 57, 31 |
+| From the last scan to the safe output | | 228, 233, 224 | 226, 262, 225 |
+| The same with a standby | | 373, 384, 365 | 367, 381, 369 |
+| `bench-field`, 10,240 inputs, Hz | 180 to 221 | 47.4, 43.5, 48.0 | 21.5, 32.7, 38.5 |
+| Its falls to the safe value | | 0, 0, 0 | 12,925, 12,094, 212 |
+| Cores that its 640 controllers take, two runs | 122 to 160 | 2.0, 2.0 | 3.1, 3.2 |
+| The same with random inputs and no field | | 1.5, 1.7 | 2.7, 2.8 |
+
+The controllers take 1.15 cores more with or without a field, so counting trains is not the cause. The second channel is the likely cause, but was not measured by itself.
