@@ -53,6 +53,32 @@ The planner knows, and could tell it.
 - We meant to give no ticket while an input's readers stand still. A slow region's readers stand still for over a lease between any two ticks, and a ticket that is given after one tick ends before the next. So
   attempts go on through such a stall, and the controller judges at the moment of the latch.
 
+## Outcomes that outlast the controller
+
+At first only a controller could settle a doubt, so a change, a restore, or two more commands and a restart left it open for good. In 30 changes under five clients, one latched command lost its verdict, and the new
+plan's supervisor then refused its report, so `events` did not even list it. We had assumed that the history keeps each command's id. Only the journal did: sealing a volume dropped it.
+
+| Option | What goes wrong |
+|---|---|
+| Look for the value in the input's ticks | Another command may have set the same value. |
+| Carry each input's last commands into the next plan | Any fixed number can be used up, and backups would have to carry them too. |
+| Volumes list their commands, and the supervisor looks them up | The supervisor's file of doubts is in no backup, and a change may retire its host. |
+| Volumes list their commands, the doubt is an event, and `events` looks it up | Chosen. Events and volumes already survive everything. |
+
+Each volume repeats every input's last number, so a search reads about log n volumes, and "never" needs only the last. The list is appended to the index, where the last release passes over it. It is kept out of the digest by which
+recorders compare volumes: a recorder that lagged at an upgrade would have found the old release's volume to differ from its own entries. A second recorder checks that each listed command is in its log, but not that the list is whole.
+
+## A false "never" from a copy
+
+`chaos` began to report a change of an input that no `set` explained, in 2 of 5 runs of one build and none of 13 of another. We first suspected the new leader's verdict, and then a retry inside the HTTP library. The times gave it away.
+A command was latched just before a `stop`, and its client went on asking the old port for a second. Within that second `chaos` started a rewound copy of the run, with the same ports and token, and the copy truthfully said "never".
+A verdict now counts only if the client's own run has neither stopped nor started again since the attempt began.
+
+## Independent storms
+
+A second model-written test had five clients give unique values by `set` and HTTP, with time-outs, kills and hang-ups, and compared each answer with the exported inputs. It ran for 430 s through kills, pauses, cuts, switches, a paused console,
+3,700 flipped bits in feeders, 30 changes, 7 stops and 18 restored backups. Of 8,830 latched commands and 955 refusals, no answer was false, none was out of order, and no pulse lasted for two ticks.
+
 ## What cannot be known
 
 - A client whose connection breaks after it has sent a command sees the same whether the command or the verdict was lost. That is the answer "in doubt".

@@ -113,11 +113,7 @@ impl Command {
         self.setting
     }
 
-    pub fn id(&self) -> u64 {
-        self.id
-    }
-
-    pub(crate) fn set_id(&self) -> SetId {
+    pub fn set_id(&self) -> SetId {
         SetId { number: self.ticket.number, id: self.id }
     }
 

@@ -19,8 +19,10 @@ pub(crate) struct Caller {
 
 /// The header with the caller's [`crate::Directory::plan`].
 pub(crate) const PLAN: &str = "lockstep-plan";
-/// What a caller of another plan may still ask: to learn of this one, to end it, or to hear of its end.
-const OF_ANY_PLAN: [&str; 4] = ["/v1/plan/", FOR_ANY_HOST, "/v1/stop", "/v1/ending"];
+/// What a caller of another plan may still ask: to learn of this one, to end it, or to hear of its end. It may
+/// also report a command, since a change can come between that command and its report.
+const OF_ANY_PLAN: [&str; 6] =
+    ["/v1/plan/", FOR_ANY_HOST, "/v1/stop", "/v1/ending", "/v1/command", "/v1/doubt"];
 /// For all hosts of the deployment, since one that has missed a change has other neighbours.
 const FOR_ANY_HOST: &str = "/peer/plan/";
 /// The only `POST`s that a reader may make. They change nothing, and have a body for their question.

@@ -3,9 +3,9 @@
 //! Volume n links to n - 1, and to each number that is left when low bits of n - 1 are cleared. So
 //! the links of the next volume follow from the last alone, and any volume is log n steps away.
 
-use crate::Sum;
 use crate::columns::{Column, Extent, Run, Steps};
 use crate::file::{Index, Label, Name, Volume, compress, pack};
+use crate::{Commands, Sum};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,9 @@ pub struct Contents {
     /// so they are stored after whatever holds the rest.
     #[serde(skip)]
     pub sums: Vec<Sum>,
+    /// They are stored after the sums, unless there are none.
+    #[serde(skip)]
+    pub commands: Commands,
 }
 
 /// What a volume may add to its chain besides values. Each is left out unless it is later than the
@@ -52,6 +55,25 @@ pub struct Marks<'a> {
 pub(crate) const CHECKPOINT_PART: usize = 0;
 
 impl Contents {
+    /// The bytes of what earlier releases did not store. Those releases pass over them.
+    pub fn appendix(&self) -> Vec<u8> {
+        let bytes = match self.commands.is_empty() {
+            true => postcard::to_stdvec(&self.sums),
+            false => postcard::to_stdvec(&(&self.sums, &self.commands)),
+        };
+        bytes.expect("a vector has room")
+    }
+
+    pub fn read_appendix(&mut self, mut bytes: &[u8]) -> postcard::Result<()> {
+        if !bytes.is_empty() {
+            (self.sums, bytes) = postcard::take_from_bytes(bytes)?;
+        }
+        if !bytes.is_empty() {
+            self.commands = postcard::from_bytes(bytes)?;
+        }
+        Ok(())
+    }
+
     /// The part with the values of the column in this place, and its place in that. The next part has
     /// the block's times, and then its substitutes.
     pub(crate) fn locate(&self, place: usize) -> (usize, usize) {
@@ -123,7 +145,9 @@ impl Volume {
         let mut parts = vec![compress(checkpoint.map_or(&[], |it| it.1))];
 
         let (earlier, mut sums) = (last.map(Head::sums).unwrap_or_default(), Vec::new());
+        let mut commands = last.map(|it| it.contents.commands.carried()).unwrap_or_default();
         let steps = |(extent, run): (Extent, Run)| {
+            commands.add(extent.column, run.commands);
             if !extent.column.is_input() {
                 let first = extent.next - run.values.len() as u64;
                 let before = earlier.get(&extent.column).filter(|it| it.0 == first);
@@ -145,6 +169,7 @@ impl Volume {
             checkpoint: checkpoint.map(|it| it.0).or(latest),
             base: base.max(last.and_then(|it| it.contents.base)),
             sums,
+            commands,
         };
         let ends = contents.columns.iter().map(|it| it.0.next).chain(contents.checkpoint);
         let reach = ends.chain(links.iter().chain(&contents.base).map(|it| it.reach)).max();

@@ -44,6 +44,8 @@ pub struct Run {
     pub times_ms: Vec<u64>,
     /// The ticks at which an input's safe value stood in for a reading, in order.
     pub substitutes: Vec<u64>,
+    /// The commands that gave an input these values, in order.
+    pub commands: Vec<crate::Command>,
 }
 
 /// Numbers as runs of equal differences, which are long for most signals.

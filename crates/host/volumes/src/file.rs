@@ -95,17 +95,18 @@ impl Index {
         front.starts_with(&FORMAT.to_le_bytes()).then_some(())?;
         let bytes = zstd::decode_all(&front[HEADER..]).ok()?;
         let (mut index, rest) = postcard::take_from_bytes::<Self>(&bytes).ok()?;
-        if let (Label::Ticks(contents), [_, ..]) = (&mut index.label, rest) {
-            contents.sums = postcard::from_bytes(rest).ok()?;
+        if let Label::Ticks(contents) = &mut index.label {
+            contents.read_appendix(rest).ok()?;
         }
         Some(Self { start: front.len() as u64, ..index })
     }
 
     fn packed(&self) -> Vec<u8> {
-        match &self.label {
-            Label::Ticks(contents) => pack(&(self, &contents.sums)),
-            Label::Files(_) => pack(self),
+        let mut bytes = postcard::to_stdvec(self).expect("a vector has room");
+        if let Label::Ticks(contents) = &self.label {
+            bytes.extend(contents.appendix());
         }
+        compress(&bytes)
     }
 
     /// Where these parts lie in the file.

@@ -17,6 +17,7 @@
 
 mod chain;
 mod columns;
+mod commands;
 mod file;
 mod inventory;
 mod library;
@@ -28,6 +29,7 @@ mod summary;
 
 pub use chain::{Contents, Cut, Head, Marks};
 pub use columns::{Column, Extent, Run, Stop};
+pub use commands::{Command, Commands};
 pub use file::{Name, Volume};
 pub use inventory::Inventory;
 pub use library::Library;

@@ -3,7 +3,7 @@
 use crate::chain::{CHECKPOINT_PART, Contents, Head};
 use crate::columns::{Column, Run, Steps};
 use crate::file::{Digest, Index, Label, Name, unpack};
-use crate::{Error, Sources, Sum};
+use crate::{Command, Error, Sources, Sum};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -147,9 +147,29 @@ impl Library {
                     block[2 * place].unpack(places, &mut run.times_ms);
                     block[2 * place + 1].unpack(0..u64::MAX, &mut substitutes);
                     run.substitutes.extend(substitutes.iter().filter(|&it| ticks.contains(it)));
+                    let commands = volume.contents().commands.of(spans[span].0);
+                    run.commands.extend(commands.filter(|it| ticks.contains(&it.tick)));
                 }
             }
         }
+    }
+
+    /// An input's command with this number, if the chain has come that far. It fails if that command has been dropped.
+    pub fn command(
+        &self,
+        head: &Head,
+        input: Column,
+        number: u64,
+    ) -> Result<Option<Command>, Error> {
+        let find = |it: &Contents| it.commands.of(input).find(|it| it.number == number);
+        let is_earlier =
+            head.contents.commands.reach(input, number) && find(&head.contents).is_none();
+        let Some(&previous) = head.links.last().filter(|_| is_earlier) else {
+            return Ok(find(&head.contents));
+        };
+        let reaches = |it: &Opened| it.contents().commands.reach(input, number);
+        let (volume, failure) = self.seek((previous, head.floor()), reaches)?;
+        find(volume.contents()).map(Some).ok_or(failure.unwrap_or(Error::Lost(volume.name)))
     }
 
     /// Of a stream's values before a tick that the chain has. Those may be gone.

@@ -4,7 +4,7 @@
 
 use crate::columns::Steps;
 use crate::file::{Label, unpack};
-use crate::{Column, Cut, Extent, Name, Run, Sum, Volume};
+use crate::{Column, Commands, Cut, Extent, Name, Run, Sum, Volume};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -15,6 +15,8 @@ pub struct Summary {
     /// By log.
     pub cuts: Vec<Cut>,
     pub columns: Vec<Excerpt>,
+    /// They are in no digest, since an earlier release's volume of the same ticks lists none.
+    pub commands: Commands,
 }
 
 /// The ticks of one column, from `from` to the end of its extent.
@@ -71,6 +73,11 @@ impl Volume {
             columns.push(Excerpt { extent, from, digest, sum });
         }
         let previous = contents.number.checked_sub(1).zip(self.links().last().copied());
-        Some(Summary { previous, cuts: contents.cuts.clone(), columns })
+        Some(Summary {
+            previous,
+            cuts: contents.cuts.clone(),
+            columns,
+            commands: contents.commands.clone(),
+        })
     }
 }

@@ -1,17 +1,17 @@
 //! Follows up the commands that clients have left in doubt, and writes down what became of each.
 //!
-//! A doubt is kept in a file until then, since the stall behind it may end with a restart of every host.
+//! A doubt is kept in a file until then, since the stall behind it may end with a restart of every host. Where no
+//! controller can answer any more, `events` finds the outcome in the log.
 
 use super::Host;
 use axum::http::StatusCode;
 use axum::{Json, Router, routing::post};
 use client::Doubt;
-use deploy::events::{Command, Fact};
+use deploy::events::{Fact, Notice};
 use deploy::{api, names};
 use protocol::command::Outcome;
-use std::path::PathBuf;
+use std::fs;
 use std::sync::Arc;
-use std::{fs, io};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -26,8 +26,8 @@ pub fn service(host: Arc<Host>) -> (Router, impl Future<Output = anyhow::Result<
     let take = async move |Json(doubt): Json<Doubt>| {
         // A client that hangs up now cannot stop this halfway.
         let take = move || {
-            taker.events.note(Fact::Command(Command::plain(doubt.event(None))));
-            if let Err(cause) = keep(&taker, &doubt) {
+            taker.events.note(Fact::Notice(Notice::InDoubt(doubt.attempt.clone())));
+            if let Err(cause) = doubt.keep(&taker.bundle.data) {
                 tracing::warn!("a command in doubt will not be followed past a restart: {cause}");
             }
             sender.send(doubt).ok()
@@ -46,18 +46,16 @@ pub fn service(host: Arc<Host>) -> (Router, impl Future<Output = anyhow::Result<
     (Router::new().route(api::DOUBT, post(take)), resolve_all)
 }
 
-fn path(host: &Host, doubt: &Doubt) -> PathBuf {
-    host.bundle.data.join(names::DOUBTS).join(format!("{:016x}.json", doubt.command.id()))
-}
-
-fn keep(host: &Host, doubt: &Doubt) -> io::Result<()> {
-    net::files::create_private_dir(&host.bundle.data.join(names::DOUBTS))?;
-    net::files::write_private(&path(host, doubt), &serde_json::to_vec(doubt)?)
-}
-
 async fn resolve(host: Arc<Host>, client: net::Client, doubt: Doubt) {
-    let is_of_plan = doubt.plan == host.bundle.share.run;
+    let is_of_plan = doubt.attempt.plan == host.bundle.share.run;
     let outcome = if is_of_plan { doubt.inquire(&client).await } else { Outcome::Forgotten };
-    host.events.note(Fact::Command(Command::plain(doubt.event(Some(outcome)))));
-    let _ = fs::remove_file(path(&host, &doubt));
+    let settle = |tick| {
+        host.events.note(Fact::Notice(Notice::Settled { attempt: doubt.attempt.clone(), tick }))
+    };
+    match outcome {
+        Outcome::Latched(tick) => settle(Some(tick)),
+        Outcome::Never(_) => settle(None),
+        Outcome::Forgotten => {}
+    }
+    let _ = fs::remove_file(doubt.path(&host.bundle.data));
 }

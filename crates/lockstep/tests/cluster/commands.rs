@@ -11,11 +11,13 @@ use rustix::process::Signal;
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicU8, Ordering};
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Mutex, Once};
 use std::thread;
 use std::time::Duration;
 
 const RUN: &str = "m.lus --placement m.csv";
+/// Counted from a host's first.
+const UNUSED_PORT: u16 = 30;
 
 /// `x` is latched on `west`, and read on `east`.
 fn start(options: &str) -> (Sandbox, Background) {
@@ -252,6 +254,100 @@ fn events_has_the_outcome_of_a_command_that_was_still_in_doubt_when_the_run_stop
     leave_in_doubt(&behind_a_breaking_link(&site, true, move || signal(west, Signal::STOP)), "7");
     site.ok("stop --dir run");
     run.expect(0, "");
+    let _run = site.start(RUN);
+    assert_eq!(await_outcome(&site, "7"), None);
+}
+
+/// Leaves a command in doubt that has been latched if `is_delivered`. No supervisor can ask its controller, since the
+/// client knows the feeder by another port.
+fn leave_unanswerable(site: &Sandbox, is_delivered: bool, value: &str) {
+    let mut cluster = behind_a_breaking_link(site, is_delivered, || ());
+    let feeder = &mut cluster.manifest.feeders[0].endpoint.port;
+    let host = &cluster.network.directory.hosts[&0];
+    let target = host.authority(std::mem::replace(feeder, UNUSED_PORT));
+    let listener = TcpListener::bind(host.authority(UNUSED_PORT)).unwrap();
+    thread::spawn(move || crate::far::slow_way(listener, target, [Duration::ZERO; 2]));
+    leave_in_doubt(&cluster, value);
+}
+
+/// Gives the value of a command that was latched. The value 100 never was.
+fn leave_both_kinds_unanswerable(site: &Sandbox) -> String {
+    let mut value = 0;
+    until_met("the command is in time", || {
+        value += 1;
+        leave_unanswerable(site, true, &value.to_string());
+        !ticks_of(site, &value.to_string()).is_empty()
+    });
+    leave_unanswerable(site, false, "100");
+    value.to_string()
+}
+
+#[test]
+fn events_has_the_outcome_of_a_command_that_was_still_in_doubt_at_a_change() {
+    let (site, _run) = start("");
+    let latched = leave_both_kinds_unanswerable(&site);
+    site.ok(&format!("change --dir run {RUN} --yes"));
+    assert!(await_outcome(&site, &latched).is_some() && await_outcome(&site, "100").is_none());
+}
+
+#[test]
+fn events_has_the_outcome_of_a_command_that_was_still_in_doubt_in_a_restored_backup() {
+    let (site, run) = start("");
+    let latched = leave_both_kinds_unanswerable(&site);
+    site.ok("backup --dir run --out backup");
+    assert!(!site.ok("events --dir backup").contains("to 100, never latched"));
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    std::fs::remove_dir_all(site.path("run")).unwrap();
+    std::fs::rename(site.path("backup"), site.path("run")).unwrap();
+    let _run = site.start(RUN);
+    assert!(await_outcome(&site, &latched).is_some() && await_outcome(&site, "100").is_none());
+}
+
+#[test]
+fn events_has_the_outcome_of_a_command_in_doubt_after_later_commands_and_restarts() {
+    let (site, mut run) = start("");
+    let latched = leave_both_kinds_unanswerable(&site);
+    for later in [&["101", "102", "103"][..], &[]] {
+        later.iter().for_each(|value| drop(site.ok(&format!("set --dir run x {value}"))));
+        site.await_more("run", 10);
+        let cluster = Cluster::open(&site.path("run")).unwrap();
+        let seal = || client::Archive::new(&cluster).seal(0..1, &recorder::api::Seal::Plain).ok();
+        eventually("it is sealed", seal);
+        site.ok("stop --dir run");
+        run.expect(0, "");
+        run = site.start(RUN);
+    }
+    assert!(await_outcome(&site, &latched).is_some() && await_outcome(&site, "100").is_none());
+}
+
+/// The client's own directory is `original`, which stops just as the command is sent. What answers is a copy of it.
+#[test]
+fn a_client_whose_run_has_stopped_believes_no_copy_and_leaves_its_doubt_for_the_next_start() {
+    let (site, run) = start("");
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    crate::fixture::copy(&site.path("run"), &site.path("original"));
+    let run = site.start(RUN);
+    let cluster =
+        Cluster { dir: site.path("original"), ..Cluster::open(&site.path("run")).unwrap() };
+    eventually("it is sent", || {
+        let (lock, looks) =
+            (Mutex::new(deploy::DirLock::take(&cluster.dir).ok()), AtomicU8::new(0));
+        let stop = || {
+            lock.lock().unwrap().take_if(|_| looks.fetch_add(1, Ordering::Relaxed) > 0);
+            false
+        };
+        match Setter::new(&cluster).unwrap().recorded().unless(&stop).set("x", "7", PATIENCE) {
+            Err(Error::InDoubt { is_followed: true, .. }) => Some(()),
+            Err(Error::NotSet { .. }) => None,
+            outcome => panic!("{outcome:?}"),
+        }
+    });
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    std::fs::remove_dir_all(site.path("run")).unwrap();
+    std::fs::rename(site.path("original"), site.path("run")).unwrap();
     let _run = site.start(RUN);
     assert_eq!(await_outcome(&site, "7"), None);
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 const DELAY: Duration = Duration::from_millis(300);
 
 /// Passes on connections to `target`, each after the first delay, and each request in them after the second.
-fn slow_way(listener: TcpListener, target: String, [to_connect, to_send]: [Duration; 2]) {
+pub fn slow_way(listener: TcpListener, target: String, [to_connect, to_send]: [Duration; 2]) {
     let pass = move |near: TcpStream| {
         thread::sleep(to_connect);
         let (far, mut bytes) = (TcpStream::connect(&target)?, [0; 4096]);

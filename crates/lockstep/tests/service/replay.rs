@@ -60,7 +60,7 @@ fn long_history(site: &Sandbox, ticks: u64) -> Vec<std::path::PathBuf> {
                 Envelope { state, rests_on, findings: Vec::new() }.bytes()
             });
         let extent = Extent { column: Column::Input(0), next, last_ms: Some(1), stop: None };
-        let run = Run { values: vec![1; 1_000], times_ms: vec![1; 1_000], substitutes: Vec::new() };
+        let run = Run { values: vec![1; 1_000], times_ms: vec![1; 1_000], ..Run::default() };
         let checkpoint = checkpoint.as_deref().map(|it| (replay.tick(), it));
         let volume = Volume::after(
             heads.last(),

@@ -19,9 +19,18 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 /// `what` names the bytes in the error.
 pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8], seed: u64, what: &str) -> Result<T> {
+    Ok(take(bytes, seed, what)?.0)
+}
+
+/// The same, with the bytes that follow the value.
+pub fn take<'a, T: serde::Deserialize<'a>>(
+    bytes: &'a [u8],
+    seed: u64,
+    what: &str,
+) -> Result<(T, &'a [u8])> {
     let bytes =
         unwrap(bytes, seed).ok_or_else(|| Error::Damaged(format!("{what} is unreadable")))?;
-    postcard::from_bytes(bytes).map_err(|_| Error::Unintelligible(what.into()))
+    postcard::take_from_bytes(bytes).map_err(|_| Error::Unintelligible(what.into()))
 }
 
 /// A number with its complement, so that a bit which flips in memory or in a message shows.

@@ -9,7 +9,7 @@ use std::fs;
 use std::io::{ErrorKind::NotFound, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use volumes::{Head, Sum};
+use volumes::Head;
 
 pub const NAME: &str = "checkpoint";
 const DRAFT: &str = "checkpoint.new";
@@ -22,18 +22,19 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// The head's sums come last, since release 0.4.0 wrote none.
+    /// The head's appendix comes last.
     pub fn encode(&self) -> Vec<u8> {
-        checked::encode(&(self, self.head.as_ref().map_or(&[][..], |it| &it.contents.sums)))
+        let appendix = self.head.as_ref().map(|it| it.contents.appendix());
+        [checked::encode(self), appendix.unwrap_or_default()].concat()
     }
 
     fn decode(bytes: &[u8], seed: u64) -> Result<Self> {
         let what = "its checkpoint";
-        let Ok((mut whole, sums)) = checked::decode::<(Self, Vec<Sum>)>(bytes, seed, what) else {
-            return checked::decode(bytes, seed, what);
-        };
+        let (mut whole, appendix) = checked::take::<Self>(bytes, seed, what)?;
         if let Some(head) = &mut whole.head {
-            head.contents.sums = sums;
+            head.contents
+                .read_appendix(appendix)
+                .map_err(|_| Error::Unintelligible(what.into()))?;
         }
         Ok(whole)
     }

@@ -31,7 +31,12 @@ fn samples() -> Vec<u8> {
 
     let stop = Some(Stop { tick: 1, cause });
     let extent = Extent { column: Column::Output(5), next: 15, last_ms: Some(16), stop };
-    let run = Run { values: vec![18, 18], times_ms: vec![19, 16], substitutes: vec![14] };
+    let run = Run {
+        values: vec![18, 18],
+        times_ms: vec![19, 16],
+        substitutes: vec![14],
+        commands: Vec::new(),
+    };
     let cuts = vec![Cut { entries: 20, digest: 21 }];
     let marks = Marks { checkpoint: Some((22, &[23])), base: Some(Volume::base(2, &[24]).name()) };
     let volume = Volume::after(None, [(extent, run)].into_iter(), cuts, marks);

@@ -77,10 +77,10 @@ impl Sealed {
     }
 
     fn sum(&self) -> u64 {
-        let sums = self.head.as_ref().map(|head| &head.contents.sums);
+        let appendix = self.head.as_ref().map(|head| head.contents.appendix());
         let extents = Vec::from_iter(self.tallies.iter().map(|tally| &tally.extents));
         xxhash_rust::xxh3::xxh3_64(&super::checked::encode(&(
-            &self.head, sums, &self.cuts, extents,
+            &self.head, appendix, &self.cuts, extents,
         )))
     }
 

@@ -235,7 +235,9 @@ impl Reader {
                         digest = digest.wrapping_sub(run.digest(first, from));
                         let before = sums.get(&own.column).map_or(Sum::at(first), |it| it.1);
                         let sum = sum.filter(|sum| sum.since == before.since);
+                        let mut commands = summary.commands.of(own.column);
                         (extent.next, extent.stop) == (own.next, own.stop)
+                            && commands.all(|it| it.tick < first || run.commands.contains(&it))
                             && sum.is_none_or(|sum| sum == before.with(first, &run.values))
                     }
                 };

@@ -5,9 +5,9 @@ use super::sealed::{Sealed, cut};
 use super::state::{Log, Stored, unsound_log};
 use super::tally::{Tally, value_of};
 use crate::error::{Error, Result};
-use protocol::entry::Record;
+use protocol::entry::{Record, SetId};
 use std::sync::Arc;
-use volumes::{Marks, Run, Volume};
+use volumes::{Command, Marks, Run, Volume};
 
 pub struct Unsealed {
     pub sealed: Arc<Sealed>,
@@ -59,6 +59,9 @@ pub fn runs<'a>(tally: &mut Tally, mut entries: impl Iterator<Item = Stored<'a>>
             run.times_ms.push(stored.time_ms);
             let is_substitute = matches!(record, Record::Input { is_substitute: true, .. });
             run.substitutes.extend(is_substitute.then_some(tick));
+            if let Record::Input { set: Some(SetId { number, id }), .. } = record {
+                run.commands.push(Command { number, id, tick });
+            }
         })
     });
     runs

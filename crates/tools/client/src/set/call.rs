@@ -2,11 +2,12 @@
 //! last, so a call latches its value at most once.
 
 use super::{ANSWER, Doubt, RETRY};
-use deploy::events::Command as Event;
+use deploy::events::{Attempt, Command as Event, Fact, Logbook, Notice, Observation};
 use deploy::{Cluster, Input, Service, api};
 use futures_util::future::select_all;
 use node::feeder::api::{LONGEST_WAIT, TURN_PATH, Turn, TurnRequest};
 use protocol::command::{Command, Hindrance, Outcome, Setting, Ticket};
+use protocol::entry::SetId;
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::time::{Duration, Instant};
@@ -33,6 +34,7 @@ pub enum Failure {
     NotSet(String),
     /// `is_followed` if a supervisor has taken it on.
     InDoubt {
+        attempt: Attempt,
         is_followed: bool,
     },
 }
@@ -149,39 +151,60 @@ impl Call<'_> {
         command: Command,
         progress: &Progress,
     ) -> Result<Result<u64, Hindrance>, Failure> {
-        let (Setting { bits, is_pulse, .. }, column) = (self.setting, &self.input().column);
+        let (Setting { input, bits, is_pulse }, column) = (self.setting, &self.input().column);
         let verb = if is_pulse { "pulse" } else { "set" };
         let what = format!("{verb} {} to {}", column.name, column.kind.format(bits));
         let mut feeders = Vec::from_iter(self.feeders().map(|it| it.endpoint));
         feeders.sort_by_key(|&it| it != feeder.endpoint);
-        let doubt = Doubt { what, plan: self.cluster.manifest.run, feeders, command };
+        let (SetId { number, id }, plan) = (command.set_id(), self.cluster.manifest.run);
+        let attempt = Attempt { what, plan, zone: self.input().zone, input, number, id };
+        let doubt = Doubt { attempt: attempt.clone(), feeders, command };
 
-        let mut verdict = pin!(doubt.send(self.client, progress.caller));
+        let mut verdict = pin!(self.verdict(&doubt, progress.caller));
         let overdue = OVERDUE + 2 * progress.trips.get()[0];
         let (outcome, is_followed) = match timeout(overdue, &mut verdict).await {
-            Ok(outcome) => (Some(outcome), false),
+            Ok(outcome) => (outcome, false),
             Err(_) => {
                 let rest = async {
-                    tokio::select! { biased; it = verdict => Some(it), _ = self.end(progress) => None }
+                    tokio::select! { biased; it = verdict => it, _ = self.end(progress) => None }
                 };
-                tokio::join!(rest, self.tell(self.recorders(), api::DOUBT, &doubt))
+                tokio::join!(rest, self.leave(&doubt))
             }
         };
-        let event = match outcome.filter(|_| !is_followed) {
-            Some(Outcome::Latched(tick)) => Some(format!("{} at tick {tick}", doubt.what)),
-            Some(Outcome::Forgotten) => Some(doubt.event(outcome)),
-            Some(Outcome::Never(_)) | None => None,
-        };
-        if let Some(event) = event {
-            let own = feeder.endpoint.host;
-            let hosts = [own].into_iter().chain(self.recorders().filter(|&it| it != own));
-            self.tell(hosts, api::COMMAND, &Event::plain(event)).await;
-        }
         match outcome {
-            Some(Outcome::Latched(tick)) => Ok(Ok(tick)),
+            Some(Outcome::Latched(tick)) => {
+                let own = feeder.endpoint.host;
+                let hosts = [own].into_iter().chain(self.recorders().filter(|&it| it != own));
+                let event = Event::plain(format!("{} at tick {tick}", attempt.what));
+                self.tell(hosts.filter(|_| !is_followed), api::COMMAND, &event).await;
+                Ok(Ok(tick))
+            }
             Some(Outcome::Never(hindrance)) => Ok(Err(hindrance)),
-            Some(Outcome::Forgotten) | None => Err(Failure::InDoubt { is_followed }),
+            Some(Outcome::Forgotten) | None => {
+                let is_followed = is_followed || self.leave(&doubt).await;
+                Err(Failure::InDoubt { attempt, is_followed })
+            }
         }
+    }
+
+    /// None once the run has stopped. A copy of the run may then take its ports, and would answer from another history.
+    async fn verdict(&self, doubt: &Doubt, caller: u64) -> Option<Outcome> {
+        let start = self.cluster.start_stamp();
+        let outcome = doubt.send(self.client, caller).await;
+        (!self.cluster.is_stopped() && self.cluster.start_stamp() == start).then_some(outcome)
+    }
+
+    /// Leaves a doubt with a supervisor, or else for the next start of a stopped run. Returns whether it could.
+    async fn leave(&self, doubt: &Doubt) -> bool {
+        let Cluster { manifest, dir, .. } = self.cluster;
+        if !self.cluster.is_stopped() {
+            return self.tell(self.recorders(), api::DOUBT, doubt).await;
+        }
+        let fact = Fact::Notice(Notice::InDoubt(doubt.attempt.clone()));
+        self.is_recorded
+            && manifest.local
+            && Logbook::within(dir).add_page(&[Observation::lone(String::new(), fact)]).is_ok()
+            && doubt.keep(dir).is_ok()
     }
 
     /// The hosts of the input's recorders, which are neighbours of both its feeders.

@@ -1,26 +1,37 @@
 //! A command that has been sent, and whose outcome is not known yet.
 
 use super::{ANSWER, RETRY};
+use deploy::events::Attempt;
+use deploy::names::DOUBTS;
 use futures_util::future::select_all;
 use net::Endpoint;
 use node::feeder::api::{INQUIRY_PATH, LONGEST_WAIT, SET_PATH, SetRequest};
 use protocol::command::{Command, Hindrance, Outcome, Verdict};
 use serde::{Deserialize, Serialize};
+use std::io;
+use std::path::{Path, PathBuf};
 use tokio::time::sleep;
 
 /// All that it takes to learn the outcome. A client that may not wait for that leaves this with a supervisor.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Doubt {
-    /// As `events` lists it, such as "set track_2 to true".
-    pub what: String,
-    /// No other plan's controller can answer.
-    pub plan: u64,
+    pub attempt: Attempt,
     /// Of the controller's instances. The first gave the ticket.
     pub feeders: Vec<Endpoint>,
     pub command: Command,
 }
 
 impl Doubt {
+    /// Its file among a host's data.
+    pub fn path(&self, data: &Path) -> PathBuf {
+        data.join(DOUBTS).join(format!("{:016x}.json", self.attempt.id))
+    }
+
+    pub fn keep(&self, data: &Path) -> io::Result<()> {
+        net::files::create_private_dir(&data.join(DOUBTS))?;
+        net::files::write_private(&self.path(data), &serde_json::to_vec(self)?)
+    }
+
     /// Waits for the outcome, however long that takes. For a host that is a neighbour of the feeders.
     pub async fn inquire(&self, client: &net::Client) -> Outcome {
         self.ask(client, INQUIRY_PATH, rand::random()).await
@@ -61,18 +72,5 @@ impl Doubt {
             }));
         }
         select_all(asks).await.0
-    }
-
-    /// What `events` says of it while there is no outcome, and once there is.
-    pub fn event(&self, outcome: Option<Outcome>) -> String {
-        let state = match outcome {
-            None => ", in doubt".into(),
-            Some(Outcome::Latched(tick)) => format!(" at tick {tick}"),
-            Some(Outcome::Never(_)) => ", never latched".into(),
-            Some(Outcome::Forgotten) => {
-                ", can no longer be latched, and `export --inputs` shows whether it was".into()
-            }
-        };
-        format!("{}{state} (attempt {:08x})", self.what, self.command.id() as u32)
     }
 }

@@ -2,8 +2,10 @@
 
 mod call;
 mod doubt;
+mod log;
 
 pub use doubt::Doubt;
+pub use log::CommandLog;
 
 use crate::{Error, find_input};
 use call::{Call, Failure};
@@ -116,7 +118,11 @@ impl<'a> Setter<'a> {
                 Err(Error::AlreadyHolds { input, value: placed.column.kind.format(bits) })
             }
             Err(Failure::NotSet(cause)) => Err(Error::NotSet { input, cause }),
-            Err(Failure::InDoubt { is_followed }) => Err(Error::InDoubt { input, is_followed }),
+            Err(Failure::InDoubt { attempt, is_followed }) => {
+                let later = cluster.has_changed().then(|| Cluster::open(&cluster.dir).ok());
+                let outcome = later.flatten().and_then(|it| CommandLog::new(&it).outcome(&attempt));
+                outcome.ok_or(Error::InDoubt { input, is_followed })
+            }
         }
     }
 }

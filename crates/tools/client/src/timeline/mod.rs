@@ -381,7 +381,7 @@ fn read_chain(
     plan: u64,
 ) -> Result<Vec<Series>, volumes::Error> {
     let series = |((column, ticks), run): (&(Column, Range<u64>), Run)| {
-        let Run { values, times_ms, substitutes } = run;
+        let Run { values, times_ms, substitutes, .. } = run;
         let is_traced = detail == Detail::Pedigrees && !column.is_input() && !ticks.is_empty();
         let sum = is_traced.then(|| library.sum_before(head, *column, ticks.start));
         let pedigree = sum.transpose()?.map(|sum| Pedigree { plan, sum });

@@ -10,7 +10,7 @@ pub use boots::{Boot, boots, unheard};
 pub use fact::{Awaited, Command, Fact, Mishap, Placement, Term};
 pub use gather::Gathered;
 pub use logbook::{Excerpts, Lengths, Logbook, Page};
-pub use notice::Notice;
+pub use notice::{Attempt, Notice};
 pub use protocol::health::Failing;
 
 use serde::{Deserialize, Serialize};

@@ -24,4 +24,22 @@ pub enum Notice {
     SensorsDisagreed { inputs: Vec<String> },
     /// More trains were waiting to be latched on each than are kept.
     TrainsDropped { inputs: Vec<String> },
+    /// A client has sent this command, and has had no verdict.
+    InDoubt(Attempt),
+    /// Its controller has said that it was latched at this tick, or never.
+    Settled { attempt: Attempt, tick: Option<u64> },
+}
+
+/// One attempt to set or pulse an input, with all that it takes to find that attempt in the log.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Such as "set track_2 to true".
+    pub what: String,
+    pub plan: u64,
+    pub zone: u32,
+    /// The input's position in that plan's model.
+    pub input: u32,
+    /// As in [`protocol::entry::SetId`].
+    pub number: u64,
+    pub id: u64,
 }

@@ -56,7 +56,15 @@ pub fn convert(chapter: &OldChapter, roots: &[PathBuf], shelf: &Shelf) -> Result
             if let Some(&last_ms) = times_ms.last() {
                 (extent.next, extent.last_ms) = (ticks.end, Some(last_ms));
             }
-            (*extent, Run { values, times_ms, substitutes: substitutes(it.1, ticks) })
+            (
+                *extent,
+                Run {
+                    values,
+                    times_ms,
+                    substitutes: substitutes(it.1, ticks),
+                    commands: Vec::new(),
+                },
+            )
         });
         let volume = Volume::after(head.as_ref(), runs, Vec::new(), Default::default());
         head = volume.head();

@@ -3,6 +3,7 @@
 //! One host sees a leader fail, and another sees its standby take over. `events`, `status` and the page all
 //! get their lists from [`Events::of`], and differ only in how many observations they give it.
 
+mod doubts;
 mod faults;
 mod gaps;
 mod groups;
@@ -151,8 +152,10 @@ impl Events {
             is_whole: true,
             grouping,
         };
-        let Self(mut all) = Self::of(&gathered.observations(), &context);
+        let observations = gathered.observations();
+        let Self(mut all) = Self::of(&observations, &context);
         all.retain(|event| span.contains(&event.time_ms) || gaps::is_open_at(event, span.start));
+        doubts::settle(&mut all, &observations, cluster);
         Ok((Self(all), gathered.lacking))
     }
 

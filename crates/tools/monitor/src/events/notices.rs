@@ -2,7 +2,7 @@
 
 use super::{Event, first_and_more, seconds};
 use crate::diagnosis::machines::{faulty_host, software_fault};
-use deploy::events::Notice;
+use deploy::events::{Attempt, Notice};
 use deploy::faults::Found;
 use protocol::field::MOST_OWED;
 
@@ -15,7 +15,15 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
         tick: found.tick,
         ..new(kind, text)
     };
+    let command = |Attempt { what, id, .. }: &Attempt, state: &str| {
+        new("command", format!("{what}{state} (attempt {:08x})", *id as u32))
+    };
     match notice {
+        Notice::InDoubt(attempt) => command(attempt, ", in doubt"),
+        Notice::Settled { attempt, tick: None } => command(attempt, ", never latched"),
+        Notice::Settled { attempt, tick: Some(tick) } => {
+            command(attempt, &format!(" at tick {tick}"))
+        }
         Notice::Found { flaw, tick } => new(
             flaw.alarm().unwrap_or("unevaluated"),
             flaw.describe(&format!("first at tick {tick}")),
@@ -52,6 +60,7 @@ pub(super) fn subject(notice: &Notice) -> Option<String> {
     match notice {
         Notice::Found { flaw, tick } => Some(flaw.describe(&tick.to_string())),
         Notice::MachineFault(_) | Notice::HostFaulty { .. } | Notice::SoftwareSuspected(_) => None,
+        Notice::InDoubt(_) | Notice::Settled { .. } => None,
         Notice::ClockStepped { .. }
         | Notice::SensorsDisagreed { .. }
         | Notice::TrainsDropped { .. } => None,
