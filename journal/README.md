@@ -4,7 +4,8 @@ One file for each design decision: the problem, the options with their numbers, 
 failed. A figure here is from the time of its decision. [Performance](../docs/performance.md) has the
 current ones, and [the architecture](../docs/internals/architecture.md) shows where each part fits.
 
-[Bugs](bugs/README.md) has one account for each bug: how it showed, its cause, its fix and its test.
+[Bugs](bugs/README.md) has one account for each bug: how it showed, its cause, its fix and its test. The folder [replaced-tests](replaced-tests) lists each test that a redesign
+outdated, with the test that keeps its scenario.
 
 ## From text to a graph
 
@@ -70,15 +71,23 @@ current ones, and [the architecture](../docs/internals/architecture.md) shows wh
 | [field-cells](field-cells.md) | How does a driver reach a controller that has no socket? |
 | [one-writer](one-writer.md) | How do two hosts' drivers hand a lamp over, with no blink and no green left behind? |
 | [modbus](modbus.md) | What did the gateway guess about its map and its devices, and what does it cost? |
+| [modbus-cycle](modbus-cycle.md) | Why is Modbus a fixed cycle, and which maps can it keep safe? |
 | [ages](ages.md) | How old is a value, when no two clocks are compared? |
 | [slewed-clocks](slewed-clocks.md) | How do ages stay true while a time service slews a clock? |
+| [frozen-clocks](frozen-clocks.md) | How do ages count an early or a short freeze? |
 | [failed-drivers](failed-drivers.md) | When may a safe value stand in, and when should a standby take over instead? |
 | [held-trains](held-trains.md) | How does a silent standby learn that it may forget a train? |
+| [counted-trains](counted-trains.md) | How is each train latched once, with no clocks compared? |
+| [commands-now-or-never](commands-now-or-never.md) | How is a command kept from outliving its client? |
+| [safe-values-and-assumptions](safe-values-and-assumptions.md) | Can safe values beside readings break what the proof assumed? |
+| [two-channels-in-drivers](two-channels-in-drivers.md) | How far can software protect a driver from a bad bit? |
 | [drivers-across-a-change](drivers-across-a-change.md) | What becomes of a driver, its codes and its declarations when the model changes? |
 | [standby-election](standby-election.md) | Who decides that a controller is dead? |
 | [stale-invitations](stale-invitations.md) | Why did lamps fall every ten seconds, after some calm minutes? |
 | [time-outs](time-outs.md) | How long may a leader be silent, on machines that stall? |
 | [warm-or-hot](warm-or-hot.md) | Does a standby compute all along, or start from the log? |
+| [two-channels](two-channels.md) | How does a controller that computes wrongly fall silent, and what does that cost? |
+| [two-channels-tested](two-channels-tested.md) | What did testing the two channels find outside them? |
 
 ## The log and its storage
 
@@ -103,6 +112,9 @@ current ones, and [the architecture](../docs/internals/architecture.md) shows wh
 | [eras](eras.md) | How is there one history after any restore? |
 | [digests](digests.md) | How are memory images and revived inputs told, which counts cannot see? |
 | [damaged-stores](damaged-stores.md) | Is a damaged store mended, or set aside? |
+| [faulty-recorder](faulty-recorder.md) | How is a recorder that computes wrongly outvoted? |
+| [salvage](salvage.md) | How is history read from a zone that refuses to start? |
+| [no-dates-in-decisions](no-dates-in-decisions.md) | Which decisions rested on a wall clock? |
 
 ## Running and operating
 
@@ -115,7 +127,11 @@ current ones, and [the architecture](../docs/internals/architecture.md) shows wh
 | [changes-as-eras](changes-as-eras.md) | Who decides a change, and how does a host that missed it find out? |
 | [dead-pairs](dead-pairs.md) | How does a change go round a dead pair, and retire a host? |
 | [carried-state](carried-state.md) | Which old memory is a new one, and when must the user say? |
+| [carry-by-proof](carry-by-proof.md) | Which state may a change carry without asking? |
+| [change-cross-check](change-cross-check.md) | What keeps a faulty machine from handing over a wrong plan or state? |
+| [properties](properties.md) | How are the proved properties evaluated, with no effect on a stream? |
 | [hosts-and-tokens](hosts-and-tokens.md) | How are hosts found with no master, and callers let in? |
+| [proven-addresses](proven-addresses.md) | Which of a name's addresses is the host? |
 | [first-start](first-start.md) | How is a first start told from a wiped disk? |
 | [scale](scale.md) | What broke on the way from one machine to 10,000 controllers? |
 | [small-hosts](small-hosts.md) | What does it cost to give each controller a host? |
@@ -128,6 +144,7 @@ current ones, and [the architecture](../docs/internals/architecture.md) shows wh
 | [surveys](surveys.md) | How does one client hear 168 servers within a second? |
 | [live-page](live-page.md) | What may the page call live, and where are incidents kept? |
 | [events](events.md) | Where are events stored, and how does a value keep its time when a recorder was away? |
+| [events-without-guesses](events-without-guesses.md) | How is every outage recorded, with no wall clock and no guessed grouping? |
 | [diagnosis](diagnosis.md) | How is one cause found among thousands of stalled streams? |
 
 ## Testing
@@ -142,6 +159,7 @@ current ones, and [the architecture](../docs/internals/architecture.md) shows wh
 | [fault-checking](fault-checking.md) | How are the promises checked from outside, and what did that find? |
 | [chaos-for-takeovers-and-restores](chaos-for-takeovers-and-restores.md) | What did faults during takeovers, restores and changes find? |
 | [trains-in-chaos](trains-in-chaos.md) | How is a missed or an invented train told from outside, when any node may stall? |
+| [checking-trains](checking-trains.md) | Does an outside checker find a train missed, merged or repeated? |
 | [outside-check](outside-check.md) | Do the promises hold under an oracle that shares nothing with the product? |
 | [outside-check-0.4](outside-check-0.4.md) | Do they hold with real partitions, power cuts, memory images and hosts that come and go? |
 | [assumptions](assumptions.md) | Do Linux and the libraries promise what the code assumes? |

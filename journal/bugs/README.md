@@ -301,3 +301,10 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [a wiped host reported history as lost that `--keep` had dropped](n-wiped-host-reports-dropped-as-lost.md)
 - [a recorder that is written off keeps a leader in place](n-written-off-recorder-blocks-takeover.md)
 - [once a wrong value was in a controller's state, `backup` and `change` failed for good](n-wrong-value-blocks-backup.md)
+- [A change carried two set routes into a model in which they conflict](n-change-breaks-a-property.md)
+- [A change beside a spare input reported tick 0](n-change-reports-tick-zero.md)
+- [An input that has fallen behind takes no command (open)](n-lagging-input-takes-no-command.md)
+- [New: a refused scan renewed an old reading](n-refused-scan-renews-a-reading.md)
+- [Two kinds of train are not counted](n-trains-that-are-not-counted.md)
+- [N3: commands that had timed out were carried out later, and out of order](n3-commands-outlive-their-clients.md)
+- [U1, N8, N6 and U6: declarations under which a sensor or a lamp could lie](u1-declarations-that-lie.md)
