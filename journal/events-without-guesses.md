@@ -91,6 +91,7 @@ Five or ten hosts ran in network namespaces, on a machine with a load of 150 to 
 | Trial | Result |
 |---|---|
 | A link cut one way, in a ring | One stall was two events, and the larger had no cause. The earliest spell was taken for the origin, but spells 16 ms apart have no reliable order. The reader now follows the waits to their end. |
+| A cut between two recorders' hosts | Three streams were listed as three and one. A leader's account now joins only the witness's account of the same stall. |
 | A frozen host, and a change before it thawed | Its takeovers said that the leader had run. That cause rested on the old leader's own word, and the change ended it first. The host's standstill now counts too. |
 | A host cut off, with standbys | `status` said that a part lags "though no disk, link or host does". It no longer says so while a host is silent. |
 | Four other one-way cuts; a kill, a freeze and a cut at once; all hosts killed; all frozen | The starts, ends and causes were right. A host that is cut off still takes one line for each neighbour that it misses. |

@@ -27,6 +27,8 @@ Only the chosen option was built.
 The race must include the TLS handshake, or a wrong machine that accepts the connection wins it. With that alone, a planned move would have stalled until the old address was found dead, which it did not before.
 So supervisors also follow their neighbours' names. At first they followed only names that were already proven. A `change` then failed while the name service hung, since no host had ever called itself. One file for all names would need a lock among a host's processes, so each name has a file.
 
+With the change, all four faults left the railway healthy, and a `change` went through while the name service hung. A host whose address changed without notice was silent for about 2 s.
+
 Refusing mixed families was considered. But no peer looks at a datagram's source, so a socket of the peer's family is all that they need.
 
 What is left: an address that passes TCP and not UDP is kept. A host with a full disk cannot store a neighbour's new address, so its media do not follow that move.

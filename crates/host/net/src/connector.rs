@@ -14,6 +14,8 @@ use tower_service::Service;
 
 /// What each address gets before the next is tried beside it.
 const HEAD_START: Duration = Duration::from_millis(100);
+/// What a look-up gets once the proven address has failed. Callers must soon learn that a server is down.
+const GRACE: Duration = Duration::from_millis(250);
 pub(crate) const NO_ROUTE: &str = "this machine has no route to that";
 
 type Stream = <HttpsConnector<Dialler> as Service<Uri>>::Response;
@@ -99,6 +101,7 @@ async fn race<T, F: Future<Output = Result<T, String>>>(
     loop {
         let next = untried.pop_front();
         open.extend(next.map(|address| attempt(address).map(move |outcome| (address, outcome))));
+        let is_idle = open.is_empty();
         tokio::select! {
             Some((address, outcome)) = open.next() => match outcome {
                 Ok(stream) => return Ok((address, stream)),
@@ -111,6 +114,10 @@ async fn race<T, F: Future<Output = Result<T, String>>>(
                     Ok(found) => untried.extend(found.into_iter().filter(|&it| Some(it) != known)),
                     Err(cause) => causes.push(cause),
                 }
+            }
+            () = tokio::time::sleep(GRACE), if known.is_some() && is_idle && !is_looked_up => {
+                is_looked_up = true;
+                causes.push("its name is still being looked up".into());
             }
             else => return Err(causes.join("; ")),
         }
@@ -151,6 +158,12 @@ mod tests {
     async fn a_proven_address_needs_no_name_service() {
         assert_eq!(time(Some(LIVE), pending()).await, Ok(0));
         assert_eq!(time(Some(LIVE), ready(Ok(vec![STRANGER]))).await, Ok(0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hanging_look_up_does_not_hold_back_a_failure_at_the_proven_address() {
+        let failure = tokio::time::timeout(2 * GRACE, time(Some(STRANGER), pending())).await;
+        assert!(failure.unwrap().unwrap_err().ends_with("still being looked up"));
     }
 
     #[tokio::test(start_paused = true)]

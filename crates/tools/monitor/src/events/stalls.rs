@@ -11,7 +11,7 @@ use super::spells::{Spell, Subject};
 use super::{AFTER_MS, Event, Grouping, controller_of, first_and_more, near, other_than, sorted};
 use deploy::events::{Awaited, STALL_MS};
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 use trace::counted;
 
@@ -82,6 +82,12 @@ fn trace_to_origins<'a>(
     });
     let (mut stalls, mut is_taken) = (Vec::new(), vec![false; spells.len()]);
     origins.iter().for_each(|&(at, cause)| is_taken[at] = cause.is_some());
+    // The leader's own accounts of a stall that a recorder's host saw too. They join no other origin.
+    let accounts = |spell: &Spell| match spell.subject {
+        Subject::Unsaved(_) => begun_within(&own, spell, spell.span.began() + LOOK_MS),
+        _ => Vec::new(),
+    };
+    let witnessed = BTreeSet::from_iter(spells.iter().flat_map(accounts));
     let mut upstream = vec![None; spells.len()];
     for (at, spell) in spells.iter().enumerate() {
         begun_within(&waiting, spell, spell.span.ended)
@@ -104,10 +110,8 @@ fn trace_to_origins<'a>(
         let (mut members, mut done) = (vec![&spells[origin]], 0);
         while let Some(&spell) = members.get(done) {
             let mut next = begun_within(&waiting, spell, spell.span.ended);
-            if matches!(spell.subject, Subject::Unsaved(_)) {
-                // The leader's own account of the same stall.
-                next.extend(begun_within(&own, spell, spell.span.began() + LOOK_MS));
-            }
+            next.retain(|at| !witnessed.contains(at));
+            next.extend(accounts(spell));
             next.retain(|&at| !std::mem::replace(&mut is_taken[at], true));
             members.extend(next.into_iter().map(|at| &spells[at]));
             done += 1;

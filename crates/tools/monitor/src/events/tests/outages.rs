@@ -91,3 +91,26 @@ fn a_stall_behind_a_cut_link_has_that_cause_even_if_it_is_dated_before_the_links
         ["3 streams stalled for 8 s, after host west fell silent"]
     );
 }
+
+#[test]
+fn two_hosts_that_witness_each_others_stalls_count_no_stream_twice() {
+    let side = |node, controller, host: &str| {
+        let unsaved = Fact::Unsaved {
+            controller,
+            term: term(1),
+            host: host.into(),
+            streams: 1,
+            is_sure: true,
+        };
+        let own =
+            [(10_100, waits(node, 1, Awaited::Controller(controller))), (18_000, moved(node))];
+        [
+            silence(host, 10_000, 18_000),
+            own,
+            [(10_000, unsaved), (18_000, Fact::Saved { controller })],
+        ]
+        .concat()
+    };
+    let stalls = texts("stall", &ALL, &side("c0", 1, "west"), &side("c1", 0, "east"));
+    assert!(stalls.len() == 2 && stalls.iter().all(|it| it.starts_with("1 stream")), "{stalls:?}");
+}
