@@ -28,7 +28,7 @@ One history got worse. If each driver sees one train and misses the other's whil
 | Reports cross plans, so the old leader marks a new host. | `change` hears both over HTTP, and works the mark out. | No medium joins two plans, and the old leader may be paused or dead, which is often why it moves. Hosts keep no state for it. |
 | A ledger's change is logged atomically with its row. | A replay applies each row to the ledger. | Most ticks then log nothing more, and a break of 2,048 inputs need not fit one entry. |
 | Each start of a driver is a boot. | A driver takes the watch over from the cells, with a lapse if 100 ms have passed. | A dead driver's unheard trains survive, and a quick restart still has no break. |
-| (The old notes passed through the recorders.) | The two instances have cells of their own. | Notes wait for fsyncs, and recorders' hosts are the busiest. The price is that a plan from an earlier release lacks those cells, and has one source until its next `change`. |
+| (The old notes passed through the recorders.) | The two instances have cells of their own. | Notes wait for fsyncs, and recorders' hosts are the busiest. The price is that a plan from an earlier release lacks those cells. With only a warning, such a run missed and invented trains. So a run on one machine now gets the cells as it loads, and a deployment's hosts, which cannot work them out, refuse. |
 
 ## What the reports cost
 

@@ -20,7 +20,7 @@
 | `so_it_does_if_the_one_that_is_to_latch_it_is` | `a_train_moves_although_the_host_that_is_to_latch_it_is_slow` | It no longer waits for a second attempt, since none is needed. |
 | `one_that_dies_costs_each_input_no_more_than_a_tick`, `nor_does_one_that_dies` | `a_standbys_host_that_dies_as_the_standby_leaves_it_invents_no_train` | No tick is allowed. `a_move_from_a_dead_host_with_no_standby_shows_one_break_on_each_input` has the impossible half. |
 | tests of trains on a move's new host | the same | An attempt that is given up no longer excuses a miss. `see_train` waits until the driver has scanned the input once. |
-| `chaos`'s `not-invented` | the same | A repeat near a fault is no longer excused. |
+| `chaos`'s `not-invented` | the same | A repeat near a fault is no longer excused, and nor is a train after a lapse that is too short to break a watch. |
 
 The simulator's `watches/dates.rs` is now `takeovers.rs`, and `questions.rs` is `reports.rs`. Unit tests of alarms, questions, clocks and surveys went with their code.
 

@@ -203,9 +203,7 @@ impl Controller {
 
     /// Before the first trigger. Without it, the feeder supplies every input and none has a safe value.
     pub fn connect(&mut self, field: FieldImage) {
-        let needs_reports = self.summary.is_paired && field.counts_trains();
         self.io.connect(&self.image, field);
-        self.summary.lacks_reports = needs_reports && !self.io.inputs().has_reports();
     }
 
     /// Its end of the log, for observers.

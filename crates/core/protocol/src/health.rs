@@ -62,8 +62,6 @@ pub struct Summary {
     pub lacks: quorum::Lacks,
     /// A digest of which those are, if there is another instance.
     pub lacked: u32,
-    /// Whether its plan is of a release that had no cells in which to hear the other instance's drivers.
-    pub lacks_reports: bool,
     /// Since its host made its port: the safe values that it has latched in place of a reading, and
     /// how often its drivers' lamps have fallen to theirs.
     pub substitutes: u64,

@@ -38,6 +38,12 @@ impl ControllerImage {
         })
     }
 
+    /// Whether it has another instance, and no cell to that.
+    pub fn lacks_report_cells(&self) -> bool {
+        self.other_node()
+            .is_some_and(|other| self.layout.outgoing.iter().all(|it| it.peer != Some(other)))
+    }
+
     pub fn node(&self) -> NodeId {
         match self.instance() {
             Some(Instance::Standby) => NodeId::Standby(self.controller),

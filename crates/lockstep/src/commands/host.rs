@@ -39,6 +39,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn open(args: &Args) -> anyhow::Result<HostBundle> {
     let data = args.data.clone().unwrap_or_else(|| args.bundle.join("data"));
     let mut bundle = HostBundle::open(&args.bundle, &data)?;
+    bundle.check_report_cells()?;
     bundle.listen = args.listen.unwrap_or(bundle.listen);
     if let Some(cause) = &bundle.discarded {
         tracing::warn!("the last change's plan will be fetched again, as {cause}");

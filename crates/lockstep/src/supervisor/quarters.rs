@@ -44,17 +44,6 @@ impl Quarters {
             instruments.add(node, id, &config)?;
             crate::discard(config);
         }
-        if bundle.lacks_report_cells() {
-            tracing::warn!(
-                "warning: this plan is from an earlier release, so only the leader's drivers count trains, and each takeover latches safe values once; run `lockstep change` with the same model to end that"
-            );
-        }
-        if let all @ [name, ..] = &bundle.sourceless_inputs()[..] {
-            let count = trace::counted(all.len(), "input");
-            tracing::warn!(
-                "warning: safe values stand in for {count} that --field leaves out, `{name}` first; run `lockstep change` with --field {name} if a driver supplies it, or --no-field {name} if it follows `set`"
-            );
-        }
         let catalogue = bundle.make_field(memory.path())?;
         memory.take_inventory()?;
         Ok(Self { catalogue, memory, instruments })

@@ -186,3 +186,36 @@ fn changes_amid_a_stream_of_trains_latch_each_once_with_a_recorder_down() {
         "{latched} of {passed}"
     );
 }
+
+#[test]
+fn a_negative_zero_is_a_train_if_the_safe_value_is_zero() {
+    let site = Sandbox::new();
+    site.write("model.lus", "node main(volts: real) returns (x: bool); let x = volts > 0.0; tel");
+    site.write("safe.csv", "signal,value\nvolts,0.0\n");
+    let _run = site.spawn("run model.lus --controllers 1 --field volts --safe safe.csv --dir run");
+    let mut driver = eventually("it starts", || field::Driver::open(&site.path("run")).ok());
+    let input = driver.input("volts").unwrap();
+    for volts in [5.0f64, -0.0, 5.0, 0.0, -0.0, 5.0] {
+        let mut scan = field::Scan::begin();
+        scan.set(input, volts.to_bits());
+        driver.write(&scan).unwrap();
+    }
+    let found = field::moves::look(&site.path("run"), 0, vec!["volts".into()]).unwrap();
+    assert_eq!(found[0].sighting.watch.count, 2);
+}
+
+#[test]
+fn a_host_refuses_a_plan_in_which_a_leader_could_not_hear_its_standbys_drivers() {
+    let site = Sandbox::new();
+    drop(tracks::start(&site, "['hut']\nstandby = 'h2'"));
+    let mut bundle =
+        deploy::HostBundle::open(&site.path("b/hosts/h4"), &site.path("b/hosts/h4/data")).unwrap();
+    bundle.check_report_cells().unwrap();
+    for member in &mut bundle.share.members {
+        if let deploy::share::Job::Controller { image, .. } = &mut member.job {
+            let other = image.other_node();
+            image.layout.outgoing.retain(|cell| cell.peer != other);
+        }
+    }
+    assert!(bundle.check_report_cells().unwrap_err().to_string().contains("bundle --from"));
+}

@@ -212,10 +212,30 @@ fn a_run_with_logged_trains_and_sets_goes_on_through_a_restart_a_set_and_a_chang
     assert_eq!(last_inputs(), "true,false,7");
     site.ok(&format!("set --dir {name} button true"));
     assert_eq!(last_inputs(), "true,true,7");
-    let is_old = || site.status_of(name).unwrap().to_string().contains("old_plan");
-    assert!(is_old(), "its leaders cannot hear their standbys' drivers");
     site.ok(&format!("change --dir {name} {model} --yes"));
     assert_eq!(last_inputs(), "true,true,7");
-    assert!(!is_old());
     assert_whole(&site, name, name);
+}
+
+#[test]
+fn a_resumed_runs_leader_hears_its_standbys_driver() {
+    let site = unpack(LATEST);
+    let _run = site.spawn("run field.lus --controllers 2 --dir run-field");
+    site.await_more("run-field", 20);
+    let open =
+        |instance| field::Driver::open_instance(&site.path("run-field"), Some(instance)).unwrap();
+    let mut drivers = [field::Instance::Home, field::Instance::Standby].map(open);
+    eventually("the two drivers are found to disagree", || {
+        for _ in 0..100 {
+            for (bits, driver) in (0..).zip(&mut drivers) {
+                let mut scan = field::Scan::begin();
+                scan.set(driver.input("track").unwrap(), bits);
+                driver.write(&scan).unwrap();
+            }
+            std::thread::sleep(field::LEASE / 10);
+        }
+        site.ok("events --dir run-field")
+            .contains("the two sensors of track disagreed")
+            .then_some(())
+    });
 }

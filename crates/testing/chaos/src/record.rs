@@ -167,6 +167,8 @@ pub enum TrackEvent {
         gateway: usize,
         from: Time,
         to: Time,
+        /// Whether it is long enough to break the watch.
+        may_break: bool,
     },
     /// A write changed a lamp.
     Lamp {

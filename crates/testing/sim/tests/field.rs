@@ -188,6 +188,16 @@ fn a_scan_of_inputs_that_no_equation_joins_is_whole_again_after_an_outage() {
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/n-crossed-drivers-and-long-waits.md"]
+fn an_input_that_has_run_ahead_of_its_scan_moves_again_within_a_second_of_an_outage() {
+    let mut cluster = cluster(MODEL, 1, false, |input| field((input == 0).then_some(SAFE))(input));
+    let mut driver = cluster.driver(HOME, 0);
+    cluster.run_for(10 * SECOND).unwrap();
+    drive(&mut cluster, &mut driver, 1_000, |_| Some(CLEAR));
+    assert_eq!(latched(&cluster, 0).last(), Some(&CLEAR));
+}
+
+#[test]
 fn no_reading_is_a_stall_and_a_pause_does_not_lengthen_a_lease() {
     let mut cluster = cluster(MODEL, 1, false, field(None));
     cluster.run_for(SECOND).unwrap();

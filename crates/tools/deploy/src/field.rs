@@ -253,22 +253,21 @@ impl HostBundle {
         })
     }
 
-    /// Whether an earlier release made the plan, so that some leader cannot hear its standby's drivers.
-    pub fn lacks_report_cells(&self) -> bool {
+    /// Refuses a plan of an earlier release in which some leader could not hear its standby's drivers.
+    pub fn check_report_cells(&self) -> Result<(), Error> {
         let columns = self.input_columns();
-        self.share.members.iter().any(|member| {
-            let Job::Controller { image, .. } = &member.job else { return false };
-            let is_apart = |other| image.layout.outgoing.iter().all(|it| it.peer != Some(other));
-            image.other_node().is_some_and(is_apart)
+        for member in &self.share.members {
+            if let Job::Controller { image, .. } = &member.job
+                && image.lacks_report_cells()
                 && self.field_image(&image.program, &columns).counts_trains()
-        })
-    }
-
-    /// This host's inputs that [lack a source](FieldSettings::lacks_source), and so stay at their safe values.
-    pub fn sourceless_inputs(&self) -> Vec<&String> {
-        let is_manual = self.settings.inputs == InputMode::Manual;
-        let names = self.input_columns().into_values().map(|it| &it.name);
-        names.filter(|it| is_manual && self.settings.field.lacks_source(it)).collect()
+            {
+                return Err(Error::Refused(format!(
+                    "an earlier release made this plan, in which the two instances of {} cannot compare their trains; stop all hosts, and make new bundles with `lockstep bundle --from`, as for an upgrade",
+                    member.node.name
+                )));
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn input_columns(&self) -> BTreeMap<u32, &Column> {

@@ -85,10 +85,64 @@ impl Share {
     }
 
     pub(crate) fn read(dir: &Path) -> Result<Self, Error> {
-        stored::read(&dir.join(names::SHARE)).map_err(|error| match error {
-            Error::Format { found, newest, .. } if found < newest => crate::released::refusal(dir),
-            other => other,
+        stored::read(&dir.join(names::SHARE)).map(Self::with_report_cells).map_err(|error| {
+            match error {
+                Error::Format { found, newest, .. } if found < newest => {
+                    crate::released::refusal(dir)
+                }
+                other => other,
+            }
         })
+    }
+
+    /// Joins each home to its standby, in a run of an earlier release on one machine. No host of a deployment
+    /// knows enough for that.
+    fn with_report_cells(mut self) -> Self {
+        let (mut instances, mut media, mut cells) =
+            (BTreeMap::<u32, Vec<usize>>::new(), BTreeMap::new(), 0);
+        for (at, Member { node, job }) in self.members.iter().enumerate() {
+            match job {
+                Job::Controller { image, .. } if image.lacks_report_cells() => {
+                    instances.entry(image.controller).or_default().push(at)
+                }
+                &Job::Medium { port, .. } => {
+                    _ = media.insert(node.segment, (at, Endpoint { host: self.host, port }))
+                }
+                _ => {}
+            }
+            cells = job
+                .cells()
+                .iter()
+                .flat_map(|it| &it.1.outgoing)
+                .fold(cells, |most, it| most.max(it.id + 1));
+        }
+        let is_alone = self.neighbours().is_empty();
+        for pair in instances.into_values().filter(|_| is_alone).filter_map(|it| it.try_into().ok())
+        {
+            let [a, b] = self.members.get_disjoint_mut(pair).expect("they are two members");
+            let (Job::Controller { image: one, .. }, Job::Controller { image: other, .. }) =
+                (&mut a.job, &mut b.job)
+            else {
+                continue;
+            };
+            let (ends, before) =
+                ([(a.node.segment, one.node()), (b.node.segment, other.node())], cells);
+            protocol::wiring::add_report_cells([one, other], &mut cells);
+            for [(own, _), (segment, node)] in [ends, [ends[1], ends[0]]] {
+                if let Job::Medium { peers, .. } = &mut self.members[media[&own].0].job
+                    && own != segment
+                    && cells > before
+                {
+                    match peers.iter_mut().find(|it| it.segment == segment) {
+                        Some(peer) if peer.nodes.contains(&node) => {}
+                        Some(peer) => peer.nodes.push(node),
+                        None => peers.push(Peer::direct(segment, media[&segment].1, vec![node])),
+                    }
+                    peers.sort_by_key(|it| it.segment);
+                }
+            }
+        }
+        self
     }
 
     /// The hosts that it shares cells with. It is a neighbour of each of them too.

@@ -105,6 +105,16 @@ pub fn wire_with_standbys(
     Wiring { controllers, standbys, recorders, feeders }
 }
 
+/// Gives a home and its standby the cells for each other's reports, which a plan of an earlier release lacks. No
+/// other cell moves. `cells` counts those of the run.
+pub fn add_report_cells(mut instances: [&mut ControllerImage; 2], cells: &mut u32) {
+    let layouts = instances.iter().map(|it| (it.node(), it.layout.clone())).collect();
+    let mut board = Board { layouts, cells: *cells };
+    standbys::wire_reports(&mut board, instances[0].controller, &instances[0].program);
+    instances.iter_mut().for_each(|it| it.layout = board.take(it.node()));
+    *cells = board.cells;
+}
+
 fn count<'a>(numbers: impl Iterator<Item = &'a u32>) -> usize {
     numbers.max().map_or(0, |&last| last as usize + 1)
 }

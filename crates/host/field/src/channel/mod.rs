@@ -128,6 +128,10 @@ impl Channel {
     fn read(&mut self, number: usize, bits: u64) {
         let entry = &mut self.inputs.entries[number];
         entry.state = Some(bits);
+        let Signal { column, safe, .. } = &entry.signal;
+        // A model takes the two zeros of a real for equal, so either is a train.
+        let is_zero = |it: &u64| column.kind == trace::Kind::Real && (it | bits) << 1 == 0;
+        let bits = safe.filter(is_zero).unwrap_or(bits);
         // A change of model may have narrowed the type since.
         let Some(bits) = entry.to_cells(bits) else { return };
         for &(port, place) in &entry.places {

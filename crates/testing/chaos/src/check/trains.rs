@@ -34,6 +34,8 @@ struct Track {
     spells: Vec<Vec<Spell>>,
     lapses: [Vec<Range<Time>>; 2],
     changes: Vec<Vec<Change>>,
+    /// The lapses that may have broken a watch. No other excuses a train that is invented.
+    breaks: [Vec<Range<Time>>; 2],
 }
 
 pub struct Circumstances<'a> {
@@ -122,7 +124,12 @@ impl Track {
                 TrackEvent::Spell(spell) => {
                     track.spells.get_mut(spell.input).ok_or(unknown)?.push(spell)
                 }
-                TrackEvent::Lapse { gateway, from, to } => {
+                TrackEvent::Lapse { gateway, from, to, may_break } => {
+                    track
+                        .breaks
+                        .get_mut(gateway)
+                        .ok_or(unknown)?
+                        .extend(may_break.then_some(from..to));
                     track.lapses.get_mut(gateway).ok_or(unknown)?.push(from..to)
                 }
                 TrackEvent::Lamp { at, gateway, lamp, is_lit } => {
@@ -138,12 +145,14 @@ impl Track {
         self.lapses.iter().any(|lapses| !during(lapses, time).is_empty())
     }
 
-    /// Whether one gateway lapsed in this time while no other was sound.
-    fn all_lapsed(&self, time: &Range<Time>) -> bool {
-        let [home, standby] = &self.lapses;
-        during(home, time).iter().any(|lapse| {
-            let near = lapse.start.saturating_sub(PROVING)..lapse.end + PROVING;
-            standby.is_empty() || !during(standby, &near).is_empty()
+    /// Whether one gateway's watch may have broken in this time, while no other was sound or could take over.
+    fn may_break(&self, time: &Range<Time>, is_troubled: bool) -> bool {
+        (0..2).any(|gateway| {
+            let other = &self.lapses[1 - gateway];
+            during(&self.breaks[gateway], time).iter().any(|lapse| {
+                let near = lapse.start.saturating_sub(PROVING)..lapse.end + PROVING;
+                is_troubled || other.is_empty() || !during(other, &near).is_empty()
+            })
         })
     }
 
@@ -182,7 +191,7 @@ impl Track {
             let first_fault = faults.get(faults.partition_point(|&at| at + FAULT < time.start));
             let is_troubled =
                 speed == Speed::Reported || first_fault.is_some_and(|&at| at < time.end);
-            if self.all_lapsed(&time) || is_troubled && self.any_lapsed(&time) {
+            if self.may_break(&time, is_troubled) {
                 continue;
             }
             let extra = arrivals.saturating_sub(spell.train.is_some().into());

@@ -15,8 +15,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::{thread, time::Duration};
 
 const TURN: Duration = Duration::from_millis(5);
-/// An input fails only 200 ms after its last scan began, and that spans three gaps between reads
-/// at most. So a gateway with no longer gap than this has kept scanning.
+/// An input fails only 200 ms after its last scan began, less a trigger, and that spans three gaps between
+/// reads at most. So a gateway whose last three are shorter than this in all has kept its watch.
+const LONGEST_SPAN: Time = 180_000;
+/// A gateway with no longer gap between two reads always has a good reading, and sees every train.
 const LONGEST_GAP: Time = 60_000;
 /// A write leaves out the lamps of controllers that the other host leads, so each controller may add
 /// to a device's cycle. The lamps of so many share a port, and so a cycle.
@@ -30,6 +32,8 @@ struct Gateway {
     child: Option<Child>,
     /// Its last read of the inputs: when, and on which connection.
     last_read: (Time, Option<u64>),
+    /// The times of the two reads before that.
+    earlier_reads: [Time; 2],
 }
 
 pub fn run(clients: &Clients, seed: u64) -> Result<()> {
@@ -130,7 +134,7 @@ impl Gateway {
             format!("--instance={instance}"),
             format!("--parent={}", std::process::id()),
         ];
-        Ok(Self { ports, arguments, child: None, last_read: (0, None) })
+        Ok(Self { ports, arguments, child: None, last_read: (0, None), earlier_reads: [0; 2] })
     }
 
     fn keep_running(&mut self, clients: &Clients, number: usize) -> Result<()> {
@@ -155,7 +159,10 @@ impl Gateway {
         let (from, last) = std::mem::replace(&mut self.last_read, (to, connection));
         let has_lapsed =
             to.saturating_sub(from) > LONGEST_GAP || connection.is_some_and(|it| Some(it) != last);
-        has_lapsed.then_some(TrackEvent::Lapse { gateway, from, to })
+        let [earliest, earlier] = self.earlier_reads;
+        self.earlier_reads = [earlier, from];
+        let may_break = to.saturating_sub(earliest) > LONGEST_SPAN || connection != last;
+        has_lapsed.then_some(TrackEvent::Lapse { gateway, from, to, may_break })
     }
 }
 

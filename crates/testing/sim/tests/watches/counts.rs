@@ -155,8 +155,8 @@ fn a_standby_whose_driver_falters_as_the_leaders_dies_still_takes_over_with_no_s
     }
 }
 
-#[test]
-fn trains_that_only_the_standby_can_see_are_latched_once_the_leader_has_a_reading_again() {
+/// Three trains pass while only the standby has a driver for them.
+fn pulses_with_crossed_drivers() -> [usize; 2] {
     let mut track = Track::new(1, true, 0.0);
     // Each instance keeps a driver for one input, so neither is the better.
     let mut drivers = [HOME, STANDBY].map(|it| track.cluster.driver(it, 0));
@@ -169,6 +169,17 @@ fn trains_that_only_the_standby_can_see_are_latched_once_the_leader_has_a_readin
         returning.scan(now_ns, |input| (input == 0 && scan >= 500).then_some(0));
         track.cluster.run_for(10 * MILLISECOND).unwrap();
     }
+    [0, 1].map(|input| track.arrivals(input))
+}
+
+#[test]
+fn trains_that_only_the_standby_can_see_are_latched_once_the_leader_has_a_reading_again() {
     // The first is the substitute.
-    assert_eq!([0, 1].map(|input| track.arrivals(input)), [1 + 3, 0]);
+    assert_eq!(pulses_with_crossed_drivers(), [1 + 3, 0]);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-crossed-drivers-and-long-waits.md"]
+fn a_leader_that_cannot_hand_over_substitutes_nothing_while_the_standbys_driver_keeps_watch() {
+    assert_eq!(pulses_with_crossed_drivers(), [3, 0]);
 }

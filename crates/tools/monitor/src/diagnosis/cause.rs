@@ -38,8 +38,6 @@ pub enum Cause {
     Changing(u64),
     /// Some inputs have no reading, and their safe values stand in.
     Substituted,
-    /// An earlier release made the plan, so no leader hears its standby's drivers.
-    OldPlan,
     /// Rows made on one controller do not reach another, on a path with no known fault.
     Undelivered {
         from: usize,
@@ -187,7 +185,6 @@ impl Cause {
                     format!("no driver gives {controller} a reading of {}", input.column.name),
                 )
             }
-Self::OldPlan => ("old_plan", "an earlier release made this plan, so the standbys' drivers count no trains until a `change`".into()),
             Self::Substituted => {
                 let inputs = survey.substituted();
                 let first = inputs.first().map_or("", |input| &input.column.name);
@@ -308,7 +305,7 @@ Self::OldPlan => ("old_plan", "an earlier release made this plan, so the standby
                 let feeder = survey.manifest.inputs[input as usize].feeder;
                 vec![survey.node_named(&survey.manifest.feeders[feeder as usize].name)]
             }
-            Self::Changing(_) | Self::OldPlan => Vec::new(),
+            Self::Changing(_) => Vec::new(),
             &Self::NoReading(input) | &Self::InputBehind(input) => {
                 vec![survey.manifest.inputs[input as usize].controller as usize]
             }

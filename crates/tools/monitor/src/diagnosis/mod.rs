@@ -181,9 +181,6 @@ impl<'a> Diagnosis<'a> {
         if !counts.keys().any(|cause| matches!(cause, Cause::NoReading(_))) {
             counts.extend(unread.iter().map(|cause| (cause, [0, 0])));
         }
-        if self.survey.health.iter().flatten().any(|it| it.summary.lacks_reports) {
-            counts.entry(&Cause::OldPlan).or_default();
-        }
         if !self.survey.substituted().is_empty() {
             counts.entry(&Cause::Substituted).or_default();
         }
@@ -200,10 +197,7 @@ impl<'a> Diagnosis<'a> {
             Finding {
                 cause: cause.describe(self.survey),
                 is_complete: is_complete
-                    || matches!(
-                        cause,
-                        Cause::StandbysLost { .. } | Cause::Substituted | Cause::OldPlan
-                    ),
+                    || matches!(cause, Cause::StandbysLost { .. } | Cause::Substituted),
                 streams_waiting: waiting,
                 streams_held_back: held_back,
                 streams_slowed: slowed.clone().count(),

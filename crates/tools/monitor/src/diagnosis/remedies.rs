@@ -17,7 +17,6 @@ pub fn of(kind: &str) -> Option<&'static str> {
         "catching_up" => "Wait until it has replayed its log.",
         "changing" => "Wait. The hold lapses 5 s after lockstep change has ended.",
         "no_input" => "Restart the feeder.",
-        "old_plan" => "Run `lockstep change` with the same model.",
         "input_behind" => "Wait, or give that input a driver of its own.",
         "no_reading" | "substituted" => "Start the driver, and check its device.",
         "standby_lost" => "Mend the standby before its leader fails too.",
