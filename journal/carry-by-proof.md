@@ -49,7 +49,7 @@ so that no variable shows their type. A suggestion counts as wrong if the stream
 
 ## Decisions
 
-- A new input alone needs no row, since it is no memory and starts as in a new run. It needs one if another input is dropped.
+- A new input alone needs no row, since it is no memory and starts as in a new run. It needs one if another input is dropped, or if the old model computed a variable of its name. We missed that case at first: `blocked` was true, became an input, began false, and cleared a signal with no row.
 - A draft's cells hold no present values, except where no other answer can be carried out. They would be stale by K.
 - There is no option that confirms a draft. `--rehearse` takes an unconfirmed draft, because that is how an engineer judges it.
 - The hashes have a prefix, so that no spreadsheet takes one for a number.

@@ -173,15 +173,17 @@ fn a_model_that_includes_itself_is_read_again_as_it_was() {
 }
 
 #[test]
-fn a_variable_that_becomes_an_input_starts_at_zero() {
+fn a_variable_that_becomes_an_input_keeps_its_value_by_a_confirmed_row() {
     let site = Sandbox::new();
     let head = "returns (y: int); var";
     site.write("old.lus", &format!("node m(x: int) {head} k: int; let k = 7; y = k + x; tel"));
     site.write("new.lus", &format!("node m(x, k: int) {head} let y = k + x; tel"));
     let _run = site.start("old.lus --controllers 1");
-    site.ok("change --dir run new.lus --controllers 1 --yes");
+    let change = "change --dir run new.lus --controllers 1 --yes";
+    site.expect(2, "k: keep. It is a new input", change);
+    site.migrate(change);
     site.await_more("run", 5);
-    assert_eq!(values(&site, "run").last(), Some(&0));
+    assert_eq!(values(&site, "run").last(), Some(&7));
 }
 
 #[test]

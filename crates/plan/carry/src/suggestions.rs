@@ -36,6 +36,8 @@ pub enum Reason {
     New,
     #[error("It is a new input, and the old input `{0}` is gone")]
     NewInput(String),
+    #[error("It is a new input, and the old model computed a variable of that name")]
+    WasComputed,
     #[error("Its old value is undefined, and has ended a stream")]
     Ended,
     #[error("Its old value does not fit its new type")]
@@ -46,7 +48,7 @@ pub enum Reason {
 
 pub type Reasons = BTreeMap<StateId, Reason>;
 
-/// A new input may be a dropped input under another name. They are paired in order, if their types allow that.
+/// A new input may stand for the old variable of its name, or be a dropped input under another name. Those are paired in order, if their types allow that.
 pub fn for_new_inputs(Both { old, new }: Both<&Side>, answers: &mut Answers) -> Reasons {
     let alone = |ours: &Side, theirs: &Side| {
         let is_in_both = |it: &u32| {
@@ -55,9 +57,19 @@ pub fn for_new_inputs(Both { old, new }: Both<&Side>, answers: &mut Answers) -> 
         Vec::from_iter((0..ours.input_count).filter(|it| !is_in_both(it)))
     };
     let (mut dropped, mut added) = (alone(old, new), alone(new, old));
-    let Some(&first) = dropped.first() else { return Reasons::new() };
+    let mut reasons = Reasons::new();
+    added.retain(|&input| {
+        let state = &new.states[input];
+        let Some(was) = old.variable_named(&state.name) else { return true };
+        let fits = old.variable(was).is_some_and(|it| it.kind.fits(&state.kind));
+        let answer = if fits { Answer::Variable(was) } else { Answer::Afresh };
+        answers.of_states.entry(input).or_insert((answer, Standing::Suggested));
+        reasons.insert(input, Reason::WasComputed);
+        false
+    });
+    let Some(&first) = dropped.first() else { return reasons };
     let reason = |gone: StateId| Reason::NewInput(old.states[gone].name.clone());
-    let mut reasons = Reasons::from_iter(added.iter().map(|&it| (it, reason(first))));
+    reasons.extend(added.iter().map(|&it| (it, reason(first))));
     let told = (0..new.input_count).filter_map(|it| answers.answer(it)?.old_variable(old));
     let told = FxHashSet::from_iter(told);
     dropped.retain(|it| !told.contains(it));
