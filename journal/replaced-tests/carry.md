@@ -50,3 +50,17 @@ These were renamed:
 | `locks_that_stay_in_their_places_keep_their_state_unaided` | `locks_that_stay_in_their_places_keep_their_state_by_the_draft` |
 | `the_listing_names_each_memory_and_each_remembered_variable_that_is_redefined` | `the_listing_names_the_state_by_what_becomes_of_it` |
 | `but_such_state_holds_nothing_up_if_no_stream_reads_it` | `state_that_needs_a_spare_input_holds_nothing_up_if_no_stream_reads_it` |
+
+## Independent check
+
+A model that did not write the change compared the names of all tests with those of the release, and read the differences in `moves.rs`, `refusals.rs`, `starts.rs`, `railways.rs` and the limits in `random/`. No scenario is gone.
+The limits above have been made stricter:
+
+| Limit | Verdict | Now |
+|---|---|---|
+| Rewritten logic, 40% to 70% | The redesign does outdate 40%, since no structural proof covers De Morgan's law or a moved `pre`. 58.7% need a file. | 60%. The new `the_draft_for_rewritten_logic_seldom_needs_a_correction` also follows each confirmed draft: 3.0% give a wrong value, and 4% may. |
+| Moved locks, 90% to under 100% | Not outdated, since 89.2% need a file. | 90% again. Each draft is followed too: 20.9% give some lock a wrong value unless they are corrected, and 22% may. The new `reordered_locks_need_a_file_exactly_if_a_stream_then_shows_another_route` allows no share at all. |
+| Edits of the meaning, 10% and 20% | They had come to count wrong suggestions, of which there are 0% and 2.2%. | 1% and 3% |
+
+`a_variable_that_becomes_an_input_starts_at_zero` required a guess. It is now `a_variable_that_becomes_an_input_keeps_its_value_by_a_confirmed_row`, with the same models.
+In `pacing.rs`, the two tests `so_it_does_if_a_new_era_...` are renamed `a_region_that_is_ahead_keeps_moving_if_a_new_era_...`.

@@ -8,3 +8,7 @@
 | `safe_values_that_break_an_assertion_are_refused_at_a_start_a_resume_and_a_change` | the same | Its last change is refused, where it had a warning. |
 | `safe_values_that_break_it_only_beside_readings_are_told_apart` | `safe_values_that_break_an_assertion_only_beside_readings_are_found` | The same witness. There is no longer a weaker kind of breach to tell apart. |
 | `so_are_safe_values_for_only_some_field_inputs_of_a_record_or_array` | `safe_values_for_only_some_field_inputs_of_a_record_or_array_are_refused` | Only the name. |
+
+## Independent check
+
+A model that did not write the change compared this list with the tests of the release. Each scenario is kept, and is as strict or stricter. No test is gone that the list does not name.

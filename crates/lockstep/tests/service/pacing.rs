@@ -31,7 +31,7 @@ fn a_region_that_is_ahead_keeps_moving_while_the_other_catches_up() {
 }
 
 #[test]
-fn so_it_does_if_a_new_era_opens_meanwhile() {
+fn a_region_that_is_ahead_keeps_moving_if_a_new_era_opens_meanwhile() {
     let (site, run) = apart(LEAD);
     let change = site.spawn(&format!("change --dir run {NEW} --yes"));
     crate::support::await_limit(&run, &change, |_| true);
@@ -45,7 +45,7 @@ fn so_it_does_if_a_new_era_opens_meanwhile() {
 }
 
 #[test]
-fn so_it_does_if_a_new_era_dooms_the_first_attempt() {
+fn a_region_that_is_ahead_keeps_moving_if_a_new_era_dooms_the_first_attempt() {
     until_met("the era opens before the last tick", || {
         let ((site, run), (bystander, _other)) = (apart(LEAD), apart(0));
         let change = site.spawn(&format!("change --dir run {NEW} --yes"));

@@ -178,7 +178,26 @@ fn any_edits_that_keep_the_meaning_change_no_value_or_are_refused() {
             keep_the_meaning(seed, &mixed, 4)
         }
     };
-    assert!(share_refused(Vec::from_par_iter(seeds(300).flat_map_iter(edit))) < 0.7);
+    assert!(share_refused(Vec::from_par_iter(seeds(300).flat_map_iter(edit))) < 0.6);
+}
+
+#[test]
+fn the_draft_for_rewritten_logic_seldom_needs_a_correction() {
+    let mixed = [&TRICKY[..], &TRICKY, &ORDINARY].concat();
+    let needs_correction = |seed| {
+        let mut subject = Subject::new(seed);
+        let (next, name) = edited(&mut subject.author, &subject.truth, &TRICKY);
+        let next = (0..seed % 2 * 3).fold(next, |it, _| edited(&mut subject.author, &it, &mixed).0);
+        let is_proved = subject.change(&next, true, false);
+        let is_right = (0..FOLLOWED).all(|_| {
+            let (inputs, outputs) = subject.tick();
+            let expected = oracle::step(&subject.truth, &mut subject.state, &inputs);
+            expected.iter().map(Value::to_string).eq(outputs)
+        });
+        assert!(is_right || !is_proved, "seed {seed}");
+        (if seed % 2 == 0 { name } else { "several" }, !is_right)
+    };
+    assert!(share_refused(Vec::from_par_iter(seeds(300).map(needs_correction))) < 0.04);
 }
 
 /// The states in which `new` may begin. A `pre` that both programs have keeps its value. One whose
@@ -266,13 +285,13 @@ fn with_edge(subject: &Subject, new: &Program) -> State {
 #[test]
 fn an_edit_of_the_meaning_keeps_the_state_that_it_does_not_touch() {
     let outcomes = Vec::from_par_iter(seeds(400).filter_map(|seed| change_the_meaning(seed, 0)));
-    assert!(share_refused(outcomes) < 0.1);
+    assert!(share_refused(outcomes) < 0.01);
 }
 
 #[test]
 fn an_edit_of_the_meaning_among_ordinary_ones_resets_and_swaps_nothing() {
     let outcomes = Vec::from_par_iter(seeds(400).filter_map(|seed| change_the_meaning(seed, 3)));
-    assert!(share_refused(outcomes) < 0.2);
+    assert!(share_refused(outcomes) < 0.03);
 }
 
 #[test]

@@ -3,7 +3,6 @@
 
 use super::{FOLLOWED, seeds, share_refused};
 use crate::run::{Row, Run, load};
-use carry::Refusal;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -187,7 +186,8 @@ struct Oracle {
 }
 
 impl Oracle {
-    fn follow(&mut self, model: &Model, run: &mut Run, random: &mut SmallRng, context: &str) {
+    /// Runs a tick, and says whether each lock is right.
+    fn follow(&mut self, model: &Model, run: &mut Run, random: &mut SmallRng) -> bool {
         let code = random.random_range(0..2 * ROUTES);
         let [release, guard, all] = [0.1, 0.2, 0.02].map(|it| random.random_bool(it));
         let flags = [("release", release), ("guard", guard), ("all", all)];
@@ -198,6 +198,7 @@ impl Oracle {
         let outputs = run.step(&row);
         let last = self.last.replace((code, guard));
         let request = if model.is_delayed { last } else { self.last };
+        let mut is_right = true;
         for (route, lock) in self.locks.iter_mut().enumerate() {
             let Some(at) = model.routes.iter().position(|&it| it == route) else {
                 *lock = false;
@@ -207,21 +208,24 @@ impl Oracle {
             let on = is_asked && !(model.has_guard && guard) || model.has_override && all;
             *lock = on || *lock && !(model.has_release && release);
             if let Some(stream) = model.stream(at) {
-                assert_eq!(outputs[&stream], lock.to_string(), "route {route}, {context}");
+                is_right &= outputs[&stream] == lock.to_string();
             }
         }
+        is_right
     }
 }
 
-/// Makes one of `first` and `count` of `others` at once. Says whether that was refused for want of a
-/// draft, which is used as it stands if `confirms`.
-fn change(
-    seed: u64,
-    first: &[Edit],
-    others: &[Edit],
-    count: usize,
-    confirms: bool,
-) -> Option<(&'static str, bool)> {
+struct Outcome {
+    edit: &'static str,
+    needs_file: bool,
+    /// The draft as it stands gives some lock a wrong value.
+    needs_correction: bool,
+    /// Each stream shows the same route in both models.
+    keeps_streams: bool,
+}
+
+/// Makes one of `first` and `count` of `others` at once. A change that needs no file must keep every lock.
+fn change(seed: u64, first: &[Edit], others: &[Edit], count: usize) -> Option<Outcome> {
     let random = &mut SmallRng::seed_from_u64(seed);
     let old = Model::new(random);
     let (mut new, &(name, edit)) = (old.clone(), first.choose(random).unwrap());
@@ -234,29 +238,40 @@ fn change(
     (!old.routes.iter().zip(&new.routes).any(is_replaced)).then_some(())?;
     let context = format!("seed {seed}, {name}:\n{}\nto\n{}", old.text(), new.text());
     let (mut run, mut oracle) = (Run::new(&old.text()), Oracle::default());
-    (0..random.random_range(1..12)).for_each(|_| oracle.follow(&old, &mut run, random, &context));
+    (0..random.random_range(1..12))
+        .for_each(|_| assert!(oracle.follow(&old, &mut run, random), "{context}"));
     let model = load(&new.text());
-    let carry = match run.carry(&model, "") {
-        Err(Refusal::Unconfirmed(_)) if confirms => run.carry_confirmed(&model, ""),
-        Err(Refusal::Unconfirmed(_)) => return Some((name, true)),
-        outcome => outcome,
-    };
-    let mut run = run.carried(&model, &carry.expect(&context)).unwrap();
-    (0..FOLLOWED).for_each(|_| oracle.follow(&new, &mut run, random, &context));
-    Some((name, false))
+    let unaided = run.carry(&model, "");
+    let needs_file = unaided.is_err();
+    let carry = unaided.or_else(|_| run.carry_confirmed(&model, "")).expect(&context);
+    let mut run = run.carried(&model, &carry).unwrap();
+    let needs_correction = !(0..FOLLOWED).all(|_| oracle.follow(&new, &mut run, random));
+    assert!(needs_file || !needs_correction, "{context}");
+    let keeps_streams = old.names_streams && new.names_streams || old.routes == new.routes;
+    Some(Outcome { edit: name, needs_file, needs_correction, keeps_streams })
 }
 
 #[test]
 fn locks_that_stay_in_their_places_keep_their_state_by_the_draft() {
-    let outcomes =
-        seeds(300).filter_map(|seed| change(seed, &IN_PLACE, &IN_PLACE, seed as usize % 3, true));
-    assert!(share_refused(Vec::from_par_iter(outcomes)) < 0.001);
+    seeds(300).for_each(|seed| {
+        let outcome = change(seed, &IN_PLACE, &IN_PLACE, seed as usize % 3);
+        assert!(outcome.is_none_or(|it| !it.needs_correction), "seed {seed}");
+    });
+}
+
+#[test]
+fn reordered_locks_need_a_file_exactly_if_a_stream_then_shows_another_route() {
+    seeds(300).for_each(|seed| {
+        let outcome = change(seed, &MOVES[2..], &[], 0).unwrap();
+        assert_eq!(outcome.needs_file, !outcome.keeps_streams, "seed {seed}");
+    });
 }
 
 #[test]
 fn locks_that_move_keep_their_state_or_are_refused() {
     let others = [&IN_PLACE[..], &REWRITES, &MOVES[..1]].concat();
-    let outcomes =
-        seeds(2000).filter_map(|seed| change(seed, &MOVES, &others, seed as usize % 4, false));
-    assert!(share_refused(Vec::from_par_iter(outcomes)) < 1.0);
+    let outcomes = seeds(2000).filter_map(|seed| change(seed, &MOVES, &others, seed as usize % 4));
+    let outcomes = Vec::from_par_iter(outcomes);
+    assert!(share_refused(outcomes.iter().map(|it| (it.edit, it.needs_file))) < 0.9);
+    assert!(share_refused(outcomes.iter().map(|it| (it.edit, it.needs_correction))) < 0.22);
 }
