@@ -42,12 +42,30 @@ Where a state lacks them:
 **A wrong guess:** that a change of placement keeps its edition, so that only the checkpoint that closes a plan needed repair. Every change begins an edition. The first test on a real cluster
 waited a minute for an alarm, while `status` listed the property as not evaluated. A ghost counter would have been lost for good at the first change.
 
-The rule now is by instance. A call with the same path, code, properties and state has merely gone on running on some inputs, which is what its contract was proved for, so it keeps its history.
-Requiring that all of a property's cone be unedited was dropped, since on a railway that cone is every section. Matching by the property's text alone was dropped too: a migration that resets a
-timer would then break a ghost that mirrors the timer.
+**The first rule was by instance:** a call with the same path, code, properties and state kept its history. Any edit is an edit of the main node, so that rule lost the history of every property there, which is where most are.
+An independent test on real processes showed what that cost:
 
-What is left: a property with unbounded memory, in a node that a change edited, is listed as not evaluated until that memory clears, which may be never. The main node counts as edited by any edit.
+| Change | Outcome under that rule |
+|---|---|
+| A row frees a lock, beside `true -> (pre lock and not rel => lock)` | The property was evaluated at every tick but the tick of the change. `change` and `verify` exited 0. |
+| `green` becomes `true`, beside `Latch(a, rel) => not green` | The property was never evaluated again. Green stood over a set lock, and `verify` exited 0. |
+
+**The rule now is by property.** Two properties with the same name are compared leaf by leaf, down to their node's variables, which go by name. If they are alike, they speak of one saved history, and the new property takes the old
+property's memories. `change`, `--rehearse` and the prover's file use that history too, so `change` replays the old model a second time if the new model has assumptions or properties with state.
+
+That rule had been rejected because a row that resets a timer breaks a ghost that mirrors the timer. But the saved history then does break the property, and `change` now says so beforehand. The engineer who means it renames the property.
+A call must still have the same state in both models, since its path can pass to another call when an array grows or sections are renumbered. Requiring that all of a property's cone be unedited was dropped, since on a railway that cone is every section.
+
+What is left: a property with unbounded memory that is new or edited, or is in a call whose state is altered, is listed as not evaluated until that memory clears, which may be never.
 Two histories, one that breaks `n = count(x)` and one that keeps it, can end in the same carried state. A property in a variable has none of this, and JKind allows no other.
+
+## What `change` refuses
+
+It first ran one tick, and a second for properties that had no value at the first. A new property that looked back two ticks then passed, and was broken at the third. It now follows all properties for ten ticks on unchanged inputs, and stops where those
+inputs break an assumption. The streams wait for those ticks, at about 0.5 ms each for 640 controllers, going by the table above.
+
+A broken `assert` was always blamed on the inputs. But two set routes break `assert not (x and y)` on any inputs. That change passed with a warning, the broken `assert` hid a property, and a prover would have found every property valid in a file with no run at all.
+The inputs are now blamed only if they break the assertion from the initial state too, or if the old model would break the same assertion.
 
 ## Against the corpus and JKind
 
@@ -69,6 +87,8 @@ Tried by hand with JKind 4.6.1 and Z3. Two routes each lock six ticks after they
 | its initial state | | valid, k = 7, 0.35 s |
 | one route being set | nothing broken | valid, k = 7, 0.32 s |
 | both being set, with timers at 3 and 1 | nothing broken | **invalid at step 4**, 0.15 s: `up` clears at step 2 and `down` at step 4, with no input |
+
+The files that `change` itself wrote for a running railway were tried too. With one of two routes set, JKind proved the property. With both set, `change` passed, since neither signal clears until an input changes, and JKind refuted the property at step 2.
 
 The last row is why the file exists: no check of one tick can see it. Kind 2 has not been tried on such a file.
 

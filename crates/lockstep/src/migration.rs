@@ -59,11 +59,9 @@ impl MigrationArgs {
 
     /// Writes the new model as it starts from the carried state, if it has properties. The change may have been
     /// made by now, so a failure is only a warning.
-    pub fn write_for_prover(&self, model: &lustre::Model, change: &service::Change) {
-        let Some((tick, state)) = change.carried.as_ref().filter(|_| change.needs_proof()) else {
-            return;
-        };
-        let text = reference::lustre_from(model, state).map_err(anyhow::Error::from);
+    pub fn write_for_prover(&self, change: &service::Change) {
+        let Some((tick, text)) = change.prover_text() else { return };
+        let text = text.map_err(anyhow::Error::from);
         match text.and_then(|text| self.write(&format!("carried-{tick}"), "lus", &text)) {
             Ok(path) => eprintln!(
                 "note: {} is the new model, begun in the state that is carried at tick {tick}; give it to your prover",

@@ -119,7 +119,7 @@ fn change(args: &Args, may_begin_again: bool) -> Result<Option<u64>> {
     eprint!("{}", listing.text);
 
     if !yes {
-        args.migration.write_for_prover(&model, &change);
+        args.migration.write_for_prover(&change);
         eprintln!("nothing was changed; add --yes to make the change");
         return Ok(None);
     }
@@ -142,7 +142,7 @@ fn change(args: &Args, may_begin_again: bool) -> Result<Option<u64>> {
         }
         Err(error) => Err(blame(error)),
         Ok(tick) => {
-            args.migration.write_for_prover(&model, &change);
+            args.migration.write_for_prover(&change);
             Ok(Some(tick))
         }
     }

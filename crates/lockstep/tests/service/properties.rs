@@ -76,3 +76,21 @@ fn properties_that_a_change_adds_raise_no_false_alarm_and_are_listed_if_they_lac
     let (_, said) = break_only(&site, -1, "model.lus:7: property `rises`");
     assert!(said.contains(listed), "{said}");
 }
+
+#[test]
+fn a_property_keeps_its_own_state_through_an_edit_and_refuses_a_row_that_breaks_it() {
+    let site = site();
+    site.write("old.lus", &MODEL.replace("copy = x", "copy = -x"));
+    site.write("reset.csv", "signal,from\ntotal/n,0\n");
+    let _run = site.start("old.lus --controllers 1");
+    await_more(&site, "run", "total", 20);
+    let (change, broken) = ("change --dir run model.lus --controllers 1", "`adds up` is broken");
+    site.expect(2, broken, &format!("{change} --carry reset.csv --yes"));
+    site.expect(1, broken, &format!("{change} --carry reset.csv --rehearse 0.2s"));
+
+    let tick = site.ok(&format!("{change} --yes"));
+    site.write("one.csv", "tick,x\n0,0\n");
+    site.ok(&format!("reference carried-{}.lus --inputs one.csv", tick.trim()));
+    let (_, said) = break_only(&site, 7, "model.lus:3: guarantee `adds up`");
+    assert!(!said.contains("not evaluated"), "{said}");
+}

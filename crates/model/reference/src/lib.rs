@@ -14,6 +14,7 @@ mod prover;
 pub mod rule;
 mod schedule;
 mod split;
+mod start;
 mod stimulus;
 pub mod unfold;
 mod verdicts;
@@ -21,8 +22,9 @@ mod verdicts;
 pub use assumptions::{Breach, Substitutes, Witness, breach};
 pub use checkpoint::{Checkpoint, Fault, UnreadableCheckpoint};
 pub use prover::lustre_from;
+pub use start::{Before, Judgement, StartJudge};
 pub use stimulus::Stimulus;
-pub use verdicts::{Outcome, StartJudge, Tally, Ticks, Unmet, Verdict, skipped};
+pub use verdicts::{Outcome, Tally, Ticks, Unmet, Verdict, skipped};
 
 use lustre::{Cause, Model, Span};
 use part::{Given, Part};

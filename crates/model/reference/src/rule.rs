@@ -58,6 +58,13 @@ impl Rule {
         }
     }
 
+    /// The operation alone.
+    pub fn without_operands(&self) -> Rule {
+        let mut form = self.clone();
+        form.operands_mut().fill(0);
+        form
+    }
+
     pub fn operands_mut(&mut self) -> &mut [Leaf] {
         match self {
             Rule::Const(_) | Rule::Input(_) | Rule::Memory(_) | Rule::Undefined(_) => &mut [],

@@ -1,8 +1,6 @@
 //! What became of a model's assertions and properties over some ticks.
 
-use crate::assumptions::upstream;
-use crate::unfold::Unfolded;
-use crate::{Checkpoint, Fault, Interpreter, Step, Undefined};
+use crate::{Fault, Interpreter, Step, Undefined};
 use lustre::{Model, PropertyKind, Span};
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
@@ -85,82 +83,6 @@ pub fn skipped(model: &Model) -> Vec<Verdict> {
         Verdict::new(model, span, "", Outcome::Skipped(reason.clone()))
     };
     model.properties.skipped.iter().map(verdict).collect()
-}
-
-/// Judges the states in which a model may start. Making it reads the model again, and using it is quick.
-pub struct StartJudge {
-    model: Model,
-    judged: Model,
-    interpreter: Interpreter,
-    initial: Vec<crate::Value>,
-}
-
-impl StartJudge {
-    pub fn new(model: &Model) -> Result<Self, lustre::Error> {
-        let judged = model.with_properties();
-        let interpreter = Interpreter::new(&judged)?;
-        Ok(Self { model: model.clone(), initial: interpreter.state(), interpreter, judged })
-    }
-
-    /// Whether the model has anything to prove.
-    pub fn has_properties(&self) -> bool {
-        !self.judged.properties.written.is_empty()
-    }
-
-    /// The verdicts on the model and its properties at `tick`, if it starts there in `state` with these inputs.
-    ///
-    /// A property under a `->` of its own has no value at such a start, so a second tick is run on the same inputs.
-    /// That tick counts only for those properties, and only if the model's assumptions allow it.
-    pub fn verdicts(
-        &mut self,
-        state: &Checkpoint,
-        tick: u64,
-        inputs: &[Option<u64>],
-    ) -> Vec<Verdict> {
-        let (Self { model, judged, interpreter, initial }, mut tally) = (self, Tally::default());
-        interpreter.set_state(initial);
-        let inputs = &steady_inputs(judged, interpreter, inputs);
-        interpreter.restore(&state.convert(model, judged));
-        tally.note(tick, &interpreter.step(inputs));
-        let open =
-            BTreeMap::from_iter(tally.0.extract_if(.., |&(is_undefined, _), _| is_undefined));
-        let step = interpreter.step(inputs);
-        if step.unmet.iter().any(|unmet| unmet.breaks_assumption(judged)) {
-            tally.0.extend(open);
-        } else {
-            let unmet = step.unmet.iter().filter(|it| open.contains_key(&(true, it.span)));
-            tally.note(tick + 1, &Step { unmet: &Vec::from_iter(unmet.copied()), ..step });
-        }
-        tally.verdicts(judged, interpreter)
-    }
-}
-
-/// `inputs`, but with those unknown that break an assumption by standing still, even from the initial state. No
-/// other state is to blame for that. `interpreter` is before tick 0.
-fn steady_inputs(
-    model: &Model,
-    interpreter: &mut Interpreter,
-    inputs: &[Option<u64>],
-) -> Vec<Option<u64>> {
-    interpreter.step(inputs);
-    let unmet = interpreter.step(inputs).unmet.iter();
-    let broken = Vec::from_iter(unmet.filter(|it| it.breaks_assumption(model)).map(|it| it.span));
-    if broken.is_empty() {
-        return inputs.to_vec();
-    }
-    let all = Unfolded::new(model);
-    let asserts = all.asserts.iter().filter(|it| broken.contains(&it.span));
-    let read = upstream(&all, asserts.map(|it| it.holds).collect());
-    (0..).zip(inputs).map(|(leaf, input)| input.filter(|_| !read.contains(&leaf))).collect()
-}
-
-impl Unmet {
-    /// A called node's assumption is not assumed: its caller must prove it.
-    fn breaks_assumption(&self, model: &Model) -> bool {
-        let is_assumed = |kind| kind == PropertyKind::Assumption && self.instance == 0;
-        self.undefined.is_none()
-            && model.properties.written.get(&self.span).is_none_or(|it| is_assumed(it.kind))
-    }
 }
 
 impl Verdict {

@@ -1,7 +1,7 @@
 //! Properties and contracts: what is broken, what is not evaluated, and what happens to their own state.
 
 use lustre::Model;
-use reference::{Checkpoint, Interpreter, Tally, Verdict};
+use reference::{Before, Checkpoint, Interpreter, StartJudge, Tally, Verdict};
 
 fn load(text: &str) -> Model {
     lustre::load_text("m", text, None).unwrap_or_else(|error| panic!("{error}"))
@@ -199,11 +199,9 @@ fn a_state_is_judged_also_by_a_property_that_passes_over_its_first_tick() {
         ));
         let mut interpreter = Interpreter::new(&model).unwrap();
         interpreter.restore(&state_after(&model, before));
-        lines(reference::StartJudge::new(&model).unwrap().verdicts(
-            &interpreter.present(&model),
-            7,
-            &[Some(0)],
-        ))
+        let mut judge = StartJudge::new(&model).unwrap();
+        let judgement = judge.judge(&interpreter.present(&model), 7, &[Some(0)], None);
+        lines([judgement.objections, judgement.warnings].concat())
     };
     let (now, later) = ("check \"off\" not on;", "check \"off\" true -> not on;");
     assert_eq!(verdicts(now, "true"), ["m:1: property `off` is broken at tick 7"]);
@@ -301,12 +299,71 @@ fn a_state_is_not_blamed_for_an_input_that_may_not_stand_still() {
     );
     let verdicts = |set: bool| {
         let state = state_after(&model, &format!("false {set}; true {set}"));
-        lines(reference::StartJudge::new(&model).unwrap().verdicts(
-            &state,
-            2,
-            &[Some(1), Some(set.into())],
-        ))
+        let mut judge = StartJudge::new(&model).unwrap();
+        let judgement = judge.judge(&state, 2, &[Some(1), Some(set.into())], None);
+        lines([judgement.objections, judgement.warnings].concat())
     };
     assert_eq!(verdicts(false), [""; 0]);
     assert_eq!(verdicts(true), ["m:2: property `off` is broken at tick 2"]);
+}
+
+fn locking(body: &str) -> String {
+    format!(
+        "node latch(on, off: bool) returns (q: bool); let q = on or not off and (false -> pre q); tel \
+         node m(a, rel: bool) returns (lock, green: bool); let lock = latch(a, rel); {body} tel"
+    )
+}
+
+/// The objections and the warnings at a change between two such models at tick 2, with the lock set or else freed.
+fn judge_change(old: &str, new: &str, frees: bool) -> [Vec<String>; 2] {
+    let (old, new) = (load(&locking(old)).with_properties(), load(&locking(new)));
+    let after = |model: &Model, is_set: bool| {
+        let mut interpreter = Interpreter::new(model).unwrap();
+        interpreter.restore(&state_after(model, &format!("{is_set} false; false false")));
+        interpreter
+    };
+    let (state, inputs) = (after(&new, !frees).present(&new), &[Some(0); 2]);
+    let before = Before { model: &old, interpreter: &mut after(&old, true), inputs };
+    let judgement = StartJudge::new(&new).unwrap().judge(&state, 2, inputs, Some(before));
+    [judgement.objections, judgement.warnings].map(lines)
+}
+
+#[test]
+fn a_property_that_both_models_have_is_evaluated_across_the_tick_of_a_change() {
+    let model = "green = a; check \"held\" true -> (pre lock and not rel => lock);";
+    assert_eq!(judge_change(model, model, false), [[""; 0]; 2]);
+    assert_eq!(judge_change(model, model, true)[0], ["m:1: property `held` is broken at tick 2"]);
+    assert_eq!(judge_change(model, &model.replace("held", "held again"), true), [[""; 0]; 2]);
+}
+
+#[test]
+fn a_property_keeps_its_whole_past_through_an_edit_of_the_main_node_but_not_of_itself() {
+    let old = "green = not lock; check \"red\" latch(a, rel) = not green;";
+    assert_eq!(judge_change(old, &old.replace("not lock", "not (lock or a)"), false), [[""; 0]; 2]);
+    assert_eq!(
+        judge_change(old, &old.replace("not lock", "true"), false)[0],
+        ["m:1: property `red` is broken at tick 2"]
+    );
+    let [objections, warnings] = judge_change(old, &old.replace("a, rel", "rel, a"), true);
+    assert!(objections.is_empty() && warnings[0].contains("`red` is not evaluated"));
+}
+
+#[test]
+fn a_start_is_judged_by_a_new_property_that_looks_back_several_ticks() {
+    let new = "green = a; check \"brief\" not (false -> pre (false -> pre lock));";
+    assert_eq!(
+        judge_change("green = a;", new, false)[0],
+        ["m:1: property `brief` is broken at tick 4"]
+    );
+    assert_eq!(judge_change("green = a;", new, true), [[""; 0]; 2]);
+}
+
+#[test]
+fn a_start_that_breaks_an_assert_is_refused_unless_the_old_model_breaks_that_assert_too() {
+    let (new, broken) =
+        ("green = a; assert not lock;", "m:1: assert is broken at tick 2, which voids the proof");
+    for old in ["green = a;", "green = a; assert a;"] {
+        assert_eq!(judge_change(old, new, false), [vec![broken], vec![]]);
+    }
+    assert_eq!(judge_change(new, new, false), [vec![], vec![broken]]);
 }

@@ -141,7 +141,7 @@ impl Terms {
                     self.constant(bits, constructors())
                 }
                 _ if let Some(order) = order_read(graph, rule) => {
-                    self.add(Label::OnPositions(without_operands(rule), order), &operands)
+                    self.add(Label::OnPositions(rule.without_operands(), order), &operands)
                 }
                 (_, &Rule::Lookup { ref table, position, width, .. }) => {
                     let key = (Arc::as_ptr(&table.0), position, width, constructors());
@@ -152,7 +152,7 @@ impl Terms {
                     self.add(Label::Lookup(hash), &operands)
                 }
                 (_, &Rule::Binary(op, _)) => self.binary(op, [operands[0], operands[1]]),
-                _ => self.add(Label::Other(without_operands(rule)), &operands),
+                _ => self.add(Label::Other(rule.without_operands()), &operands),
             };
         }
         delays.into_iter().for_each(|(operand, next)| self.operands[operand] = terms[next]);
@@ -259,12 +259,6 @@ fn order_read(graph: &Graph, rule: &Rule) -> Option<u128> {
     let is_equality = matches!(rule, Rule::Binary(Binary::Eq(_) | Binary::Ne(_), _));
     let first = rule.operands().first().filter(|_| !is_equality)?;
     Some(digest(graph.constructors.get(first)?.iter()))
-}
-
-fn without_operands(rule: &Rule) -> Rule {
-    let mut form = rule.clone();
-    form.operands_mut().fill(0);
-    form
 }
 
 /// Begins with a class for each label, and splits classes until all members of each have operands of

@@ -72,6 +72,16 @@ impl Rehearsal {
         })
     }
 
+    /// Whether its properties look back to before its first tick.
+    pub fn lacks_history(&self) -> bool {
+        self.interpreter.lacks_history()
+    }
+
+    /// `old` is the old model with its properties, before the first tick to rehearse.
+    pub fn inherit_history(&mut self, old: (&Interpreter, &Model)) {
+        self.interpreter.inherit_history(&self.judged, old);
+    }
+
     /// Runs one tick, at which the old model had these inputs and outputs.
     pub fn step(&mut self, tick: u64, inputs: &[Option<u64>], outputs: &[Value]) {
         let (mapping, sides) = (&self.mapping, &self.mapping.sides);

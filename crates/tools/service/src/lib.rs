@@ -43,7 +43,7 @@ pub enum Error {
     )]
     Stalled { name: String, tick: u64 },
     #[error(
-        "the carried state breaks a property of the new model:{}\nGive that state other values in the migration file, or make the change at another time",
+        "the carried state breaks a property of the new model:{}\nGive that state other values in the migration file, or make the change at another time. A property that both models have also remembers the ticks before the change, unless you give it a new name",
         String::from_iter(.0.iter().take(20).map(|it| format!("\n  {it}")))
     )]
     BreaksProperties(Vec<reference::Verdict>),

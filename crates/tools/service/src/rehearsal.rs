@@ -36,6 +36,10 @@ pub fn rehearse(
     let (carry, draft) =
         Carry::drafted(&old.model, model, migration, at_end.as_ref().unwrap_or(&state))?;
     let mut rehearsal = Rehearsal::new(carry, at_end.is_none().then_some(&state))?;
+    if rehearsal.lacks_history() {
+        let earlier = Replay::with_properties_before(&mut timeline, ticks.start)?;
+        rehearsal.inherit_history((&earlier.interpreter, &earlier.model));
+    }
     rows::for_each::<Error>(&mut timeline, &ends.inputs, ticks.clone(), false, |row| {
         tell("rehearsing", row.tick, end);
         rehearsal.step(row.tick, row.values, old.step(row.values).outputs);

@@ -73,6 +73,13 @@ impl Replay {
         }
     }
 
+    /// The present model with its properties, just before `tick`.
+    pub fn with_properties_before(timeline: &mut Timeline, tick: u64) -> Result<Self, Error> {
+        let (editions, number) = (timeline.cluster.editions()?, timeline.cluster.edition().0);
+        let mut replay = Self::with_properties(timeline, &editions, number, tick)?;
+        replay.advance(timeline, tick).map(|()| replay)
+    }
+
     /// The states with which a plan ends and a model begins lack the properties' own memories. This works them
     /// out from the checker's last checkpoint before.
     fn recover_history(
@@ -98,9 +105,7 @@ impl Replay {
 
     /// Takes over what still holds of the properties' own memories, from a replay that is before the same tick.
     pub fn inherit_history(&mut self, earlier: &Replay) {
-        if self.interpreter.lacks_history() {
-            self.interpreter.inherit_history(&self.model, (&earlier.interpreter, &earlier.model));
-        }
+        self.interpreter.inherit_history(&self.model, (&earlier.interpreter, &earlier.model));
     }
 
     /// As [`Self::at`], for an edition whose model is at hand.

@@ -31,8 +31,8 @@ pub(super) struct Order {
 /// The answer is a `Result<Finding, String>`.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Question {
-    /// Make the plan unless that has been done, and replay to the present.
-    Prepare(Box<Order>),
+    /// Make the plan unless that has been done, and replay to the present. It names the machine of `change`.
+    Prepare(Box<Order>, Option<String>),
     /// Work out the state at this tick, or else wherever the columns come to rest.
     End(Option<u64>),
 }
@@ -98,7 +98,7 @@ impl<'a> Crosscheck<'a> {
         candidates.dedup();
         Self {
             next,
-            prepare: encode(&Question::Prepare(order.into())),
+            prepare: encode(&Question::Prepare(order.into(), machine())),
             candidates,
             is_prepared: false,
         }

@@ -8,6 +8,7 @@ use carry::Carry;
 use client::replay::Replay;
 use client::timeline::Timeline;
 use deploy::Cluster;
+use deploy::change::crosscheck::machine;
 use flatten::Begins;
 use provision::{Blueprint, Planned};
 
@@ -28,6 +29,18 @@ struct Work<'a> {
 
 fn silent(_: &str, _: u64, _: u64) {}
 
+/// Planning must not take the processor from a host's controllers. But `change` has just planned on its own
+/// machine at the normal priority, so to yield there would spare nothing, and a busy machine would starve it.
+fn at_planning_priority<T: Send>(
+    asker: &Option<String>,
+    work: impl FnOnce() -> Result<T, Failure> + Send,
+) -> Result<T, Failure> {
+    if asker.is_some() && *asker == machine() {
+        return work();
+    }
+    node::idle::run(|| rayon::ThreadPoolBuilder::new().build()?.install(work))?
+}
+
 impl<'a> Crosschecker<'a> {
     pub fn new(cluster: &'a Cluster) -> Self {
         Self { cluster, work: None }
@@ -40,19 +53,16 @@ impl<'a> Crosschecker<'a> {
 
     fn find(&mut self, question: &[u8]) -> Result<Finding, Failure> {
         let question = postcard::from_bytes(question)?;
-        if let (Question::Prepare(order), None) = (&question, &self.work) {
-            // Planning must not take the processor from the host's controllers. The streams wait only for the rest.
+        if let (Question::Prepare(order, asker), None) = (&question, &self.work) {
             let cluster = self.cluster;
-            let mut work = node::idle::run(|| {
-                rayon::ThreadPoolBuilder::new().build()?.install(|| Work::new(cluster, order))
-            })??;
+            let mut work = at_planning_priority(asker, || Work::new(cluster, order))?;
             work.change.timeline = Timeline::new(cluster);
             self.work = Some(work);
         }
         let Work { change, planned, blueprint, hash, ahead } =
             self.work.as_mut().ok_or("it has been restarted")?;
         let handover = match question {
-            Question::Prepare(_) => {
+            Question::Prepare(..) => {
                 change.keep_up(&silent)?;
                 *ahead = change.run_ahead(&silent)?;
                 return Ok(Finding::Plan(*hash));
@@ -94,7 +104,6 @@ impl<'a> Work<'a> {
             regions: Vec::new(),
             migration: order.migration.clone(),
             judge: None,
-            carried: None,
             verdicts: Vec::new(),
             course,
             undefined: Vec::new(),
@@ -110,5 +119,18 @@ impl<'a> Work<'a> {
         let (planned, blueprint) = order.recipe.follow(&begins)?;
         change.keep_up(&silent)?;
         Ok(Self { hash: blueprint.hash(&planned.model), change, planned, blueprint, ahead: None })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn planning_is_left_to_idle_threads_only_for_a_change_from_another_machine() {
+        let thread = || std::thread::current().id();
+        let planner = |asker| at_planning_priority(&asker, || Ok(thread())).unwrap();
+        assert_eq!(planner(machine()), thread());
+        assert_ne!(planner(Some("another".into())), thread());
     }
 }

@@ -26,10 +26,11 @@ use deploy::past::{Edition, FirstState, Past};
 use deploy::{At, Cluster, Handover, ModelText, stored};
 use flatten::Begins;
 use hosts::Hosts;
+use properties::Judge;
 use provision::{NextPlan, Planned, Recipe};
 use quorum::Epoch;
 use recorder::api::Seal;
-use reference::{Checkpoint, StartJudge, Verdict};
+use reference::{Checkpoint, Verdict};
 use sources::Sources;
 use standstill::{await_movement, find_idle};
 use std::collections::BTreeMap;
@@ -65,9 +66,7 @@ pub struct Change<'a> {
     regions: Vec<u32>,
     migration: Migration,
     /// For the properties of a new model, or of a state that rows alter.
-    judge: Option<StartJudge>,
-    /// The state that was last carried, and its tick. It is the new model's first once the change is made.
-    pub carried: Option<(u64, Checkpoint)>,
+    judge: Option<Judge>,
     /// The properties that were not evaluated on the present state, and the assumptions that are broken now.
     pub verdicts: Vec<Verdict>,
     pub course: Course,
@@ -179,8 +178,11 @@ impl<'a> Change<'a> {
         let keeps_state = migration.is_empty() && text.is_same(&cluster.model()?);
         let idle =
             if keeps_state { BTreeMap::new() } else { find_idle(&mut timeline, STANDSTILL)? };
+        let mut judge = if keeps_state { None } else { Judge::new(&model)? };
         let (eras, ends, old, now) = outrun_floor(&mut timeline, |timeline| {
             let (eras, ends, mut old) = read(timeline, true, &idle, tell)?;
+            judge.iter_mut().for_each(Judge::forget);
+            judge.iter_mut().try_for_each(|it| it.follow(timeline, old.tick()))?;
             match old.partial_checkpoint(timeline).map_err(Error::from) {
                 Err(error) if is_gone(&error) => Err(error),
                 now => Ok((eras, ends, old, now)),
@@ -191,10 +193,7 @@ impl<'a> Change<'a> {
         let mut ends = ends.passing_wrong_values(wrong_value.is_some());
         let movement = keeps_state.then(|| await_movement(&mut timeline, &mut ends, STANDSTILL));
         let (mut new, mut undefined) = (Replay::new(model, None, 0, None)?, Vec::new());
-        let judge = (!keeps_state).then(|| StartJudge::new(&new.model));
-        let mut judge =
-            judge.transpose().map_err(client::Error::from)?.filter(StartJudge::has_properties);
-        let (mut carried, mut verdicts) = (None, Vec::new());
+        let mut verdicts = Vec::new();
         let course = match movement.transpose() {
             Err(Error::Stalled { name, tick }) => Course::Uneven { name, tick },
             outcome => {
@@ -209,9 +208,10 @@ impl<'a> Change<'a> {
                     (carry, _) => carry?,
                 };
                 let state = carry.apply(&now)?;
-                verdicts = properties::check(judge.as_mut(), (&carry, &now), &state, old.tick())?;
+                if let Some(judge) = &mut judge {
+                    verdicts = judge.check(&mut timeline, (&carry, &now), &state, old.tick())?;
+                }
                 undefined = first_undefined(&mut new, &state);
-                carried = Some((old.tick(), state));
                 Course::Even(carry.into())
             }
         };
@@ -226,7 +226,6 @@ impl<'a> Change<'a> {
             regions,
             migration: migration.clone(),
             judge,
-            carried,
             verdicts,
             course,
             undefined,
@@ -235,9 +234,10 @@ impl<'a> Change<'a> {
         })
     }
 
-    /// Whether the new model has properties, and another text or state than the old model.
-    pub fn needs_proof(&self) -> bool {
-        self.judge.is_some()
+    /// The tick of the state that was last carried, and the new model as Lustre that starts in that state. There is
+    /// none unless the new model has properties, and another text or state than the old model.
+    pub fn prover_text(&self) -> Option<(u64, Result<String, lustre::Error>)> {
+        self.judge.as_ref().map(Judge::prover_text)
     }
 
     /// How each memory begins, for the new plan's graph.
@@ -356,7 +356,10 @@ impl<'a> Change<'a> {
         let limit = match self.course {
             Course::Even(_) => {
                 let pace = self.converge(hosts, tell)?;
-                crosscheck.keep_up_during(hosts, || Ok(()))?;
+                let Self { judge, timeline, old, .. } = self;
+                crosscheck.keep_up_during(hosts, || {
+                    judge.iter_mut().try_for_each(|it| it.follow(timeline, old.tick()))
+                })?;
                 // That may have taken long, and a new driver may have begun meanwhile.
                 sources.hear(hosts)?;
                 // A silent recorder may delay this by seconds, so no stream is held for it.
@@ -431,13 +434,17 @@ impl<'a> Change<'a> {
 
     /// Replays to the present, and afresh if a new era may have another history, or the floor has overtaken it.
     fn keep_up(&mut self, tell: Tell) -> Result<(), Error> {
-        let Self { timeline, eras, ends, idle, old, wrong_value, .. } = self;
+        let Self { timeline, eras, ends, idle, old, wrong_value, judge, .. } = self;
         outrun_floor(timeline, |timeline| {
             if ask_eras(timeline)? != *eras || timeline.floor() > old.tick() {
                 (*eras, *ends, *old) = read(timeline, wrong_value.is_some(), idle, tell)?;
+                judge.iter_mut().for_each(Judge::forget);
             }
             // The first pass may take long, and the second then replays what was saved meanwhile.
-            (0..2).try_for_each(|_| catch_up(timeline, ends, old))
+            (0..2).try_for_each(|_| {
+                catch_up(timeline, ends, old)?;
+                judge.iter_mut().try_for_each(|it| it.follow(timeline, old.tick()))
+            })
         })
     }
 
@@ -521,7 +528,9 @@ impl<'a> Change<'a> {
         let carry = || {
             let closing = self.old.partial_checkpoint(&mut beside)?;
             let opening = carry.apply(&closing)?;
-            properties::check(self.judge.as_mut(), (carry, &closing), &opening, tick)?;
+            if let Some(judge) = &mut self.judge {
+                judge.check(&mut beside, (carry, &closing), &opening, tick)?;
+            }
             let states = [closing.to_bytes(&self.old.model), opening.to_bytes(&self.new.model)];
             Ok::<_, Error>((opening, states))
         };
@@ -536,7 +545,6 @@ impl<'a> Change<'a> {
         self.new.jump(tick, &opening);
         draft.take_state(&self.new, &mut past)?;
         draft.hold(opening.held.iter().copied());
-        self.carried = Some((tick, opening));
         Ok((rests, draft.finish(past)))
     }
 

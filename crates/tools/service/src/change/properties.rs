@@ -1,25 +1,70 @@
 //! Evaluates the new model's properties on the state that is carried into it.
 
+use super::is_gone;
 use crate::Error;
 use carry::Carry;
-use reference::{Checkpoint, StartJudge, Verdict};
+use client::replay::Replay;
+use client::timeline::Timeline;
+use reference::{Before, Checkpoint, StartJudge, Verdict};
 
-/// Refuses `carried`, which comes from the old state `last`, if it breaks a property at `tick`. Otherwise gives what
-/// was not evaluated, and the assumptions that the inputs break, for which the state is not to blame.
-pub(super) fn check(
-    judge: Option<&mut StartJudge>,
-    (carry, last): (&Carry, &Checkpoint),
-    carried: &Checkpoint,
+pub(super) struct Judge {
+    start: StartJudge,
+    /// The old model with its properties, if the new model's properties or assumptions need it.
+    old: Option<Replay>,
+    /// That of the state which was last judged.
     tick: u64,
-) -> Result<Vec<Verdict>, Error> {
-    let Some(judge) = judge else { return Ok(Vec::new()) };
-    let verdicts = judge.verdicts(carried, tick, &carry.last_inputs(last, carried));
-    // A called node's assumption is for its caller to prove.
-    let (broken, others): (Vec<_>, _) = verdicts.into_iter().partition(|it| {
-        it.is_broken()
-            && it.kind.is_some_and(|kind| {
-                kind != lustre::PropertyKind::Assumption || !it.instance.is_empty()
-            })
-    });
-    if broken.is_empty() { Ok(others) } else { Err(Error::BreaksProperties(broken)) }
+}
+
+impl Judge {
+    /// There is none for a model with no properties.
+    pub fn new(model: &lustre::Model) -> Result<Option<Self>, Error> {
+        let start = StartJudge::new(model).map_err(client::Error::from)?;
+        Ok(start.has_properties().then_some(Self { start, old: None, tick: 0 }))
+    }
+
+    /// For a new era, which may have another history.
+    pub fn forget(&mut self) {
+        self.old = None;
+    }
+
+    /// Replays up to `tick`, so that little is left for [`Self::check`].
+    pub fn follow(&mut self, timeline: &mut Timeline, tick: u64) -> Result<(), Error> {
+        if self.old.as_ref().is_some_and(|it| it.tick() == tick) {
+            return Ok(());
+        }
+        match self.old.as_mut().map(|it| it.advance(timeline, tick).map_err(Error::from)) {
+            Some(Err(error)) if is_gone(&error) => {}
+            None if self.start.needs_old_model() => {}
+            outcome => return outcome.unwrap_or(Ok(())),
+        }
+        self.old = Some(Replay::with_properties_before(timeline, tick)?);
+        Ok(())
+    }
+
+    /// Refuses `carried`, which comes from the old state `last`, if it breaks a property from `tick` on. Otherwise
+    /// gives what was not evaluated, and the broken assumptions for which the change is not to blame.
+    pub fn check(
+        &mut self,
+        timeline: &mut Timeline,
+        (carry, last): (&Carry, &Checkpoint),
+        carried: &Checkpoint,
+        tick: u64,
+    ) -> Result<Vec<Verdict>, Error> {
+        self.follow(timeline, tick)?;
+        let before = self.old.as_mut().map(|Replay { model, interpreter, .. }| Before {
+            model,
+            interpreter,
+            inputs: last.last_inputs.as_ref().unwrap_or(&last.held),
+        });
+        let judgement = self.start.judge(carried, tick, &carry.last_inputs(last, carried), before);
+        self.tick = tick;
+        match judgement.objections.is_empty() {
+            true => Ok(judgement.warnings),
+            false => Err(Error::BreaksProperties(judgement.objections)),
+        }
+    }
+
+    pub fn prover_text(&self) -> (u64, Result<String, lustre::Error>) {
+        (self.tick, self.start.prover_text())
+    }
 }
