@@ -155,7 +155,6 @@ impl Comparator {
             payload.copy_from_slice(&of_a[SEAL_BYTES..]);
             cells.write(cell, &self.scratch[..of_a.len()]);
         }
-        cells.publish();
     }
 
     /// A steady cell is never written again, and only its writer can tell that it is damaged.

@@ -31,8 +31,6 @@ pub trait Cells {
     fn read_back(&self, _cell: usize, _into: &mut [u8]) -> usize {
         0
     }
-    /// As [`Port::publish`].
-    fn publish(&mut self) {}
     /// Between two triggers. Says whether the cells' own tables are intact, if it is to be thorough.
     fn check(&mut self, _is_thorough: bool) -> bool {
         true
@@ -52,8 +50,6 @@ pub trait Port {
     fn recall(&mut self, _cell: usize) -> Option<&[u8]> {
         None
     }
-    /// A port may keep its medium from what was shown until the end of the trigger, or this call.
-    fn publish(&mut self) {}
     /// From now on, a sample from a controller counts only if that was in the same era.
     fn enter_era(&mut self, _era: [u8; 8]) {}
 

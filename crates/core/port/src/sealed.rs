@@ -141,10 +141,6 @@ impl<C: Cells> Port for Sealed<C> {
         self.key_sum = self.key_sum.wrapping_add(self.sum_keys());
     }
 
-    fn publish(&mut self) {
-        self.cells.publish();
-    }
-
     #[inline]
     fn show(&mut self, cell: usize, payload: &[u8]) {
         let shown = &mut self.outgoing[cell];

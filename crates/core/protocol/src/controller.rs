@@ -15,11 +15,11 @@
 //! | 3 | Sample the feeder's offers and the other instance's reports, log the trains that are counted, and sample the neighbours' rows and acknowledgements. | Leases and windows are judged on the newest samples. |
 //! | 4 | Time the commit, free committed inputs, and earn a token for this trigger and for each that was slept through. | Once only, since these count triggers, and before anything is appended. |
 //! | 5 | Latch and fire until nothing can, and log inputs and outputs. | A replay samples again between rounds. |
-//! | 6 | Note a committed snapshot, then show rows and acknowledgements. | The acknowledgements release what that snapshot covers. A neighbour's standby that has invited it is shown all since then. Neighbours wait for these cells, so they are published at once. |
+//! | 6 | Note a committed snapshot, then show rows and acknowledgements. | The acknowledgements release what that snapshot covers. A neighbour's standby that has invited it is shown all since then. |
 //! | 7 | Log the exported rows, close the entry, and go on with a snapshot. | A snapshot follows every record that it covers. |
 //! | 8 | Show the feeder what is needed next. | That depends on what was latched. A starting controller shows its challenge alone. One that has met a sign of two histories then asks for an audit, and drops the engine. |
-//! | 9 | Show the other instance its reports, the drivers its role, the recorders its entries and note, and observers its health, and publish. | Nothing more is appended. The note says which lamps the drivers have written, and what a [probe](crate::probe) has found. |
-//! | 10 | Show the drivers committed outputs. | No medium carries these, so nobody else waits for them. |
+//! | 9 | Show the other instance its reports, the drivers its role, the recorders its entries and note, and observers its health. | Nothing more is appended. The note says which lamps the drivers have written, and what a [probe](crate::probe) has found. |
+//! | 10 | Show the drivers committed outputs. | They are in the other port. No cell of either leaves before the trigger has ended. |
 
 use crate::age::Dial;
 use crate::appender::Appender;
@@ -139,7 +139,6 @@ impl Running {
         }
         self.ages.follow(&mut log.ages);
         self.senders.show(&mut self.engine, &mut self.ages, port);
-        port.publish();
         log.call_roll(clock);
     }
 
@@ -306,7 +305,6 @@ impl Controller {
         }
         self.log.writer.show(port);
         self.report(port, now);
-        port.publish();
         if let Some(field) = field {
             let engine = self.running.as_mut().map(|(running, _)| &mut running.engine);
             self.io.show_field(field, engine, self.log.committed());

@@ -268,11 +268,6 @@ impl<P: Port> Port for Routed<'_, P> {
         }
         self.port.show(self.routes.route(&self.routes.outgoing, cell), payload);
     }
-
-    #[inline]
-    fn publish(&mut self) {
-        self.port.publish();
-    }
 }
 
 #[cfg(test)]

@@ -17,17 +17,10 @@ pub struct NodeSide {
     /// The version at which each incoming cell was last read.
     seen: Vec<Version>,
     /// A bit for each outgoing cell that the latest batch wrote.
-    batch: Vec<Written>,
+    batch: Vec<u64>,
     in_batch: bool,
     /// Of the mapping.
     digest: u64,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Written {
-    all: u64,
-    /// Those of which the medium has not been told.
-    untold: u64,
 }
 
 /// No cell has this version, so each counts as changed until its first read.
@@ -36,10 +29,8 @@ const UNREAD: Version = Version::MAX;
 impl NodeSide {
     pub fn open(path: &Path, layout: &Layout) -> Result<Self, Error> {
         let mapping = Mapping::open(path, layout, Some(Side::Node))?;
-        let (seen, batch) = (
-            vec![UNREAD; layout.incoming.len()],
-            vec![Written::default(); mapping.banks.dirty.len()],
-        );
+        let (seen, batch) =
+            (vec![UNREAD; layout.incoming.len()], vec![0; mapping.banks.dirty.len()]);
         let digest = FxBuildHasher.hash_one(&mapping);
         let side = Self { mapping, seen, batch, in_batch: false, digest };
         // The last holder may have died between a write and its dirty bit.
@@ -76,7 +67,7 @@ impl NodeSide {
             }
         }
         for (index, written) in self.batch.iter_mut().enumerate() {
-            let cells = cells_of(index, std::mem::take(written).all);
+            let cells = cells_of(index, std::mem::take(written));
             cells.for_each(|cell| banks.outgoing.places[cell].warm_write(words));
         }
         self.in_batch = true;
@@ -84,8 +75,10 @@ impl NodeSide {
 
     #[inline]
     pub fn end_batch(&mut self) {
-        port::Cells::publish(self);
-        self.in_batch = false;
+        if std::mem::take(&mut self.in_batch) {
+            let written = self.batch.iter().enumerate().filter(|(_, bits)| **bits != 0);
+            written.for_each(|(index, &bits)| self.mark_dirty(index, bits));
+        }
     }
 
     /// Says that the node will neither write nor sample before this time of the monotonic clock.
@@ -136,8 +129,7 @@ impl port::Cells for NodeSide {
         self.mapping.banks.outgoing.cell(self.mapping.words(), cell).write(bytes);
         let (index, bit) = (cell / BITS, 1 << (cell % BITS));
         if self.in_batch {
-            self.batch[index].all |= bit;
-            self.batch[index].untold |= bit;
+            self.batch[index] |= bit;
         } else {
             self.mark_dirty(index, bit);
         }
@@ -152,16 +144,6 @@ impl port::Cells for NodeSide {
         self.beat();
         self.end_batch();
         !is_thorough || self.is_intact()
-    }
-
-    #[inline]
-    fn publish(&mut self) {
-        for index in 0..self.batch.len() {
-            let bits = std::mem::take(&mut self.batch[index].untold);
-            if bits != 0 {
-                self.mark_dirty(index, bits);
-            }
-        }
     }
 }
 

@@ -221,10 +221,6 @@ impl<P: port::Port> port::Port for Faulty<'_, P> {
         self.port.enter_era(era);
     }
 
-    fn publish(&mut self) {
-        self.port.publish();
-    }
-
     fn show(&mut self, cell: usize, payload: &[u8]) {
         payload.clone_into(&mut self.bytes);
         self.damage();
