@@ -26,6 +26,7 @@ mod witness;
 
 pub use change::Successor;
 use deploy::events::Fact;
+use deploy::share::Member;
 use deploy::{HostBundle, Role, api};
 use events::EventLog;
 use instruments::Instruments;
@@ -147,9 +148,9 @@ impl Host {
         let Quarters { mut memory, instruments, catalogue } = quarters;
         *self.catalogue() = catalogue;
         memory.take_inventory()?;
-        for node in bundle.share.members.iter().map(|member| &member.node) {
+        for member @ Member { node, .. } in &bundle.share.members {
             let disk = (node.role == Role::Recorder).then(|| bundle.disk_of(&node.name));
-            self.processes().place(node, memory.node_file(&node.name), disk);
+            self.processes().place(member, memory.node_file(&node.name), disk);
         }
         self.events.follow(memory.path());
         *self.instruments() = instruments;

@@ -7,10 +7,11 @@ use super::relief::Relief;
 use crate::commands::node;
 use ::node::fault::LastTick;
 use anyhow::bail;
+use deploy::Role;
 use deploy::api::NodeStatus;
 use deploy::events::{Fact, Mishap, unix_ms};
 use deploy::faults::{Fault, Found};
-use deploy::{Node, Role, STANDBY_SUFFIX};
+use deploy::share::{Job, Member};
 use rustix::process::{
     Pid, Signal, WaitOptions, WaitStatus, kill_process, setpriority_process, wait, waitpid,
 };
@@ -26,8 +27,8 @@ const STARTING: Duration = Duration::from_millis(3);
 const SOUND: Duration = Duration::from_secs(5);
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
-/// For an instance that has found a fault. The other is elected meanwhile, where this one might take its log back
-/// only to fail again.
+/// The least wait for an instance that has found a fault, or has failed twice in a row. The other instance is elected
+/// meanwhile. Otherwise this instance would take its log back, only to fail again.
 const TAKEOVER: Duration = Duration::from_millis(300);
 /// A node that has never been sound and fails this often in a row cannot start.
 const HOPELESS: u32 = 7;
@@ -62,6 +63,8 @@ struct Process {
     /// In a row, by its own doing.
     failures: u32,
     was_sound: bool,
+    /// Whether it is one of a controller's two instances.
+    is_paired: bool,
     /// Whether it is being killed because its loop has stopped.
     is_wedged: bool,
 }
@@ -97,7 +100,12 @@ impl Processes {
     }
 
     /// Adds a node. A known one takes the new file instead, and starts again if it is running.
-    pub fn place(&mut self, node: &Node, file: PathBuf, data_dir: Option<PathBuf>) {
+    pub fn place(
+        &mut self,
+        Member { node, job }: &Member,
+        file: PathBuf,
+        data_dir: Option<PathBuf>,
+    ) {
         if let Some(index) = self.find(&node.name) {
             let process = &mut self.all[index];
             process.file = file;
@@ -122,6 +130,7 @@ impl Processes {
             started: None,
             failures: 0,
             was_sound: false,
+            is_paired: matches!(job, Job::Controller { image, .. } if image.instance().is_some()),
             is_wedged: false,
         });
     }
@@ -246,12 +255,8 @@ impl Processes {
     }
 
     /// For a node that has ended because it found `fault`.
-    fn report(&mut self, index: usize, fault: Fault) {
-        let Process { status, file, desired, .. } = &mut self.all[index];
-        let standby = format!("{}{STANDBY_SUFFIX}", status.name.trim_end_matches(STANDBY_SUFFIX));
-        if let (DesiredState::Start(due), true) = (desired, self.by_name.contains_key(&standby)) {
-            *due = (*due).max(Instant::now() + TAKEOVER);
-        }
+    fn report(&self, index: usize, fault: Fault) {
+        let Process { status, file, .. } = &self.all[index];
         let tick = LastTick::beside(file).read().filter(|_| fault == Fault::ChannelsDiffer);
         // Nobody listens once the supervisor is ending.
         let _ =
@@ -361,7 +366,9 @@ impl Process {
         }
         let backoff =
             self.failures.checked_sub(2).map(|doublings| FIRST_BACKOFF * (1 << doublings.min(10)));
-        let backoff = backoff.unwrap_or_default().min(MAX_BACKOFF);
+        let yields = self.is_paired && (backoff.is_some() || end.and_then(fault_of).is_some());
+        let least = if yields { TAKEOVER } else { Duration::ZERO };
+        let backoff = backoff.unwrap_or_default().clamp(least, MAX_BACKOFF);
         self.desired = if policy.restart {
             DesiredState::Start(Instant::now() + backoff)
         } else {

@@ -262,6 +262,24 @@ impl Railway {
 }
 
 #[test]
+fn a_faulty_leader_stays_down_long_enough_for_a_standby_on_another_host_to_be_elected() {
+    let railway = Railway::new(&["east"]);
+    let (site, _hosts) = (&railway.site, railway.begin());
+    site.await_more("b/client", 150);
+    let [died_ms, restarted_ms] = eventually("c0 has failed on east, and started again", || {
+        let events = site.output("events --dir b/client --json").stdout;
+        let events = serde_json::Deserializer::from_slice(&events).into_iter::<Value>().flatten();
+        let events = Vec::from_iter(events.filter(|it| it["host"] == "east" && it["node"] == "c0"));
+        let first = |kind| events.iter().find(|it| it["kind"] == kind)?["time_ms"].as_u64();
+        if first("node_died").is_none() && railway.host_of("c0") != "east" {
+            site.output("switch --dir b/client c0");
+        }
+        Some([first("node_died")?, first("node_restarted")?])
+    });
+    assert!(restarted_ms - died_ms >= 299, "it started again after {} ms", restarted_ms - died_ms);
+}
+
+#[test]
 fn a_host_that_computes_wrongly_twice_is_named_and_leads_only_where_it_must_until_it_is_cleared() {
     let railway = Railway::new(&["east"]);
     let site = &railway.site;
