@@ -12,6 +12,8 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// The processor time, or the sleep beyond its timer's longest, that a node may take for one turn. The former doubles
 /// each time a node has been ended for spinning, so that a long trigger is finished in the end.
 const FIRST_ALLOWANCE: Duration = Duration::from_secs(2);
+/// The processor time that it may take to load. That doubles in the same way.
+const FIRST_LOADING_ALLOWANCE: Duration = Duration::from_secs(20);
 
 /// What the kernel says of a process's main thread.
 #[derive(Clone, Copy)]
@@ -38,7 +40,7 @@ impl Activity {
 struct Watch {
     pulse: u64,
     pid: Option<u32>,
-    /// Whether this process has shown a pulse. Until then it is loading, which may take long.
+    /// Whether this process has shown a pulse. Until then it is loading, and may sleep for any time.
     has_begun: bool,
     /// Since the pulse stopped: the processor time that it had used by then, and how long it has slept on end.
     stopped: Option<(Duration, Duration)>,
@@ -56,15 +58,16 @@ impl Watch {
         let is_same = std::mem::replace(&mut self.pid, pid) == pid;
         let has_beaten = std::mem::replace(&mut self.pulse, pulse) != pulse;
         self.has_begun = has_beaten || is_same && self.has_begun;
-        let is_still = self.has_begun && is_same && !has_beaten;
+        let is_still = is_same && !has_beaten;
         let Some(Activity { is_asleep, used }) = pid.filter(|_| is_still).and_then(activity) else {
             self.stopped = None;
             return false;
         };
         let (used_before, slept) = self.stopped.get_or_insert((used, Duration::ZERO));
-        *slept = if is_asleep { *slept + PERIOD } else { Duration::ZERO };
+        *slept = if is_asleep && self.has_begun { *slept + PERIOD } else { Duration::ZERO };
+        let allowance = if self.has_begun { FIRST_ALLOWANCE } else { FIRST_LOADING_ALLOWANCE };
         let spins =
-            used.saturating_sub(*used_before) >= FIRST_ALLOWANCE * (1 << self.times_ended.min(16));
+            used.saturating_sub(*used_before) >= allowance * (1 << self.times_ended.min(16));
         self.times_ended += u32::from(spins);
         spins || *slept > longest_sleep + FIRST_ALLOWANCE
     }
@@ -89,7 +92,8 @@ pub async fn keep_watching(host: Arc<Host>) -> anyhow::Result<()> {
 mod tests {
     use super::*;
 
-    /// The second at which a node is ended whose pulse stops at once, and which uses this share of a core.
+    /// The second at which a node is ended whose pulse stops at once, and which uses this share of a core. Its
+    /// `pid` is its pulse too, so process 0 never shows any.
     fn ended_at(watch: &mut Watch, pid: u32, is_asleep: bool, percent: u32) -> Option<u32> {
         (0..1_000).find(|&second| {
             let activity = Activity { is_asleep, used: PERIOD * second * percent / 100 };
@@ -104,6 +108,12 @@ mod tests {
         let ends = cases
             .map(|(is_asleep, percent)| ended_at(&mut Watch::default(), 1, is_asleep, percent));
         assert_eq!(ends, [Some(3), Some(3), Some(201), None]);
+    }
+
+    #[test]
+    fn a_node_that_spins_before_its_first_pulse_is_ended_but_not_one_that_waits() {
+        let ended = |is_asleep, percent| ended_at(&mut Watch::default(), 0, is_asleep, percent);
+        assert_eq!([ended(false, 100), ended(true, 0)], [Some(21), None]);
     }
 
     #[test]
