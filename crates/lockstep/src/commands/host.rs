@@ -3,6 +3,7 @@ use crate::exit::refuse;
 use crate::notice;
 use crate::supervisor::neighbours::{NeighbourHosts, Overruled, tell_of};
 use crate::supervisor::{End, Policy, Relief, Successor, Supervisor};
+use deploy::faults::Fault;
 use deploy::{Disk, HostBundle};
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -89,6 +90,11 @@ fn run_plan(args: &Args, (bundle, is_announced, relief): Plan) -> anyhow::Result
             Err(error) if error.is::<Overruled>() => {
                 drop(supervisor);
                 tell_of(&neighbours.disk().give_up_plan(&host.bundle)?);
+                return Ok(Some((open(args)?, None, Relief::default())));
+            }
+            Err(error) if error.is::<Fault>() => {
+                drop(supervisor);
+                tracing::warn!("{error:#}; reading the plan again");
                 return Ok(Some((open(args)?, None, Relief::default())));
             }
             end => end?,

@@ -343,7 +343,7 @@ impl Host {
         bundle.create_disks_without(absent)?;
         let room = self.bundle.reserve_room()?;
         let relief = Relief::new(&bundle)?;
-        relief.catalogue().map_or(Ok(()), |it| self.watch_ahead(it))?;
+        relief.catalogue()?.map_or(Ok(()), |it| self.watch_ahead(it))?;
         let mut leases = lock(&self.prospect.leases);
         leases.claim(plan)?;
         (leases.stage, leases.room) = (Some(Instant::now() + STAGE_LEASE), Some(room));

@@ -7,7 +7,7 @@ use super::Host;
 use axum::extract::State;
 use axum::routing::post;
 use axum::{Json, Router, http::StatusCode};
-use deploy::events::{Command, Fact, Notice};
+use deploy::events::{Command, Fact, Notice, unix_ms};
 use deploy::faults::{Difference, Fault, FaultRecord, Found};
 use deploy::share::Job;
 use deploy::{HostBundle, api};
@@ -97,16 +97,30 @@ async fn judge(host: Arc<Host>, found: Found) {
             record.blame_software(found.clone());
             return Vec::from_iter(is_news.then_some(Notice::SoftwareSuspected(found)));
         }
-        let was_faulty = record.why_faulty().is_some();
-        record.blame_machine(found.clone());
-        let faulty =
-            record.why_faulty().filter(|_| !was_faulty).map(|why| Notice::HostFaulty { why });
-        [Notice::MachineFault(found)].into_iter().chain(faulty).collect()
+        blame_machine(record, found)
     };
     let (notices, stored) = amend(&host, blame).await;
     notices.into_iter().for_each(|notice| host.events.note(Fact::Notice(notice)));
     if let Err(cause) = stored {
         tracing::warn!("this host will forget its faults when it restarts: {cause}");
+    }
+}
+
+fn blame_machine(record: &mut FaultRecord, found: Found) -> Vec<Notice> {
+    let was_faulty = record.why_faulty().is_some();
+    record.blame_machine(found.clone());
+    let faulty = record.why_faulty().filter(|_| !was_faulty).map(|why| Notice::HostFaulty { why });
+    [Notice::MachineFault(found)].into_iter().chain(faulty).collect()
+}
+
+/// For the error with which a supervisor ends. If that is a fault, it counts against the host like a node's.
+pub fn own_up(host: &Host, error: &anyhow::Error) {
+    let Some(&fault) = error.downcast_ref() else { return };
+    let found = Found { time_ms: unix_ms(), node: "the supervisor".into(), fault, tick: None };
+    let notices = blame_machine(&mut host.faults.record(), found);
+    notices.into_iter().for_each(|notice| host.events.note(Fact::Notice(notice)));
+    if let Err(cause) = host.faults.record().write(&host.bundle.data) {
+        tracing::warn!("this host will forget its supervisor's fault: {cause}");
     }
 }
 

@@ -33,7 +33,7 @@ use instruments::Instruments;
 use memory::Memory;
 pub use processes::Policy;
 use processes::Processes;
-use quarters::Quarters;
+use quarters::{Catalogue, Quarters};
 pub use relief::Relief;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -89,7 +89,7 @@ pub struct Host {
     /// None once the supervisor has ended.
     memory: Mutex<Option<Memory>>,
     /// What its drivers were told of those ports.
-    catalogue: Mutex<Vec<u8>>,
+    catalogue: Mutex<Catalogue>,
     /// Some node has become due to start.
     due: Notify,
     stop: Notify,
@@ -126,7 +126,7 @@ impl Host {
         self.memory.lock().expect("a panic ends the process")
     }
 
-    fn catalogue(&self) -> MutexGuard<'_, Vec<u8>> {
+    fn catalogue(&self) -> MutexGuard<'_, Catalogue> {
         self.catalogue.lock().expect("a panic ends the process")
     }
 
@@ -134,11 +134,9 @@ impl Host {
     fn furnish(&self, ready: Option<Quarters>) -> anyhow::Result<()> {
         let bundle = &self.bundle;
         let quarters = ready.map_or_else(|| Quarters::new(bundle), Ok)?;
-        let path = quarters.memory.path();
-        let (opened, joined) = rayon::join(
-            || quarters::open(&quarters.memory, bundle),
-            || bundle.open_field(&quarters.catalogue),
-        );
+        let (path, text) = (quarters.memory.path(), quarters.catalogue.text()?);
+        let (opened, joined) =
+            rayon::join(|| quarters::open(&quarters.memory, bundle), || bundle.open_field(text));
         opened?;
         if let Err(cause) = joined {
             tracing::warn!("drivers cannot join until this is mended: {cause}");
@@ -201,7 +199,7 @@ impl Supervisor {
             checker: checker::Reports::new(),
             ended: watch::Sender::new(0),
         });
-        host.furnish(quarters)?;
+        host.furnish(quarters).inspect_err(|error| faults::own_up(&host, error))?;
         // Only now: any nodes that wait from here on are the next plan's.
         host.processes().adopt();
         let (doubts, resolve_doubts) = doubts::service(host.clone());
@@ -247,7 +245,9 @@ impl Supervisor {
             biased;
             () = self.host.stop.notified() => Ok(End::Run),
             outcome = work => outcome.map(|()| End::Run),
-            Some(failure) = self.tasks.join_next() => failure?.map(|()| End::Run),
+            Some(failure) = self.tasks.join_next() => {
+                failure?.map(|()| End::Run).inspect_err(|error| faults::own_up(&self.host, error))
+            }
             () = self.host.changed.notified() => Ok(End::Plan),
             () = interrupted(&mut self.interrupts) => {
                 self.host.events.stop();
@@ -339,7 +339,7 @@ async fn keep_running(host: Arc<Host>, mut deaths: Signal) -> anyhow::Result<()>
             round = Instant::now() + ROUND;
             if host.memory().is_some() {
                 // On a full disk, the next round tries again.
-                let _ = host.bundle.mend_field(&host.catalogue());
+                let _ = host.bundle.mend_field(host.catalogue().text()?);
             }
         }
         let next_due = host.processes().step(|fact| host.events.note(fact))?;

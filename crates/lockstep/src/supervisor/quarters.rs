@@ -1,8 +1,12 @@
 //! A plan's files and ports in shared memory, which can be made before it begins.
+//!
+//! Both channels of a controller or a driver believe these files. So each file that decides a value is worked out
+//! twice, and the plan that it comes from is then checked for damage.
 
 use super::instruments::Instruments;
 use super::memory::Memory;
 use anyhow::{Context, Result};
+use deploy::faults::Fault;
 use deploy::{Config, HostBundle, stored};
 use rayon::prelude::*;
 use std::fs::{self, File};
@@ -13,7 +17,22 @@ pub struct Quarters {
     pub memory: Memory,
     pub instruments: Instruments,
     /// For the drivers, once the plan begins.
-    pub catalogue: Vec<u8>,
+    pub catalogue: Catalogue,
+}
+
+/// The text of the drivers' catalogue, in two copies that were made apart.
+#[derive(Default)]
+pub struct Catalogue([Vec<u8>; 2]);
+
+impl Catalogue {
+    pub fn text(&self) -> Result<&[u8]> {
+        let [text, copy] = &self.0;
+        ensure_sound(text == copy).map(|()| &text[..])
+    }
+}
+
+fn ensure_sound(is_sound: bool) -> Result<()> {
+    Fault::Program.unless(is_sound).context("the supervisor has failed a check on itself")
 }
 
 /// Where the node with this file finds its part of the plan's [`deploy::Opening`].
@@ -23,6 +42,10 @@ pub fn opening_file(node_file: &Path) -> PathBuf {
 
 fn write(file: &Path, bytes: &[u8]) -> Result<()> {
     fs::write(file, bytes).with_context(|| file.display().to_string())
+}
+
+fn proofread(file: &Path, bytes: &[u8]) -> Result<()> {
+    ensure_sound(fs::read(file).with_context(|| file.display().to_string())? == bytes)
 }
 
 impl Quarters {
@@ -44,7 +67,16 @@ impl Quarters {
             instruments.add(node, id, &config)?;
             crate::discard(config);
         }
-        let catalogue = bundle.make_field(memory.path())?;
+        let catalogue =
+            Catalogue([bundle.make_field(memory.path())?, bundle.make_field(memory.path())?]);
+        // A medium cannot make a seal, and a recorder is outvoted.
+        bundle
+            .nodes(memory.path())
+            .filter(|(.., config)| matches!(config, Config::Controller(_) | Config::Feeder(_)))
+            .try_for_each(|(node, _, config)| {
+                proofread(&memory.node_file(&node.name), &config.bytes())
+            })?;
+        ensure_sound(bundle.is_intact())?;
         memory.take_inventory()?;
         Ok(Self { catalogue, memory, instruments })
     }
@@ -53,7 +85,10 @@ impl Quarters {
 /// Tells the nodes in `memory` where they begin.
 pub fn open(memory: &Memory, bundle: &HostBundle) -> Result<()> {
     bundle.share.members.par_iter().try_for_each(|member| {
-        let opening = stored::encode(&bundle.opening.for_jobs([&member.job]));
-        write(&opening_file(&memory.node_file(&member.node.name)), &opening)
-    })
+        let file = opening_file(&memory.node_file(&member.node.name));
+        let opening = || stored::encode(&bundle.opening.for_jobs([&member.job]));
+        write(&file, &opening())?;
+        proofread(&file, &opening())
+    })?;
+    ensure_sound(bundle.is_opening_intact())
 }

@@ -42,8 +42,8 @@ impl Relief {
     }
 
     /// The next plan's, for its drivers.
-    pub fn catalogue(&self) -> Option<&[u8]> {
-        self.quarters.as_ref().map(|it| &it.catalogue[..])
+    pub fn catalogue(&self) -> anyhow::Result<Option<&[u8]>> {
+        self.quarters.as_ref().map(|it| it.catalogue.text()).transpose()
     }
 
     pub fn is_ready(&self) -> bool {

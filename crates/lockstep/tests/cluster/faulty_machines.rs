@@ -17,12 +17,16 @@ fn find(bytes: &[u8], wanted: &[u8]) -> Vec<usize> {
 
 /// The memory of a node, and each place in its data that has these bytes.
 fn search(site: &Sandbox, node: &str, wanted: &[u8]) -> (Memory, Vec<u64>) {
-    let memory = Memory::of(site.pid("run", node).unwrap()).unwrap();
+    search_process(site.pid("run", node).unwrap(), wanted)
+}
+
+fn search_process(pid: u32, wanted: &[u8]) -> (Memory, Vec<u64>) {
+    let memory = Memory::of(pid).unwrap();
     let in_page = |(start, page): (u64, Vec<u8>)| {
         find(&page, wanted).into_iter().map(move |at| start + at as u64)
     };
     let places = Vec::from_iter(memory.data().unwrap().into_iter().flat_map(in_page));
-    assert!(!places.is_empty(), "{node} has no {wanted:x?}");
+    assert!(!places.is_empty(), "process {pid} has no {wanted:x?}");
     (memory, places)
 }
 
@@ -38,6 +42,11 @@ fn await_restart(site: &Sandbox, node: &str, restarts: usize) -> String {
     });
     site.await_more("run", 20);
     status["last_exit"].as_str().unwrap().to_owned()
+}
+
+fn node_file(pid: u32) -> String {
+    let arguments = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
+    arguments.split('\0').nth(3).unwrap().into()
 }
 
 fn start(site: &Sandbox, options: &str) -> Background {
@@ -158,9 +167,7 @@ fn a_medium_that_has_lost_the_way_to_a_port_starts_again() {
 fn a_node_starts_again_although_its_file_in_shared_memory_has_a_bad_bit() {
     let site = sandbox();
     let _run = start(&site, "");
-    let arguments =
-        fs::read_to_string(format!("/proc/{}/cmdline", site.pid("run", "c1").unwrap())).unwrap();
-    let file = arguments.split('\0').nth(3).unwrap();
+    let file = &node_file(site.pid("run", "c1").unwrap());
     let mut bytes = fs::read(file).unwrap();
     bytes[40] ^= 1;
     fs::write(file, bytes).unwrap();
@@ -203,9 +210,13 @@ struct Railway {
 
 impl Railway {
     fn new(bad: &[&str]) -> Self {
+        Self::with_output(bad, "b")
+    }
+
+    fn with_output(bad: &[&str], c: &str) -> Self {
         let site = sandbox();
-        let model = "node main(step: int) returns (a: uint8; b, c: int); var n: int;
-            let n = 0 -> if pre n < 128 then pre n + 1 else 128; a = uint8(n + step); b = int(a); c = b; tel";
+        let model = &format!("node main(step: int) returns (a: uint8; b, c: int); var n: int;
+            let n = 0 -> if pre n < 128 then pre n + 1 else 128; a = uint8(n + step); b = int(a); c = {c}; tel");
         site.write("model.lus", model);
         site.write("placement.csv", &format!("{}n,c0\n", crate::fixture::PLACEMENT));
         let host =
@@ -259,6 +270,36 @@ impl Railway {
             is_wanted(&self.host_of(controller)).then_some(())
         });
     }
+}
+
+#[test]
+fn a_supervisor_whose_plan_has_a_bad_bit_reads_the_plan_again_before_any_node_gets_it() {
+    const CONSTANT: u64 = 123_456_789_012;
+    let railway = Railway::with_output(&[], &format!("b + {CONSTANT}"));
+    let (site, hosts) = (&railway.site, railway.begin());
+    site.await_more("b/client", 20);
+    let (host, leader) = (railway.host_of("c2"), site.pid("b/client", "c2").unwrap());
+    let supervisor = hosts[HOSTS.iter().position(|it| *it == host).unwrap()].pid();
+    let (memory, places) = search_process(supervisor, &CONSTANT.to_le_bytes());
+    memory.flip(places.into_iter().map(|at| (at, 1))).unwrap();
+    signal(eventually("it has a standby", || site.pid("b/client", "c2+standby")), Signal::STOP);
+    fs::remove_file(node_file(leader)).unwrap();
+    eventually("c2 starts again", || site.pid("b/client", "c2").filter(|&it| it != leader));
+    site.await_more("b/client", 50);
+    site.ok("verify --dir b/client");
+    site.await_event("b/client", "machine_fault", &["the supervisor found that its program"]);
+}
+
+#[test]
+fn a_supervisor_gives_drivers_no_safe_value_that_is_damaged_in_its_memory() {
+    let site = sandbox();
+    site.write("safe.csv", "signal,value\nc,123456789012\n");
+    let run = start(&site, "--safe safe.csv");
+    let (memory, places) = search_process(run.pid(), b"123456789012");
+    memory.flip(places.into_iter().map(|at| (at + 5, 1))).unwrap();
+    fs::remove_file(site.path("run/field.json")).unwrap();
+    run.expect(1, "the supervisor has failed a check on itself");
+    assert!(!site.path("run/field.json").exists());
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use crate::error::{At, Error};
 use crate::events::Logbook;
+use crate::fingerprints::Fingerprints;
 use crate::share::{Job, Member, Share};
 use crate::{Cluster, InputMode, Node, Opening, Role, Settings, Witness};
 use crate::{field, inventory, names, stored};
@@ -64,6 +65,7 @@ pub struct HostBundle {
     pub(crate) is_unlisted: bool,
     /// Whether a change has brought it, and so may have yet to bring its opening.
     pub(crate) is_staged: bool,
+    pub(crate) fingerprints: Fingerprints,
 }
 
 impl HostBundle {
@@ -112,8 +114,13 @@ impl HostBundle {
         let checked = inventory::check(dir, &[names::SHARE, names::OPENING])?;
         let network = stored::read_json(&dir.join(names::NETWORK))?;
         let bundle = Self::new(dir, data, share, checked.settings, network)?;
-        let bundle =
-            Self { opening: Opening::read(dir)?, is_unlisted: !checked.is_listed, ..bundle };
+        let settings = inventory::check(dir, &[])?.settings;
+        let bundle = Self {
+            opening: Opening::read(dir)?,
+            is_unlisted: !checked.is_listed,
+            fingerprints: Fingerprints::of(&Share::read(dir)?, &settings, &Opening::read(dir)?),
+            ..bundle
+        };
         if bundle.is_unlisted {
             bundle.check_opening()?;
         } else if let Some(spool) =
@@ -187,6 +194,7 @@ impl HostBundle {
         };
         let witness = Witness::read(&data, share.run);
         Ok(Self {
+            fingerprints: Fingerprints::of(&share, &settings, &Opening::default()),
             opening: Opening::default(),
             original: dir.clone(),
             dir,

@@ -15,6 +15,7 @@ mod error;
 pub mod events;
 pub mod faults;
 mod field;
+mod fingerprints;
 pub mod gathered;
 pub mod handover;
 pub mod host;

@@ -182,8 +182,8 @@ impl RunDir {
         handover::abandon(&self.path)?;
         let mut bundle = HostBundle::open(&self.path, &self.path)?;
         let file = self.check_history(cluster, &bundle, run_options.file.as_deref());
-        bundle.settings = run_options
-            .settle(file.inspect_err(|_| feed::tidy(&self.path, cluster.settings.inputs))?);
+        let file = file.inspect_err(|_| feed::tidy(&self.path, cluster.settings.inputs))?;
+        bundle.set_settings(run_options.settle(file));
         let last_port = bundle.host().base_port;
         self.announce(&mut bundle, Some(last_port))?;
         Ok(bundle)

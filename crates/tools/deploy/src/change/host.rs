@@ -2,6 +2,7 @@
 
 use super::{Arrival, Succession, Takeover, sources, unpack};
 use crate::error::{At, Error};
+use crate::fingerprints::Fingerprints;
 use crate::past::Past;
 use crate::share::Share;
 use crate::{DirLock, HostBundle, abandoned, api, handover, inventory, names, stored};
@@ -68,10 +69,17 @@ impl HostBundle {
     pub fn stage(&self, files: Files) -> Result<Self, Error> {
         let network = write_next(&self.data, files, &self.network)?;
         let next = self.data.join(names::NEXT);
-        let (share, settings) =
-            (Share::read(&next)?, stored::read_json(&next.join(names::SETTINGS))?);
-        let staged = Self::new(&self.data, &self.data, share, settings, network)?;
-        Ok(Self { original: self.original.clone(), listen: self.listen, is_staged: true, ..staged })
+        let read = || {
+            Ok::<_, Error>((Share::read(&next)?, stored::read_json(&next.join(names::SETTINGS))?))
+        };
+        let ((share, settings), again) = (read()?, read()?);
+        Ok(Self {
+            original: self.original.clone(),
+            listen: self.listen,
+            is_staged: true,
+            fingerprints: Fingerprints::of(&again.0, &again.1, &Default::default()),
+            ..Self::new(&self.data, &self.data, share, settings, network)?
+        })
     }
 
     /// A file with no name, which takes up what [`Self::complete`] and the staged plan's start may need. The
@@ -133,7 +141,7 @@ impl HostBundle {
     /// Writes all that a staged bundle lacks, so that [`handover::switch`] needs no more room.
     pub fn complete(
         &mut self,
-        Arrival { succession, opening, past, .. }: Arrival,
+        Arrival { succession, opening, past, digest }: Arrival,
     ) -> Result<(), Error> {
         let next = self.data.join(names::NEXT);
         self.opening = opening;
@@ -145,6 +153,12 @@ impl HostBundle {
             || past.map(|it| net::files::write_private(&client.join(names::PAST), &it));
         let (opening, past) = rayon::join(|| self.opening.write(&next), write_past);
         opening.and(past.transpose().at(&client))?;
+        let written = crate::Opening::read(&next)?;
+        if written.digest() != digest {
+            let cause = "its state is not the state that was handed over";
+            return Err(stored::damaged(&next.join(names::OPENING), cause));
+        }
+        self.fingerprints.opening = super::crosscheck::digest(&written);
         inventory::tie(&next)
     }
 
