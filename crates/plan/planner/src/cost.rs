@@ -2,31 +2,33 @@
 //!
 //! Work budgets, the prediction and the choice of shadows all take their figures from here. The
 //! prices are measured ones (journal/cost-model.md), for a processor whose caches are cold at every
-//! trigger.
+//! trigger. A controller's prices are for both of its channels together.
 
 use crate::Conditions;
 use crate::cycles::{component_of, components};
 use crate::hosts::Host;
+use crate::netlist::{Node, NodeKind};
 use crate::stages::{Channel, Role, StageGraph, StageId};
+use machine::Op;
 use std::cmp::Reverse;
 use trace::TICK_HZ;
 
-const OPERATION_US: f64 = 0.002;
+const OPERATION_US: f64 = 0.004;
 /// Firing a stage, apart from its operations.
-const STAGE_US: f64 = 0.05;
+const STAGE_US: f64 = 0.1;
 /// Waking a controller, and its log's cells.
-const TRIGGER_US: f64 = 35.0;
+const TRIGGER_US: f64 = 60.0;
 /// What the medium and three recorders spend on those cells.
 const LOG_US: f64 = 18.0;
 /// An input or output, at its controller and its recorders together.
-const RECORD_US: f64 = 0.3;
+const RECORD_US: f64 = 0.4;
 /// Writing and sampling the cells for one neighbour.
-const LINK_US: f64 = 0.3;
+const LINK_US: f64 = 0.6;
 /// What the medium spends on them.
 const MEDIUM_US: f64 = 0.2;
 /// Sending or receiving one stage's row, and each value in it.
-const ROW_US: f64 = 0.15;
-const VALUE_US: f64 = 0.01;
+const ROW_US: f64 = 0.3;
+const VALUE_US: f64 = 0.02;
 
 /// A cell's seal and number.
 const CELL_BYTES: f64 = 14.0;
@@ -54,9 +56,20 @@ const LOG_COPIES: f64 = 3.0;
 /// Beyond this load a queue is as long as it gets, since a cell holds only its latest value.
 const FULL_LOAD: f64 = 0.95;
 
-/// What a stage of this many operations counts for in a work budget.
-pub fn work(operations: usize) -> u64 {
-    operations as u64 + (STAGE_US / OPERATION_US) as u64
+/// How many operations a node counts for. Channel B computes reals in software.
+pub(crate) fn weight(node: &Node) -> u64 {
+    let NodeKind::Apply { op, .. } = node.kind else { return 1 };
+    match op {
+        Op::RealDiv => 65,
+        Op::RealAdd | Op::RealSub | Op::RealMul => 15,
+        Op::CompareReal(_) | Op::RealNeg | Op::IntToReal | Op::RealToInt => 9,
+        _ => 1,
+    }
+}
+
+/// What a stage whose nodes have this weight counts for in a work budget.
+pub fn work(weight: u64) -> u64 {
+    weight + (STAGE_US / OPERATION_US) as u64
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -150,7 +163,7 @@ pub(crate) fn demands(stages: &StageGraph) -> (Vec<Demand>, Vec<Link>) {
     for id in stages.ids() {
         let demand = &mut controllers[stages.stage(id).controller as usize];
         let records = (stages.streams(id).len() + usize::from(stages.is_sensor(id))) as f64;
-        demand.work_us += OPERATION_US * work(stages.nodes(id).len()) as f64;
+        demand.work_us += OPERATION_US * work(stages.weight(id)) as f64;
         demand.total_us += RECORD_US * records;
         demand.log_bytes += RECORD_BYTES * records;
     }

@@ -7,6 +7,7 @@
 //! from whichever is first. The channels of a race are neighbours, and share a delay and a window.
 //! All stages of a controller read the same copies of a body.
 
+use crate::cost::weight;
 use crate::cycles::{TimedArc, digraph};
 use crate::netlist::{Netlist, NodeId, NodeKind, value_bytes};
 use crate::routing::{Delay, Routing};
@@ -36,6 +37,8 @@ pub struct Body {
     pub sensor: Option<u32>,
     /// In same-tick order.
     pub nodes: Vec<NodeId>,
+    /// How many operations those nodes count for.
+    pub weight: u64,
     /// The output columns that the home saves.
     pub streams: Vec<u32>,
     pub copy: Slice,
@@ -45,6 +48,8 @@ pub struct Body {
 #[derive(Clone, Debug, Default)]
 pub struct Slice {
     pub nodes: Vec<NodeId>,
+    /// How many operations those nodes count for.
+    pub weight: u64,
     /// From homes.
     pub inputs: Vec<Channel>,
     /// The most values, and bytes, that one stage reads of the body.
@@ -108,6 +113,8 @@ impl StageGraph {
             }
             let inputs = channels(netlist, &body_of_node, &body.nodes);
             body.copy.nodes.extend(body.nodes.iter().filter(|&&node| travels[node as usize]));
+            [body.weight, body.copy.weight] = [&body.nodes, &body.copy.nodes]
+                .map(|nodes| nodes.iter().map(|&it| weight(&netlist.nodes[it as usize])).sum());
             body.copy.inputs = match body.copy.nodes.len() == body.nodes.len() {
                 true => inputs.clone(),
                 false => channels(netlist, &body_of_node, &body.copy.nodes),
@@ -150,6 +157,15 @@ impl StageGraph {
             Stage { is_repeater: true, .. } => &[],
             _ if self.is_shadow(id) => &self.body(id).copy.nodes,
             _ => &self.body(id).nodes,
+        }
+    }
+
+    /// How many operations those nodes count for.
+    pub fn weight(&self, id: StageId) -> u64 {
+        match self.stage(id) {
+            Stage { is_repeater: true, .. } => 0,
+            _ if self.is_shadow(id) => self.body(id).copy.weight,
+            _ => self.body(id).weight,
         }
     }
 

@@ -37,6 +37,22 @@ fn every_kind_is_predicted_to_hold_the_rate() {
 }
 
 #[test]
+fn a_controller_is_promised_the_rate_for_100_000_integer_operations_but_not_for_as_many_real_divisions()
+ {
+    let predicted = |(kind, element): (&str, &str)| {
+        let model = format!(
+            "node main(x: {kind}; at: int) returns (y: {kind}); var all: {kind}^100000;
+            let all[i] = {element}; y = all[at]; tel"
+        );
+        let (graph, placement) = load(&model, "signal,controller\nx,p\nat,p\nall,p\ny,p");
+        let options = Options::default();
+        hertz(&plan(&graph, &placement, &options).unwrap(), &options)
+    };
+    let [integers, reals] = [("int", "x + i"), ("real", "real(i) / x")].map(predicted);
+    assert!(integers > 49.0 && (25.0..40.0).contains(&reals), "{integers} and {reals} Hz");
+}
+
+#[test]
 fn shadows_keep_within_the_work_budget() {
     let (graph, placement) = railway(Kind::Ring, 96, 1);
     let most = [1_000, 5_000].map(|shadow_operations| {

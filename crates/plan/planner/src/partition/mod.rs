@@ -6,6 +6,7 @@ mod cut;
 mod line;
 
 use crate::Hosts;
+use crate::cost::weight;
 use crate::cycles::{TimedArc, component_of, components, critical_cycles};
 use crate::grouping;
 use crate::netlist::Netlist;
@@ -51,7 +52,7 @@ fn place(graph: &Graph, count: u32) -> Vec<u32> {
     let stages =
         StageGraph::new(&netlist, grouping::group(&netlist), Hosts::one(blocks as usize).into());
     let mut loads = vec![BLOCK_LOAD; graph.blocks.len()];
-    netlist.nodes.iter().for_each(|node| loads[node.block as usize] += 1.0);
+    netlist.nodes.iter().for_each(|node| loads[node.block as usize] += weight(node) as f64);
 
     let mut arcs = stages.hop_arcs();
     let mut links = first_links(&stages, &arcs);

@@ -68,8 +68,7 @@ impl<'a> Layout<'a> {
         sccs.retain(|scc| scc.iter().any(|&stage| homes.is_hop(scc[0], stage)));
         sccs.iter_mut().for_each(|scc| scc.sort_unstable());
 
-        let nodes: usize =
-            homes.bodies.iter().map(|body| cost::work(body.nodes.len()) as usize).sum();
+        let nodes: usize = homes.bodies.iter().map(|body| cost::work(body.weight) as usize).sum();
         let mean = nodes as u64 / u64::from(homes.controllers);
         let budget = options
             .shadow_budget
@@ -129,7 +128,7 @@ impl<'a> Layout<'a> {
     }
 
     pub fn work(&self, stages: &[StageId]) -> u64 {
-        stages.iter().map(|&stage| cost::work(self.homes.body(stage).copy.nodes.len())).sum()
+        stages.iter().map(|&stage| cost::work(self.homes.body(stage).copy.weight)).sum()
     }
 
     /// The channels into a stage from its own SCC.
