@@ -44,9 +44,17 @@ fn await_restart(site: &Sandbox, node: &str, restarts: usize) -> String {
     status["last_exit"].as_str().unwrap().to_owned()
 }
 
-fn node_file(pid: u32) -> String {
-    let arguments = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
-    arguments.split('\0').nth(3).unwrap().into()
+fn node_file(pid: u32) -> Option<String> {
+    let arguments = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
+    arguments.split('\0').nth(3).map(String::from)
+}
+
+/// Flips a bit in the text of a panic.
+fn damage_idle_code(pid: u32, section: &str) {
+    let memory = Memory::of(pid).unwrap();
+    let section = memory.section(section).unwrap();
+    let message = find(&memory.read(&section).unwrap(), b"the start is this program's")[0];
+    memory.flip([(section.start + message as u64, 1)]).unwrap();
 }
 
 fn start(site: &Sandbox, options: &str) -> Background {
@@ -85,10 +93,7 @@ fn a_flip_in_either_channels_code_is_found_although_it_never_runs_and_makes_the_
     let site = sandbox();
     let run = start(&site, "");
     for (section, restarts) in CHANNELS.into_iter().zip(1..) {
-        let memory = Memory::of(site.pid("run", "c1").unwrap()).unwrap();
-        let section = memory.section(section).unwrap();
-        let message = find(&memory.read(&section).unwrap(), b"the start is this program's")[0];
-        memory.flip([(section.start + message as u64, 1)]).unwrap();
+        damage_idle_code(site.pid("run", "c1").unwrap(), section);
         let expected = "found that its machine code is damaged in memory, and exited with code 73";
         assert_eq!(await_restart(&site, "c1", restarts), expected);
         site.await_event("run", "faulty_host", &["c1 found that its machine code is damaged"]);
@@ -167,7 +172,7 @@ fn a_medium_that_has_lost_the_way_to_a_port_starts_again() {
 fn a_node_starts_again_although_its_file_in_shared_memory_has_a_bad_bit() {
     let site = sandbox();
     let _run = start(&site, "");
-    let file = &node_file(site.pid("run", "c1").unwrap());
+    let file = &node_file(site.pid("run", "c1").unwrap()).unwrap();
     let mut bytes = fs::read(file).unwrap();
     bytes[40] ^= 1;
     fs::write(file, bytes).unwrap();
@@ -283,7 +288,7 @@ fn a_supervisor_whose_plan_has_a_bad_bit_reads_the_plan_again_before_any_node_ge
     let (memory, places) = search_process(supervisor, &CONSTANT.to_le_bytes());
     memory.flip(places.into_iter().map(|at| (at, 1))).unwrap();
     signal(eventually("it has a standby", || site.pid("b/client", "c2+standby")), Signal::STOP);
-    fs::remove_file(node_file(leader)).unwrap();
+    fs::remove_file(node_file(leader).unwrap()).unwrap();
     eventually("c2 starts again", || site.pid("b/client", "c2").filter(|&it| it != leader));
     site.await_more("b/client", 50);
     site.ok("verify --dir b/client");
@@ -303,21 +308,30 @@ fn a_supervisor_gives_drivers_no_safe_value_that_is_damaged_in_its_memory() {
 }
 
 #[test]
-fn a_faulty_leader_stays_down_long_enough_for_a_standby_on_another_host_to_be_elected() {
-    let railway = Railway::new(&["east"]);
-    let (site, _hosts) = (&railway.site, railway.begin());
-    site.await_more("b/client", 150);
-    let [died_ms, restarted_ms] = eventually("c0 has failed on east, and started again", || {
-        let events = site.output("events --dir b/client --json").stdout;
-        let events = serde_json::Deserializer::from_slice(&events).into_iter::<Value>().flatten();
-        let events = Vec::from_iter(events.filter(|it| it["host"] == "east" && it["node"] == "c0"));
-        let first = |kind| events.iter().find(|it| it["kind"] == kind)?["time_ms"].as_u64();
-        if first("node_died").is_none() && railway.host_of("c0") != "east" {
-            site.output("switch --dir b/client c0");
+fn a_faulty_instance_stays_down_long_enough_for_the_instance_on_another_host_to_be_elected() {
+    let railway = Railway::new(&[]);
+    let (site, hosts) = (&railway.site, railway.begin());
+    site.await_more("b/client", 20);
+    let home = || {
+        let is_home = |&pid: &u32| node_file(pid).is_some_and(|it| it.ends_with("/c0.node"));
+        hosts.iter().flat_map(Background::children).find(is_home)
+    };
+    let (faulty, mut last_alive) = (home().unwrap(), Instant::now());
+    damage_idle_code(faulty, CHANNELS[0]);
+    let deadline = last_alive + Duration::from_secs(60);
+    loop {
+        let now = Instant::now();
+        match home() {
+            Some(pid) if pid == faulty => last_alive = now,
+            Some(_) => break,
+            None => {}
         }
-        Some([first("node_died")?, first("node_restarted")?])
-    });
-    assert!(restarted_ms - died_ms >= 299, "it started again after {} ms", restarted_ms - died_ms);
+        assert!(now < deadline, "it has not started again");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    let down = last_alive.elapsed();
+    assert!(down >= Duration::from_millis(300), "it was down for at most {down:?}");
+    site.await_more("b/client", 20);
 }
 
 #[test]
