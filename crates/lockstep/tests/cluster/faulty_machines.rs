@@ -9,7 +9,7 @@ use serde_json::Value;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 fn find(bytes: &[u8], wanted: &[u8]) -> Vec<usize> {
     (0..bytes.len()).filter(|&at| bytes[at..].starts_with(wanted)).collect()
@@ -115,6 +115,16 @@ fn a_timer_that_runs_at_twice_its_rate_is_found_by_the_channels() {
     // Both of the timer's own copies, so that only the channels can tell.
     let (memory, places) = search(&site, "c0", &2e7f64.to_le_bytes());
     memory.flip(places.into_iter().map(|at| (at + 6, 0x10))).unwrap();
+    assert!(await_restart(&site, "c0", 1).contains("its timer disagrees with the clock"));
+}
+
+#[test]
+fn a_timer_whose_two_copies_of_the_period_differ_ends_its_node() {
+    let site = sandbox();
+    let _run = start(&site, "--drift-ppm 0");
+    // In the lowest bits, so that the channels cannot tell.
+    let (memory, places) = search(&site, "c0", &2e7f64.to_le_bytes());
+    damage_each_differently(&memory, places);
     assert!(await_restart(&site, "c0", 1).contains("its timer disagrees with the clock"));
 }
 
@@ -314,7 +324,12 @@ fn a_faulty_instance_stays_down_long_enough_for_the_instance_on_another_host_to_
     site.await_more("b/client", 20);
     let home = || {
         let is_home = |&pid: &u32| node_file(pid).is_some_and(|it| it.ends_with("/c0.node"));
-        hosts.iter().flat_map(Background::children).find(is_home)
+        // A search of all processes would take too long.
+        let children = hosts
+            .iter()
+            .map(Background::pid)
+            .map(|pid| fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap());
+        String::from_iter(children).split_whitespace().flat_map(str::parse).find(is_home)
     };
     let (faulty, mut last_alive) = (home().unwrap(), Instant::now());
     damage_idle_code(faulty, CHANNELS[0]);
