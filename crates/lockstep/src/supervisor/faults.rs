@@ -68,7 +68,7 @@ pub fn routes(host: Arc<Host>) -> Router {
 }
 
 async fn clear(State(host): State<Arc<Host>>) -> Result<Json<FaultRecord>, (StatusCode, String)> {
-    host.events.note(Fact::Command(Command::plain("clear")));
+    host.events.note(Fact::Command(Command::plain(Command::CLEAR)));
     let (cleared, stored) = amend(&host, std::mem::take).await;
     stored.map_err(|cause| {
         (StatusCode::INSUFFICIENT_STORAGE, format!("it is cleared only until it restarts: {cause}"))

@@ -370,6 +370,8 @@ fn a_host_that_computes_wrongly_twice_is_named_and_leads_only_where_it_must_unti
     site.await_event("b/client", "faulty_host", &["host east", "its two channels differ"]);
     railway.await_leader(other, |host| host != "east");
 
+    site.await_event("b/client", "takeover", &["from host east", "the leader's host was faulty"]);
+
     drop(east);
     let _east = railway.boot("east");
     eventually("east is still faulty", || railway.alarms("faulty_host").pop());

@@ -183,6 +183,7 @@ impl Command {
     /// Its nodes are controllers, and it is told to the hosts that are to lead them.
     pub const SWITCH: &str = "switch";
     pub const STOP: &str = "stop";
+    pub const CLEAR: &str = "clear";
 
     pub fn plain(verb: impl Into<String>) -> Self {
         Self { verb: verb.into(), nodes: Vec::new(), alias: None }

@@ -6,8 +6,8 @@ use super::places::Places;
 use super::timeline::{Seen, Timeline};
 use super::{AFTER_MS, BEFORE_MS, Context, Event};
 use super::{controller_of, first_and_more, near, other_than, sorted};
-use deploy::events::{Command, Fact, Failing, Mishap, STALL_MS};
-use std::collections::HashMap;
+use deploy::events::{Command, Fact, Failing, Mishap, Notice, STALL_MS};
+use std::collections::{HashMap, HashSet};
 
 /// Why a leader was replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -15,19 +15,38 @@ enum Loss {
     Own(Mishap),
     HostSilent,
     NoDriver,
+    FaultyHost,
     /// Its host saw nothing happen to it.
     Unheard,
     /// Nothing tells where it was, as under an earlier plan of an earlier release.
     Unknown,
 }
 
-pub(crate) const TAKEOVER_CAUSES: [&str; 8] =
-    ["dead", "paused", "cut_off", "switched", "host_silent", "no_driver", "unheard", "unknown"];
+pub(crate) const TAKEOVER_CAUSES: [&str; 9] = [
+    "dead",
+    "paused",
+    "cut_off",
+    "switched",
+    "host_silent",
+    "no_driver",
+    "faulty_host",
+    "unheard",
+    "unknown",
+];
 
 impl Loss {
     fn words(self) -> (&'static str, &'static str) {
-        let [dead, paused, cut_off, switched, host_silent, no_driver, unheard, unknown] =
-            TAKEOVER_CAUSES;
+        let [
+            dead,
+            paused,
+            cut_off,
+            switched,
+            host_silent,
+            no_driver,
+            faulty_host,
+            unheard,
+            unknown,
+        ] = TAKEOVER_CAUSES;
         match self {
             Self::Own(Mishap::Died) => (dead, "the leader died"),
             Self::Own(Mishap::Paused) => (paused, "the leader was paused"),
@@ -35,6 +54,7 @@ impl Loss {
             Self::Own(Mishap::Resigned) => (switched, "it was switched on purpose"),
             Self::HostSilent => (host_silent, "the leader's host fell silent"),
             Self::NoDriver => (no_driver, "the leader lacked a driver that the other had"),
+            Self::FaultyHost => (faulty_host, "the leader's host was faulty"),
             Self::Unheard => (
                 unheard,
                 "the leader ran, but was out of touch with its recorders, a neighbour or its feeder",
@@ -83,12 +103,16 @@ pub(super) fn events(
     };
 
     let (mut things, mut switches) = (Vec::new(), HashMap::new());
+    let mut faulty_hosts = HashSet::new();
     for &seen in &timeline.all {
         let Seen { at, host, fact, .. } = seen;
-        if let Fact::Command(Command { verb, nodes, .. }) = fact
-            && verb == Command::SWITCH
-        {
-            switches.extend(nodes.iter().map(|controller| ((host, &**controller), at)));
+        match fact {
+            Fact::Command(Command { verb, nodes, .. }) if verb == Command::SWITCH => {
+                switches.extend(nodes.iter().map(|controller| ((host, &**controller), at)))
+            }
+            Fact::Command(it) if it.verb == Command::CLEAR => _ = faulty_hosts.remove(host),
+            Fact::Notice(Notice::HostFaulty { .. }) => _ = faulty_hosts.insert(host),
+            _ => {}
         }
         let Fact::Takeover { node: new_name, term } = fact else { continue };
         let (controller, old_name) = (controller_of(new_name), other_than(new_name));
@@ -120,6 +144,7 @@ pub(super) fn events(
                 match failing.flatten() {
                     Some(Failing::StoodStill) => Loss::HostSilent,
                     Some(Failing::NoDriver) => Loss::NoDriver,
+                    None if faulty_hosts.contains(old) => Loss::FaultyHost,
                     None => Loss::Unheard,
                 }
             }
