@@ -10,6 +10,7 @@ the mean work, was about 2 us of a 20 ms period.
 ## The model
 
 `crates/plan/planner/src/cost.rs` prices a stage graph. The prices were derived from earlier measurements, not from new ones.
+Those below are for one channel. [Two channels](two-channels-tested.md#prices) have since raised a controller's prices.
 
 | Price | From |
 |---|---|

@@ -90,7 +90,7 @@ So two thirds of the added time is the second run of a state machine with cold c
 | Integers: `*`, `+`, `mod` | 92 | 201 |
 | Reals: `*`, `+`, `/` | 191 | 826 |
 
-A software real costs about 65 ns under that load. A controller with 100,000 real operations would take 7 ms or more of its 20. The planner does not weigh reals more heavily.
+A software real costs about 65 ns under that load. A controller with 100,000 real operations would take 7 ms or more of its 20. [Later measurements](two-channels-tested.md#prices) price each operation on reals for the planner.
 
 ## Flips
 
