@@ -311,7 +311,7 @@ fn a_supervisor_gives_drivers_no_safe_value_that_is_damaged_in_its_memory() {
     site.write("safe.csv", "signal,value\nc,123456789012\n");
     let run = start(&site, "--safe safe.csv");
     let (memory, places) = search_process(run.pid(), b"123456789012");
-    memory.flip(places.into_iter().map(|at| (at + 5, 1))).unwrap();
+    damage_each_differently(&memory, places);
     fs::remove_file(site.path("run/field.json")).unwrap();
     run.expect(1, "the supervisor has failed a check on itself");
     assert!(!site.path("run/field.json").exists());
