@@ -47,6 +47,26 @@ for silences of over 500 ms. The network has no delay, and no clock stands still
 Its first version blamed the product wrongly in four ways. It counted a new host's driver as a source before that host had the plan. It expected a train on time that only an absent host or a new host
 had seen. It ended a lone driver's break before the leader could have heard that driver. It also did not know the guide's two trains that look like one.
 
+### A second reading of those four corrections
+
+A model that did not write the judge compared each with the design's promise, and tried the doubtful cases on small made-up records. Two are sound. Two were right in kind, but excused more than the promise does, and have since been tightened.
+
+| Correction | Verdict |
+|---|---|
+| A new host's driver is no source before it has the plan (`is_seen`) | **Too wide.** From the start of `change` to its end, a train is demanded only if an old and a new driver both counted it. The promise also covers a train that only the old driver counted, if that driver was heard before it retired. A record passed that lost such a train in a stall, 9 s before the end of the move. Without the move, the same record failed. |
+| A train that only an absent or new host saw may be late (`heard_by`) | **Sound.** The promise has no deadline, and the train still needs a pulse of its own. |
+| A lone driver's break lasts until the leader can hear that driver | **Sound.** A source is marked only once it is heard, and each lapse still allows only one pulse. The end is late by the time that `status` takes to become healthy, as said above. |
+| Two trains look like one (`looks_like_last`) | **Right for two trains, too wide for three.** If drivers A, B and A each count one with no rest between, A's tally demands two pulses. The judge excuses both later trains, and a record with one pulse passed. |
+
+The results stand, but for at most 14 trains. The first gap files its trains under "between two scans", where the last row has 14. The second needs two trains in a row that look like the other driver's last, and that row has one in all.
+The first gap still matters, since it lies beside the bug that was found in moves.
+
+`allowed_breaks` has the same cause of slack. A new host's lapse allows a break from the start of `change`, although the old driver still vouches. A record passed with a pulse that was invented 7 s before the end of the move.
+That slack remains.
+
+The judge now asks only the old drivers until 500 ms before the last tick whose stamp is of a retiring host. It cannot do so if the leader's host stays in the plan, or if the move's fault struck an old host.
+It also lets no pulse stand for three trains. Both made-up records with a lost train now fail. A real record of 14,913 watched trains and 17 moves has the same counts as before, and no violation.
+
 ## Speed, against the release
 
 Optimised builds ran alternately, three times each, before the two bugs were mended.

@@ -37,7 +37,7 @@ def try_forgeries(record: Record, columns: Columns) -> dict[str, tuple[int, int]
     """For each kind, how many were blamed as that kind, and how many were tried."""
     rng, found, tried = random.Random(1), Counter[str](), Counter[str]()
     for n, (first, *tracks) in enumerate(record.yards):
-        watches = Watches(record, n)
+        watches = Watches(record, n, columns[first.name])
         clock = Clock(columns[first.name], watches)
         for track in tracks:
             for kind, forged in forge(track, columns, clock, rng).items():

@@ -112,6 +112,8 @@ class Judge:
         """
         counts, needed = self.verdict.counts, []
         causes = [self.ticks(it) for it in self.breaks]
+        # The first train that may share the last one's pulse. No pulse stands for three.
+        may_share = 1
         for n, span in enumerate(self.trains):
             counters = self.watches.counters(self.track, n, span)
             heard = min((self.watches.heard_by(it, span) for it in counters), default=span[1])
@@ -126,7 +128,10 @@ class Judge:
                     self.blame("missed, with no break for it", ticks.start)
             elif not is_seen:
                 counts["trains between two scans"] += 1
-            elif n and self.watches.looks_like_last(self.track, n, self.trains[n - 1], span):
+            elif n >= may_share and self.watches.looks_like_last(
+                self.track, n, self.trains[n - 1], span
+            ):
+                may_share = n + 2
                 counts["trains that look like the other driver's last"] += 1
             else:
                 counts["trains watched"] += 1
@@ -157,7 +162,7 @@ def pair(windows: list[range], pulses: list[int]) -> tuple[list[range], list[int
 def judge(record: Record, columns: Columns) -> Verdict:
     verdict = Verdict()
     for n, yard in enumerate(record.yards):
-        watches = Watches(record, n)
+        watches = Watches(record, n, columns[yard[0].name])
         clock = Clock(columns[yard[0].name], watches)
         for track in yard:
             Judge(track, columns, clock, watches, verdict).check(record.has_flags)

@@ -6,7 +6,7 @@ Only the drivers' scans and the faults decide that. Nothing that the product say
 from bisect import bisect_left
 from itertools import pairwise
 
-from .record import DELAYS, FOREVER, HOSTS, Record, Span, Track
+from .record import DELAYS, FOREVER, HOSTS, Record, Span, Track, scan_of
 
 LEASE = 100
 LONGEST_SILENCE = 500
@@ -26,10 +26,16 @@ def overlap(some: list[Span], others: list[Span]) -> list[Span]:
 class Watches:
     """The drivers of one yard."""
 
-    def __init__(self, record: Record, yard: int) -> None:
+    def __init__(self, record: Record, yard: int, stamps: list[str]) -> None:
         self.faults = record.faults
         ends = [it.done for it in record.plans[1:]] + [FOREVER]
         self.plans = [((it.asked, end), it.hosts[yard]) for it, end in zip(record.plans, ends)]
+        # For each plan: from when a train that its drivers did not count may be lost.
+        latched = [scan_of(int(it)) for it in stamps if it != "0"]
+        self.needed_from = [0] + [
+            self.handover((new[0][0], old[0][1]), old[1], new[1], latched)
+            for old, new in pairwise(self.plans)
+        ]
         self.has_standby = len(self.plans[0][1]) > 1
         # For a reading, once the last lease has run out.
         self.wait = 240 if self.has_standby else 100
@@ -60,12 +66,22 @@ class Watches:
     def absences(self, host: int) -> list[Span]:
         return [(it.began, it.ended) for it in self.faults if host in it.absent]
 
+    def handover(
+        self, move: Span, old: list[int], new: list[int], latched: list[tuple[int, int]]
+    ) -> int:
+        """Until when the old drivers were surely heard, since a retiring host led long after."""
+        if any(overlap([move], self.absences(it)) for it in old):
+            return move[0]
+        retiring = set(old) - set(new)
+        led = (time for time, host in latched if host in retiring and time < move[1])
+        return max(move[0], max(led, default=0) - LONGEST_SILENCE)
+
     def is_seen(self, track: Track, train: int, span: Span) -> bool:
-        """Whether a driver counted a train. In a move, an old driver and a new driver must have."""
+        """Whether a driver counted a train. Round a handover, an old and a new driver must have."""
         return all(
             any(self.has_counted(it, track, train) for it in hosts)
-            for during, hosts in self.plans
-            if overlap([during], [span])
+            for start, ((_, end), hosts) in zip(self.needed_from, self.plans)
+            if overlap([(start, end)], [span])
         )
 
     def counters(self, track: Track, train: int, span: Span) -> set[int]:
