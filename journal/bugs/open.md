@@ -5,7 +5,7 @@ Model-run outside testing of 0.4.0 found or confirmed these. The worse bugs went
 | Bug | What happens | Script |
 |---|---|---|
 | Q1, Q3 | Some tests on real processes can fail on a starved machine. | no |
-| Q4 | `chaos` injects no power cut, failed fsync or memory image. | no |
+| Q4 | `chaos` injects no memory image. | no |
 | New | [A restored host's bundle keeps the history for good.](n-restored-bundle-keeps-dropped-ticks.md) | yes |
 
 ## Leads, each seen once or only read

@@ -63,6 +63,29 @@ fn files_that_change_under_a_recorder_and_disks_put_back_together_lose_nothing()
     assert!(report["rollbacks_refused"].as_u64() > Some(0));
 }
 
+/// Half of these faults lose every unsynced sector, and a journal record has at least eight.
+fn loses_only_unsynced_writes(fault: &str) {
+    let report = keeps_every_promise(
+        &Sandbox::with_passing_loop(),
+        &format!(
+            "--model model.lus --placement placement.csv --rounds 4 --outage 0 --faults 4 \
+             --only {fault}"
+        ),
+    );
+    assert_eq!(report["faults"][fault]["count"], 8);
+    assert!(report["sectors_lost"].as_u64() >= Some(8) && checks_of(&report, "sets") > 0);
+}
+
+#[test]
+fn power_cuts_lose_unsynced_writes_and_nothing_that_was_confirmed() {
+    loses_only_unsynced_writes("power-cut");
+}
+
+#[test]
+fn failed_fsyncs_lose_unsynced_writes_and_nothing_that_was_confirmed() {
+    loses_only_unsynced_writes("failed-fsync");
+}
+
 #[test]
 fn spoilt_stores_deleted_ports_and_a_paused_supervisor_lose_nothing() {
     let report = keeps_every_promise(

@@ -42,6 +42,8 @@ pub enum Fault {
     OldZone,
     MixedDisk,
     DamagedDisk,
+    PowerCut,
+    FailedFsync,
     PauseSupervisor,
     DeletePorts,
     FlipController,
@@ -158,7 +160,8 @@ impl Fault {
             Self::KillMedium | Self::PauseFeeder | Self::CutFeeder => 12,
             Self::PauseMedium | Self::CutMedium | Self::KillHundred | Self::KillZone => 6,
             Self::EmptyDisk | Self::OldDisk | Self::FullDisk => 4,
-            Self::KillAll | Self::KillRun | Self::LoneRecorder => 2,
+            Self::FailedFsync => 6,
+            Self::KillAll | Self::KillRun | Self::PowerCut | Self::LoneRecorder => 2,
             Self::DeleteLive | Self::OverwriteLive => 2,
             Self::MixedDisk | Self::DamagedDisk | Self::PauseSupervisor => 4,
             Self::FlipController | Self::FlipCode | Self::BadProcessor => 35,
@@ -188,7 +191,9 @@ impl Fault {
     pub fn lacks(self, has_standbys: bool, has_driver: bool) -> Option<&'static str> {
         match self {
             Self::KillDriver | Self::PauseDriver => (!has_driver).then_some("--drive or --trains"),
-            Self::BadProcessor => cfg!(not(target_arch = "x86_64")).then_some("an x86-64 machine"),
+            Self::BadProcessor | Self::PowerCut | Self::FailedFsync => {
+                cfg!(not(target_arch = "x86_64")).then_some("an x86-64 machine")
+            }
             Self::Rewind => has_driver.then_some("a run without drivers"),
             _ => (self.is_takeover() && !has_standbys).then_some("--standby"),
         }

@@ -12,6 +12,7 @@ pub mod check;
 mod clients;
 mod damaged;
 mod driven;
+mod failing_disk;
 mod faults;
 mod kinds;
 pub mod memory;
@@ -22,6 +23,8 @@ mod report;
 mod session;
 mod shape;
 mod subject;
+mod tracee;
+mod unsynced;
 mod verdicts;
 mod vitals;
 mod wait;
@@ -49,6 +52,8 @@ pub enum Error {
     Order(#[from] net::Error),
     #[error("the run refused to start: {0}")]
     OldDisks(String),
+    #[error("cannot trace a recorder's writes, which needs the right to debug it: {0}")]
+    Trace(io::Error),
     #[error("gave up waiting until {0}")]
     Impatient(String),
     #[error(transparent)]

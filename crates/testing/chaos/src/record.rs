@@ -121,6 +121,10 @@ pub enum Event {
     Rollback {
         refused: bool,
     },
+    /// A power cut or a failed fsync undid the unsynced writes to so much of one journal.
+    LostWrites {
+        sectors: u64,
+    },
     Restore(Restore),
     Rewind(Rewind),
     /// `change` was called, and ended with this refusal, if any.

@@ -53,6 +53,8 @@ pub struct Figures {
     pub rewinds_refused: u64,
     pub rewinds_lossy: u64,
     pub changes_made: u64,
+    /// Written and not yet synced, when a power cut or a failed fsync undid them.
+    pub sectors_lost: u64,
     /// How often a driver's lamp fell to a value that is not live.
     pub lamp_falls: Option<u64>,
     pub trains: Option<TrainFigures>,
@@ -214,6 +216,9 @@ impl Display for Report {
         }
         if let Some(FaultFigures { count, .. }) = faults.get(&Fault::Change) {
             writeln!(out, "changes:   {} of {count} were made", figures.changes_made)?;
+        }
+        if [Fault::PowerCut, Fault::FailedFsync].iter().any(|it| faults.contains_key(it)) {
+            writeln!(out, "disks:     lost {} sectors that were not synced", figures.sectors_lost)?;
         }
         if let Some(falls) = figures.lamp_falls {
             writeln!(out, "lamps:     fell {falls} times to a value that is not live")?;

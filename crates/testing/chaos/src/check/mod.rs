@@ -158,6 +158,7 @@ impl Checker<'_> {
                 figures.tether = Some(outage::judge_orphaning(&held, &shape, verdicts))
             }
             Event::Rollback { refused } => figures.count_rollback(refused),
+            Event::LostWrites { sectors } => figures.sectors_lost += sectors,
             Event::Restore(restore) => {
                 restores::judge(&restore, verdicts);
                 figures.count_rollback(!restore.named.is_empty());

@@ -7,6 +7,7 @@ mod changes;
 mod disks;
 mod hardware;
 mod host;
+mod lost_writes;
 mod outage;
 mod restores;
 mod strikes;

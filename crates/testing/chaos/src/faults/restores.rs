@@ -20,7 +20,7 @@ use std::{fs, thread};
 
 /// The parts of a run's directory that hold its history.
 const RECORDERS: &str = "recorders";
-const WITNESS: &str = "witness";
+pub(super) const WITNESS: &str = "witness";
 /// How many states are kept.
 const KEPT: usize = 6;
 /// An abandoned history goes on for up to this long, so it may be longer than the true one.

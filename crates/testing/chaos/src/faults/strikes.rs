@@ -45,6 +45,8 @@ impl Injector<'_> {
             Fault::PauseSupervisor => self.pause_supervisor(&nodes[0], lasts),
             Fault::DeletePorts => self.delete_ports(&nodes[0]),
             Fault::KillRun => self.kill_run(),
+            Fault::PowerCut => self.cut_power(lasts),
+            Fault::FailedFsync => self.fail_fsyncs(&nodes),
             Fault::Restore => self.restore(lasts),
             Fault::Rewind => self.rewind(),
             Fault::Change => self.change(lasts),
@@ -137,7 +139,11 @@ impl Injector<'_> {
                 seats
             }
             Fault::PauseSupervisor | Fault::DeletePorts => vec![controller],
-            Fault::KillAll | Fault::KillRun => (0..nodes.len()).collect(),
+            Fault::FailedFsync => {
+                let count = rng.random_range(1..=3);
+                zone.choose_multiple(rng, count)
+            }
+            Fault::KillAll | Fault::KillRun | Fault::PowerCut => (0..nodes.len()).collect(),
             Fault::KillSegment | Fault::PauseSegment | Fault::LoseSegment => segment.collect(),
             Fault::Switch if rng.random() => {
                 segment.filter(|&it| nodes[it].role == Role::Controller).collect()
