@@ -34,3 +34,4 @@ the load. Prompt reads stay, because an idle thread would wait behind every cont
 - **The planner used the C library's `exp` and `ln`**, whose last bit may differ between machines. It now uses `libm`. We saw no difference. Hosts with one thread made the same plans as `change` with 32, at four changes of a `mesh` of 48 controllers.
 - **Idle priority starved a change on a busy machine.** A run of 12 controllers shared one core with three busy loops. `change` planned in 0.9 s, and then took 30, 39 and 32 s in all. On its own machine it has just planned at the normal priority, so
   the cross-checker now does so too. The same changes then took 6.7, 6.0 and 5.1 s, though the rest of the machine had another load. On any other machine the cross-checker still yields, so a host with no idle time makes a change slow. `change` names the host that it waits for.
+- **A change straight after another lost its first attempt**, 8 times of 8. A second after a switch, the host ended the old plan's processes, and had listed the new plan's checker and cross-checker among them.

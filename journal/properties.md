@@ -56,6 +56,9 @@ property's memories. `change`, `--rehearse` and the prover's file use that histo
 That rule had been rejected because a row that resets a timer breaks a ghost that mirrors the timer. But the saved history then does break the property, and `change` now says so beforehand. The engineer who means it renames the property.
 A call must still have the same state in both models, since its path can pass to another call when an array grows or sections are renumbered. Requiring that all of a property's cone be unedited was dropped, since on a railway that cone is every section.
 
+Two more paths lost that history. With `--keep`, the floor usually came to rest on a change's tick, whose stored state has no such memories, so a checker that started just then had nothing to work them out from. The floor now passes over those ticks.
+A resume also added checkpoints without them, and now adds none for such a model. We first missed the loss by the floor, because our probe's property was true whatever its memory held.
+
 What is left: a property with unbounded memory that is new or edited, or is in a call whose state is altered, is listed as not evaluated until that memory clears, which may be never.
 Two histories, one that breaks `n = count(x)` and one that keeps it, can end in the same carried state. A property in a variable has none of this, and JKind allows no other.
 

@@ -25,6 +25,8 @@ pub struct Relief {
     gate: Option<(PipeReader, PipeWriter)>,
     unstarted: Vec<(Role, String)>,
     waiting: HashMap<String, Pid>,
+    /// The running plan's children that are no nodes.
+    current: Vec<Pid>,
     retired: Vec<Pid>,
     /// When they are to end, and all else of their plan that takes long to drop.
     retirement: Option<(Instant, Vec<Box<dyn Send>>)>,
@@ -68,17 +70,19 @@ impl Relief {
 
     pub fn forget_reaped(&mut self, pid: Pid) {
         self.waiting.retain(|_, it| *it != pid);
+        self.current.retain(|it| *it != pid);
         self.retired.retain(|it| *it != pid);
     }
 
     /// Takes a child that is no node, and ends by itself with its plan. One at idle priority may be slow
     /// to, so only the host's end waits for it.
     pub fn outlive(&mut self, child: &Child) {
-        self.retired.push(Pid::from_child(child));
+        self.current.push(Pid::from_child(child));
     }
 
     pub fn retire(&mut self, controllers: Vec<Pid>, ports: Option<Memory>) {
         self.retired.extend(controllers);
+        self.retired.append(&mut self.current);
         self.retirement = Some((Instant::now() + RETIREMENT, vec![Box::new(ports)]));
     }
 
@@ -93,6 +97,7 @@ impl Relief {
     pub fn replace(&mut self, mut next: Self) {
         (next.retired, next.retirement) =
             (std::mem::take(&mut self.retired), self.retirement.take());
+        next.current = std::mem::take(&mut self.current);
         *self = next;
     }
 
@@ -124,7 +129,7 @@ impl Relief {
 
 impl Drop for Relief {
     fn drop(&mut self) {
-        let all = || self.waiting.values().chain(&self.retired).copied();
+        let all = || self.waiting.values().chain(&self.current).chain(&self.retired).copied();
         all().for_each(kill);
         for pid in all() {
             let _ = rustix::io::retry_on_intr(|| waitpid(Some(pid), WaitOptions::empty()));

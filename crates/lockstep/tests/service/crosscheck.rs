@@ -61,3 +61,14 @@ fn a_wrong_state_is_not_handed_over() {
     let error = change_wrongly(MODEL, "n,-40").unwrap_err();
     assert!(error.contains("have not worked out the same state"), "{error}");
 }
+
+#[test]
+fn the_end_of_an_old_plan_does_not_end_the_next_changes_cross_check() {
+    let site = Sandbox::new();
+    site.write("model.lus", MODEL);
+    let _run = site.start("model.lus --controllers 1");
+    for _ in 0..2 {
+        let said = site.stderr(0, "change --dir run model.lus --controllers 1 --yes");
+        assert!(!said.contains("its process has ended"), "{said}");
+    }
+}

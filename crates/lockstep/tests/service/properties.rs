@@ -94,3 +94,17 @@ fn a_property_keeps_its_own_state_through_an_edit_and_refuses_a_row_that_breaks_
     let (_, said) = break_only(&site, 7, "model.lus:3: guarantee `adds up`");
     assert!(!said.contains("not evaluated"), "{said}");
 }
+
+#[test]
+fn a_property_keeps_its_own_state_while_the_floor_passes_changes_that_follow_each_other() {
+    let site = site();
+    let _run = site.start("model.lus --controllers 1 --keep 1s");
+    let ticks = [2, 1, 2].map(|controllers| {
+        let tick =
+            site.ok(&format!("change --dir run model.lus --controllers {controllers} --yes"));
+        tick.trim().parse::<u64>().unwrap()
+    });
+    assert_ne!(site.await_floor("run", ticks[2] - 1), ticks[2]);
+    let tick = site.ok("set --dir run x 7");
+    await_listed(&site, "alarms", &format!("`adds up` is broken, first at tick {} ", tick.trim()));
+}

@@ -184,6 +184,11 @@ impl Interpreter {
         }
     }
 
+    /// Whether its properties have memories of their own.
+    pub fn has_property_state(&self) -> bool {
+        self.of_properties.contains(&true)
+    }
+
     /// Whether some memory of a property has no value, because a checkpoint did not have it.
     pub fn lacks_history(&self) -> bool {
         let lost = Fault::no_history();

@@ -52,7 +52,7 @@ impl StartJudge {
     /// Whether [`Before`] can make a difference.
     pub fn needs_old_model(&self) -> bool {
         let mut asserts = self.interpreter.split.asserts.iter();
-        self.interpreter.of_properties.contains(&true)
+        self.interpreter.has_property_state()
             || asserts.any(|it| is_assumed(&self.judged, it.span, it.instance))
     }
 

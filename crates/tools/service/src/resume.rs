@@ -106,6 +106,7 @@ impl Resumption {
         let (least, chapter) = (ends.least(), past.chapters.last_mut().expect("it has ended"));
         let mut replay = Replay::at(&mut timeline, &past.editions, chapter.edition, least)?;
         let mut head = timeline.libraries.of(0).head(chapter.heads[0])?;
+        let mut has_property_state = None;
         loop {
             let tick = least.min(next_checkpoint(replay.tick()));
             ends.follow(&mut timeline, &mut replay, tick)?;
@@ -117,6 +118,13 @@ impl Resumption {
             tell("replaying", tick, least);
             // Whoever looks for the chapter's wrong values replays it from its last checkpoint.
             if ends.wrong_value().is_some() {
+                continue;
+            }
+            // So does whoever needs the properties' own memories, which this replay lacks.
+            if *has_property_state.get_or_insert_with(|| {
+                reference::Interpreter::new(&replay.model.with_properties())
+                    .is_ok_and(|it| it.has_property_state())
+            }) {
                 continue;
             }
             let findings = [&replay.earlier_findings[..], &replay.findings].concat();

@@ -158,7 +158,7 @@ impl<'a> Checker<'a> {
             let base = match keep.and_then(|keep| due.checked_sub(keep)) {
                 Some(oldest) => {
                     let oldest = self.evidence.first(timeline, oldest, &self.findings)?;
-                    base_before(timeline, oldest)?
+                    base_for(timeline, oldest, replay)?
                 }
                 None => None,
             };
@@ -209,6 +209,24 @@ impl<'a> Checker<'a> {
         let outcome = scouts.round(timeline, replay, &tracks, &mut sightings);
         sightings.add_to(&mut self.findings, replay, manifest);
         outcome
+    }
+}
+
+/// The base for the latest floor that is not after `tick`. The state with which a plan ends or a model begins lacks
+/// the properties' own memories, so a floor there would lose those for good.
+fn base_for(
+    timeline: &mut Timeline,
+    mut tick: u64,
+    replay: &Replay,
+) -> Result<Option<Volume>, Error> {
+    loop {
+        let Some(base) = base_before(timeline, tick)? else { return Ok(None) };
+        let (floor, chapters) = (base.name().reach, &timeline.cluster.past.chapters);
+        let ends_plan = chapters.iter().flat_map(|it| &it.closing).any(|it| it.0 == floor);
+        if !ends_plan || !replay.interpreter.has_property_state() {
+            return Ok(Some(base));
+        }
+        tick = floor - 1;
     }
 }
 
