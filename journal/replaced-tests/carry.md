@@ -64,3 +64,20 @@ The limits above have been made stricter:
 
 `a_variable_that_becomes_an_input_starts_at_zero` required a guess. It is now `a_variable_that_becomes_an_input_keeps_its_value_by_a_confirmed_row`, with the same models.
 In `pacing.rs`, the two tests `so_it_does_if_a_new_era_...` are renamed `a_region_that_is_ahead_keeps_moving_if_a_new_era_...`.
+
+## Outside scripts
+
+The 83 cases of the bugs whose scripts use `change` or properties were run through a wrapper that confirms each draft unread. Twenty scripts needed that, and 74 cases held. These did not:
+
+| Script | Why | Test that keeps its scenario |
+|---|---|---|
+| `abandoned_floor_blocks_every_tool` | `change` timed out on a busy machine. It holds since the cross-check has the normal priority there. | `a_disk_of_an_abandoned_history_does_not_bring_its_floor` |
+| `annotation_swallows_equation` | It expects `reference` to exit 0 over a broken `assert`. A copy that expects 1 holds. | `skipped_text_that_lacks_its_semicolon_is_refused_whatever_follows_it` |
+| `dead_unit_invents_trains`, `dropped_input_blinds_unit` | Their maps have no times. | See [modbus.md](modbus.md). |
+| `change_holds_a_region_that_is_ahead --doomed` | It exits 2 on the release too, since the region is no longer held. | `an_attempt_ends_as_soon_as_a_new_era_has_doomed_it` |
+| `train_lost_in_move` | It exits 2 on the release too. | `tests/field/moves.rs` |
+| `two_disks_from_before_a_change` | That cannot be told from a real loss. | `two_hosts_or_disks_from_before_a_change_are_repaired_by_the_third`, which is expected to fail |
+| `moved_controller_misses_trains --stalled` | It exited 2 three times, as all tracks took their safe values near the change's tick. It held once on the release. The cause is not known. | `tests/field/moves.rs` |
+| `large_checkpoint_stops_checker` | It exited 2, since a controller had 8% of its triggers at a load of 270. It was not run again. | None was found. |
+
+`variable_that_becomes_an_input_panics` holds as it is, since `change` asks for a row. With the draft confirmed the input keeps the variable's value, where the script expects zero.
