@@ -43,7 +43,8 @@ A host that ends in order now copies each recorder's footprint into its store, a
 the last unless a peer knows of a later start. Lone ends count as not saved only if all three stores are such. Otherwise they are in doubt, as with a
 host missing. The mark's room is taken at the start, so a full disk gets it too.
 
-The cost is that refusal after a power cut. `backup` has no `--to`, so it then needs the run started first.
+The cost is that refusal after a power cut. At first `backup` had no way round it but to start the run. `backup --salvage` now ends each column at its last certain tick, and the refusal names that option.
+We did not add a `--to`, which would be a second way to do that, and would cut all columns to the shortest. Nor does a plain `backup` end early by itself: a script would take it for whole, and a restore from it would make saved ticks anew.
 To show the lone ends instead is the first bug again. To trust a copy that lacks only the last moments before the cut would spare most refusals, but it is a guess:
 the disks of the case above, where two hosts went half a second early, are also those of a copy that was taken in a stall.
 

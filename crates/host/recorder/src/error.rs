@@ -31,7 +31,7 @@ pub enum Error {
     )]
     NotOwner { path: PathBuf, owner: u32 },
     #[error(
-        "only one has {name} from tick {tick} on, and another is missing, old or not from an orderly stop, so that may or may not have been saved. Earlier ticks are certain, and `export`, `replay` and `watch` show them with --to {tick}. For the rest, or for a backup, start the run, or copy every host's data after an orderly stop"
+        "only one has {name} from tick {tick} on, and another is missing, old or not from an orderly stop, so that may or may not have been saved. Earlier ticks are certain, and `export`, `replay` and `watch` show them with --to {tick}. With --salvage, `backup` and `export` take all that is certain. For the rest, start the run, or copy every host's data after an orderly stop"
     )]
     InDoubt { name: String, tick: u64 },
     #[error("{} {what}; it was left as it is", path.display())]

@@ -17,7 +17,7 @@ fn copies_show_no_tick_that_only_one_disk_has() {
 }
 
 #[test]
-fn nor_do_those_of_only_two_hosts() {
+fn copies_of_only_two_hosts_show_no_tick_that_only_one_disk_has() {
     outlast_the_loss_of_the_longest_disk(&HOSTS[1..]);
 }
 
@@ -35,7 +35,7 @@ fn after_an_orderly_stop_such_ticks_are_left_out_unless_a_copy_is_from_the_stop_
 }
 
 #[test]
-fn they_are_in_doubt_on_disks_that_the_last_release_has_left() {
+fn ticks_that_only_one_disk_has_are_in_doubt_on_disks_that_the_last_release_has_left() {
     let site = stopped_with_lone_ends();
     let shown = site.ok("export --dir gathered --inputs");
     for north in [data(&site, "bundles", "north"), site.path("earlier")] {
@@ -45,6 +45,12 @@ fn they_are_in_doubt_on_disks_that_the_last_release_has_left() {
             disks.try_for_each(|disk| fs::remove_file(disk?.path().join("store/left"))).unwrap()
         }
         assert!(shown.starts_with(&certain(&site, "--inputs")));
+        site.ok("backup --dir gathered --out certain --salvage");
+        let backed_up = site.ok("export --dir certain --inputs");
+        assert!(
+            shown.starts_with(&backed_up) && backed_up.starts_with(&certain(&site, "--inputs"))
+        );
+        fs::remove_dir_all(site.path("certain")).unwrap();
         if has_more_than(&site, &shown) {
             site.expect(1, IN_DOUBT, "export --dir gathered --inputs");
         }
@@ -164,7 +170,13 @@ fn outlast_the_loss_of_the_longest_disk(gathered: &[&str]) {
         for command in ["export", "replay", "watch", "backup --out other"] {
             site.expect(1, IN_DOUBT, &format!("{command} --dir gathered"));
         }
+        site.expect(1, "With --salvage, `backup`", "backup --out other --dir gathered");
     }
+    site.expect(0, "may have saved more", "backup --dir gathered --out certain --salvage");
+    let backed_up = site.ok("export --dir certain --inputs");
+    assert!(is_left(&backed_up) && backed_up.starts_with(&certain(&site, "--inputs")));
+    assert_eq!(site.ok("export --dir gathered --inputs --salvage"), backed_up);
+    site.ok("verify --dir certain");
 }
 
 const IN_DOUBT: &str = "may or may not have been saved";
