@@ -5,12 +5,16 @@ Model-run outside testing found it in the fix for a stream that has moved to a z
 That fix asked the whole zone where a stream begins, in place of asking one recorder what is pruned. With two recorders down it learnt nothing, read a pruned volume of an earlier plan, and exited 1 with
 "every copy of volume ... is missing or damaged". It now asks one recorder first: `a_watch_that_begins_in_an_outage_reads_no_pruned_volume`.
 
-With all three down it still said so, or printed pruned ticks whose volume was still there. A watch from the oldest tick now reports a stall until some recorder answers: `nor_if_no_recorder_answers`.
-Model-run outside testing found the cost: it waits also if nothing is pruned, where it had printed the earlier plans' ticks. Only a recorder can tell the two apart, so that stays.
-`but_if_nothing_is_pruned_it_prints_an_earlier_plans_ticks_meanwhile` is expected to fail.
+With all three down it still said so, or printed pruned ticks whose volume was still there. A watch from the oldest tick now reports a stall until some recorder answers: `a_watch_that_begins_while_no_recorder_answers_reads_no_pruned_volume`.
+Model-run outside testing found the cost: it waits also if nothing is pruned, where it had printed the earlier plans' ticks. We thought that only a recorder could tell the two apart.
+But a prune leaves a mark on the shelf, and the supervisor that serves the volumes can read it. So such a watch now asks the recorders' hosts whether they keep all ticks, and reads on if some host of each zone says so and none
+denies it: `a_watch_prints_an_earlier_plans_ticks_while_no_recorder_answers_if_nothing_is_pruned`.
+
+With a prune or `--keep` it still waits. A mark may be of another history, and the floor is in the chain, so only a recorder knows where the history begins. To begin too early would end the watch at the gap.
+A run on one machine that had `--keep`, and is resumed without it, can still meet that gap, as a watch from a given tick can. The values that it prints are saved ones.
 
 Any other reads on, since to wait would hold up the streams of zones that run. So it may print saved ticks that are pruned but not yet deleted. At a volume that is missing, it asks again what is pruned or dropped,
-and stalls until it knows. Only if that explains nothing is the volume lost: `nor_does_a_watch_from_a_pruned_tick_then_report_a_loss`.
+and stalls until it knows. Only if that explains nothing is the volume lost: `a_watch_from_a_pruned_tick_reports_no_loss_in_an_outage`.
 
 The first `stalled` event may take 10 or 15 s, since two or three questions time out before it.
 

@@ -29,6 +29,7 @@ pub fn routes(host: Arc<Host>) -> Router {
         .route(&format!("{}/{{cursor}}", api::SURVEY), get(survey))
         .route(api::CHECKING, get(async |host: Shared| Json(checker::checking(&host))))
         .route(api::MOVES, get(moves))
+        .route(api::KEEPS_ALL, get(keeps_all))
         .route(api::ORDER, post(order))
         .route(api::STOP, post(stop))
         .route(api::ENDING, get(ending))
@@ -78,6 +79,14 @@ async fn stop(host: Shared) -> Json<api::Farewell> {
 
 async fn moves(host: Shared) -> Json<Moves> {
     Json(host.bundle.network.directory.replacements())
+}
+
+async fn keeps_all(host: Shared) -> Json<bool> {
+    let keeps_all = move || {
+        host.bundle.settings.keep_seconds.is_none()
+            && host.bundle.shelves().iter().all(|shelf| shelf.pruned() == 0)
+    };
+    Json(tokio::task::spawn_blocking(keeps_all).await.unwrap_or(false))
 }
 
 /// The body keeps its receiver, and so the recorders, until the client closes the connection.

@@ -109,13 +109,12 @@ fn a_watch_that_begins_in_an_outage_reads_no_pruned_volume() {
 }
 
 #[test]
-fn nor_if_no_recorder_answers() {
+fn a_watch_that_begins_while_no_recorder_answers_reads_no_pruned_volume() {
     assert_watch_skips_what_is_pruned_of_an_earlier_plan(&["rec-0a", "rec-0b", "rec-0c"]);
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-watch-in-outage-reports-a-loss.md"]
-fn but_if_nothing_is_pruned_it_prints_an_earlier_plans_ticks_meanwhile() {
+fn a_watch_prints_an_earlier_plans_ticks_while_no_recorder_answers_if_nothing_is_pruned() {
     let it = Deployment::new(3, false);
     it.make_change();
     it.await_more(5);
@@ -127,7 +126,7 @@ fn but_if_nothing_is_pruned_it_prints_an_earlier_plans_ticks_meanwhile() {
 }
 
 #[test]
-fn nor_does_a_watch_from_a_pruned_tick_then_report_a_loss() {
+fn a_watch_from_a_pruned_tick_reports_no_loss_in_an_outage() {
     let (site, _run, pids) = pruned_run(|changed| changed + 1, &["rec-0a", "rec-0b", "rec-0c"]);
     let watch = site.spawn("watch --dir run sum --from 0");
     assert!(watch.line().is_some_and(|it| it.ends_with("stalled")));

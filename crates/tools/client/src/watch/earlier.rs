@@ -5,10 +5,15 @@ use super::cursors::Cursors;
 use crate::columns::DROPPED;
 use crate::timeline::{Piece, Side, Timeline, Track};
 use crate::{Archive, Detail, Error, Libraries, rows};
-use deploy::Cluster;
+use deploy::{Cluster, api};
+use futures_util::future::join_all;
 use recorder::api::{Column, Series, Stop};
 use std::sync::Arc;
+use std::time::Duration;
 use trace::Kind;
+
+/// How long a host gets to say whether it keeps all ticks.
+const HOST_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Streams beyond the manifest's are `dropped`: the present model lacks them.
 pub struct Earlier {
@@ -81,6 +86,7 @@ impl Earlier {
     ) -> Result<Option<Vec<(Series, Kind)>>, Error> {
         let mut timeline = Timeline::with(Archive::new(cluster), self.libraries.clone());
         if self.must_ask
+            && !hosts_keep_all(cluster)?
             && let Err(error) = self.ask_again(&mut timeline, cursors)
             && !timeline.archive.has_heard()
         {
@@ -142,6 +148,19 @@ impl Earlier {
         };
         Ok(Some(streams.into_iter().zip(tracks).zip(all).filter_map(series).collect()))
     }
+}
+
+/// Whether the recorders' hosts say that no tick is gone. Some host of each zone must answer, as some recorder
+/// would have to.
+fn hosts_keep_all(cluster: &Cluster) -> Result<bool, Error> {
+    let client = cluster.client()?;
+    let ask = |host| client.get_json::<bool>(api::supervisor(host), api::KEEPS_ALL, HOST_PATIENCE);
+    let ask_zone = async |zone| {
+        let answers = join_all(cluster.keepers(zone).map(&ask)).await;
+        answers.into_iter().flatten().reduce(|one, other| one && other)
+    };
+    let zones = (0..cluster.manifest.zones.len() as u32).map(&ask_zone);
+    Ok(net::runtime()?.block_on(join_all(zones)).into_iter().all(|it| it == Some(true)))
 }
 
 /// A stream that may begin anywhere begins after the last tick that is pruned. That may be one of the
