@@ -245,18 +245,26 @@ fn a_change_whose_replay_the_floor_overtakes_begins_at_a_later_checkpoint() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-restored-bundle-keeps-dropped-ticks.md"]
 fn old_ticks_go_from_the_bundle_of_a_restored_host_too() {
     let site = site_with_new_model();
     site.ok(&format!("run {OLD} --random-inputs --ticks 10 --dir run"));
     let host = |n| format!("[[host]]\nname = 'h{n}'\naddress = '{}.{n}'\n", site.subnet());
     site.write("hosts.toml", &String::from_iter((1..=3).map(host)));
-    let it = Deployment::begin(site, 3, &format!("{OLD} --random-inputs --from run --keep 1s"));
+    let mut it = Deployment::begin(site, 3, &format!("{OLD} --random-inputs --from run --keep 1s"));
     let restored = oldest(&it, "h1").unwrap();
     let seat = ["a", "b", "c"][it.seats().iter().position(|&host| host == 1).unwrap()];
     eventually("the recorder has dropped them", || {
         oldest(&it, &format!("data-h1/recorders/rec-0{seat}")).filter(|&tick| tick > restored)
     });
-    it.await_floor("client", it.await_floor("client", restored));
-    assert_ne!(oldest(&it, "h1"), Some(restored), "the bundle keeps them");
+    eventually("the bundle has dropped them", || oldest(&it, "h1").is_none().then_some(()));
+
+    it.wipe(1);
+    it.start(1);
+    eventually("its recorder has filled an empty disk without them", || {
+        let recorder = it.node("client", &format!("rec-0{seat}"));
+        recorder.filter(|it| it["disk"].is_object() && it["starting"].is_null())
+    });
+    it.ok("verify --dir client");
+    let original = deploy::HostBundle::open(&it.path("bundles/hosts/h1"), &it.path("other-data"));
+    assert_eq!(original.unwrap().restored_shelf(), None, "the restore may begin again from there");
 }

@@ -84,3 +84,12 @@ fn clear(dir: &Path, is_ours: impl Fn(&str) -> bool) {
         let _ = fs::remove_dir(dir);
     }
 }
+
+impl crate::HostBundle {
+    /// The shelf on which `bundle --from` has put the history, if old ticks may be dropped from it. They stay in a
+    /// bundle that is still where it was written, since an abandoned restore begins again from there.
+    pub fn restored_shelf(&self) -> Option<Shelf> {
+        let is_in_place = self.original.join("../..").join(names::ROLL).exists();
+        (!self.is_local() && !is_in_place).then(|| Shelf::within(&self.original))
+    }
+}
