@@ -1,11 +1,13 @@
 //! How an instance shows its recorders that it lives.
 //!
 //! A leader beats. A beat travels with the entries and its echo with the receipt, so a busy log
-//! writes no further cell. It beats only while two recorders echo it: one that is deaf falls silent too.
+//! writes no further cell. It beats only while two recorders whose receipts count together echo it. So a leader that
+//! is deaf, or that hears only recorders with which it cannot commit, falls silent too.
 //!
 //! The other instance shows nothing until a recorder alerts it, and then echoes the alert.
 
 use crate::SEATS;
+use crate::epoch::{Vote, quorums};
 use serde::{Deserialize, Serialize};
 
 /// How many beats a writer may be ahead of an echo. It covers a slow round trip and a slow commit.
@@ -55,11 +57,12 @@ impl Beats {
 
     /// Each recorder's beat for this trigger.
     #[inline]
-    pub fn next(&mut self, echoes: [u8; SEATS]) -> [Beat; SEATS] {
+    pub fn next(&mut self, echoes: [u8; SEATS], votes: [Option<Vote>; SEATS]) -> [Beat; SEATS] {
         let resigns = self.resigning > 0;
         self.resigning -= u8::from(resigns);
         let is_echoed = [0, 1, 2].map(|it| self.counts[it].wrapping_sub(echoes[it]) < UNECHOED);
-        let is_heard = is_echoed.iter().filter(|&&it| it).count() >= 2;
+        let is_heard =
+            quorums([0, 1, 2].map(|it| votes[it].filter(|_| is_echoed[it]))).next().is_some();
         core::array::from_fn(|seat| {
             let (count, beats) = (&mut self.counts[seat], is_heard && is_echoed[seat]);
             *count = count.wrapping_add(beats.into());

@@ -355,7 +355,10 @@ impl Writer {
             self.encoder.put(&control).show(port, link.control);
         }
         let beats = match (self.wiring.instance, demand) {
-            (Some(_), Demand::Write { .. }) => self.beats.next(self.echoes()),
+            (Some(_), Demand::Write { .. }) => self.beats.next(
+                self.echoes(),
+                self.statuses.each_ref().map(|it| it.as_ref().map(Status::vote)),
+            ),
             _ => [Beat::None; SEATS],
         };
         for (seat, link) in self.wiring.links.iter().enumerate() {

@@ -329,7 +329,6 @@ fn after_any_cuts_and_restarts_one_instance_leads_for_good() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-written-off-recorder-blocks-takeover.md"]
 fn a_recorder_that_is_written_off_keeps_no_leader_in_place() {
     let mut zone = running();
     let both_ways = |one, other| [(one, other), (other, one)];
@@ -338,4 +337,7 @@ fn a_recorder_that_is_written_off_keeps_no_leader_in_place() {
     zone.cuts.push((End::Recorder(1), End::Writer(HOME)));
     zone.run(500);
     assert!(leads(&zone, STANDBY));
+    let committed = zone.committed[0].len();
+    zone.run(50);
+    assert!(zone.committed[0].len() >= committed + 49);
 }
