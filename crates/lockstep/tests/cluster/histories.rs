@@ -110,9 +110,13 @@ impl Railway {
     fn put_back(&mut self, hosts: &[&str], label: &str, part: &str) {
         self.cut_power(hosts);
         for name in hosts {
+            // A driver that runs on makes its lock file in any directory that it finds in that place.
             let place = self.site.path(name).join(part);
-            fs::remove_dir_all(&place).unwrap();
-            copy(&self.site.path(&format!("{name}-{label}")).join(part), &place);
+            let [incoming, outgoing] = ["incoming", "outgoing"].map(|it| self.site.path(it));
+            copy(&self.site.path(&format!("{name}-{label}")).join(part), &incoming);
+            fs::rename(&place, &outgoing).unwrap();
+            fs::rename(incoming, place).unwrap();
+            fs::remove_dir_all(outgoing).unwrap();
         }
     }
 
