@@ -29,7 +29,7 @@ Our first fix compared the client's time of seeing a tick with the recorders' ti
 | The recorders' own date of a tick, as a token | Each of the three has its own, and a volume keeps any one of them. |
 
 What is left: a bookmark of 0.4.0 has one chained digest, which nothing can check once its first tick is gone, and the volumes of 0.4.0 have no sums, so those begin after them. An `uncompared` event
-names the ticks. To refuse would end every such cursor of a run with a short `--keep` at the upgrade. `rereading.rs` has a test that is expected to fail.
+names the ticks. To refuse would end every such cursor of a run with a short `--keep` at the upgrade. `rereading.rs` has a test of that.
 
 Bookmarks of 0.4.0 are still read, compared as before, and replaced.
 

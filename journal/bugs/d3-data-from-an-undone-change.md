@@ -38,7 +38,7 @@ Each start writes `disk.json`, and each host writes it once more within two seco
 
 ## What no node can tell
 
-Both of these only stall, and each has a test that is expected to fail. Each also has a mirror, which leaves the same files and in which going on would lose saved ticks. Those are tests that pass.
+Both of these only stall, and each has a test of the stall and of the way out. Each also has a mirror, which leaves the same files and in which going on would lose saved ticks. Those have tests too.
 
 **Two disks from before a change count as lost.** One fix made a whole store of an earlier plan an old disk of the new one, and let a host whose data is a copy follow one peer. Model-run outside testing
 showed that it lost saved ticks: two true hosts believed one from an undone change, the one that had been moved followed it, and the other then had two peers to follow. Both set their
@@ -50,7 +50,7 @@ Within one plan the log runs that risk, since it cannot tell an old disk from a 
 
 A second attempt believed the third only if it had been ended by a `stop`, after which the other two cannot start without it. On real hosts, that repaired the two. But they can start with its replacement. So stop all three,
 `replace` the third, go on, and then start its old machine beside the two that are put back. The three disks are those of the first case, with whatever notes the hosts might exchange at a stop. The attempt went on at about
-tick 216, where 1,206 had been saved, and was dropped. `nor_does_one_that_was_replaced_after_a_stop` fails with it.
+tick 216, where 1,206 had been saved, and was dropped. `a_third_that_was_replaced_after_a_stop_never_makes_saved_ticks_anew` fails with it.
 
 **A host that the undone change had added stops the others.** Putting back all hosts but that one is the very thing that H14 guards against, and only the operator's wish differs. They keep their data, and one now
 names the host. They go on once it is gone and they have been restarted. If it keeps the new plan's files, a host with no recorder follows it, and has to be wiped.

@@ -84,14 +84,14 @@ What holds now:
 
 If both restart, nobody knows how long the third has been silent, and the count does begin anew. Model-run outside testing showed that one restart near the end still delays the write-off, by the 2 s for which that start waits for the third. That wait lets a living third repair two old disks, so it stays.
 
-Tests: `a_recorder_restarts_twice_beside_a_host_that_has_just_died` and `a_restart_does_not_delay_the_write_off`, each also without its rule, and `nor_does_an_era`. The model check now kills a sure start at any step. Against the fixes' faults: `rule_20_killed_starts_do_not_count_their_way_past_a_write_off` and
+Tests: `a_recorder_restarts_twice_beside_a_host_that_has_just_died` and `a_restart_does_not_delay_the_write_off`, each also without its rule, and `an_era_does_not_delay_the_write_off`. The model check now kills a sure start at any step. Against the fixes' faults: `rule_20_killed_starts_do_not_count_their_way_past_a_write_off` and
 `rule_19_restarts_do_not_hasten_a_write_off`.
 
 ## Cost
 
 - A recorder that is paused, or whose disk hangs, is not written off until its machine's queue of connections is full. Model-run outside testing measured that at under ten minutes, after which it is a sleeper like any other. Until then a second host that
-  reboots waits for it, as in 0.4.0, and so does a power cut. A linked zone could write it off and recall it, which was not tried. In an unlinked one, no node can tell a pause that will end from a hang that will not.
-  Expected to fail: `a_host_restarts_while_another_ones_recorder_has_long_hung`, and for the long pause `so_does_a_zone_that_has_no_witness`.
+  reboots waits for it, as in 0.4.0, and so does a power cut. A linked zone could write it off and recall it. We leave that: it is a new rule for a stall, and every pause of 5 s would then cost a recall, for which all linked zones must answer. In an unlinked one, no node can tell a pause that will end from a hang that will not.
+  Expected to fail: `a_host_restarts_while_another_ones_recorder_has_long_hung`, and for the long pause `an_unlinked_zone_goes_on_when_a_long_sleeper_wakes_after_another_has_died`.
 - In a linked zone, a host that restarts beside a dead one opens an era, for which all linked zones must answer. So does a recall, and they stand still while C copies.
 - Such a C needs two round trips to both peers before it counts again. At first it also copied their logs, as any start does. A sweep of the simulator (`seeds 213 --standby --networks`) then had the peer
   with the longer log die 50 ms after C woke, and C waited for good. It now copies first only if it is not sure of its disk, or the numbers show that a copy of it has run.
@@ -104,7 +104,7 @@ Tests: `a_recorder_restarts_twice_beside_a_host_that_has_just_died` and `a_resta
 `service/files/dead_host.rs` has the power cut, the restart and an old store on real processes, and `sim/tests/eras.rs` the power cut with standbys. In `quorum`, the `rule_19` scripts lose a
 value with a rule taken out. The model check has write-offs and starts beside one peer, and two new kinds of storm have hosts that stay down.
 
-`a_zone_starts_after_a_power_cut_that_has_killed_a_host` is the open case, and `so_does_a_zone_that_has_no_witness` the sleeper's. Both are expected to fail, as are the three after the first, in which the power is cut 4, 7 and 10 s after the death. Each part of rule 22 has a script in
+`a_zone_waits_for_a_host_that_a_power_cut_has_killed_and_loses_nothing` has the case that no node can tell, and the test after it cuts the power 4, 7 and 10 s after the death. Each part of rule 22 has a script in
 `linked/recalls.rs` that loses a value without it, and a kind of storm has sleepers. The model check has one zone, and so no recall.
 
 The first three tests on real processes were seen to fail: with no write-off or no start beside one peer, with no footprint, and with any one peer taken as enough. So was the test of a paused recorder, without its rule.

@@ -55,4 +55,4 @@ If the data of two hosts of a zone is restored or moved by copying, their record
 An outside check met that after a plain `mv` to another disk, and found that only the host's log said why. `status` now gives the reason with each such recorder. The wait stays, since a move and a restore leave the same files. `so_is_that_of_two_hosts_while_one_with_no_recorder_is_dead` shows it, and is expected to fail.
 A deployment that is begun from a copy of its bundles needs `--moved`.
 
-Tests: `service/files/copies.rs`, which also has the power cut with a dead host. `hosts_that_are_put_back_as_images_of_their_disks_never_run_the_old_model` is expected to fail.
+Tests: `service/files/copies.rs`, which also has the power cut with a dead host. `hosts_that_are_put_back_as_images_stop_the_old_model_once_they_hear_one_that_knows_better` has what holds for images.

@@ -37,5 +37,5 @@ A recorder that was paused for a second or more, or whose fsync took that long, 
 ## Tests
 
 `rule_11_after_an_absence_a_recorder_asks_both_peers_before_it_gives_a_receipt` in `quorum` loses a saved value with the rule taken out.
-`rule_11_and_goes_on_without_one_that_is_dead` has the other side. `two_recorders_whose_clocks_go_back_too_lose_nothing` is the open
-case, and is expected to fail.
+`rule_11_and_goes_on_without_one_that_is_dead` has the other side. `two_recorders_that_are_put_back_with_their_clocks_end_on_one_history_or_are_refused` has the
+case that no node can tell.

@@ -35,4 +35,4 @@ operator must then give up one branch. The logs downstream cannot decide it in g
 
 Tests, in `quorum`: `a_controller_that_goes_back_just_as_a_disk_is_lost_loses_nothing`, `rule_16_a_disk_from_before_its_last_start_makes_no_majority` and `rule_16_no_branch_wins_by_its_length`, each also without its
 rule, and a new kind of storm. The model check used to lose no disk beside an image, and now does. It and the storms of images allow the refusal only where `is_even_fork`, which reads the entries themselves, finds such a fork.
-`a_zone_goes_on_when_a_host_restarts_beside_an_even_fork` and the test after it show the cost, and are expected to fail.
+`a_zone_whose_host_restarts_beside_an_even_fork_keeps_both_versions_until_one_is_given_up` and the test after it show the cost, and the manual's way out.

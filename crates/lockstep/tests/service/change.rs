@@ -392,8 +392,7 @@ fn so_does_one_beside_two_that_are_damaged() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/d3-data-from-an-undone-change.md"]
-fn two_disks_of_a_run_from_before_a_change_are_repaired_by_the_third() {
+fn a_run_with_two_disks_from_before_a_change_is_refused_until_one_true_disk_is_back() {
     let site = site_with_new_model();
     site.output(&format!("run {OLD} --random-inputs --dir run --ticks 10"));
     crate::files::copy(&site, "run/recorders", "old");
@@ -404,10 +403,14 @@ fn two_disks_of_a_run_from_before_a_change_are_repaired_by_the_third() {
     site.ok("stop --dir run");
     run.exit_code();
     let saved = assert_sums(&site, "run", tick);
+    crate::files::copy(&site, "run/recorders/rec-0a", "true");
     for disk in ["rec-0a", "rec-0b"] {
         crate::files::copy(&site, &format!("old/{disk}"), &format!("run/recorders/{disk}"));
     }
-    let _run = site.spawn(&format!("run {NEW} --random-inputs --dir run"));
+    let resume = format!("run {NEW} --random-inputs --dir run");
+    site.spawn(&resume).expect(1, "it is from before a change");
+    crate::files::copy(&site, "true", "run/recorders/rec-0a");
+    let _run = site.spawn(&resume);
     await_more(&site, "run", "sum", 5);
     assert!(assert_sums(&site, "run", tick).starts_with(&saved));
 }

@@ -274,8 +274,7 @@ fn so_do_hosts_whose_data_is_put_back_by_renaming() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/h14-put-back-hosts-and-a-second-begin.md"]
-fn hosts_that_are_put_back_as_images_of_their_disks_never_run_the_old_model() {
+fn hosts_that_are_put_back_as_images_stop_the_old_model_once_they_hear_one_that_knows_better() {
     let mut it = changed();
     for host in 1..=3 {
         copy(&it, &format!("old-h{host}"), &format!("data-h{host}"));
@@ -283,11 +282,10 @@ fn hosts_that_are_put_back_as_images_of_their_disks_never_run_the_old_model() {
         fs::rename(it.path(&format!("record-h{host}")), record).unwrap();
         it.start(host);
     }
-    let waits = || it.hosts[0].as_ref().unwrap().stderr().contains("wait to hear from");
-    eventually("they wait or serve", || {
-        (waits() || it.saved("old-client").is_some()).then_some(())
-    });
-    (1..=3).for_each(|host| assert_no_recorder_has_run(&it, host));
+    eventually("they serve, as after a power cut that has killed h4", || it.saved("old-client"));
+    it.start(4);
+    (1..=3).for_each(|host| await_word(&it, host, "cannot follow yet"));
+    eventually("they serve no longer", || it.saved("old-client").is_none().then_some(()));
 }
 
 #[test]

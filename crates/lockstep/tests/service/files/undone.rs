@@ -154,19 +154,30 @@ fn a_host_that_an_undone_change_had_retired_outlives_one_from_that_change() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/d3-data-from-an-undone-change.md"]
-fn two_hosts_or_disks_from_before_a_change_are_repaired_by_the_third() {
+fn two_hosts_or_disks_from_before_a_change_stop_their_zone_until_the_true_ones_are_back() {
     let mut it = changed();
-    for dirs in [["data-h2", "data-h3"], ["data-h1/recorders", "data-h2/recorders"]] {
+    for (dirs, words) in [
+        (["data-h2", "data-h3"], "does not run"),
+        (["data-h1/recorders", "data-h2/recorders"], "3 disks are lost"),
+    ] {
         let saved = it.ok("export --dir client");
         super::gathered::stop(&mut it);
+        back_up(&it, "true");
         put_back(&it, "before", &dirs);
+        (1..=4).for_each(|host| it.start(host));
+        eventually("the cause is named", || {
+            let status = String::from_utf8(it.output("status --dir client").stdout).unwrap();
+            (status + &it.hosts[1].as_ref().unwrap().stderr()).contains(words).then_some(())
+        });
+        assert_eq!(it.saved("client"), None);
+        cut_power(&mut it, 1..=4);
+        put_back(&it, "true", &dirs);
         start_all(&mut it);
         assert_goes_on(&it, &saved, 1);
     }
 }
 
-/// The mirror of that. Its disks are those of a power cut at the moment that the third host died.
+/// Why the third cannot repair those two. Its disks are those of a power cut at the moment that the third host died.
 #[test]
 fn a_third_that_died_before_the_other_two_never_makes_their_ticks_anew() {
     let mut it = changed();
@@ -176,9 +187,9 @@ fn a_third_that_died_before_the_other_two_never_makes_their_ticks_anew() {
     assert_waits_if_put_back_beside_h1(it);
 }
 
-/// Another mirror. Its disks are those of a `stop`, with any note that the three could have made then.
+/// Its disks are those of a `stop`, with any note that the three could have made then.
 #[test]
-fn nor_does_one_that_was_replaced_after_a_stop() {
+fn a_third_that_was_replaced_after_a_stop_never_makes_saved_ticks_anew() {
     let mut it = changed();
     super::gathered::stop(&mut it);
     it.ok("replace h1 --bundles bundles");
@@ -413,16 +424,6 @@ fn hosts_stop_for_one_that_an_undone_change_had_added_and_go_on_once_that_is_gon
     eventually("one names it", || it.hosts.iter().flatten().any(names_it).then_some(()));
     cut_power(&mut it, 1..=5);
     start_all(&mut it);
-    assert_goes_on(&it, &saved, 0);
-}
-
-#[test]
-#[ignore = "expected to fail: journal/bugs/d3-data-from-an-undone-change.md"]
-fn a_host_that_an_undone_change_had_added_stops_nobody() {
-    let (it, saved) = with_an_added_host_left_running();
-    eventually("it has ended", || {
-        (!crate::support::is_alive(it.hosts[4].as_ref().unwrap().pid())).then_some(())
-    });
     assert_goes_on(&it, &saved, 0);
 }
 

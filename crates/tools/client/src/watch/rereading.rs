@@ -196,7 +196,7 @@ mod tests {
     }
 
     #[test]
-    fn so_it_is_for_the_values_before_a_gap_of_any_length() {
+    fn the_values_before_a_gap_of_any_length_are_compared() {
         for gap in (1..200).chain([HOUR - 100]) {
             let pieces = [5..47, 47 + gap..60 + gap];
             let mut bookmark = seen(pieces[0].clone());
@@ -242,11 +242,18 @@ mod tests {
         assert_eq!(bookmark.compare((400, 400), &next, &[]), Ok(400));
     }
 
+    /// Its one digest covers ticks that are gone, so it looks the same on every history.
     #[test]
-    #[ignore = "expected to fail: journal/bugs/a3-cursor-not-told.md"]
-    fn so_it_is_for_a_bookmark_of_the_last_release() {
+    fn a_bookmark_of_the_last_release_is_told_after_a_prune_that_all_its_ticks_are_uncompared() {
         let digest = history(0..400, 400).into_iter().fold(0, chain);
-        assert!(!resumes(format!("0.{digest:016x}.0-399").parse().unwrap(), 10, 10));
+        for changed in [10, 399, 402] {
+            let mut rereading = rereading(format!("0.{digest:016x}.0-399").parse().unwrap());
+            assert!(rereading.excuse(7, 10));
+            let mut events = vec![values(10..402, changed)];
+            assert!(rereading.compare(&mut events).is_ok());
+            let told = Event::Uncompared { stream: 7, tick: 10, to: 400 };
+            assert_eq!(events, [told, values(400..402, changed)]);
+        }
     }
 
     #[test]

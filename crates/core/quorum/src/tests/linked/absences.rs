@@ -6,9 +6,14 @@ use crate::ABSENCE;
 
 /// Zone 0 saves an input on the recorders `awake`. Those `restored` go back to before that, with the
 /// sensor, which then latches another. The one recorder that knows better is slow to be heard.
-fn put_back(awake: &[usize], restored: &[usize], do_clocks_leap: bool) -> Outcome {
+fn put_back(
+    awake: &[usize],
+    restored: &[usize],
+    do_clocks_leap: bool,
+    is_loss_harm: bool,
+) -> Outcome {
     let mut world = World::at_rest()?;
-    (world.is_sound, world.may_doubt) = (true, true);
+    (world.is_sound, world.has_images, world.may_doubt) = (is_loss_harm, !is_loss_harm, true);
     let image = world.image();
     world.trigger(0, &[], true)?;
     (0..2).try_for_each(|_| world.rest(awake))?;
@@ -24,19 +29,19 @@ fn put_back(awake: &[usize], restored: &[usize], do_clocks_leap: bool) -> Outcom
     let witness = world.zones[0].recorders[2].take();
     world.run(12)?;
     world.zones[0].recorders[2] = witness;
-    world.heal()
+    if is_loss_harm { world.heal() } else { world.end_as_one_history() }
 }
 
 pub fn two_recorders_are_put_back_with_their_writer() -> Outcome {
-    put_back(&[0, 1, 2], &[0, 1], true)
+    put_back(&[0, 1, 2], &[0, 1], true, true)
 }
 
 pub fn one_is_put_back_with_its_writer_beside_one_that_lags() -> Outcome {
-    put_back(&[0, 2], &[0], true)
+    put_back(&[0, 2], &[0], true, true)
 }
 
-pub fn two_recorders_are_put_back_with_their_clocks() -> Outcome {
-    put_back(&[0, 1, 2], &[0, 1], false)
+pub fn two_recorders_are_put_back_with_their_clocks(is_loss_harm: bool) -> Outcome {
+    put_back(&[0, 1, 2], &[0, 1], false, is_loss_harm)
 }
 
 pub fn two_recorders_wake_and_the_third_is_dead() -> Outcome {

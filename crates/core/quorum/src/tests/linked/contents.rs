@@ -334,22 +334,39 @@ pub fn a_disk_comes_back_with_the_other_branch() -> Outcome {
 }
 
 /// Neither branch was committed, and seat 0 restarts on its own disk, which its host may remember.
-pub fn a_recorder_restarts_beside_an_even_fork(is_remembered: bool) -> Outcome {
+pub fn a_recorder_restarts_beside_an_even_fork() -> Outcome {
     let mut world = World::evenly_forked()?;
     world.controllers[0] = None;
-    match is_remembered {
-        true => world.continue_recorder(0, 0),
-        false => world.boot_recorder(0, 0),
-    }
+    world.continue_recorder(0, 0);
     world.run(20)?;
     world.heal()
 }
 
-pub fn a_disk_is_lost_beside_an_even_fork() -> Outcome {
+pub fn an_even_fork_is_left_to_the_operator(is_third_disk_lost: bool) -> Outcome {
     let mut world = World::evenly_forked()?;
     world.controllers[0] = None;
-    start_beside_a_fork(&mut world, MemoryStore::default(), false)?;
-    world.heal()
+    let [[third, one, other], ..] = world.disks();
+    if is_third_disk_lost {
+        start_beside_a_fork(&mut world, MemoryStore::default(), false)?;
+    } else {
+        world.boot_recorder(0, 0);
+        world.run(20)?;
+    }
+    assert_eq!(world.heal(), Err(Harm::Refused));
+    world.heal_unless_undecided()?;
+    let keeps = |world: &World, seat: usize, version: &MemoryStore| {
+        world.zones[0].disks[seat].entries(0).starts_with(version.entries(0))
+    };
+    assert!(keeps(&world, 1, &one) && keeps(&world, 2, &other));
+
+    world.cut_power(0);
+    world.zones[0].disks[2] = MemoryStore::default();
+    if is_third_disk_lost {
+        world.zones[0].disks[0] = third;
+    }
+    world.heal()?;
+    assert!((0..SEATS).all(|seat| keeps(&world, seat, &one)));
+    Ok(())
 }
 
 /// Seat 0 is sure of its disk, or a host's note has the input that was saved, or an operator wipes seat 2.

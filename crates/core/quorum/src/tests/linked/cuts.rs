@@ -39,13 +39,13 @@ fn two_recorders_restart_although_one_cannot_reach_the_third() {
 
 #[test]
 #[ignore = "expected to fail: journal/bugs/n-one-cut-link-blocks-restarts.md"]
-fn so_they_do_after_their_hosts_have_lost_power() -> Outcome {
+fn two_hosts_reboot_although_one_cannot_reach_the_third() -> Outcome {
     restart_in_a_cut(avoids_one_link, World::boot_recorder)
 }
 
 #[test]
 #[ignore = "expected to fail: journal/bugs/n-one-cut-link-blocks-restarts.md"]
-fn so_they_do_if_one_is_killed_again_before_it_serves() -> Outcome {
+fn a_recorder_that_is_killed_again_before_it_serves_restarts_beside_a_cut_link() -> Outcome {
     restart_in_a_cut(avoids_one_link, |world, zone, seat| {
         world.continue_recorder(zone, seat);
         if seat == 1 {

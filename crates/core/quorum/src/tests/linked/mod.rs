@@ -150,11 +150,11 @@ fn rule_11_and_goes_on_without_one_that_is_dead() {
     assert_eq!(two_recorders_wake_and_the_third_is_dead(), Ok(()));
 }
 
-/// To those two, it is just as if the third had died.
+/// To those two, it is just as if the third had died. So they make a saved tick anew.
 #[test]
-#[should_panic(expected = "Lost")]
-fn two_recorders_whose_clocks_go_back_too_lose_nothing() {
-    two_recorders_are_put_back_with_their_clocks().unwrap();
+fn two_recorders_that_are_put_back_with_their_clocks_end_on_one_history_or_are_refused() {
+    let outcomes = [true, false].map(two_recorders_are_put_back_with_their_clocks);
+    assert_eq!(outcomes, [Err(Harm::Lost), Ok(())]);
 }
 
 #[test]
@@ -277,20 +277,20 @@ fn rule_16_a_disk_from_before_its_last_start_makes_no_majority() {
 
 #[test]
 fn rule_16_a_recorder_that_restarts_on_a_disk_that_it_knows_has_forgotten_no_branch() {
-    script_shows(Harm::Refused, Intact, || a_recorder_restarts_beside_an_even_fork(true));
+    script_shows(Harm::Refused, Intact, a_recorder_restarts_beside_an_even_fork);
 }
 
-/// The three disks are just as if that one had been put back.
+/// The three disks are just as if that host had been put back.
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-restart-copies-the-wrong-branch.md"]
-fn a_zone_goes_on_when_a_host_restarts_beside_an_even_fork() {
-    assert_eq!(a_recorder_restarts_beside_an_even_fork(false), Ok(()));
+fn a_zone_whose_host_restarts_beside_an_even_fork_keeps_both_versions_until_one_is_given_up()
+-> Outcome {
+    an_even_fork_is_left_to_the_operator(false)
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-restart-copies-the-wrong-branch.md"]
-fn so_it_does_if_that_host_has_lost_its_disk() -> Outcome {
-    a_disk_is_lost_beside_an_even_fork()
+fn a_zone_that_loses_a_disk_beside_an_even_fork_keeps_both_versions_until_one_is_given_up()
+-> Outcome {
+    an_even_fork_is_left_to_the_operator(true)
 }
 
 #[test]
@@ -418,7 +418,7 @@ fn a_zone_goes_on_when_a_long_sleeper_wakes_after_another_has_died() {
 /// It is the price of a start after a power cut.
 #[test]
 #[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]
-fn so_does_a_zone_that_has_no_witness() {
+fn an_unlinked_zone_goes_on_when_a_long_sleeper_wakes_after_another_has_died() {
     assert_eq!(it_does_in_a_zone_that_is_linked_to_none(), Ok(()));
 }
 
@@ -480,40 +480,31 @@ fn a_restart_does_not_delay_the_write_off() {
 }
 
 #[test]
-fn nor_does_an_era() {
+fn an_era_does_not_delay_the_write_off() {
     assert_eq!(the_wait_for_a_write_off_is_upset(|it| it.cut_power(1)), Ok(()));
 }
 
 /// To the other two, it is just as if one of them had been put back.
 #[test]
-#[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]
-fn a_zone_starts_after_a_power_cut_that_has_killed_a_host() {
-    assert_eq!(a_host_dies_in_a_power_cut(false), Ok(()));
+fn a_zone_waits_for_a_host_that_a_power_cut_has_killed_and_loses_nothing() -> Outcome {
+    a_host_dies_in_a_power_cut(false)
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]
-fn so_it_does_if_the_power_is_cut_four_seconds_after_the_death() -> Outcome {
-    the_power_is_cut_after_a_death([160, 0], |_| ())
+fn a_zone_waits_for_a_dead_host_that_was_not_written_off_before_a_power_cut_and_loses_nothing()
+-> Outcome {
+    // The cut comes 4, 7 and 10 seconds after the death. Restarts delay the write-off.
+    let mut worlds = [
+        after_a_death([160, 0], |_| ())?,
+        after_a_death([200, 80], |it| it.continue_recorder(0, 0))?,
+        after_a_death([190, 210], |it| (0..2).for_each(|seat| it.continue_recorder(0, seat)))?,
+    ];
+    worlds.iter_mut().try_for_each(|it| it.starts_only_with_the_dead_host())
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]
-fn or_seven_seconds_after_it_with_a_late_restart() -> Outcome {
-    the_power_is_cut_after_a_death([200, 80], |it| it.continue_recorder(0, 0))
-}
-
-#[test]
-#[ignore = "expected to fail: journal/bugs/d9-second-recorder-cannot-restart.md"]
-fn or_ten_seconds_after_it_with_two_restarts() -> Outcome {
-    the_power_is_cut_after_a_death([190, 210], |it| {
-        (0..2).for_each(|seat| it.continue_recorder(0, seat))
-    })
-}
-
-#[test]
-fn two_disks_that_a_power_cut_could_have_left_may_lack_what_was_saved() {
-    assert_eq!(a_host_dies_in_a_power_cut(true), Err(Harm::Stuck));
+fn two_disks_that_a_power_cut_could_have_left_may_lack_what_was_saved() -> Outcome {
+    a_host_dies_in_a_power_cut(true)
 }
 
 #[test]

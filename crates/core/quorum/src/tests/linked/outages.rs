@@ -33,6 +33,13 @@ impl World {
         self.run(100)
     }
 
+    /// After a power cut, nothing is saved until that host is back.
+    pub(super) fn starts_only_with_the_dead_host(&mut self) -> Outcome {
+        let saved = self.committed;
+        assert_eq!((self.restart(), self.committed), (Err(Harm::Stuck), saved));
+        self.mend_host()
+    }
+
     /// Seats 0 and 2 of zone 0 save without seat 1, and nobody else gets those values.
     fn save_without_seat_1(&mut self) -> Outcome {
         let (lagging, saved) = (self.zones[0].recorders[1].take(), self.committed[0]);
@@ -151,7 +158,7 @@ pub fn a_host_dies_in_a_power_cut(is_put_back: bool) -> Outcome {
     }
     assert!(world.zones[0].disks[..2] == [one, other]);
     world.kill_host(0, 2);
-    world.restart()
+    world.starts_only_with_the_dead_host()
 }
 
 /// Seat 1 lacks what the other two have committed, and its copy is slow.
@@ -314,15 +321,14 @@ pub fn a_recorder_is_killed_in_its_start() -> Outcome {
 
 /// The power is cut 6.5 s after the third's death, and this has happened in between.
 pub fn the_wait_for_a_write_off_is_upset(upset: fn(&mut World)) -> Outcome {
-    the_power_is_cut_after_a_death([120, 140], upset)
+    after_a_death([120, 140], upset)?.restart()
 }
 
 /// With so many rounds before the `upset`, and after it.
-pub fn the_power_is_cut_after_a_death(rounds: [usize; 2], upset: fn(&mut World)) -> Outcome {
+pub fn after_a_death(rounds: [usize; 2], upset: fn(&mut World)) -> Result<World, Harm> {
     let mut world = World::sound()?;
     world.kill_host(0, 2);
     world.run(rounds[0])?;
     upset(&mut world);
-    world.run(rounds[1])?;
-    world.restart()
+    world.run(rounds[1]).map(|()| world)
 }
