@@ -34,7 +34,7 @@ A recorder now shows its clock afresh with each promise, so a controller starts 
 
 ## Result and cost
 
-Both tests pass, and so do the 150 seeds. Of 800 seeds, one still has an age that is 1 ms too low. Closing that would add a whole round trip to the ages at every restart.
+Both tests pass, and so do the 150 seeds. Of 800 seeds, one still has an age that is 1 ms too low.
 
 Simulated: a reading passes through three controllers with standbys, one of which is killed or switched. The figure is the greatest age that the newest value of the last stream reaches at the recorders, in ms,
 as the mean and the worst of 60 seeds.
@@ -52,3 +52,29 @@ as the mean and the worst of 60 seeds.
 | | kill | 616, 699 | 767, 901 |
 
 So a takeover costs lamps that lie downstream about one more commit. The first stream, which crosses no link, is within 1 ms of what it was. If a standby and its neighbours heard each other's clocks beforehand, no echo would have to wait.
+
+## The rest of a short freeze
+
+A late sample shows less than the whole of a freeze. But a receipt's clock was read after the call, so that reading, less the call's time and the best lead before, bounds the freeze from above. A new clock now takes that bound as
+its slips. We had feared a round trip on every age. Three things pay for it: the first receipt answers a call, where a commit took two; a call with a late answer is repeated; and a link no longer adds the recorders' later slips.
+
+Seed 269 then passed, but 3 of 4,000 seeds had ages up to 41 ms too low. A restarted clock whose random zero lay under a year *behind* the last one passed for a late sample, so its echo did not wait. That is one restart in 2,000.
+A loss of over 4.7 hours now counts as a new boot, as it did for echoes.
+
+The mean peak at a kill, in ms, by `a_takeover_keeps_the_last_streams_age_within_bounds_on_quick_and_slow_disks`. The middle column is from the table above, whose harness differs a little.
+
+| Fsync | With no roll calls | With roll calls | With the bound |
+|---|---|---|---|
+| 1 ms | 176 | 203 | 202 |
+| 8 ms | 194 | 225 | 224 |
+| 20 ms | 351 | | 443 |
+| 40 ms | 607 | 767 | 755 |
+
+At a switch it is 156, 181 and 557 for 1, 8 and 40 ms, which is 4 to 11 more than before. The three savings were not measured singly. **The roll calls' cost is not won back.** These ways to do that were only argued:
+
+| Option | Verdict |
+|---|---|
+| A recorder answers a call before its fsync | Its one thread is in the last fsync when the call comes, so that saves under half. |
+| Believe an echo at once for stamps from after it | Unsound: an upstream neighbour's old echo gives such stamps to readings from within a freeze. |
+| Standbys show their clocks to their neighbours | Sound, but it adds datagrams. |
+| A new leader dates rows by its predecessor's echoes in the log | It should mend the links into that leader at no cost, but not the links out. |

@@ -44,7 +44,6 @@ That still missed a freeze within a boot's first five samples, and forgot a shor
 
 - A driver on the frozen machine goes on showing its last value, for the rest of the age limit. Before its first message, a thawed machine is in the very state of one that never stopped. Only a round trip before each write would
   show it, so the lamp's own time-out must cover the freeze. A reading may likewise be latched after its lease.
-- A freeze of under 100 ms, during which a reader or recorder restarts, is known only from the other recorders' samples. If those are late, it is measured short by as much. One of 800 simulated runs had an age that was 1 ms too low.
 - A recorder cannot notice a freeze during which both of its peers restart.
 - A thawed recorder tells ages that are too low until a peer's next request, within 200 ms. No lamp depends on those. Only a round trip to a peer for each answer would close that, and we did not build it: a recorder could then give no age alone.
 
@@ -56,4 +55,4 @@ If a delay of over 100 ms that has lasted for a minute ends, or one that all of 
 
 ## Tests
 
-`crates/testing/sim/tests/thaws.rs`, where `a_short_freeze_during_a_recorders_restart_is_counted_to_the_millisecond` is expected to fail. The recorder's are in `crates/host/recorder/src/store/ages.rs`.
+`crates/testing/sim/tests/thaws.rs`. The recorder's are in `crates/host/recorder/src/store/ages.rs`.

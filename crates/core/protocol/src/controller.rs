@@ -337,7 +337,7 @@ impl Controller {
         }
         let is_writer = self.log.writer.phase() == WriterPhase::Running;
         assert_eq!(self.running.is_some(), is_writer, "only the log's writer has an engine");
-        if self.log.ages.note_commit(self.log.writer.committed()) || leap.is_some() {
+        if self.log.ages.note_receipts(self.log.writer.receipt_lengths()) || leap.is_some() {
             self.running.iter_mut().for_each(|(running, _)| running.thaw(clock()));
         }
         let settled = self.running.is_some() && self.log.committed() == self.log.next_index();

@@ -160,6 +160,12 @@ impl Writer {
         self.statuses.each_ref().map(|status| status.as_ref()?.clock)
     }
 
+    /// For how many entries of this epoch each of those statuses is a receipt.
+    #[inline]
+    pub fn receipt_lengths(&self) -> [u64; SEATS] {
+        self.votes(true).map(|vote| vote.map_or(0, |it| it.rank.length))
+    }
+
     /// Whether each recorder's latest status answers this writer's epoch.
     pub fn have_promised(&self) -> [bool; SEATS] {
         self.statuses.map(|status| status.is_some_and(|it| it.promised() == self.epoch))

@@ -13,12 +13,16 @@ const MODEL: &str = "node main(stop: int) returns (a, b, c: int);
 let a = stop * 3; b = a * 5; c = (0 -> pre b) + 1; tel";
 
 fn start(seed: u64) -> (Cluster, flatten::Graph) {
+    start_with(seed, false)
+}
+
+fn start_with(seed: u64, has_standbys: bool) -> (Cluster, flatten::Graph) {
     let graph = flatten::flatten(&lustre::load_text("m.lus", MODEL, None).unwrap()).unwrap();
     let options = Options { shadows: false, ..Options::default() };
     let plan = planner::plan(&graph, &Placement::numbered(3, vec![0, 0, 1, 2]), &options);
     let (inputs, standard) = (Inputs::File(vec![vec![0]; 2_000]), Setup::standard(seed, vec![]));
     let setup = Setup { inputs, tick_limit: None, ..standard };
-    (Cluster::with_standbys(plan.unwrap().programs, setup, false), graph)
+    (Cluster::with_standbys(plan.unwrap().programs, setup, has_standbys), graph)
 }
 
 fn freeze(cluster: &mut Cluster, node: NodeId, ns: u64) {
@@ -160,16 +164,23 @@ fn is_too_low_among_faults(seed: u64) -> bool {
     check::ages_are_never_understated(&cluster, &graph).is_err()
 }
 
+/// `THAW_SEEDS` asks for more than CI runs.
 #[test]
 fn freezes_among_stalls_and_restarts_make_no_age_too_low() {
-    assert_eq!(Vec::from_iter((0..150).filter(|&seed| is_too_low_among_faults(seed))), [0; 0]);
+    let seeds = std::env::var("THAW_SEEDS").map_or(150, |it| it.parse().unwrap());
+    assert_eq!(Vec::from_iter((0..seeds).filter(|&seed| is_too_low_among_faults(seed))), [0; 0]);
 }
 
 /// The recorders' samples come late, so they show less than the whole of a freeze of 64 ms.
 #[test]
-#[ignore = "expected to fail: journal/bugs/w14-ages-after-a-frozen-clock.md"]
 fn a_short_freeze_during_a_recorders_restart_is_counted_to_the_millisecond() {
     assert!(!is_too_low_among_faults(269));
+}
+
+/// In these runs, a restarted recorder's clock has its random zero less than a year before the last boot's.
+#[test]
+fn a_new_boot_whose_clock_is_somewhat_behind_the_last_is_not_taken_for_a_late_sample() {
+    assert_eq!([1053, 2638, 3638].map(is_too_low_among_faults), [false; 3]);
 }
 
 #[test]
@@ -190,4 +201,33 @@ fn ages_are_as_low_as_before_soon_after_a_short_freeze() {
     };
     let [paused, frozen] = [0, 90].map(mean_ms);
     assert!(frozen <= paused + 15, "{frozen} ms, against {paused}");
+}
+
+/// The greatest age that the last stream's newest value reaches at the recorders, from the `fault` on.
+fn peak_age_ms(seed: u64, fsync_ms: u64, fault: fn(&mut Cluster, NodeId)) -> u64 {
+    let (mut cluster, _) = start_with(seed, true);
+    cluster.set_fsync(fsync_ms * MILLISECOND);
+    cluster.run_for(5 * SECOND + seed * MILLISECOND).unwrap();
+    let began = cluster.now_ns();
+    fault(&mut cluster, NodeId::Controller(seed as u32 % 3));
+    cluster.run_for(3 * SECOND).unwrap();
+    let (stream, mut born, mut peak) = (&cluster.saved().outputs[2], 0, 0);
+    for (&saved, stated) in stream.times_ns.iter().zip(&stream.ages) {
+        peak = if saved > began { peak.max(saved - born) } else { 0 };
+        born = born
+            .max(stated.age_ms.map_or(0, |ms| saved.saturating_sub(u64::from(ms) * MILLISECOND)));
+    }
+    peak.max(cluster.now_ns() - born) / MILLISECOND
+}
+
+#[test]
+fn a_takeover_keeps_the_last_streams_age_within_bounds_on_quick_and_slow_disks() {
+    let faults: [fn(&mut Cluster, NodeId); 3] = [|_, _| {}, Cluster::resign, Cluster::kill];
+    for (fsync_ms, most) in [(1, 220), (8, 245), (40, 800)] {
+        let peaks =
+            faults.map(|fault| Vec::from_iter((0..60).map(|it| peak_age_ms(it, fsync_ms, fault))));
+        let peaks = peaks.map(|all| (all.iter().sum::<u64>() / 60, *all.iter().max().unwrap()));
+        println!("{fsync_ms} ms: mean and worst when calm, switched and killed: {peaks:?}");
+        assert!(peaks.iter().all(|&(mean, _)| mean <= most));
+    }
 }

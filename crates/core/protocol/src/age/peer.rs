@@ -3,11 +3,14 @@
 //! The first samples of a clock cannot show a freeze of the controller's own, yet their echo would date readings
 //! from before that freeze as new. So such an echo waits for a [`RollCall`] of the recorders, whose clocks would show it.
 
-use super::{Code, Dial, Echo, Lead, Stamp};
+use super::{Code, Dial, Echo, Lead, RECENT_MS, Slips, Stamp};
 use core::time::Duration;
+use quorum::SEATS;
 
 /// On slow disks, a call that had to wait for the last would take twice as long.
 const UNDER_WAY: usize = 4;
+/// A call that leaves more doubt is repeated, for as long as new readings suffer from that.
+const LITTLE_DOUBT_MS: i64 = 5;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Peer {
@@ -18,6 +21,8 @@ pub(crate) struct Peer {
     heard: Option<Echo>,
     /// Earlier ones, each with the time of the roll call that it waits for. Later samples do not keep them waiting.
     waiting: [Option<(Echo, Stamp)>; UNDER_WAY],
+    /// The roll call that vouches for its echo, and whose bound its slips include.
+    vouched: Option<Answer>,
 }
 
 impl Peer {
@@ -41,11 +46,17 @@ impl Peer {
     /// Takes up the best echo that the roll calls allow. Returns whether that is a new one.
     #[inline]
     pub fn believe(&mut self, calls: &mut RollCall) -> bool {
-        let last = self.echo;
-        match self.heard.zip(self.lead.unexplained).filter(|it| Some(it.1) > calls.answered) {
+        let (last, answered) = (self.echo, calls.answered());
+        if let Some((answer, unexplained)) = calls.answer.zip(self.lead.unexplained)
+            && self.vouched.is_none_or(|it| answer.betters(it, unexplained))
+        {
+            self.vouched = Some(answer);
+            self.lead.slips.replace_before(answer.made, calls.bound);
+        }
+        match self.heard.zip(self.lead.unexplained).filter(|it| Some(it.1) > answered) {
             None => self.echo = self.heard,
             Some(latest) => {
-                let is_cleared = |it: &mut (Echo, Stamp)| Some(it.1) <= calls.answered;
+                let is_cleared = |it: &mut (Echo, Stamp)| Some(it.1) <= answered;
                 let cleared = self.waiting.iter_mut().filter_map(|it| it.take_if(is_cleared));
                 self.echo = cleared.max_by_key(|it| it.1).map(|it| it.0).or(last);
                 if !self.waiting.contains(&Some(latest))
@@ -65,18 +76,42 @@ impl Peer {
     }
 }
 
-/// A log entry whose receipts bring two recorders' clocks, as they read after the entry was made.
+/// A log entry whose receipt brings a recorder's clock, as that read after the entry was made.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RollCall {
-    /// Any freeze before this time has shown.
-    pub answered: Option<Stamp>,
+    answer: Option<Answer>,
+    /// The most that the controller's clock can have stood still before that call.
+    bound: Slips,
     wanted: Option<Stamp>,
     asked: Option<Stamp>,
     /// The entries that are under way, and when each was made.
     open: [Option<(u64, Stamp)>; UNDER_WAY],
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Answer {
+    /// When the call was made.
+    made: Stamp,
+    /// How much later the recorder read its clock. A freeze before the call looks the same.
+    doubt_ms: i64,
+}
+
+impl Answer {
+    /// Whether it vouches for more of a clock's first samples than the `last` answer, or at a lower cost.
+    #[inline]
+    fn betters(self, last: Self, unexplained: Stamp) -> bool {
+        let is_recent = self.made.earlier_by(RECENT_MS) < unexplained;
+        self.made > last.made
+            && (last.made < unexplained || is_recent && self.doubt_ms < last.doubt_ms)
+    }
+}
+
 impl RollCall {
+    #[inline]
+    fn answered(&self) -> Option<Stamp> {
+        self.answer.map(|it| it.made)
+    }
+
     #[inline]
     pub fn is_due(&self) -> bool {
         self.wanted > self.asked && self.open.contains(&None)
@@ -87,14 +122,26 @@ impl RollCall {
         (*free, self.asked) = (Some((entry, Stamp::at(now))), Some(Stamp::at(now)));
     }
 
-    /// Returns whether a call has been answered by recorders that cannot vouch for the time since the last, because
-    /// both may have started since.
+    /// Takes the length of each recorder's receipt. One recorder whose clock is known is enough. Returns whether
+    /// two have answered, but none of those.
     #[inline]
-    pub fn close(&mut self, committed: u64, recorders: &[Peer]) -> bool {
-        let answered = self.open.iter_mut().filter_map(|it| it.take_if(|it| it.0 < committed));
-        let Some((_, made)) = answered.max() else { return false };
-        let last = self.answered.replace(made);
-        let is_new = |it: &&Peer| it.lead.unexplained > last;
-        recorders.iter().filter(is_new).count() >= 2
+    pub fn close(&mut self, receipts: [u64; SEATS], recorders: &[Peer; SEATS]) -> bool {
+        let last = self.answered();
+        let answers = self.open.iter_mut().filter_map(|call| {
+            let (entry, made) = (*call)?;
+            let holders = recorders.iter().zip(receipts).filter(|it| entry < it.1);
+            let known = holders.clone().map(|it| &it.0.lead).filter(|it| it.unexplained <= last);
+            let witness = known.min_by_key(|it| it.lateness_ms(made) + it.slips.since(made));
+            call.take_if(|_| witness.is_some() || holders.count() >= 2).map(|_| (made, witness))
+        });
+        let Some((made, witness)) = answers.max_by_key(|it| it.0) else { return false };
+        let doubt_ms = witness.map_or(0, |it| it.lateness_ms(made));
+        self.bound = witness.map_or(Slips::default(), |it| it.slips);
+        self.bound.add(doubt_ms, made);
+        self.answer = Some(Answer { made, doubt_ms });
+        if doubt_ms > LITTLE_DOUBT_MS && Some(made.earlier_by(RECENT_MS)) < self.wanted {
+            self.asked = None;
+        }
+        witness.is_none()
     }
 }

@@ -21,7 +21,8 @@ struct Slip {
 impl Slips {
     /// Another node may go on dating rows by an echo from before the freeze, but no further than [`RECENT_MS`].
     pub(super) fn add(&mut self, ms: i64, Stamp(found): Stamp) {
-        let mut all = [Slip { ms, until: found + RECENT_MS }; KEPT + 1];
+        let until = self.0[KEPT - 1].until.max(found + RECENT_MS);
+        let mut all = [Slip { ms, until }; KEPT + 1];
         all[..KEPT].copy_from_slice(&self.0);
         // To make room, the slip that then overstates the least is counted with the next.
         let cost = |&at: &usize| all[at].ms.saturating_mul(all[at + 1].until - all[at].until);
@@ -29,6 +30,14 @@ impl Slips {
         all[merged + 1].ms += all[merged].ms;
         all.copy_within(merged + 1.., merged);
         self.0.copy_from_slice(&all[..KEPT]);
+    }
+
+    /// Takes `bound` for all freezes before `time`.
+    #[cold]
+    pub(super) fn replace_before(&mut self, Stamp(time): Stamp, mut bound: Self) {
+        let later = self.0.iter().filter(|it| it.until > time + RECENT_MS);
+        later.for_each(|it| bound.add(it.ms, Stamp(it.until - RECENT_MS)));
+        *self = bound;
     }
 
     /// For how long the clock may have stood still since `stamp`.

@@ -5,13 +5,13 @@
 //!
 //! A small gain may well be a quicker sample. It counts as a [slip](Slips), which is safe either way.
 
-use super::echo::PARTING_MS;
+use super::echo::{HORIZON_MS, PARTING_MS};
 use super::{Code, Slips, Stamp};
 use core::time::Duration;
 
 /// A shorter freeze is not told from the samples' delays.
 const LEAP_MS: i64 = 100;
-/// About a year. Any more is the other's next boot.
+/// About a year. Any more is the other's next boot, and so is a loss that an echo would take for one.
 const LONGEST_MS: i64 = 1 << 35;
 /// The first samples of a boot may have waited in their cells.
 const SETTLING: u8 = 5;
@@ -48,7 +48,7 @@ impl Lead {
         let Stamp(own) = Stamp::at(if is_gain { clock() } else { now });
         let (ahead, drift) = (code.wrapping_sub(own), (own - self.at) / PARTING_MS);
         let gain = ahead.wrapping_sub(self.most);
-        let earlier = if (-LONGEST_MS..LONGEST_MS).contains(&gain) { self.samples } else { 0 };
+        let earlier = if (-HORIZON_MS..LONGEST_MS).contains(&gain) { self.samples } else { 0 };
         if earlier == 0 || gain >= -drift {
             (self.most, self.at) = (ahead, own);
         }
@@ -60,6 +60,11 @@ impl Lead {
             _ => return true,
         }
         false
+    }
+
+    /// The most by which the last sample was read after `time`, beyond the slips.
+    pub(super) fn lateness_ms(&self, Stamp(time): Stamp) -> i64 {
+        self.last.wrapping_sub(self.most).wrapping_sub(time).clamp(0, LONGEST_MS)
     }
 
     /// Whether it has had just one sample of the other's present boot.

@@ -51,8 +51,8 @@ impl LogAges {
 
     /// Takes up the echoes that no longer wait. Returns whether a freeze may have gone unseen.
     #[inline]
-    pub fn note_commit(&mut self, committed: u64) -> bool {
-        let is_unsure = self.calls.close(committed, &self.recorders);
+    pub fn note_receipts(&mut self, lengths: [u64; SEATS]) -> bool {
+        let is_unsure = self.calls.close(lengths, &self.recorders);
         for (recorder, untold) in self.recorders.iter_mut().zip(&mut self.untold) {
             *untold |= recorder.believe(&mut self.calls);
         }

@@ -9,7 +9,7 @@
 //! its `oldest`. A row that there is no room for has no known age.
 
 use super::{ExportAt, Links};
-use crate::age::{Code, Dial, HORIZON_MS, Peer, Slips, Stamp, Stamps};
+use crate::age::{Code, Dial, HORIZON_MS, Peer, Stamp, Stamps};
 use crate::entry::LogAges;
 use crate::ring::{Rings, Tick};
 use alloc::boxed::Box;
@@ -20,7 +20,6 @@ use core::time::Duration;
 use machine::program::Program;
 use port::bytes::{Pen, Put, Take};
 use port::cache::warm;
-use quorum::SEATS;
 
 /// A code has 48 bits.
 pub const CLOCK_BYTES: usize = 7;
@@ -40,8 +39,6 @@ pub struct LinkAges {
     readers: Box<[Peer]>,
     /// Whether one of those has shown that its own clock has stood still.
     pub has_thawed: bool,
-    /// By the recorders' clocks.
-    slips: [Slips; SEATS],
     /// For each incoming cell, a position in `readers`.
     incoming: Box<[u32]>,
     outgoing: Box<[Outgoing]>,
@@ -75,7 +72,6 @@ impl LinkAges {
             outgoing: outgoing.collect(),
             readers: vec![Peer::default(); readers.len()].into(),
             has_thawed: false,
-            slips: Default::default(),
         }
     }
 
@@ -123,7 +119,6 @@ impl LinkAges {
     /// Call it before rows are shown.
     #[inline]
     pub fn follow(&mut self, log: &mut LogAges) {
-        self.slips = log.slips();
         self.readers.iter_mut().for_each(|reader| _ = reader.believe(&mut log.calls));
     }
 
@@ -141,7 +136,7 @@ impl LinkAges {
         let reader = &self.readers[self.outgoing[link].reader as usize];
         if let Some(echo) = reader.echo.filter(|_| !self.has_thawed) {
             let translate = |stamp: Stamp| {
-                let slip = Slips::most_since(self.slips.iter().chain([&reader.lead.slips]), stamp);
+                let slip = reader.lead.slips.since(stamp);
                 Some(echo.translate(self.dial.code(stamp.earlier_by(slip))?))
             };
             for tick in rows.rev() {
