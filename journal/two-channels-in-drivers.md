@@ -26,9 +26,19 @@ to the driver's own functions and those for values' text. The model's true value
 | 5,000 in code | before | 573 | 5 | 10 | 0 | 3 |
 | | after | 540 | 1 | 1 | 0 | 1 |
 
-The cost in CPU was not measured.
+A line that names 10,000 boolean inputs takes `lockstep field` 9.6 to 9.7 ms of CPU, against 3.8 to 4.3 in the release. That is three runs each in turn, of a debug build against a release build, on a loaded machine.
+At 50 such lines a second, it is half a core.
 
-## What is left
+Two gateways and two line drivers went through 49 changes, 14 restarts, 19 kills, 12 switches and 49 pauses in local runs, with no false difference.
 
-Both channels run one copy of the line parser, the line printer and the text of values, which is the likely cause of the last row. Making those generic over the channel, and inlining `Kind::parse` and `Kind::format_into`, would give each
-its own copy. That was not tried. A medium hashes the program's pages in rotation, so such damage does not last on a host, but it can act first.
+## Code of their own
+
+Both channels ran one copy of the line parser, the line printer and the text of values. Each now has its own: the functions are generic over the channel, a `black_box` of its number keeps the copies from being merged,
+and `Kind::parse` and `Kind::format_into` are inlined. We flipped one bit at a time in those functions alone:
+
+| | Flips | Drivers | With a wrong value | With a garbled line | False readings |
+|---|---|---|---|---|---|
+| One copy | 6,591 | 1,760 | 27 | 25 | 14 |
+| Two copies | 6,302 | 1,804 | 0 | 0 | 0 |
+
+The libraries for JSON, numbers and memory are still shared, and were not flipped. No test keeps the copies apart, and a release build was not tried. A medium hashes the program's pages in rotation, so such damage does not last on a host, but it can act first.

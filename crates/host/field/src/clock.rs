@@ -58,6 +58,7 @@ impl Moment {
     }
 
     /// For a time that is still to come.
+    #[inline(always)]
     pub fn as_boottime(self, time: Duration) -> Duration {
         self.boottime + time.saturating_sub(self.now)
     }

@@ -115,12 +115,12 @@ impl Driver {
     /// # Panics
     /// If the channels differ about it, since then no bits have a sure meaning.
     pub fn input_signal(&self, input: Input) -> &Signal {
-        same(self.names().map(|it| it.input_signal(input)))
+        self.same(self.names().map(|it| it.input_signal(input)))
     }
 
     /// As [`Self::input_signal`].
     pub fn stream_signal(&self, stream: Stream) -> &Signal {
-        same(self.names().map(|it| it.stream_signal(stream)))
+        self.same(self.names().map(|it| it.stream_signal(stream)))
     }
 
     /// The controller that latches it, unless a change has dropped it.
@@ -170,6 +170,15 @@ impl Driver {
         }
     }
 
+    /// Has the host count a fault against its machine, as this driver does by itself when it is dropped after its
+    /// channels have differed. It may wait for the disk, so leave the lamps safe first.
+    pub fn report_fault(&self) {
+        let [a, b] = [self.a.scope().dir, self.b.scope().dir];
+        if a == b {
+            crate::faults::report(&a);
+        }
+    }
+
     pub(crate) fn soundness(&self) -> Result<(), Error> {
         if self.is_faulty.load(Relaxed) { Err(Error::ChannelsDiffer) } else { Ok(()) }
     }
@@ -178,9 +187,20 @@ impl Driver {
         self.note_agreement(a.as_ref().ok() == b.as_ref().ok());
         self.soundness().and(a)
     }
+
+    fn same<'a>(&self, [a, b]: [&'a Signal; 2]) -> &'a Signal {
+        if a != b {
+            self.report_fault();
+            panic!("{}", Error::ChannelsDiffer);
+        }
+        a
+    }
 }
 
-fn same([a, b]: [&Signal; 2]) -> &Signal {
-    assert!(a == b, "{}", Error::ChannelsDiffer);
-    a
+impl Drop for Driver {
+    fn drop(&mut self) {
+        if self.soundness().is_err() {
+            self.report_fault();
+        }
+    }
 }

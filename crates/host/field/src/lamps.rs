@@ -208,6 +208,7 @@ impl Driver {
     /// Channels that differ about the safe value have none.
     fn fallback(&self, stream: Stream) -> Output {
         let [a, b] = self.names().map(|it| fallback(it.stream_signal(stream)));
+        self.note_agreement(a == b);
         if a == b { a } else { Output::Stale }
     }
 }

@@ -28,6 +28,7 @@ mod channel_a;
 mod channel_b;
 mod clock;
 mod driver;
+pub mod faults;
 mod lamps;
 pub mod lines;
 pub mod moves;

@@ -22,7 +22,7 @@ const REVIEW: Duration = Duration::from_millis(5);
 /// What a driver serves.
 #[derive(Clone)]
 pub(crate) struct Scope {
-    dir: PathBuf,
+    pub dir: PathBuf,
     instance: Option<Instance>,
     /// The signals whose ports it serves. None stands for all.
     pub names: Option<Arc<[String]>>,

@@ -30,6 +30,12 @@ struct Tape {
 
 thread_local!(static TAPE: RefCell<Tape> = RefCell::default());
 
+/// Keeps the compiler and the linker from merging the channels' copies of a function that calls it.
+#[inline(always)]
+pub fn keep_apart<const CHANNEL: u8>() {
+    std::hint::black_box(CHANNEL);
+}
+
 /// Ends a call. Returns whether channel B has done just what channel A did.
 pub fn finish() -> bool {
     TAPE.with_borrow_mut(|tape| {

@@ -50,10 +50,10 @@ impl Device {
                 }
             }
             match self.cycle.poll(since_boot(), &mut self.cells) {
-                Action::End => return self.cells.error.map_or(Ok(()), Err),
+                Action::End => return self.cells.into_error().map_or(Ok(()), Err),
                 _ if now >= give_up => {
                     self.cells.troubles.say(None, "its outputs were not left safe");
-                    return Err(self.cells.error.unwrap_or(Error::NotLeftSafe));
+                    return Err(self.cells.into_error().unwrap_or(Error::NotLeftSafe));
                 }
                 Action::Connect => {
                     let server = self.cells.troubles.server.clone();

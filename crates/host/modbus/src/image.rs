@@ -84,6 +84,14 @@ impl Cells {
         self.error.get_or_insert(Error::ChannelsDiffer(about));
     }
 
+    /// What has ended the gateway, once its lamps are out.
+    pub fn into_error(self) -> Option<Error> {
+        if let Some(Error::ChannelsDiffer(_)) = self.error {
+            self.channel.outputs.driver.report_fault();
+        }
+        self.error
+    }
+
     /// Gives the controllers a scan, all of whose requests have been read.
     fn finish(&mut self, unit: u8, reading: Reading) {
         let driver = &mut self.channel.units.get_mut(&unit).expect("it has a scan").driver;

@@ -81,11 +81,23 @@ pub async fn keep_judging(
     mut faults: UnboundedReceiver<Found>,
 ) -> anyhow::Result<()> {
     let mut cases = JoinSet::new();
+    cases.spawn(keep_judging_drivers(host.clone()));
     loop {
         tokio::select! {
             Some(found) = faults.recv() => drop(cases.spawn(judge(host.clone(), found))),
             Some(closed) = cases.join_next() => closed?,
         }
+    }
+}
+
+async fn keep_judging_drivers(host: Arc<Host>) {
+    loop {
+        let data = host.bundle.data.clone();
+        if spawn_blocking(move || field::faults::take_report(&data)).await.unwrap_or(false) {
+            let (node, fault) = ("a driver".into(), Fault::ChannelsDiffer);
+            judge(host.clone(), Found { time_ms: unix_ms(), node, fault, tick: None }).await;
+        }
+        tokio::time::sleep(PAUSE).await;
     }
 }
 

@@ -1,7 +1,7 @@
 //! One bad bit in the memory of `lockstep field`.
 
 use crate::lines::boot_ms;
-use crate::support::{Background, Sandbox};
+use crate::support::{Background, Sandbox, eventually};
 use crate::{Field, is_live};
 use chaos::memory::Memory;
 use rand::prelude::*;
@@ -61,6 +61,13 @@ impl Bench {
     }
 }
 
+pub fn await_driver_named(site: &Sandbox) {
+    eventually("an event names the fault", || {
+        let text = "a driver found that its two channels differ";
+        site.events("run").into_iter().find(|it| it["text"].to_string().contains(text))
+    });
+}
+
 /// Flips the lowest bit of each copy of the word in turn. Gives the last lines of the drivers that noticed.
 fn flip_each_copy(word: u64) -> Vec<Value> {
     let bench = Bench::new();
@@ -73,6 +80,7 @@ fn flip_each_copy(word: u64) -> Vec<Value> {
         })
     }));
     bench.assert_no_false_reading();
+    await_driver_named(&bench.site);
     let has_noticed =
         |it: &(String, Value)| it.0.contains("channels differ") || it.1["event"] == "stale";
     trials.into_iter().filter(has_noticed).map(|it| it.1).collect()

@@ -47,15 +47,16 @@ impl Kind {
     }
 
     /// Reads a value as a trace holds it or as a person types it.
+    // This and the other conversions are inlined, so that each of a driver's channels has its own machine code.
+    #[inline(always)]
     pub fn parse(&self, text: &str) -> Result<u64, ValueError> {
         let text = text.trim();
         if text.is_empty() {
             return Err(ValueError::Empty);
         }
         // Spreadsheets in some languages write a typographic minus sign.
-        if let Some(magnitude) = text.strip_prefix('−') {
-            return self.parse(&format!("-{magnitude}"));
-        }
+        let negative = text.strip_prefix('−').map(|magnitude| format!("-{magnitude}"));
+        let text = negative.as_deref().unwrap_or(text);
         match self {
             Kind::Bool if text == "0" || text.eq_ignore_ascii_case("false") => Ok(0),
             Kind::Bool if text == "1" || text.eq_ignore_ascii_case("true") => Ok(1),
@@ -77,6 +78,7 @@ impl Kind {
     }
 
     /// Appends what [`Kind::format`] gives. A position that no constructor has is shown as a number.
+    #[inline(always)]
     pub fn format_into(&self, bits: u64, text: &mut String) {
         let mut digits = itoa::Buffer::new();
         text.push_str(match self {
@@ -105,6 +107,7 @@ fn integer(bits: u64, max: i128) -> i128 {
 }
 
 /// A spreadsheet may show 5 as `5.0` or `5.00`. `5.000` could be five thousand, so it is refused.
+#[inline(always)]
 fn parse_integer(text: &str, min: i128, max: i128) -> Result<u64, ValueError> {
     let digits = text.strip_suffix(".0").or_else(|| text.strip_suffix(".00")).unwrap_or(text);
     match digits.parse::<i128>().map_err(|error| *error.kind()) {
@@ -117,6 +120,7 @@ fn parse_integer(text: &str, min: i128, max: i128) -> Result<u64, ValueError> {
 }
 
 /// Letter case may differ, as long as only one constructor fits.
+#[inline(always)]
 fn parse_constructor(text: &str, constructors: &[String]) -> Result<u64, ValueError> {
     if let Some(position) = constructors.iter().position(|name| name == text) {
         return Ok(position as u64);

@@ -107,8 +107,8 @@ fn write_scans(
         let Some((a, b)) = a.zip(b) else { return driver.soundness() };
         let [names_a, names_b] = driver.names();
         let scans = [
-            parser_a.parse(names_a, a.text(), a.since),
-            parser_b.parse(names_b, b.text(), b.since),
+            parser_a.parse::<0>(names_a, a.text(), a.since),
+            parser_b.parse::<1>(names_b, b.text(), b.since),
         ];
         driver.note_agreement(scans[0].is_ok() == scans[1].is_ok());
         let outcome = match scans {

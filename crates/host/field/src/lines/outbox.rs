@@ -77,9 +77,9 @@ impl<'a> Outbox<'a> {
         while self.is_held_up() && is_ready(self.fd, PollFlags::OUT)? {
             // After a fault, one line on which the channels differ must not cost the others.
             let (moment, is_sound) = (Moment::take(), driver.soundness().is_ok());
-            for (printer, names) in self.printers.iter_mut().zip(driver.names()) {
-                printer.fill(names, moment, if is_sound { FILL_BYTES } else { 1 });
-            }
+            let ([a, b], bytes) = (driver.names(), if is_sound { FILL_BYTES } else { 1 });
+            self.printers[0].fill::<0>(a, moment, bytes);
+            self.printers[1].fill::<1>(b, moment, bytes);
             let [a, b] = self.printers.each_ref().map(|it| it.text.as_bytes().get(it.sent..));
             let Some(bytes) = a.filter(|_| a == b) else {
                 driver.note_agreement(false);
@@ -129,7 +129,7 @@ impl<'a> Outbox<'a> {
 
 impl Printer {
     /// Once the last text is written, prints lines until there are so many bytes.
-    fn fill(&mut self, names: &dyn Names, moment: Moment, bytes: usize) {
+    fn fill<const CHANNEL: u8>(&mut self, names: &dyn Names, moment: Moment, bytes: usize) {
         if self.sent != self.text.len() {
             return;
         }
@@ -140,12 +140,13 @@ impl Printer {
             && let Some(news) = self.queue.pop_front()
         {
             self.in_text.extend(news.output.map(|_| news.stream));
-            self.print(names, news, moment);
+            self.print::<CHANNEL>(names, news, moment);
         }
     }
 
     /// Names need no escaping, and a trace writes booleans and numbers as JSON does.
-    fn print(&mut self, names: &dyn Names, news: News, moment: Moment) {
+    fn print<const CHANNEL: u8>(&mut self, names: &dyn Names, news: News, moment: Moment) {
+        crate::tape::keep_apart::<CHANNEL>();
         let now = moment.now;
         let signal = names.stream_signal(news.stream);
         let output = match news.output.unwrap_or(Output::Stale) {
@@ -163,31 +164,33 @@ impl Printer {
             _ => self.fallen.insert(news.stream),
         };
         let trace::Column { name, kind } = &signal.column;
-        let quote = if let Kind::Enum(_) = kind { "\"" } else { "" };
         let role = if news.stands_by { r#", "standby": true"# } else { "" };
         let text = &mut self.text;
-        let value = |text: &mut String, bits| {
-            text.extend([r#""value": "#, quote]);
-            kind.format_into(bits, text);
-            text.push_str(quote);
-        };
         let written = match output {
             Output::Live { tick, bits, born, until } => {
                 let _ = write!(text, r#"{{"stream": "{name}", "tick": {tick}, "#);
-                value(text, bits);
+                print_value(text, kind, bits);
                 let age = now.saturating_sub(born).as_micros().div_ceil(1_000);
                 let until = moment.as_boottime(until).as_millis();
                 writeln!(text, r#", "age_ms": {age}, "until_ms": {until}}}"#)
             }
             Output::Safe(bits) => {
                 text.extend([r#"{"stream": ""#, name, r#"", "#]);
-                value(text, bits);
+                print_value(text, kind, bits);
                 writeln!(text, r#", "safe": true{role}}}"#)
             }
             Output::Stale => writeln!(text, r#"{{"event": "stale", "stream": "{name}"{role}}}"#),
         };
         written.expect("a String takes any text");
     }
+}
+
+#[inline(always)]
+fn print_value(text: &mut String, kind: &Kind, bits: u64) {
+    let quote = if let Kind::Enum(_) = kind { "\"" } else { "" };
+    text.extend([r#""value": "#, quote]);
+    kind.format_into(bits, text);
+    text.push_str(quote);
 }
 
 fn unread() -> io::Error {

@@ -2,6 +2,7 @@
 
 use crate::Input;
 use crate::driver::{Names, Readings};
+use crate::tape::keep_apart;
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use std::borrow::Cow;
@@ -19,17 +20,20 @@ pub struct Parser {
 
 impl Parser {
     /// Gives the whole scan, or the first thing that is wrong with it.
-    pub fn parse(
+    pub fn parse<const CHANNEL: u8>(
         &mut self,
         names: &dyn Names,
         line: Result<&[u8], String>,
         taken: Duration,
     ) -> Result<&Readings, String> {
+        keep_apart::<CHANNEL>();
         self.scan.taken = taken;
         self.scan.values.clear();
         self.named.clear();
         let Members(members) = serde_json::from_slice(line?).map_err(malformed)?;
-        members.iter().try_for_each(|(Name(name), it)| self.add(names, name, it.get(), 0))?;
+        members
+            .iter()
+            .try_for_each(|(Name(name), it)| self.add::<CHANNEL>(names, name, it.get(), 0))?;
         self.named.sort_unstable();
         match self.named.windows(2).find(|pair| pair[0] == pair[1]) {
             Some(pair) => {
@@ -39,13 +43,14 @@ impl Parser {
         }
     }
 
-    fn add(
+    fn add<const CHANNEL: u8>(
         &mut self,
         names: &dyn Names,
         name: &str,
         json: &str,
         depth: usize,
     ) -> Result<(), String> {
+        keep_apart::<CHANNEL>();
         let parts: Vec<(String, &RawValue)> = match json.as_bytes()[0] {
             b'{' if depth < MAX_DEPTH => {
                 let Members(members) = serde_json::from_str(json).map_err(malformed)?;
@@ -60,7 +65,7 @@ impl Parser {
         if !parts.is_empty() {
             return parts
                 .iter()
-                .try_for_each(|(name, it)| self.add(names, name, it.get(), depth + 1));
+                .try_for_each(|(name, it)| self.add::<CHANNEL>(names, name, it.get(), depth + 1));
         }
         let input = names.input(name).map_err(|error| error.to_string())?;
         if names.is_dropped(input) {

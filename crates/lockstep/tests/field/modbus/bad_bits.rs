@@ -126,6 +126,7 @@ fn a_bad_bit_that_turns_the_code_for_red_into_that_for_green_ends_the_gateway_un
         }
     }
     assert!(ended > 0);
+    crate::bad_bits::await_driver_named(&bench.site);
 }
 
 #[test]
@@ -168,9 +169,11 @@ fn assert_no_wrong_write_through_random_flips() -> Bench {
             let bit = if random.random() { 0 } else { random.random_range(0..64) };
             let Some(mend) = memory.flip(*words.choose(&mut random).unwrap(), bit) else { break };
             flips += 1;
-            // It lasts a few cycles. Bad bits that piled up could damage both channels alike.
+            // Most last a few cycles. Hundreds that piled up could damage both channels alike.
             std::thread::sleep(ms(6));
-            mend();
+            if flips % 20 != 0 {
+                mend();
+            }
         }
         std::thread::sleep(ms(30));
         gateways += 1;
