@@ -42,7 +42,7 @@ fn main() -> Result<()> {
     for first in (0..args.sections).step_by(each) {
         let device = Device::new(Limits::default())?;
         let address = device.listen(0)?;
-        writeln!(map, "{address},,,,,,,1,100,300")?;
+        writeln!(map, "{address},,,,,,,1,100,200")?;
         for (place, n) in (first..first + each).enumerate() {
             let (register, coil) = (place * REGISTERS, place * COILS);
             writeln!(map, "{address},track_{n},discrete,{place}")?;

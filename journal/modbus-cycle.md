@@ -16,7 +16,7 @@ The map declares the times, the cycle is fixed, and a map that misses a deadline
 | A connection drops with a request | Send it again at once, as before. A serial gateway then has two in its queue, and a lost write needs a record of doubts. | Wait for the time-out. A device that closes by habit declares `max_requests`. |
 | Heads whose coils are interleaved in one request | Accept them. But a refusal, a move or a standby cuts that request between them. | Refuse them. |
 | Lamps of several controllers in one request, with two gateways | Count one write, and let the margin grow when the leads part. The lease could then fail on an accepted map. | Count every other stretch. A device of 20 ms with inputs takes six controllers' lamps. |
-| A watchdog that is longer than the age limit | Count it in the margin. One of 300 ms would leave no time for a takeover at the default limit. | Say so at the start. |
+| A watchdog that is longer than the age limit | Count it in the margin. One of 300 ms would leave no time for a takeover at the default limit. | Refuse a watchdog that, with the planned age, is over the limit. At first we only warned, and left the age out. |
 | A false `answer_ms` | Add the overrun to the margin. A stall of the gateway's own machine would then drop lamps. | Hold lamps safe after three plainly slow cycles. |
 
 ## The margin
@@ -50,6 +50,16 @@ default limit. Such a lamp is named at the start instead, with the limit that wo
 | | The same; 20 and 30 ms | 150 | 500 | 0 of 40 | |
 
 So the margin's price is paid by railways with old values, until those are fresher. pymodbus serves its two connections side by side, which one serial line would not.
+
+A later check found that warning too weak, since accepted maps dropped lamps at plain switches. With a gateway on each host, a lamp is now refused unless it has 120 ms to spare, which is the median takeover. That refuses all three
+rows of `line` at 500 ms, and accepts both devices up to a planned age of 210 ms. Asking for the whole 200 ms would refuse them for any lamp that is one hop from its sensor, at 169 ms. `run` itself only warns there.
+
+The least watchdog had allowed 100 ms for a takeover, since the old gateway writes on for a lease. But a gateway dies with its host, so it is now 200 ms, or what the limit leaves of that down to 120.
+
+## Units that die together
+
+A sound unit's scan could lie among the time-outs, and so end one substitute just before the next. Such a scan is now withheld if its lease has run out already. That lengthens the one substitute by up to a cycle.
+Asking the dead units last was no option, since nobody knows them yet.
 
 ## A second channel
 

@@ -11,3 +11,8 @@
 
 Programs that ran with no option beside one instance now have `--lamps`, in `field/{lacks,standby}.rs`, `field/modbus/handovers.rs` and `service/retiring.rs`. Where a test needs a lamp not to be handed over, the names differ.
 No assertion has changed.
+
+## Independent check
+
+Model-labelled. Each old scenario is kept, and the first row's old claim is indeed impossible. `each_host_has_its_driver_and_only_the_leaders_gets_values` is back at the default age limit, and again wants the safe value in the
+parting line, as at `09e9a1b`.

@@ -68,5 +68,21 @@ Their maps have no times, so they are refused. They were run unchanged through a
 | `uneven_writes_late_safe` | held | Sim `forty_slow_relays_…` |
 | `record_torn_at_request_limit` | held | `a_request_that_is_full_is_cut_before_a_record_and_not_within_it` |
 | `driver_dark_after_run_is_put_back` | held | `a_gateway_lights_its_lamp_at_once_when_its_run_is_put_back` |
-| `late_write_lights_green` | not run | Sim `a_silent_connection_is_reset_before_any_green_in_it_is_too_old` |
-| `many_devices` | not run | `a_gateway_raises_its_limit_of_open_files_before_it_opens_them` |
+| `late_write_lights_green` | held | Sim `a_silent_connection_is_reset_before_any_green_in_it_is_too_old` |
+| `many_devices` | held | `a_gateway_raises_its_limit_of_open_files_before_it_opens_them` |
+
+## Independent check
+
+Model-labelled. The names of all tests at `18f93c1f` were compared with today's, and the changes to the tests that were kept were read in part. Each test that is gone was renamed, has a row above, or is of a split head or of the
+deleted estimates. The simulations that replace process tests were not compared line by line.
+
+| Point | Verdict |
+|---|---|
+| Units that die together cost two substitutes | Too weak, and the test allowed it. Fixed: `units_that_die_together_cost_a_sound_unit_one_substitute_…` counts lapses. |
+| A lamp that lacks time for a takeover was only named | Too weak. With a gateway on each host, under 120 ms is refused again: `a_map_whose_lamp_would_fall_at_an_ordinary_takeover_is_refused`. From 120 to 200 ms, and with one gateway, it is **still weaker** than the release. |
+| The flip test mended each bit after it had failed | Two hundred lasting flips are no single fault, so the old test asked too much. But the new test had no lasting flip at all. Now one in 20 stays. The dark head's cause is still unconfirmed. |
+| `random.rs` holds writes back for 14 and 55 ms, where it was 60 and 240 | It was not listed. It is the same share of the time-out, but a write no longer outlasts a lease there. `lost_writes.rs` still has writes of seconds. |
+| `ordinary.rs` tries again if the machine did not keep time | It can excuse a fall only on an outside observer's word. It is no test of a loaded machine. |
+| `a_lamp_follows_the_lead_on_a_device_that_takes_one_connection` tried again | It makes one try, as at `09e9a1b`. |
+
+Watchdogs of 500 ms in tests and in `chaos` were lowered, since they are refused now. No test device acts on them. The lamps of `chaos --trains` declare a time-out of 60 ms, where it was 100.

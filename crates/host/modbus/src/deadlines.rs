@@ -5,12 +5,15 @@ use crate::cycle::{HYSTERESIS, Timing};
 use crate::layout::Fault;
 use crate::map::Mapped;
 use field::LEASE;
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use trace::counted;
 
 /// A lamp with this much to spare is promised to outlast a restart or a takeover.
 const TAKEOVER: Duration = Duration::from_millis(200);
+/// With less to spare than the median takeover, a lamp falls at ordinary ones.
+const USUAL_TAKEOVER: Duration = Duration::from_millis(120);
 
 fn ms(count: usize) -> Duration {
     Duration::from_millis(count as u64)
@@ -58,10 +61,12 @@ pub fn timing(device: &Mapped, channel: &Channel, period: Duration) -> Result<Ti
 }
 
 /// Gives what the user should know of a map that keeps its deadlines.
-pub fn check(device: &Mapped, channel: &Channel, timing: &Timing) -> Result<Vec<Fault>, Fault> {
+pub fn check(device: &Mapped, channel: &Channel, timing: &Timing) -> Result<Option<Fault>, Fault> {
     check_lease(channel, timing)?;
-    let notes = [check_lamps(channel, timing)?, check_watchdog(device, channel, timing)?];
-    Ok(notes.into_iter().flatten().collect())
+    let note = check_lamps(channel, timing)?;
+    check_watchdog(device, channel, timing)?;
+    check_feeders(channel)?;
+    Ok(note)
 }
 
 fn check_lease(channel: &Channel, timing: &Timing) -> Result<(), Fault> {
@@ -90,17 +95,15 @@ fn check_lamps(channel: &Channel, timing: &Timing) -> Result<Option<Fault>, Faul
     let (driver, limit) = (&channel.outputs.driver, channel.outputs.driver.max_age());
     // The limits at which a lamp is accepted, and at which it outlasts every takeover.
     let needs = |stream, timing: &Timing| {
-        let calm = driver.planned_age(stream).max(HYSTERESIS) + timing.margin();
-        if driver.is_sole(stream) {
-            return [calm, calm + TAKEOVER];
+        let age = driver.planned_age(stream).max(HYSTERESIS);
+        match driver.is_sole(stream) {
+            true => [age, age + TAKEOVER].map(|it| it + timing.margin()),
+            false => [(age + USUAL_TAKEOVER).max(TAKEOVER), age + TAKEOVER]
+                .map(|it| it + timing.margin() + start(channel, timing)),
         }
-        // A gateway with nothing to read connects only once it leads.
-        let start = if channel.units.is_empty() { timing.connecting() } else { Duration::ZERO };
-        [calm.max(timing.margin() + TAKEOVER) + start, calm + TAKEOVER + start]
     };
     let points = channel.outputs.lamp_points();
-    let Some(point) = points.min_by_key(|it| std::cmp::Reverse(needs(it.state.stream, timing)))
-    else {
+    let Some(point) = points.min_by_key(|it| Reverse(needs(it.state.stream, timing))) else {
         return Ok(None);
     };
     let (name, stream) = (&point.name, point.state.stream);
@@ -130,43 +133,73 @@ fn check_lamps(channel: &Channel, timing: &Timing) -> Result<Option<Fault>, Faul
     if is_refused { Err((point.line, cause)) } else { Ok(Some((point.line, cause))) }
 }
 
+/// A standby's gateway with nothing to read connects only once it leads.
+fn start(channel: &Channel, timing: &Timing) -> Duration {
+    if channel.units.is_empty() { timing.connecting() } else { Duration::ZERO }
+}
+
+/// A watchdog must outlast a cycle and a takeover, and put a dead gateway's lamps out before they are too old.
 fn check_watchdog(
     Mapped { server, limits, .. }: &Mapped,
     channel: &Channel,
     timing: &Timing,
-) -> Result<Option<Fault>, Fault> {
-    let (driver, points) = (&channel.outputs.driver, channel.outputs.lamp_points());
-    let point = points.min_by_key(|it| driver.is_sole(it.state.stream));
-    let (Some(point), Some(watchdog)) = (point, limits.watchdog_ms) else { return Ok(None) };
-    // The last leader's gateway writes on for a lease.
-    let handover = match (driver.is_sole(point.state.stream), channel.units.is_empty()) {
-        (true, _) => Duration::ZERO,
-        (false, false) => TAKEOVER - LEASE,
-        (false, true) => TAKEOVER - LEASE + timing.connecting(),
+) -> Result<(), Fault> {
+    let (driver, points) = (&channel.outputs.driver, || channel.outputs.lamp_points());
+    let oldest = points().min_by_key(|it| Reverse(driver.planned_age(it.state.stream)));
+    let (Some(point), Some(watchdog)) = (oldest, limits.watchdog_ms) else { return Ok(()) };
+    let (name, age) = (&point.name, driver.planned_age(point.state.stream) + timing.answer);
+    let room = driver.max_age().saturating_sub(age + timing.write_gap() + start(channel, timing));
+    // The leader's gateway may die with its host. If there is no room for a slow takeover, the lamps' note says so.
+    let handover = match points().all(|it| driver.is_sole(it.state.stream)) {
+        true => Duration::ZERO,
+        false => room.clamp(USUAL_TAKEOVER, TAKEOVER) + start(channel, timing),
     };
-    let (least, limit) = (timing.write_gap() + handover, driver.max_age());
-    if ms(watchdog) < least {
-        let handover = match handover.as_millis() {
-            0 => String::new(),
-            time => format!(", and a takeover adds {time} ms"),
-        };
-        let cause = format!(
-            "`{}` misses the watchdog of {server}, which trips after {watchdog} ms: a cycle has \
-             {}{}{handover}. Set the device's watchdog, and `watchdog_ms`, to at least {}",
-            point.name,
+    let [least, age, limit, handover] =
+        [timing.write_gap() + handover, age, driver.max_age(), handover]
+            .map(|it| it.as_millis() as usize);
+    let cause = if watchdog < least {
+        let handover = (handover > 0).then(|| format!(", and a takeover adds {handover} ms"));
+        format!(
+            "`{name}` misses the watchdog of {server}, which trips after {watchdog} ms: a cycle has {}{}{}",
             requests(timing),
             spare(timing),
-            least.as_millis()
-        );
-        return Err((point.line, cause));
-    }
-    let note = format!(
-        "if this gateway dies or cannot reach {server}, its lamps stay lit for its `watchdog_ms` of \
-         {watchdog}, which is over the age limit of {} ms. The watchdog may be as short as {} ms",
-        limit.as_millis(),
-        least.as_millis()
+            handover.unwrap_or_default()
+        )
+    } else if age + watchdog > limit {
+        format!(
+            "`{name}` would outlast the lamps' age limit if this gateway died: it is {age} ms old when \
+             it is written, and the watchdog of {server} trips only {watchdog} ms later"
+        )
+    } else {
+        return Ok(());
+    };
+    let setting = match age + least <= limit {
+        true => format!("at least {least} and at most {}", limit - age),
+        false => format!("{least}, and raise --max-age-ms from {limit} to {}", age + least),
+    };
+    Err((
+        point.line,
+        format!("{cause}. Set the device's watchdog, and `watchdog_ms`, to {setting}"),
+    ))
+}
+
+/// Any write feeds a unit's watchdog. So if this host dies, the other host's writes would keep a lamp lit that no
+/// standby takes over.
+fn check_feeders(channel: &Channel) -> Result<(), Fault> {
+    let (outputs, driver) = (&channel.outputs, &channel.outputs.driver);
+    let points = (0..outputs.heads.len()).flat_map(|head| outputs.points(head));
+    let shared = points.filter(|it| !driver.is_sole(it.state.stream));
+    let shared = BTreeMap::from_iter(shared.map(|it| (it.place.unit, it)));
+    let mut lamps = outputs.lamp_points().filter(|it| driver.is_sole(it.state.stream));
+    let Some((lamp, other)) = lamps.find_map(|it| Some((it, shared.get(&it.place.unit)?))) else {
+        return Ok(());
+    };
+    let cause = format!(
+        "`{}` has no standby, and would stay lit for good if this host died, since the other host's writes \
+         of `{}` on line {} would feed its unit's watchdog. Put it on another unit, or give it a standby",
+        lamp.name, other.name, other.line
     );
-    Ok((ms(watchdog) > limit).then_some((point.line, note)))
+    Err((lamp.line, cause))
 }
 
 fn requests(timing: &Timing) -> String {

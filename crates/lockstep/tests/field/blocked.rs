@@ -60,7 +60,7 @@ fn a_full_stderr_holds_up_neither_scans_nor_a_drivers_end() {
     let device = Device::new(Limits { addresses: 1, ..Limits::default() }).unwrap();
     let address = device.listen(0).unwrap();
     let rows = format!(
-        "aspect,{address},coil,0,Green\naspect,{address},holding,9,,Red=1 Green=2,5,100,500"
+        "aspect,{address},coil,0,Green\naspect,{address},holding,9,,Red=1 Green=2,5,100,280"
     );
     site.write(
         "map.csv",

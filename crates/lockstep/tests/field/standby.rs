@@ -46,10 +46,8 @@ fn each_host_has_its_driver_and_only_the_leaders_gets_values() {
         host("third", 3, "controllers = []"),
     ];
     site.write("hosts.toml", &hosts.concat());
-    // A new driver rightly puts its lamp out if it has not heard of the other host's within the age limit.
     site.ok(&format!(
-        "bundle model.lus --placement placement.csv --hosts hosts.toml --out b {DECLARED} \
-         --max-age-ms 4000"
+        "bundle model.lus --placement placement.csv --hosts hosts.toml --out b {DECLARED}"
     ));
     let [main, _spare, _third] =
         ["main", "spare", "third"].map(|name| site.spawn(&format!("host b/hosts/{name}")));
@@ -71,10 +69,7 @@ fn each_host_has_its_driver_and_only_the_leaders_gets_values() {
     assert_eq!(first, json!({"event": "stale", "stream": "aspect", "standby": true}));
 
     drop(main);
-    // A lamp that has already fallen, as on a busy machine, is not given its safe value again.
-    let parting = home.until(|line| line["standby"] == true);
-    let left = parting.iter().rfind(|line| line.get("value").is_some());
-    assert!(left.is_some_and(is_safe), "the lamp is left at {left:?}");
+    home.until(|line| line["safe"] == true && line["standby"] == true);
     let red = spare.until(is_live("Red")).pop().unwrap();
     assert!(red["tick"].as_u64() > green["tick"].as_u64());
     spare.scan(CLEAR);

@@ -156,6 +156,8 @@ struct Tally {
     /// The time that those answers took.
     answering: Duration,
     has_missed: bool,
+    /// How many sound units have fallen silent in it, and in the cycle before.
+    deaths: [u32; 2],
 }
 
 pub struct Cycle {
@@ -180,6 +182,8 @@ pub struct Cycle {
     tally: Tally,
     /// How many cycles in a row were slower than declared, and too slow for the lamps' margin.
     slow_cycles: [u32; 2],
+    /// Whether the present scan serves only to find out if its unit is alive.
+    is_scan_withheld: bool,
     is_ending: bool,
 }
 
@@ -203,6 +207,7 @@ impl Cycle {
             jobs: VecDeque::new(),
             tally: Tally::default(),
             slow_cycles: [0; 2],
+            is_scan_withheld: false,
             is_ending: false,
         }
     }
@@ -364,6 +369,7 @@ impl Cycle {
 
     fn begin_cycle(&mut self, now: Duration, image: &mut impl Image) {
         let last = std::mem::take(&mut self.tally);
+        self.tally.deaths[1] = last.deaths[0];
         self.timing.writes = last.writes.max(self.plan.timing.writes);
         self.timing.reads = last.reads.max(self.plan.timing.reads);
         self.judge_speed(&last, image);
@@ -403,7 +409,16 @@ impl Cycle {
         let mut reads = Vec::new();
         match job {
             Job::Write { block, has_spare, .. } => self.ask_write(block, has_spare, now, image),
-            Job::Scan(unit) if self.units.may_read(unit, now) => reads = image.begin_scan(unit),
+            Job::Scan(unit) if self.units.may_read(unit, now) => {
+                reads = image.begin_scan(unit);
+                // While units die together, a lease that has run out would only run out again.
+                let end = now + reads.len() as u32 * self.timing.answer;
+                self.is_scan_withheld =
+                    self.tally.deaths.iter().sum::<u32>() > 1 && end > self.units.lease_end(unit);
+                if !self.is_scan_withheld {
+                    self.units.note_scan(unit, now);
+                }
+            }
             Job::Scan(_) => {}
             Job::Read(span) => self.ask(Request::read(self.transaction, span), 0..0),
             // The slot's time has gone on that miss.
@@ -515,7 +530,7 @@ impl Cycle {
                 }
                 None
             }
-            Answer::Done(words) if is_believed && !is_spare => {
+            Answer::Done(words) if is_believed && !is_spare && !self.is_scan_withheld => {
                 image.take(span, &words);
                 None
             }
@@ -551,6 +566,7 @@ impl Cycle {
         }
         self.pass(asked, Some(Failure::Lost));
         self.tally.has_missed = true;
+        self.tally.deaths[0] += u32::from(!self.units.is_silent(unit));
         self.units.note_miss(unit, asked.request.is_write, self.number);
         let mut jobs = std::mem::take(&mut self.jobs);
         jobs.retain(|job| match *job {

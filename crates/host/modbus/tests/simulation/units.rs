@@ -29,19 +29,15 @@ fn thirty_lamps_that_change_at_once_cost_no_lease() {
 }
 
 #[test]
-fn units_that_die_together_cost_a_sound_one_only_one_time_out_each_even_after_a_slow_answer() {
+fn units_that_die_together_cost_a_sound_unit_one_substitute_even_after_a_slow_answer() {
     for (sound, start) in (0..16).flat_map(|sound| (0..48).step_by(5).map(move |it| (sound, it))) {
         let (mut world, mut slow) = (World::new(SIXTEEN), Some(Fault::Slow(29)));
         world.misbehave(move |it| slow.take_if(|_| it.unit == 10));
         world.run(100 + start);
         world.device.dead.extend((0..16).filter(|&it| it != sound));
         world.run(5_000);
-        let reads = Vec::from_iter(world.sent.iter().filter(|it| it.unit == sound).map(|it| it.at));
-        let ages = reads.windows(2).map(|pair| pair[1] + 3 - pair[0]);
-        let ages = Vec::from_iter(ages.skip_while(|&age| age <= LEASE));
-        // The sound unit's own read may lie among the time-outs.
-        let long = ages.iter().take(2).filter(|&&age| age > LEASE).sum::<u64>();
-        assert!(long <= 15 * 30 + 19 * 3 && ages[2..].iter().all(|&age| age <= LEASE), "{ages:?}");
+        let Seen { lapses, oldest, .. } = world.field.units[usize::from(sound)];
+        assert!(lapses == 1 && oldest <= 16 * 30 + 19 * 3, "{lapses}, of up to {oldest} ms");
     }
 }
 

@@ -90,6 +90,8 @@ pub struct Seen {
     last_scan: Option<u64>,
     last_write: Option<u64>,
     pub scans: u32,
+    /// How often its lease has run out.
+    pub lapses: u32,
     /// The greatest age of its latest reading, and its longest time with no write.
     pub oldest: u64,
     pub unfed: u64,
@@ -310,6 +312,7 @@ impl Field {
             lamp.until[usize::from(lamp.saved)] = self.now + self.life;
         }
         for unit in &mut self.units {
+            unit.lapses += u32::from(unit.last_scan == Some(self.now - LEASE - 1));
             unit.oldest = unit.oldest.max(unit.last_scan.map_or(0, |began| self.now - began));
             unit.unfed = unit.unfed.max(unit.last_write.map_or(0, |at| self.now - at));
         }

@@ -14,7 +14,7 @@ fn a_map_that_leaves_a_time_open_or_misses_a_deadline_is_refused() {
     let lamps_of_units = |count| rows(count, |n| format!("\nx[{n}],coil,0,{}", n + 1));
     let (lease, limit) =
         (":2: `a[0]` misses the inputs' lease of 100", "misses the lamps' age limit");
-    let cases: [(String, &[&str]); 12] = [
+    let cases: [(String, &[&str]); 13] = [
         (
             "x[0],coil,0".into(),
             &[":2: no deadline", "`answer_ms`", "`timeout_ms`", "`watchdog_ms`"],
@@ -23,6 +23,7 @@ fn a_map_that_leaves_a_time_open_or_misses_a_deadline_is_refused() {
         ("x[0],coil,0,1,5,30".into(), &["give `watchdog_ms`"]),
         ("x[0],coil,0,1,30,30,500".into(), &["a `timeout_ms` above its `answer_ms` of 30"]),
         ("x[0],coil,0,1,20,50,30".into(), &[":2: `x[0]` misses the watchdog", "to at least 40"]),
+        ("x[0],coil,0,1,20,50,4950".into(), &[":2: `x[0]` would outlast", "at most 4"]),
         (
             format!("x[0],coil,0,1,1,3000,5000{}", lamps_of_units(3)),
             &[limit, "3 time-outs of 3000"],
@@ -62,7 +63,7 @@ fn an_age_limit_that_leaves_no_time_for_a_slow_request_is_refused() {
     let model = "node main() returns (x: bool); let x = true; tel";
     let (site, _run) = hut(model, "x", "x,false", "--max-age-ms 300");
     let (device, address) = device(Limits::default());
-    let start = |timeout| gateway(&site, address, &format!("{HEADER}\nx,coil,0,1,1,{timeout},300"));
+    let start = |timeout| gateway(&site, address, &format!("{HEADER}\nx,coil,0,1,1,{timeout},100"));
     start(250).expect(2, ".csv:2: `x` misses the lamps' age limit");
     let _gateway = start(50);
     await_words(&device, RED, &[1]);
@@ -73,7 +74,7 @@ fn each_lamp_is_judged_by_its_own_planned_age_also_after_a_resume() {
     let (site, (device, address)) = (near_and_far(), device(Limits::default()));
     // The margin is 12 ms more than the time-out.
     let start = |timeout, rows| {
-        gateway(&site, address, &format!("{HEADER}\na,discrete,0,1,1,{timeout},300\n{rows}"))
+        gateway(&site, address, &format!("{HEADER}\na,discrete,0,1,1,{timeout},200\n{rows}"))
     };
     for _ in 0..2 {
         let run = site.spawn(&format!("{RUN} --safe safe.csv --field a --max-age-ms 430"));
@@ -98,7 +99,7 @@ fn each_lamp_is_judged_by_its_own_planned_age_also_after_a_resume() {
 #[test]
 fn a_switch_blinks_no_lamp_on_a_device_that_needs_a_wait_after_connecting() {
     let pair = Pair::new(Limits { connect_wait: ms(400), ..Limits::default() });
-    let map = |wait| format!("on,{HEADER}\nGreen,aspect,coil,1,1,1,150,2000,{wait}");
+    let map = |wait| format!("on,{HEADER}\nGreen,aspect,coil,1,1,1,150,1500,{wait}");
     // The shorter wait would do for one gateway, which has to connect only after a fault.
     for wait in [3_000, 1_000] {
         pair.gateway_of(0, &map(wait)).expect(2, ":2: `aspect` misses the lamps' age limit");
@@ -124,4 +125,22 @@ fn a_cycle_has_a_write_for_each_stretch_that_a_takeover_could_leave_it() {
     let map = format!("{HEADER}\na,discrete,0,1,20,60,500{}", String::from_iter(rows));
     let map = write_map(&site, address, &map);
     site.expect(2, "up to 4 writes", &format!("modbus --dir run --map {map} --instance home"));
+}
+
+#[test]
+fn a_map_whose_lamp_would_fall_at_an_ordinary_takeover_is_refused() {
+    let model = "node main(a: bool) returns (x: bool); let x = a; tel";
+    let (site, _run) = hut(model, "a x", "x,false", "--field a --standby");
+    let (_device, address) = device(Limits::default());
+    for (times, cause) in [
+        ("20,260,300", "`x` misses the lamps' age limit"),
+        (
+            "20,60,200",
+            "a takeover adds 200 ms. Set the device's watchdog, and `watchdog_ms`, to at least 260",
+        ),
+    ] {
+        let map =
+            write_map(&site, address, &format!("{HEADER}\na,discrete,0,1,{times}\nx,coil,0,1"));
+        site.spawn(&format!("modbus --dir run --map {map} --instance home")).expect(2, cause);
+    }
 }

@@ -7,7 +7,7 @@ use crate::support::until_met;
 
 const LATE: Duration = ms(2_900);
 const TOGETHER: &str = "signal,table,address,on,unit,answer_ms,timeout_ms,watchdog_ms
-aspect,coil,0,Red,1,1,3000,4000\naspect,coil,1,Green,1";
+aspect,coil,0,Red,1,1,3000,3200\naspect,coil,1,Green,1";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Loss {
@@ -113,7 +113,8 @@ fn a_late_write_of_a_gateway_that_was_killed_leaves_no_green() {
 #[test]
 fn a_late_write_from_before_a_switch_leaves_no_green() {
     let pair = Pair::new(Limits::default());
-    let gateways = [0, 1].map(|side| pair.gateway_of(side, &TOGETHER.replace("3000", "1500")));
+    let map = TOGETHER.replace("3000,3200", "1500,1700");
+    let gateways = [0, 1].map(|side| pair.gateway_of(side, &map));
     let old = pair.settle().last().unwrap().port;
     lose(&pair.device, GREEN, Fault::Held(ms(1_400)));
     pair.switch();

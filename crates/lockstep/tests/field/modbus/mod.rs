@@ -15,6 +15,7 @@ mod random;
 mod records;
 mod timing;
 mod units;
+mod watchdogs;
 
 use crate::support::{Background, Sandbox, eventually, signal};
 use crate::{DECLARED, RUN, sandbox};
@@ -99,9 +100,9 @@ fn device(limits: Limits) -> (Device, SocketAddr) {
 }
 
 /// The times of a device that has room for a busy machine, and that fit the default age limit.
-const TIMES: &str = "1,150,500";
+const TIMES: &str = "1,150,290";
 /// Several units must time out within the lease.
-const TIMES_OF_UNITS: &str = "1,60,500";
+const TIMES_OF_UNITS: &str = "1,60,290";
 
 /// Gives each device of a map the usual times, unless the map has any.
 fn timed(map: &str) -> String {

@@ -125,24 +125,11 @@ fn a_green_is_not_left_to_a_leader_whose_gateway_cannot_reach_the_lamp() {
 fn a_lamp_follows_the_lead_on_a_device_that_takes_one_connection() {
     let pair = Pair::new(Limits { connections: 1, ..Limits::default() });
     let _gateways = [0, 1].map(|side| pair.gateway(side));
-    let takeovers = || {
-        let events = pair.site.events("run").into_iter().filter(|it| it["kind"] == "takeover");
-        Vec::from_iter(events.map(|it| it["text"].to_string()))
-    };
-    let writer = || {
-        // A switch that is slow leaves enough of the old gateway's writes to pass for settled.
-        pair.device.take_record();
-        pair.settle().last().unwrap().port
-    };
-    // A busy machine may cause takeovers of its own, and the lamp must follow those too.
-    eventually("the switch is the only takeover", || {
-        let (before, old) = (takeovers().len(), writer());
-        pair.switch();
-        let (new, all) = (writer(), takeovers());
-        let mut later = all.iter().rev().take_while(|it| !it.contains("switched on purpose"));
-        assert!(!later.any(|it| it.contains("lacked a driver")), "a gateway gave the lead back");
-        (all.len() == before + 1).then(|| assert_ne!(new, old))
-    });
+    let old = pair.settle().last().unwrap().port;
+    pair.switch();
+    // Or the old gateway's writes from before the switch could pass for settled.
+    pair.device.take_record();
+    assert_ne!(pair.settle().last().unwrap().port, old);
 }
 
 /// Its instance may be dead by then, and the other's gateway at work, although the lead is not yet in doubt.

@@ -120,7 +120,7 @@ fn a_gateway_that_wakes_in_mid_cycle_writes_no_old_green() {
     let (device, address) = device(Limits::default());
     // Half of each cycle goes on the counter, and the lamp's turn comes after that.
     device.delay(Delays { write: ms(30), ..Delays::default() });
-    let map = "signal,table,address,on,type,answer_ms,timeout_ms,watchdog_ms\ncount,holding,0,,u16,35,100,500\naspect,coil,0,Red\naspect,coil,1,Green";
+    let map = "signal,table,address,on,type,answer_ms,timeout_ms,watchdog_ms\ncount,holding,0,,u16,35,100,400\naspect,coil,0,Red\naspect,coil,1,Green";
     let gateway = gateway(&site, address, map);
     for round in 0..6 {
         await_words(&device, RED, &[0, 1]);

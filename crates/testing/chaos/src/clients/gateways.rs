@@ -114,6 +114,9 @@ impl Gateway {
                 manifest.inputs[input].column.name
             );
         }
+        // The longest that the gateway accepts.
+        let oldest = driven.streams.iter().filter_map(|&it| clients.lives_ms.get(it)).min();
+        let watchdog = oldest.map_or(0, |life| life.saturating_sub(1)).min(60_000);
         let mut addresses = BTreeMap::new();
         for (number, &stream) in driven.streams.iter().enumerate() {
             let trace::Column { name, kind } = &manifest.streams[stream].column;
@@ -124,7 +127,7 @@ impl Gateway {
                     Entry::Vacant(new) => *new.insert(device.listen(0)?),
                 };
             let coil = coils.iter().position(|&it| it == number).expect("each lamp has a coil");
-            map += &format!("{name},{address},coil,{coil},{lit},1,100,500\n");
+            map += &format!("{name},{address},coil,{coil},{lit},1,60,{watchdog}\n");
         }
         let ports = addresses.into_values().chain([address]).map(|it| it.port()).collect();
         let path = record.dir.join(format!("map-{instance}.csv"));
