@@ -59,7 +59,7 @@ A late sample shows less than the whole of a freeze. But a receipt's clock was r
 its slips. We had feared a round trip on every age. Three things pay for it: the first receipt answers a call, where a commit took two; a call with a late answer is repeated; and a link no longer adds the recorders' later slips.
 
 Seed 269 then passed, but 3 of 4,000 seeds had ages up to 41 ms too low. A restarted clock whose random zero lay under a year *behind* the last one passed for a late sample, so its echo did not wait. That is one restart in 2,000.
-A loss of over 4.7 hours now counts as a new boot, as it did for echoes.
+A loss of over 4.7 hours now counts as a new boot, as it did for echoes. All 4,000 seeds pass.
 
 The mean peak at a kill, in ms, by `a_takeover_keeps_the_last_streams_age_within_bounds_on_quick_and_slow_disks`. The middle column is from the table above, whose harness differs a little.
 

@@ -70,7 +70,22 @@ pub fn await_driver_named(site: &Sandbox) {
 
 /// Flips the lowest bit of each copy of the word in turn. Gives the last lines of the drivers that noticed.
 fn flip_each_copy(word: u64) -> Vec<Value> {
-    let bench = Bench::new();
+    let (bench, mut ends) = (Bench::new(), Vec::new());
+    // Each driver has its dead copies elsewhere, so one sweep may pass a live copy by.
+    for _ in 0..6 {
+        let noticed = sweep(&bench, word);
+        let has_hit_both_channels = noticed.len() >= 2;
+        ends.extend(noticed);
+        if has_hit_both_channels {
+            bench.assert_no_false_reading();
+            await_driver_named(&bench.site);
+            return ends;
+        }
+    }
+    panic!("no sweep was noticed in two copies: {ends:?}")
+}
+
+fn sweep(bench: &Bench, word: u64) -> Vec<Value> {
     let trials = Vec::from_iter((0..).map_while(|copy| {
         bench.trial(|memory| {
             let pages = memory.data().unwrap();
@@ -79,8 +94,6 @@ fn flip_each_copy(word: u64) -> Vec<Value> {
             Vec::from_iter(copies.nth(copy).map(|(address, _)| (address, 1)))
         })
     }));
-    bench.assert_no_false_reading();
-    await_driver_named(&bench.site);
     let has_noticed =
         |it: &(String, Value)| it.0.contains("channels differ") || it.1["event"] == "stale";
     trials.into_iter().filter(has_noticed).map(|it| it.1).collect()

@@ -88,7 +88,7 @@ fn a_map_may_have_a_title_notes_and_hexadecimal_numbers() {
     let (site, (device, address)) = (sandbox(""), device(Limits::default()));
     let map = format!(
         "\u{feff}Hut 7;I/O list\r\n\r\nSignal;Device;Table;Address;On;Notes;# terminal;Spare;Max bits;Answer ms;Timeout ms;Watchdog ms\r\n\
-         track;{address};Discrete;0x3;FALSE;\"relay; up if clear\";X1;;8;5;100;500\r\n\
+         track;{address};Discrete;0x3;FALSE;\"relay; up if clear\";X1;;8;5;100;280\r\n\
          aspect;{address};COIL;0;red\r\naspect;{address};coil;1.0;Green\r\n;;;;;to be wired\r\n"
     );
     site.write("map.csv", &map);
