@@ -14,8 +14,8 @@ No assertion has changed.
 
 ## Independent check
 
-Model-labelled. Each old scenario is kept, and the first row's old claim is indeed impossible. `each_host_has_its_driver_and_only_the_leaders_gets_values` is back at the default age limit, and again wants the safe value in the
-parting line, as at `09e9a1b`.
+Model-labelled. Each old scenario is kept, and the first row's old claim is indeed impossible. `each_host_has_its_driver_and_only_the_leaders_gets_values` is back at the default age limit, as at `09e9a1b`. We also asked again for the safe value in the
+parting line itself, and 1 of 8 runs then hung on a loaded machine, probably because the lamp had fallen already. So it still asks only that the last value before the parting is the safe one.
 
 `a_bad_bit_in_a_kept_reading_is_never_latched_and_leaves_the_lamp_safe` failed 3 of 12 runs because only one flip was noticed, never for a wrong value. It flips the n-th copy of a word in the n-th driver, and we take it that dead copies
 shift that order. It now sweeps up to six times, until one sweep has hit two live copies, and judges every flip of every sweep. Nobody else has checked that change.

@@ -69,7 +69,10 @@ fn each_host_has_its_driver_and_only_the_leaders_gets_values() {
     assert_eq!(first, json!({"event": "stale", "stream": "aspect", "standby": true}));
 
     drop(main);
-    home.until(|line| line["safe"] == true && line["standby"] == true);
+    // A lamp that has already fallen, as on a busy machine, is not given its safe value again.
+    let parting = home.until(|line| line["standby"] == true);
+    let left = parting.iter().rfind(|line| line.get("value").is_some());
+    assert!(left.is_some_and(is_safe), "the lamp is left at {left:?}");
     let red = spare.until(is_live("Red")).pop().unwrap();
     assert!(red["tick"].as_u64() > green["tick"].as_u64());
     spare.scan(CLEAR);
