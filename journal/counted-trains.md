@@ -37,12 +37,13 @@ each second, at the mean host and at the busiest. All ran at 49.7 Hz or more.
 
 | Tracks | `line` | `junctions` |
 |---|---|---|
-| No safe values, so no reports | 1,449 and 2,091 | 2,068 and 3,410 |
-| Empty: one exchange a second | 1,470 and 2,144 | 2,112 and 3,464 |
-| A train of 2 s on every track every 8 s | 1,507 and 2,245 | 2,130 and 3,441 |
-| Every standby's sensors stuck: 25 exchanges a second | 1,721 and 2,873 | 2,289 and 3,452 |
+| No safe values, so no reports | 1,453 and 2,097 | 2,069 and 3,425 |
+| Empty: one exchange a second | 1,474 and 2,150 | 2,117 and 3,462 |
+| A train of 2 s on every track every 8 s | 1,474 and 2,159 | 2,107 and 3,464 |
+| The same as first built, with ten exchanges a second under each train | 1,507 and 2,245 | 2,130 and 3,441 |
+| Every standby's sensors stuck: 25 exchanges a second | 1,727 and 2,870 | 2,302 and 3,458 |
 
-So busy tracks cost the mean host 3 to 4%. The heartbeat was not built. It would have been 50 exchanges a second, twice the last row's. The planner does not count these datagrams, and sends them directly unless
+So busy tracks cost the mean host under 2%. The heartbeat was not built. It would have been 50 exchanges a second, twice the last row's. The planner does not count these datagrams, and sends them directly unless
 the two segments already have a route.
 
 ## Speed
@@ -61,7 +62,7 @@ Those are all changes of value. That a train takes the leader's very next tick i
 ## The model check
 
 `field/model_check.rs` runs the real rules on one integer input. Beyond the abstract model, it has the cap, restores, rows that are lost after their ledger was logged, sources that are only presumed live,
-the `valid` flag, and the real `Move`. The wider run has 11 sets of bounds and 43 million states, and takes ten minutes. A move of both sources with two trains was covered only by random histories, and records only by the
+the `valid` flag, and the real `Move`. The wider run has 11 sets of bounds and 47 million states, and takes over ten minutes. A move of both sources with two trains was covered only by random histories, and records only by the
 simulator. Ten still wider runs at once ran out of 20 GB.
 
 We removed twelve rules in turn, and the quick runs caught eleven. They miss a break that keeps the other source's mark, which the abstract model catches with two trains, an outage and a break.
