@@ -158,6 +158,7 @@ outdated, with the test that keeps its scenario.
 | [log-model-check](log-model-check.md) | How is the log's real code model-checked, and how deep? |
 | [fault-checking](fault-checking.md) | How are the promises checked from outside, and what did that find? |
 | [chaos-for-takeovers-and-restores](chaos-for-takeovers-and-restores.md) | What did faults during takeovers, restores and changes find? |
+| [lost-writes-in-chaos](lost-writes-in-chaos.md) | How are power cuts and failed fsyncs injected without root? |
 | [trains-in-chaos](trains-in-chaos.md) | How is a missed or an invented train told from outside, when any node may stall? |
 | [checking-trains](checking-trains.md) | Does an outside checker find a train missed, merged or repeated? |
 | [outside-check](outside-check.md) | Do the promises hold under an oracle that shares nothing with the product? |

@@ -308,3 +308,6 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [Two kinds of train are not counted](n-trains-that-are-not-counted.md)
 - [N3: commands that had timed out were carried out later, and out of order](n3-commands-outlive-their-clients.md)
 - [U1, N8, N6 and U6: declarations under which a sensor or a lamp could lie](u1-declarations-that-lie.md)
+- [New, and open: two needless stops that whole scans cause](n-crossed-drivers-and-long-waits.md)
+- [A change passed over a property that it broke](n-property-loses-its-history.md)
+- [New: the other host's writes keep a dead gateway's Green lit](n-split-leads-feed-one-watchdog.md)
