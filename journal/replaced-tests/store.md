@@ -15,3 +15,8 @@ Each old test was expected to fail. Each new one keeps the scenario, and passes.
 | `so_it_is_for_a_bookmark_of_the_last_release` | `a_bookmark_of_the_last_release_is_told_after_a_prune_that_all_its_ticks_are_uncompared` | The client must be told the exact range, on its own history and on two others. |
 
 `old_ticks_go_from_the_bundle_of_a_restored_host_too` was possible, and now passes. It waits for the supervisor in place of two more floors, and demands that all restored volumes are gone, where it had demanded one.
+
+## The simulator's judge of a refusal
+
+A date no longer decides between two histories, so seed 76 of `every_promise_holds_under_faults` now ends undecided. The judge had accepted that only for an even fork within one epoch. It now also accepts it
+if two disks have each been written in an era that the other does not know, and both know the third's last used era. Any other such refusal still counts as a stall. No seed or limit has changed.

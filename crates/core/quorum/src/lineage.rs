@@ -93,7 +93,7 @@ impl Lineage {
     }
 
     /// The last era in which a writer has had any of these logs.
-    pub(crate) fn last_used(&self, logs: impl Iterator<Item = Rank>) -> Epoch {
+    pub fn last_used(&self, logs: impl Iterator<Item = Rank>) -> Epoch {
         let used = |log: Rank| {
             let era = self.eras.iter().rfind(|era| era.id <= log.epoch)?;
             Some(if era.id == log.epoch { era.last_used } else { era.id })

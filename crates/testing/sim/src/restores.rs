@@ -61,13 +61,13 @@ impl Cluster {
         seats(zone).into_iter().filter_map(|node| self.recorder(node)?.recorder.era()).max()
     }
 
-    /// The zones that any recorder says are old, or rightly says have two branches that may have been saved.
+    /// The zones that any recorder says are old, or rightly says have two branches or histories that may have been saved.
     pub fn old_zones(&mut self) -> BTreeSet<u32> {
         let recorders = Vec::from_iter((0..self.zones()).flat_map(seats));
         let old = |node| match self.phase(node) {
             Some(RecorderPhase::Outdated { zones }) => zones,
             Some(RecorderPhase::Undecided { mut zones }) => {
-                zones.retain(|&zone| self.has_even_fork(zone));
+                zones.retain(|&zone| self.has_even_fork(zone) || self.has_rival_histories(zone));
                 zones
             }
             _ => Vec::new(),
@@ -79,6 +79,24 @@ impl Cluster {
         let (logs, disks) =
             (self.wiring.recorders[SEATS * zone as usize].logs.len(), self.back_up(zone));
         (0..logs).any(|log| crate::even_fork::is_even_fork(&disks, log))
+    }
+
+    /// Whether two disks have each been written in an era that the other does not know. The third is from before
+    /// those two parted, so it makes no majority.
+    fn has_rival_histories(&mut self, zone: u32) -> bool {
+        let logs = self.wiring.recorders[SEATS * zone as usize].logs.len();
+        let disks = self.back_up(zone).map(|mut disk| {
+            let lineage = disk.lineage().expect("only commits fail");
+            let ranks = (0..logs).map(|log| disk.meta(log).expect("only commits fail").rank());
+            (lineage.last_used(ranks), lineage)
+        });
+        let follows = |one: usize, other: usize| disks[one].1.knows(disks[other].0);
+        [[0, 1, 2], [0, 2, 1], [1, 2, 0]].into_iter().any(|[one, other, third]| {
+            !follows(one, other)
+                && !follows(other, one)
+                && follows(one, third)
+                && follows(other, third)
+        })
     }
 
     /// What the run would hold if it were stopped now and read, or None if that is refused. It fails
