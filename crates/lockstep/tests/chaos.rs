@@ -107,6 +107,15 @@ fn bad_memory_and_bad_processors_give_no_wrong_value_and_no_lasting_stall() {
 }
 
 #[test]
+fn bad_memory_in_a_recorder_gives_no_wrong_value_and_no_lasting_stall() {
+    let report = keeps_every_promise(
+        &Sandbox::new(),
+        "--kind line --controllers 6 --rounds 0 --outage 0 --faults 10 --only flip-recorder -- --random-inputs",
+    );
+    assert_eq!(report["faults"].as_object().unwrap().len(), 1);
+}
+
+#[test]
 fn the_rate_before_and_after_the_faults_is_judged_only_on_request() {
     let sandbox = Sandbox::with_passing_loop();
     keeps_every_promise(

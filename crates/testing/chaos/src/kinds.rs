@@ -49,6 +49,7 @@ pub enum Fault {
     FlipController,
     FlipMedium,
     FlipFeeder,
+    FlipRecorder,
     FlipCode,
     BadProcessor,
     Restore,
@@ -146,6 +147,7 @@ impl Fault {
             Self::FlipController | Self::FlipCode | Self::BadProcessor => Role::fires,
             Self::FlipMedium => |role| role == Role::Medium,
             Self::FlipFeeder => |role| role == Role::Feeder,
+            Self::FlipRecorder => |role| role == Role::Recorder,
             _ => return None,
         })
     }
@@ -165,7 +167,7 @@ impl Fault {
             Self::DeleteLive | Self::OverwriteLive => 2,
             Self::MixedDisk | Self::DamagedDisk | Self::PauseSupervisor => 4,
             Self::FlipController | Self::FlipCode | Self::BadProcessor => 35,
-            Self::FlipMedium | Self::FlipFeeder => 12,
+            Self::FlipMedium | Self::FlipFeeder | Self::FlipRecorder => 12,
             Self::OldZone | Self::DeletePorts => 1,
             Self::Restore | Self::Rewind | Self::Change => 2,
             Self::KillDriver | Self::PauseDriver => 12,
