@@ -25,4 +25,11 @@ The first version could not export the ticks before a lost volume, since that vo
 ## Limits
 
 A volume does not name its history. Where no sound checkpoint or link leads to it, the salvage takes the chain whose values were stored last, by the recorders' clocks.
-A lost volume of an earlier plan with no checkpoint after it still fails the backup, and so does a zone whose disks are all from below another zone's floor.
+A backup describes the present model's columns, so it cannot end under an earlier model. It therefore fails if a volume of that model is lost and some column has not one tick of the present model left. `export` still reads all that is sound.
+
+## Two cases that the first version refused
+
+- **A lost volume of an earlier plan, with no checkpoint after it.** The state with which the next plan began is at the lost volume's own last tick, and a floor there still needs that volume.
+  The salvage now replays one tick from that state, and begins there. If it cannot, it ends in the earlier plan. `export` could not read that plan's sound volumes either, since the lost volume had the only link to them.
+- **A zone whose disks are all from below another zone's floor.** No tick then has all of its inputs, but the base has the model's whole state. So the backup begins at the floor, perhaps with no tick.
+  The first try kept the old zone's chain. The backup passed and its restore failed, because no volume below the floor is copied. That zone now gets an empty chain.

@@ -140,6 +140,11 @@ impl Sources {
         Self { shelves: shelves.into_iter().collect(), ..Self::default() }
     }
 
+    /// Of the volumes on its own shelves.
+    pub fn names(&self) -> BTreeSet<Name> {
+        self.shelves.iter().flat_map(Shelf::names).collect()
+    }
+
     /// Adds the hosts of a network, none of which is asked until [`Self::on`] names it.
     pub fn over(self, network: &net::Network) -> Self {
         let caller =

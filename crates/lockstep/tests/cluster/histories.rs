@@ -440,3 +440,36 @@ fn a_salvage_exports_zones_from_different_times_whole_and_restores_them_as_far_a
     site.await_more("restored", 10);
     site.ok("verify --dir restored");
 }
+
+#[test]
+fn a_salvage_restores_from_the_floor_if_a_zone_has_only_disks_from_below_it() {
+    let mut railway = Railway::begin();
+    railway.back_up_running(&NEAR, "old");
+    railway.await_more(20);
+    railway.set_occupied();
+    railway.await_more(10);
+    let counts = railway.site.ok("export --dir client count");
+    let (last, count) = counts.lines().last().unwrap().split_once(',').unwrap();
+    let [floor, count] = [last, count].map(|it| it.parse::<u64>().unwrap() + 1);
+    railway.await_more(10);
+    let host = eventually("a host can replay", || {
+        ALL.iter().map(|name| railway.site.path(name)).find_map(|dir| {
+            let bundle = deploy::HostBundle::open(&dir, &dir.join("data")).ok()?;
+            deploy::Cluster::of_host(&bundle.client_dir(), bundle.network).ok()
+        })
+    });
+    railway.site.set_floor_as(&host, "client", floor);
+    railway.put_back(&NEAR, "old", "data");
+    railway.cut_power(&ALL);
+    let site = &railway.site;
+    for name in ALL {
+        copy(&site.path(name).join("data"), &site.path("bundles/hosts").join(name).join("data"));
+    }
+    let next = format!("tick,count\n{floor},{count}\n");
+    assert!(site.ok("export --salvage --dir bundles count").starts_with(&next));
+    site.expect(0, "zone 0 ends before tick", "backup --salvage --dir bundles --out restored");
+    let _run = site.spawn("run model.lus --placement placement.csv --dir restored");
+    site.await_more("restored", 10);
+    assert!(site.ok("export --dir restored count").starts_with(&next));
+    site.ok("verify --dir restored");
+}

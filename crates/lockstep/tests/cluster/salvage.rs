@@ -106,3 +106,40 @@ fn a_salvage_begins_at_the_first_checkpoint_after_a_lost_volume() {
     site.await_more("restored", 10);
     site.ok("verify --dir restored");
 }
+
+#[test]
+fn a_salvage_begins_with_the_next_plan_if_the_last_volume_of_an_earlier_plan_is_lost() {
+    let site = recorded();
+    restore_and_run_to(&site, 70);
+    let tail = site.ok("export --dir run --from 61");
+    ["0a", "0b", "0c"].into_iter().for_each(|name| lose_volumes(&site, name, 52));
+    let reference = site.ok("reference model.lus --inputs inputs.csv");
+    assert!(site.ok("export --salvage --dir run --to 40").lines().eq(reference.lines().take(41)));
+    site.expect(0, "begins at tick 61", "backup --salvage --dir run --out restored");
+    assert_eq!(site.ok("export --dir restored"), tail);
+    site.ok("run model.lus --placement placement.csv --inputs inputs.csv --dir restored");
+    assert!(site.ok("export --dir restored").lines().skip(1).eq(reference.lines().skip(62)));
+}
+
+#[test]
+fn a_salvage_ends_in_an_earlier_plan_if_no_tick_is_left_after_its_lost_volume() {
+    let site = recorded();
+    restore_and_run_to(&site, 70);
+    for name in ["0a", "0b", "0c"] {
+        fs::remove_dir_all(disk(&site, name).join("store")).unwrap();
+        let shelf = Shelf::within(&disk(&site, name));
+        shelf
+            .names()
+            .filter(|it| it.reach > 49)
+            .for_each(|it| fs::remove_file(shelf.path(it)).unwrap());
+    }
+    assert_salvages(&site, 40);
+}
+
+/// Gives the run a second plan.
+fn restore_and_run_to(site: &Sandbox, ticks: u64) {
+    site.ok("backup --dir run --out copy");
+    fs::remove_dir_all(site.path("run")).unwrap();
+    fs::rename(site.path("copy"), site.path("run")).unwrap();
+    site.ok(&format!("{RUN} --inputs inputs.csv --ticks {ticks}"));
+}

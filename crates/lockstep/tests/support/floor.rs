@@ -31,8 +31,12 @@ impl Sandbox {
 
     /// Moves that of `run` in one step, as the checker would if it had left a checkpoint at this tick.
     pub fn set_floor(&self, tick: u64) {
-        let cluster = self.as_host();
-        let mut timeline = Timeline::new(&cluster);
+        self.set_floor_as(&self.as_host(), "run", tick);
+    }
+
+    /// The same for any host's cluster, which clients reach through `dir`.
+    pub fn set_floor_as(&self, cluster: &Cluster, dir: &str, tick: u64) {
+        let mut timeline = Timeline::new(cluster);
         let stored = base_before(&mut timeline, tick).unwrap().filter(|it| it.name().reach == tick);
         let base = stored.unwrap_or_else(|| {
             let settled = (tick, 0_u64, envelope(&mut timeline, tick));
@@ -44,7 +48,7 @@ impl Sandbox {
                 .archive
                 .seal(0.., &Seal::Floor { base: base.bytes().into(), name: base.name(), eras })
                 .ok()?;
-            self.floor("run").filter(|&it| it == tick)
+            self.floor(dir).filter(|&it| it == tick)
         });
     }
 }

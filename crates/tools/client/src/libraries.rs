@@ -2,7 +2,7 @@
 
 use deploy::Cluster;
 use deploy::past::Past;
-use volumes::{Library, Name};
+use volumes::{Column, Extent, Head, Library, Name};
 
 /// Shared among the zones.
 const CACHE_BYTES: usize = 128 << 20;
@@ -35,6 +35,37 @@ impl Libraries {
             outcome
         };
         at_once(past.inherited(self.0.len()), of_zone).into_iter().collect()
+    }
+
+    /// For a salvage: the last sound volume before a lost volume in one zone's chain of a chapter. The lost volume
+    /// may have had the only link to it, so it is looked for on the shelves.
+    pub fn last_before(
+        &self,
+        past: &Past,
+        (number, zone): (usize, u32),
+        lost: Name,
+    ) -> Option<Head> {
+        let (library, chapter) = (self.of(zone), &past.chapters[number]);
+        let earlier = past.chapters[..number].iter().flat_map(|it| &it.heads);
+        let reaches = earlier.map(|it| it.reach + 1).max().unwrap_or(0)..lost.reach;
+        let columns =
+            chapter.inputs.iter().chain(&chapter.streams).filter(|it| it.zone == zone).count();
+        let is_of_zone = |extent: Extent| {
+            let kept = match extent.column {
+                Column::Input(input) => chapter.inputs.get(input as usize),
+                Column::Output(output) => chapter.streams.get(output as usize),
+            };
+            kept.is_some_and(|it| it.zone == zone)
+        };
+        let may_be_in_chain = |head: &Head| {
+            let linked = library.numbered(chapter.heads[zone as usize], head.contents.number);
+            head.extents().count() == columns
+                && head.extents().all(is_of_zone)
+                && !linked.is_ok_and(|name| name != Some(head.name))
+        };
+        let names = library.sources().names().into_iter().filter(|it| reaches.contains(&it.reach));
+        let heads = names.filter_map(|name| library.head(name).ok()).filter(may_be_in_chain);
+        heads.max_by_key(|it| (it.extents().map(|it| it.last_ms).max(), it.contents.number))
     }
 
     /// Whether the best copy of a volume that is to be had is pruned.

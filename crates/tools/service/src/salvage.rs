@@ -5,23 +5,28 @@
 
 use crate::{Error, Resumption, Tell, WrongValue};
 use client::Libraries;
-use client::replay::{INTERVAL, base_before};
+use client::replay::{Envelope, INTERVAL, Replay, base_before};
 use client::timeline::Timeline;
 use deploy::Cluster;
-use deploy::past::Base;
+use deploy::past::{Base, Chapter, Kept};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use volumes::{Name, Shelf};
+use volumes::{Column, Extent, Head, Marks, Name, Run, Shelf, Volume};
 
 /// For a [salvaged](Cluster::salvaged) cluster. It says what it gives up.
 pub(crate) fn resumption(cluster: &Cluster, tell: Tell) -> Result<Resumption, Error> {
     let mut cluster = cluster.clone();
     loop {
         let mut ended = Resumption::ended(&cluster)?;
+        let has_logs = cluster.has_logs();
         let salvage = cluster.salvage.get_or_insert_default();
-        if let Some((name, zone)) = last_lost(&ended) {
+        end_at(last_chapter(&mut ended), |_| salvage.to);
+        if let Some((name, chapter, zone)) = last_lost(&ended) {
             let lost = volumes::Error::Lost(name);
             let Some(floor) = begin_after(&mut ended, name)? else {
-                if salvage.lost.insert(zone, name.reach) == Some(name.reach) {
+                if !has_logs || chapter + 1 < ended.past.chapters.len() {
+                    cluster = end_before(ended, (chapter, zone), name)?;
+                } else if salvage.lost.insert(zone, name.reach) == Some(name.reach) {
                     return Err(lost.into());
                 }
                 tell(&format!("{lost}, so zone {zone} ends before it"), 0, 0);
@@ -29,6 +34,7 @@ pub(crate) fn resumption(cluster: &Cluster, tell: Tell) -> Result<Resumption, Er
             };
             tell(&format!("{lost}, so the backup begins at tick {floor}"), 0, 0);
         }
+        begin_at_floor(&mut ended, tell)?;
         match Resumption::check(ended, false, tell) {
             Err(
                 Error::Unfounded { stream, tick } | Error::Differs(WrongValue { stream, tick }),
@@ -44,30 +50,129 @@ pub(crate) fn resumption(cluster: &Cluster, tell: Tell) -> Result<Resumption, Er
     }
 }
 
-/// The latest volume of a cluster's past of which no copy is sound, and its zone.
-fn last_lost(ended: &Cluster) -> Option<(Name, u32)> {
+/// The latest volume of a cluster's past of which no copy is sound, with its chapter and its zone.
+fn last_lost(ended: &Cluster) -> Option<(Name, usize, u32)> {
     let (libraries, mut last) = (Libraries::new(ended), None);
-    for (zone, &head) in ended.past.chapters.iter().flat_map(|it| (0..).zip(&it.heads)) {
-        volumes::walk(head, &mut |name, _| {
-            let sources = libraries.of(zone).sources();
-            let volume = (!name.is_below(ended.past.floor())).then(|| sources.volume(name))?;
-            volume.inspect_err(|_| last = last.max(Some((name, zone)))).ok()
-        });
+    for (number, chapter) in ended.past.chapters.iter().enumerate() {
+        for (zone, &head) in (0..).zip(&chapter.heads) {
+            volumes::walk(head, &mut |name, _| {
+                let sources = libraries.of(zone).sources();
+                let volume = (!name.is_below(ended.past.floor())).then(|| sources.volume(name))?;
+                volume.inspect_err(|_| last = last.max(Some((name, number, zone)))).ok()
+            });
+        }
     }
     last
 }
 
-/// Drops the history before the first checkpoint that needs nothing of a volume, and returns that one's tick.
+/// Drops the history before the first state that needs nothing of a volume, and returns the tick of that state.
 fn begin_after(ended: &mut Cluster, lost: Name) -> Result<Option<u64>, Error> {
     let ends = ended.past.chapters.iter().flat_map(|it| &it.heads).map(|head| head.reach);
     let (last, mut timeline) = (ends.max().unwrap_or(0), Timeline::new(ended));
+    let mut base = replayed_base(&mut timeline, lost.reach + 1);
     for tick in (lost.reach..last + INTERVAL).step_by(INTERVAL as usize) {
-        let base = base_before(&mut timeline, tick)?.filter(|it| lost.is_below(it.name().reach));
-        let Some(base) = base else { continue };
-        drop(timeline);
-        Shelf::within(ended.scratch.last().expect("it has ended").path()).put(&base)?;
-        Arc::make_mut(&mut ended.past).base = Some(Base { name: base.name(), zone: 0 });
-        return Ok(Some(base.name().reach));
+        if base.is_none() {
+            base = base_before(&mut timeline, tick)?.filter(|it| lost.is_below(it.name().reach));
+        }
     }
-    Ok(None)
+    drop(timeline);
+    base.map(|base| set_base(ended, &base).map(|()| base.name().reach)).transpose()
+}
+
+/// None unless the inputs that are left lead to this tick, as they may from the state with which a plan began.
+fn replayed_base(timeline: &mut Timeline, tick: u64) -> Option<Volume> {
+    let past = &timeline.cluster.past;
+    let last = past.chapters.last()?;
+    let mut ends = last.inputs.iter().map(|it| it.ticks.end).chain(last.least());
+    ends.all(|end| tick <= end).then_some(())?;
+    let edition = past.editions.iter().rposition(|it| it.from <= tick)?;
+    let mut replay = Replay::at(timeline, &past.editions, edition, tick).ok()?;
+    replay.advance(timeline, tick).ok()?;
+    let state = replay.checkpoint(timeline).ok()?.to_bytes(&replay.model);
+    let findings = [replay.earlier_findings, replay.findings].concat();
+    Some(Envelope { state, findings, rests_on: Vec::new() }.into_base(tick))
+}
+
+/// Gives up the ticks of a plan that has ended from a lost volume on, and all later plans.
+fn end_before(
+    mut ended: Cluster,
+    (number, zone): (usize, u32),
+    lost: Name,
+) -> Result<Cluster, Error> {
+    // A backup describes the columns of the present model.
+    if ended.past.chapters[number].edition + 1 < ended.past.editions.len() {
+        return Err(volumes::Error::Lost(lost).into());
+    }
+    let (head, shelf) =
+        (Libraries::new(&ended).last_before(&ended.past, (number, zone), lost), shelf(&ended));
+    let past = Arc::make_mut(&mut ended.past);
+    past.chapters.truncate(number + 1);
+    past.placements.retain(|&chapter, _| chapter <= number);
+    let chapter = &mut past.chapters[number];
+    let head = head.map_or_else(|| empty_chain(chapter, zone, &shelf), Ok)?;
+    let ends = HashMap::<_, _>::from_iter(head.extents().map(|it| (it.column, it.next)));
+    chapter.heads[zone as usize] = head.name;
+    end_at(chapter, |column| ends.get(&column).copied());
+    Ok(ended)
+}
+
+/// A chain for one zone of a chapter that ends where each column begins.
+fn empty_chain(chapter: &mut Chapter, zone: u32, shelf: &Shelf) -> Result<Head, Error> {
+    let own = columns(chapter).filter(|(_, kept)| kept.zone == zone);
+    let empty = own.map(|(column, kept)| {
+        (Extent { column, next: kept.ticks.start, last_ms: None, stop: None }, Run::default())
+    });
+    let volume = Volume::after(None, empty, Vec::new(), Marks::default());
+    shelf.put(&volume)?;
+    Ok(volume.head().expect("it is of ticks"))
+}
+
+/// Cuts each column for which `end` gives a tick.
+fn end_at(chapter: &mut Chapter, end: impl Fn(Column) -> Option<u64>) {
+    let mut least = u64::MAX;
+    for (column, Kept { ticks, stop, .. }) in columns(chapter) {
+        if let Some(end) = end(column).filter(|&end| end < ticks.end) {
+            (ticks.end, *stop, least) = (end.max(ticks.start), None, least.min(end));
+        }
+    }
+    chapter.closing.take_if(|(tick, _)| *tick > least);
+}
+
+/// The base has the whole state at the floor, so a zone whose disks end before the floor can go on from there.
+fn begin_at_floor(ended: &mut Cluster, tell: Tell) -> Result<(), Error> {
+    let (Some(base), floor) = (ended.past.base, ended.past.floor()) else { return Ok(()) };
+    let (shelf, chapter, mut zones) = (shelf(ended), last_chapter(ended), BTreeSet::new());
+    for (_, Kept { zone, ticks, stop, .. }) in columns(chapter) {
+        if ticks.end < floor && stop.is_none() {
+            *ticks = floor..floor;
+            zones.insert(*zone);
+        }
+    }
+    for zone in zones {
+        if chapter.heads[zone as usize].is_below(floor) {
+            chapter.heads[zone as usize] = empty_chain(chapter, zone, &shelf)?.name;
+        }
+        tell(&format!("zone {zone} ends before tick {floor}, where the kept history begins"), 0, 0);
+    }
+    let envelope = Envelope::of_base(&Timeline::new(ended), base)?;
+    set_base(ended, &envelope.into_base(floor))
+}
+
+fn set_base(ended: &mut Cluster, base: &Volume) -> Result<(), Error> {
+    shelf(ended).put(base)?;
+    Arc::make_mut(&mut ended.past).base = Some(Base { name: base.name(), zone: 0 });
+    Ok(())
+}
+
+fn shelf(ended: &Cluster) -> Shelf {
+    Shelf::within(ended.scratch.last().expect("it has ended").path())
+}
+
+fn last_chapter(ended: &mut Cluster) -> &mut Chapter {
+    Arc::make_mut(&mut ended.past).chapters.last_mut().expect("it has ended")
+}
+
+fn columns(chapter: &mut Chapter) -> impl Iterator<Item = (Column, &mut Kept)> {
+    let inputs = (0..).map(Column::Input).zip(&mut chapter.inputs);
+    inputs.chain((0..).map(Column::Output).zip(&mut chapter.streams))
 }

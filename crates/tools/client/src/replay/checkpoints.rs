@@ -33,6 +33,15 @@ impl Envelope {
         bytes
     }
 
+    /// A base that rests on no volume, for a history that begins anew at its tick.
+    pub fn into_base(self, tick: u64) -> Volume {
+        Found::settled(tick, self.state, self.findings).base()
+    }
+
+    pub fn of_base(timeline: &Timeline, base: Base) -> Result<Self, Error> {
+        Found::of_base(timeline, base).map(|found| found.envelope)
+    }
+
     /// Earlier releases wrote no checksum.
     fn read(bytes: &[u8]) -> Option<Self> {
         let (envelope, checksum) = postcard::take_from_bytes(bytes).ok()?;
@@ -54,6 +63,17 @@ impl Found {
     /// One that was stored with a whole chapter.
     fn settled(tick: u64, state: Vec<u8>, findings: Vec<Finding>) -> Self {
         Self { tick, plan: 0, envelope: Envelope { state, findings, rests_on: Vec::new() } }
+    }
+
+    fn base(&self) -> Volume {
+        Volume::base(self.tick, &postcard::to_stdvec(self).expect("a vector has room"))
+    }
+
+    fn of_base(timeline: &Timeline, Base { name, zone }: Base) -> Result<Self, Error> {
+        let (_, bytes) =
+            timeline.libraries.of(zone).sources().volume(name)?.files().pop_first().unzip();
+        let found = bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        Ok(found.ok_or(volumes::Error::Lost(name))?)
     }
 }
 
@@ -101,16 +121,12 @@ pub fn base_before(timeline: &mut Timeline, tick: u64) -> Result<Option<Volume>,
         _ => None,
     };
     let found = latest(timeline, edition, tick)?.or_else(first).filter(|it| it.tick > floor);
-    let bytes = |found: &Found| postcard::to_stdvec(found).expect("a vector has room");
-    Ok(found.map(|found| Volume::base(found.tick, &bytes(&found))))
+    Ok(found.map(|found| found.base()))
 }
 
 /// A zone that has never taken a floor so late may have been put back to before it.
-fn read_base(timeline: &mut Timeline, Base { name, zone }: Base) -> Result<Found, Error> {
-    let (_, bytes) =
-        timeline.libraries.of(zone).sources().volume(name)?.files().pop_first().unzip();
-    let found = bytes.and_then(|bytes| postcard::from_bytes::<Found>(&bytes).ok());
-    let found = found.ok_or(volumes::Error::Lost(name))?;
+fn read_base(timeline: &mut Timeline, base @ Base { name, .. }: Base) -> Result<Found, Error> {
+    let found = Found::of_base(timeline, base)?;
     let heads = heads(timeline, found.plan)?;
     let libraries = &*timeline.libraries;
     let has_floor =

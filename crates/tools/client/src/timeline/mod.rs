@@ -306,10 +306,18 @@ impl<'a> Timeline<'a> {
                 }
             }
         }
-        let (chapters, libraries) = (&self.cluster.past.chapters, &self.libraries);
+        let (Cluster { past, salvage, .. }, libraries) = (self.cluster, &self.libraries);
         let runs = at_once(&wanted, |(&(chapter, zone), (_, spans))| {
-            let Chapter { plan, heads, .. } = &chapters[chapter];
-            read_chain(libraries.of(zone), heads[zone as usize], spans, detail, *plan)
+            let Chapter { plan, heads, .. } = &past.chapters[chapter];
+            let read = |head| read_chain(libraries.of(zone), head, spans, detail, *plan);
+            let mut outcome = read(heads[zone as usize]);
+            while let (&Err(volumes::Error::Lost(lost)), Some(_)) = (&outcome, salvage) {
+                match libraries.last_before(past, (chapter, zone), lost).map(|it| read(it.name)) {
+                    None | Some(Err(volumes::Error::NoTick { .. })) => break,
+                    Some(earlier) => outcome = earlier,
+                }
+            }
+            outcome
         });
         let runs = match runs.into_iter().collect::<Result<Vec<_>, _>>() {
             Ok(runs) => runs,
