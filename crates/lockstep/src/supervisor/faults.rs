@@ -14,7 +14,7 @@ use deploy::{HostBundle, api};
 use futures_util::future::join_all;
 use node::fault::FaultyMark;
 use port::NodeId;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -24,6 +24,8 @@ use tokio::task::{JoinSet, spawn_blocking};
 const PATIENCE: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(500);
 const KEPT_DIFFERENCES: usize = 4_096;
+/// Between two events that name one recorder as outvoted.
+const OUTVOTED_PAUSE: Duration = Duration::from_secs(60 * 60);
 
 pub struct Faults {
     record: Mutex<FaultRecord>,
@@ -31,12 +33,14 @@ pub struct Faults {
     storing: tokio::sync::Mutex<()>,
     /// The latest that any host has reported here.
     differences: Mutex<VecDeque<Difference>>,
+    /// By recorder, when an event last named it as outvoted.
+    outvoted: Mutex<BTreeMap<String, Instant>>,
 }
 
 impl Faults {
     pub fn read(bundle: &HostBundle) -> Self {
-        let (storing, differences) = Default::default();
-        Self { record: FaultRecord::read(&bundle.data).into(), storing, differences }
+        let (storing, differences, outvoted) = Default::default();
+        Self { record: FaultRecord::read(&bundle.data).into(), storing, differences, outvoted }
     }
 
     pub fn record(&self) -> MutexGuard<'_, FaultRecord> {
@@ -64,7 +68,22 @@ pub fn routes(host: Arc<Host>) -> Router {
     Router::new()
         .route(api::DIFFERENCE, post(compare))
         .route(api::CLEAR, post(clear))
+        .route(api::OUTVOTED, post(note_outvoted))
+        .route(&[recorder::api::FOR_HOSTS, api::OUTVOTED].concat(), post(note_outvoted))
         .with_state(host)
+}
+
+/// It does not count against the host, since the client's own machine may be the faulty one.
+async fn note_outvoted(State(host): State<Arc<Host>>, node: String) -> StatusCode {
+    if !host.bundle.recorders().any(|(it, _)| it.name == node) {
+        return StatusCode::NOT_FOUND;
+    }
+    let mut named = host.faults.outvoted.lock().expect("a panic ends the process");
+    if named.get(&node).is_none_or(|at| at.elapsed() >= OUTVOTED_PAUSE) {
+        named.insert(node.clone(), Instant::now());
+        host.events.note(Fact::Notice(Notice::Outvoted { node }));
+    }
+    StatusCode::OK
 }
 
 async fn clear(State(host): State<Arc<Host>>) -> Result<Json<FaultRecord>, (StatusCode, String)> {

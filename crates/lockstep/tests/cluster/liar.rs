@@ -74,6 +74,11 @@ fn read_beside_a_liar() -> bool {
     site.ok("backup --dir run --out copy");
     assert_eq!(read("copy"), truth);
     let has_lied_throughout = !has_healed();
+    eventually("an event names the liar, once", || {
+        let named = site.events("run").into_iter().filter(|it| it["kind"] == "outvoted");
+        (named.map(|it| it["nodes"][0].clone()).eq(["rec-0a"]) || !has_lied_throughout)
+            .then_some(())
+    });
 
     let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
     let (client, runtime) = (cluster.client().unwrap(), net::runtime().unwrap());

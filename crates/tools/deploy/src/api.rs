@@ -38,6 +38,9 @@ pub const DOUBT: &str = "/v1/doubt";
 pub const ORDER: &str = "/v1/order";
 /// `POST`: empties the host's [`FaultRecord`], and answers with what that had.
 pub const CLEAR: &str = "/v1/clear";
+/// `POST` the name of one of the host's recorders, whose values both of its peers have contradicted. A host puts
+/// [`recorder::api::FOR_HOSTS`] before it.
+pub const OUTVOTED: &str = "/v1/outvoted";
 /// `POST`: ends the host's share of the run. Answers with a [`Farewell`].
 pub const STOP: &str = "/v1/stop";
 /// `GET`: a stream that is silent until the run ends, and then sends one line. From that line on

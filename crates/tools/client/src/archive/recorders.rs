@@ -181,10 +181,10 @@ impl Recorders {
         let patience = Patience { hedge: hedge * self.slowness, limit: READ_LIMIT * self.slowness };
         let read = agreement::read(&self.client, &self.endpoints, request, patience);
         let Agreed { series, mut voters, outvoted } = self.runtime.block_on(read)?;
-        self.seats
-            .iter()
-            .filter(|it| Some(it.endpoint) == outvoted)
-            .for_each(crate::outvoted::name);
+        let liar = self.seats.iter().find(|it| Some(it.endpoint) == outvoted);
+        if let Some(report) = liar.and_then(|it| crate::outvoted::name(&self.client, it)) {
+            self.runtime.block_on(report);
+        }
         voters.retain(|&it| Some(it) != outvoted);
         // If it took three, the last was one of the two that agreed.
         voters.reverse();

@@ -227,8 +227,10 @@ impl Follower {
                 let ages = Ages::take(&mut series, at);
                 agreed.push((series, ages));
             }
-            if vote.ballot.outvoted() == Some(self.seat) {
-                crate::outvoted::name(&self.recorder);
+            if vote.ballot.outvoted() == Some(self.seat)
+                && let Some(report) = crate::outvoted::name(&self.client, &self.recorder)
+            {
+                tokio::spawn(report);
             }
             waiting += vote.ballot.waiting(self.seat);
         }

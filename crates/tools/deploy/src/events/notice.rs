@@ -20,6 +20,8 @@ pub enum Notice {
     HostFaulty { why: String },
     /// The channels have differed in the controller's other instance too.
     SoftwareSuspected(Found),
+    /// A client has had other values from this recorder than from both of its peers.
+    Outvoted { node: String },
     /// The two drivers of each of these inputs have differed for longer than sound sensors do.
     SensorsDisagreed { inputs: Vec<String> },
     /// More trains were waiting to be latched on each than are kept.

@@ -35,6 +35,11 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
         Notice::HostFaulty { why } => {
             Event { hosts: vec![host.into()], ..new("faulty_host", faulty_host(host, why)) }
         }
+        Notice::Outvoted { node } => {
+            let text =
+                format!("on host {host}, {node} gave a client other values than both of its peers");
+            Event { hosts: vec![host.into()], nodes: vec![node.clone()], ..new("outvoted", text) }
+        }
         Notice::SensorsDisagreed { inputs } => {
             let text = format!("the two sensors of {} disagreed", first_and_more(inputs));
             Event { signals: inputs.clone(), ..new("disagreement", text) }
@@ -62,6 +67,7 @@ pub(super) fn subject(notice: &Notice) -> Option<String> {
         Notice::MachineFault(_) | Notice::HostFaulty { .. } | Notice::SoftwareSuspected(_) => None,
         Notice::InDoubt(_) | Notice::Settled { .. } => None,
         Notice::ClockStepped { .. }
+        | Notice::Outvoted { .. }
         | Notice::SensorsDisagreed { .. }
         | Notice::TrainsDropped { .. } => None,
     }
