@@ -56,3 +56,29 @@ A read now moves twice the bytes. That, and the gap at a change, were not measur
 - If every volume is confirmed when it is sealed, a client need only confirm the last. A volume of an earlier release, or one that was sealed for a peer with a gap, never was. The client now walks back to where two chains meet.
 - A writer need not check the seal of what it reads back, since it compares the digest at the end. A liar's cell can then spoil the read of a sound recorder's log, which asks for an audit and blames the wrong one.
 - A medium's hash of the shared code pages covers the recorders. It names the host, but does not silence a recorder.
+
+## Which answers keep the peers starting
+
+A second, model-run pass gave one recorder of quorum's simulated zone each of 37 lasting lies, through a catch-up and three audits. The code that the stalled trial had flipped is not known, so it is not known which lie that was.
+
+| The lie | What it did to the sound recorders | Now |
+|---|---|---|
+| Later start numbers of both peers, in a poll or a cell | Both started again, for ever. | It is not heard. |
+| A clock from the asker's future | Both doubted their memory, for ever. | It is heeded three times. |
+| A later era, with a promise to match | Both closed after each opening. | It is heeded three times. |
+| The same, and "no opener is needed" | Both stayed closed. | The two open an era. |
+| A report with another seat, no logs, or more settled entries than entries | The opener crashed, or the audit failed. | It is not heard. |
+| A better log, but no entries of it | One never caught up. | It asks its other peer. |
+| A wrong base, from the opener | Their disks were set aside. | They keep their disks, but the era [does not open](bugs/n-faulty-recorder-holds-up-an-era.md). |
+| A report with a wrong length, last digest or attempt | The era did not open. | The same. |
+| A later start number of one peer, or a later epoch with fetched entries | One stayed out, and the zone went on. | The same. |
+| "The plan has ended" | The zone stopped. | The same, but a wrong byte can no longer say that. |
+
+Messages between recorders had no checksum of their own, and postcard ignores bytes that are left over. So any flip in the encoder's code was a lasting lie. A message is now decoded again and compared before it is sent.
+
+Counting strikes does not work for start numbers. The first false number costs a recorder its certainty about its disk, and it then needs the liar's answer to start at all. So that lie must be refused at first sight, which is safe because any message may be lost.
+Dropping the whole answer after three false clocks failed for the same reason: the two needed the third's status to open an era. Only the quoted clock is ignored.
+
+The same pass flipped 3,414 bits in one recorder of three hosts, during 13 changes, 82 backups, 55 catch-ups and 53 restarts of both peers, once with `--keep`. An oracle in Python found no wrong value in exports, backups or `watch`, and no stall.
+A `watch` of 2,100 streams stayed right and moving through three changes with one recorder paused. These runs were on the code from before the rules above.
+One of 16 changes beside a paused recorder was refused after five seconds without an answer. The load was between 400 and 750, but the cause was not shown.

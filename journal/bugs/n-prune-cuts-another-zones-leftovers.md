@@ -14,3 +14,4 @@ Found by model-run outside testing. 0.4.0 lost the same outputs, as [pruned ones
   A change now reads that much of each file while the old plan runs, and replaces the pruned volumes of the chains that it hands over, newest first, until it meets the sources' own prune.
   A binary search for the last cut volume would read less, but is wrong: a volume that holds only a lagging stream's ticks can be cut after a whole one.
   `a_fetch_mends_cut_volumes_that_its_source_has_whole` failed before.
+  A real merge of zones, with nine cut leftovers put on the remaining hosts, lost the outputs on `18f93c1f` and keeps them now.

@@ -13,12 +13,14 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
 use quorum::{Address, Ending, Epoch, Reply, Request, SEATS, Setback};
+use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// `POST`, from the recorder's own host: an [`Ending`], and the era of each zone, in JSON. The answer
 /// is a `Result` with any [`Setback`], and comes once that is certain.
@@ -58,12 +60,11 @@ impl Zones {
     }
 
     fn pack(&self, request: &Request) -> Option<Vec<u8>> {
-        postcard::to_stdvec(&(self.members(request.to().zone)?, request)).ok()
+        seal(&(self.members(request.to().zone)?, request.clone()))
     }
 
     fn unpack(&self, body: &[u8], net::Sender(host): net::Sender) -> Result<Request, StatusCode> {
-        let (members, request): (Members, Request) =
-            postcard::from_bytes(body).map_err(|_| StatusCode::BAD_REQUEST)?;
+        let (members, request): (Members, Request) = unseal(body).ok_or(StatusCode::BAD_REQUEST)?;
         if self.endpoint(request.from()).is_none_or(|seat| seat.host != host) {
             return Err(StatusCode::FORBIDDEN);
         }
@@ -155,7 +156,7 @@ impl Peers {
             let turn = bulk.map(Semaphore::try_acquire_owned);
             let reply = reply.bytes_unless_silent(PATIENCE).await.ok()?;
             drop((place, turn));
-            post.try_send(Message::Reply(postcard::from_bytes(&reply).ok()?)).ok()
+            post.try_send(Message::Reply(unseal(&reply)?)).ok()
         });
     }
 }
@@ -169,7 +170,20 @@ async fn answer(
     let (sender, reply) = oneshot::channel();
     post.try_send(Message::Request(request, sender)).map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
     let reply = reply.await.map_err(|_| StatusCode::MISDIRECTED_REQUEST)?;
-    postcard::to_stdvec(&reply).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
+    seal(&reply).ok_or(StatusCode::INTERNAL_SERVER_ERROR)
+}
+
+/// A message's bytes and their checksum. None unless they read back as that message, since one wrong byte can tell
+/// a peer to give up its disk, or that the plan has ended (rule 27).
+fn seal<T: Serialize + DeserializeOwned + PartialEq>(message: &T) -> Option<Vec<u8>> {
+    let mut bytes = postcard::to_stdvec(message).ok()?;
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    (unseal::<T>(&bytes)? == *message).then_some(bytes)
+}
+
+fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let (body, checksum) = bytes.split_last_chunk()?;
+    (xxh3_64(body).to_le_bytes() == *checksum).then(|| postcard::from_bytes(body).ok())?
 }
 
 #[cfg(test)]
@@ -184,6 +198,25 @@ mod tests {
         directory.hosts.insert(0, net::Host { generation, ..host });
         let seats = [0, 1, 2].map(|host| net::Endpoint { host, port: 3 });
         Zones { directory, endpoints: [(number, seats)].into() }
+    }
+
+    #[test]
+    fn a_message_with_a_flipped_bit_is_not_heard() {
+        let request: Request = postcard::from_bytes(&[0; 20]).unwrap();
+        let sound = seal(&request).unwrap();
+        assert_eq!(unseal(&sound), Some(request));
+        for bit in 0..8 * sound.len() {
+            let mut bytes = sound.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(unseal::<Request>(&bytes), None, "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn a_message_that_is_encoded_wrongly_is_not_sent() {
+        #[derive(PartialEq, Serialize, serde::Deserialize)]
+        struct Forgetful(u8, #[serde(skip)] u8);
+        assert!(seal(&Forgetful(1, 0)).is_some() && seal(&Forgetful(1, 1)).is_none());
     }
 
     #[test]

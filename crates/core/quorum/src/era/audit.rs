@@ -27,6 +27,8 @@ pub(crate) struct Opening {
     pub is_replayed: bool,
     /// Whether two disks have one write-off. Otherwise a disk that knows of the era has none (rule 22).
     pub keeps_write_off: bool,
+    /// By seat, whether the audit has found that the bases have all that the disk has settled (rule 28).
+    pub is_covered: [bool; SEATS],
 }
 
 /// The log with which an era begins.
@@ -174,7 +176,13 @@ fn judge(
         lineage.push(era, last_used);
         let bases =
             side.bases().map(|(log, it)| Base { log: it.end(), settled: side.settled(log) });
-        Opening { lineage, bases: bases.collect(), is_replayed, keeps_write_off: side.is_paired() }
+        Opening {
+            lineage,
+            bases: bases.collect(),
+            is_replayed,
+            keeps_write_off: side.is_paired(),
+            is_covered: side.covered(),
+        }
     };
     Ok(sides.iter().map(opening).collect())
 }

@@ -196,6 +196,17 @@ impl<'a> Side<'a> {
             && lineages().all(|it| it.last() < era || it.knows(era))
     }
 
+    /// By seat, whether that disk is of this side, and the bases have all that it has settled.
+    pub fn covered(&self) -> [bool; SEATS] {
+        let is_covered = |disk: &&Testimony| {
+            let mut logs = disk.report.logs.iter().zip(&self.holders).enumerate();
+            logs.all(|(log, (own, holder))| holds(holder, log, own.settled()))
+        };
+        core::array::from_fn(|seat| {
+            self.disks.iter().find(|it| usize::from(it.report.seat) == seat).is_some_and(is_covered)
+        })
+    }
+
     /// Whether two of its disks have one write-off.
     pub fn is_paired(&self) -> bool {
         let standings = Vec::from_iter(self.disks.iter().map(|it| it.report.standing));

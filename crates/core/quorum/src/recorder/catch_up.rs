@@ -181,7 +181,10 @@ impl CatchUp {
                 return None;
             }
             replica.complete(offer);
-            progress.is_held_up[peer] = *source == Source::None;
+            let is_withheld = progress.is_better(peer, replica)
+                && suffix.entries.is_empty()
+                && !without!(Withheld);
+            progress.is_held_up[peer] = *source == Source::None || is_withheld;
             logs.push(*log);
         }
         Some(logs)

@@ -234,7 +234,8 @@ impl Cells {
             for (row, cell) in link.incoming.clone().enumerate() {
                 let sample = if all { port.sample(cell) } else { port.news(cell) };
                 for (log, (starts, holding)) in words(sample, logs_in(row, self.logs.len()), era) {
-                    current &= starts[ledger.seat] <= ledger.disk.starts[ledger.seat];
+                    current &= starts[ledger.seat] <= ledger.disk.starts[ledger.seat]
+                        || ledger.outdates_both(peer, starts);
                     let heard = &mut self.logs[log].heard[peer];
                     if heard.1 != holding || !heard.0.iter().eq(&starts) {
                         *heard = (starts, holding);

@@ -186,7 +186,7 @@ impl Recorder {
     pub(super) fn mark<S: Store>(
         &mut self,
         store: &mut S,
-        Opening { lineage, bases, is_replayed, keeps_write_off }: &Opening,
+        Opening { lineage, bases, is_replayed, keeps_write_off, is_covered }: &Opening,
     ) -> Result<(), S::Error> {
         let (logs, id) = (self.ledger.replicas.len(), lineage.last());
         let is_promised =
@@ -195,14 +195,19 @@ impl Recorder {
         let is_due = self.membership.stage == Stage::Closed && is_promised && bases.len() == logs;
         // Once it has closed again, its logs are beyond the bases.
         let is_new = id > self.ledger.lineage().opened || without!(MarkedOnce);
-        if !(is_due && is_new && is_answered) {
-            return Ok(());
-        }
-        self.ledger.disk.doubts = false;
-        self.ledger.disk.written_off.take_if(|_| !keeps_write_off && !without!(MarkEndsWriteOff));
         // Any other difference shows when a base is fetched.
         let mut settled = self.ledger.settled().into_iter().zip(bases);
-        if settled.any(|(own, base)| own.length >= base.log.length && own != base.log) {
+        let differs = settled.any(|(own, base)| own.length >= base.log.length && own != base.log);
+        let is_covered = is_covered[self.ledger.seat]
+            && ![without!(CoveredDisk), without!(AuditDigest), without!(MarkedOnce)]
+                .contains(&true);
+        if !(is_due && is_new && is_answered) || differs && is_covered {
+            return Ok(());
+        }
+        self.is_covered = is_covered;
+        self.ledger.disk.doubts = false;
+        self.ledger.disk.written_off.take_if(|_| !keeps_write_off && !without!(MarkEndsWriteOff));
+        if differs {
             return self.set_aside(store);
         }
         self.ledger.set_lineage(lineage.clone());

@@ -3,6 +3,7 @@
 //! Only one that is *open* in an era reads or writes cells. One that is *closed* rejoins if both
 //! its peers are open, waits if somebody else is seeing to it, and otherwise opens an era itself.
 
+use super::alarmist::Alarmist;
 use super::opener::{Opener, Outcome, Scope};
 use super::turns::Place;
 use super::{Ledger, RecorderPhase, Tuning};
@@ -38,6 +39,7 @@ pub(super) struct Membership {
     clocks: Vec<(Epoch, Duration)>,
     /// By peer, after an absence: the time in which it waits for an answer that has yet to come.
     awaited: [Option<Range<Duration>>; 2],
+    alarmist: Alarmist,
     poll_at: Duration,
     /// Whose turn it is to be polled, while it is open.
     polled: usize,
@@ -80,6 +82,7 @@ impl Membership {
             peers: Default::default(),
             clocks: vec![Default::default(); SEATS * *count as usize],
             awaited: Default::default(),
+            alarmist: Alarmist::default(),
             poll_at: Duration::ZERO,
             polled: address.seat.into(),
             led_until: Duration::ZERO,
@@ -105,6 +108,7 @@ impl Membership {
     /// it waits for both. It cannot wait for ever, since that peer may be dead.
     pub fn wake(&mut self, tuning: &Tuning, now: Duration) {
         (self.awaited, self.poll_at) = ([(); 2].map(|()| Some(now..now + tuning.patience)), now);
+        self.alarmist = Alarmist::default();
     }
 
     /// Whether it hears writers, and gives receipts.
@@ -264,6 +268,29 @@ impl Membership {
             || (self.is_open() && self.heard(tuning, now).any(|peer| peer.stage == self.stage))
     }
 
+    /// Whether an answer is to be heard at all (rules 25 and 28).
+    pub fn believes(&self, from: Address, answer: &Answer, ledger: &Ledger) -> bool {
+        let peer = ledger.peer(from);
+        match answer {
+            Answer::EraStatus(status) => {
+                let disk = &status.standing.disk;
+                let accuses_both = |peer: usize| {
+                    ledger.outdates_both(peer, disk.starts)
+                        && disk.written_off.is_none()
+                        && self.is_current
+                        && self.awaited[peer].is_none()
+                };
+                (status.is_coherent() || without!(Coherence)) && !peer.is_some_and(accuses_both)
+            }
+            Answer::Report(report) if !without!(Coherence) => {
+                report.seat == from.seat
+                    && (peer.is_none() || report.logs.len() == ledger.replicas.len())
+                    && report.logs.iter().all(|it| it.meta.settled <= it.meta.length)
+            }
+            _ => true,
+        }
+    }
+
     pub fn hear(
         &mut self,
         Route { to: from, sent, .. }: Route,
@@ -278,13 +305,14 @@ impl Membership {
         self.opener.iter_mut().for_each(|opener| opener.hear(from, answer, tuning, now));
         let Answer::EraStatus(era_status) = answer else { return Verdict::Stay };
         // It has heard from a time that this boot has not reached: this is an image of its memory.
-        if era_status.your_clock > now && !without!(MemoryImage) {
+        if era_status.your_clock > now && !without!(MemoryImage) && self.alarmist.heeds(from, now) {
             return Verdict::Doubt;
         }
         if let (Stage::Open { era }, Stage::Open { era: theirs }) = (self.stage, era_status.stage)
             && theirs > era
             && self.is_linked(from)
             && !without!(LaterEraCloses)
+            && self.alarmist.heeds(from, now)
         {
             self.close(tuning, now);
             self.later_era = if without!(NoEarlierEra) { era } else { theirs };
@@ -314,8 +342,12 @@ impl Membership {
             let open = |it: &&EraStatus| matches!(it.stage, Stage::Open { .. });
             let open = Vec::from_iter(self.heard(tuning, now).filter(open));
             let may_rejoin = matches!(open[..], [one, other] if one.stage == other.stage);
-            let is_served = may_rejoin || open.iter().any(|peer| peer.is_content);
-            let may_wait = self.heard(tuning, now).any(|peer| peer.is_content) && !doubts;
+            // Two recorders that need an opener outvote a third that sees no such need (rule 28).
+            let is_waiting = |peer: &EraStatus| peer.stage == Stage::Closed && !peer.is_content;
+            let is_seconded = self.heard(tuning, now).any(is_waiting) && !without!(TwoNeedAnOpener);
+            let is_content = |peer: &EraStatus| peer.is_content && !is_seconded;
+            let is_served = may_rejoin || open.iter().copied().any(is_content);
+            let may_wait = self.heard(tuning, now).any(is_content) && !doubts;
             if may_rejoin && !doubts && !(is_led && self.promised != Epoch::default()) {
                 return Verdict::StartAgain;
             }
@@ -380,7 +412,7 @@ impl Membership {
     pub fn forget_polls(&mut self) {
         (self.peers, self.opener, self.hindrance) = Default::default();
         self.clocks.fill(Default::default());
-        (self.openers, self.polled, self.memo) = Default::default();
+        (self.openers, self.polled, self.memo, self.alarmist) = Default::default();
         self.first_opener = None;
         self.led_until = Duration::ZERO;
     }

@@ -2,6 +2,7 @@
 //!
 //! Nothing leaves a recorder, in a cell, a message or a served length, before it is on disk.
 
+mod alarmist;
 mod answers;
 mod caretaker;
 mod catch_up;
@@ -76,6 +77,8 @@ pub struct Recorder {
     summaries: Summaries,
     /// While it is marked, the length with which each log begins the era.
     bases: Vec<u64>,
+    /// While it is marked, whether the audit has found that those have all that it has settled.
+    is_covered: bool,
     cells: Cells,
     replies: Vec<Reply>,
     /// Whether its disk has all for which it has ever given a receipt. Unlike being current, that outlasts a start.
@@ -113,6 +116,7 @@ impl Recorder {
             caretaker: Caretaker::default(),
             summaries: Summaries::new(),
             bases: Vec::new(),
+            is_covered: false,
             cells: Cells::new(wiring, tuning.beat_gap),
             replies: Vec::new(),
             is_intact: false,

@@ -60,11 +60,11 @@ impl Recorder {
         answer: Answer,
     ) -> Result<(), S::Error> {
         let peer = self.ledger.peer(route.to);
+        if !self.membership.believes(route.to, &answer, &self.ledger) {
+            return Ok(());
+        }
         // One whose disk takes nothing can still say which starts it knows, or that it is starting.
         match &answer {
-            Answer::EraStatus(status) if !status.is_coherent() && !without!(Coherence) => {
-                return Ok(());
-            }
             Answer::Starts(_) => {}
             Answer::EraStatus(status) if status.stage == Stage::Starting => {}
             _ => self.note_life(route.to),
@@ -89,11 +89,10 @@ impl Recorder {
                 let suffixes = if is_ours { &suffixes[..] } else { &[] };
                 match self.catch_up.take(peer, route.sent, suffixes, &mut self.ledger) {
                     Some(logs) => logs.into_iter().for_each(|log| self.cells.revisit(log)),
+                    None if !matches!(self.membership.stage, Stage::Marking { .. }) => self.doubt(),
+                    None if self.is_covered => self.catch_up.forget(peer),
                     // The audit has chosen the peer's history.
-                    None if matches!(self.membership.stage, Stage::Marking { .. }) => {
-                        self.set_aside(store)?
-                    }
-                    None => self.doubt(),
+                    None => self.set_aside(store)?,
                 }
                 if !is_ours {
                     self.catch_up.forget(peer);

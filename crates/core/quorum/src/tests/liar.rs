@@ -1,13 +1,15 @@
-//! A zone in which one recorder computes wrongly, and keeps doing so (rules 24 to 27).
+//! A zone in which one recorder computes wrongly, and keeps doing so (rules 24 to 28).
 //!
 //! The zone itself checks that no entry which is served, replayed or recovered differs from what was committed.
 
 use super::rules::{Rule, removing};
 use super::wires::{End, Wires};
 use super::zone::{Message, NAME_BYTES, STEP, STEPS_PER_TRIGGER, Zone};
+use crate::epoch::{EraTag, Starts};
+use crate::era::report::Report;
 use crate::frames::{Promise, Status, decode};
-use crate::message::{Answer, Stage};
-use crate::{Epoch, Limits, Machine, RecorderPhase, Reply, SEATS};
+use crate::message::{Answer, EraStatus, Question, Stage};
+use crate::{Epoch, Limits, Machine, RecorderPhase, Reply, Request, SEATS};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 #[derive(Clone, Copy)]
@@ -16,6 +18,14 @@ enum Lie {
     Status(fn(&mut Status)),
     /// It changes what it answers its peers.
     Answer(fn(&mut Answer)),
+    /// It changes what it answers to polls.
+    Poll(fn(&mut EraStatus)),
+    /// It changes what it reports for an audit.
+    Report(fn(&mut Report)),
+    /// It changes what it asks its peers.
+    Question(fn(&mut Question)),
+    /// It changes the start numbers in the cells that it shows its peers.
+    Starts(fn(&mut Starts)),
     /// It misreads a bit of the last entry in each sample, after the cell's checksum has passed.
     Intake,
     /// A bit of the last entry flips in each cell that it reads back to a writer.
@@ -64,6 +74,13 @@ impl Trial {
                 change(&mut status);
                 sample = postcard::to_stdvec(&status).unwrap();
             }
+            if let Lie::Starts(change) = lie
+                && (wire.from == End::Recorder(*liar) && matches!(wire.to, End::Recorder(_)))
+                && let Ok((mut head, rest)) = postcard::take_from_bytes::<(EraTag, Starts)>(&sample)
+            {
+                change(&mut head.1);
+                sample = [&postcard::to_stdvec(&head).unwrap(), rest].concat();
+            }
             if !zone.cuts.contains(&(wire.from, wire.to)) {
                 cell.deliver(&sample);
             }
@@ -72,11 +89,21 @@ impl Trial {
 
     fn carry_messages(&mut self) {
         for mut message in std::mem::take(&mut self.zone.messages) {
-            if message.seats()[0] == self.liar
-                && let (Lie::Answer(change), Message::Reply(Reply { answer, .. })) =
-                    (self.lie, &mut message)
-            {
-                change(answer);
+            let is_liars = message.seats()[0] == self.liar;
+            match (self.lie, &mut message) {
+                _ if !is_liars => {}
+                (Lie::Answer(change), Message::Reply(Reply { answer, .. })) => change(answer),
+                (
+                    Lie::Poll(change),
+                    Message::Reply(Reply { answer: Answer::EraStatus(it), .. }),
+                ) => change(it),
+                (Lie::Report(change), Message::Reply(Reply { answer: Answer::Report(it), .. })) => {
+                    change(it)
+                }
+                (Lie::Question(change), Message::Request(Request { question, .. })) => {
+                    change(question)
+                }
+                _ => {}
             }
             let received = postcard::from_bytes(&postcard::to_stdvec(&message).unwrap());
             received.into_iter().for_each(|message| self.zone.deliver(message));
@@ -124,10 +151,118 @@ fn assert_survives(lie: Lie) {
     }
 }
 
-fn assert_survives_only_with(rule: Rule, lie: Lie) {
-    assert_survives(lie);
-    let outcome = removing(Some(rule), || catch_unwind(AssertUnwindSafe(|| assert_survives(lie))));
+/// The liar's peers are sure of their disks, so they could do without it. One catches up, and then each
+/// recorder asks for an audit.
+fn assert_peers_serve(lie: Lie) {
+    for liar in 0..SEATS {
+        let mut trial = Trial { zone: Zone::running(1, 1), liar, lie };
+        trial.assert_well();
+        trial.zone.cuts = vec![(End::Writer(0), End::Recorder((liar + 1) % SEATS))];
+        trial.run(20);
+        trial.zone.cuts.clear();
+        trial.assert_well();
+        for seat in 0..SEATS {
+            trial.zone.processes[seat].as_mut().unwrap().recorder.doubt();
+            trial.assert_well();
+        }
+        let mut sound = (0..SEATS).filter(|&seat| seat != liar);
+        assert!(sound.all(|it| trial.zone.disks[it].set_aside == 0), "a sound disk is set aside");
+    }
+}
+
+fn assert_needs(rule: Rule, scenario: impl Fn()) {
+    scenario();
+    let outcome = removing(Some(rule), || catch_unwind(AssertUnwindSafe(&scenario)));
     assert!(outcome.is_err(), "{rule:?} is not needed");
+}
+
+fn assert_survives_only_with(rule: Rule, lie: Lie) {
+    assert_needs(rule, || assert_survives(lie));
+}
+
+#[test]
+fn a_recorder_that_always_knows_later_starts_of_both_peers_restarts_neither() {
+    fn raise(starts: &mut Starts) {
+        starts.iter_mut().for_each(|it| *it += 1);
+    }
+    for lie in [Lie::Poll(|it| raise(&mut it.standing.disk.starts)), Lie::Starts(raise)] {
+        assert_needs(Rule::AccusesBoth, || assert_peers_serve(lie));
+    }
+}
+
+#[test]
+fn a_recorder_that_always_quotes_its_peers_clocks_from_the_future_is_no_longer_heard() {
+    let lie = Lie::Poll(|it| it.your_clock += 1_000 * STEP);
+    assert_needs(Rule::Alarmist, || assert_peers_serve(lie));
+}
+
+fn claim_later_era(status: &mut EraStatus) {
+    if let Stage::Open { era } = &mut status.stage {
+        era.counter += 1 << 20;
+        status.promised.counter += 1 << 20;
+    }
+}
+
+#[test]
+fn a_recorder_that_always_claims_a_later_era_is_no_longer_heard() {
+    assert_needs(Rule::Alarmist, || assert_peers_serve(Lie::Poll(claim_later_era)));
+}
+
+#[test]
+fn two_closed_recorders_open_an_era_although_the_third_sees_no_need() {
+    let lie = Lie::Poll(|it| {
+        claim_later_era(it);
+        it.is_content = true;
+    });
+    assert_needs(Rule::TwoNeedAnOpener, || assert_peers_serve(lie));
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-faulty-recorder-holds-up-an-era.md"]
+fn an_era_opens_beside_a_recorder_that_reports_a_longer_log_than_it_has() {
+    assert_peers_serve(Lie::Report(|it| it.logs[0].meta.length += 1 << 20));
+}
+
+#[test]
+fn a_report_whose_numbers_cannot_be_true_neither_crashes_nor_fails_an_audit() {
+    let lies: [fn(&mut Report); 3] =
+        [|it| it.seat ^= 4, |it| it.logs.clear(), |it| it.logs[0].meta.settled += 1 << 20];
+    for lie in lies {
+        assert_needs(Rule::Coherence, || assert_peers_serve(Lie::Report(lie)));
+    }
+}
+
+#[test]
+fn a_recorder_catches_up_from_its_other_peer_if_one_withholds_its_entries() {
+    let lie = Lie::Answer(|answer| {
+        let Answer::Fetch { suffixes, .. } = answer else { return };
+        suffixes.iter_mut().for_each(|it| it.entries.clear());
+    });
+    assert_needs(Rule::Withheld, || assert_peers_serve(lie));
+}
+
+const SHORT_BASE: Lie = Lie::Question(|question| {
+    let Question::Mark { opening, .. } = question else { return };
+    opening.bases[0].log.length /= 2;
+});
+
+#[test]
+fn an_opener_that_gets_a_base_wrong_has_no_audited_disk_set_aside() {
+    assert_needs(Rule::CoveredDisk, || {
+        let mut trial = Trial { zone: Zone::running(1, 1), liar: 0, lie: SHORT_BASE };
+        trial.assert_well();
+        trial.zone.processes[0].as_mut().unwrap().recorder.doubt();
+        trial.run(100);
+        assert!(trial.zone.disks.iter().all(|it| it.set_aside == 0));
+        trial.zone.processes[0] = None;
+        trial.assert_well();
+    });
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-faulty-recorder-holds-up-an-era.md"]
+fn an_era_opens_beside_an_opener_that_always_gets_a_base_wrong() {
+    assert_peers_serve(SHORT_BASE);
 }
 
 #[test]
