@@ -4,6 +4,14 @@ use crate::support::{PATIENCE, Sandbox, eventually};
 use deploy::api::Action;
 use recorder::api::{STATUS, Status};
 
+/// What one recorder says of the first stream.
+fn count_at(cluster: &deploy::Cluster, seat: usize) -> Option<u64> {
+    let (client, recorder) = (cluster.client().unwrap(), cluster.manifest.zones[0][seat].endpoint);
+    let status = client.get_json::<Status>(recorder, STATUS, PATIENCE);
+    let columns = net::runtime().unwrap().block_on(status).ok()?.columns;
+    columns.iter().find(|it| it.column == volumes::Column::Output(0))?.next
+}
+
 /// Ticks that only one recorder knows to be saved are not shown on its word. They are not taken for lost while it is
 /// down, and are shown once these orders have brought a second back.
 fn assert_lone_ticks_last(orders: &[(Action, &str)]) {
@@ -24,13 +32,7 @@ fn assert_lone_ticks_last(orders: &[(Action, &str)]) {
     };
     let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
     let column = volumes::Column::Output(0);
-    let count_of = |seat: usize| {
-        let (client, recorder) =
-            (cluster.client().unwrap(), cluster.manifest.zones[0][seat].endpoint);
-        let status = client.get_json::<Status>(recorder, STATUS, PATIENCE);
-        let columns = net::runtime().unwrap().block_on(status).ok()?.columns;
-        columns.iter().find(|it| it.column == column)?.next
-    };
+    let count_of = |seat| count_at(&cluster, seat);
     eventually("the third has a tick", || count_of(2).filter(|&it| it > 0));
     // The first recorder alone hears both receipts of the commits that it makes with the second.
     site.order("run", Action::Cut { outgoing: true, incoming: true }, "rec-0c");
@@ -93,4 +95,20 @@ fn two_recorders_give_counts_while_streams_move_and_once_their_controller_has_di
         let saved = eventually("status counts", || site.saved("run"));
         assert!(site.ok("export --dir run").lines().count() as u64 > saved);
     }
+}
+
+#[test]
+fn early_ticks_are_exported_beside_a_dead_recorder_and_a_recorder_that_stays_behind() {
+    let site = Sandbox::new();
+    site.write("model.lus", "node main(x: int) returns (y: int); let y = 0 -> pre y + 1; tel");
+    let _run = site.start("model.lus --controllers 1 --random-inputs");
+    site.await_saved(1);
+    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
+    eventually("each has two ticks", || {
+        (0..3).all(|seat| count_at(&cluster, seat) > Some(1)).then_some(())
+    });
+    site.order("run", Action::Cut { outgoing: true, incoming: true }, "rec-0c");
+    site.await_more("run", 20);
+    site.order("run", Action::Hold, "rec-0a");
+    assert_eq!(site.ok("export --dir run --to 2"), "tick,y\n0,0\n1,1\n");
 }

@@ -29,6 +29,8 @@ pub struct Archive<'a> {
     zones: BTreeMap<u32, Zone<'a>>,
     frozen: Option<(HashMap<Column, Progress>, Vec<Standing>)>,
     is_thorough: bool,
+    /// Unless this is 0, no later tick is wanted, so a count need not wait for a recorder that is behind beyond it.
+    pub(crate) wanted_below: u64,
 }
 
 /// What a read gives besides values.
@@ -57,6 +59,7 @@ impl<'a> Archive<'a> {
             zones: BTreeMap::new(),
             frozen: None,
             is_thorough: false,
+            wanted_below: 0,
         }
     }
 
@@ -83,7 +86,7 @@ impl<'a> Archive<'a> {
         if let Some((progress, _)) = &self.frozen {
             return Ok(columns.iter().map(|column| progress[column]).collect());
         }
-        self.sure_progress(columns, 0)
+        self.sure_progress(columns, self.wanted_below)
     }
 
     /// The same, once that has every tick below `to` which a client had been shown.

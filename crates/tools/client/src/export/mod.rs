@@ -57,6 +57,7 @@ fn write(
     out: impl Write,
 ) -> Result<(), Error> {
     let mut timeline = Timeline::new(cluster);
+    timeline.archive.wanted_below = options.to.unwrap_or(0);
     let (side, what) =
         if options.inputs { (Side::Inputs, "input") } else { (Side::Streams, "output stream") };
     let chosen = select_merged(what, &timeline.columns(side), &options.columns)?;
