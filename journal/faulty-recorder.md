@@ -82,3 +82,8 @@ Dropping the whole answer after three false clocks failed for the same reason: t
 The same pass flipped 3,414 bits in one recorder of three hosts, during 13 changes, 82 backups, 55 catch-ups and 53 restarts of both peers, once with `--keep`. An oracle in Python found no wrong value in exports, backups or `watch`, and no stall.
 A `watch` of 2,100 streams stayed right and moving through three changes with one recorder paused. These runs were on the code from before the rules above.
 One of 16 changes beside a paused recorder was refused after five seconds without an answer. The load was between 400 and 750, but the cause was not shown.
+
+Later runs added 6,136 flips, 45 changes and 83 prunes, each of which restarts a host. None gave a wrong value. In the first, the flipped recorder and a restarted peer both stayed starting for over a minute, while flips went on.
+That is two faults at once, since a start needs both peers. It did not come again, and what held the flipped recorder is not known.
+
+The vote had one regression. Beside a dead recorder, `export --to` waited for the other two to have the same count, even if both had the ticks that it wanted. It now waits only for those ticks.
