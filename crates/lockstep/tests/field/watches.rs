@@ -179,12 +179,14 @@ fn changes_amid_a_stream_of_trains_latch_each_once_with_a_recorder_down() {
     }
     site.await_more("b/client", 50);
     let ([latched, _], longest) = (tracks::pulses_since(&site, first), busy.end());
-    let has_overflowed =
-        || latched < passed && site.ok("events --dir b/client").contains("trains were waiting");
-    assert!(
-        latched == passed || longest > field::LEASE || has_overflowed(),
-        "{latched} of {passed}"
-    );
+    assert!(latched <= passed || longest > field::LEASE, "{latched} of {passed}");
+    if latched < passed && longest <= field::LEASE {
+        // `events` exits with 1 for the host that is down.
+        eventually("the trains that are missing were beyond the cap", || {
+            let events = String::from_utf8(site.output("events --dir b/client").stdout).unwrap();
+            events.contains("trains were waiting on busy").then_some(())
+        });
+    }
 }
 
 #[test]
