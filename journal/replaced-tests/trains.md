@@ -21,6 +21,7 @@
 | `one_that_dies_costs_each_input_no_more_than_a_tick`, `nor_does_one_that_dies` | `a_standbys_host_that_dies_as_the_standby_leaves_it_invents_no_train` | No tick is allowed. `a_move_from_a_dead_host_with_no_standby_shows_one_break_on_each_input` has the impossible half. |
 | tests of trains on a move's new host | the same | An attempt that is given up no longer excuses a miss. `see_train` waits until the driver has scanned the input once. |
 | `chaos`'s `not-invented` | the same | A repeat near a fault is no longer excused, and nor is a train after a lapse that is too short to break a watch. |
+| the script `moved_controller_misses_trains --stalled` | `a_held_train_moves_with_its_controller_and_a_clear_track_stays_clear` | The script gives up if its change takes over 12 s: every track has then had its train, and all rise at one tick, which it takes for a break. With ten tracks left empty, three changes of 16 to 18 s on a busy machine latched all 390 trains, and nothing on those ten. |
 
 The simulator's `watches/dates.rs` is now `takeovers.rs`, and `questions.rs` is `reports.rs`. Unit tests of alarms, questions, clocks and surveys went with their code.
 
