@@ -327,7 +327,15 @@ fn a_client_whose_run_has_stopped_believes_no_copy_and_leaves_its_doubt_for_the_
     let (site, run) = start("");
     site.ok("stop --dir run");
     run.expect(0, "");
-    crate::fixture::copy(&site.path("run"), &site.path("original"));
+    // The original goes on past the copy. Its next leader then has a later epoch than the client's ticket, as it
+    // has for every ticket that the original itself gave.
+    crate::fixture::copy(&site.path("run"), &site.path("copy"));
+    let run = site.start(RUN);
+    site.await_more("run", 10);
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    std::fs::rename(site.path("run"), site.path("original")).unwrap();
+    std::fs::rename(site.path("copy"), site.path("run")).unwrap();
     let run = site.start(RUN);
     let cluster =
         Cluster { dir: site.path("original"), ..Cluster::open(&site.path("run")).unwrap() };
