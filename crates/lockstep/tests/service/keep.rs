@@ -92,9 +92,11 @@ fn the_floor_passes_a_change_and_a_client_that_it_has_overtaken_is_told() {
     let settings = || deploy::Cluster::open(&site.path("run")).unwrap().settings;
     assert_eq!((settings().keep_seconds, site.floor("run")), (Some(3600), Some(0)));
     let last: u64 = change("--keep 1s").trim().parse().unwrap();
-    eventually("the earlier plans' volumes are deleted", || {
-        oldest(&site, "run/recorders/rec-0c").filter(|&it| it > last + 150)
-    });
+    for disk in ["rec-0a", "rec-0b", "rec-0c"] {
+        eventually("the earlier plans' volumes are deleted", || {
+            oldest(&site, &format!("run/recorders/{disk}")).filter(|&it| it > last + 150)
+        });
+    }
     let floor = stop(&site, run);
     assert_begins_at(&site, "run", floor);
     site.expect(2, "tick 40 is gone", "watch --dir run sum --cursor early");
