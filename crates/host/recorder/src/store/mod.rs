@@ -285,10 +285,10 @@ impl Store {
         if self.custody.unchecked_for() >= UNCHECKED {
             self.check_files(false)?;
         }
-        if let Some(logs) = self.rotation.next(self.state.logs.len()) {
+        self.rotation.step(self.state.logs.len(), |log| {
             self.state.catch_up();
-            self.state.find_flaw(logs).map_or(Ok(()), |flaw| Err(Error::Faulty(flaw)))?;
-        }
+            self.state.find_flaw(log..log + 1).map_or(Ok(()), |flaw| Err(Error::Faulty(flaw)))
+        })?;
         // The recorders take turns, so that the first to be due seals, and the others adopt its volume.
         let turn = self.settings.identity.seat;
         let due = self.settings.checkpoint_bytes / 4 * (4 + u64::from(turn));

@@ -77,9 +77,7 @@ impl Work {
         let mut rotation = Rotation::new();
         loop {
             let job = jobs.recv_timeout(REFRESH);
-            if let Some(logs) = rotation.next(self.reader.layout.origins.len()) {
-                self.reader.check_memory(logs)?;
-            }
+            rotation.step(self.reader.layout.origins.len(), |log| self.reader.check_memory(log))?;
             if let Ok(Job::Offer(seat, offer)) = &job {
                 self.report(Report::Offered(offer.chain.cuts.iter().map(|it| it.length).collect()));
                 self.offers[*seat] = Some(offer.clone());

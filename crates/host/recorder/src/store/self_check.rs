@@ -6,36 +6,44 @@
 use super::Reader;
 use super::unsealed::runs;
 use crate::error::{Error, Result};
-use std::ops::Range;
 use std::time::{Duration, Instant};
 use volumes::Extent;
 
-const PAUSE: Duration = Duration::from_millis(100);
+/// The pause after a check lasts so many times as long as the check did, within these bounds.
+const PAUSE_FACTOR: u32 = 20;
+const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 
 /// Gives each log its turn to be checked.
 pub struct Rotation {
     turn: usize,
-    checked: Instant,
+    due: Instant,
 }
 
 impl Rotation {
     pub fn new() -> Self {
-        Self { turn: 0, checked: Instant::now() }
+        Self { turn: 0, due: Instant::now() + SHORTEST_PAUSE }
     }
 
-    /// The next of so many logs, if one is due.
-    pub fn next(&mut self, logs: usize) -> Option<Range<usize>> {
-        (self.checked.elapsed() >= PAUSE).then_some(())?;
-        (self.turn, self.checked) = ((self.turn + 1).checked_rem(logs)?, Instant::now());
-        Some(self.turn..self.turn + 1)
+    /// Checks the next of so many logs, if that is due.
+    pub fn step(&mut self, logs: usize, check: impl FnOnce(usize) -> Result<()>) -> Result<()> {
+        let began = Instant::now();
+        if began < self.due || logs == 0 {
+            return Ok(());
+        }
+        self.turn = (self.turn + 1) % logs;
+        check(self.turn)?;
+        let pause = (PAUSE_FACTOR * began.elapsed()).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        self.due = Instant::now() + pause;
+        Ok(())
     }
 }
 
 impl Reader {
-    /// Fails unless what it serves of these logs follows from entries with their controllers' digests.
-    pub(super) fn check_memory(&self, logs: Range<usize>) -> Result<()> {
+    /// Fails unless what it serves of this log follows from entries with their controller's digests.
+    pub(super) fn check_memory(&self, log: usize) -> Result<()> {
         let mirror = self.mirror();
-        if let Some(flaw) = mirror.state.find_flaw(logs.clone()) {
+        if let Some(flaw) = mirror.state.find_flaw(log..log + 1) {
             return Err(Error::Faulty(flaw));
         }
         if self.floor.tick() != self.floor.with(mirror.sealed.floor())
@@ -44,22 +52,26 @@ impl Reader {
         {
             return Err(Error::Faulty("its first kept tick has changed in memory".into()));
         }
-        for log in logs.clone().filter(|&log| !mirror.views[log].has_gap) {
-            let (view, mut tally) = (&mirror.views[log], mirror.sealed.tallies[log].clone());
-            let entries = mirror.sealed.cuts[log].length..view.counted + u64::from(view.stuck);
-            let runs = runs(&mut tally, mirror.state.logs[log].entries(entries));
+        let (view, sealed) = (&mirror.views[log], mirror.sealed.clone());
+        let unsealed = sealed.cuts[log].length..view.counted + u64::from(view.stuck);
+        // It works on copies, so that no client waits for the mirror while the entries are decoded.
+        let copies = (!view.has_gap).then(|| {
+            (mirror.state.logs[log].clone(), view.tally.extents.clone(), view.recent.clone())
+        });
+        drop(mirror);
+        if let Some((stored, extents, recent)) = copies {
+            let mut tally = sealed.tallies[log].clone();
+            let runs = runs(&mut tally, stored.entries(unsealed));
             let undated = |it: &Extent| Extent { last_ms: None, ..*it };
-            if !tally.extents.iter().map(undated).eq(view.tally.extents.iter().map(undated))
-                || !view.recent.iter().eq(runs.iter().map(|run| &run.values))
+            if !tally.extents.iter().map(undated).eq(extents.iter().map(undated))
+                || !recent.iter().eq(runs.iter().map(|run| &run.values))
             {
                 return Err(Error::Faulty(format!(
                     "the values of log {log} have changed in memory"
                 )));
             }
         }
-        let sealed = mirror.sealed.clone();
-        drop(mirror);
-        if logs.contains(&0) { sealed.check() } else { Ok(()) }
+        if log == 0 { sealed.check() } else { Ok(()) }
     }
 }
 
@@ -71,6 +83,19 @@ mod tests {
     use crate::store::{Identity, Settings, Store};
     use protocol::entry::{Encoder, Record};
     use quorum::{Batch, Change, Digest, Entry, LogMeta, Store as _};
+
+    #[test]
+    fn a_slow_check_is_not_followed_by_another_at_once() {
+        let mut rotation = super::Rotation { turn: 0, due: std::time::Instant::now() };
+        let mut ended = None;
+        let slow = |_| {
+            std::thread::sleep(super::SHORTEST_PAUSE);
+            ended = Some(std::time::Instant::now());
+            Ok(())
+        };
+        rotation.step(1, slow).unwrap();
+        assert!(rotation.due >= ended.unwrap() + 10 * super::SHORTEST_PAUSE);
+    }
 
     #[test]
     fn a_bit_that_flips_in_the_mirror_is_found_and_the_next_start_is_sound() {
@@ -103,9 +128,9 @@ mod tests {
         ];
         for flip in flips {
             let store = Store::open(&settings).unwrap();
-            store.reader.check_memory(0..1).unwrap();
+            store.reader.check_memory(0).unwrap();
             flip(&mut store.reader.mirror());
-            assert!(matches!(store.reader.check_memory(0..1), Err(Error::Faulty(_))));
+            assert!(matches!(store.reader.check_memory(0), Err(Error::Faulty(_))));
         }
     }
 }
