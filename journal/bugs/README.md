@@ -311,3 +311,6 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [New, and open: two needless stops that whole scans cause](n-crossed-drivers-and-long-waits.md)
 - [A change passed over a property that it broke](n-property-loses-its-history.md)
 - [New: the other host's writes keep a dead gateway's Green lit](n-split-leads-feed-one-watchdog.md)
+- [New: a command was latched twice after nodes went back with their memory](n-command-latched-twice-after-memory-images.md)
+- [New: a faulty recorder can keep an era from opening](n-faulty-recorder-holds-up-an-era.md)
+- [A recorder's check of its memory made `status` report a false stall](n-self-check-blinds-status.md)

@@ -24,3 +24,6 @@ A model that did not write these changes compared them with release `18f93c1f`. 
 - The test of the queue's rate passes at a feeder's period of 5 ms, and failed by one tick at 20 ms. The real feeder does use the shorter period while callers wait.
 - The node's test no longer demands that exactly the 65th caller is refused. It demands that no earlier caller is, and that a later caller is.
 - The old test of `events` killed a caller that waited. A caller that is killed within a second of sending now leaves no event, which is a stated limit.
+
+`a_client_whose_run_has_stopped_believes_no_copy_and_leaves_its_doubt_for_the_next_start` hung in 5 of 11 runs. By reading, its client took a ticket from a copy whose epoch had the same counter as the original's next, so the random nonce decided
+whether that leader might answer. The original now runs once more before the copy starts. Its assertions are unchanged.

@@ -75,3 +75,5 @@ Each sealer thread used about 60% of a core, mostly for decoding. `status` calls
 
 **A change that goes round a dead host took 13 to 16 s, where the release takes 10 s.** The stalled streams wait for all of it. The first guess was the wait of up to 2 s for new drivers, but a change that moves no field input was as slow.
 A trace showed one new wait of 4.06 s, at the point where the second machine prepares its cross-check. That machine reads the logs and calls `run_ahead`, which sleeps for 2 s, while `change` does nothing. Both call `run_ahead` again later.
+
+A7's regression has [a fix](../bugs/n-self-check-blinds-status.md). The slower change round a dead host is open.

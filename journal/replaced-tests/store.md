@@ -20,3 +20,5 @@ Each old test was expected to fail. Each new one keeps the scenario, and passes.
 
 A date no longer decides between two histories, so seed 76 of `every_promise_holds_under_faults` now ends undecided. The judge had accepted that only for an even fork within one epoch. It now also accepts it
 if two disks have each been written in an era that the other does not know, and both know the third's last used era. Any other such refusal still counts as a stall. No seed or limit has changed.
+
+Second reading of the judge, model-labelled: it accepts only two rival disks and a third that fits both, which is the case in which nothing but a date could choose. That is sound.
