@@ -30,7 +30,10 @@ impl Damaged {
             message.trim_start_matches("error: ").split([' ', ':']).next().unwrap_or_default();
         let mut all = self.all();
         if message.ends_with("; restarting it") {
-            return all.remove(name).is_some();
+            // A process that dies as it prints a backtrace leaves the start of a frame's line before the name.
+            let is_about = |it: &&String| message.contains(&format!("{it} "));
+            let name = all.keys().filter(is_about).max_by_key(|it| it.len()).cloned();
+            return name.is_some_and(|name| all.remove(&name).is_some());
         }
         all.contains_key(name) || all.values().flatten().any(|thread| message.contains(thread))
     }
@@ -39,6 +42,15 @@ impl Damaged {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_end_is_explained_behind_the_unfinished_line_of_a_backtrace() {
+        for unfinished in [" ", "    8", "    8: run"] {
+            let damaged = Damaged(HashMap::from([("c1".into(), Vec::new())]).into());
+            let end = |name| format!("{unfinished}{name} was ended by signal 11; restarting it");
+            assert_eq!(["c10", "c1"].map(|name| damaged.explains(&end(name))), [false, true]);
+        }
+    }
 
     #[test]
     fn damage_explains_one_end_of_that_process_and_no_other() {
