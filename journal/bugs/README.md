@@ -315,3 +315,4 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [New: a faulty recorder can keep an era from opening](n-faulty-recorder-holds-up-an-era.md)
 - [A recorder's check of its memory made `status` report a false stall](n-self-check-blinds-status.md)
 - [Two gateways wrote one lamp in turn](n-two-gateways-write-in-turn.md)
+- [The deep search of linked zones fails](n-deep-search-of-linked-zones-fails.md)
