@@ -1,7 +1,7 @@
 //! Simulates the death of each host of a generated railway in turn, and its controllers' return.
 //! Prints the longest gap in any stream for each, and the traffic.
 
-#[path = "../tests/support/hosts.rs"]
+#[path = "../tests/simulation/hosts.rs"]
 mod hosts;
 
 use clap::Parser;

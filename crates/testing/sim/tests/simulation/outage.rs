@@ -1,7 +1,5 @@
 //! What an outage stops and what it does not, in virtual time.
 
-mod support;
-
 use planner::{Options, Placement};
 use port::NodeId;
 use railway::Kind;
@@ -154,7 +152,7 @@ fn a_restart_keeps_the_lead_taken_in_an_earlier_outage() {
 
 #[test]
 fn sensors_ride_through_after_the_restart_of_a_controller_with_a_cycle_of_shadows() {
-    let (mut cluster, graph) = support::railway(Kind::Routes, 12, &Options::default());
+    let (mut cluster, graph) = crate::support::railway(Kind::Routes, 12, &Options::default());
     cluster.run_for(40 * SECOND).unwrap();
     for controller in (0..12).map(NodeId::Controller) {
         cluster.kill(controller);
@@ -164,7 +162,7 @@ fn sensors_ride_through_after_the_restart_of_a_controller_with_a_cycle_of_shadow
     cluster.kill(VICTIM);
     cluster.run_for(5 * SECOND).unwrap();
     let saved = saved(&cluster);
-    let stream = |name| support::stream(&graph, name);
+    let stream = |name| crate::support::stream(&graph, name);
     assert!(saved[stream("occupied_1")] >= saved[stream("check_2")] + LEAD, "{saved:?}");
 }
 
@@ -213,7 +211,7 @@ fn after_a_stall_of_any_length_streams_keep_four_fifths_and_no_lead_is_left_in_t
         .map(|kind| (kind, Options::default(), 50.0));
     let plans = plans.into_iter().chain([(Kind::Routes, bare, 12.5)]);
     for ((kind, options, bound_hz), size) in plans.flat_map(|it| [(it, 40), (it, 96)]) {
-        let (mut cluster, graph) = support::railway(kind, size, &options);
+        let (mut cluster, graph) = crate::support::railway(kind, size, &options);
         // Far along a line, the stall itself arrives as seconds of short gaps.
         let share = if kind == Kind::Line && size > 40 { 0.75 } else { 0.8 };
         cluster.run_for(5 * SECOND).unwrap();
@@ -225,8 +223,9 @@ fn after_a_stall_of_any_length_streams_keep_four_fifths_and_no_lead_is_left_in_t
             cluster.run_for(2 * SECOND).unwrap();
             let saved = saved(&cluster);
             for section in 0..size {
-                let [track, signal] = ["occupied", "aspect"]
-                    .map(|stem| saved[support::stream(&graph, &format!("{stem}_{section}"))]);
+                let [track, signal] = ["occupied", "aspect"].map(|stem| {
+                    saved[crate::support::stream(&graph, &format!("{stem}_{section}"))]
+                });
                 assert!(track <= signal + 5, "{kind} {outage_ms}: {track} {signal}");
             }
             cluster.run_for(2 * SECOND).unwrap();
@@ -242,7 +241,7 @@ fn after_a_stall_of_any_length_streams_keep_four_fifths_and_no_lead_is_left_in_t
 #[test]
 fn triggers_that_are_slept_through_cost_no_tick_as_far_as_the_bank_holds_them() {
     let ticks_after_pauses = |pause_ms| {
-        let (mut cluster, _) = support::railway(Kind::Line, 12, &Options::default());
+        let (mut cluster, _) = crate::support::railway(Kind::Line, 12, &Options::default());
         cluster.run_for(2 * SECOND).unwrap();
         for _ in 0..20 {
             cluster.pause(VICTIM, true);
@@ -261,7 +260,7 @@ fn triggers_that_are_slept_through_cost_no_tick_as_far_as_the_bank_holds_them() 
 #[test]
 fn a_short_stall_of_many_controllers_opens_no_longer_gap_anywhere() {
     for kind in [Kind::Line, Kind::Junctions, Kind::Reconvergent] {
-        let (mut cluster, _) = support::railway(kind, 96, &Options::default());
+        let (mut cluster, _) = crate::support::railway(kind, 96, &Options::default());
         cluster.run_for(6 * SECOND).unwrap();
         let from_ns = cluster.now_ns();
         for (is_paused, time_ms) in [(true, 100), (false, 3_000)] {
@@ -278,7 +277,7 @@ fn a_short_stall_of_many_controllers_opens_no_longer_gap_anywhere() {
 #[test]
 fn a_lead_drains_no_faster_than_leaves_every_stream_four_fifths_of_its_bound() {
     let options = Options { shadows: false, ..Options::default() };
-    let (mut cluster, _) = support::railway(Kind::Clique, 72, &options);
+    let (mut cluster, _) = crate::support::railway(Kind::Clique, 72, &options);
     cluster.run_for(5 * SECOND).unwrap();
     for victim in 0..36 {
         cluster.kill(NodeId::Controller(victim));
@@ -298,8 +297,9 @@ fn a_lead_drains_no_faster_than_leaves_every_stream_four_fifths_of_its_bound() {
 #[test]
 fn a_region_with_no_rate_to_spare_has_no_lead_left_after_an_outage_or_a_cold_start() {
     let options = Options { shadows: false, ..Options::default() };
-    let (mut cluster, graph) = support::railway(Kind::Clique, 128, &options);
-    let [track, signal] = ["occupied_9", "aspect_9"].map(|name| support::stream(&graph, name));
+    let (mut cluster, graph) = crate::support::railway(Kind::Clique, 128, &options);
+    let [track, signal] =
+        ["occupied_9", "aspect_9"].map(|name| crate::support::stream(&graph, name));
     cluster.run_for(4 * SECOND).unwrap();
     for victims in [vec![VICTIM], cluster.nodes()] {
         victims.iter().for_each(|&node| cluster.kill(node));

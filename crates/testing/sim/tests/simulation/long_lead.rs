@@ -1,7 +1,5 @@
 //! With a lead of 64 ticks, streams that need nothing of a controller ride through a second without it.
 
-mod support;
-
 use planner::Options;
 use port::NodeId;
 use railway::Kind;
@@ -21,10 +19,10 @@ fn saved(cluster: &Cluster) -> Vec<usize> {
 /// circuit saved in that second and in each of the next 15, and the most that one still leads its
 /// section's signal by.
 fn ride_through(kind: Kind, controllers: usize, options: &Options) -> (Vec<usize>, usize) {
-    let (mut cluster, graph) = support::railway(kind, controllers, options);
+    let (mut cluster, graph) = crate::support::railway(kind, controllers, options);
     let streams = |stem: &str| -> Vec<usize> {
         (3..controllers)
-            .map(|section| support::stream(&graph, &format!("{stem}_{section}")))
+            .map(|section| crate::support::stream(&graph, &format!("{stem}_{section}")))
             .collect()
     };
     let (tracks, signals) = (streams("occupied"), streams("aspect"));
@@ -63,10 +61,10 @@ fn a_slow_region_takes_only_the_lead_that_it_can_give_back_in_fifteen_seconds() 
 /// a second's pause.
 fn round_a_pause(kind: Kind, controllers: usize, seconds: usize) -> Vec<usize> {
     let options = Options { shadows: false, ..long() };
-    let (mut cluster, graph) = support::railway(kind, controllers, &options);
+    let (mut cluster, graph) = crate::support::railway(kind, controllers, &options);
     let others = (0..controllers).filter(|&section| section != 2);
     let tracks: Vec<_> =
-        others.map(|it| support::stream(&graph, &format!("occupied_{it}"))).collect();
+        others.map(|it| crate::support::stream(&graph, &format!("occupied_{it}"))).collect();
     cluster.run_for(12 * SECOND).unwrap();
     let fewest = (0..seconds).map(|second| {
         cluster.pause(VICTIM, second == 0);

@@ -1,7 +1,6 @@
 //! What the cost model decides: work budgets, reaction, hosts and bottlenecks.
 
-mod support;
-
+use crate::support::{load, railway, run_graph, run_programs, tangle};
 use clap::ValueEnum;
 use flatten::Graph;
 use planner::hosts::Host;
@@ -9,7 +8,6 @@ use planner::report::Subject;
 use planner::stages::Role;
 use planner::{Conditions, Hosts, Options, Placement, Plan, plan, plan_for, predict};
 use railway::Kind;
-use support::{load, railway, run_graph, run_programs, tangle};
 
 fn hertz(plan: &Plan, options: &Options) -> f64 {
     predict::rates(&plan.stages, options, predict::THOROUGH / 10).hertz

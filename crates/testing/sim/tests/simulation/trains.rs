@@ -1,11 +1,9 @@
 //! No train is missed, and none is invented while a driver keeps scanning.
 
-mod track;
-
+use crate::track::{HOME, OCCUPIED, READERS, STANDBY, Track, recorder};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use sim::Column;
-use track::{HOME, OCCUPIED, READERS, STANDBY, Track, recorder};
 
 #[test]
 fn a_standby_holds_a_train_for_as_long_as_the_leader_has_not_logged_it() {

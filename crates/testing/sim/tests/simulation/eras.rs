@@ -1,10 +1,6 @@
 //! Eras open, and zones start again, while some recorders are dead or cut off.
 
-#[expect(dead_code, reason = "no host is switched back to here")]
-#[path = "support/hosts.rs"]
-mod hosts;
-
-use hosts::Hosts;
+use crate::hosts::Hosts;
 use planner::Options;
 use port::NodeId;
 use railway::Kind;

@@ -1,7 +1,5 @@
 //! How soon an output follows its input, in virtual time.
 
-mod support;
-
 use planner::{Options, Placement};
 use port::NodeId;
 use railway::Kind;
@@ -56,12 +54,13 @@ fn inputs_that_a_crash_takes_before_they_commit_leave_no_trace_in_any_stream() {
 
 #[test]
 fn once_every_window_has_filled_a_signal_still_follows_its_sensor_by_one_trigger() {
-    let (mut cluster, graph) = support::railway(Kind::Line, 24, &Options::default());
+    let (mut cluster, graph) = crate::support::railway(Kind::Line, 24, &Options::default());
     cluster.run_for(3 * SECOND).unwrap();
     cluster.kill(NodeId::Controller(12));
     cluster.start(NodeId::Controller(12));
     cluster.run_to(1_000, SECOND).unwrap();
-    let times = |name: String| &cluster.saved().outputs[support::stream(&graph, &name)].times_ns;
+    let times =
+        |name: String| &cluster.saved().outputs[crate::support::stream(&graph, &name)].times_ns;
     let lags = (0..24).flat_map(|section| {
         let [track, signal] = ["occupied", "aspect"].map(|it| times(format!("{it}_{section}")));
         (500..1_000).map(|tick| signal[tick] - track[tick])

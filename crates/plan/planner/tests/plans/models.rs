@@ -1,11 +1,9 @@
 //! Plans of small models written for one point each.
 
-mod support;
-
+use crate::support::load;
 use planner::report::Subject;
 use planner::stages::{Channel, Role};
 use planner::{Options, Plan, plan};
-use support::load;
 
 fn options() -> Options {
     Options { shadows: false, ..Options::default() }

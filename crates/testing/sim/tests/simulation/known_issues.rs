@@ -1,10 +1,6 @@
 //! Promises that do not hold yet, in virtual time. Each has its account in `journal/bugs`.
 
-#[expect(dead_code, reason = "no host is switched back to here")]
-#[path = "support/hosts.rs"]
-mod hosts;
-
-use hosts::Hosts;
+use crate::hosts::Hosts;
 use planner::Options;
 use port::NodeId;
 use railway::Kind;

@@ -1,11 +1,7 @@
 //! Bad memory and bad processors, in virtual time. Every trigger also shows that two channels allocate nothing.
 
-#[path = "support/hosts.rs"]
-#[expect(dead_code, reason = "no whole host dies here")]
-mod hosts;
-
+use crate::hosts::Hosts;
 use defects::{Defect, Flip, Slip, Unit};
-use hosts::Hosts;
 use planner::Options;
 use port::NodeId::{self, Controller, Standby};
 use railway::Kind;

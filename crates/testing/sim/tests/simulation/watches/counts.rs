@@ -1,7 +1,7 @@
 //! Each train is one pulse, and what keeps it from that is reported.
 
+use super::{report, stalled, train_for_one};
 use crate::track::{HOME, OCCUPIED, READERS, STANDBY, Track, recorder};
-use crate::{report, stalled, train_for_one};
 use protocol::field::{Finding, MOST_OWED};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -1,8 +1,6 @@
 //! Drivers' scans, leases, safe values and outputs, on a controller whose stages share only scans.
 
 #[allow(dead_code)]
-mod support;
-
 use planner::{Options, Placement};
 use port::NodeId;
 use protocol::field::{Declared, Lamp, Role};
@@ -374,7 +372,7 @@ fn a_set_that_waits_through_another_instances_lead_is_never_latched() {
 
 #[test]
 fn latching_scans_whole_costs_a_mesh_no_rate() {
-    let (mut cluster, _) = support::railway(railway::Kind::Mesh, 200, &Options::default());
+    let (mut cluster, _) = crate::support::railway(railway::Kind::Mesh, 200, &Options::default());
     cluster.declare(field(None));
     let mut drivers = Vec::from_iter((0..200).map(|it| cluster.driver(NodeId::Controller(it), 0)));
     for _ in 0..500 {

@@ -1,12 +1,10 @@
 //! Rates and placements of generated railways. Rates are simulated, so they do not vary.
 
-mod support;
-
+use crate::support::railway;
 use clap::ValueEnum;
 use planner::report::Subject;
 use planner::{Conditions, Options, Placement, Recipe, plan, predict};
 use railway::Kind;
-use support::railway;
 
 const CONTROLLERS: usize = 96;
 

@@ -1,6 +1,6 @@
 //! A break in a watch is latched once, unless the other instance has watched through it.
 
-use crate::stalled;
+use super::stalled;
 use crate::track::{HOME, OCCUPIED, STANDBY, Track, recorder};
 use sim::MILLISECOND;
 use std::time::Duration;

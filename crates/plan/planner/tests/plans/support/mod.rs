@@ -1,6 +1,4 @@
 //! Seeded signal graphs, and a plain interpreter for graphs and for programs.
-#![allow(dead_code, reason = "each test file uses a part")]
-
 use flatten::{Block, Def, Graph, Input, Output, Signal};
 use machine::program::{Program, Source};
 use machine::{Op, Value};

@@ -1,7 +1,7 @@
 //! The log has each source's mark, so an instance that takes the lead can tell which trains are logged.
 
+use super::{report, stalled};
 use crate::track::{HOME, READERS, STANDBY, Track, recorder};
-use crate::{report, stalled};
 use sim::MILLISECOND;
 
 #[test]

@@ -1,7 +1,7 @@
 //! The instance that stands by reports its driver's counts to the leader.
 
+use super::{YARD, report, stalled, tell_once, train_for_one};
 use crate::track::{HOME, READERS, STANDBY, Track, recorder};
-use crate::{YARD, report, stalled, tell_once, train_for_one};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use sim::MILLISECOND;

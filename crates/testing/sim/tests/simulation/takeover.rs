@@ -1,9 +1,6 @@
 //! Hosts with standbys die, in virtual time.
 
-#[path = "support/hosts.rs"]
-mod hosts;
-
-use hosts::Hosts;
+use crate::hosts::Hosts;
 use planner::{Conditions, Options};
 use port::NodeId;
 use railway::Kind;

@@ -1,14 +1,12 @@
 //! Properties of the plans for thousands of small random graphs.
 
-mod support;
-
+use crate::support::{run_graph, run_programs, tangle};
 use flatten::{Def, Graph};
 use planner::cycles::{TimedArc, critical_cycles};
 use planner::report::Subject;
 use planner::{Options, Placement, RECIPES, plan};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::HashSet;
-use support::{run_graph, run_programs, tangle};
 
 const SEEDS: u64 = 3_000;
 const TICKS: usize = 24;

@@ -1,7 +1,7 @@
 //! A resume may give the lead to an instance that has been away.
 
+use super::{report, tell_once};
 use crate::track::{HOME, STANDBY, Track, recorder};
-use crate::{report, tell_once};
 use port::NodeId;
 
 /// The leader has then heard nothing of the other instance, which is down.

@@ -1,8 +1,5 @@
 //! What an unbroken watch has seen is latched exactly, and a break in one is latched once.
 
-#[path = "../track/mod.rs"]
-mod track;
-
 mod breaks;
 mod counts;
 mod flags;
@@ -10,7 +7,7 @@ mod reports;
 mod resumes;
 mod takeovers;
 
-use track::{HOME, READERS, STANDBY, Track, recorder};
+use crate::track::{HOME, READERS, STANDBY, Track, recorder};
 
 const YARD: &str = "node main(tracks: bool^512) returns (x: bool); let x = not tracks[0]; tel";
 

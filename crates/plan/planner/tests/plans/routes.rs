@@ -1,13 +1,11 @@
 //! Routes for hosts that share their domains, or are far too small.
 
-mod support;
-
+use crate::support::railway;
 use planner::hosts::{Host, Standby};
 use planner::routing::Table;
 use planner::{Conditions, Hosts, Options, plan_for};
 use railway::Kind;
 use std::collections::BTreeSet;
-use support::railway;
 
 #[test]
 fn no_domain_holds_both_routes_of_a_link() {

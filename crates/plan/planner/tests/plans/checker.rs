@@ -1,13 +1,11 @@
 //! The checker refuses damaged plans, and accepts only those that still compute the model.
 
-mod support;
-
+use crate::support::{load, railway, run_graph, run_programs, tangle};
 use machine::program::{Program, Read, Source, Stage};
 use machine::{Op, Value};
 use planner::{Options, PlanError, Recipe, check, plan};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedMutRandom};
 use std::collections::BTreeMap;
-use support::{load, railway, run_graph, run_programs, tangle};
 
 const TICKS: usize = 24;
 

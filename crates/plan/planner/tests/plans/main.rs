@@ -1,0 +1,9 @@
+//! Plans of many models. They are one target, so that all of them run side by side.
+
+mod checker;
+mod costs;
+mod models;
+mod railways;
+mod routes;
+mod support;
+mod tangles;

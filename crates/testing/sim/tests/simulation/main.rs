@@ -1,0 +1,31 @@
+//! The protocols in virtual time. They are one target, so that all of them run side by side.
+
+mod ages;
+mod alarms;
+mod allocations;
+mod changes;
+mod channels;
+mod cuts;
+mod eras;
+mod feeders;
+mod field;
+mod hosts;
+mod known_issues;
+mod lamps;
+mod loads;
+mod long_lead;
+mod outage;
+mod paths;
+mod races;
+mod reaction;
+mod repeaters;
+mod rollback;
+mod seeds;
+mod sets;
+mod support;
+mod takeover;
+mod thaws;
+mod track;
+mod trains;
+mod watches;
+mod zones;
