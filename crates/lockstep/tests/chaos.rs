@@ -4,11 +4,11 @@ mod support;
 
 use serde_json::{Value, json};
 use std::fs;
-use std::sync::Mutex;
+use std::sync::RwLock;
 use support::Sandbox;
 
-/// A run at full size would starve the others on a small machine.
-static MACHINE: Mutex<()> = Mutex::new(());
+/// A run at full size would starve the others on a small machine, so it runs alone.
+static MACHINE: RwLock<()> = RwLock::new(());
 
 /// The report, and the promises that it finds broken.
 fn chaos(sandbox: &Sandbox, arguments: &str) -> (Value, Vec<String>) {
@@ -22,7 +22,11 @@ fn chaos(sandbox: &Sandbox, arguments: &str) -> (Value, Vec<String>) {
 }
 
 fn keeps_every_promise(sandbox: &Sandbox, arguments: &str) -> Value {
-    let _alone = MACHINE.lock();
+    let _shared = MACHINE.read();
+    passes_a_trial(sandbox, arguments)
+}
+
+fn passes_a_trial(sandbox: &Sandbox, arguments: &str) -> Value {
     let (report, broken) = chaos(sandbox, &format!("--seed 1 --out trial --seconds 1 {arguments}"));
     assert!(broken.is_empty(), "{:#}", report["promises"]);
     report
@@ -36,7 +40,8 @@ fn checks_of(report: &Value, promise: &str) -> u64 {
 #[test]
 fn every_promise_holds_through_a_storm_at_full_size() {
     let arguments = "--kind junctions --controllers 640 --rounds 0 --outage 0 --faults 30";
-    let report = keeps_every_promise(&Sandbox::new(), arguments);
+    let _alone = MACHINE.write();
+    let report = passes_a_trial(&Sandbox::new(), arguments);
     assert_eq!(checks_of(&report, "no-crash"), 30);
     assert!(checks_of(&report, "equal") > 500_000 && checks_of(&report, "sets") > 0);
 }
