@@ -5,6 +5,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
+use std::time::{Duration, Instant};
 use std::{fs, iter, thread};
 use tempfile::NamedTempFile;
 
@@ -72,8 +73,15 @@ impl Drop for Background {
     }
 }
 
+/// A stop has taken effect when this returns. One thread acts on that signal for all, so while that thread is in
+/// an fsync, the others go on serving.
 pub fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+    let began = Instant::now();
+    while signal == Signal::STOP && stat(pid).is_some_and(|(state, ..)| !"TtZ".contains(state)) {
+        assert!(began.elapsed() < PATIENCE, "process {pid} does not stop");
+        thread::sleep(Duration::from_micros(100));
+    }
 }
 
 /// A zombie is not alive: it only waits for some parent.
