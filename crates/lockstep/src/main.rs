@@ -12,7 +12,6 @@ mod progress;
 mod reading;
 mod rehearsal;
 mod renames;
-mod supervisor;
 mod takeover;
 mod verdicts;
 mod window;
@@ -35,11 +34,6 @@ use std::time::Duration;
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,
-}
-
-/// Frees a large value on another thread. A plan has millions of parts, and nothing need wait for them.
-fn discard(value: impl Send + 'static) {
-    rayon::spawn(|| drop(value));
 }
 
 fn main() -> ExitCode {

@@ -67,7 +67,8 @@ impl Write for Queue {
 pub fn subscribe() {
     let lines = tracing_subscriber::fmt::layer().with_writer(|| Queue);
     let lines = lines.without_time().with_level(false).with_target(false);
-    let own = Targets::new().with_target(env!("CARGO_CRATE_NAME"), Level::INFO);
+    let own =
+        Targets::from_iter([env!("CARGO_CRATE_NAME"), "supervisor"].map(|it| (it, Level::INFO)));
     tracing_subscriber::registry().with(lines).with(own).init();
 }
 

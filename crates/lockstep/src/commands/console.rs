@@ -3,7 +3,6 @@
 //! It is a process of its own, so that no model value passes through the supervisor, and nothing
 //! that a browser does can delay a restart.
 
-use super::node;
 use crate::arguments::DirArgs;
 use monitor::Console;
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions};
@@ -13,6 +12,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
+use supervisor::spawn;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Below the nodes, which keep the processor when there is too little of it.
@@ -41,7 +41,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    node::end_with(args.parent)?;
+    spawn::end_with(args.parent)?;
     rustix::thread::set_name(c"lockstep")?;
     let _ = process::nice(NICENESS);
     let ports = args.port.map_or_else(|| usual_ports(&args.run.dir), |port| vec![port]);
@@ -94,7 +94,7 @@ impl ConsoleArgs {
         if self.no_console {
             return Ok(None);
         }
-        let mut command = node::this_binary();
+        let mut command = spawn::this_binary();
         command.args(["console", &format!("--parent={}", std::process::id())]);
         command.args(self.console_port.map(|port| format!("--port={port}")));
         command.args(self.controls.then_some("--controls"));

@@ -1,12 +1,12 @@
 use crate::arguments::tell_if_outdated;
 use crate::exit::refuse;
 use crate::notice;
-use crate::supervisor::neighbours::{NeighbourHosts, Overruled, tell_of};
-use crate::supervisor::{End, Policy, Relief, Successor, Supervisor};
 use deploy::faults::Fault;
 use deploy::{Disk, HostBundle};
 use std::net::IpAddr;
 use std::path::PathBuf;
+use supervisor::neighbours::{NeighbourHosts, Overruled, tell_of};
+use supervisor::{End, Policy, Relief, Successor, Supervisor};
 
 /// The supervisor's connection each way, and as many again for its clients and its files.
 const FILES_PER_NEIGHBOUR: usize = 4;

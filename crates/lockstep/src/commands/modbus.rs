@@ -34,7 +34,7 @@ pub struct Args {
 }
 
 pub fn run(Args { host, map, scan_ms, parent }: Args) -> anyhow::Result<()> {
-    super::node::end_with(parent)?;
+    supervisor::spawn::end_with(parent)?;
     let blame = |error| match error {
         Error::Driver(error) => blame(error),
         error @ (Error::NotLeftSafe | Error::ChannelsDiffer(_)) => error.into(),

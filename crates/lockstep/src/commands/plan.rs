@@ -119,7 +119,7 @@ pub fn run(args: Args) -> Result<()> {
     } else {
         write!(out, "{}", report()?)?;
     }
-    crate::discard(planned);
+    supervisor::discard(planned);
     Ok(out.flush()?)
 }
 

@@ -3,7 +3,6 @@ use crate::commands::plan;
 use crate::exit::refuse;
 use crate::launch::LaunchArgs;
 use crate::progress::{Summary, Tracker};
-use crate::supervisor::{End, Policy, Relief, Successor, Supervisor};
 use crate::{declarations, notice, takeover};
 use anyhow::{Result, ensure};
 use deploy::{Cluster, HostBundle, ModelText, Settings};
@@ -14,6 +13,7 @@ use std::io::{self, Write};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::path::PathBuf;
 use std::time::Duration;
+use supervisor::{End, Policy, Relief, Successor, Supervisor};
 
 /// How many stopped streams are listed.
 const LISTED: usize = 20;
@@ -49,7 +49,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    super::node::end_with(args.parent)?;
+    supervisor::spawn::end_with(args.parent)?;
     let summary = supervise(&args);
     notice::flush();
     let summary = summary?;
@@ -94,7 +94,7 @@ fn run_plan(
     is_resumed: bool,
     console: &mut Option<Attached>,
 ) -> Result<ControlFlow<Summary, (Successor, Relief)>> {
-    crate::supervisor::neighbours::tell_of(&deploy::abandoned::sift_run(&bundle)?);
+    supervisor::neighbours::tell_of(&deploy::abandoned::sift_run(&bundle)?);
     net::runtime()?.block_on(async {
         let policy = Policy { restart: !args.no_restart, fail_fast: true };
         let mut supervisor = Supervisor::new((bundle, false), (policy, relief), |_| axum::Router::new())?;
@@ -118,7 +118,7 @@ fn run_plan(
         };
         if supervisor.during(follow).await? == End::Plan {
             drop(tracker);
-            crate::discard(cluster);
+            supervisor::discard(cluster);
             return Ok(Continue(supervisor.into_successor()?));
         }
         supervisor.halt().await;
@@ -141,7 +141,7 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
                 automatic,
                 &RunOptions { standby: args.standby, ..run_options },
             )?;
-            crate::discard(planned);
+            supervisor::discard(planned);
             ("starting", bundle)
         }
         Some((cluster, None)) => {

@@ -3,7 +3,7 @@
 //! The supervisor removes it. If the supervisor is killed, a cleaner process does, on finding its
 //! pipe closed. If both are, the user's next run does, on finding the directory unlocked.
 
-use crate::commands::node;
+use crate::spawn;
 use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::io;
@@ -36,7 +36,7 @@ impl Memory {
         lock.lock()?;
         File::create(dir.path().join(OWNED))?;
         dir.path().parent().map(sweep);
-        let cleaner = node::spawn_cleaner(dir.path())?;
+        let cleaner = spawn::cleaner(dir.path())?;
         Ok(Self { cleaner, path: dir.keep(), _lock: lock, inventory: Default::default() })
     }
 

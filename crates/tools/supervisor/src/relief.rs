@@ -5,7 +5,7 @@
 
 use super::memory::Memory;
 use super::quarters::Quarters;
-use crate::commands::node;
+use crate::spawn;
 use deploy::{HostBundle, Role};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use std::collections::HashMap;
@@ -58,7 +58,7 @@ impl Relief {
         if let Some(((quarters, (gate, _)), (role, name))) =
             self.quarters.as_ref().zip(self.gate.as_ref()).zip(self.unstarted.pop())
         {
-            let started = node::spawn(role, &quarters.memory.node_file(&name), Some(gate));
+            let started = spawn::node(role, &quarters.memory.node_file(&name), Some(gate));
             self.waiting.extend(started.map(|pid| (name, pid)));
             return Some(Instant::now());
         }

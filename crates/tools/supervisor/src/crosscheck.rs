@@ -4,7 +4,7 @@
 
 use super::Host;
 use super::change::authorize;
-use crate::commands::node;
+use crate::spawn;
 use anyhow::{Context, Result, ensure};
 use axum::body::Body;
 use axum::extract::Path as Segment;
@@ -29,7 +29,7 @@ struct Process(Sender, Receiver);
 
 impl Process {
     async fn start(host: &Host) -> Result<Self> {
-        let mut child = node::spawn_crosschecker(&host.bundle.client_dir())?;
+        let mut child = spawn::crosschecker(&host.bundle.client_dir())?;
         host.processes().relief.outlive(&child);
         let (stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("it has pipes");
         let mut process =

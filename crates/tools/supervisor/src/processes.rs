@@ -4,14 +4,14 @@
 //! ever reaches a stranger. A node costs no file descriptor.
 
 use super::relief::Relief;
-use crate::commands::node;
-use ::node::fault::LastTick;
+use crate::spawn;
 use anyhow::bail;
 use deploy::Role;
 use deploy::api::NodeStatus;
 use deploy::events::{Fact, Mishap, unix_ms};
 use deploy::faults::{Fault, Found};
 use deploy::share::{Job, Member};
+use node::fault::LastTick;
 use rustix::process::{
     Pid, Signal, WaitOptions, WaitStatus, kill_process, setpriority_process, wait, waitpid,
 };
@@ -304,7 +304,7 @@ impl Processes {
                 note(Fact::Recovered { node: process.status.name.clone(), from: Mishap::Died });
             }
             process.desired = DesiredState::FollowPolicy;
-            match node::spawn(process.status.role, &process.file, None) {
+            match spawn::node(process.status.role, &process.file, None) {
                 Ok(pid) => {
                     process.runs_as(pid, self.room < 0);
                     self.by_pid.insert(pid, index);

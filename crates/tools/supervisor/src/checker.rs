@@ -1,7 +1,7 @@
 //! Runs the [`service::Checker`] in a process of its own, at idle priority, and takes in its reports.
 
 use super::Host;
-use crate::commands::node;
+use crate::spawn;
 use anyhow::Result;
 use deploy::events::{Checking, Fact, Finding, Notice};
 use deploy::{Cluster, stored};
@@ -29,7 +29,7 @@ struct Config {
 type Report = (Result<bool, String>, Vec<Finding>, u64);
 
 /// What they add up to, and when a round last got through.
-pub struct Reports(Mutex<(Checking, Instant)>);
+pub(crate) struct Reports(Mutex<(Checking, Instant)>);
 
 impl Reports {
     pub fn new() -> Self {
@@ -74,7 +74,7 @@ pub async fn keep_running(host: Arc<Host>, seat: u8) -> Result<()> {
             Config { dir: host.bundle.client_dir(), network: host.bundle.network.clone(), seat };
         let file = host.memory().as_ref().map(|memory| memory.node_file(NAME));
         let written = file.filter(|file| std::fs::write(file, stored::encode(&config)).is_ok());
-        let Some(mut child) = written.and_then(|file| node::spawn_checker(&file).ok()) else {
+        let Some(mut child) = written.and_then(|file| spawn::checker(&file).ok()) else {
             host.checker.take((Err("its process cannot be started".into()), Vec::new(), 0));
             continue;
         };
@@ -98,7 +98,7 @@ pub fn run(file: &Path) -> Result<()> {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
         std::process::exit(0)
     });
-    ::node::idle::enter();
+    node::idle::enter();
     check(file).or_else(|error| print(&(Err(format!("{error:#}")), Vec::new(), 0)))
 }
 

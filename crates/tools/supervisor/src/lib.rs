@@ -21,6 +21,7 @@ pub mod quarters;
 mod relief;
 mod routes;
 mod sources;
+pub mod spawn;
 mod watchdog;
 mod witness;
 
@@ -309,6 +310,11 @@ impl Drop for Supervisor {
             self.host.bundle.note_stop(memory.path());
         }
     }
+}
+
+/// Frees a large value on another thread. A plan has millions of parts, and nothing need wait for them.
+pub fn discard(value: impl Send + 'static) {
+    rayon::spawn(|| drop(value));
 }
 
 /// Passes on the last events, since the host may be off for long, or for good.
