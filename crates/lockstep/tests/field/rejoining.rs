@@ -54,7 +54,7 @@ fn a_lamp_follows_a_run_that_has_gone_back_but_never_an_earlier_tick_of_its_own_
     let mut lamp = Lamp::new(ms(500), ms(1_000));
     let mut accepts = |tick, born, now| {
         lamp.follow(Role::SOLE, 0, ms(now));
-        lamp.accept(Saved { tick, bits: 1, born: Some(ms(born)) }, ms(now))
+        lamp.accept(Saved { tick, bits: 1, born: Some(ms(born)), lag_ms: 0 }, ms(now))
     };
     // The driver was paused between reading its clock and the cell.
     assert!(accepts(900, 1_100, 1_000));

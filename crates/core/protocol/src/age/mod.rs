@@ -59,6 +59,19 @@ impl Stamps {
         Self { same_tick: reading, oldest: reading }
     }
 
+    /// How much later `same_tick` is than `oldest`, or less.
+    #[inline]
+    pub fn lag_ms(self) -> u16 {
+        self.same_tick.0.saturating_sub(self.oldest.0).clamp(0, u16::MAX.into()) as u16
+    }
+
+    /// The reverse of [`Self::lag_ms`].
+    #[inline]
+    pub fn lagging(oldest: Stamp, lag_ms: u16) -> Self {
+        let lag_ms = if oldest == Stamp::UNKNOWN { 0 } else { lag_ms.into() };
+        Self { same_tick: Stamp(oldest.0 + lag_ms), oldest }
+    }
+
     /// Takes in a row that is used in its own tick.
     #[inline(always)]
     pub fn include(&mut self, row: Self) {

@@ -11,6 +11,8 @@ use machine::program;
 
 /// The most values of a stream that wait for their commit to be shown to drivers. Any more are late.
 const MAX_UNCOMMITTED: usize = 64;
+/// How many of the last values that it finds in the log a new leader shows again.
+const REPLAYS_SHOWN: usize = 8;
 
 /// A committed value of a stream.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -19,6 +21,8 @@ pub struct Saved {
     pub bits: u64,
     /// No reading that it shows was taken before this. None if that is not known.
     pub born: Option<Duration>,
+    /// No reading of its own tick was taken until so long after that. See [`crate::age::Stamps`].
+    pub lag_ms: u16,
 }
 
 /// Values in the order of the log, each with its entry and its stream. Only drivers need them.
@@ -31,6 +35,13 @@ pub struct Uncommitted {
 impl Uncommitted {
     pub fn new(streams: usize) -> Self {
         Self { is_wanted: false, values: VecDeque::with_capacity(streams * MAX_UNCOMMITTED) }
+    }
+
+    #[inline]
+    fn add(&mut self, entry: u64, stream: usize, saved: Saved) {
+        if self.values.len() < self.values.capacity() {
+            self.values.push_back((entry, stream, saved));
+        }
     }
 
     pub fn forget_ages(&mut self) {
@@ -89,21 +100,31 @@ impl Engine {
                 let value = self.rings.row(buffer, stream.next)[stream.program.column as usize];
                 let (output, tick) = (stream.program.output, stream.next as u64);
                 stream.stopped = match stream.expected.pop_front() {
-                    Some(bits) if value.is_defined() && bits == value.bits => None,
+                    Some(bits) if value.is_defined() && bits == value.bits => {
+                        // The last leader may have died before it showed this tick, and a link must miss none.
+                        if stream.expected.len() < REPLAYS_SHOWN {
+                            self.uncommitted.add(
+                                0,
+                                number,
+                                Saved { tick, bits, ..Saved::default() },
+                            );
+                        }
+                        None
+                    }
                     Some(_) => {
                         self.fork = Some((buffer, stream.next));
                         Some(StopCause::Differs)
                     }
                     None if value.is_defined() => {
                         let bits = value.bits;
-                        let born = self.rings.stamps(buffer, stream.next).oldest;
+                        let stamps = self.rings.stamps(buffer, stream.next);
+                        let (born, lag_ms) = (stamps.oldest, stamps.lag_ms());
                         let record = Record::Output { output, tick, bits };
                         let slip = Slips::most_since(&self.slips, born);
                         let entry = log.output(record, born.earlier_by(slip));
-                        let Uncommitted { is_wanted, values } = &mut self.uncommitted;
-                        if *is_wanted && values.len() < values.capacity() {
-                            let born = born.time();
-                            values.push_back((entry, number, Saved { tick, bits, born }));
+                        if self.uncommitted.is_wanted {
+                            let saved = Saved { tick, bits, born: born.time(), lag_ms };
+                            self.uncommitted.add(entry, number, saved);
                         }
                         None
                     }

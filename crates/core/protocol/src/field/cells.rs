@@ -31,7 +31,8 @@ const INPUT_BYTES: usize = 1 + Watch::BYTES + 2 * MAX_VARINT;
 pub(super) const INPUTS_PER_CELL: usize = (MAX_PAYLOAD - 2 * MAX_VARINT) / INPUT_BYTES;
 /// A driver that looks at least once in this many ticks misses no value.
 pub(super) const VALUES_SHOWN: usize = 8;
-const STREAM_BYTES: usize = 1 + (1 + 2 * VALUES_SHOWN) * MAX_VARINT;
+const LAG_UNIT_MS: u16 = 4;
+const STREAM_BYTES: usize = 1 + VALUES_SHOWN + (1 + 2 * VALUES_SHOWN) * MAX_VARINT;
 pub(super) const STREAMS_PER_CELL: usize = MAX_PAYLOAD / STREAM_BYTES;
 
 /// All that the cells' places depend on.
@@ -185,6 +186,7 @@ impl Saved {
             let born = value.born.map_or(0, |time| time.as_micros() as i64 + 1);
             out.put(born - core::mem::replace(&mut last, born));
             out.put(value.bits as i64);
+            out.put_byte((value.lag_ms / LAG_UNIT_MS).min(u8::MAX.into()) as u8);
         }
     }
 
@@ -194,7 +196,8 @@ impl Saved {
         for tick in first..first + count {
             micros += bytes.number::<i64>()?;
             let born = u64::try_from(micros - 1).ok().map(Duration::from_micros);
-            visit(Self { tick, bits: bytes.number::<i64>()? as u64, born });
+            let bits = bytes.number::<i64>()? as u64;
+            visit(Self { tick, bits, born, lag_ms: u16::from(bytes.run(1)?[0]) * LAG_UNIT_MS });
         }
         Some(())
     }

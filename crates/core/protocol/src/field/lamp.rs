@@ -242,14 +242,17 @@ mod tests {
     fn green_lamp() -> Lamp {
         let mut lamp = Lamp::new(ms(500), ms(1_000));
         lamp.follow(leading(3, 1_100), 0, ms(1_000));
-        assert!(lamp.accept(Saved { tick: 7, bits: 1, born: Some(ms(1_000)) }, ms(1_000)));
+        assert!(
+            lamp.accept(Saved { tick: 7, bits: 1, born: Some(ms(1_000)), lag_ms: 0 }, ms(1_000))
+        );
         assert_eq!(lamp.acknowledge(GREEN), Some(3));
         lamp
     }
 
     #[test]
     fn a_lamp_shows_only_rising_ticks_and_only_while_they_are_young() {
-        let saved = |tick, born: Option<u64>| Saved { tick, bits: tick, born: born.map(ms) };
+        let saved =
+            |tick, born: Option<u64>| Saved { tick, bits: tick, born: born.map(ms), lag_ms: 0 };
         let mut lamp = Lamp::new(ms(500), ms(1_000));
         lamp.follow(Role::SOLE, 0, ms(1_000));
         assert!(lamp.accept(saved(7, Some(1_000)), ms(1_060)));
@@ -333,7 +336,9 @@ mod tests {
         let mut lamp = green_lamp();
         lamp.follow(leading(3, 1_400), 0, ms(1_300));
         assert!(!lamp.begin_write(GREEN, ms(1_300)));
-        assert!(lamp.accept(Saved { tick: 8, bits: 1, born: Some(ms(1_250)) }, ms(1_310)));
+        assert!(
+            lamp.accept(Saved { tick: 8, bits: 1, born: Some(ms(1_250)), lag_ms: 0 }, ms(1_310))
+        );
         assert!(lamp.begin_write(GREEN, ms(1_310)));
     }
 
@@ -342,7 +347,9 @@ mod tests {
         let mut lamp = green_lamp();
         assert!(lamp.begin_write(RED, ms(1_500)));
         lamp.acknowledge(RED);
-        assert!(lamp.accept(Saved { tick: 8, bits: 1, born: Some(ms(1_020)) }, ms(1_519)));
+        assert!(
+            lamp.accept(Saved { tick: 8, bits: 1, born: Some(ms(1_020)), lag_ms: 0 }, ms(1_519))
+        );
         assert!(lamp.begin_write(RED, ms(1_520)));
     }
 

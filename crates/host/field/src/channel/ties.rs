@@ -140,7 +140,7 @@ mod tests {
     use std::time::Duration;
 
     fn saved(tick: u64, bits: u64, born_ms: u64) -> Saved {
-        Saved { tick, bits, born: Some(Duration::from_millis(born_ms)) }
+        Saved { tick, bits, born: Some(Duration::from_millis(born_ms)), lag_ms: 0 }
     }
 
     #[test]
