@@ -1,5 +1,5 @@
 use crate::exit::BadInput;
-use railway::{BLOCKS_PER_CONTROLLER, Kind, Railway};
+use railway::{Kind, Railway};
 use std::path::PathBuf;
 
 /// Write a railway model, its placement, and inputs with moving trains.
@@ -8,10 +8,10 @@ use std::path::PathBuf;
 pub struct Args {
     /// The shape of the railway.
     kind: Kind,
-    /// From 2 to 10,000. The model has five times as many blocks.
+    /// From 2 to 10,000. The model has about five times as many blocks.
     #[arg(long, value_name = "N")]
     controllers: usize,
-    /// Where model.lus, placement.csv, inputs.csv and safe.csv go.
+    /// Where model.lus, placement.csv, inputs.csv and safe.csv go, and a country's hosts.toml.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// The same seed gives the same files.
@@ -24,10 +24,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let Args { kind, controllers, out, seed, ticks } = args;
-    Railway::new(kind, controllers, seed)
-        .and_then(|railway| railway.write(&out, ticks))
-        .bad_input()?;
-    let blocks = controllers * BLOCKS_PER_CONTROLLER;
+    let railway = Railway::new(kind, controllers, seed).bad_input()?;
+    railway.write(&out, ticks).bad_input()?;
+    let blocks = railway.blocks();
     eprintln!(
         "{}: {kind}, {blocks} blocks on {controllers} controllers, {ticks} ticks of inputs",
         out.display()

@@ -64,6 +64,8 @@ pub enum Kind {
     Hubs,
     /// Station grids, in each of which a few slips are interlocked with a sixth of the cells
     Slips,
+    /// Thin field controllers under a few central interlockings with control tables, and a deployment file
+    Country,
 }
 
 impl fmt::Display for Kind {
@@ -100,7 +102,8 @@ impl Kind {
         if self == Kind::Emergency { crate::shapes::stop_runs(sections) } else { Vec::new() }
     }
 
-    pub(crate) fn links(self, sections: usize, rng: &mut StdRng) -> Links {
+    /// There are none in a country, whose sections do not hear each other.
+    pub(crate) fn links(self, sections: usize, rng: &mut StdRng) -> Option<Links> {
         let mut links = Links(vec![BTreeMap::new(); sections]);
         let all = 0..sections;
         match self {
@@ -110,6 +113,7 @@ impl Kind {
             | Kind::Table
             | Kind::Telemetry
             | Kind::Emergency => links.line(all),
+            Kind::Country => return None,
             Kind::Centre => links.centre(),
             Kind::Stations => links.stations(0, rng),
             Kind::Circles => links.circles(rng),
@@ -146,7 +150,7 @@ impl Kind {
                 }
             }
         }
-        links
+        Some(links)
     }
 }
 

@@ -11,6 +11,84 @@ const SECTION_METRES: f64 = 200.0;
 const METRES_A_TICK_AT_ONE_KMH: f64 = trace::TICK_MS / 1000.0 / 3.6;
 /// About 1.4 m/s^2, as a chance of gaining or losing 1 km/h in a tick.
 const ACCELERATION: f64 = 0.1;
+const METRES_PER_AXLE: f64 = 6.0;
+/// The chances in a tick that a piece of equipment fails, and that it is well again.
+const FAILURE: f64 = 2e-6;
+const REPAIR: f64 = 0.01;
+/// The chance in a tick that a signaller asks for a route at a station.
+const REQUEST: f64 = 0.002;
+/// The chance in a tick that a cabinet measures its supply again.
+const MEASUREMENT: f64 = 0.02;
+
+/// What an input measures. A number is a section's, unless it says otherwise.
+#[derive(Clone, Copy)]
+pub enum Sensor {
+    Track(usize),
+    Speed(usize),
+    /// Centimetres from the section's start to the train's head.
+    Position(usize),
+    /// Axles in the section.
+    Axles(usize),
+    /// The gap at a point's blade, which shakes under a train.
+    Gap(usize),
+    /// A contact that has this value unless its equipment has failed.
+    Contact(bool),
+    Volts,
+    /// One of so many routes for a tick, and otherwise 0.
+    Request(usize),
+    Tick,
+}
+
+/// The inputs of sections that have a track circuit, a speed, and so many counters.
+pub fn plain_sensors(sections: usize, counters: usize) -> Vec<(String, Sensor)> {
+    let sensors = |n| {
+        let counters = (0..counters).map(move |it| (format!("train_{n}[{it}]"), Sensor::Tick));
+        [(format!("track_{n}"), Sensor::Track(n)), (format!("speed_{n}"), Sensor::Speed(n))]
+            .into_iter()
+            .chain(counters)
+    };
+    (0..sections).flat_map(sensors).collect()
+}
+
+/// A train, as one section sees it.
+#[derive(Clone, Copy)]
+struct Passage {
+    speed_kmh: u8,
+    head_metres: f64,
+    length_metres: f64,
+}
+
+impl Sensor {
+    fn kind(self) -> Kind {
+        if let Sensor::Track(_) | Sensor::Contact(_) = self { Kind::Bool } else { Kind::INT }
+    }
+
+    fn read(self, last: Option<u64>, passages: &[Option<Passage>], rng: &mut StdRng) -> u64 {
+        match self {
+            Sensor::Track(n) => passages[n].is_some().into(),
+            Sensor::Speed(n) => passages[n].map_or(0, |it| it.speed_kmh.into()),
+            Sensor::Position(n) => passages[n].map_or(0, |it| (it.head_metres * 100.0) as u64),
+            Sensor::Axles(n) => passages[n].map_or(0, |it| {
+                let tail_metres = (it.head_metres - it.length_metres).max(0.0);
+                ((it.head_metres.min(SECTION_METRES) - tail_metres) / METRES_PER_AXLE).ceil() as u64
+            }),
+            Sensor::Gap(n) => passages[n].map_or(5, |_| rng.random_range(0..30)),
+            Sensor::Contact(usual) => {
+                let has_failed = last.is_some_and(|it| it != u64::from(usual));
+                let changes = rng.random_bool(if has_failed { REPAIR } else { FAILURE });
+                (usual ^ has_failed ^ changes).into()
+            }
+            Sensor::Volts => last
+                .filter(|_| !rng.random_bool(MEASUREMENT))
+                .unwrap_or_else(|| rng.random_range(224..=236)),
+            Sensor::Request(routes) if rng.random_bool(REQUEST) => {
+                rng.random_range(0..=routes as u64)
+            }
+            Sensor::Request(_) => 0,
+            Sensor::Tick => last.map_or(0, |it| it + 1),
+        }
+    }
+}
 
 struct Train {
     tail_metres: f64,
@@ -36,7 +114,7 @@ impl Train {
 
 pub fn write_trace(
     sections: usize,
-    counters: usize,
+    sensors: &[(String, Sensor)],
     ticks: u64,
     rng: &mut StdRng,
     out: &mut impl Write,
@@ -50,30 +128,27 @@ pub fn write_trace(
         })
         .collect();
 
-    let sensors = |section| {
-        let track = Column { name: format!("track_{section}"), kind: Kind::Bool };
-        let counters = (0..counters).map(move |it| format!("train_{section}[{it}]"));
-        let numbers = [format!("speed_{section}")].into_iter().chain(counters);
-        [track].into_iter().chain(numbers.map(|name| Column { name, kind: Kind::INT }))
-    };
-    let mut trace = TraceWriter::new(out, &(0..sections).flat_map(sensors).collect::<Vec<_>>())?;
+    let column =
+        |(name, sensor): &(String, Sensor)| Column { name: name.clone(), kind: sensor.kind() };
+    let mut trace = TraceWriter::new(out, &Vec::from_iter(sensors.iter().map(column)))?;
 
-    let section_at = |metres: f64| (metres / SECTION_METRES) as usize % sections;
-    let mut speeds = vec![None; sections];
-    for tick in 0..ticks {
-        speeds.fill(None);
+    let (mut passages, mut row) = (vec![None; sections], vec![None; sensors.len()]);
+    for _ in 0..ticks {
+        passages.fill(None);
         for train in &mut trains {
             train.advance(rng);
-            for end in [train.tail_metres, train.tail_metres + train.length_metres] {
-                speeds[section_at(end)] = Some(train.speed_kmh);
+            let &mut Train { tail_metres, length_metres, speed_kmh, .. } = train;
+            for end in [tail_metres, tail_metres + length_metres] {
+                let passed = (end / SECTION_METRES) as usize;
+                let head_metres = tail_metres + length_metres - passed as f64 * SECTION_METRES;
+                passages[passed % sections] =
+                    Some(Passage { speed_kmh, head_metres, length_metres });
             }
         }
-        let readings = speeds.iter().flat_map(|speed| {
-            [speed.is_some().into(), speed.unwrap_or(0).into()]
-                .into_iter()
-                .chain(std::iter::repeat_n(tick, counters))
-        });
-        trace.write_row(readings.map(Some))?;
+        for (value, (_, sensor)) in row.iter_mut().zip(sensors) {
+            *value = Some(sensor.read(*value, &passages, rng));
+        }
+        trace.write_row(row.iter().copied())?;
     }
     trace.finish()
 }

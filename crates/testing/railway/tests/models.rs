@@ -25,7 +25,10 @@ fn every_kind_and_size_plans_with_five_blocks_a_controller() {
         for controllers in [2, 3, 4, 5, 9, 17, 33, 70] {
             let railway = Railway::new(kind, controllers, controllers as u64).unwrap();
             let model = load(&railway);
-            assert_eq!(model.main().equations.len(), BLOCKS_PER_CONTROLLER * controllers, "{kind}");
+            assert_eq!(model.main().equations.len(), railway.blocks(), "{kind}");
+            if kind != Kind::Country {
+                assert_eq!(railway.blocks(), BLOCKS_PER_CONTROLLER * controllers, "{kind}");
+            }
             assert!(model.warnings.is_empty(), "{kind}");
             assert_eq!(plan(&railway).programs.len(), controllers, "{kind}");
         }
@@ -38,7 +41,7 @@ fn each_kind_has_its_documented_cycle_ratio() {
         let hops_per_delay = match kind {
             Kind::Ring | Kind::BunchedRing => 16.0,
             Kind::Routes => 4.0,
-            Kind::Pairs | Kind::Centre | Kind::Stations => 2.0,
+            Kind::Pairs | Kind::Centre | Kind::Stations | Kind::Country => 2.0,
             // Their cycles are drawn at random.
             Kind::Circles | Kind::Irregular | Kind::Hubs | Kind::Slips => continue,
             _ => 1.0,
@@ -63,7 +66,8 @@ fn the_busiest_junctions_hear_over_a_hundred_sections_and_hold_dozens_of_blocks(
 #[test]
 fn wild_inputs_leave_nothing_undefined_and_occupancy_shows_in_the_same_tick() {
     let mut rng = StdRng::seed_from_u64(5);
-    for &kind in Kind::value_variants() {
+    // A country has other sensors, and a test of its own.
+    for &kind in Kind::value_variants().iter().filter(|&&it| it != Kind::Country) {
         let model = load(&Railway::new(kind, 12, 2).unwrap());
         let position = |columns: Vec<trace::Column>, name| {
             columns.iter().position(|it| it.name == name).unwrap()
