@@ -99,7 +99,7 @@ pub enum Resource {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Demand {
     /// Its stages and its links.
-    work_us: f64,
+    pub work_us: f64,
     /// All that it causes on any host.
     pub total_us: f64,
     /// From its trigger until the medium has its cells, queues included.

@@ -91,18 +91,25 @@ impl Saved {
 /// No stated age is under that of a reading in the same tick, or one `pre` away.
 pub fn ages_are_never_understated(cluster: &Cluster, graph: &Graph) -> Result<(), Violation> {
     let saved = cluster.saved();
-    let inputs: HashMap<_, _> =
-        graph.inputs.iter().map(|it| it.signal).zip(&saved.inputs).collect();
-    for (output, (column, it)) in (0..).zip(saved.outputs.iter().zip(&graph.outputs)) {
-        for (signal, delay) in near(graph, it.signal) {
-            let Some(input) = inputs.get(&signal) else { continue };
-            let mut pairs = column.ages.iter().skip(delay).zip(&input.latched_ns);
+    for (output, (column, readings)) in (0..).zip(saved.outputs.iter().zip(readings(graph))) {
+        for (input, delay) in readings {
+            let mut pairs = column.ages.iter().skip(delay).zip(&saved.inputs[input].latched_ns);
             if let Some(row) = pairs.position(|(stated, &true_ns)| stated.born_ns > true_ns) {
                 return Err(Violation::TooYoung { output, tick: (row + delay) as u64 });
             }
         }
     }
     Ok(())
+}
+
+/// For each output, the inputs that its age covers, each with the `pre`s between them.
+pub fn readings(graph: &Graph) -> Vec<Vec<(usize, usize)>> {
+    let inputs: HashMap<_, _> = graph.inputs.iter().map(|it| it.signal).zip(0..).collect();
+    let of_output = |signal| {
+        let signals = near(graph, signal).into_iter();
+        signals.filter_map(|(signal, delay)| Some((*inputs.get(&signal)?, delay))).collect()
+    };
+    graph.outputs.iter().map(|it| of_output(it.signal)).collect()
 }
 
 /// The signals that one is made from through at most one `pre`, each with how many.

@@ -7,7 +7,7 @@
 pub mod check;
 pub mod scenario;
 
-pub use ages::Stated;
+pub use ages::{Stated, readings};
 pub use carrier::{Carrier, Times};
 pub use channels::Hardware;
 pub use cluster::{Cluster, Setup};

@@ -51,6 +51,11 @@ impl Saved {
         self.entries_in(0, controller)
     }
 
+    /// When some boot first made each tick of an output.
+    pub fn made_ns(&self, output: u32) -> &[u64] {
+        self.latches.made_ns.get(&output).map_or(&[], Vec::as_slice)
+    }
+
     pub(crate) fn entries_in(&self, plan: usize, controller: u32) -> u64 {
         self.logs.get(&(plan, controller)).map_or(0, Vec::len) as u64
     }

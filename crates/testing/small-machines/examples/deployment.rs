@@ -1,69 +1,106 @@
-//! Simulates a railway on small machines. Prints the slowest stream's rate, the busiest host's
-//! datagrams, and the gaps that the deaths of hosts leave.
+//! Simulates a railway with drivers on the hosts of a deployment file, and checks every value and age.
+//! Prints the rate, the lamps' ages and falls, and what the loss of a host or a whole domain does.
 
-use anyhow::Result;
-use clap::Parser;
-use planner::{Options, Recipe};
+use anyhow::{Result, anyhow};
+use clap::{Parser, ValueEnum};
+use deploy::FieldSettings;
+use planner::{Options, Recipe, predict};
 use port::NodeId;
+use provision::Planned;
 use railway::{Kind, Railway};
 use sim::{MILLISECOND, SECOND, check};
-use small_machines::{Network, Site, Trial};
+use small_machines::{Field, Figures, Hardware, Site, Trial};
 use std::cmp::Reverse;
-use std::fmt::Write;
+use std::fs::read_to_string;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 #[derive(Parser)]
 struct Args {
-    kind: Kind,
+    /// A kind of railway, or a folder that `lockstep generate` has written.
+    railway: String,
+    /// A deployment file, or a number of one-core hosts with standbys that are 1 ms apart.
+    hosts: String,
     #[arg(long, default_value_t = 640)]
     controllers: usize,
-    #[arg(long, default_value_t = 64)]
-    hosts: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// The time measured, from two seconds after every stream's first tick. With 0, it only plans.
+    /// The time of calm running that is measured. With 0, it only plans.
     #[arg(long, default_value_t = 10)]
     seconds: u64,
+    /// The seconds before that, once every lamp is lit.
+    #[arg(long, default_value_t = 4)]
+    settle: u64,
+    /// Machines with no busy neighbours, in place of rented ones.
     #[arg(long)]
-    standby: bool,
-    #[arg(long, default_value_t = 2.0)]
-    round_trip_ms: f64,
+    quiet: bool,
+    /// How many machines lose half their core.
+    #[arg(long)]
+    bad: Option<usize>,
+    /// The percent of the machines that lose a fifth of it.
+    #[arg(long)]
+    crowded_percent: Option<f64>,
+    #[arg(long)]
+    fsync_ms: Option<f64>,
     #[arg(long, default_value_t = 0.0)]
     loss_percent: f64,
-    /// How many machines lose half their core.
-    #[arg(long, default_value_t = 0)]
-    bad: usize,
-    /// What the deployment file says [default: half the round trip].
-    #[arg(long)]
-    network_ms: Option<f64>,
-    /// Gives these hosts four cores.
-    #[arg(long, value_delimiter = ',')]
-    large: Vec<usize>,
     #[arg(long)]
     no_shadows: bool,
-    #[arg(long)]
-    shadow_operations: Option<u32>,
-    /// The percent of the budget for cores, and with their halos, and the replicas of a core.
+    /// The percent of the budget for cores, and with their halos, and the replicas of a core and of the hubs.
     #[arg(long, num_args = 4)]
     recipe: Option<Vec<u32>>,
-    /// Before the measuring, has the controllers of every so many hosts hand over to their standbys.
-    #[arg(long)]
-    away: Option<usize>,
-    /// Afterwards, switches this many of the busiest hosts off for three seconds each.
+    /// Afterwards, switches this many of the busiest hosts off for two seconds each.
     #[arg(long, default_value_t = 0)]
     deaths: usize,
+    /// Then cuts this many domains off, for two seconds each.
+    #[arg(long, default_value_t = 0)]
+    cuts: u32,
 }
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let railway = Railway::new(args.kind, args.controllers, args.seed)?;
-    let network_ms = args.network_ms.unwrap_or(args.round_trip_ms / 2.0);
-    let mut hosts = format!("network_ms = {network_ms:?}\nstandby = {}\n", args.standby);
-    for host in 0..args.hosts {
-        let cores = if args.large.contains(&host) { 4 } else { 1 };
-        writeln!(hosts, "[[host]]\nname = 'h{host}'\ncores = {cores}")?;
+    let generated = tempfile::tempdir()?;
+    let mut folder = PathBuf::from(&args.railway);
+    if !folder.is_dir() {
+        let kind = Kind::from_str(&args.railway, false).map_err(|cause| anyhow!(cause))?;
+        Railway::new(kind, args.controllers, args.seed)?.write(generated.path(), 1_500)?;
+        folder = generated.path().into();
     }
-    let standard = Options::default();
+    let hosts = match args.hosts.parse() {
+        Ok(count) => small_machines::one_core_hosts(count, 1.0),
+        Err(_) => read_to_string(&args.hosts)?,
+    };
+    let usual = if args.quiet { Hardware::QUIET } else { Hardware::RENTED };
+    let trial = Trial {
+        model: &read_to_string(folder.join("model.lus"))?,
+        placement: &read_to_string(folder.join("placement.csv"))?,
+        hosts: &hosts,
+        options: options(&args),
+        hardware: Hardware {
+            loss: args.loss_percent / 100.0,
+            fsync_ms: args.fsync_ms.unwrap_or(usual.fsync_ms),
+            bad: args.bad.unwrap_or(usual.bad),
+            crowded: args.crowded_percent.map_or(usual.crowded, |it| it / 100.0),
+            ..usual
+        },
+        seed: args.seed,
+    };
+    let began = Instant::now();
+    let (model, planned) = trial.plan()?;
+    print!("{}, planned in {:.1} s: ", args.railway, began.elapsed().as_secs_f64());
+    let (settings, rows) = read_field(&folder, &planned)?;
+    print_plan(&planned, &settings);
+    if args.seconds == 0 {
+        return Ok(());
+    }
+    let mut site = Site::new(&trial, (model, planned))?;
+    let mut field = Field::new(&mut site, &settings, rows);
+    simulate(&mut site, &mut field, &args)?;
+    check::equals_reference(&site.cluster, &site.model)?;
+    Ok(check::ages_are_never_understated(&site.cluster, &site.planned.graph)?)
+}
+
+fn options(args: &Args) -> Options {
     let recipe = |it: &Vec<u32>| Recipe {
         core: it[0],
         with_halo: it[1],
@@ -71,88 +108,92 @@ fn main() -> Result<()> {
         at_bridges: it[2],
         of_hubs: it[3],
     };
-    let options = Options {
-        shadows: !args.no_shadows,
-        shadow_operations: args.shadow_operations.unwrap_or(standard.shadow_operations),
-        shadow_recipe: args.recipe.as_ref().map(recipe),
-        ..standard
-    };
-    let (model, placement) = (railway.model(), railway.placement());
-    let trial = Trial {
-        model: &model,
-        placement: &placement,
-        hosts: &hosts,
-        options,
-        network: Network { round_trip_ms: args.round_trip_ms, loss: args.loss_percent / 100.0 },
-        bad: args.bad,
-        seed: args.seed,
-    };
-
-    let began = Instant::now();
-    let (model, planned) = trial.plan()?;
-    let stages = &planned.plan.stages;
-    let prediction = planner::predict::rates(stages, &planned.options, planner::predict::THOROUGH);
-    let shadows = stages.stages.len() - stages.bodies.len();
-    let planning = began.elapsed().as_secs_f64();
-    let datagrams = stages.routing.traffic.iter().map(|it| it.datagrams()).fold(0.0, f64::max);
-    let reaction_ms = prediction.reactions_ms.iter().flatten().copied().fold(0.0, f64::max);
-    print!(
-        "{}: planned {:.1} Hz, {reaction_ms:.0} ms, {datagrams:.0} datagrams, {shadows} shadows in {planning:.0} s; ",
-        args.kind, prediction.hertz
-    );
-
-    if args.seconds == 0 {
-        println!();
-        return Ok(());
-    }
-    simulate(Site::new(&trial, (model, planned))?, &args)
+    let shadow_recipe = args.recipe.as_ref().map(recipe);
+    Options { shadows: !args.no_shadows, shadow_recipe, ..Options::default() }
 }
 
-fn simulate(mut site: Site, args: &Args) -> Result<()> {
-    let cluster = &mut site.cluster;
-    cluster.run_to(1, 30 * SECOND)?;
-    print!("began in {} ms; ", cluster.now_ns() / MILLISECOND);
-    cluster.run_for(SECOND)?;
-    let away = args.away.into_iter().flat_map(|every| site.nodes.iter().step_by(every)).flatten();
-    away.filter(|it| matches!(it, NodeId::Controller(_))).for_each(|&it| cluster.resign(it));
-    // A leader on a bad machine hands over after some seconds.
-    cluster.run_for(if args.bad > 0 { 10 * SECOND } else { SECOND })?;
-    let (from_ns, before) = (cluster.now_ns(), site.datagrams());
-    let hertz = site.cluster.slowest_hz(args.seconds * SECOND)?;
-    let rates = site.datagrams().into_iter().zip(before).map(|(now, then)| now - then);
-    let mut rates = Vec::from_iter(rates.map(|count| count / args.seconds).zip(0..));
-    rates.sort_by_key(|&rate| Reverse(rate));
-    let ((most, busiest), (median, _)) = (rates[0], rates[rates.len() / 2]);
-    let is_leading =
-        |&it: &NodeId| site.cluster.health_of(it).is_some_and(|health| !health.summary.stands_by);
-    let takeovers =
-        site.cluster.nodes().into_iter().filter(|it| it.is_standby()).filter(is_leading);
+/// The safe values, and the readings at each tick.
+fn read_field(folder: &Path, planned: &Planned) -> Result<(FieldSettings, Vec<Vec<u64>>)> {
+    let inputs = Vec::from_iter(planned.graph.inputs.iter().map(|it| it.column.clone()));
+    let outputs = Vec::from_iter(planned.graph.outputs.iter().map(|it| &it.column));
+    let mut settings = FieldSettings::default();
+    settings.read_safe(&folder.join("safe.csv"), &Vec::from_iter(&inputs), &outputs)?;
+    let mut reader = trace::InputReader::open(&folder.join("inputs.csv"), &inputs)?;
+    let mut rows = Vec::new();
+    while let Some(row) = reader.next_row()? {
+        rows.push(row.to_vec());
+    }
+    Ok((settings, rows))
+}
+
+fn print_plan(Planned { graph, options, plan, .. }: &Planned, settings: &FieldSettings) {
+    let stages = &plan.stages;
+    let ages = plan.ages_ms(&options.conditions, |_| trace::TICK_MS + options.conditions.jitter_ms);
+    let lamps = graph.outputs.iter().map(|it| settings.safe_value(&it.column)).zip(ages);
     println!(
-        "{hertz:.1} Hz; gap {} ms; {} takeovers; datagrams {median}, {most} on h{busiest}",
-        longest_gap_ms(&site, from_ns),
-        takeovers.count(),
+        "{:.1} Hz; age {:.0} ms; {:.0} datagrams at most; {} shadows; {} zones",
+        predict::rates(stages, options, predict::THOROUGH / 10).hertz,
+        lamps.filter_map(|(safe, age_ms)| safe.and(Some(age_ms))).fold(0.0, f64::max),
+        stages.routing.traffic.iter().map(|it| it.datagrams()).fold(0.0, f64::max),
+        stages.stages.len() - stages.bodies.len(),
+        stages.topology.seats.len(),
     );
-
-    for &(_, host) in &rates[..args.deaths] {
-        let (from_ns, before) = (site.cluster.now_ns(), site.datagrams());
-        site.power_off(host);
-        let hertz = site.cluster.slowest_hz(3 * SECOND)?;
-        let rates = site.datagrams().into_iter().zip(before).map(|(now, then)| (now - then) / 3);
-        let (gap_ms, most) = (longest_gap_ms(&site, from_ns), rates.max().unwrap_or(0));
-        println!("  without h{host}: gap {gap_ms} ms, {hertz:.1} Hz, datagrams {most}");
-        site.power_on(host)?;
-        site.cluster.run_for(2 * SECOND)?;
-        site.nodes
-            .iter()
-            .flatten()
-            .filter(|it| it.is_standby())
-            .for_each(|&it| site.cluster.resign(it));
-        site.cluster.run_for(2 * SECOND)?;
-    }
-    Ok(check::equals_reference(&site.cluster, &site.model)?)
 }
 
-fn longest_gap_ms(site: &Site, from_ns: u64) -> u64 {
-    let gaps = site.cluster.saved().outputs.iter().map(|it| it.longest_gap_ns(from_ns));
-    gaps.max().unwrap_or(0) / MILLISECOND
+fn simulate(site: &mut Site, field: &mut Field, args: &Args) -> Result<()> {
+    field.light(site, 30 * SECOND)?;
+    field.run(site, args.settle * SECOND)?;
+    let (figures, busiest) = measure("calm", site, field, args.seconds)?;
+    let oldest = &site.planned.graph.outputs[figures.oldest_output() as usize].column.name;
+    println!("    all lamps: {}", figures.breakdown(site, 0));
+    println!("    oldest 1%: {}; the oldest is {oldest}", figures.breakdown(site, 99));
+    let hosts = site.planned.plan.stages.hosts.clone();
+    for &host in &busiest[..args.deaths] {
+        site.power_off(host);
+        measure(&format!("without {}", hosts.hosts[host].name), site, field, 2)?;
+        site.power_on(host)?;
+        go_home(site, field)?;
+    }
+    for domain in 0..args.cuts {
+        site.cut_off(Some(domain));
+        measure(&format!("without domain {domain}"), site, field, 2)?;
+        site.cut_off(None);
+        if domain + 1 < args.cuts {
+            go_home(site, field)?;
+        }
+    }
+    Ok(())
+}
+
+/// Runs and prints. Also returns the hosts, the busiest first.
+fn measure(
+    title: &str,
+    site: &mut Site,
+    field: &mut Field,
+    seconds: u64,
+) -> Result<(Figures, Vec<usize>)> {
+    let before = site.datagrams();
+    let span = field.run(site, seconds * SECOND)?;
+    let rates = site.datagrams().into_iter().zip(before).map(|(now, then)| (now - then) / seconds);
+    let mut rates = Vec::from_iter(rates.zip(0usize..));
+    rates.sort_by_key(|&rate| Reverse(rate));
+    let gaps = site.cluster.saved().outputs.iter().map(|it| it.longest_gap_ns(span.start));
+    let leads = |&it: &NodeId| site.cluster.health_of(it).is_some_and(|it| !it.summary.stands_by);
+    let figures = Figures::new(field, &span);
+    println!(
+        "  {title}: {figures}; stream gap {} ms; {} standbys lead; datagrams {}, {} on {}",
+        gaps.max().unwrap_or(0) / MILLISECOND,
+        site.cluster.nodes().into_iter().filter(|it| it.is_standby()).filter(leads).count(),
+        rates[rates.len() / 2].0,
+        rates[0].0,
+        site.planned.plan.stages.hosts.hosts[rates[0].1].name,
+    );
+    Ok((figures, rates.into_iter().map(|it| it.1).collect()))
+}
+
+fn go_home(site: &mut Site, field: &mut Field) -> Result<()> {
+    field.run(site, 2 * SECOND)?;
+    let standbys = site.cluster.nodes().into_iter().filter(|it| it.is_standby());
+    standbys.for_each(|it| site.cluster.resign(it));
+    field.run(site, 2 * SECOND).map(drop)
 }

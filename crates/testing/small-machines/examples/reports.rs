@@ -7,7 +7,7 @@ use port::NodeId;
 use protocol::field::Declared;
 use railway::{Kind, Railway};
 use sim::{MILLISECOND, SECOND, check};
-use small_machines::{Network, Site, Trial};
+use small_machines::{Hardware, Site, Trial, one_core_hosts};
 
 const SCAN_MS: u64 = 20;
 const WARM_UP_MS: u64 = 4_000;
@@ -39,14 +39,12 @@ enum Tracks {
 fn main() -> Result<()> {
     let Args { kind, tracks, controllers, hosts, seed } = Args::parse();
     let railway = Railway::new(kind, controllers, seed)?;
-    let listed = (0..hosts).map(|host| format!("[[host]]\nname = 'h{host}'\ncores = 1\n"));
     let trial = Trial {
         model: &railway.model(),
         placement: &railway.placement(),
-        hosts: &format!("network_ms = 1.0\nstandby = true\n{}", String::from_iter(listed)),
+        hosts: &one_core_hosts(hosts, 1.0),
         options: Default::default(),
-        network: Network { round_trip_ms: 2.0, loss: 0.0 },
-        bad: 0,
+        hardware: Hardware::QUIET,
         seed,
     };
     let mut site = Site::new(&trial, trial.plan()?)?;

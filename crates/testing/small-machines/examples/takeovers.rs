@@ -7,7 +7,7 @@ use planner::Options;
 use port::NodeId;
 use railway::{Kind, Railway};
 use sim::{MILLISECOND, SECOND, check};
-use small_machines::{Network, Site, Trial};
+use small_machines::{Hardware, Site, Trial, one_core_hosts};
 use std::cmp::Reverse;
 
 #[derive(Parser)]
@@ -92,17 +92,14 @@ fn main() -> Result<()> {
 
 fn site(args: &Args) -> Result<Site> {
     let railway = Railway::new(args.kind, args.controllers, args.seed)?;
-    let head = format!("network_ms = {:?}\nstandby = true\n", args.round_trip_ms / 2.0);
-    let hosts = (0..args.hosts).map(|host| format!("[[host]]\nname = 'h{host}'\ncores = 1\n"));
     let mut options = Options::default();
     options.conditions.medium_ms = args.medium_ms;
     let trial = Trial {
         model: &railway.model(),
         placement: &railway.placement(),
-        hosts: &(head + &hosts.collect::<String>()),
+        hosts: &one_core_hosts(args.hosts, args.round_trip_ms / 2.0),
         options,
-        network: Network { round_trip_ms: args.round_trip_ms, loss: args.loss_percent / 100.0 },
-        bad: args.bad,
+        hardware: Hardware { loss: args.loss_percent / 100.0, bad: args.bad, ..Hardware::QUIET },
         seed: args.seed,
     };
     Site::new(&trial, trial.plan()?)

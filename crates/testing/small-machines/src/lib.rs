@@ -4,15 +4,18 @@
 //! recorders, and the real media carry their cells. Each machine has a processor that pays for every
 //! datagram, and that stands still now and then.
 
+mod field;
+mod figures;
 mod machines;
 mod processor;
 mod station;
 
-pub use machines::Network;
+pub use field::Field;
+pub use figures::{Breakdown, Figures};
 
 use anyhow::Result;
 use deploy::share::{Job, Share};
-use machines::{Machines, Port};
+use machines::{Machines, Network, Port};
 use planner::{Options, Placement};
 use port::NodeId;
 use processor::{Processor, Stalls};
@@ -25,6 +28,34 @@ use station::Station;
 use std::cell::RefCell;
 use std::rc::Rc;
 
+/// What a deployment file does not say about its machines. The network's delays are those of the file.
+#[derive(Clone, Copy, Debug)]
+pub struct Hardware {
+    /// The share of datagrams that are lost, each way.
+    pub loss: f64,
+    pub fsync_ms: f64,
+    /// How many machines, drawn at random, lose half their time.
+    pub bad: usize,
+    /// The share of the machines that lose a fifth of it.
+    pub crowded: f64,
+    /// Whether all machines stand still together in every other second.
+    pub stall_together: bool,
+}
+
+impl Hardware {
+    pub const QUIET: Self =
+        Self { loss: 0.0, fsync_ms: 1.0, bad: 0, crowded: 0.0, stall_together: false };
+    /// Fitted to runs on rented machines at three sites (journal/small-machine-simulator.md).
+    pub const RENTED: Self =
+        Self { fsync_ms: 2.0, crowded: 0.05, stall_together: true, ..Self::QUIET };
+}
+
+/// A deployment file with standbys, in which each host is a domain of its own.
+pub fn one_core_hosts(count: usize, network_ms: f64) -> String {
+    let hosts = (0..count).map(|host| format!("[[host]]\nname = 'h{host}'\ncores = 1\n"));
+    format!("network_ms = {network_ms:?}\nstandby = true\n{}", String::from_iter(hosts))
+}
+
 /// What is to be simulated.
 pub struct Trial<'a> {
     /// The texts of the model, the placement and the deployment file.
@@ -32,9 +63,7 @@ pub struct Trial<'a> {
     pub placement: &'a str,
     pub hosts: &'a str,
     pub options: Options,
-    pub network: Network,
-    /// How many machines, drawn at random, are bad ones.
-    pub bad: usize,
+    pub hardware: Hardware,
     pub seed: u64,
 }
 
@@ -60,6 +89,7 @@ pub struct Site {
     pub planned: Planned,
     /// For each host, its nodes but for the media.
     pub nodes: Vec<Vec<NodeId>>,
+    is_on: Vec<bool>,
     machines: Rc<RefCell<Machines>>,
     _memory: tempfile::TempDir,
 }
@@ -73,24 +103,47 @@ impl Site {
 
         let memory = tempfile::TempDir::new_in("/dev/shm")?;
         let mut random = SmallRng::seed_from_u64(trial.seed);
-        let bad = rand::seq::index::sample(&mut random, cores.len(), trial.bad).into_vec();
+        let Hardware { bad, crowded, stall_together, .. } = trial.hardware;
+        let busy = bad + (crowded * cores.len() as f64).round() as usize;
+        let busy = rand::seq::index::sample(&mut random, cores.len(), busy.min(cores.len()));
         let processor = |(host, cores)| {
-            let stalls = if bad.contains(&host) { Stalls::BAD } else { Stalls::USUAL };
-            Processor::new(cores, stalls, random.random())
+            let stalls = match busy.iter().position(|it| it == host) {
+                Some(place) if place < bad => Stalls::BAD,
+                Some(_) => Stalls::CROWDED,
+                None => Stalls::USUAL,
+            };
+            Processor::new(
+                cores,
+                Stalls { are_also_common: stall_together, ..stalls },
+                random.random(),
+            )
         };
         let processors = cores.into_iter().enumerate().map(processor).collect();
         let (mut stations, mut ports) = (Vec::new(), rustc_hash::FxHashMap::default());
+        let load = planner::cost::Load::new(&planned.plan.stages, &options.conditions);
         for (share, member) in members(&shares) {
             let clock = station::clock(&options.conditions, random.random());
             stations.extend(Station::new(share, member, memory.path(), clock));
             if let Some((node, layout)) = member.job.cells() {
                 let side = cells::NodeSide::open(&memory.path().join(&member.node.name), layout)?;
                 let (host, layout) = (share.host as usize, layout.clone());
-                ports.insert(node, Port { host, side, layout, is_admitted: false });
+                let work_ns = match node {
+                    NodeId::Controller(it) | NodeId::Standby(it) => {
+                        Some((load.controllers[it as usize].work_us * 1e3) as u64)
+                    }
+                    _ => None,
+                };
+                ports.insert(node, Port { host, side, layout, work_ns, is_admitted: false });
             }
         }
         stations.iter_mut().try_for_each(Station::start)?;
-        let machines = Machines::new(processors, stations, ports, trial.network, random.random());
+        let network = Network {
+            hosts: planned.plan.stages.hosts.clone(),
+            conditions: options.conditions,
+            loss: trial.hardware.loss,
+            cut_off: None,
+        };
+        let machines = Machines::new(processors, stations, ports, network, random.random());
         let machines = Rc::new(RefCell::new(machines));
 
         let values = random_models::Case::new(trial.seed).inputs(&model.inputs(), 50);
@@ -100,11 +153,13 @@ impl Site {
             tick_limit: None,
             ..Setup::standard(trial.seed, Vec::new())
         };
-        let cluster = Cluster::wired(wiring(&shares), setup, Some(machines.clone()));
+        let mut cluster = Cluster::wired(wiring(&shares), setup, Some(machines.clone()));
+        cluster.set_fsync((trial.hardware.fsync_ms * 1e6) as u64);
         let nodes_of =
             |share: &Share| share.members.iter().filter_map(|it| Some(it.job.cells()?.0)).collect();
         let nodes = shares.iter().map(nodes_of).collect();
-        Ok(Self { cluster, model, planned, nodes, machines, _memory: memory })
+        let is_on = vec![true; shares.len()];
+        Ok(Self { cluster, model, planned, nodes, is_on, machines, _memory: memory })
     }
 
     /// For each host, how many datagrams it has sent and received so far.
@@ -116,13 +171,30 @@ impl Site {
         self.machines.borrow().processors[host].longest_stall_ns
     }
 
+    /// Parts one domain from all others, or with `None` heals the network.
+    pub fn cut_off(&mut self, domain: Option<u32>) {
+        let network = &mut self.machines.borrow_mut().network;
+        network.cut_off = domain;
+        self.cluster.mend_cuts();
+        let recorders = self.nodes.iter().enumerate().flat_map(|(host, nodes)| {
+            let own = nodes.iter().filter(|it| matches!(it, NodeId::Recorder { .. }));
+            own.map(move |&node| (host, node))
+        });
+        for (from, sender) in recorders.clone() {
+            let beyond = recorders.clone().filter(|&(to, _)| network.is_cut(from, to));
+            beyond.for_each(|(_, receiver)| self.cluster.cut(sender, receiver));
+        }
+    }
+
     pub fn power_off(&mut self, host: usize) {
+        self.is_on[host] = false;
         self.nodes[host].iter().for_each(|&node| self.cluster.kill(node));
         let stations = &mut self.machines.borrow_mut().stations;
         stations.iter_mut().filter(|it| it.host == host).for_each(Station::stop);
     }
 
     pub fn power_on(&mut self, host: usize) -> Result<()> {
+        self.is_on[host] = true;
         self.nodes[host].iter().for_each(|&node| self.cluster.start(node));
         let stations = &mut self.machines.borrow_mut().stations;
         Ok(stations.iter_mut().filter(|it| it.host == host).try_for_each(Station::start)?)

@@ -6,6 +6,7 @@
 use crate::processor::{MICROSECOND, Processor};
 use crate::station::Station;
 use cells::NodeSide;
+use planner::{Conditions, Hosts};
 use port::{Cells, Layout, NodeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -13,26 +14,45 @@ use rustc_hash::FxHashMap;
 use sim::{Carrier, Sample, Times};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 /// Waking a process, and each cell that it writes.
 const WAKE_NS: u64 = 30 * MICROSECOND;
 const CELL_NS: u64 = MICROSECOND;
+/// What its second channel adds to each trigger of a controller.
+const CHANNELS_NS: u64 = 30 * MICROSECOND;
 /// The processor's part in a recorder's fsync.
 const FSYNC_NS: u64 = 150 * MICROSECOND;
 /// A measured round trip includes its two datagrams' time at both ends.
 const STACKS_NS: u64 = 4 * 140 * MICROSECOND;
 
-#[derive(Clone, Copy, Debug)]
-pub struct Network {
-    pub round_trip_ms: f64,
+pub(crate) struct Network {
+    pub hosts: Arc<Hosts>,
+    pub conditions: Conditions,
     /// The share of datagrams that are lost, each way.
     pub loss: f64,
+    /// A domain that reaches no other.
+    pub cut_off: Option<u32>,
+}
+
+impl Network {
+    pub fn is_cut(&self, from: usize, to: usize) -> bool {
+        let is_inside = |host: usize| Some(self.hosts.hosts[host].domain) == self.cut_off;
+        is_inside(from) != is_inside(to)
+    }
+
+    fn wire_ns(&self, from: usize, to: usize) -> u64 {
+        let delay_ms = self.hosts.delay_ms(from as u32, to as u32, &self.conditions);
+        ((delay_ms * 1e6) as u64).saturating_sub(STACKS_NS / 2)
+    }
 }
 
 pub(crate) struct Port {
     pub host: usize,
     pub side: NodeSide,
     pub layout: Layout,
+    /// For a controller, what its stages and links take at each tick while it leads.
+    pub work_ns: Option<u64>,
     /// Whether the node has waited for the processor already, and runs at its next call.
     pub is_admitted: bool,
 }
@@ -65,7 +85,7 @@ pub struct Machines {
     /// Each cell's position among its writer's.
     positions: FxHashMap<u32, usize>,
     station_at: FxHashMap<SocketAddr, usize>,
-    network: Network,
+    pub(crate) network: Network,
     random: SmallRng,
     now_ns: u64,
     /// By time, and then by the order of scheduling.
@@ -143,15 +163,17 @@ impl Machines {
     }
 
     fn send(&mut self, from: usize, sent: Vec<(SocketAddr, Vec<u8>)>) {
-        let wire_ns = ((self.network.round_trip_ms * 1e6) as u64).saturating_sub(STACKS_NS) / 2;
         let host = self.stations[from].host;
         for (to, datagram) in sent {
             let station = self.station_at[&to];
-            if self.stations[station].host == host {
+            let other = self.stations[station].host;
+            if other == host {
                 self.schedule(self.now_ns + WAKE_NS, Event::Arrive { station, datagram });
             } else if let Some(left_ns) = self.processors[host].pass(self.now_ns)
                 && !self.random.random_bool(self.network.loss)
+                && !self.network.is_cut(host, other)
             {
+                let wire_ns = self.network.wire_ns(host, other);
                 self.schedule(left_ns + wire_ns, Event::Reach { station, datagram });
             }
         }
@@ -183,8 +205,15 @@ impl Carrier for Machines {
 
     fn triggered(&mut self, node: NodeId, cells: Vec<(u32, Sample)>, times: Times) {
         let has_synced = times.ready_ns > self.now_ns && !cells.is_empty();
-        let work_ns = WAKE_NS + CELL_NS * cells.len() as u64;
-        let processor = &mut self.processors[self.ports[&node].host];
+        let port = &self.ports[&node];
+        let is_link = |(id, _): &(u32, Sample)| {
+            let reader = port.layout.outgoing[self.positions[id]].peer;
+            matches!(reader, Some(NodeId::Controller(_) | NodeId::Standby(_)))
+        };
+        let leads = u64::from(cells.iter().any(is_link));
+        let own_ns = port.work_ns.map_or(0, |it| CHANNELS_NS + leads * it);
+        let work_ns = WAKE_NS + own_ns + CELL_NS * cells.len() as u64;
+        let processor = &mut self.processors[port.host];
         processor.spend(self.now_ns, work_ns + if has_synced { FSYNC_NS } else { 0 });
         let ready_ns = if has_synced { times.ready_ns } else { self.now_ns + work_ns };
         self.schedule(ready_ns, Event::Show { node, cells, next_ns: times.next_ns });

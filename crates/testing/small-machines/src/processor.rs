@@ -29,18 +29,25 @@ const SPAN_NS: u64 = 100 * MILLISECOND;
 /// Stalls whose lengths have a Pareto distribution.
 #[derive(Clone, Copy)]
 pub struct Stalls {
-    mean_gap_ms: f64,
-    shortest_ms: f64,
-    shape: f64,
+    pub mean_gap_ms: f64,
+    pub shortest_ms: f64,
+    pub shape: f64,
+    /// Whether it also stands still at the moments at which all machines do.
+    pub are_also_common: bool,
 }
 
 const LONGEST_STALL_MS: f64 = 183.0;
+const COMMON_EVERY_NS: u64 = 2 * SECOND;
+const COMMON_STALL_NS: RangeInclusive<u64> = 25 * MILLISECOND..=40 * MILLISECOND;
 
 impl Stalls {
     /// 640 machines have 720 over 5 ms in 20 s, 73 over 10, and 2 over 30.
-    pub const USUAL: Self = Self { mean_gap_ms: 865.0, shortest_ms: 2.0, shape: 3.3 };
+    pub const USUAL: Self =
+        Self { mean_gap_ms: 865.0, shortest_ms: 2.0, shape: 3.3, are_also_common: false };
     /// Half of the time, and one over 30 ms in each second.
-    pub const BAD: Self = Self { mean_gap_ms: 10.8, shortest_ms: 6.5, shape: 2.5 };
+    pub const BAD: Self = Self { mean_gap_ms: 10.8, shortest_ms: 6.5, shape: 2.5, ..Self::USUAL };
+    /// A fifth of the time.
+    pub const CROWDED: Self = Self { mean_gap_ms: 20.0, shortest_ms: 3.0, ..Self::BAD };
 }
 
 pub struct Processor {
@@ -120,11 +127,15 @@ impl Processor {
     fn running_from(&mut self, now_ns: u64, from_ns: u64) -> u64 {
         let from_ns = from_ns.max(self.overloaded_until_ns);
         while let Some(last) = self.coming.back().filter(|last| last.end <= from_ns) {
-            let Stalls { mean_gap_ms, shortest_ms, shape } = self.stalls;
+            let Stalls { mean_gap_ms, shortest_ms, shape, are_also_common } = self.stalls;
             let [gap, length]: [f64; 2] = [(); 2].map(|()| 1.0 - self.random.random::<f64>());
             let length_ms = (shortest_ms * length.powf(-1.0 / shape)).min(LONGEST_STALL_MS);
             let start_ns = last.end + 1 + (-mean_gap_ms * gap.ln() * 1e6) as u64;
-            self.coming.push_back(start_ns..start_ns + (length_ms * 1e6) as u64);
+            let common_ns = (last.end + 1).next_multiple_of(COMMON_EVERY_NS);
+            self.coming.push_back(match are_also_common && common_ns <= start_ns {
+                true => common_ns..common_ns + self.random.random_range(COMMON_STALL_NS),
+                false => start_ns..start_ns + (length_ms * 1e6) as u64,
+            });
         }
         while let Some(past) = self.coming.pop_front_if(|stall| stall.end <= now_ns) {
             self.longest_stall_ns = self.longest_stall_ns.max(past.end - past.start);

@@ -5,11 +5,17 @@ use planner::{Options, Recipe};
 use railway::{Kind, Railway};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use sim::{MILLISECOND, SECOND, check};
-use small_machines::{Network, Site, Trial};
+use small_machines::{Hardware, Site, Trial};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 const CONTROLLERS: usize = 160;
+
+struct Network {
+    round_trip_ms: f64,
+    loss: f64,
+}
+
 const LAN: Network = Network { round_trip_ms: 2.0, loss: 0.0 };
 
 fn site(kind: Kind, hosts: usize, network: Network, shadow_recipe: Option<Recipe>) -> Site {
@@ -20,8 +26,7 @@ fn site(kind: Kind, hosts: usize, network: Network, shadow_recipe: Option<Recipe
         placement: &railway.placement(),
         hosts: &format!("network_ms = {:?}\nstandby = true\n{hosts}", network.round_trip_ms / 2.0),
         options: Options { shadow_recipe, ..Options::default() },
-        network,
-        bad: 0,
+        hardware: Hardware { loss: network.loss, ..Hardware::QUIET },
         seed: 1,
     };
     let mut site = Site::new(&trial, trial.plan().unwrap()).unwrap();

@@ -1,0 +1,115 @@
+//! The drivers of a site: one on each host, which scans its sensors and follows its lamps.
+
+use crate::Site;
+use anyhow::Result;
+use deploy::FieldSettings;
+use port::NodeId;
+use protocol::field::Declared;
+use sim::{Driver, MILLISECOND};
+use std::ops::Range;
+
+/// A driver samples its output cells at each step, and scans at one step in a tick.
+const STEP_NS: u64 = 2 * MILLISECOND;
+const STEPS_PER_SCAN: u64 = 10;
+
+/// A value that has reached a driver, with true times.
+#[derive(Clone, Copy, Debug)]
+pub struct Shown {
+    pub tick: u64,
+    pub at_ns: u64,
+    /// When its stated age was zero.
+    pub born_ns: u64,
+}
+
+/// An output with a safe value.
+pub struct Lamp {
+    pub output: u32,
+    /// Those with a known age, from either instance.
+    pub values: Vec<Shown>,
+}
+
+impl Lamp {
+    /// Each value that was the latest at some time in `span`, with when it was replaced or the span ended.
+    pub fn held(&self, span: Range<u64>) -> impl Iterator<Item = (Shown, u64)> {
+        let first = self.values.partition_point(|it| it.at_ns <= span.start).saturating_sub(1);
+        let values = &self.values[first..self.values.partition_point(|it| it.at_ns < span.end)];
+        let ends = values.iter().skip(1).map(|it| it.at_ns).chain([span.end]);
+        values.iter().copied().zip(ends)
+    }
+}
+
+pub struct Field {
+    pub lamps: Vec<Lamp>,
+    pub max_age_ns: u64,
+    /// For each host, a driver for each of its instances.
+    drivers: Vec<Vec<Driver>>,
+    /// The readings at each tick of true time. They begin again at their end.
+    rows: Vec<Vec<u64>>,
+}
+
+impl Field {
+    /// Every input with a safe value gets a driver. Call it before any time has passed.
+    pub fn new(site: &mut Site, settings: &FieldSettings, rows: Vec<Vec<u64>>) -> Self {
+        let graph = &site.planned.graph;
+        let safe = Vec::from_iter(graph.inputs.iter().map(|it| settings.safe_value(&it.column)));
+        site.cluster.declare(|input| {
+            let safe = safe[input as usize];
+            Declared { is_field: safe.is_some(), safe, ..Declared::default() }
+        });
+        let drivers = |nodes: &Vec<NodeId>| {
+            let is_instance =
+                |it: &&NodeId| matches!(it, NodeId::Controller(_) | NodeId::Standby(_));
+            nodes.iter().filter(is_instance).map(|&it| site.cluster.driver(it, 0)).collect()
+        };
+        let outputs = (0..).zip(&graph.outputs);
+        let lamps = outputs.filter(|(_, it)| settings.safe_value(&it.column).is_some());
+        Self {
+            lamps: lamps.map(|(output, _)| Lamp { output, values: Vec::new() }).collect(),
+            max_age_ns: settings.max_age_ms * MILLISECOND,
+            drivers: site.nodes.iter().map(drivers).collect(),
+            rows,
+        }
+    }
+
+    /// Runs the site with its drivers, and returns the time that has passed.
+    pub fn run(&mut self, site: &mut Site, duration_ns: u64) -> Result<Range<u64>> {
+        let from_ns = site.cluster.now_ns();
+        for _ in 0..duration_ns / STEP_NS {
+            let now_ns = site.cluster.now_ns();
+            let step = now_ns / STEP_NS;
+            let row = &self.rows[(step / STEPS_PER_SCAN) as usize % self.rows.len()];
+            for (host, drivers) in self.drivers.iter_mut().enumerate() {
+                for driver in drivers.iter_mut().filter(|_| site.is_on[host]) {
+                    if (step + 3 * host as u64).is_multiple_of(STEPS_PER_SCAN) {
+                        driver.scan(now_ns, |input| Some(row[input as usize]));
+                    }
+                    follow(driver, &mut self.lamps, now_ns);
+                }
+            }
+            site.cluster.run_for(STEP_NS)?;
+        }
+        Ok(from_ns..site.cluster.now_ns())
+    }
+
+    /// Runs until every lamp has had a value.
+    pub fn light(&mut self, site: &mut Site, patience_ns: u64) -> Result<()> {
+        while let Some(dark) = self.lamps.iter().find(|lamp| lamp.values.is_empty()) {
+            anyhow::ensure!(site.cluster.now_ns() < patience_ns, "output {} is dark", dark.output);
+            self.run(site, 100 * MILLISECOND)?;
+        }
+        Ok(())
+    }
+}
+
+fn follow(driver: &mut Driver, lamps: &mut [Lamp], now_ns: u64) {
+    let clock = driver.clock(now_ns);
+    driver.sample(|output, saved| {
+        if let Ok(at) = lamps.binary_search_by_key(&output, |lamp| lamp.output)
+            && let Some(born) = saved.born
+            && lamps[at].values.last().is_none_or(|last| last.tick < saved.tick)
+        {
+            let born_ns = now_ns.saturating_sub(clock.saturating_sub(born).as_nanos() as u64);
+            lamps[at].values.push(Shown { tick: saved.tick, at_ns: now_ns, born_ns });
+        }
+    });
+}
