@@ -1,0 +1,217 @@
+//! What each step writes down: JSON lines, compressed with zstd, and readable up to a crash.
+//!
+//! Times are Unix milliseconds on the writer's clock, and a `second` is such a time over 1,000.
+
+use crate::histogram::Histogram;
+use crate::trial::{Setup, Trial};
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{BufRead, BufReader, ErrorKind, Write};
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::time::{Duration, UNIX_EPOCH};
+
+const SUFFIX: &str = ".jsonl.zst";
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Entry {
+    /// The first line of each record.
+    Trial(u32),
+    /// The measured seconds, of which `to` is the first after the last.
+    Window {
+        setup: Setup,
+        from: u64,
+        to: u64,
+        begin_ms: u64,
+    },
+    /// A fault of the benchmark's own making, or its repair.
+    Phase {
+        second: u64,
+        label: String,
+        is_fault: bool,
+    },
+    Client {
+        verb: String,
+        ms: u64,
+        failure: Option<String>,
+    },
+    Lamps {
+        second: u64,
+        seen: Seen,
+    },
+    Lit {
+        host: String,
+        lamp: String,
+        time: u64,
+    },
+    /// `last` is when the last live value came, and `until` when that was too old.
+    Unlit {
+        lamp: String,
+        last: u64,
+        until: u64,
+        wrote_safe: bool,
+    },
+    /// A driver was given this value at each of these ticks.
+    Shown {
+        stream: String,
+        first: u64,
+        last: u64,
+        value: String,
+    },
+    Usage {
+        host: String,
+        time: u64,
+        usage: Usage,
+    },
+    HostEnded {
+        host: String,
+        time: u64,
+    },
+    /// How late a bare timer was at worst, how many packets were sent, and this program's own CPU.
+    Machine {
+        name: String,
+        second: u64,
+        late_ms: u64,
+        packets: u64,
+        own_cpu_ms: u64,
+    },
+    /// Each tick at which a stream that drivers follow changes in the reference, with its new value.
+    Expected {
+        stream: String,
+        changes: Vec<(u64, String)>,
+        ticks: u64,
+    },
+    /// How many ticks of a stream were saved in each second of the window.
+    Saved {
+        stream: String,
+        ticks: Vec<u16>,
+    },
+    /// The longest wait between two saved ticks of any stream that ended in this second.
+    Gap {
+        second: u64,
+        ms: u64,
+    },
+    Event(Event),
+    Compared {
+        values: u64,
+        wrong: u64,
+        first_wrong: Option<String>,
+    },
+}
+
+/// What one host's driver saw in one second.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Seen {
+    /// Each lamp's greatest age.
+    pub ages: Histogram,
+    pub gap_ms: u64,
+    pub reactions: BTreeMap<Path, Histogram>,
+}
+
+/// The way from a sensor to a driver.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Path {
+    Local,
+    Clearing,
+    SharedStage,
+    Hop,
+    Centre,
+}
+
+/// What a host's processes used in the `ms` before a sample.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub ms: u64,
+    /// By role.
+    pub cpu_ms: BTreeMap<String, u64>,
+    /// By the recorder's process.
+    pub written_bytes: BTreeMap<i32, u64>,
+}
+
+/// A line of `events --json`.
+#[derive(Serialize, Deserialize)]
+pub struct Event {
+    pub kind: String,
+    pub text: String,
+    pub time_ms: u64,
+    #[serde(default)]
+    pub controllers: Vec<String>,
+}
+
+pub fn now() -> Duration {
+    UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+pub fn now_ms() -> u64 {
+    now().as_millis() as u64
+}
+
+/// Sleeps until the time is the next multiple of the period, and returns which multiple that is.
+pub fn await_multiple(period_ms: u64) -> u64 {
+    let next = now_ms() / period_ms + 1;
+    std::thread::sleep(Duration::from_millis(next * period_ms).saturating_sub(now()));
+    next.max(now_ms() / period_ms)
+}
+
+pub struct Record(Mutex<zstd::stream::AutoFinishEncoder<'static, File>>);
+
+impl Record {
+    pub fn create(trial: &Trial, name: &str) -> Result<Self> {
+        let path = trial.records.join(format!("{name}-{}{SUFFIX}", now_ms()));
+        let file =
+            File::create_new(&path).with_context(|| format!("cannot create {}", path.display()))?;
+        let record = Self(Mutex::new(zstd::Encoder::new(file, 3)?.auto_finish()));
+        record.write([Entry::Trial(trial.setup.id)])?;
+        Ok(record)
+    }
+
+    pub fn write(&self, entries: impl IntoIterator<Item = Entry>) -> Result<()> {
+        let mut file = self.0.lock().unwrap();
+        for entry in entries {
+            writeln!(file, "{}", serde_json::to_string(&entry)?)?;
+        }
+        Ok(file.flush()?)
+    }
+}
+
+/// Reads every record under these directories. Of several copies of a record, the longest counts.
+pub fn read_all(dirs: &[PathBuf]) -> Result<Vec<Entry>> {
+    let (mut dirs, mut files) = (dirs.to_vec(), BTreeSet::new());
+    while let Some(dir) = dirs.pop() {
+        for item in dir.read_dir().with_context(|| format!("cannot list {}", dir.display()))? {
+            let item = item?;
+            if item.file_type()?.is_dir() {
+                dirs.push(item.path());
+            } else if item.file_name().to_string_lossy().ends_with(SUFFIX) {
+                files.insert((item.file_name(), item.metadata()?.len(), item.path()));
+            }
+        }
+    }
+    let mut entries = Vec::new();
+    for path in BTreeMap::from_iter(files.into_iter().map(|it| (it.0, it.2))).values() {
+        let damaged = || format!("{} is damaged", path.display());
+        for line in BufReader::new(zstd::Decoder::new(File::open(path)?)?).lines() {
+            if line.as_ref().is_err_and(|error| error.kind() == ErrorKind::UnexpectedEof) {
+                break;
+            }
+            entries.push(serde_json::from_str(&line.with_context(damaged)?).with_context(damaged)?);
+        }
+    }
+    let trials = BTreeSet::from_iter(select!(entries, Entry::Trial(id) => id)).len();
+    ensure!(trials == 1, "these are the records of {trials} trials, and not of one");
+    Ok(entries)
+}
+
+/// Iterates over the entries that match a pattern.
+macro_rules! select {
+    ($entries:expr, $pattern:pat $(if $guard:expr)? => $value:expr) => {
+        $entries.iter().filter_map(|entry| match entry {
+            $pattern $(if $guard)? => Some($value),
+            _ => None,
+        })
+    };
+}
+pub(crate) use select;
