@@ -1,6 +1,6 @@
 # New: the other host's writes keep a dead gateway's Green lit
 
-Open, rank 1. By reading, the release has it too.
+Fixed. It had rank 1. By reading, the release has it too.
 
 ## How it showed
 
@@ -25,10 +25,11 @@ A unit has one watchdog, and any write feeds it. A takeover for a dead driver of
 | Refuse every unit with lamps of two paired controllers | Sound, but it refuses an ordinary device with 16 heads. |
 | Stop writing a unit while the gateway cannot tell that its other lamps are written | Argued: sound, but each restart of a standby would then drop the neighbours' lamps. |
 | Do not wait for a first value after a takeover for a dead driver | Argued: it mends only the second row, and adds a blink to the first. |
-| Move together the leads of all controllers that share a unit | Probably the cure. The controllers know nothing of units today. |
+| Move together the leads of all controllers that share a unit | We took it for the cure. But leads cannot move together while one standby is down, which is the worst row above. |
+| Let the gateway that feeds the watchdog put the other lamps out, unless it hears the other gateway's heartbeat | Built. [The decision](../modbus-two-gateways.md) has the details. |
 
-Until then, the manual asks for units of its own for each paired controller, or a watchdog for each connection. Two hosts that are no pair, and write to one unit, have the same fault, and neither can see the other's map.
+Two hosts that are no pair, and write to one unit, still have the same fault. Neither can see the other's map, so the manual forbids it.
 
 ## Tests
 
-`crates/lockstep/tests/field/modbus/watchdogs.rs`, whose second test is expected to fail.
+`crates/lockstep/tests/field/modbus/watchdogs.rs`, and `two_gateways.rs` in the Modbus simulation.

@@ -97,7 +97,10 @@ pub fn blame(error: service::Error) -> anyhow::Error {
         service::Error::Carry(refusal) => crate::exit::Refusal(refusal.into()).into(),
         service::Error::BreaksProperties(_) => crate::exit::Refusal(error.into()).into(),
         service::Error::Abandoned(ref cause)
-            if matches!(**cause, service::Error::BreaksProperties(_)) =>
+            if matches!(
+                **cause,
+                service::Error::BreaksProperties(_) | service::Error::Unfit { .. }
+            ) =>
         {
             crate::exit::Refusal(error.into()).into()
         }

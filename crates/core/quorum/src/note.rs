@@ -13,7 +13,7 @@ pub struct Note {
     pub unheard: Unheard,
     /// Or else a sound machine in place of a faulty one, or a punctual machine in place of a late one.
     pub timing: Timing,
-    /// It means nothing to the log: the lamps that a leader's drivers have written.
+    /// It means nothing to the log: the lamps that the instance's drivers answer for.
     pub lamps: Lamps,
 }
 
@@ -60,6 +60,12 @@ pub enum Timing {
 }
 
 impl Note {
+    /// Recorders pass a heartbeat on at different times, so they need not agree on it.
+    #[inline]
+    pub(crate) fn without_heartbeat(self) -> Self {
+        Self { lamps: Lamps { heartbeat: 0, ..self.lamps }, ..self }
+    }
+
     /// Whether this instance would lead better than the other.
     pub(crate) fn outdoes(&self, other: &Self) -> bool {
         let is_steadier = (self.timing, other.timing) == (Timing::Punctual, Timing::Late);
@@ -82,12 +88,14 @@ pub struct Lamps {
     pub streams: u64,
     /// A digest of all the lamps that the drivers have, written or not.
     pub wiring: u64,
+    /// It advances while drivers vouch for their lamps, and is 0 while none does.
+    pub heartbeat: u8,
 }
 
 impl Lamps {
     /// What a status has room for.
     pub const LAST_EPOCH: u64 = (1 << 28) - 1;
-    pub const WIRING_BITS: u32 = 42;
+    pub const WIRING_BITS: u32 = 35;
     /// Any more streams share their bits with these.
     pub const BITS: usize = u64::BITS as usize;
 

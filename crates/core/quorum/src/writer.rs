@@ -199,9 +199,16 @@ impl Writer {
         self.statuses.iter().flatten().map(|status| status.note)
     }
 
+    /// The other instance's [heartbeat](crate::Lamps::heartbeat), as each recorder last passed it on.
+    #[inline]
+    pub fn other_heartbeats(&self) -> [u8; SEATS] {
+        self.statuses.each_ref().map(|it| it.as_ref().map_or(0, |it| it.note.lamps.heartbeat))
+    }
+
     #[inline]
     fn agreed_note(&self) -> Option<Note> {
-        let [a, b, c] = self.statuses.each_ref().map(|it| it.as_ref().map(|status| status.note));
+        let [a, b, c] =
+            self.statuses.each_ref().map(|it| it.as_ref().map(|it| it.note.without_heartbeat()));
         if a.is_some() && (a == b || a == c) { a } else { b.filter(|_| b == c) }
     }
 

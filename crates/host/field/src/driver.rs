@@ -6,7 +6,7 @@
 use crate::catalogue::Signal;
 use crate::opened::Scope;
 use crate::{Error, Instance, Stream, channel_a, channel_b, since_boot, tape};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -91,6 +91,12 @@ impl Driver {
         let (names, mut scopes) = (Vec::from_iter(names), [self.a.scope(), self.b.scope()]);
         scopes.iter_mut().for_each(|scope| scope.names = Some(names.clone().into()));
         Self::new(scopes)
+    }
+
+    /// What it was [opened](Self::open_instance) with.
+    pub fn opened_on(&self) -> (PathBuf, Option<Instance>) {
+        let Scope { dir, instance, .. } = self.a.scope();
+        (dir, instance)
     }
 
     fn new([a, b]: [Scope; 2]) -> Result<Self, Error> {

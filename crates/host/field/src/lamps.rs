@@ -146,6 +146,23 @@ impl Driver {
         a
     }
 
+    /// For a device with one watchdog for several controllers' lamps, which either host's writes feed. It tells
+    /// the other host the last `time` at which this driver was able to put out all that it has lit. Give zero before
+    /// the first sample, and None once there is no more need.
+    pub fn vouch(&mut self, time: Option<Duration>) {
+        each!(self.vouch(time));
+    }
+
+    /// When the other host's driver of the same lamps last [vouched](Self::vouch), as far as any of their controllers has heard.
+    pub fn other_vouched(&self) -> Option<Duration> {
+        self.a.other_vouched().min(self.b.other_vouched())
+    }
+
+    /// How many starts of the controllers it has joined. Each may alter the age limit, and a stream's controller and planned age.
+    pub fn starts(&self) -> u64 {
+        self.a.starts().max(self.b.starts())
+    }
+
     /// Says that the lamp shows what was [due](Self::due). Until then that stays due, and the other
     /// host's driver does not count on this one.
     pub fn acknowledge(&mut self, stream: Stream, output: Output) -> Result<(), Error> {

@@ -23,7 +23,7 @@ const REVIEW: Duration = Duration::from_millis(5);
 #[derive(Clone)]
 pub(crate) struct Scope {
     pub dir: PathBuf,
-    instance: Option<Instance>,
+    pub instance: Option<Instance>,
     /// The signals whose ports it serves. None stands for all.
     pub names: Option<Arc<[String]>>,
     shared: Arc<Mutex<Shared>>,

@@ -2,10 +2,11 @@
 //! drivers of their signals. Each device has two, which share no memory.
 
 use crate::Error;
-use crate::cycle::{Head, Plan, Timing};
+use crate::cycle::{Head, Plan};
 use crate::inputs::Inputs;
 use crate::layout::Layout;
 use crate::map::{Mapped, Row, fault};
+use crate::needs::Fit;
 use crate::outputs::Outputs;
 use crate::requests::Span;
 use field::{Driver, MAX_DRIVERS};
@@ -114,12 +115,12 @@ impl Channel {
         Ok(Self { outputs, units })
     }
 
-    pub fn plan(&self, timing: Timing, has_single_writes: bool) -> Plan {
+    pub fn plan(&self, Fit { timing, blocks, .. }: Fit, has_single_writes: bool) -> Plan {
         let heads = self.outputs.heads.iter().enumerate();
         Plan {
             timing,
             heads: heads.map(|(at, head)| Head::new(head.span, self.outputs.holds(at))).collect(),
-            blocks: self.outputs.blocks(),
+            blocks,
             scans: self.units.keys().copied().collect(),
             has_single_writes,
         }

@@ -1,12 +1,11 @@
-//! Works out a device's cycles from its map, and refuses a map whose cycles miss a deadline.
+//! Refuses a map whose cycles miss a deadline under the controllers' plan.
 
-use crate::channel::Channel;
 use crate::cycle::{HYSTERESIS, Timing};
 use crate::layout::Fault;
-use crate::map::Mapped;
+use crate::needs::{Fit, Output, Placed, ms};
 use field::LEASE;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 use trace::counted;
 
@@ -15,69 +14,28 @@ const TAKEOVER: Duration = Duration::from_millis(200);
 /// With less to spare than the median takeover, a lamp falls at ordinary ones.
 const USUAL_TAKEOVER: Duration = Duration::from_millis(120);
 
-fn ms(count: usize) -> Duration {
-    Duration::from_millis(count as u64)
-}
-
-pub fn timing(device: &Mapped, channel: &Channel, period: Duration) -> Result<Timing, Fault> {
-    let Mapped { server, line, limits, rows } = device;
-    let has_lamps = channel.outputs.lamp_points().next().is_some();
-    let missing = [
-        (limits.answer_ms.is_none(), "`answer_ms`, the longest that it takes to answer"),
-        (limits.timeout_ms.is_none(), "`timeout_ms`, after which it has given a request up"),
-        (
-            limits.watchdog_ms.is_none() && has_lamps,
-            "`watchdog_ms`, after which it puts its lamps out by itself if nothing writes them",
-        ),
-    ];
-    let missing = Vec::from_iter(missing.into_iter().filter(|it| it.0).map(|it| it.1));
-    let (Some(answer), Some(timeout), []) = (limits.answer_ms, limits.timeout_ms, &missing[..])
-    else {
-        let cause = format!(
-            "no deadline can be worked out for {server}: on any one of its rows, give {}",
-            missing.join("; and ")
-        );
-        return Err((*line, cause));
-    };
-    if timeout <= answer {
-        let cause = format!(
-            "{server} would time out while it is sound: give a `timeout_ms` above its `answer_ms` of {answer}"
-        );
-        return Err((*line, cause));
-    }
-    let slots = channel.outputs.blocks().into_iter().map(|block| block.slots);
-    Ok(Timing {
-        answer: ms(answer),
-        timeout: ms(timeout),
-        connect_wait: ms(limits.connect_wait_ms.unwrap_or(0)),
-        max_requests: limits.requests.map(|it| it as u32),
-        period,
-        units: BTreeSet::from_iter(rows.iter().map(|row| row.place.unit)).len() as u32,
-        scans: channel.units.len() as u32,
-        slots: slots.clone().max().unwrap_or(0),
-        writes: slots.sum(),
-        reads: channel.units.values().map(|it| it.requests.len() as u32).sum(),
-    })
-}
-
 /// Gives what the user should know of a map that keeps its deadlines.
-pub fn check(device: &Mapped, channel: &Channel, timing: &Timing) -> Result<Option<Fault>, Fault> {
-    check_lease(channel, timing)?;
-    let note = check_lamps(channel, timing)?;
-    check_watchdog(device, channel, timing)?;
-    check_feeders(channel)?;
+pub fn check(fit: &Fit) -> Result<Option<Fault>, Fault> {
+    check_lease(fit)?;
+    let note = check_lamps(fit)?;
+    check_watchdog(fit)?;
+    check_feeders(fit)?;
     Ok(note)
 }
 
-fn check_lease(channel: &Channel, timing: &Timing) -> Result<(), Fault> {
-    let Some(inputs) = channel.units.values().rev().max_by_key(|it| it.requests.len()) else {
-        return Ok(());
-    };
-    let age = |timing: &Timing| timing.reading_age(inputs.requests.len() as u32);
+/// The heads that could stay lit past their limit if this gateway died. [`check`] refuses a map that has any.
+pub fn unguarded(fit: &Fit) -> HashSet<usize> {
+    let lasts = fit.timing.answer + ms(fit.needs.watchdog_ms.unwrap_or(0));
+    let late = fit.lamps().filter(|(_, placed)| placed.age + lasts > fit.max_age).map(|it| it.0);
+    late.chain(fed_by_other_host(fit).map(|it| it.0)).map(|it| it.head).collect()
+}
+
+fn check_lease(Fit { needs, timing, .. }: &Fit) -> Result<(), Fault> {
+    let Some((point, reads)) = &needs.longest_scan else { return Ok(()) };
+    let age = |timing: &Timing| timing.reading_age(*reads);
     if age(timing) <= LEASE {
         return Ok(());
     }
-    let point = &inputs.requests[0][0];
     let cause = format!(
         "`{}` misses the inputs' lease of {} ms: a reading can be {} ms old before the next replaces \
          it, since a cycle has {}{}. Put addresses next to each other, or spread them over more devices{}",
@@ -91,23 +49,26 @@ fn check_lease(channel: &Channel, timing: &Timing) -> Result<(), Fault> {
     Err((point.line, cause))
 }
 
-fn check_lamps(channel: &Channel, timing: &Timing) -> Result<Option<Fault>, Fault> {
-    let (driver, limit) = (&channel.outputs.driver, channel.outputs.driver.max_age());
+fn check_lamps(fit: &Fit) -> Result<Option<Fault>, Fault> {
+    let (timing, limit) = (&fit.timing, fit.max_age);
+    let margin = |output: &Output, timing: &Timing| match fit.split_units.contains(&output.unit) {
+        true => timing.margin().max(timing.rescue()),
+        false => timing.margin(),
+    };
     // The limits at which a lamp is accepted, and at which it outlasts every takeover.
-    let needs = |stream, timing: &Timing| {
-        let age = driver.planned_age(stream).max(HYSTERESIS);
-        match driver.is_sole(stream) {
-            true => [age, age + TAKEOVER].map(|it| it + timing.margin()),
+    let needs = |(output, placed): (&Output, &Placed), timing: &Timing| {
+        let (age, margin) = (placed.age.max(HYSTERESIS), margin(output, timing));
+        match placed.is_sole {
+            true => [age, age + TAKEOVER].map(|it| it + margin),
             false => [(age + USUAL_TAKEOVER).max(TAKEOVER), age + TAKEOVER]
-                .map(|it| it + timing.margin() + start(channel, timing)),
+                .map(|it| it + margin + start(timing)),
         }
     };
-    let points = channel.outputs.lamp_points();
-    let Some(point) = points.min_by_key(|it| Reverse(needs(it.state.stream, timing))) else {
+    let Some(lamp) = fit.lamps().min_by_key(|&it| Reverse(needs(it, timing))) else {
         return Ok(None);
     };
-    let (name, stream) = (&point.name, point.state.stream);
-    let [least, enough] = needs(stream, timing);
+    let (point, name) = (&lamp.0.row, &lamp.0.row.name);
+    let [least, enough] = needs(lamp, timing);
     if enough <= limit {
         return Ok(None);
     }
@@ -116,7 +77,7 @@ fn check_lamps(channel: &Channel, timing: &Timing) -> Result<Option<Fault>, Faul
         true => format!("`{name}` misses the lamps' age limit"),
         false => format!("`{name}` may fall to its safe value at a slow takeover"),
     };
-    let (age, margin) = (driver.planned_age(stream).max(HYSTERESIS), timing.margin());
+    let (age, margin) = (lamp.1.age.max(HYSTERESIS), margin(lamp.0, timing));
     let spare = enough - age - margin;
     let [age, margin, spare, timeout, connecting] =
         [age, margin, spare, timing.timeout, timing.connecting()].map(|it| it.as_millis());
@@ -128,35 +89,34 @@ fn check_lamps(channel: &Channel, timing: &Timing) -> Result<Option<Fault>, Faul
         counted(timing.units as usize, "time-out"),
         limit.as_millis(),
         enough.as_millis(),
-        quicker(timing, |it| needs(stream, it)[usize::from(!is_refused)] <= limit)
+        quicker(timing, |it| needs(lamp, it)[usize::from(!is_refused)] <= limit)
     );
     if is_refused { Err((point.line, cause)) } else { Ok(Some((point.line, cause))) }
 }
 
 /// A standby's gateway with nothing to read connects only once it leads.
-fn start(channel: &Channel, timing: &Timing) -> Duration {
-    if channel.units.is_empty() { timing.connecting() } else { Duration::ZERO }
+fn start(timing: &Timing) -> Duration {
+    if timing.scans == 0 { timing.connecting() } else { Duration::ZERO }
 }
 
 /// A watchdog must outlast a cycle and a takeover, and put a dead gateway's lamps out before they are too old.
-fn check_watchdog(
-    Mapped { server, limits, .. }: &Mapped,
-    channel: &Channel,
-    timing: &Timing,
-) -> Result<(), Fault> {
-    let (driver, points) = (&channel.outputs.driver, || channel.outputs.lamp_points());
-    let oldest = points().min_by_key(|it| Reverse(driver.planned_age(it.state.stream)));
-    let (Some(point), Some(watchdog)) = (oldest, limits.watchdog_ms) else { return Ok(()) };
-    let (name, age) = (&point.name, driver.planned_age(point.state.stream) + timing.answer);
-    let room = driver.max_age().saturating_sub(age + timing.write_gap() + start(channel, timing));
-    // The leader's gateway may die with its host. If there is no room for a slow takeover, the lamps' note says so.
-    let handover = match points().all(|it| driver.is_sole(it.state.stream)) {
-        true => Duration::ZERO,
-        false => room.clamp(USUAL_TAKEOVER, TAKEOVER) + start(channel, timing),
+fn check_watchdog(fit: &Fit) -> Result<(), Fault> {
+    let (server, timing) = (&fit.needs.server, &fit.timing);
+    let oldest = fit.lamps().min_by_key(|it| Reverse(it.1.age));
+    let (Some((Output { row: point, .. }, placed)), Some(watchdog)) =
+        (oldest, fit.needs.watchdog_ms)
+    else {
+        return Ok(());
     };
-    let [least, age, limit, handover] =
-        [timing.write_gap() + handover, age, driver.max_age(), handover]
-            .map(|it| it.as_millis() as usize);
+    let (name, age) = (&point.name, placed.age + timing.answer);
+    let room = fit.max_age.saturating_sub(age + timing.write_gap() + start(timing));
+    // The leader's gateway may die with its host. If there is no room for a slow takeover, the lamps' note says so.
+    let handover = match fit.lamps().all(|it| it.1.is_sole) {
+        true => Duration::ZERO,
+        false => room.clamp(USUAL_TAKEOVER, TAKEOVER) + start(timing),
+    };
+    let [least, age, limit, handover] = [timing.write_gap() + handover, age, fit.max_age, handover]
+        .map(|it| it.as_millis() as usize);
     let cause = if watchdog < least {
         let handover = (handover > 0).then(|| format!(", and a takeover adds {handover} ms"));
         format!(
@@ -184,14 +144,17 @@ fn check_watchdog(
 }
 
 /// Any write feeds a unit's watchdog. So if this host dies, the other host's writes would keep a lamp lit that no
-/// standby takes over.
-fn check_feeders(channel: &Channel) -> Result<(), Fault> {
-    let (outputs, driver) = (&channel.outputs, &channel.outputs.driver);
-    let points = (0..outputs.heads.len()).flat_map(|head| outputs.points(head));
-    let shared = points.filter(|it| !driver.is_sole(it.state.stream));
-    let shared = BTreeMap::from_iter(shared.map(|it| (it.place.unit, it)));
-    let mut lamps = outputs.lamp_points().filter(|it| driver.is_sole(it.state.stream));
-    let Some((lamp, other)) = lamps.find_map(|it| Some((it, shared.get(&it.place.unit)?))) else {
+/// standby takes over. Gives each such lamp, with an output of its unit that the other host writes.
+fn fed_by_other_host<'a>(fit: &'a Fit) -> impl Iterator<Item = (&'a Output, &'a Output)> {
+    let shared = fit.outputs.iter().filter(|it| !it.1.is_sole);
+    let shared = BTreeMap::from_iter(shared.map(|it| (it.0.unit, it.0)));
+    let lamps = fit.lamps().filter(|it| it.1.is_sole);
+    lamps.filter_map(move |(lamp, _)| Some((lamp, *shared.get(&lamp.unit)?)))
+}
+
+fn check_feeders(fit: &Fit) -> Result<(), Fault> {
+    let Some((Output { row: lamp, .. }, Output { row: other, .. })) = fed_by_other_host(fit).next()
+    else {
         return Ok(());
     };
     let cause = format!(

@@ -93,6 +93,9 @@ impl Device {
     /// Returns whether the gateway has begun to end.
     fn review(&mut self, stop: &AtomicBool) -> bool {
         self.cells.review();
+        if let Some((timing, blocks)) = self.cells.refit() {
+            self.cycle.regroup(timing, blocks);
+        }
         self.cells.troubles.tell_ended();
         if self.cycle.timing() != self.cells.monitor.timing {
             self.cells.note_fault(None);

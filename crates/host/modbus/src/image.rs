@@ -2,10 +2,12 @@
 
 use crate::Error;
 use crate::channel::Channel;
-use crate::cycle::{Image, Order};
+use crate::cycle::{Block, Image, Order, Timing};
+use crate::deadlines;
 use crate::inputs::Reading;
 use crate::map::Place;
 use crate::monitor::{Monitor, Veto};
+use crate::needs::Needs;
 use crate::requests::Span;
 use crate::troubles::Troubles;
 use field::{LEASE, since_boot};
@@ -24,6 +26,12 @@ pub struct Cells {
     pub error: Option<Error>,
     /// From then on the cells are left alone.
     pub is_ending: bool,
+    /// Each channel's.
+    pub needs: [Needs; 2],
+    /// How many starts of the controllers each channel had joined when the map was last checked.
+    starts: Option<[u64; 2]>,
+    /// Why the map would be refused under the present plan.
+    misfit: Option<String>,
     reading: Option<Reading>,
     /// When each unit's last scan began, unless one has failed since.
     scanned: HashMap<u8, Duration>,
@@ -38,7 +46,7 @@ struct Dispute {
 }
 
 impl Cells {
-    pub fn new(channel: Channel, monitor: Monitor, troubles: Troubles) -> Self {
+    pub fn new(channel: Channel, monitor: Monitor, needs: [Needs; 2], troubles: Troubles) -> Self {
         let (error, is_ending, reading, scanned, last_began, disputes) = Default::default();
         Self {
             channel,
@@ -46,6 +54,9 @@ impl Cells {
             troubles,
             error,
             is_ending,
+            needs,
+            starts: None,
+            misfit: None,
             reading,
             scanned,
             last_began,
@@ -61,6 +72,38 @@ impl Cells {
             self.monitor.channel.review().map(drop)
         });
         self.keep(outcome);
+    }
+
+    /// Checks the map again once the controllers have started again, perhaps with another plan. Gives the
+    /// cycle's timing and blocks under that plan.
+    pub fn refit(&mut self) -> Option<(Timing, Vec<Block>)> {
+        if let Some(misfit) = &self.misfit {
+            self.troubles.note(None, misfit, "");
+        }
+        let outputs = [&mut self.channel.outputs, &mut self.monitor.channel.outputs];
+        let starts = Some(outputs.each_ref().map(|it| it.driver.starts()));
+        if starts == self.starts {
+            return None;
+        }
+        let [first, second] = [0, 1].map(|it| {
+            let fit = outputs[it].fit(&self.needs[it]);
+            outputs[it].adopt(&fit);
+            fit
+        });
+        if first.timing != second.timing {
+            // One channel may have joined a moment before the other.
+            self.note_veto(Veto(None));
+            return None;
+        }
+        let effect = match outputs[0].unguarded.len() {
+            0 => String::new(),
+            count => format!(", so it keeps {} at the safe value", trace::counted(count, "head")),
+        };
+        self.misfit = deadlines::check(&first).err().map(|(line, cause)| {
+            format!("the map no longer fits the controllers' plan{effect}: line {line}: {cause}")
+        });
+        (self.starts, self.monitor.timing) = (starts, second.timing);
+        Some((first.timing, first.blocks))
     }
 
     fn keep(&mut self, outcome: Result<(), field::Error>) {
@@ -146,6 +189,10 @@ impl Image for Cells {
     fn note_shown(&mut self, head: usize, is_live: bool) {
         let outcome = self.channel.outputs.note_shown(head, is_live);
         self.keep(outcome);
+    }
+
+    fn vouch(&mut self, now: Duration) {
+        self.channel.outputs.vouch(now);
     }
 
     fn begin_scan(&mut self, unit: u8) -> Vec<Span> {

@@ -5,7 +5,8 @@
 //! | `map`, `coding` | the map file, and a value as bits or registers |
 //! | `requests` | neighbouring addresses, joined within a device's limits |
 //! | `layout` | maps on which a lamp or a record could be seen in parts |
-//! | `deadlines` | maps whose cycles take too long |
+//! | `needs`, `deadlines` | what a map asks of the plan, and maps whose cycles take too long |
+//! | `registry` | changes that a running gateway's map would not fit |
 //! | `channel`, `inputs`, `outputs` | a device's rows, and the drivers of their signals |
 //! | [`cycle`] | the fixed cycle, as a state machine with no clock or socket |
 //! | `monitor` | the second channel, which checks each write and each scan |
@@ -23,11 +24,14 @@ mod inputs;
 mod layout;
 mod map;
 mod monitor;
+mod needs;
 mod outputs;
+mod registry;
 mod requests;
 mod troubles;
 
 pub use map::{Place, Table};
+pub use registry::check_change;
 pub use requests::Span;
 
 use cycle::Cycle;
@@ -35,6 +39,7 @@ use device::Device;
 use field::Driver;
 use image::Cells;
 use monitor::Monitor;
+use needs::Needs;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -60,7 +65,10 @@ pub enum Error {
 }
 
 /// The devices of a map, checked against the model.
-pub struct Gateway(Vec<Device>);
+pub struct Gateway {
+    devices: Vec<Device>,
+    _registration: tempfile::NamedTempFile,
+}
 
 impl Gateway {
     /// The two `drivers` must have been opened separately, so that the channels share nothing. No
@@ -78,27 +86,35 @@ impl Gateway {
         map::check_names(map, &mapped)?;
         let first = channel::load(map, &mapped, &drivers[0], false)?.into_iter().zip(&mapped);
         let second = channel::load(map, &again, &drivers[1], true)?.into_iter().zip(&again);
-        let (mut devices, mut notes) = (Vec::new(), Vec::new());
-        for ((channel, device), (other, again)) in first.zip(second) {
-            let timing = deadlines::timing(device, &channel, period).map_err(refuse)?;
-            notes.extend(deadlines::check(device, &channel, &timing).map_err(refuse)?);
-            let plan = channel.plan(timing, device.limits.has_single_writes == Some(true));
-            let timing = deadlines::timing(again, &other, period).map_err(refuse)?;
+        let (mut loaded, mut notes) = (Vec::new(), Vec::new());
+        for ((mut channel, device), (other, again)) in first.zip(second) {
+            let needs = Needs::new(device, &channel, period).map_err(refuse)?;
+            let fit = channel.outputs.fit(&needs);
+            notes.extend(deadlines::check(&fit).map_err(refuse)?);
+            channel.outputs.adopt(&fit);
+            let plan = channel.plan(fit, device.limits.has_single_writes == Some(true));
+            let needs = [needs, Needs::new(again, &other, period).map_err(refuse)?];
+            let timing = other.outputs.fit(&needs[1]).timing;
             let troubles = Troubles::new(&device.server, tell);
-            let cells = Cells::new(channel, Monitor::new(other, timing), troubles);
-            devices.push(Device::new(Cycle::new(plan, rand::random()), cells));
+            loaded.push((plan, Cells::new(channel, Monitor::new(other, timing), needs, troubles)));
         }
+        let devices = loaded.iter().map(|(_, cells)| &cells.needs[0]).collect();
+        let (dir, instance) = drivers[0].opened_on();
+        let entry = registry::Entry { map: map.display().to_string(), instance, devices };
+        let _registration = registry::register(&dir, &entry)?;
         notes.into_iter().for_each(|note| tell(refuse(note).to_string()));
-        Ok(Self(devices))
+        let start = |(plan, cells)| Device::new(Cycle::new(plan, rand::random()), cells);
+        Ok(Self { devices: loaded.into_iter().map(start).collect(), _registration })
     }
 
     pub fn devices(&self) -> usize {
-        self.0.len()
+        self.devices.len()
     }
 
     /// Serves until `stop` is set or a driver fails, and leaves the lamps safe.
     pub async fn run(self, stop: Arc<AtomicBool>) -> Result<(), Error> {
-        let devices: JoinSet<_> = self.0.into_iter().map(|it| it.serve(stop.clone())).collect();
+        let devices: JoinSet<_> =
+            self.devices.into_iter().map(|it| it.serve(stop.clone())).collect();
         devices.join_all().await.into_iter().collect()
     }
 }

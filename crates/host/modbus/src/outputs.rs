@@ -1,12 +1,14 @@
 //! One device's outputs: their streams, and the words that stand for each stream's value.
 
 use crate::coding::Coding;
-use crate::cycle::{Block, Duty, Live, Order};
+use crate::cycle::{Duty, Live, Order, Sharing};
+use crate::deadlines;
 use crate::layout::{Fault, Layout, check_unnamed};
 use crate::map::{Row, Table};
+use crate::needs::{Fit, Needs, Placed};
 use crate::requests::{self, Point, Span};
 use crate::troubles::Troubles;
-use field::{Driver, Output, Stream, since_boot};
+use field::{Driver, Output, Stream, Tenure, since_boot};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -21,6 +23,10 @@ pub struct Outputs {
     /// In the order of their places.
     pub heads: Vec<Head>,
     lamps: Vec<Lamp>,
+    /// What the present plan makes of the heads. Those that are unguarded are never lit.
+    lives: HashMap<usize, Duration>,
+    pub unguarded: HashSet<usize>,
+    vouched: Duration,
 }
 
 /// What one point shows.
@@ -32,7 +38,7 @@ pub struct Source {
 
 pub struct Head {
     pub span: Span,
-    request: usize,
+    pub request: usize,
     points: Range<usize>,
     lamp: usize,
     /// The epoch of its last order, and the values for which that was made.
@@ -57,7 +63,8 @@ fn lamp_name<T>(point: &Point<T>) -> &str {
 
 impl Outputs {
     pub fn new(driver: Driver) -> Self {
-        Self { driver, requests: Vec::new(), heads: Vec::new(), lamps: Vec::new() }
+        let (requests, heads, lamps, lives, unguarded, vouched) = Default::default();
+        Self { driver, requests, heads, lamps, lives, unguarded, vouched }
     }
 
     /// Rows come in the order of their places.
@@ -134,26 +141,24 @@ impl Outputs {
         self.points(head)[0].state.safe.is_none()
     }
 
-    /// The points that fall to a safe value.
-    pub fn lamp_points(&self) -> impl Iterator<Item = &Point<Source>> {
-        self.requests.iter().flatten().filter(|it| it.state.safe.is_some())
+    /// The device under the plan that the driver has joined.
+    pub fn fit<'a>(&self, needs: &'a Needs) -> Fit<'a> {
+        let (driver, mut points) = (&self.driver, self.requests.iter().flatten());
+        needs.fit(driver.max_age(), |_| {
+            let stream = points.next()?.state.stream;
+            let (is_sole, age) = (driver.is_sole(stream), driver.planned_age(stream));
+            Some(Placed { controller: driver.stream_controller(stream)?.into(), is_sole, age })
+        })
     }
 
-    /// A write leaves out the heads of a controller that the other host leads, and outputs that hold
-    /// and have no live value. At worst that is every other stretch of a request.
-    pub fn blocks(&self) -> Vec<Block> {
-        let fate = |head: usize| {
-            let (stream, holds) = (self.points(head)[0].state.stream, self.holds(head));
-            let is_always_written = self.driver.is_sole(stream) && !holds;
-            (self.driver.stream_controller(stream).filter(|_| !is_always_written), holds)
-        };
-        let numbers = Vec::from_iter(0..self.heads.len());
-        let blocks = numbers.chunk_by(|&a, &b| self.heads[a].request == self.heads[b].request);
-        let block = |heads: &[usize]| Block {
-            heads: heads[0]..heads[0] + heads.len(),
-            slots: heads.chunk_by(|&a, &b| fate(a) == fate(b)).count().div_ceil(2) as u32,
-        };
-        blocks.map(block).collect()
+    pub fn adopt(&mut self, fit: &Fit) {
+        (self.lives, self.unguarded) = (fit.lives(), deadlines::unguarded(fit));
+        self.vouch(self.vouched);
+    }
+
+    pub fn vouch(&mut self, now: Duration) {
+        self.vouched = now;
+        self.driver.vouch((!self.lives.is_empty()).then_some(now));
     }
 
     /// Takes the safe values that a change has given a head, if the map can express them all.
@@ -180,8 +185,13 @@ impl Outputs {
         self.renew_safe(number);
         let head = &mut self.heads[number];
         let Lamp { name, streams, kept_up, .. } = &mut self.lamps[head.lamp];
-        let (epoch, is_shared) =
-            (self.driver.tenure(streams[0]).epoch, !self.driver.is_sole(streams[0]));
+        let Tenure { epoch, leads_until, is_undecided, .. } = self.driver.tenure(streams[0]);
+        let sharing = (!self.driver.is_sole(streams[0])).then(|| Sharing {
+            leads_until,
+            is_undecided,
+            vouched: self.driver.other_vouched().unwrap_or_default(),
+            life: self.lives.get(&number).copied(),
+        });
         let duty = match self.driver.due_together(streams, margin, false) {
             Some(_) if streams.iter().all(|&it| self.driver.tenure(it).repeats) => Duty::Lead,
             Some(_) => Duty::Answer { is_due: true },
@@ -210,10 +220,11 @@ impl Outputs {
             };
             troubles.note(None, &format!("`{name}` is held at its safe value"), &cause);
         }
+        let until = until.filter(|_| !self.unguarded.contains(&number));
         let live =
             until.and_then(|until| Some(Live { words: self.live(number, troubles)?, until }));
         let safe = self.encode(number, |source| source.safe).unwrap_or_default();
-        Order { duty, epoch, is_shared, live, safe }
+        Order { duty, epoch, sharing, live, safe }
     }
 
     /// The words for the values of a head's last order, if the map can express them.

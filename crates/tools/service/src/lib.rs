@@ -69,6 +69,10 @@ pub enum Error {
     Restarted,
     #[error("this change was not made, as another has taken its place")]
     Displaced,
+    #[error(
+        "the map of a Modbus gateway that runs on host {name} does not fit the new plan: {cause}"
+    )]
+    Unfit { name: String, cause: String },
     #[error("the recorders could not end the plan at tick {tick}: {cause}")]
     NotEnded { tick: u64, cause: String },
     #[error(

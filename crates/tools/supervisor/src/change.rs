@@ -134,6 +134,7 @@ pub fn routes(host: Arc<Host>) -> Router {
             let status = match () {
                 () if error.is::<Setback>() => NOT_DECIDED,
                 () if error.is::<Displaced>() => DISPLACED,
+                () if matches!(error.downcast_ref(), Some(modbus::Error::Map(_))) => change::UNFIT,
                 () => StatusCode::CONFLICT.as_u16(),
             };
             (StatusCode::from_u16(status).expect("it is a status"), format!("{error:#}"))

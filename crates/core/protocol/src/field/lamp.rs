@@ -40,6 +40,10 @@ pub struct Tenure {
     pub epoch: u64,
     /// Whether a part may be written again once the device has acknowledged it.
     pub repeats: bool,
+    /// Until when the instance is known to lead. It changes with each new word of that.
+    pub leads_until: Duration,
+    /// Whether a new driver has yet to settle who answers for what it found on the lamp.
+    pub is_undecided: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -105,7 +109,8 @@ impl Lamp {
 
     pub fn tenure(&self, now: Duration) -> Tenure {
         let repeats = self.turn == Turn::Own && self.leads(now) && !self.has_lapsed;
-        Tenure { epoch: self.epoch, repeats }
+        let is_undecided = self.is_new && self.turn != Turn::Own;
+        Tenure { epoch: self.epoch, repeats, leads_until: self.leads_until, is_undecided }
     }
 
     /// For a new start of the controllers. Another run counts its ticks afresh, and the present
@@ -235,7 +240,11 @@ mod tests {
     }
 
     fn relieved(epoch: u64, streams: u64) -> Role {
-        Role { other: Lamps { epoch, streams, wiring: 1 }, alike: 1, ..Role::default() }
+        Role {
+            other: Lamps { epoch, streams, wiring: 1, heartbeat: 0 },
+            alike: 1,
+            ..Role::default()
+        }
     }
 
     /// Its green is too old from 1,500 ms, and its instance is known to lead until 1,100.

@@ -11,6 +11,7 @@
 mod cells;
 mod driver;
 mod findings;
+mod heartbeat;
 mod inputs;
 mod lamp;
 mod ledger;

@@ -7,8 +7,12 @@
 //! Several drivers may follow one stream, each for a lamp of its own. So a stream counts as written
 //! only once all of them have written it, and that relieves the other host only if its drivers have
 //! the same [`Wiring`].
+//!
+//! A driver whose device has one watchdog for several controllers' lamps also *vouches*: it shows when it
+//! was last able to put out whatever it has lit.
 
 use super::cells::{Shape, put_time, take_time};
+use super::heartbeat::heartbeat;
 use super::{LEASE, MAX_DRIVERS, PROBATION, Role};
 use alloc::collections::BTreeMap;
 use alloc::vec;
@@ -26,7 +30,7 @@ const WORDS: usize = 16;
 pub(super) const STREAMS_PER_PULSE: usize = WORDS * Lamps::BITS;
 
 pub(super) fn pulse_bytes(streams: usize) -> usize {
-    (5 + streams.div_ceil(Lamps::BITS).min(WORDS)) * MAX_VARINT
+    (6 + streams.div_ceil(Lamps::BITS).min(WORDS)) * MAX_VARINT
 }
 
 /// A digest of some lamps, in any order.
@@ -56,6 +60,7 @@ pub struct Pulse {
     /// By their places among the controller's streams.
     streams: BTreeMap<usize, Followed>,
     next_at: Duration,
+    vouched: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -75,11 +80,14 @@ struct Shown {
     /// The last epoch in which it has written any, and those that it has not written in that one.
     epoch: u64,
     unwritten: u64,
+    /// Zero for a driver that need not vouch.
+    vouched: Duration,
 }
 
 impl Shown {
     fn put(self, lamps: &Places, out: &mut Vec<u8>) {
         put_time(out, self.until);
+        put_time(out, self.vouched);
         let words = lamps.iter().rposition(|&it| it != 0).map_or(0, |last| last + 1);
         let numbers = [self.wiring.0, self.followed, self.epoch, self.unwritten];
         numbers.iter().chain(&lamps[..words]).for_each(|&number| out.put(number));
@@ -88,6 +96,7 @@ impl Shown {
     fn take(mut bytes: &[u8]) -> Option<(Self, Places)> {
         let shown = Self {
             until: take_time(&mut bytes)?,
+            vouched: take_time(&mut bytes)?,
             wiring: Wiring(bytes.number()?),
             followed: bytes.number()?,
             epoch: bytes.number()?,
@@ -99,8 +108,8 @@ impl Shown {
 
 impl Pulse {
     pub fn new(shape: Shape, seat: usize) -> Self {
-        let (cells, (streams, next_at)) = (shape.pulse_cells(seat), Default::default());
-        Self { seat, cells, streams, next_at }
+        let (cells, (streams, next_at, vouched)) = (shape.pulse_cells(seat), Default::default());
+        Self { seat, cells, streams, next_at, vouched }
     }
 
     /// Takes on the controller's stream number `place`. Only one with a safe value is a lamp. One
@@ -115,6 +124,11 @@ impl Pulse {
         if let Some(stream) = self.streams.get_mut(&place).filter(|it| it.epoch != epoch) {
             (stream.epoch, self.next_at) = (epoch, Duration::ZERO);
         }
+    }
+
+    /// When the driver last vouched, for the next [`Self::show`]. None if it need not.
+    pub fn set_vouched(&mut self, time: Option<Duration>) {
+        self.vouched = time.map_or(Duration::ZERO, |it| it.max(Duration::from_millis(1)));
     }
 
     /// A driver that looks less often than twice in `max_age` could not keep a lamp lit.
@@ -134,6 +148,7 @@ impl Pulse {
         }
         let shown = Shown {
             until: self.next_at + (max_age / 2).max(2 * LEASE),
+            vouched: self.vouched,
             wiring: self.streams.values().filter_map(|it| it.wiring).sum(),
             followed: those(&|it| it.wiring.is_some()),
             epoch,
@@ -151,6 +166,11 @@ impl Pulse {
     pub fn view(&self, role: Role, place: usize) -> Role {
         let is_wired = self.streams.get(&place).is_some_and(|it| it.wiring.is_some());
         Role { alike: role.alike & u16::from(is_wired) << self.seat, ..role }
+    }
+
+    /// When this driver's counterpart on the other host last vouched, if the role says so.
+    pub fn other_vouched(&self, role: Role) -> Option<Duration> {
+        (role.vouched_seats >> self.seat & 1 == 1).then_some(role.vouched)
     }
 }
 
@@ -216,15 +236,31 @@ impl Pulses {
         places.filter(|&it| served[it / Lamps::BITS] >> Lamps::bit(it) & 1 == 0)
     }
 
-    /// The streams that all of their drivers have written in this epoch.
-    pub fn written(&self, epoch: u64) -> Lamps {
+    /// The streams that all of their drivers have written in this epoch, and vouch for if they must. The
+    /// epoch is 0 for an instance that does not lead, whose drivers only vouch.
+    pub fn written(&self, epoch: u64, now: Duration) -> Lamps {
         let (mut followed, mut unwritten) = (0, 0);
+        let vouches = |shown: &Shown| !shown.vouched.is_zero() && now < shown.vouched + LEASE;
+        let vouched = self.alive().filter(|it| vouches(&it.shown)).map(|it| it.shown.vouched).min();
+        if epoch == 0 && vouched.is_none() {
+            return Lamps::default();
+        }
         for Seat { shown, .. } in self.alive() {
             followed |= shown.followed;
-            unwritten |= if shown.epoch == epoch { shown.unwritten } else { shown.followed };
+            unwritten |= match epoch {
+                _ if !shown.vouched.is_zero() && !vouches(shown) => shown.followed,
+                0 => 0,
+                _ if shown.epoch == epoch => shown.unwritten,
+                _ => shown.followed,
+            };
         }
         let Wiring(wiring) = self.alive().map(|seat| seat.shown.wiring).sum();
-        Lamps { epoch, streams: followed & !unwritten, wiring }
+        Lamps {
+            epoch,
+            streams: followed & !unwritten,
+            wiring,
+            heartbeat: vouched.map_or(0, heartbeat),
+        }
     }
 
     /// The seats whose lamps the other host's drivers have too. A driver that is silent here may
@@ -238,5 +274,12 @@ impl Pulses {
             seats.for_each(|(number, _)| alike |= u16::from(own == other.wiring) << number);
         }
         alike
+    }
+
+    /// Those of these seats whose counterparts vouch. A stream is noted only while all its drivers do.
+    pub fn vouched_for(&self, other: Lamps) -> u16 {
+        let seats = self.seats[..self.used].iter().enumerate();
+        let noted = seats.filter(|(_, seat)| seat.shown.followed & other.streams != 0);
+        noted.fold(0, |all, (number, _)| all | 1 << number) & self.alike(other)
     }
 }

@@ -5,8 +5,11 @@
 //!   new leader's driver --pulse cell----> its instance --note--> recorders
 //!   old leader's driver <--role cell----- its instance <--note-----'
 //! ```
+//!
+//! A [heartbeat](super::heartbeat) takes that path in both directions.
 
 use super::cells::{ROLE, put_time, take_time};
+use super::heartbeat::Heard;
 use super::pulse::Pulses;
 use alloc::vec::Vec;
 use core::time::Duration;
@@ -14,7 +17,7 @@ use port::Port;
 use port::bytes::{MAX_VARINT, Put, Take};
 use quorum::{Epoch, Lamps, SEATS, Writer, WriterPhase};
 
-pub(super) const ROLE_BYTES: usize = 6 * MAX_VARINT;
+pub(super) const ROLE_BYTES: usize = 8 * MAX_VARINT;
 
 /// The default is that of an instance that knows nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,6 +29,9 @@ pub struct Role {
     pub other: Lamps,
     /// The seats of the drivers for whose very lamps that holds, one bit each.
     pub alike: u16,
+    /// When the other instance's drivers last vouched for their lamps, and the seats whose counterparts did.
+    pub vouched: Duration,
+    pub vouched_seats: u16,
 }
 
 impl Role {
@@ -33,8 +39,10 @@ impl Role {
     pub const SOLE: Self = Self {
         epoch: 0,
         leads_until: Duration::MAX,
-        other: Lamps { epoch: 0, streams: 0, wiring: 0 },
+        other: Lamps { epoch: 0, streams: 0, wiring: 0, heartbeat: 0 },
         alike: 0,
+        vouched: Duration::ZERO,
+        vouched_seats: 0,
     };
 
     pub(super) fn put(self, out: &mut Vec<u8>) {
@@ -44,6 +52,8 @@ impl Role {
         out.put(self.other.streams);
         out.put(self.other.wiring);
         out.put(u32::from(self.alike));
+        put_time(out, self.vouched);
+        out.put(u32::from(self.vouched_seats));
     }
 }
 
@@ -51,8 +61,15 @@ impl Role {
 pub fn sample_role(port: &mut impl Port) -> Option<Role> {
     let mut bytes = port.news(ROLE)?;
     let (epoch, leads_until) = (bytes.number()?, take_time(&mut bytes)?);
-    let other = Lamps { epoch: bytes.number()?, streams: bytes.number()?, wiring: bytes.number()? };
-    Some(Role { epoch, leads_until, other, alike: bytes.number::<u32>()? as u16 })
+    let other = Lamps {
+        epoch: bytes.number()?,
+        streams: bytes.number()?,
+        wiring: bytes.number()?,
+        heartbeat: 0,
+    };
+    let (alike, vouched) = (bytes.number::<u32>()? as u16, take_time(&mut bytes)?);
+    let vouched_seats = bytes.number::<u32>()? as u16;
+    Some(Role { epoch, leads_until, other, alike, vouched, vouched_seats })
 }
 
 /// It orders the two instances' epochs, which may have the same counter. Past the last number, no
@@ -66,6 +83,7 @@ fn number(epoch: Epoch) -> u64 {
 pub(super) struct Lead {
     /// Each recorder's last echo of a beat, and a time before it came.
     echoes: [(u8, Duration); SEATS],
+    heartbeats: [Heard; SEATS],
     last_trigger: Duration,
     /// Its epoch is 0 while the instance does not run.
     pub written: Lamps,
@@ -82,8 +100,11 @@ impl Lead {
                 *last = (echo, last_trigger);
             }
         }
+        for (heard, count) in self.heartbeats.iter_mut().zip(log.other_heartbeats()) {
+            heard.hear(count, last_trigger);
+        }
         let epoch = if log.phase() == WriterPhase::Running { number(log.epoch()) } else { 0 };
-        self.written = if epoch == 0 { Lamps::default() } else { pulses.written(epoch) };
+        self.written = pulses.written(epoch, now);
         self.led = self.led.max(epoch);
     }
 
@@ -93,9 +114,13 @@ impl Lead {
         heard.sort_unstable();
         let epoch = self.written.epoch;
         let leads_until = if epoch == 0 { Duration::ZERO } else { heard[1] + lease };
+        let noted = log.other_note().map(|note| note.lamps).unwrap_or_default();
         // The recorders keep the last note of an instance that has died.
-        let other = log.other_note().map(|note| note.lamps).filter(|it| it.epoch > self.led);
-        let other = other.unwrap_or_default();
-        Role { epoch, leads_until, other, alike: pulses.alike(other) }
+        let other = if noted.epoch > self.led { noted } else { Lamps::default() };
+        let mut heartbeats = self.heartbeats.map(|it| it.at);
+        heartbeats.sort_unstable();
+        let vouched = heartbeats[1];
+        let vouched_seats = if vouched.is_zero() { 0 } else { pulses.vouched_for(noted) };
+        Role { epoch, leads_until, other, alike: pulses.alike(other), vouched, vouched_seats }
     }
 }

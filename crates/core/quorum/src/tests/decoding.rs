@@ -32,6 +32,7 @@ fn the_largest_of_everything_fits() {
         epoch: crate::Lamps::LAST_EPOCH,
         streams: most,
         wiring: (1 << crate::Lamps::WIRING_BITS) - 1,
+        heartbeat: u8::MAX,
     };
     let note = crate::Note {
         lacks: crate::Lacks { inputs: crate::Lacks::MOST_INPUTS, lamps: u32::MAX },

@@ -23,6 +23,11 @@ pub(crate) struct Followed {
     /// How many of the streams have been found fit for a handover.
     checked: usize,
     pub ties: Vec<Tie>,
+    /// When this driver last vouched for its lamps, and when its counterpart on the other host did.
+    vouched: Option<Duration>,
+    other_vouched: Option<Duration>,
+    /// How many starts of the host it has joined.
+    starts: u64,
 }
 
 pub(crate) struct Listener {
@@ -148,7 +153,20 @@ impl Channel {
     pub fn tenure(&self, Stream(number): Stream) -> Tenure {
         let listener = self.streams.entries[number].state.as_ref().expect(GIVEN_OUT);
         let tenure = listener.lamp.tenure(SIDE.now());
-        Tenure { epoch: tenure.epoch, repeats: tenure.repeats }
+        let (leads_until, is_undecided) = (tenure.leads_until, tenure.is_undecided);
+        Tenure { epoch: tenure.epoch, repeats: tenure.repeats, leads_until, is_undecided }
+    }
+
+    pub fn vouch(&mut self, time: Option<Duration>) {
+        self.followed.vouched = time;
+    }
+
+    pub fn other_vouched(&self) -> Option<Duration> {
+        self.followed.other_vouched
+    }
+
+    pub fn starts(&self) -> u64 {
+        self.followed.starts
     }
 
     pub fn acknowledge(&mut self, stream: Stream, output: Output) {
@@ -252,7 +270,9 @@ impl Channel {
         self.review()?;
         let (max_age, host, streams) = (self.max_age(), &self.host, &mut self.streams);
         for &port in &self.followed.ports {
-            self.links[port].exchange_pulse(SIDE.now(), max_age);
+            self.links[port].exchange_pulse(SIDE.now(), max_age, self.followed.vouched);
+            let latest = &mut self.followed.other_vouched;
+            *latest = self.links[port].other_vouched().max(*latest);
         }
         let now = SIDE.now();
         for &number in &self.followed.streams {
@@ -355,6 +375,7 @@ impl Channel {
     /// For a new start of the host.
     pub(crate) fn restart_lamps(&mut self, is_same_run: bool) -> Result<(), Error> {
         let max_age = self.max_age();
+        self.followed.starts += 1;
         self.followed.ties.iter_mut().for_each(Tie::clear);
         for &number in &self.followed.streams {
             let (listener, _) = parts(&mut self.streams.entries[number]);

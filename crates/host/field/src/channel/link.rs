@@ -109,10 +109,17 @@ impl Link {
     }
 
     /// Shows its pulse, and samples the instance's role.
-    pub fn exchange_pulse(&mut self, now: Duration, max_age: Duration) {
+    pub fn exchange_pulse(&mut self, now: Duration, max_age: Duration, vouched: Option<Duration>) {
         let Some(cells) = &mut self.port else { return };
-        self.pulse.iter_mut().for_each(|pulse| pulse.show(cells, now, max_age));
+        if let Some(pulse) = &mut self.pulse {
+            pulse.set_vouched(vouched);
+            pulse.show(cells, now, max_age);
+        }
         self.role = sample_role(cells).unwrap_or(self.role);
+    }
+
+    pub fn other_vouched(&self) -> Option<Duration> {
+        self.pulse.as_ref()?.other_vouched(self.role)
     }
 
     pub fn role(&self, place: usize) -> Role {

@@ -2,7 +2,7 @@
 //!
 //! A *head* is neighbouring addresses that show one output, or one record. No write parts a head.
 
-use super::{Duty, Order, Timing};
+use super::{Duty, Order, Sharing, Timing};
 use crate::requests::Span;
 use field::LEASE;
 use std::ops::Range;
@@ -11,6 +11,8 @@ use std::time::Duration;
 /// A lamp that has fallen needs this much more time in hand to be lit again, since ages rise and
 /// fall by a tick or two.
 pub const HYSTERESIS: Duration = Duration::from_millis(40);
+/// The wait between repeats of a shared lamp's fall. It outlasts a usual takeover, which a fall often heralds.
+const REST: Duration = Duration::from_millis(150);
 
 pub struct Head {
     pub span: Span,
@@ -19,8 +21,10 @@ pub struct Head {
     pub(super) wish: Option<Wish>,
     /// The cycle in which it was last sent.
     pub(super) tried: u64,
-    /// What it may be sent along with a neighbour that falls while the gateway does not lead.
-    filler: Option<Vec<u16>>,
+    /// The safe value of a lamp that the gateway does not lead.
+    safe: Option<Vec<u16>>,
+    /// Whether it is sent that along with a neighbour that falls.
+    falls_along: bool,
     /// Since when the gateway has led, if it does.
     leads: Option<Duration>,
     epoch: Option<u64>,
@@ -33,10 +37,17 @@ pub struct Head {
     shown: Option<Vec<u16>>,
     stage: Stage,
     has_fallen: bool,
-    is_shared: bool,
-    /// A shared lamp may have fallen because the lead has moved, which takes a lease to show. So it
-    /// is not written again for its own sake before then, in case the new leader has lit it.
+    sharing: Option<Sharing>,
+    /// When a write was last acknowledged, and the confirmation of the lead for which that was made.
+    acknowledged: Duration,
+    confirmation: Option<Duration>,
+    /// Whether its wish is to [put out](rescue) what the other gateway may have left.
+    is_rescued: bool,
+    /// A shared lamp may have fallen because the lead is moving. So it is not written again for its
+    /// own sake before then, in case the new leader has lit it.
     rests_until: Duration,
+    /// Whether the other gateway may have been told, in this epoch, to leave the head to this one.
+    has_relieved: bool,
     failure: Option<Failure>,
     /// Whether a refusal has parted it from the head before it.
     is_cut: bool,
@@ -83,7 +94,8 @@ impl Head {
             holds,
             wish: None,
             tried: 0,
-            filler: None,
+            safe: None,
+            falls_along: false,
             leads: None,
             epoch: None,
             contested_until: Duration::ZERO,
@@ -91,8 +103,12 @@ impl Head {
             shown: None,
             stage: Stage::Nothing,
             has_fallen: false,
-            is_shared: false,
+            sharing: None,
+            acknowledged: Duration::ZERO,
+            confirmation: None,
+            is_rescued: false,
             rests_until: Duration::ZERO,
+            has_relieved: false,
             failure: None,
             is_cut: false,
         }
@@ -100,6 +116,18 @@ impl Head {
 
     pub(super) fn is_lit(&self) -> bool {
         self.lit_until.is_some()
+    }
+
+    pub(super) fn needs_writes(&self) -> bool {
+        self.wish.is_some() || self.is_lit()
+    }
+
+    pub(super) fn is_undecided(&self) -> bool {
+        self.epoch.is_none() || !self.holds && self.sharing.is_some_and(|it| it.is_undecided)
+    }
+
+    fn leads_until(&self) -> Option<Duration> {
+        self.sharing.map(|it| it.leads_until)
     }
 
     pub(super) fn is_settled(&self) -> bool {
@@ -110,16 +138,33 @@ impl Head {
     pub(super) fn is_urgent(&self) -> bool {
         let is_needed =
             self.wish.as_ref().is_some_and(|wish| self.leads.is_some() || !wish.is_live);
-        is_needed && self.is_lit() && !self.is_refused()
+        (is_needed && self.is_lit() || self.is_rescued) && !self.is_refused()
     }
 
     pub(super) fn has_failed(&self) -> bool {
         self.failure.is_some()
     }
 
+    /// The other host may lead for a while before this gateway learns so. A shared head's value is therefore
+    /// not repeated in every cycle, but once for each confirmation of the lead, and a fall only after a rest.
     fn rests(&self, now: Duration) -> bool {
-        let is_repeat = self.wish.as_ref().map(|wish| &wish.words) == self.shown.as_ref();
-        is_repeat && self.has_fallen && self.leads.is_some() && now < self.rests_until
+        let is_unconfirmed = self.leads.is_some() && self.leads_until() == self.confirmation;
+        self.sharing.is_some() && self.is_repeat() && is_unconfirmed || self.rests_fallen(now)
+    }
+
+    fn rests_fallen(&self, now: Duration) -> bool {
+        let stays_fallen = self.has_fallen && self.wish.as_ref().is_some_and(|wish| !wish.is_live);
+        let may_rest = self.sharing.is_some() && self.is_repeat() && !self.is_rescued;
+        stays_fallen && may_rest && now < self.rests_until
+    }
+
+    fn is_repeat(&self) -> bool {
+        self.wish.as_ref().is_some_and(|wish| self.shown.as_ref() == Some(&wish.words))
+    }
+
+    /// Whether it would come to no harm if no more writes got through.
+    pub(super) fn can_wait(&self) -> bool {
+        !self.is_lit() && (self.wish.is_none() || self.is_repeat())
     }
 
     fn is_refused(&self) -> bool {
@@ -131,9 +176,12 @@ impl Head {
         if self.epoch.replace(order.epoch) != Some(order.epoch) {
             // The last leader's gateway may take itself for the leader's for a lease more.
             (self.stage, self.contested_until) = (Stage::Nothing, now + LEASE + timing.silence());
+            self.has_relieved = false;
         }
         self.leads = self.leads.or(Some(now)).filter(|_| order.duty == Duty::Lead);
-        (self.wish, self.filler, self.is_shared) = (None, None, order.is_shared);
+        (self.wish, self.sharing, self.is_rescued) = (None, order.sharing, false);
+        self.safe = (order.duty != Duty::Lead && !self.holds).then(|| order.safe.clone());
+        self.falls_along = self.safe.is_some() && order.duty != Duty::Leave;
         match order.duty {
             Duty::Lead if self.holds => {
                 self.wish =
@@ -148,7 +196,9 @@ impl Head {
             Duty::Answer { is_due } if !self.holds => self.answer(order, is_due, timing, now),
             _ => {
                 (self.stage, self.has_fallen) = (Stage::Nothing, false);
-                (self.lit_until, self.shown, self.failure) = (None, None, None);
+                (self.lit_until, self.shown) = (None, None);
+                // A rescue that is refused must stay parted from its neighbours' writes.
+                self.failure.take_if(|_| order.sharing.is_none_or(|it| it.life.is_none()));
             }
         }
     }
@@ -189,7 +239,14 @@ impl Head {
         if expires || is_safe && is_owed && !self.is_settled() {
             self.wish = Some(Wish::safe(order.safe.clone(), live.is_some() && !expires));
         }
-        self.filler = Some(order.safe);
+    }
+
+    /// For a lamp that may be the other gateway's, on a unit that both write: when the lamp was last known
+    /// to be tended, and for how long that is enough.
+    fn neglect(&self, timing: &Timing) -> Option<(Duration, Duration)> {
+        let sharing = self.sharing.filter(|_| self.safe.is_some() && !self.is_lit())?;
+        let patience = sharing.life?.saturating_sub(timing.rescue());
+        Some((sharing.vouched.max(self.acknowledged), patience))
     }
 
     pub(super) fn note_sent(&mut self) {
@@ -203,17 +260,22 @@ impl Head {
         };
     }
 
-    /// Returns whether it shows the stream's own value.
-    pub(super) fn note_acknowledged(&mut self, sent: Duration) -> bool {
+    /// Returns whether it shows the stream's own value, unless the other gateway must not count on that yet.
+    /// A gateway that is relieved no longer answers for its late writes, so this one could not rest.
+    pub(super) fn note_acknowledged(&mut self, sent: Duration, now: Duration) -> Option<bool> {
         let wish = self.wish.take().expect("only a wish is sent");
         if wish.until.is_none() && sent >= self.contested_until {
             self.stage = Stage::Settled;
         }
-        if self.is_shared && self.is_lit() && !wish.is_live {
+        (self.acknowledged, self.confirmation) = (now, self.leads_until());
+        self.has_relieved |= wish.is_live || self.is_settled() || self.sharing.is_none();
+        if self.is_settled() || !self.has_relieved {
+            self.rests_until = now + REST;
+        } else if self.is_lit() && !wish.is_live {
             self.rests_until = sent + LEASE;
         }
         (self.lit_until, self.shown, self.failure) = (wish.until, Some(wish.words), None);
-        wish.is_live
+        self.has_relieved.then_some(wish.is_live)
     }
 
     pub(super) fn note_failure(&mut self, failure: Failure) {
@@ -226,17 +288,81 @@ impl Head {
 /// Lets the neighbours of a lamp that falls for want of a leader fall with it, so that one write
 /// puts them all out.
 pub(super) fn fill(heads: &mut [Head]) {
-    for stretch in heads.split_mut(|head| head.filler.is_none()) {
+    for stretch in heads.split_mut(|head| !head.falls_along) {
         if stretch.iter().any(Head::is_urgent) {
             for head in stretch.iter_mut().filter(|head| head.wish.is_none()) {
-                head.wish = head.filler.clone().map(|words| Wish::safe(words, false));
+                head.wish = head.safe.clone().map(|words| Wish::safe(words, false));
+            }
+        }
+    }
+}
+
+/// A gateway's part in one unit's watchdog.
+#[derive(Default)]
+pub(super) struct Watchdog {
+    /// When the gateway last had a write for the unit, and when its last rescue began.
+    fed: Duration,
+    rescued: Duration,
+}
+
+/// A gateway that has fed a unit's watchdog does that watchdog's job for the lamps that it does not lead: it
+/// puts them out unless the other gateway keeps vouching for them. Returns whether that is a trouble.
+///
+/// A rescue feeds the watchdog too. So it takes along the lamps that are halfway to a rescue of their own,
+/// or two lamps' rescues would call for each other for ever.
+pub(super) fn rescue(
+    heads: &mut [Head],
+    watchdog: &mut Watchdog,
+    timing: &Timing,
+    now: Duration,
+) -> bool {
+    let is_covered =
+        |rescued, (known, patience): (Duration, Duration)| rescued > known + patience / 2;
+    if heads.iter().any(|head| head.wish.is_some() && !head.rests(now)) {
+        watchdog.fed = now;
+    }
+    let is_due = |neglect @ (known, patience)| {
+        watchdog.fed > known && now >= known + patience && !is_covered(watchdog.rescued, neglect)
+    };
+    if heads.iter().filter_map(|head| head.neglect(timing)).any(is_due) {
+        *watchdog = Watchdog { fed: now, rescued: now };
+    }
+    for head in &mut *heads {
+        head.is_rescued = head.neglect(timing).is_some_and(|it| is_covered(watchdog.rescued, it));
+        if head.is_rescued && head.wish.is_none() {
+            head.wish = head.safe.clone().map(|words| Wish::safe(words, false));
+        }
+    }
+    // A new gateway cannot have heard of the other yet.
+    heads.iter().any(|head| head.is_rescued && !head.is_undecided())
+}
+
+/// Leaves the heads that rest out of this cycle. A block has `slots` for that if all of a controller's heads rest.
+/// Other lamps that have fallen are left out while it has slots to spare.
+pub(super) fn rest(heads: &mut [Head], slots: u32, cycle: u64, now: Duration) {
+    let is_untouched = heads.iter().all(|head| head.tried != cycle);
+    for own in heads.chunk_by_mut(|a, b| a.leads_until() == b.leads_until() && !b.is_cut) {
+        if own.iter().all(|head| head.wish.is_none() || head.rests(now)) {
+            own.iter_mut().filter(|head| head.wish.is_some()).for_each(|head| head.tried = cycle);
+        }
+    }
+    let runs = runs(heads, cycle);
+    let mut spare = if is_untouched { (slots as usize).saturating_sub(runs.len()) } else { 0 };
+    for run in runs {
+        let parts = heads[run].chunk_by_mut(|a, b| a.rests_fallen(now) == b.rests_fallen(now));
+        let mut parts = parts.enumerate().peekable();
+        while let Some((at, part)) = parts.next() {
+            let cost = usize::from(at > 0 && parts.peek().is_some());
+            if part[0].rests_fallen(now) && cost <= spare {
+                spare -= cost;
+                part.iter_mut().for_each(|head| head.tried = cycle);
             }
         }
     }
 }
 
 /// The stretches of a request that are still to be written in this cycle.
-pub(super) fn runs(heads: &[Head], cycle: u64, now: Duration) -> Vec<Range<usize>> {
+pub(super) fn runs(heads: &[Head], cycle: u64) -> Vec<Range<usize>> {
     let mut runs = Vec::<Range<usize>>::new();
     for (at, head) in heads.iter().enumerate() {
         match runs.last_mut().filter(|run| run.end == at && !head.is_cut) {
@@ -245,7 +371,6 @@ pub(super) fn runs(heads: &[Head], cycle: u64, now: Duration) -> Vec<Range<usize
             None => runs.push(at..at + 1),
         }
     }
-    runs.retain(|run| !heads[run.clone()].iter().all(|head| head.rests(now)));
     runs
 }
 

@@ -37,6 +37,8 @@ pub trait Image {
     fn order(&mut self, head: usize, margin: Duration) -> Order;
     /// The device has acknowledged the last order's live value, or else its safe one.
     fn note_shown(&mut self, head: usize, is_live: bool);
+    /// The gateway reaches the device, and will put out in time whatever it has lit.
+    fn vouch(&mut self, now: Duration);
     /// Gives the reads of a unit's scan, which counts from now.
     fn begin_scan(&mut self, unit: u8) -> Vec<Span>;
     /// The answer to the next of those reads. A scan counts only once it has them all.
@@ -50,10 +52,24 @@ pub struct Order {
     pub duty: Duty,
     /// The last in which the gateway's instance has led.
     pub epoch: u64,
-    /// Whether another host's gateway takes turns at the head.
-    pub is_shared: bool,
+    /// None unless another host's gateway takes turns at the head.
+    pub sharing: Option<Sharing>,
     pub live: Option<Live>,
     pub safe: Vec<u16>,
+}
+
+/// What a gateway has heard about a head that the other host's gateway writes too.
+#[derive(Clone, Copy)]
+pub struct Sharing {
+    /// It changes each time that the recorders confirm the lead of this host's instance.
+    pub leads_until: Duration,
+    /// Whether the gateway is new, and has yet to settle who answers for what it found on the head.
+    pub is_undecided: bool,
+    /// When the other gateway last [vouched](Image::vouch).
+    pub vouched: Duration,
+    /// How long a value lasts from when it is written, by the plan. None unless this gateway may feed the
+    /// unit's watchdog while the lamp is the other's.
+    pub life: Option<Duration>,
 }
 
 pub struct Live {
@@ -156,6 +172,8 @@ struct Tally {
     /// The time that those answers took.
     answering: Duration,
     has_missed: bool,
+    /// Whether a write has been acknowledged in it, and in the cycle before.
+    has_written: [bool; 2],
     /// How many sound units have fallen silent in it, and in the cycle before.
     deaths: [u32; 2],
 }
@@ -214,6 +232,13 @@ impl Cycle {
 
     pub fn timing(&self) -> Timing {
         self.plan.timing
+    }
+
+    /// For when a change has regrouped the heads of the same blocks.
+    pub fn regroup(&mut self, timing: Timing, blocks: Vec<Block>) {
+        let (writes, reads) = (self.timing.writes.max(timing.writes), self.timing.reads);
+        self.timing = Timing { writes, reads, ..timing };
+        (self.plan.timing, self.plan.blocks) = (timing, blocks);
     }
 
     /// From now on it reads nothing, and leaves its lamps safe.
@@ -358,9 +383,10 @@ impl Cycle {
             return true;
         }
         image.sample();
-        (0..self.plan.blocks.len()).any(|block| {
-            self.plan_block(block, now, image).iter().any(|it| it.wish.is_some() || it.is_lit())
-        })
+        let is_needed = (0..self.plan.blocks.len())
+            .any(|block| self.plan_block(block, now, image).iter().any(Head::needs_writes));
+        self.vouch(false, now, image);
+        is_needed
     }
 
     fn unit_of(&self, block: usize) -> u8 {
@@ -369,7 +395,7 @@ impl Cycle {
 
     fn begin_cycle(&mut self, now: Duration, image: &mut impl Image) {
         let last = std::mem::take(&mut self.tally);
-        self.tally.deaths[1] = last.deaths[0];
+        (self.tally.deaths[1], self.tally.has_written[1]) = (last.deaths[0], last.has_written[0]);
         self.timing.writes = last.writes.max(self.plan.timing.writes);
         self.timing.reads = last.reads.max(self.plan.timing.reads);
         self.judge_speed(&last, image);
@@ -449,7 +475,7 @@ impl Cycle {
         }
     }
 
-    fn plan_block(&mut self, block: usize, now: Duration, image: &mut impl Image) -> &[Head] {
+    fn plan_block(&mut self, block: usize, now: Duration, image: &mut impl Image) -> &mut [Head] {
         let (numbers, is_too_slow) = (self.plan.blocks[block].heads.clone(), self.is_too_slow());
         let (heads, margin) = (&mut self.plan.heads[numbers.clone()], self.timing.margin());
         for (number, head) in numbers.zip(&mut *heads) {
@@ -465,6 +491,12 @@ impl Cycle {
             }
         }
         heads::fill(heads);
+        let unit = heads[0].span.first.unit;
+        if heads::rescue(heads, self.units.watchdog(unit), &self.timing, now) {
+            let detail = "this gateway puts out the lamps that it does not lead; if that one runs, \
+                          check that both hosts have the same drivers, with the same maps";
+            image.trouble(Some(unit), "no word from the other host's gateway", detail);
+        }
         heads
     }
 
@@ -475,10 +507,11 @@ impl Cycle {
             return;
         }
         image.sample();
+        let slots = self.plan.blocks[block].slots;
         let heads = self.plan_block(block, now, image);
+        heads::rest(heads, slots, cycle, now);
         let can_wait = |run: &Range<usize>| !heads[run.clone()].iter().any(Head::is_urgent);
-        let runs =
-            heads::runs(heads, cycle, now).into_iter().filter(|run| has_slot || !can_wait(run));
+        let runs = heads::runs(heads, cycle).into_iter().filter(|run| has_slot || !can_wait(run));
         let Some(run) = runs.min_by_key(|run| (can_wait(run), heads[run.start].tried)) else {
             return;
         };
@@ -526,8 +559,11 @@ impl Cycle {
         let failure = match answer {
             Answer::Done(_) if is_believed && is_write => {
                 for (number, head) in asked.heads.clone().zip(heads) {
-                    image.note_shown(number, head.note_acknowledged(asked.sent));
+                    if let Some(is_live) = head.note_acknowledged(asked.sent, now) {
+                        image.note_shown(number, is_live);
+                    }
                 }
+                self.tally.has_written[0] = true;
                 None
             }
             Answer::Done(words) if is_believed && !is_spare && !self.is_scan_withheld => {
@@ -544,6 +580,15 @@ impl Cycle {
             _ => Some(Failure::Lost),
         };
         self.pass(&asked, failure);
+        self.vouch(self.tally.has_written.contains(&true), now, image);
+    }
+
+    /// A gateway vouches while its writes get through, or while it has none to make.
+    fn vouch(&self, can_write: bool, now: Duration, image: &mut impl Image) {
+        let is_in_hand = |head: &Head| !head.is_undecided() && (can_write || head.can_wait());
+        if self.plan.heads.iter().all(is_in_hand) {
+            image.vouch(now);
+        }
     }
 
     fn time_out(&mut self, asked: Asked, image: &mut impl Image) {

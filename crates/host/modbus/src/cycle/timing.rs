@@ -1,8 +1,12 @@
 //! How long a device's cycles take, by the times that its map declares.
 
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// How much later than it left a heartbeat may count.
+const HEARTBEAT_DELAY: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timing {
     /// The longest that a sound unit takes to answer, or the device to accept a connection.
     pub answer: Duration,
@@ -51,6 +55,12 @@ impl Timing {
     /// The longest that a sound unit goes without a write, over such a cycle.
     pub fn write_gap(&self) -> Duration {
         self.reading_age(1)
+    }
+
+    /// What a value must have left when its gateway falls silent, for the other host's gateway to put it out:
+    /// the rest of the first one's cycle, the way of its last heartbeat, and the wait for the second one's write.
+    pub fn rescue(&self) -> Duration {
+        self.requests(self.writes + self.reads) + HEARTBEAT_DELAY + self.write_gap()
     }
 
     /// The time in which every unit times out. A connection with no answer for so long is replaced.

@@ -1,5 +1,6 @@
 //! Which units of a device have timed out, and whose turn the spare slot is.
 
+use super::heads::Watchdog;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ struct Unit {
     quiet_until: Duration,
     /// When its last scan began.
     scanned: Duration,
+    watchdog: Watchdog,
 }
 
 impl Units {
@@ -49,6 +51,10 @@ impl Units {
 
     pub fn note_scan(&mut self, unit: u8, now: Duration) {
         self.states.entry(unit).or_default().scanned = now;
+    }
+
+    pub(super) fn watchdog(&mut self, unit: u8) -> &mut Watchdog {
+        &mut self.states.entry(unit).or_default().watchdog
     }
 
     pub fn note_stray(&mut self, unit: u8, is_write: bool) {

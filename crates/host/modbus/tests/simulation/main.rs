@@ -2,6 +2,8 @@
 
 mod device;
 mod lamps;
+mod pair;
 mod random;
+mod two_gateways;
 mod units;
 mod world;

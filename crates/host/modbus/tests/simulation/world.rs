@@ -118,13 +118,15 @@ impl Image for Field {
         let until = until[usize::from(saved)];
         let live = (self.now < until).then(|| Live { words: vec![saved; 2], until: ms(until) });
         let safe = if self.map.holds { Vec::new() } else { vec![RED; 2] };
-        Order { duty, epoch: self.epoch, is_shared: false, live, safe }
+        Order { duty, epoch: self.epoch, sharing: None, live, safe }
     }
 
     fn note_shown(&mut self, head: usize, is_live: bool) {
         let lamp = &self.lamps[head];
         assert!(is_live || lamp.shown == RED, "head {head} is said to be safe, and is not");
     }
+
+    fn vouch(&mut self, _: Duration) {}
 
     fn begin_scan(&mut self, unit: u8) -> Vec<Span> {
         self.scan = (self.now, 0);
@@ -350,7 +352,7 @@ impl Field {
     }
 }
 
-fn plan(map: Map) -> Plan {
+pub fn plan(map: Map) -> Plan {
     let (mut heads, mut blocks) = (Vec::new(), Vec::new());
     for unit in 0..map.units {
         for write in 0..map.writes {

@@ -1,6 +1,7 @@
 //! `lockstep modbus`, against a server that shares no code with it.
 
 mod bad_bits;
+mod changes;
 mod crowds;
 mod deadlines;
 mod devices;

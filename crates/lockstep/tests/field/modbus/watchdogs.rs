@@ -37,30 +37,52 @@ fn a_lamp_with_no_standby_is_refused_on_a_unit_that_another_host_writes() {
     await_words(&device, GREEN, &[1]);
 }
 
-#[test]
-#[ignore = "expected to fail: journal/bugs/n-split-leads-feed-one-watchdog.md"]
-fn a_dead_gateways_lamp_is_put_out_or_its_watchdog_unfed_although_the_other_host_leads_a_neighbour()
-{
-    let (site, (device, home)) = (two_lamps(), device(Limits::default()));
-    let _run = site.spawn(&format!("{RUN} --safe safe.csv --standby"));
+/// The standby's gateway lights `x`, and the home's lights `y`.
+fn split_leads(site: &Sandbox, options: &str) -> (Background, Device, [Background; 2]) {
+    let (device, home) = device(Limits::default());
+    let run = site.spawn(&format!("{RUN} --safe safe.csv --standby {options}"));
     let spare = device.listen(0).unwrap();
-    let [first, _second] = [(home, "home"), (spare, "standby")].map(|(address, instance)| {
-        let map = write_map(&site, address, MAP);
+    let gateways = [(home, "home"), (spare, "standby")].map(|(address, instance)| {
+        let map = write_map(site, address, MAP);
         site.spawn(&format!("modbus --dir run --map {map} --instance {instance}"))
     });
     await_words(&device, RED, &[1, 1]);
-    pairs::switch(&site);
+    // On a busy machine a lead may also move by itself.
     eventually("each host lights one lamp", || {
         let writes = take_writes(&device);
-        let lights = |at: SocketAddr, lamp| {
-            writes.iter().any(|it| it.port == at.port() && it.word(lamp) == Some(1))
-        };
-        (lights(spare, RED) && lights(home, GREEN)).then_some(())
+        let last = |lamp| writes.iter().rfind(|it| it.word(lamp) == Some(1)).map(|it| it.port);
+        let misled = [(last(RED)? != spare.port(), "hut"), (last(GREEN)? != home.port(), "post")];
+        let Some((_, controller)) = misled.into_iter().find(|it| it.0) else { return Some(()) };
+        site.output(&format!("switch --dir run {controller}"));
+        device.take_record();
+        None
     });
+    (run, device, gateways)
+}
+
+#[test]
+fn a_dead_gateways_lamp_is_put_out_or_its_watchdog_unfed_although_the_other_host_leads_a_neighbour()
+{
+    let site = two_lamps();
+    let (_run, device, [first, _second]) = split_leads(&site, "");
     site.signal("post+standby", Signal::STOP);
     drop(first);
     std::thread::sleep(ms(500));
     device.take_record();
     std::thread::sleep(ms(300));
-    assert!(device.get(GREEN, 1) == [0] || take_writes(&device).is_empty(), "it stays lit");
+    assert!(take_writes(&device).is_empty() || device.get(GREEN, 1) == [0], "it stays lit");
+}
+
+#[test]
+fn a_gateway_whose_standby_is_paused_hears_of_the_other_gateway_through_the_controller_that_it_leads()
+ {
+    let site = two_lamps();
+    let (_run, device, _gateways) = split_leads(&site, "--max-age-ms 2000");
+    site.signal("post+standby", Signal::STOP);
+    let mut lit_since = field::since_boot();
+    eventually("both lamps stay lit for longer than any value lasts", || {
+        let writes = take_writes(&device);
+        lit_since = writes.iter().rfind(|it| it.words.contains(&0)).map_or(lit_since, |it| it.at);
+        (writes.last()?.at > lit_since + ms(2_500) && device.get(RED, 2) == [1, 1]).then_some(())
+    });
 }

@@ -31,6 +31,8 @@ pub const LEASE: Duration = Duration::from_secs(5);
 pub const NOT_DECIDED: u16 = 412;
 /// The status for a step of a change whose place another has taken.
 pub const DISPLACED: u16 = 423;
+/// The status for a [`Step::Stage`] whose plan would break the deadlines of a gateway on that host.
+pub const UNFIT: u16 = 422;
 /// The largest [`Step`]. One has the files of all hosts, with any input file.
 pub const MAX_STEP_BYTES: usize = 2 << 30;
 

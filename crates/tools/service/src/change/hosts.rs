@@ -3,7 +3,9 @@
 use super::Ending;
 use super::sources::Listener;
 use crate::{Error, Tell};
-use deploy::change::{Arrival, DISPLACED, LEASE, Limit, NOT_DECIDED, Step, crosscheck, pack};
+use deploy::change::{
+    Arrival, DISPLACED, LEASE, Limit, NOT_DECIDED, Step, UNFIT, crosscheck, pack,
+};
 use deploy::past::Base;
 use deploy::{Cluster, Manifest, Role, api};
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -36,6 +38,8 @@ pub struct Hosts<'a> {
     client: net::Client,
     /// Those that have failed a step, and why. They are asked no more until the switch.
     down: BTreeMap<u32, String>,
+    /// One whose gateway could not run under the new plan. No change goes on without it.
+    unfit: Option<(u32, String)>,
     /// Renews the leases.
     holders: JoinSet<()>,
     /// Whether any host has said that another change has taken this one's place.
@@ -57,8 +61,8 @@ impl<'a> Hosts<'a> {
         let client = net::Client::new(&next.network).map_err(deploy::Error::from)?;
         let runtime = runtime.map_err(client::Error::from)?;
         let deciders = cluster.manifest.zones.as_flattened().iter().map(|it| it.endpoint).collect();
-        let (down, holders, is_displaced) = Default::default();
-        Ok(Self { cluster, next, client, down, holders, is_displaced, deciders, runtime })
+        let (down, unfit, holders, is_displaced) = Default::default();
+        Ok(Self { cluster, next, client, down, unfit, holders, is_displaced, deciders, runtime })
     }
 
     fn ask(&self, host: u32, step: &Step, limit: Duration) -> impl Future<Output = Answer> + use<> {
@@ -113,6 +117,9 @@ impl<'a> Hosts<'a> {
                 |is_taken: &[bool]| if enough(is_taken) { STRAGGLERS } else { EVENTUALLY };
             while let Ok(Some((place, answer))) = timeout(patience(&is_taken), asked.next()).await {
                 is_taken[place] = answer.is_ok();
+                if let Err(net::Error::Refused { status: UNFIT, message }) = &answer {
+                    self.unfit = Some((steps[place].0, message.clone()));
+                }
                 self.down.extend(answer.err().map(|cause| (steps[place].0, cause.to_string())));
             }
         });
@@ -178,6 +185,8 @@ impl<'a> Hosts<'a> {
     pub fn check(&self) -> Result<(), Error> {
         if self.is_displaced.load(Relaxed) {
             return Err(Error::Displaced);
+        } else if let Some((host, cause)) = self.unfit.clone() {
+            return Err(Error::Unfit { name: self.next.sites[&host].name.clone(), cause });
         }
         let manifest = &self.next.manifest;
         let zones = manifest.zones.iter().enumerate().map(|(zone, seats)| {

@@ -1,0 +1,178 @@
+//! What a device's map asks of the controllers' plan, and what one plan gives it. A change replaces the
+//! plan under a running gateway, so the two are kept apart.
+
+use crate::channel::Channel;
+use crate::cycle::{Block, Timing};
+use crate::layout::Fault;
+use crate::map::Mapped;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+#[derive(Serialize, Deserialize)]
+pub struct Needs {
+    pub server: String,
+    /// With no writes, since their number depends on the plan.
+    timing: Timing,
+    pub watchdog_ms: Option<usize>,
+    /// The first input of the unit with the most reads, and their number.
+    pub longest_scan: Option<(Mention, u32)>,
+    /// In the order of their places.
+    outputs: Vec<Output>,
+}
+
+/// A signal on a line of the map.
+#[derive(Serialize, Deserialize)]
+pub struct Mention {
+    pub name: String,
+    pub line: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Output {
+    pub row: Mention,
+    pub unit: u8,
+    pub head: usize,
+    request: usize,
+    holds: bool,
+}
+
+/// What a plan makes of one stream.
+pub struct Placed {
+    pub controller: String,
+    /// Whether no other gateway takes turns at it.
+    pub is_sole: bool,
+    pub age: Duration,
+}
+
+/// A device under one plan.
+pub struct Fit<'a> {
+    pub needs: &'a Needs,
+    pub max_age: Duration,
+    pub timing: Timing,
+    pub blocks: Vec<Block>,
+    /// Without those that a change has dropped.
+    pub outputs: Vec<(&'a Output, Placed)>,
+    /// The units that both hosts may write at once, since they have outputs of several controllers with standbys.
+    pub split_units: BTreeSet<u8>,
+}
+
+impl Needs {
+    pub fn new(device: &Mapped, channel: &Channel, period: Duration) -> Result<Self, Fault> {
+        let heads = channel.outputs.heads.iter().enumerate();
+        let outputs = Vec::from_iter(heads.flat_map(|(number, head)| {
+            channel.outputs.points(number).iter().map(move |point| Output {
+                row: Mention { name: point.name.clone(), line: point.line },
+                unit: point.place.unit,
+                head: number,
+                request: head.request,
+                holds: channel.outputs.holds(number),
+            })
+        }));
+        let longest = channel.units.values().rev().max_by_key(|it| it.requests.len());
+        let longest_scan = longest.map(|inputs| {
+            let point = &inputs.requests[0][0];
+            (Mention { name: point.name.clone(), line: point.line }, inputs.requests.len() as u32)
+        });
+        let Mapped { server, limits, rows, .. } = device;
+        let [answer, timeout] = declared_times(device, outputs.iter().any(|it| !it.holds))?;
+        let timing = Timing {
+            answer: ms(answer),
+            timeout: ms(timeout),
+            connect_wait: ms(limits.connect_wait_ms.unwrap_or(0)),
+            max_requests: limits.requests.map(|it| it as u32),
+            period,
+            units: BTreeSet::from_iter(rows.iter().map(|row| row.place.unit)).len() as u32,
+            scans: channel.units.len() as u32,
+            slots: 0,
+            writes: 0,
+            reads: channel.units.values().map(|it| it.requests.len() as u32).sum(),
+        };
+        let (server, watchdog_ms) = (server.clone(), limits.watchdog_ms);
+        Ok(Self { server, timing, watchdog_ms, longest_scan, outputs })
+    }
+
+    /// `place` is asked about each row's stream, in the order of their places.
+    pub fn fit(&self, max_age: Duration, mut place: impl FnMut(&str) -> Option<Placed>) -> Fit<'_> {
+        let outputs = Vec::from_iter(self.outputs.iter().map(|it| (it, place(&it.row.name))));
+        let blocks = Vec::from_iter(outputs.chunk_by(|a, b| a.0.request == b.0.request).map(block));
+        let slots = blocks.iter().map(|block| block.slots);
+        let timing =
+            Timing { slots: slots.clone().max().unwrap_or(0), writes: slots.sum(), ..self.timing };
+        let outputs = Vec::from_iter(outputs.into_iter().filter_map(|it| Some((it.0, it.1?))));
+        let (mut first, mut split_units) = (HashMap::new(), BTreeSet::new());
+        for (output, Placed { controller, .. }) in outputs.iter().filter(|it| !it.1.is_sole) {
+            if *first.entry(output.unit).or_insert(controller) != controller {
+                split_units.insert(output.unit);
+            }
+        }
+        Fit { needs: self, max_age, timing, blocks, outputs, split_units }
+    }
+}
+
+impl Fit<'_> {
+    pub fn lamps(&self) -> impl Iterator<Item = (&Output, &Placed)> {
+        self.outputs.iter().filter(|it| !it.0.holds).map(|(output, placed)| (*output, placed))
+    }
+
+    /// The [life](crate::cycle::Sharing::life) of each head that has one. It is the same for all lamps of
+    /// a controller, so that one write puts them out.
+    pub fn lives(&self) -> HashMap<usize, Duration> {
+        let exposed = || self.lamps().filter(|it| self.split_units.contains(&it.0.unit));
+        let mut oldest = HashMap::<_, Duration>::new();
+        for (_, Placed { controller, age, .. }) in exposed() {
+            oldest.entry(controller).and_modify(|it| *it = *age.max(it)).or_insert(*age);
+        }
+        let life = |placed: &Placed| self.max_age.saturating_sub(oldest[&placed.controller]);
+        exposed().map(|(output, placed)| (output.head, life(placed))).collect()
+    }
+}
+
+/// A write leaves out the heads of a controller that the other host leads, outputs that hold and have
+/// no live value, and those that a change has dropped. At worst that is every other stretch of a request.
+fn block(request: &[(&Output, Option<Placed>)]) -> Block {
+    fn fate<'a>((output, placed): &'a (&Output, Option<Placed>)) -> Option<(&'a str, bool)> {
+        let placed = placed.as_ref()?;
+        let is_always_written = placed.is_sole && !output.holds;
+        Some((if is_always_written { "" } else { &placed.controller }, output.holds))
+    }
+    Block {
+        heads: request[0].0.head..request[request.len() - 1].0.head + 1,
+        slots: request.chunk_by(|a, b| fate(a) == fate(b)).count().div_ceil(2) as u32,
+    }
+}
+
+pub fn ms(count: usize) -> Duration {
+    Duration::from_millis(count as u64)
+}
+
+/// `answer_ms` and `timeout_ms`.
+fn declared_times(
+    Mapped { server, line, limits, .. }: &Mapped,
+    has_lamps: bool,
+) -> Result<[usize; 2], Fault> {
+    let missing = [
+        (limits.answer_ms.is_none(), "`answer_ms`, the longest that it takes to answer"),
+        (limits.timeout_ms.is_none(), "`timeout_ms`, after which it has given a request up"),
+        (
+            limits.watchdog_ms.is_none() && has_lamps,
+            "`watchdog_ms`, after which it puts its lamps out by itself if nothing writes them",
+        ),
+    ];
+    let missing = Vec::from_iter(missing.into_iter().filter(|it| it.0).map(|it| it.1));
+    let (Some(answer), Some(timeout), []) = (limits.answer_ms, limits.timeout_ms, &missing[..])
+    else {
+        let cause = format!(
+            "no deadline can be worked out for {server}: on any one of its rows, give {}",
+            missing.join("; and ")
+        );
+        return Err((*line, cause));
+    };
+    if timeout <= answer {
+        let cause = format!(
+            "{server} would time out while it is sound: give a `timeout_ms` above its `answer_ms` of {answer}"
+        );
+        return Err((*line, cause));
+    }
+    Ok([answer, timeout])
+}

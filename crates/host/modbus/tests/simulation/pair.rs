@@ -1,0 +1,229 @@
+//! The two gateways of a pair of hosts, on one unit with a lamp of each of several controllers.
+
+use crate::device::{Device, Happening, Request};
+use crate::world::{GREEN, LEASE, Map, RED, ms, plan};
+use modbus::Span;
+use modbus::cycle::{Action, Cycle, Duty, Event, Image, Live, Order, Sharing};
+use std::time::Duration;
+
+/// Values, confirmations of a lead and heartbeats all come once a tick.
+const TICK: u64 = 20;
+
+/// One instance of a lamp's controller, as its gateway sees it.
+#[derive(Clone, Copy, Default)]
+pub struct Instance {
+    /// Whether it saves values, and has its lead confirmed.
+    pub runs: bool,
+    pub leads_until: u64,
+    epoch: u64,
+    is_relieved: bool,
+    saved: u16,
+    until: u64,
+}
+
+#[derive(Default)]
+pub struct Host {
+    now: u64,
+    life: u64,
+    reads: u16,
+    pub instances: Vec<Instance>,
+    /// Whether the other host's heartbeats fail to reach it.
+    pub is_deaf: bool,
+    /// Whether its gateway is a new one, which has not yet found out whose the lamps are.
+    pub is_undecided: bool,
+    vouched: Duration,
+    other_vouched: Duration,
+}
+
+impl Image for Host {
+    fn sample(&mut self) {}
+
+    fn order(&mut self, head: usize, _: Duration) -> Order {
+        let Instance { leads_until, epoch, is_relieved, saved, until, .. } = self.instances[head];
+        let duty = match self.now < leads_until {
+            _ if is_relieved || self.is_undecided => Duty::Leave,
+            true => Duty::Lead,
+            false => Duty::Answer { is_due: false },
+        };
+        let sharing = Sharing {
+            leads_until: ms(leads_until),
+            is_undecided: self.is_undecided,
+            vouched: self.other_vouched,
+            life: (self.instances.len() > 1).then_some(ms(self.life)),
+        };
+        let live = (self.now < until).then(|| Live { words: vec![saved; 2], until: ms(until) });
+        Order { duty, epoch, sharing: Some(sharing), live, safe: vec![RED; 2] }
+    }
+
+    fn note_shown(&mut self, _: usize, _: bool) {}
+
+    fn vouch(&mut self, now: Duration) {
+        self.vouched = now;
+    }
+
+    fn begin_scan(&mut self, unit: u8) -> Vec<Span> {
+        let first = modbus::Place { unit, table: modbus::Table::Input, address: 0 };
+        vec![Span { first, count: 1 }; self.reads.into()]
+    }
+
+    fn take(&mut self, _: Span, _: &[u16]) {}
+
+    fn trouble(&mut self, _: Option<u8>, _: &str, _: &str) {}
+}
+
+pub struct Side {
+    pub host: Host,
+    /// The device serves each gateway's connections side by side with the other's.
+    pub port: Device,
+    /// None while the gateway is dead.
+    pub cycle: Option<Cycle>,
+    connection: u64,
+}
+
+#[derive(Clone, Default)]
+pub struct Lamp {
+    pub aspect: u16,
+    pub shown: u16,
+    /// When the last saved tick with each aspect is too old.
+    until: [u64; 3],
+    /// For how long it has shown a value that was too old.
+    pub late: u64,
+    /// The side of each write that changed it.
+    pub changes: Vec<usize>,
+}
+
+pub struct Pair {
+    map: Map,
+    pub now: u64,
+    /// How long a value lasts at least, from when it is written.
+    pub life: u64,
+    pub sides: [Side; 2],
+    pub lamps: Vec<Lamp>,
+    fed: u64,
+}
+
+impl Pair {
+    /// Each lamp is Green, and is led by the side that `leaders` gives. A new value has 200 ms to spare.
+    pub fn new(map: Map, leaders: &[usize]) -> Self {
+        let map = Map { units: 1, writes: 1, heads: leaders.len() as u16, ..map };
+        let timing = cycle(map).timing();
+        let life = timing.margin().max(timing.rescue()).as_millis() as u64 + 200;
+        let sides = [(); 2].map(|()| {
+            let instances = vec![Instance::default(); leaders.len()];
+            let mut port = Device::default();
+            (port.answer, port.accepts_in) = (map.answer, map.answer);
+            let host = Host { life, reads: map.reads, instances, ..Host::default() };
+            Side { host, port, cycle: Some(cycle(map)), connection: 0 }
+        });
+        let lamps = vec![Lamp { aspect: GREEN, ..Lamp::default() }; leaders.len()];
+        let mut pair = Self { map, now: 1_000_000, life, sides, lamps, fed: 0 };
+        for (lamp, &side) in leaders.iter().enumerate() {
+            pair.take_over(lamp, side);
+            pair.relieve(lamp, 1 - side);
+        }
+        pair.run(2 * life);
+        assert!(pair.lamps.iter().all(|lamp| lamp.shown == GREEN));
+        pair.lamps.iter_mut().for_each(|lamp| lamp.changes.clear());
+        pair
+    }
+
+    /// The other side's gateway is not told.
+    pub fn take_over(&mut self, lamp: usize, side: usize) {
+        self.sides[1 - side].host.instances[lamp].runs = false;
+        let new = &mut self.sides[side].host.instances[lamp];
+        *new = Instance { runs: true, epoch: self.now, is_relieved: false, ..*new };
+        self.save(lamp, side);
+    }
+
+    pub fn relieve(&mut self, lamp: usize, side: usize) {
+        self.sides[side].host.instances[lamp].is_relieved = true;
+    }
+
+    pub fn restart(&mut self, side: usize) {
+        let side = &mut self.sides[side];
+        (side.cycle, side.host.is_undecided) = (Some(cycle(self.map)), true);
+        side.connection += 1;
+    }
+
+    fn save(&mut self, lamp: usize, side: usize) {
+        let (instance, lamp) = (&mut self.sides[side].host.instances[lamp], &mut self.lamps[lamp]);
+        (instance.saved, instance.until) = (lamp.aspect, self.now + TICK + self.life);
+        instance.leads_until = self.now + LEASE;
+        lamp.until[usize::from(lamp.aspect)] = instance.until;
+    }
+
+    pub fn run(&mut self, time: u64) {
+        for _ in 0..time {
+            self.now += 1;
+            for side in 0..2 {
+                for lamp in 0..self.lamps.len() {
+                    let is_due = (self.now + 7 * lamp as u64).is_multiple_of(TICK);
+                    if is_due && self.sides[side].host.instances[lamp].runs {
+                        self.save(lamp, side);
+                    }
+                }
+                if self.now.is_multiple_of(TICK) && !self.sides[side].host.is_deaf {
+                    self.sides[side].host.other_vouched = self.sides[1 - side].host.vouched;
+                }
+                for write in self.sides[side].step(self.now) {
+                    self.fed = self.now;
+                    for (address, lamp) in (0..).step_by(2).zip(&mut self.lamps) {
+                        let word = write.word(address).unwrap_or(lamp.shown);
+                        lamp.changes.extend((word != lamp.shown).then_some(side));
+                        lamp.shown = word;
+                    }
+                }
+            }
+            // The longest watchdog that a map may declare.
+            let has_tripped = self.now >= self.fed + self.life - self.map.answer;
+            for lamp in &mut self.lamps {
+                lamp.shown = if has_tripped { RED } else { lamp.shown };
+                let is_too_old = self.now >= lamp.until[usize::from(lamp.shown)];
+                lamp.late += u64::from(lamp.shown != RED && is_too_old);
+            }
+        }
+    }
+}
+
+impl Side {
+    /// Gives the writes that the device has carried out.
+    fn step(&mut self, now: u64) -> Vec<Request> {
+        let (Self { host, port, cycle, connection }, mut writes) = (self, Vec::new());
+        host.now = now;
+        loop {
+            while let Some(happening) = port.next(now) {
+                let event = match &happening {
+                    Happening::Answer(on, frame) if on == connection => Event::Received(frame),
+                    Happening::Accepted(on) if on == connection => Event::Connected,
+                    Happening::CarriedOut(request) if request.is_write() => {
+                        writes.push(request.clone());
+                        continue;
+                    }
+                    _ => continue,
+                };
+                if let Some(cycle) = cycle {
+                    cycle.handle(event, ms(now), host);
+                }
+            }
+            let Some(cycle) = cycle else { return writes };
+            match cycle.poll(ms(now), host) {
+                Action::Connect => {
+                    *connection += 1;
+                    port.connect(*connection, now);
+                }
+                Action::Close => *connection += 1,
+                Action::Send { frame, .. } => {
+                    port.receive(Request::parse(frame, now, *connection));
+                    cycle.handle(Event::Sent, ms(now), host);
+                }
+                Action::Wait(_) | Action::End => return writes,
+            }
+        }
+    }
+}
+
+fn cycle(map: Map) -> Cycle {
+    let (mut plan, slots) = (plan(map), u32::from(map.heads).div_ceil(2));
+    (plan.blocks[0].slots, plan.timing.slots, plan.timing.writes) = (slots, slots, slots);
+    Cycle::new(plan, 0)
+}

@@ -1,0 +1,139 @@
+//! Two gateways that feed one watchdog, and that take a lamp over from each other.
+
+use crate::pair::Pair;
+use crate::world::*;
+
+const QUICK: Map = Map { answer: 1, reads: 0, ..DEVICE };
+
+/// Tries devices, ways in which the leads are split, and moments of the cycle.
+fn for_each_split(trial: impl Fn(&mut Pair, &[usize])) {
+    for map in [DEVICE, QUICK, Map { answer: 5, timeout: 6, period: 50, ..DEVICE }] {
+        for leaders in [&[0, 1][..], &[1, 0, 1], &[0, 1, 1, 0, 1, 0]] {
+            for moment in (0..100).step_by(7) {
+                let mut pair = Pair::new(map, leaders);
+                pair.run(moment);
+                trial(&mut pair, leaders);
+            }
+        }
+    }
+}
+
+/// Trains enter, so the last Green of each lamp that side 1 leads begins to run out.
+fn occupy_side_1(pair: &mut Pair) {
+    let lamps = pair.lamps.iter_mut().zip(&pair.sides[1].host.instances);
+    lamps.filter(|it| it.1.runs).for_each(|it| it.0.aspect = RED);
+}
+
+/// After the `fault` of side 1, its lamps must fall in time, and side 0 must keep its own.
+fn assert_rescued(fault: impl Fn(&mut Pair)) {
+    for_each_split(|pair, leaders| {
+        fault(pair);
+        occupy_side_1(pair);
+        pair.run(3 * pair.life);
+        for (lamp, &leader) in pair.lamps.iter().zip(leaders) {
+            assert_eq!((lamp.shown, lamp.late), ([GREEN, RED][leader], 0));
+            assert_eq!(lamp.changes.len(), leader);
+        }
+    });
+}
+
+#[test]
+fn two_gateways_that_each_lead_some_lamps_of_a_unit_put_none_out() {
+    for_each_split(|pair, _| {
+        pair.run(3 * pair.life);
+        assert!(pair.lamps.iter().all(|lamp| lamp.shown == GREEN && lamp.changes.is_empty()));
+    });
+}
+
+#[test]
+fn a_gateway_that_feeds_the_watchdog_puts_out_a_dead_gateways_lamps_in_time() {
+    assert_rescued(|pair| pair.sides[1].cycle = None);
+}
+
+#[test]
+fn the_lamps_of_a_gateway_that_no_longer_reaches_the_device_are_put_out_in_time() {
+    assert_rescued(|pair| pair.sides[1].port.dead.extend([0]));
+}
+
+#[test]
+fn a_new_gateway_does_not_vouch_for_the_lamps_that_it_has_not_taken_on() {
+    assert_rescued(|pair| pair.restart(1));
+}
+
+#[test]
+fn a_gateway_that_has_long_heard_nothing_of_the_other_still_puts_its_lamps_out_when_it_dies() {
+    for_each_split(|pair, leaders| {
+        pair.sides[0].host.is_deaf = true;
+        pair.run(2 * pair.life + pair.now % 300);
+        pair.sides[1].cycle = None;
+        occupy_side_1(pair);
+        pair.run(2 * pair.life);
+        for (lamp, &leader) in pair.lamps.iter().zip(leaders) {
+            assert_eq!((lamp.shown, lamp.late), ([GREEN, RED][leader], 0));
+        }
+    });
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_leaves_no_lamp_lit_too_long_whenever_the_other_dies() {
+    for death in (0..1_200).step_by(10) {
+        for stall in [0, 100, 200] {
+            let mut pair = Pair::new(QUICK, &[0, 1, 0]);
+            pair.sides[0].host.is_deaf = true;
+            pair.take_over(0, 1);
+            pair.run(stall);
+            pair.take_over(2, 1);
+            pair.run(death);
+            pair.sides[1].cycle = None;
+            occupy_side_1(&mut pair);
+            pair.run(3 * pair.life);
+            assert!(pair.lamps.iter().all(|lamp| lamp.late == 0), "{stall} and {death} ms");
+        }
+    }
+}
+
+#[test]
+fn a_gateway_that_leads_nothing_falls_silent_although_it_hears_nothing() {
+    for_each_split(|pair, leaders| {
+        pair.sides[0].host.is_deaf = true;
+        (0..leaders.len()).for_each(|lamp| pair.take_over(lamp, 1));
+        pair.run(3 * pair.life);
+        pair.lamps.iter_mut().for_each(|lamp| lamp.changes.clear());
+        pair.run(3 * pair.life);
+        assert!(pair.lamps.iter().all(|lamp| lamp.shown == GREEN && lamp.changes.is_empty()));
+    });
+}
+
+#[test]
+fn a_deposed_leader_that_has_not_been_told_undoes_the_new_leaders_write_once_at_most() {
+    for moment in 0..60 {
+        let mut pair = Pair::new(QUICK, &[0, 0]);
+        pair.run(moment % 20);
+        pair.lamps[0].aspect = RED;
+        pair.take_over(0, 1);
+        pair.run(moment);
+        if moment >= 40 {
+            // A confirmation that was held up.
+            pair.lamps[0].changes.clear();
+            pair.sides[0].host.instances[0].leads_until = pair.now + LEASE;
+        }
+        pair.run(2 * pair.life);
+        assert!(pair.lamps[0].changes.len() <= 3, "{:?}", pair.lamps[0].changes);
+        assert_eq!((pair.lamps[0].shown, pair.lamps[1].changes.len()), (RED, 0));
+    }
+}
+
+#[test]
+fn a_leader_that_is_deposed_before_it_has_a_value_does_not_keep_putting_the_lamp_out() {
+    let mut pair = Pair::new(QUICK, &[0]);
+    let life = std::mem::take(&mut pair.life);
+    pair.take_over(0, 1);
+    (pair.life, pair.sides[1].host.instances[0].runs) = (life, false);
+    pair.run(40);
+    pair.take_over(0, 0);
+    pair.run(110);
+    assert_eq!(pair.lamps[0].changes, [1, 0]);
+    // It is repeated once no earlier write of the other gateway can undo it.
+    pair.run(3 * life);
+    assert_eq!(pair.lamps[0].changes, [1, 0, 1, 0]);
+}
