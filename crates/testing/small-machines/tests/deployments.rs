@@ -112,6 +112,22 @@ fn the_two_routes_of_a_link_share_no_relay_and_every_relay_may_pass_them_on() {
 }
 
 #[test]
+fn the_deployment_file_of_a_small_country_is_accepted() {
+    for controllers in [2, 3, 4, 7, 12, 25, 40, 90, 130] {
+        let railway = Railway::new(Kind::Country, controllers, controllers as u64).unwrap();
+        let trial = Trial {
+            model: &railway.model(),
+            placement: &railway.placement(),
+            hosts: railway.deployment().unwrap(),
+            options: Options::textbook(),
+            hardware: Hardware::QUIET,
+            seed: 1,
+        };
+        trial.plan().unwrap_or_else(|error| panic!("{controllers} controllers: {error}"));
+    }
+}
+
+#[test]
 #[ignore = "expected to fail: journal/bugs/d14-small-hosts.md"]
 fn an_all_to_all_railway_keeps_four_fifths_of_the_rate_on_small_hosts() {
     let hertz = site(Kind::Clique, 16, LAN, None).cluster.slowest_hz(4 * SECOND).unwrap();

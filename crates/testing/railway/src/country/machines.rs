@@ -34,23 +34,25 @@ pub fn deployment(field: &[&str], interlockings: &[&str], rng: &mut StdRng) -> S
     let pairs =
         (machines.saturating_sub(servers) / 2).max(REGIONS.len().min(field.len().div_ceil(8)));
     let servers = servers.max(machines.saturating_sub(2 * pairs));
-    let hosts = [data_centres(servers, interlockings, rng), lineside(pairs, field, rng)].concat();
+    let central = data_centres(servers, interlockings, rng);
+    let (regional, regions) = lineside(pairs, field, rng);
     format!(
         "{HOSTS_BANNER}. Give each its address.\nnetwork_ms = {}\ndelay = [\n{}]\nhost = [\n{}]\n",
         WITHIN_A_DOMAIN_MS / 2,
-        delays(rng).concat(),
-        hosts.concat()
+        delays(&regions, rng).concat(),
+        central.concat() + &regional.concat()
     )
 }
 
 /// Traffic from a region passes its nearest data centre.
-fn delays(rng: &mut StdRng) -> Vec<String> {
+fn delays(regions: &[&str], rng: &mut StdRng) -> Vec<String> {
     // Each side of the triangle has the number of the centre opposite.
     let sides = CENTRES.map(|_| rng.random_range(BETWEEN_CENTRES_MS));
     let mut domains = Vec::from_iter(CENTRES.into_iter().zip(0..).map(|(name, at)| (name, at, 0)));
     domains.extend(
         REGIONS.map(|(name, ms)| (name, rng.random_range(0..CENTRES.len()), rng.random_range(ms))),
     );
+    domains.retain(|it| CENTRES.contains(&it.0) || regions.contains(&it.0));
     let mut rows = Vec::new();
     for (place, &(a, near_a, a_ms)) in domains.iter().enumerate() {
         for &(b, near_b, b_ms) in &domains[place + 1..] {
@@ -89,13 +91,15 @@ fn data_centres(servers: usize, interlockings: &[&str], rng: &mut StdRng) -> Vec
     (0..servers).map(row).collect()
 }
 
-fn lineside(pairs: usize, field: &[&str], rng: &mut StdRng) -> Vec<String> {
+/// Also returns the regions that have machines, which in a small railway are not all.
+fn lineside(pairs: usize, field: &[&str], rng: &mut StdRng) -> (Vec<String>, Vec<&'static str>) {
     let mut held = uneven(field.len(), 2 * pairs, rng).into_iter();
     let sizes = uneven(pairs, REGIONS.len(), rng);
     let mut regions = REGIONS.map(|it| it.0);
     regions.shuffle(rng);
     let (mut rows, mut rest) = (Vec::new(), field);
-    for (region, pairs) in regions.into_iter().zip(sizes) {
+    let regions = Vec::from_iter(regions.into_iter().zip(sizes).filter(|it| it.1 > 0));
+    for &(region, pairs) in &regions {
         for machine in 0..2 * pairs {
             let own = rest.split_off(..held.next().unwrap_or(0)).expect("the shares add up");
             let range = own.first().zip(own.last()).map(|(first, last)| format!("{first}..{last}"));
@@ -108,7 +112,7 @@ fn lineside(pairs: usize, field: &[&str], rng: &mut StdRng) -> Vec<String> {
             ));
         }
     }
-    rows
+    (rows, regions.into_iter().map(|it| it.0).collect())
 }
 
 /// Shares that add up to `total`, of which the largest is up to four times the smallest.
