@@ -319,7 +319,7 @@ pub(super) fn rescue(
     let is_covered =
         |rescued, (known, patience): (Duration, Duration)| rescued > known + patience / 2;
     if heads.iter().any(|head| head.wish.is_some() && !head.rests(now)) {
-        watchdog.fed = now;
+        watchdog.fed = watchdog.fed.max(now);
     }
     let is_due = |neglect @ (known, patience)| {
         watchdog.fed > known && now >= known + patience && !is_covered(watchdog.rescued, neglect)
@@ -328,8 +328,14 @@ pub(super) fn rescue(
         *watchdog = Watchdog { fed: now, rescued: now };
     }
     for head in &mut *heads {
-        head.is_rescued = head.neglect(timing).is_some_and(|it| is_covered(watchdog.rescued, it));
-        if head.is_rescued && head.wish.is_none() {
+        let covered = head.neglect(timing).filter(|&it| is_covered(watchdog.rescued, it));
+        let Some((_, patience)) = covered else { continue };
+        // A lamp that is taken along ends its rest first, and so comes closer to the others each time.
+        let rests_until = head.acknowledged + REST.min(patience * 3 / 4);
+        head.is_rescued = now >= rests_until;
+        if !head.is_rescued {
+            watchdog.fed = watchdog.fed.max(rests_until);
+        } else if head.wish.is_none() {
             head.wish = head.safe.clone().map(|words| Wish::safe(words, false));
         }
     }

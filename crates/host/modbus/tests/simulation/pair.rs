@@ -90,6 +90,8 @@ pub struct Lamp {
     pub late: u64,
     /// The side of each write that changed it.
     pub changes: Vec<usize>,
+    /// When a write put it out.
+    pub falls: Vec<u64>,
 }
 
 pub struct Pair {
@@ -170,6 +172,7 @@ impl Pair {
                     for (address, lamp) in (0..).step_by(2).zip(&mut self.lamps) {
                         let word = write.word(address).unwrap_or(lamp.shown);
                         lamp.changes.extend((word != lamp.shown).then_some(side));
+                        lamp.falls.extend((word != lamp.shown && word == RED).then_some(self.now));
                         lamp.shown = word;
                     }
                 }

@@ -93,6 +93,21 @@ fn a_gateway_that_is_cut_off_leaves_no_lamp_lit_too_long_whenever_the_other_dies
 }
 
 #[test]
+fn a_gateway_that_is_cut_off_blinks_no_lamp_in_quick_succession_and_falls_silent() {
+    for stall in (0..300).step_by(5) {
+        let mut pair = Pair::new(QUICK, &[0, 1]);
+        pair.sides[0].host.is_deaf = true;
+        pair.run(stall);
+        pair.take_over(0, 1);
+        let end = pair.now + 4 * pair.life;
+        pair.run(8 * pair.life);
+        for falls in pair.lamps.iter().map(|lamp| &lamp.falls) {
+            assert!(falls.windows(2).all(|it| it[1] >= it[0] + 150 && it[1] < end), "{falls:?}");
+        }
+    }
+}
+
+#[test]
 fn a_gateway_that_leads_nothing_falls_silent_although_it_hears_nothing() {
     for_each_split(|pair, leaders| {
         pair.sides[0].host.is_deaf = true;
