@@ -1,8 +1,30 @@
 # Two gateways wrote one lamp in turn
 
-It is open.
+Four causes are fixed. The last section has what is left.
 
-- **How it showed.** `no_train_is_missed_or_invented_and_two_gateways_never_fight` failed in 2 of 16 runs on an overloaded machine. Two gateways changed one lamp in turn, once at least eight times within 200 ms. The records were not kept.
-- **Likely cause, by reading only.** In the fixed cycle, a gateway writes its lamps in every cycle. Until a deposed leader learns of the takeover, both gateways write, and their values may differ.
-- **Not tried.** A shared lamp could rest for a lease between repeats of one value. That changes how its watchdog is fed, so the deadlines must be worked out again.
-- **Test.** That test is unchanged, so it can fail again. No test provokes the fight at will.
+## How it showed
+
+`no_train_is_missed_or_invented_and_two_gateways_never_fight` failed in 2 of 16 runs on an overloaded machine, and its trial in 2 of 9 at a load of 140 to 170 on 32 cores. It fails if two gateways change one lamp
+four times in turn within 150 ms.
+
+## Causes
+
+We had blamed a deposed leader that repeats its Green. The records mostly showed a repeated *Red*. A lamp falls, its standby takes over and lights it, and one more write of the first gateway is then enough.
+
+| Cause | Fix |
+|---|---|
+| A deposed leader repeated its value in every cycle, for a lease. | It repeats a value once for each confirmation of its lead. |
+| A gateway that had just begun to lead repeated the safe value in every cycle, in case a late write of the last leader came. | A fallen lamp rests for 150 ms. The last leader is not relieved meanwhile, and so answers for its own late writes. |
+| A lamp that had fallen was written again with a neighbour that fell. | It is left out, while the block has writes to spare. |
+| The new [rescue](../modbus-two-gateways.md) took along a lamp that had fallen 125 ms before. | That lamp ends its rest first. |
+
+With the first two fixes, 2 of 9 trials still failed, at a load of 140 to 290. With the third, 1 of 8 failed at a load of about 450, by the fourth cause.
+
+## Tests
+
+`two_gateways.rs` in the Modbus simulation provokes the first, second and fourth cause.
+
+## What is left
+
+A write of the safe value that has timed out must be sent again, although it may have been carried out. If the other gateway lights the lamp between the two, the lamp blinks twice. So it does if a block has
+no write to spare, or if the lead moves twice within a lease and a time-out. The process test would count any of those as a fight.
