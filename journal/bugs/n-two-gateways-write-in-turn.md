@@ -1,6 +1,6 @@
 # Two gateways wrote one lamp in turn
 
-Four causes are fixed. The last section has what is left.
+It is still open. Four causes are fixed, and the test then failed in 2 of 20 runs, four to six at once, at a load of about 200 to 260.
 
 ## How it showed
 
@@ -28,3 +28,6 @@ With the first two fixes, 2 of 9 trials still failed, at a load of 140 to 290. W
 
 A write of the safe value that has timed out must be sent again, although it may have been carried out. If the other gateway lights the lamp between the two, the lamp blinks twice. So it does if a block has
 no write to spare, or if the lead moves twice within a lease and a time-out. The process test would count any of those as a fight.
+
+The records of those last failures were not kept. One hit many lamps at once, which fits a rescue that timed out and was sent again. In a trace of overloaded trials, most repeats after a failed write were rescues.
+We have not tried to read the lamps back before such a repeat, or to let a lost rescue rest. Resting would keep a dead gateway's lamp lit for longer when a write is lost too.
