@@ -63,7 +63,7 @@ A second, model-run pass gave one recorder of quorum's simulated zone each of 37
 
 | The lie | What it did to the sound recorders | Now |
 |---|---|---|
-| Later start numbers of both peers, in a poll or a cell | Both started again, for ever. | It is not heard. |
+| Later start numbers of both peers, in a poll or a cell | Both started again, for ever. | It is heeded three times. |
 | A clock from the asker's future | Both doubted their memory, for ever. | It is heeded three times. |
 | A later era, with a promise to match | Both closed after each opening. | It is heeded three times. |
 | The same, and "no opener is needed" | Both stayed closed. | The two open an era. |
@@ -76,7 +76,7 @@ A second, model-run pass gave one recorder of quorum's simulated zone each of 37
 
 Messages between recorders had no checksum of their own, and postcard ignores bytes that are left over. So any flip in the encoder's code was a lasting lie. A message is now decoded again and compared before it is sent.
 
-Counting strikes does not work for start numbers. The first false number costs a recorder its certainty about its disk, and it then needs the liar's answer to start at all. So that lie must be refused at first sight, which is safe because any message may be lost.
+Counting strikes does not work for start numbers. The first false number costs a recorder its certainty about its disk, and it then needs the liar's answer to start at all. So that lie must be refused at first sight, which we took to be safe because any message may be lost. [That was wrong](bugs/n-deep-search-of-linked-zones-fails.md), and strikes are now counted after all.
 Dropping the whole answer after three false clocks failed for the same reason: the two needed the third's status to open an era. Only the quoted clock is ignored.
 
 The same pass flipped 3,414 bits in one recorder of three hosts, during 13 changes, 82 backups, 55 catch-ups and 53 restarts of both peers, once with `--keep`. An oracle in Python found no wrong value in exports, backups or `watch`, and no stall.

@@ -1,6 +1,7 @@
 //! A serving recorder's cells: writers' entries in, promises and receipts out, and marks from the
 //! peers' receipts. An idle log costs a look at whether two cells have changed.
 
+use super::alarmist::LaterStarts;
 use super::catch_up::CatchUp;
 use super::election::Election;
 use super::replica::{Offer, Replica};
@@ -216,7 +217,7 @@ impl Cells {
         Ok(())
     }
 
-    /// Applies rule 6. Returns false if a peer knows of a later start of this recorder, as it may
+    /// Applies rule 6. Returns whether each peer knows of a later start of this recorder, as it may
     /// after a late request from a boot whose disk was lost.
     pub fn sample_peers(
         &mut self,
@@ -224,18 +225,18 @@ impl Cells {
         ledger: &mut Ledger,
         catch_up: &mut CatchUp,
         mut note_life: impl FnMut(usize),
-    ) -> bool {
+    ) -> [Option<LaterStarts>; 2] {
         let none = FixedBitSet::with_capacity(self.logs.len());
         let mut changed = core::mem::replace(&mut ledger.touched, none);
         let all = core::mem::take(&mut self.sample_all_peers);
         let era = Some(ledger.lineage().opened.tag()).filter(|_| !without!(ReceiptsEra));
-        let mut current = true;
+        let mut later_starts = [None; 2];
         for (peer, link) in self.peers.iter().enumerate() {
             for (row, cell) in link.incoming.clone().enumerate() {
                 let sample = if all { port.sample(cell) } else { port.news(cell) };
                 for (log, (starts, holding)) in words(sample, logs_in(row, self.logs.len()), era) {
-                    current &= starts[ledger.seat] <= ledger.disk.starts[ledger.seat]
-                        || ledger.outdates_both(peer, starts);
+                    let known = LaterStarts::known_to(peer, starts, ledger);
+                    later_starts[peer] = later_starts[peer].max(known);
                     let heard = &mut self.logs[log].heard[peer];
                     if heard.1 != holding || !heard.0.iter().eq(&starts) {
                         *heard = (starts, holding);
@@ -266,7 +267,7 @@ impl Cells {
                 ledger.touched.insert(log);
             }
         }
-        current
+        later_starts
     }
 }
 

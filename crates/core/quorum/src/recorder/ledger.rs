@@ -3,7 +3,7 @@
 use super::replica::Replica;
 use crate::chain::Prefix;
 use crate::claim::{Claim, Claims};
-use crate::epoch::{Epoch, Starts, Vote};
+use crate::epoch::{Epoch, Vote};
 use crate::lineage::{Fate, Lineage};
 use crate::message::Address;
 use crate::standing::{Machine, Standing};
@@ -121,14 +121,6 @@ impl Ledger {
     /// A recorder's position among the peers.
     pub fn peer(&self, Address { zone, seat }: Address) -> Option<usize> {
         self.peers.iter().position(|&peer| zone == self.zone && peer == usize::from(seat))
-    }
-
-    /// Whether a peer with these start numbers knows of a later start of both other recorders than this one does.
-    /// If that is true, the other peer will say so too (rule 28).
-    #[inline]
-    pub fn outdates_both(&self, peer: usize, starts: Starts) -> bool {
-        let is_later = |seat: usize| starts[seat] > self.disk.starts[seat];
-        is_later(self.seat) && is_later(self.peers[1 - peer]) && !without!(AccusesBoth)
     }
 
     pub fn address_of(&self, peer: usize) -> Address {

@@ -3,7 +3,7 @@
 //! Only one that is *open* in an era reads or writes cells. One that is *closed* rejoins if both
 //! its peers are open, waits if somebody else is seeing to it, and otherwise opens an era itself.
 
-use super::alarmist::Alarmist;
+use super::alarmist::{Alarmist, LaterStarts};
 use super::opener::{Opener, Outcome, Scope};
 use super::turns::Place;
 use super::{Ledger, RecorderPhase, Tuning};
@@ -39,7 +39,7 @@ pub(super) struct Membership {
     clocks: Vec<(Epoch, Duration)>,
     /// By peer, after an absence: the time in which it waits for an answer that has yet to come.
     awaited: [Option<Range<Duration>>; 2],
-    alarmist: Alarmist,
+    pub alarmist: Alarmist,
     poll_at: Duration,
     /// Whose turn it is to be polled, while it is open.
     polled: usize,
@@ -268,20 +268,11 @@ impl Membership {
             || (self.is_open() && self.heard(tuning, now).any(|peer| peer.stage == self.stage))
     }
 
-    /// Whether an answer is to be heard at all (rules 25 and 28).
+    /// Whether an answer is to be heard at all (rule 25).
     pub fn believes(&self, from: Address, answer: &Answer, ledger: &Ledger) -> bool {
         let peer = ledger.peer(from);
         match answer {
-            Answer::EraStatus(status) => {
-                let disk = &status.standing.disk;
-                let accuses_both = |peer: usize| {
-                    ledger.outdates_both(peer, disk.starts)
-                        && disk.written_off.is_none()
-                        && self.is_current
-                        && self.awaited[peer].is_none()
-                };
-                (status.is_coherent() || without!(Coherence)) && !peer.is_some_and(accuses_both)
-            }
+            Answer::EraStatus(status) => status.is_coherent() || without!(Coherence),
             Answer::Report(report) if !without!(Coherence) => {
                 report.seat == from.seat
                     && (peer.is_none() || report.logs.len() == ledger.replicas.len())
@@ -304,23 +295,34 @@ impl Membership {
         }
         self.opener.iter_mut().for_each(|opener| opener.hear(from, answer, tuning, now));
         let Answer::EraStatus(era_status) = answer else { return Verdict::Stay };
+        let peer = ledger.peer(from).filter(|_| self.stage != Stage::Starting);
         // It has heard from a time that this boot has not reached: this is an image of its memory.
-        if era_status.your_clock > now && !without!(MemoryImage) && self.alarmist.heeds(from, now) {
+        let knows_later_time = era_status.your_clock > now && !without!(MemoryImage);
+        let disk = &era_status.standing.disk;
+        let later_starts = peer.and_then(|peer| LaterStarts::known_to(peer, disk.starts, ledger));
+        // A write-off raises a number too, and a recorder that is not sure of its disk has nothing to lose.
+        let accuses_both = later_starts == Some(LaterStarts::OfBoth)
+            && disk.written_off.is_none()
+            && self.is_current;
+        let later_era = match (self.stage, era_status.stage) {
+            (Stage::Open { era }, Stage::Open { era: theirs }) if theirs > era => {
+                (self.is_linked(from) && !without!(LaterEraCloses)).then_some((era, theirs))
+            }
+            _ => None,
+        };
+        let is_heeded = (knows_later_time || accuses_both || later_era.is_some())
+            && self.alarmist.heeds(from, now);
+        if knows_later_time && is_heeded {
             return Verdict::Doubt;
         }
-        if let (Stage::Open { era }, Stage::Open { era: theirs }) = (self.stage, era_status.stage)
-            && theirs > era
-            && self.is_linked(from)
-            && !without!(LaterEraCloses)
-            && self.alarmist.heeds(from, now)
-        {
+        if let Some((era, theirs)) = later_era.filter(|_| is_heeded) {
             self.close(tuning, now);
             self.later_era = if without!(NoEarlierEra) { era } else { theirs };
         }
-        if let Some(peer) = ledger.peer(from).filter(|_| self.stage != Stage::Starting) {
+        if let Some(peer) = peer {
             self.peers[peer] = Some((era_status.clone(), now));
             self.awaited[peer].take_if(|it| it.start <= sent);
-            if era_status.standing.disk.starts[ledger.seat] > ledger.disk.starts[ledger.seat] {
+            if later_starts.is_some() && (is_heeded || !accuses_both) {
                 return Verdict::StartAgain;
             }
         }

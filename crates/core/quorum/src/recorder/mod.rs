@@ -35,6 +35,7 @@ use crate::message::{Address, Question, Reply, Request, Route, Stage};
 use crate::standing::Machine;
 use crate::store::Store;
 use crate::wiring::RecorderWiring;
+use alarmist::LaterStarts;
 use alloc::vec::Vec;
 use caretaker::Caretaker;
 use catch_up::CatchUp;
@@ -246,10 +247,18 @@ impl Recorder {
                     this.heard.note_receipt(peer, now)
                 }
             };
-            if this.membership.is_open()
-                && !this.cells.sample_peers(port, &mut this.ledger, &mut this.catch_up, note)
-            {
-                this.ask_to_rejoin();
+            if this.membership.is_open() {
+                let Self { cells, ledger, catch_up, membership, .. } = this;
+                let later_starts = cells.sample_peers(port, ledger, catch_up, note);
+                let is_heeded = |peer: usize| match later_starts[peer] {
+                    Some(LaterStarts::OfBoth) => {
+                        membership.alarmist.heeds(ledger.address_of(peer), now)
+                    }
+                    known => known.is_some(),
+                };
+                if (0..2).any(is_heeded) {
+                    this.ask_to_rejoin();
+                }
             }
             let mut requests = this.requests(store, &to_both)?;
             let own = this.membership.address;

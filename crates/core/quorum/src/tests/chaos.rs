@@ -6,6 +6,7 @@ use super::wires::End;
 use super::zone::{Controller, Load, Message, NAME_BYTES, STEP, Zone};
 use crate::{DiskFault, Limits, MAX_ENTRY, MemoryStore, SEATS};
 use rand::prelude::*;
+use rayon::prelude::*;
 
 struct Chaos {
     zone: Zone,
@@ -163,11 +164,10 @@ fn run_seed(seed: u64) -> usize {
 }
 
 fn run_seeds(seeds: std::ops::Range<u64>) {
-    let mut committed = 0;
-    for seed in seeds.clone() {
-        let outcome = std::panic::catch_unwind(|| run_seed(seed));
-        committed += outcome.unwrap_or_else(|_| panic!("seed {seed} fails"));
-    }
+    let run = |seed| {
+        std::panic::catch_unwind(|| run_seed(seed)).unwrap_or_else(|_| panic!("seed {seed} fails"))
+    };
+    let committed: usize = seeds.clone().into_par_iter().map(run).sum();
     println!("seeds {seeds:?} committed {committed} entries under faults");
     assert!(committed > 50 * seeds.count(), "the faults leave too little to check");
 }
@@ -181,7 +181,7 @@ fn no_fault_changes_or_loses_a_committed_entry_and_every_log_moves_again() {
 /// disks. In the second a recorder catches up in time only if both peers send. In the third a
 /// partial copy has outgrown the log that it was to reach.
 #[test]
-fn the_same_holds_for_seeds_that_once_failed() {
+fn a_zone_comes_through_the_storms_that_once_failed() {
     let rare = [29_518, 37_504, 61_450, 64_783, 75_147, 90_081, 102_928];
     let slow = [23_482, 30_578, 37_771, 55_956, 81_265, 91_836];
     let outgrown = [17_408, 25_684, 39_648, 100_222];
@@ -192,10 +192,6 @@ fn the_same_holds_for_seeds_that_once_failed() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn the_same_holds_for_many_more_seeds() {
-    std::thread::scope(|scope| {
-        for part in 1..=8 {
-            scope.spawn(move || run_seeds(part * 12_500..(part + 1) * 12_500));
-        }
-    });
+fn no_fault_changes_or_loses_a_committed_entry_in_100_000_more_storms() {
+    (1..=8).for_each(|part| run_seeds(part * 12_500..(part + 1) * 12_500));
 }

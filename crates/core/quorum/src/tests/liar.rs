@@ -181,12 +181,12 @@ fn assert_survives_only_with(rule: Rule, lie: Lie) {
 }
 
 #[test]
-fn a_recorder_that_always_knows_later_starts_of_both_peers_restarts_neither() {
+fn a_recorder_that_always_knows_later_starts_of_both_peers_is_no_longer_heard() {
     fn raise(starts: &mut Starts) {
         starts.iter_mut().for_each(|it| *it += 1);
     }
     for lie in [Lie::Poll(|it| raise(&mut it.standing.disk.starts)), Lie::Starts(raise)] {
-        assert_needs(Rule::AccusesBoth, || assert_peers_serve(lie));
+        assert_needs(Rule::Alarmist, || assert_peers_serve(lie));
     }
 }
 

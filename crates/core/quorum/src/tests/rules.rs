@@ -12,7 +12,6 @@ pub enum Rule {
     Coherence,
     Shunning,
     Alarmist,
-    AccusesBoth,
     TwoNeedAnOpener,
     CoveredDisk,
     Withheld,

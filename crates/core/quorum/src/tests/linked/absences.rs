@@ -51,3 +51,20 @@ pub fn two_recorders_wake_and_the_third_is_dead() -> Outcome {
     world.run(40)?;
     (world.committed[0] > before + 2).then_some(()).ok_or(Harm::Stuck)
 }
+
+/// A zone with no links saves ticks after a power cut. Some recorders then go back to before the cut with their
+/// clocks, so any other knows of later starts of both its peers. They must stop serving their era within 0.7 s.
+pub fn recorders_are_put_back_to_before_a_power_cut(restored: &[usize]) -> Outcome {
+    let mut world = World::lone()?;
+    (world.is_sound, world.has_images) = (false, true);
+    let (image, old_era) = (world.image(), world.zones[0].era(0));
+    world.cut_power(0);
+    world.run_without(&[1, 2, 3], 60)?;
+    assert!(world.zones[0].era(2) > old_era && old_era.is_some());
+    restored.iter().for_each(|&seat| world.roll_back_recorder(0, seat, &image));
+    world.roll_back_controller(0, &image);
+    world.zones[0].wipe_cells();
+    world.run(28)?;
+    let goes_on = restored.iter().any(|&seat| world.zones[0].era(seat) == old_era);
+    if goes_on { Err(Harm::TwoHistories) } else { Ok(()) }
+}

@@ -16,19 +16,32 @@ use super::rules::{Rule, Rule::*, removing};
 use absences::*;
 use contents::*;
 use outages::*;
+use rayon::iter::Either;
+use rayon::prelude::*;
 use recalls::*;
 use scripts::*;
 use std::ops::Range;
 use storm::{Faults, Faults::*, Storm};
 use world::Harm;
 
-fn holds(faults: Faults, seeds: Range<u64>) {
-    let run = |seed| {
-        Storm::run(seed, faults).unwrap_or_else(|harm| panic!("{faults:?} seed {seed}: {harm:?}"))
+/// Prints each failure as it is found, since a deep search takes minutes.
+fn failures(faults: Faults, seeds: Range<u64>) -> Vec<(Faults, u64, Harm)> {
+    let run = |seed| match Storm::run(seed, faults) {
+        Ok(saved) => Either::Left(saved),
+        Err(harm) => {
+            println!("{faults:?} seed {seed}: {harm:?}");
+            Either::Right((faults, seed, harm))
+        }
     };
-    let saved: usize = seeds.clone().map(run).sum();
-    println!("{faults:?} seeds {seeds:?} saved {saved} values");
-    assert!(saved > 20 * seeds.count(), "the faults leave too little to check");
+    let (saved, failed): (Vec<usize>, _) = seeds.clone().into_par_iter().partition_map(run);
+    let total: usize = saved.iter().sum();
+    println!("{faults:?} seeds {seeds:?} saved {total} values");
+    assert!(total > 20 * seeds.count(), "the faults leave too little to check");
+    failed
+}
+
+fn holds(faults: Faults, seeds: Range<u64>) {
+    assert_eq!(failures(faults, seeds), []);
 }
 
 #[test]
@@ -48,7 +61,7 @@ fn two_recorders_that_start_without_the_third_lose_nothing() {
 }
 
 #[test]
-fn nor_do_two_that_go_on_after_one_was_written_off() {
+fn two_recorders_that_go_on_after_one_was_written_off_lose_nothing() {
     holds(Sleepers, 0..200);
 }
 
@@ -63,7 +76,7 @@ fn a_controller_that_is_put_back_with_its_memory_loses_nothing() {
 }
 
 #[test]
-fn nor_if_disks_are_lost_meanwhile() {
+fn a_controller_that_is_put_back_while_disks_are_lost_loses_nothing() {
     holds(WriterImagesAndDisks, 0..200);
     storms_show(Harm::Lost, EitherBranch, WriterImagesAndDisks);
 }
@@ -73,28 +86,37 @@ fn after_any_images_of_memory_the_run_ends_as_one_history_or_is_refused() {
     holds(Images, 0..100);
 }
 
-/// In each, a start waited for a peer to take a higher number, and did not see that it needed one itself, or
-/// that the word of it was old.
+/// In the first row, a start waited for a peer to take a higher number, and did not see that it needed one itself, or
+/// that the word of it was old. In the second, recorders that were put back did not believe their peers.
+/// In the third, a recorder hears of four later starts of its own within a minute.
 #[test]
-fn the_same_holds_for_seeds_that_once_failed() {
-    for (faults, seed) in [(OutagesAndStrangers, 10_080), (Images, 20_222), (Strangers, 11_808)] {
+fn linked_zones_come_through_the_storms_that_once_stalled_them() {
+    let waiting = [(OutagesAndStrangers, 10_080), (Images, 20_222), (Strangers, 11_808)];
+    let deaf = [10_063, 11_329, 11_330].map(|seed| (Images, seed));
+    let often_alarmed = [(Sleepers, 12_759), (Replacements, 12_316)];
+    for (faults, seed) in waiting.into_iter().chain(deaf).chain(often_alarmed) {
         Storm::run(seed, faults).unwrap();
     }
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn the_same_holds_for_many_more_seeds() {
-    std::thread::scope(|scope| {
-        for (faults, part) in
-            [Sound, Strangers, Outages, OutagesAndStrangers, Wild, WriterImages, Images]
-                .into_iter()
-                .chain([WriterImagesAndDisks, Sleepers, Replacements])
-                .flat_map(|it| (1..3).map(move |part| (it, part)))
-        {
-            scope.spawn(move || holds(faults, part * 10_000..(part + 1) * 10_000));
-        }
-    });
+fn linked_zones_keep_their_promises_through_20_000_storms_of_each_kind() {
+    let kinds = [
+        Images,
+        Sleepers,
+        Replacements,
+        OutagesAndStrangers,
+        Outages,
+        Strangers,
+        Wild,
+        WriterImagesAndDisks,
+        WriterImages,
+        Sound,
+    ];
+    let seeds = [10_000..20_000, 20_000..30_000];
+    let failed = |faults| seeds.clone().into_iter().flat_map(move |seeds| failures(faults, seeds));
+    assert_eq!(Vec::from_iter(kinds.into_iter().flat_map(failed)), []);
 }
 
 #[track_caller]
@@ -130,7 +152,7 @@ fn rule_11_word_of_a_later_era_closes_a_recorder() {
 }
 
 #[test]
-fn rule_11_and_it_does_not_rejoin_the_earlier_one() {
+fn rule_11_a_recorder_that_has_heard_of_a_later_era_rejoins_no_earlier_era() {
     script_shows(Harm::Lost, NoEarlierEra, a_zone_thaws_after_copies_of_it_have_run);
 }
 
@@ -146,7 +168,7 @@ fn rule_11_after_an_absence_a_recorder_asks_both_peers_before_it_gives_a_receipt
 }
 
 #[test]
-fn rule_11_and_goes_on_without_one_that_is_dead() {
+fn rule_11_after_an_absence_a_recorder_goes_on_without_a_dead_peer() {
     assert_eq!(two_recorders_wake_and_the_third_is_dead(), Ok(()));
 }
 
@@ -158,12 +180,18 @@ fn two_recorders_that_are_put_back_with_their_clocks_end_on_one_history_or_are_r
 }
 
 #[test]
+fn recorders_that_are_put_back_believe_a_peer_that_knows_later_starts_of_both_others() {
+    let outcomes = [&[0][..], &[0, 1]].map(recorders_are_put_back_to_before_a_power_cut);
+    assert_eq!(outcomes, [Ok(()); 2]);
+}
+
+#[test]
 fn rule_12_a_disk_of_an_unknown_era_is_of_another_history() {
     script_shows(Harm::Refused, KnownEra, a_stranger_with_later_eras_starts_with_the_others);
 }
 
 #[test]
-fn rule_12_so_is_one_that_has_missed_the_era_and_would_outrank_it() {
+fn rule_12_a_disk_that_has_missed_an_era_and_would_outrank_it_is_of_another_history() {
     script_shows(Harm::Lost, Outranked, a_stranger_with_high_epochs_rejoins);
 }
 
@@ -257,7 +285,7 @@ fn rule_16_a_start_copies_no_branch_that_a_peer_has_ruled_out() {
 }
 
 #[test]
-fn rule_16_and_keeps_a_disk_that_one_peer_bears_out() {
+fn rule_16_a_start_keeps_a_disk_that_one_peer_bears_out() {
     let is_kept = || a_recorder_restarts_beside_a_fork(false);
     assert_eq!([is_kept(), removing(Some(OnePeerJudgesNobody), is_kept)], [Ok(true), Ok(false)]);
 }
@@ -359,7 +387,7 @@ fn rule_19_a_disk_from_before_the_write_off_waits_for_the_third() {
 }
 
 #[test]
-fn rule_19_so_does_one_from_an_earlier_write_off() {
+fn rule_19_a_disk_from_an_earlier_write_off_waits_for_the_third() {
     script_shows(Harm::Lost, SameWriteOff, a_disk_from_an_earlier_write_off_comes_back);
 }
 
@@ -385,7 +413,7 @@ fn rule_19_a_recorder_that_has_only_slept_needs_one_peer_once_both_have_answered
 }
 
 #[test]
-fn rule_19_but_catches_up_first_if_a_copy_of_it_has_run() {
+fn rule_19_a_sleeper_catches_up_first_if_a_copy_of_it_has_run() {
     script_shows(Harm::Lost, NoStartSince, a_sleeper_wakes_after_a_copy_of_it_has_run);
 }
 
@@ -406,7 +434,7 @@ fn rule_19_a_recorder_whose_disk_takes_nothing_is_written_off() {
 }
 
 #[test]
-fn rule_19_one_that_gives_receipts_is_not() {
+fn rule_19_a_recorder_that_gives_receipts_is_not_written_off() {
     script_shows(Harm::Stuck, SignsOfLife, a_recorder_that_gives_receipts_is_not_asked);
 }
 

@@ -1,0 +1,10 @@
+# Tests that changed with the alarm of a later start
+
+| Old test | New test | What differs |
+|---|---|---|
+| `liar::a_recorder_that_always_knows_later_starts_of_both_peers_restarts_neither` | `a_recorder_that_always_knows_later_starts_of_both_peers_is_no_longer_heard` | The lies and the assertions are the same. The rule that it takes out is now `Alarmist`. The peers do restart a few times, which the old test never ruled out. |
+| `linked::the_same_holds_for_many_more_seeds` | `linked_zones_keep_their_promises_through_20_000_storms_of_each_kind` | The seeds and the judge are the same. It uses every core, and lists all seeds that fail. |
+| `chaos::the_same_holds_for_many_more_seeds` | `no_fault_changes_or_loses_a_committed_entry_in_100_000_more_storms` | The seeds and the judge are the same. It uses every core. |
+| `linked::the_same_holds_for_seeds_that_once_failed` | `linked_zones_come_through_the_storms_that_once_stalled_them` | It has five more seeds. |
+
+Ten other tests of `linked` and `chaos` have only new names.
