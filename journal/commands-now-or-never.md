@@ -49,7 +49,7 @@ The planner knows, and could tell it.
 - We first kept only each input's last command in a snapshot. The simulator then left a waiting client with no outcome: two commands were in flight, their verdicts were lost, and the controller restarted.
   A snapshot now has the last two, in a form that older snapshots also satisfy.
 - We meant a new leader to say "never" as soon as it had its log back. But a writer may start on a settled log before two recorders have taken up its epoch, and an older epoch's last entries may then still
-  come back. We found that by reading. It now waits.
+  come back. We found that by reading, and made it wait. That was [not enough](bugs/n-command-latched-twice-after-memory-images.md), so a refusal is now logged.
 - We meant to give no ticket while an input's readers stand still. A slow region's readers stand still for over a lease between any two ticks, and a ticket that is given after one tick ends before the next. So
   attempts go on through such a stall, and the controller judges at the moment of the latch.
 
@@ -89,6 +89,6 @@ A second model-written test had five clients give unique values by `set` and HTT
 ## Checks of the tests
 
 We switched off ten rules, one at a time, and ran `sim/tests/sets.rs`. Seven failed at once. Two did not: that a command ends all tickets, and that a verdict waits for the commit. Each now has a test that fails without it.
-The wait for two recorders to take up a new epoch has no such test.
+The wait for two recorders to take up a new epoch had no such test, and has since been replaced.
 
 On four hosts, the controller's host was killed three times under four clients. Of 232 commands, 220 gave the log's tick, seven were not set and are not in the log, and five were in doubt. `events` later gave all five the outcome that the log has.

@@ -32,26 +32,31 @@ fn take_array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Leader {
     pub epoch: Epoch,
+    /// Changes with each command that it latches, and when it finds that its clock has stood still.
+    pub series: u32,
     check: u32,
 }
 
 impl Leader {
-    pub fn new(epoch: Epoch, challenge: u64) -> Self {
-        Self { epoch, check: checksum([epoch.counter, epoch.nonce, challenge]) as u32 }
+    pub fn new(epoch: Epoch, series: u32, challenge: u64) -> Self {
+        let check = checksum([epoch.counter, epoch.nonce, series.into(), challenge]) as u32;
+        Self { epoch, series, check }
     }
 
     /// No leader's counter is zero.
     pub fn put(leader: Option<Self>, out: &mut Vec<u8>) {
-        let Some(Self { epoch, check }) = leader else { return out.put(0u8) };
+        let Some(Self { epoch, series, check }) = leader else { return out.put(0u8) };
         out.put(epoch.counter);
         out.extend(epoch.nonce.to_le_bytes());
+        out.extend(series.to_le_bytes());
         out.extend(check.to_le_bytes());
     }
 
     pub fn take(bytes: &mut &[u8]) -> Option<Self> {
         let counter = bytes.number::<u64>().filter(|&it| it > 0)?;
         let epoch = Epoch { counter, nonce: u64::from_le_bytes(take_array(bytes)?) };
-        Some(Self { epoch, check: u32::from_le_bytes(take_array(bytes)?) })
+        let series = u32::from_le_bytes(take_array(bytes)?);
+        Some(Self { epoch, series, check: u32::from_le_bytes(take_array(bytes)?) })
     }
 }
 
@@ -68,7 +73,7 @@ pub struct Ticket {
 impl Ticket {
     /// As the controller that leads in `epoch` would give it, for tests that stand in for one.
     pub fn new(epoch: Epoch, challenge: u64, number: u64) -> Self {
-        Self { leader: Leader::new(epoch, challenge), challenge, number }
+        Self { leader: Leader::new(epoch, 0, challenge), challenge, number }
     }
 }
 
@@ -89,7 +94,7 @@ pub struct Command {
     pub(crate) id: u64,
     pub(crate) ticket: Ticket,
     round_trip_ms: u32,
-    check: u64,
+    pub(crate) check: u64,
     /// Whether it is shown only for its verdict. The checksum leaves this out.
     pub(crate) is_inquiry: bool,
 }
@@ -100,7 +105,7 @@ impl Command {
     pub fn new(setting: Setting, id: u64, ticket: Ticket, round_trip: Duration) -> Option<Self> {
         let round_trip_ms = round_trip.min(LONGEST_ROUND_TRIP).as_millis() as u32;
         let command = Self { setting, id, ticket, round_trip_ms, check: 0, is_inquiry: false };
-        (ticket.leader == Leader::new(ticket.leader.epoch, ticket.challenge))
+        (ticket.leader == Leader::new(ticket.leader.epoch, ticket.leader.series, ticket.challenge))
             .then(|| Self { check: command.checksum(), ..command })
     }
 
@@ -123,9 +128,11 @@ impl Command {
 
     fn checksum(&self) -> u64 {
         let Setting { input, bits, is_pulse } = self.setting;
-        let Ticket { leader: Leader { epoch, .. }, challenge, number } = self.ticket;
-        let [input, pulse, trip] = [input, is_pulse.into(), self.round_trip_ms].map(u64::from);
-        checksum([input, bits, pulse, self.id, epoch.counter, epoch.nonce, challenge, number, trip])
+        let Ticket { leader: Leader { epoch, series, .. }, challenge, number } = self.ticket;
+        let [input, pulse, series, trip] =
+            [input, is_pulse.into(), series, self.round_trip_ms].map(u64::from);
+        let Epoch { counter, nonce } = epoch;
+        checksum([input, bits, pulse, self.id, counter, nonce, series, challenge, number, trip])
     }
 
     /// Whether it is just what its client made for `input`.
@@ -203,17 +210,21 @@ pub enum Outcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {
     code: u64,
-    check: u64,
+    check: [u8; Verdict::CHECK_BYTES],
 }
 
 impl Verdict {
+    /// No more fit the cells of a stored plan.
+    const CHECK_BYTES: usize = 6;
+
     pub(crate) fn new(command: &Command, outcome: Outcome) -> Self {
         let code = match outcome {
             Outcome::Forgotten => 0,
             Outcome::Never(hindrance) => hindrance as u64,
             Outcome::Latched(tick) => Hindrance::CODES + tick,
         };
-        Self { code, check: checksum([command.checksum(), code]) }
+        let check = checksum([command.checksum(), code]).to_le_bytes();
+        Self { code, check: core::array::from_fn(|at| check[at]) }
     }
 
     /// None if it is damaged, or answers another command.
@@ -227,11 +238,11 @@ impl Verdict {
 
     pub(crate) fn put(&self, out: &mut Vec<u8>) {
         out.put(self.code);
-        out.extend(self.check.to_le_bytes());
+        out.extend(self.check);
     }
 
     pub(crate) fn take(bytes: &mut &[u8]) -> Option<Self> {
-        Some(Self { code: bytes.number()?, check: u64::from_le_bytes(take_array(bytes)?) })
+        Some(Self { code: bytes.number()?, check: take_array(bytes)? })
     }
 }
 
@@ -245,7 +256,7 @@ mod tests {
     const CHALLENGE: u64 = 1 << 55;
 
     fn command() -> Command {
-        let leader = Leader::new(Epoch { counter: 1 << 27, nonce: u64::MAX }, CHALLENGE);
+        let leader = Leader::new(Epoch { counter: 1 << 27, nonce: u64::MAX }, u32::MAX, CHALLENGE);
         let ticket = Ticket { leader, challenge: CHALLENGE, number: 1 << 38 };
         let setting = Setting { input: u32::MAX, bits: u64::MAX, is_pulse: false };
         Command::new(setting, u64::MAX, ticket, Duration::MAX).unwrap()

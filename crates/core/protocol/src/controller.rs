@@ -16,8 +16,8 @@
 //! | 4 | Time the commit, free committed inputs, and earn a token for this trigger and for each that was slept through. | Once only, since these count triggers, and before anything is appended. |
 //! | 5 | Latch and fire until nothing can, and log inputs and outputs. | A replay samples again between rounds. |
 //! | 6 | Note a committed snapshot, then show rows and acknowledgements. | The acknowledgements release what that snapshot covers. A neighbour's standby that has invited it is shown all since then. |
-//! | 7 | Log the exported rows, close the entry, and go on with a snapshot. | A snapshot follows every record that it covers. |
-//! | 8 | Show the feeder what is needed next. | That depends on what was latched. A starting controller shows its challenge alone. One that has met a sign of two histories then asks for an audit, and drops the engine. |
+//! | 7 | Show the feeder what is needed next, and log the commands that are refused. | That depends on what was latched. A starting controller shows its challenge alone. |
+//! | 8 | Log the exported rows, close the entry, and go on with a snapshot. | A snapshot follows every record that it covers. A controller that has met a sign of two histories then asks for an audit, and drops the engine. |
 //! | 9 | Show the other instance its reports, the drivers its role, the recorders its entries and note, and observers its health. | Nothing more is appended. The note says which lamps the drivers have written, and what a [probe](crate::probe) has found. |
 //! | 10 | Show the drivers committed outputs. | They are in the other port. No cell of either leaves before the trigger has ended. |
 
@@ -276,8 +276,8 @@ impl Controller {
                 (count, now),
                 &clock,
             );
+            self.io.show(feed, port, Some((&mut running.engine, &mut self.log)), now);
             running.close_entry(&mut self.log);
-            self.io.show(feed, port, Some(&mut running.engine), now);
             // An audit has passed since a fork that it meets again, so that is a node's fault.
             if let Some((buffer, tick)) = running.engine.take_fork()
                 && self.forks[buffer] < Some(tick)

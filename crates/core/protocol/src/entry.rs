@@ -2,7 +2,7 @@
 //!
 //! An entry is a list of records. Through one log, the ticks of a column's `Input` or `Output`
 //! records rise by one from 0. A `Piece` has an entry to itself, and the empty entry is valid, so a
-//! store reclaims an old snapshot by emptying its entries. It drops `Born`, `Echo` and `Ledger` then too.
+//! store reclaims an old snapshot by emptying its entries. It drops `Born`, `Echo`, `Ledger` and `Refusal` then too.
 
 mod ages;
 
@@ -52,6 +52,9 @@ pub enum Record<'a> {
         input: u32,
         change: &'a [u8],
     },
+    /// No later entry latches the command with this checksum. Nothing reads it: it only sets this log apart
+    /// from any that the writer may have made in the same epoch, before it was put back with its memory.
+    Refusal(u64),
     /// The time of a train, in a store of format 5. Nothing reads it.
     Obsolete,
     /// Part of a snapshot. A snapshot that has no last piece was cut short by a crash.
@@ -103,6 +106,7 @@ const TIME: i64 = 3;
 /// An `Obsolete` has the form of an `Echo` for this seat or the next.
 const OBSOLETE: i64 = 4;
 const LEDGER: i64 = 8;
+const REFUSAL: i64 = 9;
 /// Beside a piece's `first` and `last`, it makes the record one of rows.
 const OF_ROWS: i64 = 4;
 const KIND_BITS: u32 = 3;
@@ -184,6 +188,10 @@ impl Encoder {
                 self.bytes.put(change.len());
                 self.bytes.extend_from_slice(change);
             }
+            Record::Refusal(command) => {
+                self.bytes.put(REFUSAL << KIND_BITS | BORN);
+                self.bytes.put(command);
+            }
             Record::Obsolete => {
                 [OBSOLETE << KIND_BITS | BORN, 0, 0].into_iter().for_each(|it| self.bytes.put(it))
             }
@@ -248,6 +256,9 @@ fn take_record<'a>(bytes: &mut &'a [u8], previous: &mut Previous) -> Option<Reco
         let (input, length) = (bytes.number()?, bytes.number()?);
         return Some(Record::Ledger { input, change: bytes.run(length)? });
     }
+    if kind == BORN && rest == REFUSAL {
+        return bytes.number().map(Record::Refusal);
+    }
     if kind == BORN {
         let echo = Echo { reader: bytes.number()?, writer: bytes.number()? };
         let seat = rest.try_into().ok()?;
@@ -311,6 +322,7 @@ mod tests {
                     echo: Echo { reader: bits as Code, writer: id as Code },
                 },
                 6 if id % 4 == 0 => Record::Obsolete,
+                6 if bits % 2 == 0 => Record::Refusal(id),
                 6 => Record::Ledger { input: column, change: &[7, 0, 255][..id as usize % 4] },
                 2 => Record::Output { output: column, tick, bits },
                 _ => Record::Stop { output: column, tick, cause: StopCause::Undefined(column | 1) },

@@ -4,6 +4,7 @@
 //! shows its own time as a challenge, and the lease runs from the time that the feeder echoes. So an
 //! old sample says how old it is, and no clock is compared with another.
 
+use crate::appender::Appender;
 use crate::command::Leader;
 use crate::engine::Engine;
 use crate::field::{FieldImage, Inputs, LEASE, Outputs};
@@ -197,12 +198,14 @@ impl ProcessIo {
         &mut self,
         pairs: &[FeedCells],
         port: &mut impl Port,
-        engine: Option<&mut Engine>,
+        engine: Option<(&mut Engine, &mut Appender)>,
         now: Duration,
     ) {
         self.stands_by = false;
         let latest = self.challenged.get_or_insert(now);
-        if now >= *latest + RENEWAL || engine.as_ref().is_some_and(|it| it.tickets().1 > *latest) {
+        if now >= *latest + RENEWAL
+            || engine.as_ref().is_some_and(|(it, _)| it.tickets().1 > *latest)
+        {
             *latest = now;
         }
         let challenge =
@@ -214,7 +217,7 @@ impl ProcessIo {
         &mut self,
         pairs: &[FeedCells],
         port: &mut impl Port,
-        mut engine: Option<&mut Engine>,
+        mut engine: Option<(&mut Engine, &mut Appender)>,
         challenge: u64,
     ) {
         for (cells, &lease) in pairs.iter().zip(&self.leases).filter(|it| *it.1 != Lease::Unused) {
@@ -222,10 +225,12 @@ impl ProcessIo {
             let is_timeless = lease == Lease::Timeless && !self.probes;
             self.scratch.put(if is_timeless { TIMELESS } else { challenge });
             let leader = engine.as_ref().filter(|_| !is_timeless);
-            Leader::put(leader.map(|it| Leader::new(it.tickets().0, challenge)), &mut self.scratch);
-            if let Some(engine) = &mut engine {
+            let leader =
+                leader.map(|(it, _)| Leader::new(it.tickets().0, it.ticket_series(), challenge));
+            Leader::put(leader, &mut self.scratch);
+            if let Some((engine, log)) = &mut engine {
                 for &buffer in &cells.sensors {
-                    engine.need(buffer as usize).put(&mut self.scratch);
+                    engine.need(buffer as usize, log).put(&mut self.scratch);
                 }
             }
             port.show(cells.outgoing, &self.scratch);

@@ -65,7 +65,8 @@ fn bad_values_and_a_full_queue_are_refused_and_nothing_uncommitted_is_accepted()
     let (network, dir) = (Network::loopback(), tempfile::tempdir().unwrap());
     let (feeder, client) = (start_feeder(&network, dir.path()), Client::new(&network).unwrap());
     let set = async |bits: u64| {
-        let leader = json!({ "epoch": { "counter": 1, "nonce": vec![0; 8] }, "check": 0 });
+        let epoch = json!({ "counter": 1, "nonce": vec![0; 8] });
+        let leader = json!({ "epoch": epoch, "series": 0, "check": 0 });
         let command = json!({
             "setting": { "input": 0, "bits": bits, "is_pulse": false },
             "ticket": { "leader": leader, "challenge": 2, "number": 1 },

@@ -2,6 +2,8 @@
 //!
 //! Invariants:
 //! - A ticket that has ended never counts again, so "never" is final.
+//! - Both "latched" and "never" wait until a record of them is committed. The engine's memory alone
+//!   proves nothing, since it may have been put back from an image.
 //! - Latching a command ends every ticket that is out. So no command is latched twice, or after one
 //!   that was sent later.
 //! - Each command of a controller has a later tick than the one before, whichever its input.
@@ -9,6 +11,7 @@
 use super::{Engine, Source};
 use crate::appender::Appender;
 use crate::command::{Command, Hindrance, Outcome, Verdict};
+use crate::entry::Record;
 use crate::offer::{LastTwo, Latched, Need, Offer, challenged_at};
 use crate::ring::Tick;
 use alloc::collections::VecDeque;
@@ -26,17 +29,27 @@ pub struct Commands {
     lease: Duration,
     /// Of this boot's challenges.
     offset: u64,
-    /// Whether two recorders have taken up its epoch. Until then, an earlier epoch's last entries may come back.
-    is_established: bool,
     /// Tickets from before this time have ended.
     void_before: Duration,
     /// The tick after the last command's.
     next_tick: Tick,
+    /// The checksum of this epoch's last command.
+    last: u64,
     commits: Progress,
     /// When the trigger before this one began.
     last_trigger: Duration,
     /// Commands that two later ones to the same input have followed, each with its input.
     earlier: VecDeque<(u32, Latched)>,
+}
+
+/// A command that the engine will not latch.
+#[derive(Clone, Copy, Debug)]
+pub struct Refusal {
+    /// The command's checksum.
+    command: u64,
+    cause: Hindrance,
+    /// The log entry that says so.
+    entry: u64,
 }
 
 /// A count that should keep rising.
@@ -68,9 +81,9 @@ impl Commands {
             epoch,
             lease,
             offset,
-            is_established: false,
             void_before,
             next_tick: 0,
+            last: 0,
             commits,
             last_trigger,
             earlier: VecDeque::with_capacity(REMEMBERED),
@@ -80,9 +93,8 @@ impl Commands {
     #[inline]
     pub fn begin_trigger(&mut self, log: &Appender, last_trigger: Duration) {
         self.last_trigger = last_trigger;
-        self.is_established = log.writer.claim().epoch == self.epoch;
         self.commits.observe(log.committed() as i64, last_trigger);
-        if self.is_established && log.committed() == log.next_index() {
+        if log.writer.claim().epoch == self.epoch && log.committed() == log.next_index() {
             self.commits.rose = Some(last_trigger);
         }
     }
@@ -123,8 +135,14 @@ impl Engine {
         (self.commands.epoch, self.commands.void_before.max(self.thawed))
     }
 
+    /// A ticket's time alone does not show that it has ended: a controller that is put back with its memory
+    /// passes through that time again.
+    pub fn ticket_series(&self) -> u32 {
+        self.commands.last as u32 ^ self.thawed.as_nanos() as u32
+    }
+
     /// What to tell the feeder of a sensor, once a trigger. It changes seldom, so that the cell is mostly idle.
-    pub fn need(&mut self, buffer: usize) -> Need {
+    pub fn need(&mut self, buffer: usize, log: &mut Appender) -> Need {
         let (sensor, ring) = self.sensor(buffer);
         let (rows_from, latched) = (sensor.rows_from(ring), sensor.sets.last.set.number);
         let need = Need { rows_from, latched, ..Need::default() };
@@ -135,11 +153,36 @@ impl Engine {
         {
             self.commands.end_tickets(self.now);
         }
-        let verdicts = offered.each_ref().map(|command| {
-            let command = command.as_ref()?;
-            Some(Verdict::new(command, self.outcome(buffer, command, hindrance)?))
+        let mut refusals = [None; 2];
+        let verdicts = core::array::from_fn(|place| {
+            let command = offered[place].as_ref()?;
+            let outcome = match self.outcome(buffer, command, hindrance)? {
+                Outcome::Never(cause) => {
+                    let refusal = refusals[place].insert(self.refuse(buffer, command, cause, log)?);
+                    (refusal.entry < log.committed()).then_some(Outcome::Never(refusal.cause))?
+                }
+                outcome => outcome,
+            };
+            Some(Verdict::new(command, outcome))
         });
+        self.sensor(buffer).0.refusals = refusals;
         Need { hindrance, verdicts, ..need }
+    }
+
+    /// Logs a command's refusal, unless that is done. None while the log has no room.
+    #[cold]
+    fn refuse(
+        &mut self,
+        buffer: usize,
+        &Command { check: command, .. }: &Command,
+        cause: Hindrance,
+        log: &mut Appender,
+    ) -> Option<Refusal> {
+        let mut logged = self.sensor(buffer).0.refusals.into_iter().flatten();
+        logged.find(|it| it.command == command).or_else(|| {
+            let entry = log.has_room().then(|| log.record(Record::Refusal(command)))?;
+            Some(Refusal { command, cause, entry })
+        })
     }
 
     /// The command that a sensor is to latch as its next row. The caller latches it.
@@ -154,7 +197,9 @@ impl Engine {
         let may_pulse = tick + 1 < self.tick_limit && log.has_room_for(super::sensor::PULSE_BYTES);
         let command = self.offered(buffer)?.into_iter().flatten().find(|it| {
             let is_possible = !it.setting.is_pulse || may_pulse && it.setting.bits != sensor.held;
-            is_possible && !it.is_inquiry && it.ticket.number == number && self.is_live(it)
+            let is_next =
+                it.ticket.number == number && it.ticket.leader.series == self.ticket_series();
+            is_possible && !it.is_inquiry && is_next && self.is_live(it)
         })?;
         if self.hindrance(buffer).is_some() {
             return None;
@@ -163,7 +208,7 @@ impl Engine {
         let latched = Latched { set: command.set_id(), tick: tick as u64 };
         self.commands.note(sensor.input, &mut sensor.sets, latched);
         self.commands.end_tickets(self.now);
-        self.commands.next_tick = tick + 1;
+        (self.commands.next_tick, self.commands.last) = (tick + 1, command.check);
         Some(command)
     }
 
@@ -202,7 +247,7 @@ impl Engine {
         hindrances.into_iter().find_map(|(holds, it)| holds.then_some(it))
     }
 
-    /// None while it may yet be latched or committed, or only a later epoch can tell.
+    /// By its memory. None while it may yet be latched or committed, or only a later epoch can tell.
     fn outcome(
         &self,
         buffer: usize,
@@ -210,8 +255,8 @@ impl Engine {
         hindrance: Option<Hindrance>,
     ) -> Option<Outcome> {
         let Source::Sensor(sensor) = &self.sources[buffer] else { return None };
-        let (commands, epoch) = (&self.commands, command.ticket.leader.epoch);
-        if epoch > commands.epoch || epoch < commands.epoch && !commands.is_established {
+        let commands = &self.commands;
+        if command.ticket.leader.epoch > commands.epoch {
             return None;
         }
         let (set, never) = (command.set_id(), Outcome::Never(hindrance.unwrap_or(Hindrance::Late)));
@@ -229,8 +274,10 @@ impl Engine {
         } else if !self.is_live(command) {
             Some(never)
         } else {
-            // Only another command can change what the input holds, and that would end the ticket.
-            let is_futile = command.setting.is_pulse && command.setting.bits == sensor.held;
+            // Only another command can change what the input holds, and that would take its number.
+            let is_next = set.number == sensor.sets.last.set.number + 1;
+            let is_futile =
+                is_next && command.setting.is_pulse && command.setting.bits == sensor.held;
             is_futile.then_some(Outcome::Never(Hindrance::AlreadyHolds))
         }
     }

@@ -1,7 +1,7 @@
 //! Latching one input. A sensor read twice gives two answers, so each tick is latched once, and a
 //! restart takes it from the log.
 
-use super::commands::Progress;
+use super::commands::{Progress, Refusal};
 use super::trains::Trains;
 use crate::appender::Appender;
 use crate::command::Command;
@@ -32,6 +32,8 @@ pub struct Sensor {
     pub(super) commands_from: Tick,
     /// Of its slowest reader, if it follows commands.
     pub(super) readers: Progress,
+    /// Of the commands that were last on offer.
+    pub(super) refusals: [Option<Refusal>; 2],
     /// While the backlog is the end of a pulse, its log entry and when the pulse was offered.
     pulse: Option<(u64, Option<Duration>)>,
     /// Logged values for the rows from the ring's head: from before a restart, or the end of a pulse.
@@ -70,6 +72,7 @@ impl Sensor {
             sets: LastTwo::default(),
             commands_from: 0,
             readers: Progress::default(),
+            refusals: [None; 2],
             pulse: None,
             backlog: VecDeque::new(),
             pending: VecDeque::with_capacity(capacity as usize),

@@ -3,14 +3,22 @@
 use planner::{Conditions, Options, Placement};
 use port::NodeId;
 use protocol::command::{Hindrance, Setting};
+use rand::prelude::*;
 use sim::{Cluster, Inputs, MILLISECOND, SECOND, SetRequest, Setup, check};
 
 const DESK: NodeId = NodeId::Controller(0);
 const READER: NodeId = NodeId::Controller(1);
 const FEEDER: NodeId = NodeId::Feeder(0);
+const RECORDERS: [NodeId; 3] = [recorder(0), recorder(1), recorder(2)];
+/// All that the desk exchanges cells with, by kind.
+const PEERS: [&[NodeId]; 3] = [&RECORDERS, &[FEEDER], &[READER, NodeId::Standby(1)]];
 /// Inputs of the desk. The reader needs `FAR`, and the desk alone needs `NEAR`.
 const FAR: u32 = 0;
 const NEAR: u32 = 1;
+
+const fn recorder(seat: u8) -> NodeId {
+    NodeId::Recorder { zone: 0, seat }
+}
 
 struct Railway {
     cluster: Cluster,
@@ -49,7 +57,7 @@ impl Railway {
     }
 
     fn pause_recorders(&mut self) {
-        (0..2).for_each(|seat| self.cluster.pause(NodeId::Recorder { zone: 0, seat }, true));
+        (0..2).for_each(|seat| self.cluster.pause(recorder(seat), true));
     }
 
     /// Ends all faults, checks the promises, and gives every request.
@@ -247,5 +255,120 @@ fn a_feeder_with_bad_bits_latches_nothing_unasked_and_gives_no_false_answer() {
         railway.run(60_000);
         let latched = railway.finish().iter().filter(|it| it.accepted.is_some()).count();
         assert!(latched > 200, "{latched}");
+    }
+}
+
+#[test]
+fn a_controller_that_is_put_back_does_not_deny_a_command_that_it_has_latched() {
+    for seed in 0..32 {
+        let mut railway = Railway::new(seed, false, seed % 2 == 1);
+        // The image is from after the ticket and before the command, whose verdict is then lost.
+        railway.cluster.delay_commands(20 * MILLISECOND);
+        railway.cluster.ask(Setting { input: NEAR, bits: 7, is_pulse: seed % 4 > 1 }, 10 * SECOND);
+        while railway.cluster.requests().all(|it| !it.is_in_doubt) {
+            railway.run(1);
+        }
+        let image = railway.cluster.take_image();
+        railway.cluster.cut(DESK, FEEDER);
+        railway.run(150);
+        railway.cluster.mend_cuts();
+        RECORDERS.into_iter().for_each(|it| railway.cluster.cut(it, DESK));
+        railway.cluster.pause(FEEDER, true);
+        railway.cluster.roll_back(DESK, &image);
+        railway.run(200);
+        railway.cluster.pause(FEEDER, false);
+        railway.run(200);
+        let request = railway.finish()[0];
+        let ticks = Vec::from_iter(railway.cluster.saved().inputs[NEAR as usize].sets.keys());
+        assert_eq!(ticks, [&request.accepted.unwrap()], "seed {seed}");
+    }
+}
+
+#[test]
+fn commands_keep_their_promises_while_their_controller_is_put_back_again_and_again() {
+    (0..16).for_each(storm_of_images);
+}
+
+fn storm_of_images(seed: u64) {
+    println!("seed {seed}");
+    let mut random = SmallRng::seed_from_u64(seed);
+    let mut railway = Railway::new(seed, true, seed % 2 == 1);
+    let instances = &[DESK, NodeId::Standby(0)][..=seed as usize % 2];
+    let do_clocks_go_back = seed % 8 > 3;
+    if seed % 4 > 1 {
+        railway.cluster.unsettle_clients();
+    }
+    let upset = |railway: &mut Railway, random: &mut SmallRng| {
+        railway.cluster.mend_cuts();
+        for (&instance, peers) in instances.iter().flat_map(|it| PEERS.map(|peers| (it, peers))) {
+            if random.random_bool(0.3) {
+                peers.iter().for_each(|&peer| railway.cluster.cut(peer, instance));
+            }
+            if random.random_bool(0.2) {
+                peers.iter().for_each(|&peer| railway.cluster.cut(instance, peer));
+            }
+        }
+        let most_ms = *[30, 100, 300].choose(random).unwrap();
+        railway.run(random.random_range(0..most_ms));
+    };
+    for _ in 0..20 {
+        railway.cluster.mend_cuts();
+        railway.run(700);
+        if random.random() {
+            upset(&mut railway, &mut random);
+        }
+        let image = railway.cluster.take_image();
+        let mut clocks_ns = [railway.cluster.now_ns(); 2];
+        upset(&mut railway, &mut random);
+        for _ in 0..random.random_range(1..3) {
+            let now_ns = railway.cluster.now_ns();
+            let hit = instances.iter().zip(&mut clocks_ns).filter(|_| random.random_bool(0.8));
+            for (&instance, clock_ns) in hit {
+                railway.cluster.roll_back(instance, &image);
+                if do_clocks_go_back {
+                    railway.cluster.thaw(instance, now_ns - std::mem::replace(clock_ns, now_ns));
+                }
+            }
+            (0..random.random_range(1..3)).for_each(|_| upset(&mut railway, &mut random));
+        }
+    }
+    let latched = railway.finish().iter().filter(|it| it.accepted.is_some()).count();
+    assert!(latched > 20, "seed {seed}: {latched}");
+}
+
+/// A command's ticket is from a time that its controller then goes back from. Nothing was logged in between, so
+/// the recorders cannot tell, and the epoch goes on. The command is on its way for another second.
+fn with_a_ticket_from_the_future(seed: u64, lost_ms: u64) -> Railway {
+    let mut railway = Railway::new(seed, false, false);
+    railway.cluster.cut(FEEDER, DESK);
+    railway.run(3_000);
+    let image = railway.cluster.take_image();
+    railway.run(lost_ms);
+    railway.cluster.delay_commands(SECOND);
+    railway.set(NEAR, 7, 30);
+    railway.run(30);
+    assert!(railway.cluster.requests().all(|it| it.is_in_doubt));
+    railway.cluster.roll_back(DESK, &image);
+    railway.cluster.thaw(DESK, (lost_ms + 30) * MILLISECOND);
+    railway.cluster.delay_commands(0);
+    railway.cluster.mend_cuts();
+    railway
+}
+
+#[test]
+fn a_command_from_before_its_controller_was_put_back_does_not_follow_a_later_one() {
+    for seed in 0..8 {
+        let mut railway = with_a_ticket_from_the_future(seed, 100 * seed);
+        railway.set(FAR, 8, 900);
+        let latched = Vec::from_iter(railway.finish().iter().map(|it| it.accepted.is_some()));
+        assert_eq!(latched, [false, true], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_controller_that_finds_its_clock_put_back_takes_no_ticket_from_before_that() {
+    for seed in 0..8 {
+        let request = with_a_ticket_from_the_future(seed, 2_000).finish()[0];
+        assert_eq!((request.accepted, request.is_in_doubt), (None, false), "seed {seed}");
     }
 }

@@ -181,3 +181,35 @@ fn through_any_faults_each_train_is_latched_before_any_later_reading() {
         }
     }
 }
+
+#[test]
+fn a_train_is_latched_once_although_its_controller_is_put_back_with_its_memory() {
+    for seed in 0..24 {
+        let do_clocks_go_back = seed % 8 > 3;
+        let mut track = Track::new(seed, seed % 2 == 1, [0.0, 15.0][seed as usize / 2 % 2]);
+        let mut random = SmallRng::seed_from_u64(seed);
+        for passed in 1..=4 {
+            let before = (track.cluster.take_image(), track.cluster.now_ns());
+            track.train(random.random_range(1..100));
+            let during = (track.cluster.take_image(), track.cluster.now_ns());
+            track.run(random.random_range(0..2) * random.random_range(0..1_500));
+            for &instance in &[HOME, STANDBY][..=seed as usize % 2] {
+                if random.random_bool(0.8) {
+                    let (image, taken_ns) = if random.random() { &before } else { &during };
+                    track.cluster.roll_back(instance, image);
+                    if do_clocks_go_back {
+                        track.cluster.thaw(instance, track.cluster.now_ns() - taken_ns);
+                    }
+                }
+                // It then goes on for a while, and does not hear of its own future.
+                if random.random() {
+                    (0..3).for_each(|seat| track.cluster.cut(recorder(seat), instance));
+                }
+            }
+            track.run(random.random_range(0..400));
+            track.cluster.mend_cuts();
+            track.run(1_000);
+            assert_eq!(track.trains(), [passed, 0], "seed {seed}");
+        }
+    }
+}
