@@ -8,3 +8,6 @@
 | `linked::the_same_holds_for_seeds_that_once_failed` | `linked_zones_come_through_the_storms_that_once_stalled_them` | It has five more seeds. |
 
 Ten other tests of `linked` and `chaos` have only new names.
+
+The first draft of the simulator's `an_input_that_waits_for_the_rest_of_its_scan_takes_no_old_or_torn_reading` asked for 100 readings of each input, and seed 10 gave fewer. That draft did not allow for the
+known wait after an outage. The faults and the assertions are the same, and the last calm phase is now longer than all the outages.

@@ -195,6 +195,65 @@ fn an_input_that_has_run_ahead_of_its_scan_moves_again_within_a_second_of_an_out
     assert_eq!(latched(&cluster, 0).last(), Some(&CLEAR));
 }
 
+/// Each reading is the time of its scan, so a value shows how old it was when it was latched. Without a standby, one
+/// driver has both inputs. With a standby, each instance has a driver for each input.
+fn assert_fresh_or_substituted_through_outages(seed: u64, has_standby: bool) {
+    /// Ten milliseconds more than a lease, for drift and jitter.
+    const OLDEST_NS: u64 = 110 * MILLISECOND;
+    const CROSSED: [bool; 4] = [true, false, false, true];
+    let has_safe_value = |input: u32| input == 0 || has_standby && seed.is_multiple_of(2);
+    let declared = |input| field(has_safe_value(input).then_some(SAFE))(input);
+    let mut cluster = cluster(MODEL, seed, has_standby, declared);
+    let mut random = SmallRng::seed_from_u64(seed);
+    let seats = [(HOME, 0), (HOME, 1), (STANDBY, 0), (STANDBY, 1)];
+    let seats = &seats[..if has_standby { 4 } else { 1 }];
+    let mut drivers = Vec::from_iter(seats.iter().map(|&(node, seat)| cluster.driver(node, seat)));
+    cluster.run_for(10 * MILLISECOND).unwrap();
+    for phase in 0..16 {
+        let is_up: [bool; 4] = match phase % 3 {
+            0 => [true; 4],
+            1 => CROSSED.map(|it| it == (phase % 2 == 0)),
+            _ => random.random(),
+        };
+        // An input may wait for as long as the outages have lasted, so the last phase outlasts them all.
+        let calm = if phase == 15 { cluster.now_ns() / (10 * MILLISECOND) } else { 0 };
+        for _ in 0..calm + u64::from(random.random_range(10..400u32)) {
+            let now_ns = cluster.now_ns();
+            for (place, driver) in drivers.iter_mut().enumerate().filter(|it| is_up[it.0]) {
+                let is_own = |input: u32| !has_standby || input as usize == place % 2;
+                driver.scan(now_ns, |input| is_own(input).then_some(now_ns));
+            }
+            cluster.run_for(10 * MILLISECOND).unwrap();
+        }
+    }
+    let inputs = &cluster.saved().inputs;
+    for (input, column) in (0..).zip(inputs) {
+        for (tick, (&value, &at_ns)) in (0..).zip(column.values.iter().zip(&column.latched_ns)) {
+            let is_right = match column.substitutes.binary_search(&tick) {
+                Ok(_) => value == SAFE && has_safe_value(input),
+                Err(_) => value != SAFE && (value..=value + OLDEST_NS).contains(&at_ns),
+            };
+            assert!(is_right, "seed {seed}, input {input}, tick {tick}: {value} at {at_ns}");
+        }
+        assert!(column.values.len() > column.substitutes.len() + 100, "seed {seed}");
+    }
+    assert!(!inputs[0].substitutes.is_empty(), "seed {seed}");
+    let mut ticks = inputs[0].values.iter().zip(&inputs[1].values);
+    assert!(has_standby || ticks.all(|(a, b)| *a == SAFE || a == b), "seed {seed} tears a scan");
+    sim::check::equals_reference(&cluster, &lustre::load_text("m.lus", MODEL, None).unwrap())
+        .unwrap();
+}
+
+#[test]
+fn an_input_that_waits_for_the_rest_of_its_scan_takes_no_old_or_torn_reading() {
+    (0..16).for_each(|seed| assert_fresh_or_substituted_through_outages(seed, false));
+}
+
+#[test]
+fn crossed_drivers_give_only_fresh_readings_and_marked_substitutes() {
+    (0..16).for_each(|seed| assert_fresh_or_substituted_through_outages(seed, true));
+}
+
 #[test]
 fn no_reading_is_a_stall_and_a_pause_does_not_lengthen_a_lease() {
     let mut cluster = cluster(MODEL, 1, false, field(None));
